@@ -1,0 +1,66 @@
+//! All that the protocol asks of the machine it runs on.
+
+use std::future::{Future, poll_fn};
+use std::pin::{Pin, pin};
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use crate::Link;
+
+/// A reading of the host's monotonic clock.
+pub type Time = Duration;
+
+pub type LocalFuture<T> = Pin<Box<dyn Future<Output = T>>>;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum ConnectError {
+    /// Trying again later may work.
+    #[error("cannot reach the box at {address}: {reason}")]
+    Unreachable { address: String, reason: String },
+    /// Another pool, another secret or another version: trying again will not help.
+    #[error("the box at {address} is not one of this pool's: {reason}")]
+    Rejected { address: String, reason: String },
+}
+
+/// One thread's clocks, randomness, tasks and connections.
+pub trait Host {
+    fn now(&self) -> Time;
+    /// The wall clock. It decides when keys expire, and nothing else that matters.
+    fn unix_ms(&self) -> u64;
+    fn random(&self) -> u64;
+    fn spawn(&self, task: LocalFuture<()>);
+    fn wake_at(&self, time: Time, waker: Waker);
+    /// Connects to a box. Ends in bounded time.
+    fn connect(&self, address: &str) -> LocalFuture<Result<Link, ConnectError>>;
+}
+
+impl dyn Host {
+    pub async fn sleep(&self, duration: Duration) {
+        self.timeout(duration, std::future::pending::<()>()).await;
+    }
+
+    /// The output of `future`, or `None` if it takes longer than `limit`.
+    pub async fn timeout<T>(&self, limit: Duration, future: impl Future<Output = T>) -> Option<T> {
+        let deadline = self.now() + limit;
+        let mut future = pin!(future);
+        let mut armed: Option<Waker> = None;
+        poll_fn(|context| {
+            if let Poll::Ready(output) = future.as_mut().poll(context) {
+                return Poll::Ready(Some(output));
+            }
+            if self.now() >= deadline {
+                return Poll::Ready(None);
+            }
+            if !armed.as_ref().is_some_and(|waker| waker.will_wake(context.waker())) {
+                self.wake_at(deadline, armed.insert(context.waker().clone()).clone());
+            }
+            Poll::Pending
+        })
+        .await
+    }
+
+    /// A random duration of at most `limit`.
+    pub fn jitter(&self, limit: Duration) -> Duration {
+        Duration::from_nanos(self.random() % (limit.as_nanos() as u64 + 1))
+    }
+}

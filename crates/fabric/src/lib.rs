@@ -1,0 +1,12 @@
+//! The four verbs that a box serves, and the client side of a connection to one.
+//!
+//! [`wire`] is the contract with a box. A [`Link`] batches verbs into frames and knows no sockets. A
+//! [`Host`] supplies connections, time and randomness, so TCP and the simulator drive the same code.
+
+mod host;
+mod link;
+pub mod wire;
+
+pub use host::{ConnectError, Host, LocalFuture, Time};
+pub use link::{Broken, Frame, Link, Port, Ticket, Traffic};
+pub use wire::{BootId, Flush, Greeting, Pass};

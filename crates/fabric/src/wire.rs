@@ -1,0 +1,249 @@
+//! What a box does, and how it is asked.
+//!
+//! A box has two address spaces. The **region**, from address 0, is persistent. The **scratch** space,
+//! from [`SCRATCH`], is zero after every boot and begins with the lease table.
+//!
+//! # The contract
+//!
+//! - The verbs of one connection take effect in order. A refused verb ends the connection.
+//! - A CAS is atomic, and no aligned 8-byte word is ever read or written in halves. Nothing longer is atomic.
+//! - A change is visible at once, and durable only after a flush that covers it, whoever sends that flush.
+//! - Every flush is complete before its frame is answered. The flush of a *write* is also complete before
+//!   any later CAS of the connection takes effect. Other flushes may be grouped, which is what lets a
+//!   disk serve a whole frame with two syncs.
+//! - A frame carries a [`Pass`], and each of its verbs takes effect only while the lease table holds that
+//!   key in that slot. Once a slot's new value is readable, no verb under the old key takes effect. A frame
+//!   without a pass reaches the scratch space only.
+//!
+//! # Bytes (little-endian)
+//!
+//! ```text
+//! request  length u32 | crc32c u32 | slot u32 | key u64 | verbs    length and crc cover all after the crc
+//! verb     address u56, opcode u8 | operands                       opcode | 0x80: then flush the same bytes
+//!            read: length u32    write: length u32, bytes    cas: expected u64, new u64    flush: length u32
+//! reply    length u32 | crc32c u32 | for each read its bytes, for each CAS the word that it found
+//! refusal  (1 << 31 | reason) u32 | 0 u32
+//! ```
+
+use bytes::{Buf, BufMut};
+
+/// The version of this format. Peers that differ refuse each other when they connect.
+pub const VERSION: u16 = 1;
+/// The first address of the scratch space.
+pub const SCRATCH: u64 = 1 << 55;
+/// A slot of the lease table: the key, then one word that the box does not interpret.
+pub const LEASE_SLOT_BYTES: u64 = 16;
+/// The length and checksum in front of every frame.
+pub const PREFIX_BYTES: usize = 8;
+/// The most that may follow the prefix, in a request or a reply.
+pub const FRAME_BYTES_MAX: usize = 4 << 20;
+
+pub(crate) const REQUEST_HEADER_BYTES: usize = PREFIX_BYTES + 12;
+const REFUSED: u32 = 1 << 31;
+const NO_SLOT: u32 = u32::MAX;
+const READ: u8 = 1;
+const WRITE: u8 = 2;
+const CAS: u8 = 3;
+const FLUSH: u8 = 4;
+const THEN_FLUSH: u8 = 0x80;
+
+/// Names one run of a box's process. Random, and never zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BootId(pub u64);
+
+/// What a box tells a new connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Greeting {
+    pub boot: BootId,
+    pub region_bytes: u64,
+    pub scratch_bytes: u64,
+    pub lease_slots: u32,
+}
+
+/// A slot of the lease table, and the key that it must hold. A key is never zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pass {
+    pub slot: u32,
+    pub key: u64,
+}
+
+/// Where the key of a lease slot is.
+pub const fn lease_address(slot: u32) -> u64 {
+    SCRATCH + slot as u64 * LEASE_SLOT_BYTES
+}
+
+/// Whether a flush of the same bytes follows a verb. Nearly every verb has one, so the two share an opcode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flush {
+    No,
+    Yes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verb<'a> {
+    Read { address: u64, length: u32, flush: Flush },
+    Write { address: u64, bytes: &'a [u8], flush: Flush },
+    Cas { address: u64, expected: u64, new: u64, flush: Flush },
+    Flush { address: u64, length: u32 },
+}
+
+/// Why a box ended a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("malformed frame; check that both ends run the same version")]
+    Malformed = 1,
+    #[error("address out of range or misaligned")]
+    OutOfRange = 2,
+    #[error("the lease was revoked")]
+    Revoked = 3,
+    #[error("the box could not write to its medium; check its disk")]
+    Medium = 4,
+}
+
+impl Verb<'_> {
+    /// The address and the number of bytes that the verb touches.
+    pub fn span(&self) -> (u64, usize) {
+        match *self {
+            Verb::Read { address, length, .. } | Verb::Flush { address, length } => {
+                (address, length as usize)
+            }
+            Verb::Write { address, bytes, .. } => (address, bytes.len()),
+            Verb::Cas { address, .. } => (address, 8),
+        }
+    }
+
+    pub fn reply_bytes(&self) -> usize {
+        match *self {
+            Verb::Read { length, .. } => length as usize,
+            Verb::Cas { .. } => 8,
+            Verb::Write { .. } | Verb::Flush { .. } => 0,
+        }
+    }
+
+    #[inline]
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        match *self {
+            Verb::Read { address, length, flush } => put_sized(out, READ, flush, address, length),
+            Verb::Flush { address, length } => put_sized(out, FLUSH, Flush::No, address, length),
+            Verb::Write { address, bytes, flush } => {
+                put_write_header(out, address, bytes.len(), flush);
+                out.extend_from_slice(bytes);
+            }
+            Verb::Cas { address, expected, new, flush } => {
+                out.put_u64_le(opcode_word(CAS, flush, address));
+                out.put_u64_le(expected);
+                out.put_u64_le(new);
+            }
+        }
+    }
+}
+
+#[inline]
+fn opcode_word(opcode: u8, flush: Flush, address: u64) -> u64 {
+    assert!(address >> 56 == 0);
+    let opcode = if flush == Flush::Yes { opcode | THEN_FLUSH } else { opcode };
+    u64::from(opcode) << 56 | address
+}
+
+#[inline]
+fn put_sized(out: &mut Vec<u8>, opcode: u8, flush: Flush, address: u64, length: u32) {
+    out.put_u64_le(opcode_word(opcode, flush, address));
+    out.put_u32_le(length);
+}
+
+#[inline]
+pub(crate) fn put_write_header(out: &mut Vec<u8>, address: u64, length: usize, flush: Flush) {
+    put_sized(out, WRITE, flush, address, length as u32);
+}
+
+/// The verbs of a request, decoded as they are asked for.
+#[derive(Clone, Debug)]
+pub struct Verbs<'a>(&'a [u8]);
+
+impl<'a> Verbs<'a> {
+    #[inline]
+    fn decode(&mut self) -> Option<Verb<'a>> {
+        let word = self.0.try_get_u64_le().ok()?;
+        let (opcode, address) = ((word >> 56) as u8, word << 8 >> 8);
+        let flush = if opcode & THEN_FLUSH == 0 { Flush::No } else { Flush::Yes };
+        match opcode & !THEN_FLUSH {
+            READ => Some(Verb::Read { address, length: self.0.try_get_u32_le().ok()?, flush }),
+            FLUSH => Some(Verb::Flush { address, length: self.0.try_get_u32_le().ok()? }),
+            WRITE => {
+                let length = self.0.try_get_u32_le().ok()? as usize;
+                Some(Verb::Write { address, bytes: self.0.split_off(..length)?, flush })
+            }
+            CAS => {
+                let (expected, new) = (self.0.try_get_u64_le().ok()?, self.0.try_get_u64_le().ok()?);
+                Some(Verb::Cas { address, expected, new, flush })
+            }
+            _ => None,
+        }
+    }
+}
+
+impl<'a> Iterator for Verbs<'a> {
+    type Item = Result<Verb<'a>, Refusal>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        if self.0.is_empty() {
+            return None;
+        }
+        let verb = self.decode();
+        if verb.is_none() {
+            self.0 = &[];
+        }
+        Some(verb.ok_or(Refusal::Malformed))
+    }
+}
+
+/// The size of the whole frame that begins with `prefix`, or the refusal that it stands for.
+pub fn frame_bytes(prefix: &[u8; PREFIX_BYTES]) -> Result<usize, Refusal> {
+    let length = (&prefix[..]).get_u32_le();
+    if length as usize <= FRAME_BYTES_MAX {
+        return Ok(PREFIX_BYTES + length as usize);
+    }
+    let known = [Refusal::OutOfRange, Refusal::Revoked, Refusal::Medium];
+    Err(known.into_iter().find(|&reason| length == REFUSED | reason as u32).unwrap_or(Refusal::Malformed))
+}
+
+/// Fills in the prefix, for which `frame` has left room.
+pub fn seal(frame: &mut [u8]) {
+    let (mut prefix, body) = frame.split_at_mut(PREFIX_BYTES);
+    assert!(body.len() <= FRAME_BYTES_MAX);
+    prefix.put_u32_le(body.len() as u32);
+    prefix.put_u32_le(crc_fast::crc32_iscsi(body));
+}
+
+/// The body of a whole frame, if its length and checksum are right.
+pub fn unseal(frame: &[u8]) -> Result<&[u8], Refusal> {
+    let (prefix, body) = frame.split_first_chunk().ok_or(Refusal::Malformed)?;
+    let sound =
+        frame_bytes(prefix)? == frame.len() && (&prefix[4..]).get_u32_le() == crc_fast::crc32_iscsi(body);
+    if sound { Ok(body) } else { Err(Refusal::Malformed) }
+}
+
+/// Fills in the header, for which `frame` has left room.
+pub(crate) fn seal_request(frame: &mut [u8], pass: Option<Pass>) {
+    let Pass { slot, key } = pass.unwrap_or(Pass { slot: NO_SLOT, key: 0 });
+    let mut header = &mut frame[PREFIX_BYTES..REQUEST_HEADER_BYTES];
+    header.put_u32_le(slot);
+    header.put_u64_le(key);
+    seal(frame);
+}
+
+/// Opens a whole request.
+pub fn open_request(frame: &[u8]) -> Result<(Option<Pass>, Verbs<'_>), Refusal> {
+    let mut body = unseal(frame).map_err(|_| Refusal::Malformed)?;
+    match (body.try_get_u32_le(), body.try_get_u64_le()) {
+        (Ok(NO_SLOT), Ok(_)) => Ok((None, Verbs(body))),
+        (Ok(slot), Ok(key)) if key != 0 => Ok((Some(Pass { slot, key }), Verbs(body))),
+        _ => Err(Refusal::Malformed),
+    }
+}
+
+/// The last frame of a connection.
+pub fn refusal_frame(reason: Refusal) -> [u8; PREFIX_BYTES] {
+    u64::from(REFUSED | reason as u32).to_le_bytes()
+}
