@@ -1,0 +1,138 @@
+//! Serves `GET /metrics` from threads of its own, so that a scrape never runs on a node's event loop.
+
+use std::io::{self, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+pub use prometheus_client;
+pub use prometheus_client::registry::Registry;
+
+const REQUEST_BYTES_MAX: usize = 8 << 10;
+const REQUEST_TIME_MAX: Duration = Duration::from_secs(2);
+/// Further scrapers wait in the listen queue.
+const REQUESTS_AT_ONCE: usize = 4;
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot serve metrics on {listen}: {cause}; choose another address with --metrics")]
+pub struct Error {
+    listen: SocketAddr,
+    cause: io::Error,
+}
+
+/// An empty registry whose names begin with `ppool_`.
+pub fn registry() -> Registry {
+    Registry::with_prefix("ppool")
+}
+
+/// Parses a `--metrics` flag. A bare port means loopback.
+pub fn parse_address(text: &str) -> Result<SocketAddr, String> {
+    let on_loopback = text.parse::<u16>().map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+    on_loopback.or_else(|_| text.parse()).map_err(|_| "give a port, or an address like 0.0.0.0:9400".into())
+}
+
+/// Serves `registry` until the process ends, and returns the address that it listens on.
+pub fn serve(listen: SocketAddr, registry: Registry) -> Result<SocketAddr, Error> {
+    let start = || {
+        let listener = TcpListener::bind(listen)?;
+        let address = listener.local_addr()?;
+        let shared = Arc::new((listener, registry));
+        for _ in 0..REQUESTS_AT_ONCE {
+            let shared = shared.clone();
+            thread::Builder::new().name("metrics".into()).spawn(move || accept(&shared.0, &shared.1))?;
+        }
+        tracing::info!(%address, "serving metrics");
+        Ok(address)
+    };
+    start().map_err(|cause| Error { listen, cause })
+}
+
+fn accept(listener: &TcpListener, registry: &Registry) {
+    loop {
+        match listener.accept() {
+            Ok((stream, peer)) => {
+                if let Err(error) = answer(stream, registry) {
+                    tracing::debug!(%peer, %error, "dropped a metrics request");
+                }
+            }
+            // Probably out of descriptors, which spinning will not cure.
+            Err(_) => thread::sleep(Duration::from_millis(100)),
+        }
+    }
+}
+
+fn answer(mut stream: TcpStream, registry: &Registry) -> io::Result<()> {
+    let deadline = Instant::now() + REQUEST_TIME_MAX;
+    let mut body = String::new();
+    let (status, kind) = if asks_for_metrics(&mut stream, deadline)? {
+        prometheus_client::encoding::text::encode(&mut body, registry).map_err(io::Error::other)?;
+        ("200 OK", OPEN_METRICS)
+    } else {
+        body.push_str("try GET /metrics\n");
+        ("404 Not Found", "text/plain")
+    };
+    let length = body.len();
+    let reply = format!(
+        "HTTP/1.1 {status}\r\ncontent-type: {kind}\r\ncontent-length: {length}\r\nconnection: close\r\n\r\n{body}"
+    );
+    let mut unsent = reply.as_bytes();
+    while !unsent.is_empty() {
+        stream.set_write_timeout(Some(time_left(deadline)?))?;
+        unsent = &unsent[stream.write(unsent)?..];
+    }
+    Ok(())
+}
+
+fn asks_for_metrics(stream: &mut TcpStream, deadline: Instant) -> io::Result<bool> {
+    let mut buffer = [0; REQUEST_BYTES_MAX];
+    let mut filled = 0;
+    loop {
+        stream.set_read_timeout(Some(time_left(deadline)?))?;
+        match stream.read(&mut buffer[filled..])? {
+            0 => return Err(io::Error::other("the request is cut short or too long")),
+            count => filled += count,
+        }
+        let mut headers = [httparse::EMPTY_HEADER; 64];
+        let mut request = httparse::Request::new(&mut headers);
+        if request.parse(&buffer[..filled]).map_err(io::Error::other)?.is_complete() {
+            let path = request.path.and_then(|target| target.split('?').next());
+            return Ok(request.method == Some("GET") && path == Some("/metrics"));
+        }
+    }
+}
+
+fn time_left(deadline: Instant) -> io::Result<Duration> {
+    deadline.checked_duration_since(Instant::now()).ok_or(io::ErrorKind::TimedOut.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use prometheus_client::metrics::counter::Counter;
+
+    use super::*;
+
+    fn ask(address: SocketAddr, request: &[u8]) -> String {
+        let mut stream = TcpStream::connect(address).unwrap();
+        let mut reply = String::new();
+        // The endpoint resets a connection that it has had enough of.
+        let _ = stream.write_all(request).and_then(|()| stream.read_to_string(&mut reply));
+        reply
+    }
+
+    #[test]
+    fn serves_a_scrape_after_silent_oversized_and_malformed_requests() {
+        let (mut registry, gets) = (registry(), Counter::<u64>::default());
+        registry.register("gets", "Gets", gets.clone());
+        gets.inc_by(7);
+        let address = serve(parse_address("0").unwrap(), registry).unwrap();
+        assert!(address.ip().is_loopback());
+
+        let _silent: Vec<_> = (0..REQUESTS_AT_ONCE).map(|_| TcpStream::connect(address).unwrap()).collect();
+        assert_eq!(ask(address, &[b'A'; 2 * REQUEST_BYTES_MAX]), "");
+        assert_eq!(ask(address, b"\0\x01\r\n\r\n"), "");
+        assert!(ask(address, b"GET / HTTP/1.1\r\n\r\n").starts_with("HTTP/1.1 404"));
+        assert!(ask(address, b"GET /metrics HTTP/1.1\r\n\r\n").contains("ppool_gets_total 7\n"));
+    }
+}
