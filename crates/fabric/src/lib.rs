@@ -5,8 +5,13 @@
 
 mod host;
 mod link;
+mod pool_file;
+pub mod tcp;
+pub mod tls;
 pub mod wire;
 
 pub use host::{ConnectError, Host, LocalFuture, Time};
 pub use link::{Broken, Frame, Link, Port, Ticket, Traffic};
+pub use pool_file::{BoxEntry, PoolFile, PoolFileError, Secret};
+pub use tls::TlsFiles;
 pub use wire::{BootId, Flush, Greeting, Pass};

@@ -1,0 +1,145 @@
+//! The pool file: where the boxes are, and what it takes to be let in.
+
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::{fmt, fs};
+
+use serde::{Deserialize, Serialize};
+
+use crate::tls::TlsFiles;
+
+/// Whoever overhears a handshake can test guesses at leisure, so a password will not do.
+const SECRET_BYTES_MIN: usize = 32;
+
+#[derive(Debug, thiserror::Error)]
+pub enum PoolFileError {
+    #[error("cannot read the pool file {0}: {1}; name one with --pool, or make one with `ppool up`")]
+    Read(PathBuf, io::Error),
+    #[error("cannot write the pool file {0}: {1}; check that its directory exists and is writable")]
+    Write(PathBuf, io::Error),
+    #[error("the pool file {0} is not valid: {1}; correct it, or copy it again from another node")]
+    Invalid(PathBuf, String),
+}
+
+/// What every node of a pool knows, and nobody else.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Secret(String);
+
+impl Secret {
+    pub fn generate() -> Secret {
+        Secret(hex::encode(rand::random::<[u8; 32]>()))
+    }
+
+    pub(crate) fn as_bytes(&self) -> &[u8] {
+        self.0.as_bytes()
+    }
+}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("Secret(..)")
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BoxEntry {
+    /// `host:port`.
+    pub address: String,
+    /// The failure domain.
+    pub rack: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PoolFile {
+    /// Public. Tells this pool's boxes and region files from another's.
+    pub id: String,
+    pub secret: Secret,
+    pub tls: Option<TlsFiles>,
+    #[serde(default)]
+    pub boxes: Vec<BoxEntry>,
+}
+
+impl PoolFile {
+    /// A new pool, with a random id and secret.
+    pub fn generate(boxes: Vec<BoxEntry>) -> PoolFile {
+        let id = hex::encode(rand::random::<[u8; 16]>());
+        PoolFile { id, secret: Secret::generate(), tls: None, boxes }
+    }
+
+    /// Relative paths in the file start from its directory.
+    pub fn load(path: &Path) -> Result<PoolFile, PoolFileError> {
+        let invalid = |reason: String| PoolFileError::Invalid(path.into(), reason);
+        let text = fs::read_to_string(path).map_err(|error| PoolFileError::Read(path.into(), error))?;
+        // The parser's own rendering quotes the offending line, which may hold the secret.
+        let mut pool: PoolFile = toml::from_str(&text).map_err(|error| {
+            let offset = error.span().map_or(0, |span| span.start);
+            let line = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+            invalid(format!("line {line}: {}", error.message()))
+        })?;
+        if pool.secret.0.len() < SECRET_BYTES_MIN {
+            return Err(invalid(format!("the secret needs at least {SECRET_BYTES_MIN} random characters")));
+        }
+        if let (Some(tls), Some(directory)) = (&mut pool.tls, path.parent()) {
+            for file in [&mut tls.authority, &mut tls.certificate, &mut tls.key] {
+                *file = directory.join(&file);
+            }
+        }
+        Ok(pool)
+    }
+
+    /// Replaces the file atomically. Only its owner can read it.
+    pub fn save(&self, path: &Path) -> Result<(), PoolFileError> {
+        let text = toml::to_string(self).map_err(io::Error::other);
+        text.and_then(|text| write_private(path, &text))
+            .map_err(|error| PoolFileError::Write(path.into(), error))
+    }
+
+    pub fn addresses(&self) -> Vec<String> {
+        self.boxes.iter().map(|entry| entry.address.clone()).collect()
+    }
+
+    /// The id in a fixed size, for handshakes and headers.
+    pub fn id_digest(&self) -> [u8; 16] {
+        let digest = ring::digest::digest(&ring::digest::SHA256, self.id.as_bytes());
+        *digest.as_ref().first_chunk().expect("SHA-256 has 32 bytes")
+    }
+}
+
+pub(crate) fn write_private(path: &Path, text: &str) -> io::Result<()> {
+    let draft = path.with_extension(format!("{:08x}.new", rand::random::<u32>()));
+    let mut file = fs::File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
+    let written = file.write_all(text.as_bytes()).and_then(|()| file.sync_all());
+    written.and_then(|()| fs::rename(&draft, path)).inspect_err(|_| drop(fs::remove_file(&draft)))?;
+    fs::File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn a_saved_pool_is_private_and_loads_again() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("pool.toml");
+        let mut pool = PoolFile::generate(vec![BoxEntry { address: "box:1".into(), rack: "a".into() }]);
+        pool.tls = Some(TlsFiles::generate(directory.path(), &[]).unwrap());
+        pool.save(&path).unwrap();
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+        assert_eq!(PoolFile::load(&path).unwrap(), pool);
+    }
+
+    #[test]
+    fn neither_debug_nor_a_parse_error_shows_the_secret() {
+        let pool = PoolFile::generate(Vec::new());
+        assert!(!format!("{pool:?}").contains(&pool.secret.0));
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, format!("id = 'a'\nsecret = '{}\n", pool.secret.0)).unwrap();
+        let error = PoolFile::load(file.path()).unwrap_err().to_string();
+        assert!(error.contains("line 2") && !error.contains(&pool.secret.0), "{error}");
+    }
+}

@@ -1,0 +1,83 @@
+//! Connects a link's [`Port`] to a socket. The cost of TCP is per system call, so this makes few.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use super::timer::now;
+use super::{Inbox, Stream};
+use crate::{Frame, Port};
+
+/// How often the driver goes to the back of the run queue before it takes a frame. A reply wakes a task,
+/// which wakes its caller, which starts another call: all their verbs should leave together.
+const DEFERRALS: u8 = 2;
+const FRAMES_PER_WRITE_MAX: usize = 8;
+/// A larger buffer is not kept for the next frame, so that idle links stay small.
+const RECYCLE_BYTES_MAX: usize = 128 << 10;
+
+struct Driver {
+    port: Port,
+    stream: Box<dyn Stream>,
+    inbox: Inbox,
+    outbox: VecDeque<Frame>,
+    /// How much of the first frame in the outbox has been written.
+    written_bytes: usize,
+    deferrals: u8,
+}
+
+/// Runs until either side ends. Dropping the port then breaks the link, whatever the reason was.
+pub(super) async fn drive(port: Port, stream: Box<dyn Stream>) {
+    let (inbox, outbox) = Default::default();
+    let mut driver = Driver { port, stream, inbox, outbox, written_bytes: 0, deferrals: 0 };
+    let _ = poll_fn(|context| driver.poll(context)).await;
+}
+
+impl Driver {
+    fn poll(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        // Always read, or both ends could block in their writes. A drained socket costs no system call.
+        while let Poll::Ready(frames) = self.inbox.poll_receive(&mut *self.stream, context) {
+            let now = now();
+            frames?.try_for_each(|frame| self.port.deliver(frame, now)).map_err(io::Error::other)?;
+        }
+        loop {
+            let has_frame = self.port.poll_ready(context).map_err(io::Error::other)?.is_ready();
+            ready!(self.poll_send(context))?;
+            if !has_frame {
+                return Poll::Pending;
+            }
+            if self.deferrals < DEFERRALS {
+                self.deferrals += 1;
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+            self.deferrals = 0;
+            let now = now();
+            self.outbox.extend(std::iter::from_fn(|| self.port.take_frame(now)).take(FRAMES_PER_WRITE_MAX));
+        }
+    }
+
+    /// Ready once the outbox is empty.
+    fn poll_send(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        while let Some(first) = self.outbox.front() {
+            let stream = Pin::new(&mut *self.stream);
+            let first = &first[self.written_bytes..];
+            self.written_bytes += ready!(if self.outbox.len() == 1 {
+                stream.poll_write(context, first)
+            } else {
+                let mut slices: Vec<_> = self.outbox.iter().map(|frame| IoSlice::new(frame)).collect();
+                slices[0] = IoSlice::new(first);
+                stream.poll_write_vectored(context, &slices)
+            })?;
+            while let Some(frame) = self.outbox.pop_front_if(|frame| frame.len() <= self.written_bytes) {
+                self.written_bytes -= frame.len();
+                if frame.capacity() <= RECYCLE_BYTES_MAX {
+                    self.port.recycle(frame);
+                }
+            }
+        }
+        // Only TLS has anything to flush.
+        Pin::new(&mut *self.stream).poll_flush(context)
+    }
+}

@@ -1,0 +1,133 @@
+//! Timers that are good to microseconds. Tokio's round up to milliseconds, which is many round trips.
+
+use std::cell::{Cell, RefCell};
+use std::cmp::Ordering;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+use std::future::poll_fn;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::rc::{Rc, Weak};
+use std::task::{Poll, Waker};
+use std::time::Instant;
+
+use rustix::time::{self, ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+use crate::Time;
+
+/// A timer may be late by this fraction of its length, and by at most `SLACK_NS_MAX`. Most timers are
+/// deadlines that nobody waits for any more, and this lets them share an interrupt.
+const SLACK_DIVISOR: u64 = 128;
+const SLACK_NS_MAX: u64 = 1 << 18;
+
+thread_local! {
+    static CURRENT: RefCell<Weak<Timers>> = const { RefCell::new(Weak::new()) };
+}
+
+pub(super) fn now() -> Time {
+    let time = time::clock_gettime(ClockId::Monotonic);
+    Time::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+/// Sleeps on this thread's precise timer. Call it inside [`block_on`](super::block_on).
+pub async fn sleep_until(at: Instant) {
+    poll_fn(|context| {
+        let Some(left) = at.checked_duration_since(Instant::now()) else { return Poll::Ready(()) };
+        Timers::current().wake_at(now() + left, context.waker().clone());
+        Poll::Pending
+    })
+    .await
+}
+
+struct Timer {
+    due_ns: u64,
+    waker: Waker,
+}
+
+impl Ord for Timer {
+    /// The earliest is the greatest, and so on top of the heap.
+    fn cmp(&self, other: &Timer) -> Ordering {
+        other.due_ns.cmp(&self.due_ns)
+    }
+}
+
+impl PartialOrd for Timer {
+    fn partial_cmp(&self, other: &Timer) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Timer {
+    fn eq(&self, other: &Timer) -> bool {
+        self.due_ns == other.due_ns
+    }
+}
+
+impl Eq for Timer {}
+
+/// One thread's timers, on one kernel timer that is set for the earliest.
+pub(super) struct Timers {
+    alarm: AsyncFd<OwnedFd>,
+    /// `u64::MAX` while the alarm is not set.
+    alarm_ns: Cell<u64>,
+    heap: RefCell<BinaryHeap<Timer>>,
+}
+
+impl Timers {
+    pub fn start() -> io::Result<()> {
+        let alarm = time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        #[allow(deprecated, reason = "sound for an owned descriptor, and its successor is unsafe")]
+        let alarm = AsyncFd::with_interest(alarm, Interest::READABLE)?;
+        let timers = Rc::new(Timers { alarm, alarm_ns: Cell::new(u64::MAX), heap: RefCell::default() });
+        CURRENT.set(Rc::downgrade(&timers));
+        tokio::task::spawn_local(timers.run());
+        Ok(())
+    }
+
+    pub fn current() -> Rc<Timers> {
+        CURRENT.with_borrow(Weak::upgrade).expect("this must run inside fabric::tcp::block_on")
+    }
+
+    pub fn wake_at(&self, time: Time, waker: Waker) {
+        let time_ns = time.as_nanos().min(i64::MAX as u128) as u64;
+        let wait_ns = time_ns.saturating_sub(now().as_nanos() as u64);
+        let slack_ns = 1 << (wait_ns / SLACK_DIVISOR).clamp(1, SLACK_NS_MAX).ilog2();
+        // Setting the alarm to zero would switch it off.
+        let due_ns = time_ns.max(1).next_multiple_of(slack_ns);
+        self.heap.borrow_mut().push(Timer { due_ns, waker });
+        self.ring_by(due_ns);
+    }
+
+    fn ring_by(&self, due_ns: u64) {
+        if due_ns < self.alarm_ns.get() {
+            self.alarm_ns.set(due_ns);
+            let it_value = Time::from_nanos(due_ns).try_into().expect("the time fits");
+            let setting = Itimerspec { it_interval: Timespec::default(), it_value };
+            time::timerfd_settime(&self.alarm, TimerfdTimerFlags::ABSTIME, &setting).expect("a valid timer");
+        }
+    }
+
+    async fn run(self: Rc<Self>) {
+        // Setting the alarm resets it, so it never has to be read.
+        while let Ok(mut rung) = self.alarm.readable().await {
+            rung.clear_ready();
+            let now_ns = now().as_nanos() as u64;
+            // Yielding polls the sockets. So a reply that came before a timer was due is delivered before
+            // that timer's task runs, however long this thread was off the processor.
+            tokio::task::yield_now().await;
+            while let Some(timer) = self.pop_due(now_ns) {
+                timer.waker.wake();
+            }
+            self.alarm_ns.set(u64::MAX);
+            if let Some(next) = self.heap.borrow().peek() {
+                self.ring_by(next.due_ns);
+            }
+        }
+    }
+
+    fn pop_due(&self, now_ns: u64) -> Option<Timer> {
+        self.heap.borrow_mut().peek_mut().filter(|timer| timer.due_ns <= now_ns).map(PeekMut::pop)
+    }
+}
