@@ -85,8 +85,9 @@ impl TlsFiles {
     }
 }
 
+/// The cryptography behind every TLS link of the pool.
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds without cmake")]
-fn provider() -> Arc<rustls::crypto::CryptoProvider> {
+pub fn provider() -> Arc<rustls::crypto::CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 
