@@ -20,6 +20,8 @@ const RECYCLE_BYTES_MAX: usize = 128 << 10;
 struct Driver {
     port: Port,
     stream: Box<dyn Stream>,
+    /// With this many frames unanswered, verbs gather in the open frame.
+    window: usize,
     inbox: Inbox,
     outbox: VecDeque<Frame>,
     /// How much of the first frame in the outbox has been written.
@@ -28,9 +30,9 @@ struct Driver {
 }
 
 /// Runs until either side ends. Dropping the port then breaks the link, whatever the reason was.
-pub(super) async fn drive(port: Port, stream: Box<dyn Stream>) {
+pub(super) async fn drive(port: Port, stream: Box<dyn Stream>, window: usize) {
     let (inbox, outbox) = Default::default();
-    let mut driver = Driver { port, stream, inbox, outbox, written_bytes: 0, deferrals: 0 };
+    let mut driver = Driver { port, stream, window, inbox, outbox, written_bytes: 0, deferrals: 0 };
     let _ = poll_fn(|context| driver.poll(context)).await;
 }
 
@@ -44,7 +46,7 @@ impl Driver {
         loop {
             let has_frame = self.port.poll_ready(context).map_err(io::Error::other)?.is_ready();
             ready!(self.poll_send(context))?;
-            if !has_frame {
+            if !has_frame || self.port.in_flight() >= self.window {
                 return Poll::Pending;
             }
             if self.deferrals < DEFERRALS {

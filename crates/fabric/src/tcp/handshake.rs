@@ -4,13 +4,13 @@
 //! both    hello: "PPOOLBOX" | version u16 | tls u8 | pool id [16] | nonce [16]    the same in every version
 //! both    the TLS handshake, if the pool uses TLS
 //! server  HMAC-SHA256(secret, "server" | transcript)
-//! box     boot id u64 | region bytes u64 | scratch bytes u64 | lease slots u32     this is the greeting
-//!         HMAC-SHA256(secret, "box" | transcript | greeting)                       all zeros: wrong secret
+//! box     boot id u64 | region bytes u64 | scratch bytes u64 | lease slots u32 | window u16
+//!         HMAC-SHA256(secret, "box" | transcript | the line above)           all zeros: wrong secret
 //! ```
 //!
 //! The transcript is the server's hello, the box's hello, and a key exported from the TLS session, so a
 //! proof is good for one connection only. Without TLS, the frames that follow are open to whoever is on
-//! the path.
+//! the path. The window is how many frames a server should leave unanswered before it holds verbs back.
 
 use std::io;
 
@@ -27,7 +27,7 @@ use crate::{BootId, Greeting, PoolFile, wire};
 
 const MAGIC: &[u8; 8] = b"PPOOLBOX";
 const HELLO_BYTES: usize = 43;
-const GREETING_BYTES: usize = 28;
+const GREETING_BYTES: usize = 30;
 const PROOF_BYTES: usize = 32;
 
 #[derive(Debug, thiserror::Error)]
@@ -97,7 +97,7 @@ impl Connector {
         Ok(Connector { identity: Identity::new(pool), tls })
     }
 
-    pub async fn connect(&self, address: &str) -> Result<(Box<dyn Stream>, Greeting), Failure> {
+    pub async fn connect(&self, address: &str) -> Result<(Box<dyn Stream>, Greeting, u16), Failure> {
         let mut socket = TcpStream::connect(address).await?;
         // While a box on this machine is down, the kernel may pick its port for our end.
         if socket.local_addr()? == socket.peer_addr()? {
@@ -137,7 +137,7 @@ impl Connector {
             scratch_bytes: fields.get_u64_le(),
             lease_slots: fields.get_u32_le(),
         };
-        Ok((stream, greeting))
+        Ok((stream, greeting, fields.get_u16_le()))
     }
 }
 
@@ -154,7 +154,12 @@ impl Acceptor {
     }
 
     /// Succeeds only for a peer that knows the secret. The caller sets the time limit.
-    pub async fn accept(&self, mut socket: TcpStream, greeting: Greeting) -> io::Result<Box<dyn Stream>> {
+    pub async fn accept(
+        &self,
+        mut socket: TcpStream,
+        greeting: Greeting,
+        window: u16,
+    ) -> io::Result<Box<dyn Stream>> {
         let (ours, theirs) = self.identity.exchange_hellos(&mut socket).await.map_err(io::Error::other)?;
         let mut transcript = [theirs, ours].concat();
         let mut stream: Box<dyn Stream> = match &self.tls {
@@ -178,6 +183,7 @@ impl Acceptor {
         answer.put_u64_le(greeting.region_bytes);
         answer.put_u64_le(greeting.scratch_bytes);
         answer.put_u32_le(greeting.lease_slots);
+        answer.put_u16_le(window);
         answer.put_slice(hmac::sign(key, &[b"box", &transcript[..], &answer].concat()).as_ref());
         send(&mut stream, &answer).await?;
         Ok(stream)

@@ -79,9 +79,9 @@ impl Host for TcpHost {
         let (connector, address) = (self.connector.clone(), address.to_owned());
         Box::pin(async move {
             let reason = match tokio::time::timeout(CONNECT_LIMIT, connector.connect(&address)).await {
-                Ok(Ok((stream, greeting))) => {
+                Ok(Ok((stream, greeting, window))) => {
                     let (link, port) = Link::new(greeting);
-                    tokio::task::spawn_local(driver::drive(port, stream));
+                    tokio::task::spawn_local(driver::drive(port, stream, window.into()));
                     return Ok(link);
                 }
                 Ok(Err(Failure::Rejected(reason))) => return Err(ConnectError::Rejected { address, reason }),

@@ -1,0 +1,259 @@
+//! Checks a frame, and runs its verbs.
+//!
+//! One lock carries the safety argument. A frame holds it while its verbs run, and never while it waits.
+//! Nearly all frames share it, and meet only in atomic operations on words. A frame holds it alone
+//!
+//! - to change a key in the lease table. So no other connection is between the check of its pass and the
+//!   effect of its verb, which is the fencing rule. The pass is checked for every verb, because a frame
+//!   can revoke itself, and can be revoked while it waits for the disk.
+//! - to add to the overlay, or to touch a word that is in it. So a word has one home for as long as a
+//!   frame shares the lock, and a CAS is atomic whether or not its rivals come with a flush.
+
+use std::iter::Peekable;
+use std::ops::Range;
+use std::sync::RwLock;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use fabric::wire::{self, LEASE_SLOT_BYTES, PREFIX_BYTES, Refusal, SCRATCH, Verb, Verbs};
+use fabric::{BootId, Flush, Greeting, Pass};
+
+use crate::file::HEADER_BYTES;
+use crate::mapping::{self, Mapping};
+use crate::overlay::Overlay;
+use crate::syncer::{Round, Syncer};
+use crate::words;
+
+const LEASE_SLOTS: u32 = 2048;
+const SCRATCH_BYTES: usize = 2 << 20;
+const SLOT_WORDS: usize = LEASE_SLOT_BYTES as usize / 8;
+/// How much of each verb's bytes is prefetched. The processor follows on by itself.
+const PREFETCH_BYTES: usize = 256;
+/// A longer flush just syncs, without looking whether its bytes are clean.
+const FLUSH_CHECKED_BYTES_MAX: usize = 64 << 10;
+
+pub struct Memory {
+    pub greeting: Greeting,
+    mapping: Mapping,
+    scratch: Box<[AtomicU64]>,
+    overlay: RwLock<Overlay>,
+    /// Only on a disk.
+    syncer: Option<Syncer>,
+}
+
+/// A valid frame, part of the way through.
+struct Run<'a> {
+    pass: Option<Pass>,
+    verbs: Peekable<Verbs<'a>>,
+    /// The sync that must end before the next CAS, and the one that must end before the reply.
+    before_cas: Round,
+    before_reply: Round,
+}
+
+/// Whether a verb is for the scratch space, and its bytes in its space.
+#[inline]
+fn locate(verb: &Verb) -> (bool, Range<usize>) {
+    let (address, length) = verb.span();
+    let offset = (address % SCRATCH) as usize;
+    (address >= SCRATCH, offset..offset + length)
+}
+
+impl Memory {
+    pub fn new(mapping: Mapping, syncer: Option<Syncer>) -> Memory {
+        let greeting = Greeting {
+            boot: BootId(rand::random_range(1..=u64::MAX)),
+            region_bytes: size_of_val(mapping.words()) as u64 - HEADER_BYTES,
+            scratch_bytes: SCRATCH_BYTES as u64,
+            lease_slots: LEASE_SLOTS,
+        };
+        let scratch = std::iter::repeat_with(AtomicU64::default).take(SCRATCH_BYTES / 8).collect();
+        Memory { greeting, mapping, scratch, overlay: RwLock::default(), syncer }
+    }
+
+    pub fn is_on_disk(&self) -> bool {
+        self.syncer.is_some()
+    }
+
+    #[inline]
+    fn space(&self, scratch: bool) -> &[AtomicU64] {
+        if scratch { &self.scratch } else { &self.mapping.words()[HEADER_BYTES as usize / 8..] }
+    }
+
+    /// Appends the reply to `out`, or nothing if the frame is refused.
+    pub async fn serve(&self, frame: &[u8], out: &mut Vec<u8>) -> Result<(), Refusal> {
+        let (pass, verbs) = wire::open_request(frame)?;
+        let (reply_bytes, alone) = self.check(pass, verbs.clone())?;
+        let start = out.len();
+        out.reserve(PREFIX_BYTES + reply_bytes);
+        out.extend([0; PREFIX_BYTES]);
+        let run = Run { pass, verbs: verbs.peekable(), before_cas: 0, before_reply: 0 };
+        self.finish(run, alone, out).await.inspect_err(|_| out.truncate(start))?;
+        wire::seal(&mut out[start..]);
+        Ok(())
+    }
+
+    /// Returns the size of the reply, and whether the frame needs the lock for itself whatever the overlay
+    /// holds. Also prefetches, so that the frame's cache misses overlap.
+    fn check(&self, pass: Option<Pass>, verbs: Verbs) -> Result<(usize, bool), Refusal> {
+        if pass.is_some_and(|pass| pass.slot >= LEASE_SLOTS) {
+            return Err(Refusal::OutOfRange);
+        }
+        let (mut reply_bytes, mut alone) = (0, false);
+        for verb in verbs {
+            let verb = verb?;
+            let (scratch, bytes) = locate(&verb);
+            let space = self.space(scratch);
+            let misaligned = matches!(verb, Verb::Cas { .. }) && !bytes.start.is_multiple_of(8);
+            reply_bytes += verb.reply_bytes();
+            if bytes.end > size_of_val(space)
+                || misaligned
+                || (!scratch && pass.is_none())
+                || reply_bytes > wire::FRAME_BYTES_MAX
+            {
+                return Err(Refusal::OutOfRange);
+            }
+            let touched = words::covering(&bytes);
+            space[touched.clone()].iter().take(PREFETCH_BYTES / 8).step_by(8).for_each(mapping::prefetch);
+            if let Verb::Write { flush, .. } | Verb::Cas { flush, .. } = verb {
+                let first_key = touched.start.next_multiple_of(SLOT_WORDS);
+                let changes_key = first_key < touched.end.min(LEASE_SLOTS as usize * SLOT_WORDS);
+                alone |= if scratch { changes_key } else { flush == Flush::No };
+            }
+        }
+        Ok((reply_bytes, alone))
+    }
+
+    async fn finish(&self, mut run: Run<'_>, alone: bool, out: &mut Vec<u8>) -> Result<(), Refusal> {
+        loop {
+            self.lock_and_advance(&mut run, alone, out)?;
+            let Some(syncer) = &self.syncer else { return Ok(()) };
+            if run.verbs.peek().is_none() {
+                return syncer.wait(run.before_reply).await;
+            }
+            syncer.wait(std::mem::take(&mut run.before_cas)).await?;
+        }
+    }
+
+    fn lock_and_advance(&self, run: &mut Run, alone: bool, out: &mut Vec<u8>) -> Result<(), Refusal> {
+        if !alone {
+            let overlay = self.overlay.read().expect("no frame panics");
+            let overlaid = |(scratch, bytes): (bool, _)| !scratch && overlay.touches(&bytes);
+            if overlay.is_empty() || !run.verbs.clone().flatten().any(|verb| overlaid(locate(&verb))) {
+                return self.advance(run, None, out);
+            }
+        }
+        let mut overlay = self.overlay.write().expect("no frame panics");
+        if overlay.is_overfull() {
+            self.write_back(&mut overlay, &(0..self.greeting.region_bytes as usize));
+        }
+        self.advance(run, Some(&mut overlay), out)
+    }
+
+    /// Runs verbs until none is left, or a CAS has to wait for the disk.
+    fn advance(
+        &self,
+        run: &mut Run,
+        mut overlay: Option<&mut Overlay>,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Refusal> {
+        let lease = run.pass.map(|pass| (&self.scratch[pass.slot as usize * SLOT_WORDS], pass.key));
+        while let Some(&verb) = run.verbs.peek() {
+            let verb = verb?;
+            if lease.is_some_and(|(slot, key)| slot.load(Relaxed) != key) {
+                return Err(Refusal::Revoked);
+            }
+            if let (Verb::Cas { .. }, Some(syncer)) = (verb, &self.syncer)
+                && !syncer.has_ended(run.before_cas)
+            {
+                break;
+            }
+            run.verbs.next();
+            let round = self.apply(verb, overlay.as_deref_mut(), out);
+            run.before_reply = run.before_reply.max(round);
+            if let Verb::Write { .. } | Verb::Flush { .. } = verb {
+                run.before_cas = run.before_cas.max(round);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the sync that completes the verb's flush.
+    #[inline]
+    fn apply(&self, verb: Verb, overlay: Option<&mut Overlay>, out: &mut Vec<u8>) -> Round {
+        let (scratch, bytes) = locate(&verb);
+        let flushes = match verb {
+            Verb::Read { flush, .. } | Verb::Write { flush, .. } | Verb::Cas { flush, .. } => {
+                flush == Flush::Yes
+            }
+            Verb::Flush { .. } => true,
+        };
+        match overlay.filter(|_| !scratch) {
+            Some(overlay) if flushes => self.write_back(overlay, &bytes),
+            Some(overlay) => {
+                self.apply_unflushed(verb, &bytes, overlay, out);
+                return 0;
+            }
+            None => {}
+        }
+
+        let (space, syncer) = (self.space(scratch), self.syncer.as_ref().filter(|_| !scratch));
+        match verb {
+            Verb::Read { .. } => words::read(space, &bytes, out),
+            Verb::Write { bytes: new, .. } => tracked(syncer, &bytes, || {
+                words::write(space, bytes.start, new);
+                true
+            }),
+            Verb::Cas { expected, new, .. } => tracked(syncer, &bytes, || {
+                let found = words::cas(&space[bytes.start / 8], expected, new);
+                out.extend(found.to_le_bytes());
+                found == expected
+            }),
+            Verb::Flush { .. } => {}
+        }
+        match (syncer.filter(|_| flushes), verb) {
+            (None, _) => 0,
+            (Some(syncer), Verb::Flush { .. }) if bytes.len() > FLUSH_CHECKED_BYTES_MAX => {
+                syncer.round_for_all()
+            }
+            (Some(syncer), _) => syncer.round_for(&bytes),
+        }
+    }
+
+    fn apply_unflushed(&self, verb: Verb, bytes: &Range<usize>, overlay: &mut Overlay, out: &mut Vec<u8>) {
+        let region = self.space(false);
+        match verb {
+            Verb::Read { .. } => {
+                let start = out.len();
+                words::read(region, bytes, out);
+                overlay.patch(bytes, &mut out[start..]);
+            }
+            Verb::Write { bytes: new, .. } => overlay.write(region, bytes.start, new),
+            Verb::Cas { expected, new, .. } => {
+                let found = overlay.word(region, bytes.start / 8);
+                if found == expected {
+                    overlay.write(region, bytes.start, &new.to_le_bytes());
+                }
+                out.extend(found.to_le_bytes());
+            }
+            Verb::Flush { .. } => unreachable!("a flush flushes"),
+        }
+    }
+
+    /// Moves the changes to `bytes` from the overlay to the mapping.
+    fn write_back(&self, overlay: &mut Overlay, bytes: &Range<usize>) {
+        for (index, word) in overlay.take(bytes) {
+            tracked(self.syncer.as_ref(), &(index * 8..index * 8 + 8), || {
+                self.space(false)[index].store(word, Relaxed);
+                true
+            });
+        }
+    }
+}
+
+#[inline]
+fn tracked(syncer: Option<&Syncer>, bytes: &Range<usize>, change: impl FnOnce() -> bool) {
+    match syncer {
+        Some(syncer) => syncer.track(bytes, change),
+        None => _ = change(),
+    }
+}

@@ -1,0 +1,68 @@
+use std::fs;
+
+use fabric::{Flush, PoolFile, tcp};
+use membox::{Config, Error};
+
+use crate::{IN_MEMORY, ON_DISK, config, start};
+
+fn refusal(config: &Config) -> Error {
+    let before = fs::read(&config.file).ok();
+    let error = membox::start(config.clone()).err().expect("the box must not start");
+    assert!(fs::read(&config.file).ok() == before, "changed by: {error}");
+    error
+}
+
+#[test]
+fn a_box_that_cannot_start_changes_nothing() {
+    for medium in [IN_MEMORY, ON_DISK] {
+        let (directory, config) = config(medium);
+        let (running, _) = start(&config);
+        assert!(matches!(refusal(&config), Error::InUse(_)));
+        let new = Config { file: directory.path().join("new"), ..config.clone() };
+        assert!(matches!(refusal(&Config { listen: running.address(), ..new.clone() }), Error::Listen(..)));
+        assert!(matches!(refusal(&Config { size_bytes: 1 << 46, ..new.clone() }), Error::NoSpace { .. }));
+        assert!(matches!(refusal(&Config { size_bytes: 100, ..new }), Error::Size(100)));
+        drop(running);
+
+        let pool = PoolFile::generate(Vec::new());
+        assert!(matches!(refusal(&Config { pool, ..config.clone() }), Error::OtherPool(_)));
+        let mut bytes = fs::read(&config.file).unwrap();
+        for not_a_region in [&bytes[..8192], &bytes[1..], b"a letter"] {
+            fs::write(&config.file, not_a_region).unwrap();
+            assert!(matches!(refusal(&config), Error::NotARegion(_)));
+        }
+        bytes[8] = 9;
+        fs::write(&config.file, bytes).unwrap();
+        assert!(matches!(refusal(&config), Error::OtherFormat(_, 9)));
+    }
+}
+
+#[test]
+fn an_empty_or_half_created_file_becomes_a_region() {
+    let (_directory, config) = config(IN_MEMORY);
+    drop(start(&config));
+    for length_bytes in [4096, 0] {
+        fs::File::options().write(true).open(&config.file).unwrap().set_len(length_bytes).unwrap();
+        drop(start(&config));
+        assert_eq!(fs::metadata(&config.file).unwrap().len(), config.size_bytes);
+    }
+}
+
+#[test]
+fn the_last_word_of_a_sparse_or_populated_box_survives_a_restart() {
+    let (_directory, config) = config(IN_MEMORY);
+    let sparse = Config { file: config.file.with_extension("sparse"), sparse: true, ..config.clone() };
+    for config in [Config { size_bytes: 1536 << 30, ..sparse }, Config { populate: true, ..config }] {
+        let boots = [0, 1].map(|expected| {
+            let (_running, target) = start(&config);
+            tcp::block_on(async {
+                let link = target.lease(0).await;
+                assert_eq!(link.greeting().region_bytes, config.size_bytes - 4096);
+                let last = link.greeting().region_bytes - 8;
+                assert_eq!(link.cas(last, 0, 1, Flush::Yes).word().await, Ok(expected));
+                link.greeting().boot
+            })
+        });
+        assert_ne!(boots[0], boots[1]);
+    }
+}

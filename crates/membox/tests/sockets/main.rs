@@ -1,0 +1,52 @@
+//! A real box behind real sockets.
+
+mod connections;
+mod files;
+mod verbs;
+
+use std::rc::Rc;
+
+use fabric::wire::lease_address;
+use fabric::{Flush, Host, Link, Pass, PoolFile, tcp};
+use membox::{Config, Running};
+use tempfile::TempDir;
+
+/// A flush costs nothing on tmpfs. Cargo's directory is on a disk, where it syncs.
+const IN_MEMORY: &str = "/dev/shm";
+const ON_DISK: &str = env!("CARGO_TARGET_TMPDIR");
+
+fn config(medium: &str) -> (TempDir, Config) {
+    let directory = tempfile::tempdir_in(medium).unwrap();
+    let (file, listen) = (directory.path().join("region"), "127.0.0.1:0".parse().unwrap());
+    let config = Config::new(file, 4 << 20, listen, PoolFile::generate(Vec::new()));
+    (directory, Config { threads: 4, ..config })
+}
+
+/// A box, and a way to it that can be shared between threads.
+fn start(config: &Config) -> (Running, Target) {
+    let running = membox::start(config.clone()).unwrap();
+    let target = Target { address: running.address().to_string(), pool: config.pool.clone() };
+    (running, target)
+}
+
+struct Target {
+    address: String,
+    pool: PoolFile,
+}
+
+impl Target {
+    fn host(&self) -> Rc<dyn Host> {
+        tcp::host(&self.pool).unwrap()
+    }
+
+    async fn connect(&self) -> Link {
+        self.host().connect(&self.address).await.unwrap()
+    }
+
+    async fn lease(&self, slot: u32) -> Link {
+        let (link, key) = (self.connect().await, rand::random::<u64>() | 1);
+        link.write(lease_address(slot), &key.to_le_bytes(), Flush::No).await.unwrap();
+        link.present(Pass { slot, key });
+        link
+    }
+}
