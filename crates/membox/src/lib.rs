@@ -4,8 +4,6 @@
 //! straight to the mapped file, and any other waits in the `overlay`, so that killing the process loses it.
 //! On a disk the `syncer` then makes the file durable.
 
-#[cfg(feature = "full-copy")]
-mod copy;
 mod file;
 mod mapping;
 mod memory;

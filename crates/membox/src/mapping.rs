@@ -44,20 +44,6 @@ impl Mapping {
         Ok(mapping)
     }
 
-    #[cfg(feature = "full-copy")]
-    pub fn anonymous(length_bytes: usize) -> Mapping {
-        let access = ProtFlags::READ | ProtFlags::WRITE;
-        // SAFETY: the kernel chooses an address that is not in use.
-        let reserved = unsafe {
-            mm::mmap_anonymous(ptr::null_mut(), length_bytes + HUGE_PAGE_BYTES, access, MapFlags::PRIVATE)
-        };
-        let reserved = reserved.expect("memory for a copy of the region");
-        let start = reserved.map_addr(|address| address.next_multiple_of(HUGE_PAGE_BYTES));
-        let mapping = Mapping { reserved, start, length_bytes };
-        mapping.advise(0..length_bytes, libc::MADV_HUGEPAGE);
-        mapping
-    }
-
     #[inline]
     pub fn words(&self) -> &[AtomicU64] {
         // SAFETY: the range is aligned, stays mapped while `self` lives, and any bits are a valid atomic.

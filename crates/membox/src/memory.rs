@@ -28,15 +28,13 @@ const LEASE_SLOTS: u32 = 2048;
 const SCRATCH_BYTES: usize = 2 << 20;
 const SLOT_WORDS: usize = LEASE_SLOT_BYTES as usize / 8;
 /// How much of each verb's bytes is prefetched. The processor follows on by itself.
-const PREFETCH_BYTES: usize = 256;
+const PREFETCH_BYTES: usize = 2048;
 /// A longer flush just syncs, without looking whether its bytes are clean.
 const FLUSH_CHECKED_BYTES_MAX: usize = 64 << 10;
 
 pub struct Memory {
     pub greeting: Greeting,
     mapping: Mapping,
-    #[cfg(feature = "full-copy")]
-    copy: crate::copy::FullCopy,
     scratch: Box<[AtomicU64]>,
     overlay: RwLock<Overlay>,
     /// Only on a disk.
@@ -69,15 +67,7 @@ impl Memory {
             lease_slots: LEASE_SLOTS,
         };
         let scratch = std::iter::repeat_with(AtomicU64::default).take(SCRATCH_BYTES / 8).collect();
-        Memory {
-            greeting,
-            #[cfg(feature = "full-copy")]
-            copy: crate::copy::FullCopy::new(&mapping.words()[HEADER_BYTES as usize / 8..]),
-            mapping,
-            scratch,
-            overlay: RwLock::default(),
-            syncer,
-        }
+        Memory { greeting, mapping, scratch, overlay: RwLock::default(), syncer }
     }
 
     pub fn is_on_disk(&self) -> bool {
@@ -86,10 +76,6 @@ impl Memory {
 
     #[inline]
     fn space(&self, scratch: bool) -> &[AtomicU64] {
-        #[cfg(feature = "full-copy")]
-        if !scratch {
-            return self.copy.volatile.words();
-        }
         if scratch { &self.scratch } else { &self.mapping.words()[HEADER_BYTES as usize / 8..] }
     }
 
@@ -126,23 +112,12 @@ impl Memory {
             {
                 return Err(Refusal::OutOfRange);
             }
-            #[cfg(feature = "full-copy")]
-            self.copy.prefetch(bytes.start);
             let touched = words::covering(&bytes);
             space[touched.clone()].iter().take(PREFETCH_BYTES / 8).step_by(8).for_each(mapping::prefetch);
             if let Verb::Write { flush, .. } | Verb::Cas { flush, .. } = verb {
                 let first_key = touched.start.next_multiple_of(SLOT_WORDS);
                 let changes_key = first_key < touched.end.min(LEASE_SLOTS as usize * SLOT_WORDS);
-                alone |=
-                    if scratch { changes_key } else { flush == Flush::No && !cfg!(feature = "full-copy") };
-                #[cfg(feature = "full-copy")]
-                if !scratch {
-                    self.mapping.words()[HEADER_BYTES as usize / 8..][touched]
-                        .iter()
-                        .take(PREFETCH_BYTES / 8)
-                        .step_by(8)
-                        .for_each(mapping::prefetch);
-                }
+                alone |= if scratch { changes_key } else { flush == Flush::No };
             }
         }
         Ok((reply_bytes, alone))
@@ -212,10 +187,6 @@ impl Memory {
             }
             Verb::Flush { .. } => true,
         };
-        #[cfg(feature = "full-copy")]
-        if !scratch {
-            return self.apply_to_copy(verb, &bytes, flushes, out);
-        }
         match overlay.filter(|_| !scratch) {
             Some(overlay) if flushes => self.write_back(overlay, &bytes),
             Some(overlay) => {
@@ -246,28 +217,6 @@ impl Memory {
             }
             (Some(syncer), _) => syncer.round_for(&bytes),
         }
-    }
-
-    #[cfg(feature = "full-copy")]
-    fn apply_to_copy(&self, verb: Verb, bytes: &Range<usize>, flushes: bool, out: &mut Vec<u8>) -> Round {
-        let space = self.space(false);
-        match verb {
-            Verb::Read { .. } => words::read(space, bytes, out),
-            Verb::Write { bytes: new, .. } => self.copy.change(bytes, |part| {
-                words::write(space, part.start, &new[part.start - bytes.start..part.end - bytes.start])
-            }),
-            Verb::Cas { expected, new, .. } => self.copy.change(bytes, |_| {
-                out.extend(words::cas(&space[bytes.start / 8], expected, new).to_le_bytes())
-            }),
-            Verb::Flush { .. } => {}
-        }
-        if flushes && self.copy.is_dirty(bytes) {
-            tracked(self.syncer.as_ref(), bytes, || {
-                self.copy.flush(bytes, &self.mapping.words()[HEADER_BYTES as usize / 8..]);
-                true
-            });
-        }
-        self.syncer.as_ref().filter(|_| flushes).map_or(0, |syncer| syncer.round_for(bytes))
     }
 
     fn apply_unflushed(&self, verb: Verb, bytes: &Range<usize>, overlay: &mut Overlay, out: &mut Vec<u8>) {

@@ -28,8 +28,11 @@ pub fn patched(word: u64, offset: usize, bytes: &[u8]) -> u64 {
 /// Appends `bytes` of `words` to `out`.
 #[inline]
 pub fn read(words: &[AtomicU64], bytes: &Range<usize>, out: &mut Vec<u8>) {
-    let start = out.len();
-    out.extend(words[covering(bytes)].iter().flat_map(|word| word.load(Relaxed).to_le_bytes()));
+    let (start, words) = (out.len(), &words[covering(bytes)]);
+    out.resize(start + size_of_val(words), 0);
+    for (copy, word) in out[start..].as_chunks_mut().0.iter_mut().zip(words) {
+        *copy = word.load(Relaxed).to_le_bytes();
+    }
     fence(Acquire);
     if !bytes.start.is_multiple_of(8) && !bytes.is_empty() {
         out.drain(start..start + bytes.start % 8);
