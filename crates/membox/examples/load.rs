@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 
 use fabric::{Flush, Link, Pass, PoolFile, TlsFiles, tcp, wire};
 
-const SETTINGS: [(&str, u64); 9] = [
+const SETTINGS: [(&str, u64); 10] = [
     ("mib", 4096),
     ("populate", 1),
+    ("busy_poll", 1),
     ("tls", 0),
     ("threads", 3),
     ("clients", 4),
@@ -81,6 +82,7 @@ fn main() {
     let mut config =
         membox::Config::new(&file, settings["mib"] << 20, ([127, 0, 0, 1], 0).into(), pool.clone());
     (config.threads, config.populate) = (settings["threads"] as usize, settings["populate"] != 0);
+    config.busy_poll = settings["busy_poll"] != 0;
     let began = Instant::now();
     let running = membox::start(config).unwrap();
     let (start_up, address) = (began.elapsed(), running.address().to_string());

@@ -7,6 +7,7 @@
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::time::Duration;
 
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
@@ -18,6 +19,8 @@ pub const FORMAT: u64 = 1;
 pub const HEADER_BYTES: u64 = 4096;
 const MAGIC: &[u8; 8] = b"PPOOLREG";
 const SIZE_BYTES_MAX: u64 = 1 << 46;
+const LOCK_TRIES: u32 = 100;
+const LOCK_PAUSE: Duration = Duration::from_millis(10);
 
 pub struct RegionFile {
     pub file: File,
@@ -33,10 +36,7 @@ impl RegionFile {
         let existed = path.symlink_metadata().is_ok();
         let file = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path);
         let opening = Opening { config, file: file.map_err(|error| Error::File(path.clone(), error))? };
-        opening.file.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => Error::InUse(path.clone()),
-            TryLockError::Error(error) => opening.failed(error),
-        })?;
+        opening.lock()?;
 
         let metadata = opening.file.metadata().map_err(|error| opening.failed(error))?;
         if !metadata.is_file() {
@@ -64,6 +64,18 @@ fn is_valid_size(size_bytes: u64) -> bool {
 impl Opening<'_> {
     fn failed(&self, error: impl Into<io::Error>) -> Error {
         Error::File(self.config.file.clone(), error.into())
+    }
+
+    /// The kernel can release a killed box's lock a moment after it has reported the death.
+    fn lock(&self) -> Result<(), Error> {
+        for _ in 0..LOCK_TRIES {
+            match self.file.try_lock() {
+                Ok(()) => return Ok(()),
+                Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_PAUSE),
+                Err(TryLockError::Error(error)) => return Err(self.failed(error)),
+            }
+        }
+        Err(Error::InUse(self.config.file.clone()))
     }
 
     fn create(&self) -> Result<(Mapping, bool), Error> {

@@ -10,6 +10,9 @@ mod memory;
 mod network;
 mod overlay;
 mod syncer;
+#[cfg(test)]
+mod tests;
+mod vigil;
 mod words;
 
 use std::io;
@@ -38,11 +41,22 @@ pub struct Config {
     pub sparse: bool,
     /// Map every page before serving, as huge pages where the kernel can.
     pub populate: bool,
+    /// Poll between requests that follow each other closely, while the machine has idle cores.
+    pub busy_poll: bool,
 }
 
 impl Config {
     pub fn new(file: impl Into<PathBuf>, size_bytes: u64, listen: SocketAddr, pool: PoolFile) -> Config {
-        Config { file: file.into(), size_bytes, listen, threads: 2, pool, sparse: false, populate: false }
+        Config {
+            file: file.into(),
+            size_bytes,
+            listen,
+            threads: 2,
+            pool,
+            sparse: false,
+            populate: false,
+            busy_poll: true,
+        }
     }
 }
 
@@ -107,7 +121,7 @@ pub fn start(config: Config) -> Result<Running, Error> {
     let (report, fatal) = mpsc::channel();
     let syncer = on_disk.then(|| Syncer::start(move || file.sync_data(), report.clone()));
     let memory = Arc::new(Memory::new(mapping, syncer.transpose().map_err(Error::Thread)?));
-    let network = Network::start(listener, acceptor, memory, config.threads).map_err(Error::Thread)?;
+    let network = Network::start(listener, acceptor, memory, &config).map_err(Error::Thread)?;
     tracing::info!(%address, file = %config.file.display(), on_disk, "the box is serving");
     Ok(Running { address, fatal, _network: network, _report: report })
 }

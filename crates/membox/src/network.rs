@@ -18,7 +18,9 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
+use crate::Config;
 use crate::memory::Memory;
+use crate::vigil::Vigil;
 
 /// All servers reconnect at once when a box restarts.
 const BACKLOG: i32 = 4096;
@@ -70,17 +72,21 @@ impl Network {
         listener: TcpListener,
         acceptor: Acceptor,
         memory: Arc<Memory>,
-        threads: usize,
+        config: &Config,
     ) -> io::Result<Network> {
         let acceptor = Arc::new(acceptor);
         let (stop, stopped) = oneshot::channel();
         let mut network = Network { stop: Some(stop), threads: Vec::new() };
         let mut doors = Vec::new();
-        for index in 0..threads.max(1) {
+        for index in 0..config.threads.max(1) {
             let (sockets, arrivals) = mpsc::channel(HANDSHAKES_MAX);
             doors.push(Door { sockets, load: Load::default() });
-            let worker =
-                Worker { acceptor: acceptor.clone(), memory: memory.clone(), spare: RefCell::default() };
+            let worker = Worker {
+                acceptor: acceptor.clone(),
+                memory: memory.clone(),
+                spare: RefCell::default(),
+                vigil: Vigil::new(config.busy_poll),
+            };
             network.spawn(format!("box-{index}"), async move || Rc::new(worker).run(arrivals).await)?;
         }
         network.spawn("box-accept".into(), async move || {
@@ -127,10 +133,13 @@ struct Worker {
     memory: Arc<Memory>,
     /// Buffers for replies. A connection has one only while it is being answered.
     spare: RefCell<Vec<Vec<u8>>>,
+    vigil: Vigil,
 }
 
 impl Worker {
     async fn run(self: Rc<Self>, mut arrivals: mpsc::Receiver<(TcpStream, Load)>) {
+        let worker = self.clone();
+        tokio::task::spawn_local(async move { worker.vigil.keep().await });
         let mut handshakes = VecDeque::new();
         while let Some((socket, load)) = arrivals.recv().await {
             let (place, displaced) = oneshot::channel::<()>();
@@ -178,6 +187,7 @@ impl Worker {
                 }
             }
             send(&mut stream, &mut out).await?;
+            self.vigil.note_reply();
             let mut spare = self.spare.borrow_mut();
             spare.truncate(SPARE_BUFFERS_MAX - 1);
             spare.push(out);

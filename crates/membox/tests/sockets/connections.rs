@@ -129,3 +129,64 @@ fn tls_carries_verbs_and_checks_the_certificate() {
     let tls = Some(TlsFiles::generate(&directory.path().join("theirs"), &[]).unwrap());
     assert!(rejection(&PoolFile { tls, ..plain }, &target.address).contains("certificate"));
 }
+
+#[test]
+fn timers_never_wake_early() {
+    let pool = PoolFile::generate(Vec::new());
+    tcp::block_on(async {
+        let host = tcp::host(&pool).unwrap();
+        // Later timers are set first, so each has to move the alarm forward.
+        host.wake_at(Duration::MAX, std::task::Waker::noop().clone());
+        let sleepers = (0..200).rev().map(|index| {
+            let host = host.clone();
+            tokio::task::spawn_local(async move {
+                let due =
+                    if index == 0 { Duration::ZERO } else { host.now() + Duration::from_micros(index * 37) };
+                woken_at(&*host, due).await;
+                assert!(host.now() >= due);
+            })
+        });
+        futures::future::try_join_all(sleepers).await.unwrap();
+        let at = std::time::Instant::now() + Duration::from_micros(300);
+        tcp::sleep_until(at).await;
+        assert!(std::time::Instant::now() >= at);
+    });
+}
+
+/// Ends at the task's next wake, whatever the time.
+async fn woken_at(host: &dyn fabric::Host, due: Duration) {
+    let mut armed = false;
+    std::future::poll_fn(|context| {
+        if std::mem::replace(&mut armed, true) {
+            return std::task::Poll::Ready(());
+        }
+        host.wake_at(due, context.waker().clone());
+        std::task::Poll::Pending
+    })
+    .await
+}
+
+#[test]
+fn a_stalled_thread_sees_replies_before_timeouts() {
+    let (_directory, config) = config(IN_MEMORY);
+    // With one worker, a later connection's answer proves that ours has been sent.
+    let (_running, target) = start(&membox::Config { threads: 1, ..config });
+    tcp::block_on(async {
+        let (host, link) = (target.host(), target.lease(0).await);
+        let write = link.write(0, b"answered", Flush::Yes);
+        while link.waiting_since().is_none() && write.peek().is_none() {
+            tokio::task::yield_now().await;
+        }
+        let waiter = tokio::task::spawn_local(async move {
+            let mut timer = std::pin::pin!(woken_at(&*host, host.now()));
+            assert!(futures::poll!(timer.as_mut()).is_pending());
+            // The thread stalls, and meanwhile the timer fires and the reply arrives.
+            let bystander =
+                async || while target.lease(1).await.read(0, 8, Flush::No).await.unwrap() != "answered" {};
+            std::thread::scope(|scope| scope.spawn(|| tcp::block_on(bystander())).join().unwrap());
+            futures::pending!();
+            write.peek().is_some()
+        });
+        assert!(waiter.await.unwrap());
+    });
+}
