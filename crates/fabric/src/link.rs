@@ -302,11 +302,11 @@ impl Port {
         if let Some(reason) = state.broken {
             return Poll::Ready(Err(reason));
         }
-        if state.open.is_some() || !state.sealed.is_empty() {
-            return Poll::Ready(Ok(()));
+        // Also when there is a frame: a driver that cannot send it yet must still hear of the link's end.
+        if !state.driver.as_ref().is_some_and(|driver| driver.will_wake(context.waker())) {
+            state.driver = Some(context.waker().clone());
         }
-        state.driver = Some(context.waker().clone());
-        Poll::Pending
+        if state.open.is_some() || !state.sealed.is_empty() { Poll::Ready(Ok(())) } else { Poll::Pending }
     }
 
     /// The next frame to send. The later this is called, the more it carries.

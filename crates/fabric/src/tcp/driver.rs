@@ -83,3 +83,27 @@ impl Driver {
         Pin::new(&mut *self.stream).poll_flush(context)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::io::AsyncReadExt;
+
+    use crate::{BootId, Flush, Greeting, Link};
+
+    #[test]
+    fn dropping_a_link_ends_a_driver_that_is_stuck_behind_a_frozen_box() {
+        crate::tcp::block_on(async {
+            let greeting = Greeting { boot: BootId(1), region_bytes: 0, scratch_bytes: 0, lease_slots: 0 };
+            let ((link, port), (near, mut far)) = (Link::new(greeting), tokio::io::duplex(16));
+            let driver = tokio::task::spawn_local(super::drive(port, Box::new(near), 2));
+            link.write(0, &[0; 100], Flush::Yes);
+            far.read_u8().await.unwrap();
+            link.write(0, &[0; 100], Flush::Yes);
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            drop(link);
+            tokio::time::timeout(Duration::from_secs(10), driver).await.unwrap().unwrap();
+        });
+    }
+}
