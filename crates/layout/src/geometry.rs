@@ -1,0 +1,165 @@
+//! Where things are: which bucket a key belongs to, and how a region is divided.
+
+use serde::{Deserialize, Serialize};
+use siphasher::sip128::SipHasher13;
+
+use crate::{Label, PARTS_MAX, SLOT_BYTES};
+
+/// The shape of a pool, fixed when it is formatted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Geometry {
+    /// Keys the hash of user-chosen keys, so that nobody can aim at one bucket.
+    pub hash_key: [u64; 2],
+    /// Keys every checksum, and tells this pool's bytes from another's.
+    pub seed: u64,
+    pub partitions: u32,
+    pub buckets_per_partition: u32,
+    /// How many arrays of slots, and so replicas, each box has room for.
+    pub arrays: u32,
+    /// A power of two, from 1 KiB to 8 MiB.
+    pub segment_bytes: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Bucket {
+    pub partition: u32,
+    pub index: u32,
+}
+
+/// Tells the keys of one bucket apart. It is independent of the bits that chose the bucket.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Fingerprint(pub u64);
+
+impl Bucket {
+    pub fn to_word(self) -> u64 {
+        u64::from(self.partition) << 32 | u64::from(self.index)
+    }
+
+    pub fn from_word(word: u64) -> Bucket {
+        Bucket { partition: (word >> 32) as u32, index: word as u32 }
+    }
+}
+
+/// The part of a key that chooses its bucket: what is between the first `{` and the next `}`, if that is
+/// not empty, and otherwise the whole key. This is Redis Cluster's rule.
+pub fn tag(key: &[u8]) -> &[u8] {
+    let Some(open) = key.iter().position(|&byte| byte == b'{') else { return key };
+    match key[open + 1..].iter().position(|&byte| byte == b'}') {
+        Some(length) if length > 0 => &key[open + 1..][..length],
+        _ => key,
+    }
+}
+
+impl Geometry {
+    #[inline]
+    fn hash(&self, bytes: &[u8]) -> (u64, u64) {
+        SipHasher13::new_with_keys(self.hash_key[0], self.hash_key[1]).hash(bytes).as_u64()
+    }
+
+    #[inline]
+    pub fn locate(&self, key: &[u8]) -> (Bucket, Fingerprint) {
+        let tag = tag(key);
+        let (place, fingerprint) = self.hash(tag);
+        let scale = |half: u64, range: u32| ((half * u64::from(range)) >> 32) as u32;
+        let bucket = Bucket {
+            partition: scale(place >> 32, self.partitions),
+            index: scale(place & 0xffff_ffff, self.buckets_per_partition),
+        };
+        (bucket, if tag.len() == key.len() { Fingerprint(fingerprint) } else { self.fingerprint(key) })
+    }
+
+    pub fn fingerprint(&self, key: &[u8]) -> Fingerprint {
+        Fingerprint(self.hash(key).1)
+    }
+
+    pub fn contains(&self, bucket: Bucket) -> bool {
+        bucket.partition < self.partitions && bucket.index < self.buckets_per_partition
+    }
+
+    /// Longer values are stored in parts, so that no allocation needs a large hole.
+    pub fn part_bytes(&self) -> usize {
+        (self.segment_bytes as usize / 4).min(32 << 10)
+    }
+
+    pub fn value_bytes_max(&self) -> usize {
+        self.part_bytes() * PARTS_MAX
+    }
+
+    /// The most entries in one bucket's directory. With one part beside it, it fits in a segment.
+    pub fn entries_max(&self) -> usize {
+        (self.segment_bytes as usize / 128).min(1024)
+    }
+
+    pub fn array_bytes(&self) -> u64 {
+        u64::from(self.buckets_per_partition) * SLOT_BYTES as u64
+    }
+
+    /// The room for one segment's list of holes.
+    pub fn holes_bytes(&self) -> usize {
+        (self.segment_bytes as usize / 128).clamp(128, 16 << 10)
+    }
+
+    /// How a region of this size is divided, if there is room for a heap.
+    pub fn plan(&self, region_bytes: u64) -> Option<Plan> {
+        let aligned = |address: u64| address.next_multiple_of(4096);
+        let array_table = Label::end(region_bytes);
+        let arrays = aligned(array_table + u64::from(self.arrays) * 8);
+        let segment_table = aligned(arrays + u64::from(self.arrays) * self.array_bytes());
+        let room = region_bytes.min(crate::slot::ADDRESS_LIMIT).checked_sub(segment_table + 4096)?;
+        let segments = room / (u64::from(self.segment_bytes) + 8 + self.holes_bytes() as u64);
+        let holes = segment_table + segments * 8;
+        let heap = aligned(holes + segments * self.holes_bytes() as u64);
+        let segments = u32::try_from(segments).ok().filter(|&segments| segments >= 16)?;
+        Some(Plan { geometry: *self, array_table, arrays, segment_table, holes, heap, segments })
+    }
+}
+
+/// The addresses on one box.
+#[derive(Clone, Copy, Debug)]
+pub struct Plan {
+    pub geometry: Geometry,
+    /// A word for each array: zero if it is free, otherwise its partition plus one.
+    pub array_table: u64,
+    arrays: u64,
+    /// A [`Segment`](crate::Segment) word for each segment.
+    pub segment_table: u64,
+    holes: u64,
+    heap: u64,
+    pub segments: u32,
+}
+
+impl Plan {
+    #[inline]
+    pub fn slot(&self, array: u32, index: u32) -> u64 {
+        self.arrays + u64::from(array) * self.geometry.array_bytes() + u64::from(index) * SLOT_BYTES as u64
+    }
+
+    pub fn array_word(&self, array: u32) -> u64 {
+        self.array_table + u64::from(array) * 8
+    }
+
+    pub fn segment_word(&self, segment: u32) -> u64 {
+        self.segment_table + u64::from(segment) * 8
+    }
+
+    pub fn holes(&self, segment: u32) -> u64 {
+        self.holes + u64::from(segment) * self.geometry.holes_bytes() as u64
+    }
+
+    pub fn segment_start(&self, segment: u32) -> u64 {
+        self.heap + u64::from(segment) * u64::from(self.geometry.segment_bytes)
+    }
+
+    /// The segment that holds all of these bytes, and their offset in it.
+    #[inline]
+    pub fn segment_of(&self, extent: crate::Extent) -> Option<(u32, u32)> {
+        let size = self.geometry.segment_bytes;
+        let within_heap = extent.address.checked_sub(self.heap)?;
+        let (segment, offset) = (within_heap >> size.trailing_zeros(), within_heap as u32 & (size - 1));
+        (segment < u64::from(self.segments) && extent.bytes <= size - offset).then_some((segment as u32, offset))
+    }
+
+    pub fn capacity_bytes(&self) -> u64 {
+        u64::from(self.segments) * u64::from(self.geometry.segment_bytes)
+    }
+}

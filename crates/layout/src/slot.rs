@@ -1,0 +1,191 @@
+//! A bucket's slot on one replica: the head, which is the truth, and a hint that saves reading the record.
+//!
+//! ```text
+//! head, folded    1 | view 8 | seq 20 | check 35                        an empty bucket needs no record
+//! head, pointer   0 | address / 8: 39 | size class 8 | external | expires | check 14
+//! hint            view 16 | seq 44 | flags 4,   subject 64,   checksum of the bucket, the head and the hint
+//! ```
+//!
+//! A hint is believed only if its checksum matches the head beside it. Head words repeat when space is
+//! reused, so a swap never publishes a head that the hint it found would vouch for.
+
+use crate::{Bucket, Fingerprint, Geometry, Header, Rank, View, bits, checksum_words};
+
+pub const SLOT_BYTES: usize = 32;
+pub(crate) const ADDRESS_LIMIT: u64 = 8 << 39;
+
+/// A run of bytes in a box's heap. Both fields are multiples of 8.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Extent {
+    pub address: u64,
+    pub bytes: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Head {
+    /// No keys, no trail, and no promise above the view.
+    Folded(Rank),
+    Record {
+        extent: Extent,
+        /// The directory points outside the record, so a sweep must read it.
+        external: bool,
+        /// Some key has a deadline.
+        expires: bool,
+    },
+}
+
+/// Sizes rise by 8 bytes up to 256, and then by 16 steps to each doubling.
+fn size_class(bytes: u32) -> u64 {
+    let units = u64::from(bytes.div_ceil(8));
+    let shift = (u64::BITS - units.leading_zeros()).saturating_sub(5);
+    u64::from(shift) * 16 + units.div_ceil(1 << shift)
+}
+
+fn class_bytes(class: u64) -> u32 {
+    let shift = (class / 16).saturating_sub(1);
+    (((class - shift * 16) << shift) * 8) as u32
+}
+
+impl Head {
+    /// The room that a record of this size takes.
+    pub fn round_up(bytes: usize) -> u32 {
+        class_bytes(size_class(bytes as u32))
+    }
+
+    pub fn can_fold(rank: Rank) -> bool {
+        rank.view.0 < 1 << 8 && rank.seq < 1 << 20
+    }
+
+    pub fn to_word(self, geometry: &Geometry) -> u64 {
+        match self {
+            Head::Folded(rank) => {
+                assert!(Head::can_fold(rank));
+                checked(1 << 28 | u64::from(rank.view.0) << 20 | rank.seq, 35, geometry)
+            }
+            Head::Record { extent, external, expires } => {
+                let flags = u64::from(external) << 1 | u64::from(expires);
+                checked((extent.address / 8) << 10 | size_class(extent.bytes) << 2 | flags, 14, geometry)
+            }
+        }
+    }
+
+    /// A zero word is damage, not an empty bucket.
+    #[inline]
+    pub fn from_word(word: u64, geometry: &Geometry) -> Option<Head> {
+        if word >> 63 == 1 {
+            let rank = Rank { view: View(bits(word, 55, 8) as u32), seq: bits(word, 35, 20) };
+            return (checked(word >> 35, 35, geometry) == word).then_some(Head::Folded(rank));
+        }
+        let extent = Extent { address: bits(word, 24, 39) * 8, bytes: class_bytes(bits(word, 16, 8)) };
+        let head = Head::Record { extent, external: bits(word, 15, 1) == 1, expires: bits(word, 14, 1) == 1 };
+        (word != 0 && checked(word >> 14, 14, geometry) == word).then_some(head)
+    }
+}
+
+#[inline]
+fn checked(payload: u64, check_bits: u32, geometry: &Geometry) -> u64 {
+    payload << check_bits | bits(checksum_words(geometry.seed, [payload]), 0, check_bits)
+}
+
+/// What most steps need to know of a replica's state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    pub rank: Rank,
+    pub promised: View,
+    /// The key written last, if there is any key.
+    pub subject: Option<Fingerprint>,
+    /// The bucket holds keys besides the subject.
+    pub neighbours: bool,
+    /// This state's step began, as far as the subject goes, with a plain put.
+    pub blind: bool,
+    pub has_trail: bool,
+}
+
+impl Summary {
+    pub fn of(header: &Header) -> Summary {
+        let state = &header.state;
+        let subject = state.entries.first().map(|entry| entry.fingerprint);
+        Summary {
+            rank: state.rank,
+            promised: header.promised,
+            subject,
+            neighbours: state.entries.iter().any(|entry| Some(entry.fingerprint) != subject),
+            blind: state.blind,
+            has_trail: !state.trail.marks.is_empty(),
+        }
+    }
+
+    /// False if the key is certainly absent.
+    pub fn may_hold(&self, fingerprint: Fingerprint) -> bool {
+        self.neighbours || self.subject == Some(fingerprint)
+    }
+}
+
+/// The four words of a slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Slot {
+    pub head: u64,
+    pub hint: [u64; 3],
+}
+
+impl Slot {
+    /// What every slot of a new array holds.
+    pub fn initial(geometry: &Geometry) -> Slot {
+        Slot { head: Head::Folded(Rank::default()).to_word(geometry), hint: [0; 3] }
+    }
+
+    #[inline]
+    pub fn from_bytes(bytes: &[u8]) -> Slot {
+        let word = |index: usize| u64::from_le_bytes(bytes.as_chunks().0[index]);
+        Slot { head: word(0), hint: [word(1), word(2), word(3)] }
+    }
+
+    pub fn to_bytes(self) -> Vec<u8> {
+        [self.head, self.hint[0], self.hint[1], self.hint[2]].map(u64::to_le_bytes).concat()
+    }
+
+    /// The hint for `head`, unless the summary is one of the rare ones that do not fit.
+    pub fn hint_for(geometry: &Geometry, bucket: Bucket, head: u64, summary: &Summary) -> Option<[u64; 3]> {
+        let Rank { view, seq } = summary.rank;
+        if summary.promised != view || view.0 >= 1 << 16 || seq >= 1 << 44 {
+            return None;
+        }
+        let flags = [summary.subject.is_some(), summary.neighbours, summary.blind, summary.has_trail];
+        let flags = flags.into_iter().fold(0, |flags, flag| flags << 1 | u64::from(flag));
+        let (fields, subject) = (u64::from(view.0) << 48 | seq << 4 | flags, summary.subject.unwrap_or_default().0);
+        Some([fields, subject, checksum_words(geometry.seed, [bucket.to_word(), head, fields, subject])])
+    }
+
+    /// What the slot alone tells. `None` means that the record must be read, or that the head is damaged.
+    #[inline]
+    pub fn summary(&self, geometry: &Geometry, bucket: Bucket) -> Option<Summary> {
+        if self.head >> 63 == 1 {
+            let Head::Folded(rank) = Head::from_word(self.head, geometry)? else { return None };
+            return Some(Summary { rank, promised: rank.view, ..Summary::default() });
+        }
+        let [fields, subject, sum] = self.hint;
+        let view = View(bits(fields, 48, 16) as u32);
+        (sum == checksum_words(geometry.seed, [bucket.to_word(), self.head, fields, subject])).then(|| Summary {
+            rank: Rank { view, seq: bits(fields, 4, 44) },
+            promised: view,
+            subject: (bits(fields, 3, 1) == 1).then_some(Fingerprint(subject)),
+            neighbours: bits(fields, 2, 1) == 1,
+            blind: bits(fields, 1, 1) == 1,
+            has_trail: bits(fields, 0, 1) == 1,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn size_classes_waste_at_most_a_sixteenth() {
+        for bytes in 1..=256 << 10 {
+            let room = Head::round_up(bytes) as usize;
+            assert!(room >= bytes && room - bytes <= 8 + bytes / 16, "{bytes} takes {room}");
+            assert!(size_class(room as u32) < 256 && Head::round_up(room) as usize == room);
+        }
+    }
+}
