@@ -156,7 +156,8 @@ impl Plan {
         let size = self.geometry.segment_bytes;
         let within_heap = extent.address.checked_sub(self.heap)?;
         let (segment, offset) = (within_heap >> size.trailing_zeros(), within_heap as u32 & (size - 1));
-        (segment < u64::from(self.segments) && extent.bytes <= size - offset).then_some((segment as u32, offset))
+        (segment < u64::from(self.segments) && extent.bytes <= size - offset)
+            .then_some((segment as u32, offset))
     }
 
     pub fn capacity_bytes(&self) -> u64 {

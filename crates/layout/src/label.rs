@@ -1,7 +1,7 @@
 //! The start of a region: whose box this is, its vote on the map, and the stamps that expose an old disk.
 //!
 //! ```text
-//! 0       pointer: "ppool" 5 | format version 2 | which copy of the label is current 1
+//! 0       pointer: "ppool" 5 | format version and its complement 2 | which copy of the label is current 1
 //! 1024    a stamp for each box of the pool
 //! 4096    two copies of the label
 //! ```
@@ -12,10 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{BoxId, Map, Term, bits, checksum, checksum_words};
 
-pub const FORMAT_VERSION: u16 = 1;
+pub const FORMAT_VERSION: u8 = 1;
 /// The address of the stamps.
 pub const STAMPS: u64 = 1024;
-const MAGIC: u64 = u64::from_le_bytes(*b"ppool\0\0\0");
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
@@ -33,7 +32,7 @@ pub enum LabelError {
     Empty,
     Damaged,
     /// Formatted by a release with this other format.
-    Format(u16),
+    Format(u8),
 }
 
 impl Label {
@@ -51,16 +50,28 @@ impl Label {
         4096 + 2 * Label::room_bytes(region_bytes)
     }
 
+    /// Every field is redundant, so that no flipped bit names the stale copy or another format.
     pub fn pointer_to(copy: bool) -> u64 {
-        u64::from(copy) << 56 | u64::from(FORMAT_VERSION) << 40 | MAGIC
+        u64::from_le_bytes([
+            b'p',
+            b'p',
+            b'o',
+            b'o',
+            b'l',
+            FORMAT_VERSION,
+            !FORMAT_VERSION,
+            if copy { 0xf0 } else { 0x0f },
+        ])
     }
 
-    /// Which copy `pointer` names. The top byte repeats nothing, so its other bits must be zero.
     pub fn copy_named(pointer: u64) -> Result<bool, LabelError> {
-        match (bits(pointer, 0, 40), bits(pointer, 40, 16) as u16, pointer >> 56) {
-            (0, 0, 0) => Err(LabelError::Empty),
-            (MAGIC, FORMAT_VERSION, copy @ (0 | 1)) => Ok(copy == 1),
-            (MAGIC, other, 0 | 1) => Err(LabelError::Format(other)),
+        match pointer.to_le_bytes() {
+            _ if pointer == 0 => Err(LabelError::Empty),
+            _ if pointer == Label::pointer_to(false) => Ok(false),
+            _ if pointer == Label::pointer_to(true) => Ok(true),
+            [b'p', b'p', b'o', b'o', b'l', other, check, _] if other == !check && other != FORMAT_VERSION => {
+                Err(LabelError::Format(other))
+            }
             _ => Err(LabelError::Damaged),
         }
     }

@@ -80,13 +80,16 @@ impl Map {
 
     /// The replicas on a box, each with its partition.
     pub fn replicas_on(&self, box_id: BoxId) -> impl Iterator<Item = (u32, &Replica)> {
-        let all = (0..).zip(&self.partitions).flat_map(|(index, partition)| partition.iter().map(move |one| (index, one)));
+        let all = (0..)
+            .zip(&self.partitions)
+            .flat_map(|(index, partition)| partition.iter().map(move |one| (index, one)));
         all.filter(move |(_, replica)| replica.box_id == box_id)
     }
 
     /// Whether the boxes that `agree` are a majority of the members, and of the former members.
     pub fn is_quorum(&self, agree: impl Fn(BoxId) -> bool) -> bool {
-        let majority = |boxes: &[BoxId]| boxes.iter().filter(|&&box_id| agree(box_id)).count() > boxes.len() / 2;
+        let majority =
+            |boxes: &[BoxId]| boxes.iter().filter(|&&box_id| agree(box_id)).count() > boxes.len() / 2;
         majority(&self.former) && majority(&self.members().map(|(box_id, _)| box_id).collect::<Vec<_>>())
     }
 

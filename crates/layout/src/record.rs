@@ -175,7 +175,9 @@ impl Header {
         out.put_u8(state.blind.into());
         out.put_u32_le(state.trail.made_at_s);
         for mark in &state.trail.marks {
-            [mark.rank.view.0.into(), mark.rank.seq, mark.author].into_iter().for_each(|word| out.put_u64_le(word));
+            [mark.rank.view.0.into(), mark.rank.seq, mark.author]
+                .into_iter()
+                .for_each(|word| out.put_u64_le(word));
         }
         for entry in &state.entries {
             let deadline = entry.expires_at_ms.map_or(0, Entry::clamp_deadline);

@@ -50,10 +50,17 @@ pub struct Hole {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Segment {
     /// On the shelf. `free_bytes` includes holes too small to be listed; `largest_bytes` is rounded down.
-    Ready { tier: Tier, free_bytes: u32, largest_bytes: u32, checksum: u32 },
+    Ready {
+        tier: Tier,
+        free_bytes: u32,
+        largest_bytes: u32,
+        checksum: u32,
+    },
     Held(Pass),
     /// Waiting for a sweep. The nonce tells one closing from the next.
-    Closed { nonce: u32 },
+    Closed {
+        nonce: u32,
+    },
 }
 
 impl Segment {
@@ -64,11 +71,20 @@ impl Segment {
         let free_bytes = holes.iter().map(|hole| hole.bytes).sum();
         let mut list = Vec::new();
         if free_bytes < geometry.segment_bytes {
-            let words = holes.iter().map(|hole| u64::from(hole.offset) << 32 | u64::from(hole.bytes)).chain([0]);
+            let words =
+                holes.iter().map(|hole| u64::from(hole.offset) << 32 | u64::from(hole.bytes)).chain([0]);
             list.extend(words.take(geometry.holes_bytes() / 8).flat_map(u64::to_le_bytes));
         }
         let largest_bytes = coarse_bytes(coarse_class(largest.bytes));
-        (Segment::Ready { tier, free_bytes, largest_bytes, checksum: list_checksum(geometry, segment, &list) }, list)
+        (
+            Segment::Ready {
+                tier,
+                free_bytes,
+                largest_bytes,
+                checksum: list_checksum(geometry, segment, &list),
+            },
+            list,
+        )
     }
 
     /// The holes of a ready segment, given the room for its list.
@@ -79,7 +95,8 @@ impl Segment {
             return (checksum == list_checksum(geometry, segment, &[])).then(|| vec![whole]);
         }
         let listed = words(room).take_while(|&word| word != 0);
-        let holes: Vec<_> = listed.map(|word| Hole { offset: (word >> 32) as u32, bytes: word as u32 }).collect();
+        let holes: Vec<_> =
+            listed.map(|word| Hole { offset: (word >> 32) as u32, bytes: word as u32 }).collect();
         let list = &room[..room.len().min((holes.len() + 1) * 8)];
         (checksum == list_checksum(geometry, segment, list)).then_some(holes)
     }

@@ -152,7 +152,8 @@ impl Slot {
         }
         let flags = [summary.subject.is_some(), summary.neighbours, summary.blind, summary.has_trail];
         let flags = flags.into_iter().fold(0, |flags, flag| flags << 1 | u64::from(flag));
-        let (fields, subject) = (u64::from(view.0) << 48 | seq << 4 | flags, summary.subject.unwrap_or_default().0);
+        let (fields, subject) =
+            (u64::from(view.0) << 48 | seq << 4 | flags, summary.subject.unwrap_or_default().0);
         Some([fields, subject, checksum_words(geometry.seed, [bucket.to_word(), head, fields, subject])])
     }
 
@@ -165,13 +166,15 @@ impl Slot {
         }
         let [fields, subject, sum] = self.hint;
         let view = View(bits(fields, 48, 16) as u32);
-        (sum == checksum_words(geometry.seed, [bucket.to_word(), self.head, fields, subject])).then(|| Summary {
-            rank: Rank { view, seq: bits(fields, 4, 44) },
-            promised: view,
-            subject: (bits(fields, 3, 1) == 1).then_some(Fingerprint(subject)),
-            neighbours: bits(fields, 2, 1) == 1,
-            blind: bits(fields, 1, 1) == 1,
-            has_trail: bits(fields, 0, 1) == 1,
+        (sum == checksum_words(geometry.seed, [bucket.to_word(), self.head, fields, subject])).then(|| {
+            Summary {
+                rank: Rank { view, seq: bits(fields, 4, 44) },
+                promised: view,
+                subject: (bits(fields, 3, 1) == 1).then_some(Fingerprint(subject)),
+                neighbours: bits(fields, 2, 1) == 1,
+                blind: bits(fields, 1, 1) == 1,
+                has_trail: bits(fields, 0, 1) == 1,
+            }
         })
     }
 }

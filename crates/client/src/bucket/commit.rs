@@ -1,0 +1,103 @@
+//! Committing a state by copying it to the followers, and the promise that begins a view change.
+
+use std::cell::Cell;
+
+use layout::{Rank, State, Tier, View};
+
+use super::quorum;
+use super::step::{Fault, Step};
+
+impl Step {
+    #[inline]
+    pub fn is_committed(&self, rank: Rank) -> bool {
+        quorum::is_committed(self.bucket, &self.heard(), rank)
+    }
+
+    /// Copies a state that is durable on its arbiter to both followers. `committed` runs as soon as one
+    /// has it; the other copy goes on in the background of that call.
+    pub async fn commit(&self, state: &State, committed: impl FnOnce()) -> Result<(), Fault> {
+        let committed = Cell::new(Some(committed));
+        let copy = async |follower| {
+            self.copy(follower, state).await?;
+            committed.take().into_iter().for_each(|committed| committed());
+            Ok(())
+        };
+        let [first, second] = quorum::followers(self.bucket, state.rank.view);
+        match futures::join!(copy(first), copy(second)) {
+            (Err(fault @ Fault::NoSpace { .. }), Err(_)) | (Err(_), Err(fault)) => Err(fault),
+            _ => Ok(()),
+        }
+    }
+
+    /// Ends well once `follower` holds `state`, or a later state of its view.
+    pub async fn copy(&self, follower: usize, state: &State) -> Result<(), Fault> {
+        let source = quorum::arbiter(self.bucket, state.rank.view);
+        // Every lost race raises the follower, so this ends.
+        loop {
+            if !self.is_willing(follower) {
+                return Err(Fault::Silent);
+            }
+            if self.heard()[follower].is_none() {
+                self.ask(follower);
+            }
+            self.hear(&[follower]).await;
+            let held = self.heard()[follower].ok_or(Fault::Silent)?;
+            if quorum::proves(held.rank, state.rank) {
+                return Ok(());
+            }
+            if !quorum::takes(&held, state.rank) {
+                return Err(Fault::Raced);
+            }
+            let head = self.slot(follower).head;
+            self.prepare(follower, state, source).await?;
+            if self.slot(follower).head == head {
+                let mut swap = self.swap(follower, (state.rank.view, state), Tier::Settle, |_| false)?;
+                if self.conclude(&mut swap).await? {
+                    return Ok(());
+                }
+            }
+        }
+    }
+
+    /// Gives the author of an uncommitted state a round trip to commit it, which is nearly always enough.
+    pub(super) async fn await_commit(&self, rank: Rank) -> bool {
+        let followers = quorum::followers(self.bucket, rank.view);
+        for look_again in [false, true] {
+            if look_again && !self.is_committed(rank) {
+                self.ask_willing(followers);
+            }
+            while !self.is_committed(rank) && self.hear_one(&followers).await {}
+        }
+        self.is_committed(rank)
+    }
+
+    /// Sees to it that the state at `rank`, which `holder` has, is committed.
+    pub(super) async fn settle(&self, holder: usize, rank: Rank) -> Result<(), Fault> {
+        if self.await_commit(rank).await {
+            return Ok(());
+        }
+        let record = self.record(holder, true).await?;
+        if record.header.state.rank != rank {
+            return Err(Fault::Raced);
+        }
+        Box::pin(self.commit(&record.header.state, || ())).await
+    }
+
+    /// Has one of the followers of `view` that were heard promise to take nothing older, or finds that one
+    /// has. What was heard from it is then the last that it took from older views.
+    pub(super) async fn promise(&self, view: View) -> Result<(), Fault> {
+        let heard = self.heard();
+        let followers =
+            quorum::followers(self.bucket, view).into_iter().filter_map(|it| Some((it, heard[it]?)));
+        let merit =
+            |&(follower, summary): &(usize, layout::Summary)| (summary.promised, self.is_willing(follower));
+        let (follower, summary) = followers.max_by_key(merit).ok_or(Fault::Silent)?;
+        if summary.promised == view {
+            return Ok(());
+        }
+        assert!(summary.promised < view, "a promise is never lowered");
+        let record = self.record(follower, false).await?;
+        let mut swap = self.swap(follower, (view, &record.header.state), Tier::Settle, |_| false)?;
+        if self.conclude(&mut swap).await? { Ok(()) } else { Err(Fault::Raced) }
+    }
+}

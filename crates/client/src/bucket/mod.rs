@@ -1,0 +1,31 @@
+//! The bucket protocol: viewstamped replication whose primary is a passive box.
+//!
+//! Any server that comes by lends the bucket a processor. One replica, the **arbiter** of the current
+//! view, orders the writes: a state exists once a CAS has put it there. It is **committed** once a
+//! **follower** durably holds it, or a later state of the same view.
+//!
+//! Why a committed state is never lost: it is on two replicas, and a read or a view change hears two. A
+//! view change first makes one of its two promise to take nothing from older views, and then swaps the
+//! other, so nothing can commit behind its back. Why a state that was read stays read: only committed
+//! states are returned, and every head is flushed by whoever reads it.
+//!
+//! - [`quorum`]: those rules, as pure functions.
+//! - `step`, `swap`: one attempt's view of the three replicas, and the one way to change a replica.
+//! - `read`, `write`: a get and a batch of writes. `commit`: copies and view changes. `doubt`: a write
+//!   whose fate is not known. `retry`: what to do between steps.
+
+mod commit;
+mod doubt;
+mod lane;
+pub mod quorum;
+mod read;
+mod retry;
+mod step;
+mod swap;
+mod write;
+
+pub(crate) use lane::Lanes;
+pub(crate) use read::get;
+pub use retry::Retry;
+pub use step::{Fault, Record, Seat, Step};
+pub use swap::Swap;

@@ -1,0 +1,81 @@
+//! A get: hear two replicas, take the higher state, and return it if it is committed.
+//!
+//! It never chases a writer. However hot the key, it costs one round trip for the slots, one for the record
+//! unless that is cached, and one more if the key is not the last one written in its bucket.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use fabric::Time;
+use layout::{Entry, Fingerprint};
+use smallvec::SmallVec;
+
+use super::retry::Retry;
+use super::step::{Fault, Step};
+use crate::node::Node;
+use crate::update::assemble;
+use crate::{Error, Item};
+
+/// `Ok(None)` if the answer must first be written: the state is uncommitted, or the key is past its deadline.
+pub async fn get(node: &Rc<Node>, key: &[u8], deadline: Time) -> Result<Option<Option<Item>>, Error> {
+    let (bucket, fingerprint) = node.geometry.locate(key);
+    let mut retry = Retry::new(node, bucket, deadline);
+    loop {
+        let step = retry.step();
+        match step.get(key, fingerprint).await {
+            Ok(answer) => return Ok(answer),
+            Err(fault) => Box::pin(retry.after(step, fault)).await?,
+        }
+    }
+}
+
+impl Step {
+    async fn get(&self, key: &[u8], fingerprint: Fingerprint) -> Result<Option<Option<Item>>, Fault> {
+        self.hear_quorum(2).await?;
+        let (holder, top) = self.top().ok_or(Fault::Silent)?;
+        if !self.is_committed(top.rank) && !Box::pin(self.await_commit(top.rank)).await {
+            return Ok(None);
+        }
+        if !top.may_hold(fingerprint) {
+            return Ok(Some(None));
+        }
+        let (entry, value) = match self.node.cache.value(self.cache_key(top.rank), fingerprint) {
+            Some(cached) => {
+                self.node.stats().cache_hits += 1;
+                cached
+            }
+            None => {
+                let record = self.record(holder, top.subject == Some(fingerprint)).await?;
+                let state = &record.header.state;
+                let parts: SmallVec<[Entry; 1]> = state.parts(fingerprint).copied().collect();
+                let Some(&entry) = parts.first() else { return Ok(Some(None)) };
+                let inline = record.inline(&entry).filter(|_| parts.len() == 1);
+                let value = match inline.and_then(|bytes| entry.open(self.geometry(), bytes, Some(key))) {
+                    // A copy, so that the caller does not keep a whole reply alive.
+                    Some(blob) => Bytes::copy_from_slice(&blob.value),
+                    None => {
+                        Box::pin(self.fetch(holder, &parts, Some(key))).await?;
+                        assemble(&self.blobs.borrow(), parts.iter())
+                    }
+                };
+                self.node.cache.remember(self.cache_key(top.rank), (entry, value.clone()), None);
+                (entry, value)
+            }
+        };
+        // Expiry is a write, or a server with a slower clock would see the key come back.
+        if entry.expires_at_ms.is_some() && entry.is_expired(self.node.host.unix_ms()) {
+            return Ok(None);
+        }
+        Ok(Some(Some(Item { value, version: entry.version, expires_at_ms: entry.expires_at_ms })))
+    }
+
+    #[inline]
+    pub(super) fn cache_key(&self, rank: layout::Rank) -> crate::cache::Key {
+        let replicas = &self.era.map.partitions[self.bucket.partition as usize];
+        crate::cache::Key {
+            bucket: self.bucket,
+            rank,
+            since: replicas.iter().map(|it| it.since).max().unwrap_or(0),
+        }
+    }
+}

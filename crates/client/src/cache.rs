@@ -1,0 +1,86 @@
+//! Values of committed states, by bucket. An entry is used only when a quorum has just shown its rank, so
+//! the cache saves a round trip and can never make an answer stale.
+
+use std::cell::{Cell, RefCell};
+
+use bytes::Bytes;
+use foldhash::fast::FixedState;
+use layout::{Bucket, Entry, Fingerprint, Rank, Slot};
+use quick_cache::Weighter;
+use quick_cache::unsync::DefaultLifecycle;
+
+/// Names one committed state.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Key {
+    pub bucket: Bucket,
+    pub rank: Rank,
+    /// A pool that has lost more than it promises to survive may use a rank twice, but not under one map.
+    pub since: u32,
+}
+
+/// The arbiter's slot after this server's own write. In a later era its address may have been reused.
+#[derive(Clone, Copy)]
+pub struct OwnSlot {
+    pub era: u64,
+    pub slot: Slot,
+}
+
+struct Cached {
+    key: Key,
+    entry: Entry,
+    value: Bytes,
+    own: Option<OwnSlot>,
+}
+
+#[derive(Clone)]
+struct BySize;
+
+impl Weighter<Bucket, Cached> for BySize {
+    fn weight(&self, _: &Bucket, cached: &Cached) -> u64 {
+        (2 * size_of::<Cached>() + cached.value.len()) as u64
+    }
+}
+
+type Entries = quick_cache::unsync::Cache<Bucket, Cached, BySize, FixedState>;
+
+pub struct Cache {
+    entries: RefCell<Entries>,
+    /// Out of 256: how often this server's last write of a bucket was still the latest at its next.
+    undisturbed: Cell<u32>,
+}
+
+impl Cache {
+    pub fn new(bytes: usize) -> Cache {
+        let entries = Entries::with(bytes as u64, BySize, FixedState::default(), DefaultLifecycle::default());
+        Cache { entries: RefCell::new(entries), undisturbed: Cell::new(256) }
+    }
+
+    #[inline]
+    pub fn value(&self, key: Key, fingerprint: Fingerprint) -> Option<(Entry, Bytes)> {
+        let entries = self.entries.borrow();
+        let cached =
+            entries.get(&key.bucket).filter(|it| it.key == key && it.entry.fingerprint == fingerprint)?;
+        Some((cached.entry, cached.value.clone()))
+    }
+
+    #[inline]
+    pub fn remember(&self, key: Key, (entry, value): (Entry, Bytes), own: Option<OwnSlot>) {
+        self.entries.borrow_mut().insert(key.bucket, Cached { key, entry, value, own });
+    }
+
+    /// The rank and slot that this server's last write left, if they are from this era.
+    pub fn own(&self, bucket: Bucket, era: u64) -> Option<(Rank, Slot)> {
+        let entries = self.entries.borrow();
+        let cached = entries.peek(&bucket)?;
+        cached.own.filter(|own| own.era == era).map(|own| (cached.key.rank, own.slot))
+    }
+
+    /// Whether swapping without looking first has lately been likely to win.
+    pub fn guessing_pays(&self) -> bool {
+        self.undisturbed.get() > 192
+    }
+
+    pub fn note_guess(&self, right: bool) {
+        self.undisturbed.set(self.undisturbed.get() * 15 / 16 + if right { 16 } else { 0 });
+    }
+}

@@ -1,0 +1,328 @@
+//! The space that a lease holds, and how it gets more from the shelf without asking meta.
+//!
+//! Space is allocated in the same breath as the swap that names it is queued. So once a segment's holes
+//! are forgotten, the CAS that gives it back follows every swap that names it.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use fabric::{Broken, Flush, Ticket, Time};
+use layout::{Extent, Hole, Segment, Tier};
+
+use super::Lease;
+use crate::node::Node;
+
+/// A refill aims to last about this long, which bounds both the refills a second and the space held idle.
+const REFILL_PERIOD: Duration = Duration::from_millis(20);
+const TAKEN_AT_ONCE_MAX: usize = 32;
+
+/// The space that a swap needs.
+#[derive(Clone, Copy, Debug)]
+pub struct Demand {
+    pub largest_bytes: u32,
+    pub total_bytes: u64,
+    pub tier: Tier,
+}
+
+/// Space that later writes must leave for a copy that is yet to be made.
+pub struct Earmark(Rc<Lease>, u64);
+
+impl Drop for Earmark {
+    fn drop(&mut self) {
+        self.0.heap.borrow_mut().earmarked_bytes -= self.1;
+    }
+}
+
+/// The shelf was searched in vain for a hole of this size.
+#[derive(Clone, Copy)]
+struct Drought {
+    largest_bytes: u32,
+    since: Time,
+    searched_at: Time,
+}
+
+#[derive(Default)]
+struct Pile {
+    /// By size and then address, for best fit.
+    holes: BTreeSet<(u32, u64)>,
+    /// Each with the number of the refill that took it.
+    segments: Vec<(u32, u64)>,
+    drought: Option<Drought>,
+}
+
+#[derive(Default)]
+pub(super) struct Heap {
+    piles: [Pile; 3],
+    earmarked_bytes: u64,
+    /// How much to hold, and how much of that can be used before the next refill is due.
+    target_bytes: u64,
+    budget_bytes: i64,
+    largest_recent_bytes: u32,
+    refills: u64,
+    refilled_at: Time,
+    refilling: bool,
+    used_at: Time,
+}
+
+impl Heap {
+    /// The bytes in holes that allocations of this size can fill, counted no further than `enough`.
+    fn usable_bytes(&self, largest_bytes: u32, tier: Tier, enough: u64) -> u64 {
+        let mut usable = 0;
+        for pile in &self.piles[..=tier as usize] {
+            for &(bytes, _) in pile.holes.iter().rev().take_while(|&&(bytes, _)| bytes >= largest_bytes) {
+                usable += u64::from(bytes - bytes % largest_bytes.max(1));
+                if usable >= enough {
+                    return usable;
+                }
+            }
+        }
+        usable
+    }
+
+    fn has_room(&self, demand: Demand) -> bool {
+        let needed = demand.total_bytes + self.earmarked_bytes;
+        self.usable_bytes(demand.largest_bytes, demand.tier, needed) >= needed
+    }
+
+    fn drought(&self, demand: Demand) -> Option<Drought> {
+        self.piles[demand.tier as usize]
+            .drought
+            .filter(|drought| drought.largest_bytes <= demand.largest_bytes)
+    }
+}
+
+impl Lease {
+    /// Sets space aside, or starts looking for it and returns `None`.
+    pub(crate) fn earmark(self: &Rc<Lease>, node: &Rc<Node>, demand: Demand) -> Option<Earmark> {
+        if !self.heap.borrow().has_room(demand) {
+            self.start_refill(node, demand);
+            return None;
+        }
+        self.heap.borrow_mut().earmarked_bytes += demand.total_bytes;
+        Some(Earmark(self.clone(), demand.total_bytes))
+    }
+
+    pub(crate) fn allocate(self: &Rc<Lease>, node: &Rc<Node>, bytes: u32, tier: Tier) -> Option<Extent> {
+        let mut heap = self.heap.borrow_mut();
+        let address = heap.piles[..=tier as usize].iter_mut().find_map(|pile| {
+            let hole @ (room, address) = *pile.holes.range((bytes, 0)..).next()?;
+            pile.holes.remove(&hole);
+            if room > bytes {
+                pile.holes.insert((room - bytes, address + u64::from(bytes)));
+            }
+            Some(address)
+        })?;
+        heap.used_at = node.pulse_at.get();
+        heap.largest_recent_bytes = heap.largest_recent_bytes.max(bytes);
+        heap.budget_bytes -= i64::from(bytes);
+        if heap.budget_bytes < 0 && !heap.refilling {
+            let ahead = Demand { largest_bytes: heap.largest_recent_bytes, total_bytes: 0, tier: Tier::Put };
+            drop(heap);
+            self.start_refill(node, ahead);
+        }
+        Some(Extent { address, bytes })
+    }
+
+    /// Waits, outside any step, until another attempt is worth making. False if the box has no such space.
+    pub(crate) async fn await_space(
+        self: &Rc<Lease>,
+        node: &Rc<Node>,
+        demand: Demand,
+        deadline: Time,
+    ) -> bool {
+        loop {
+            let (now, drought) = (node.host.now(), self.heap.borrow().drought(demand));
+            if self.heap.borrow().has_room(demand) || self.link.broken().is_some() || now >= deadline {
+                return true;
+            }
+            self.start_refill(node, demand);
+            let patience = node.config.space_patience;
+            if !self.heap.borrow().refilling
+                && drought.is_some_and(|it| it.searched_at - it.since >= patience)
+            {
+                return false;
+            }
+            self.nudge_by(deadline.min(now + node.config.tick * 8));
+            node.host.timeout(node.config.tick * 16, self.refilled.next()).await;
+            if self.lateness().is_some() {
+                return true;
+            }
+        }
+    }
+
+    fn start_refill(self: &Rc<Lease>, node: &Rc<Node>, demand: Demand) {
+        let (mut heap, now) = (self.heap.borrow_mut(), node.host.now());
+        let rest = |it: Drought| {
+            ((it.searched_at - it.since) / 8).clamp(node.config.tick * 4, node.config.tick * 50)
+        };
+        if heap.refilling || heap.drought(demand).is_some_and(|it| now < it.searched_at + rest(it)) {
+            return;
+        }
+        heap.refilling = true;
+        let (lease, node) = (self.clone(), node.clone());
+        node.host.clone().spawn(Box::pin(async move {
+            // A broken link has ended the lease, and its segments with it.
+            let _ = lease.refill(&node, demand).await;
+            lease.heap.borrow_mut().refilling = false;
+            lease.refilled.raise();
+        }));
+    }
+
+    async fn refill(&self, node: &Node, demand: Demand) -> Result<(), Broken> {
+        let (target_bytes, stale) = self.retarget(node.host.now());
+        self.give_back(Tier::Put, |refill| refill < stale);
+        let needed = demand.total_bytes + self.heap.borrow().earmarked_bytes;
+        for &tier in &Tier::ALL[..=demand.tier as usize] {
+            // The reserves are taken only as far as they are needed.
+            let wanted = if tier == Tier::Put { needed + target_bytes } else { needed };
+            self.search(node, Demand { total_bytes: wanted, tier, ..demand }).await?;
+        }
+        let (mut heap, now) = (self.heap.borrow_mut(), node.host.now());
+        let usable = heap.usable_bytes(demand.largest_bytes, demand.tier, u64::MAX);
+        heap.budget_bytes = usable.saturating_sub(target_bytes / 2).max(usable / 2) as i64;
+        (heap.refilled_at, heap.used_at) = (now, now);
+        let since = heap.drought(demand).map_or(now, |drought| drought.since);
+        let drought = &mut heap.piles[demand.tier as usize].drought;
+        if usable < needed.max(1) {
+            *drought = Some(Drought { largest_bytes: demand.largest_bytes, since, searched_at: now });
+        } else {
+            drought.take_if(|drought| drought.largest_bytes <= demand.largest_bytes);
+        }
+        Ok(())
+    }
+
+    /// Fits the target to the rate of writing. Returns it, and the first refill whose segments are kept.
+    fn retarget(&self, now: Time) -> (u64, u64) {
+        let mut heap = self.heap.borrow_mut();
+        let target = match now.saturating_sub(heap.refilled_at) {
+            lasted if lasted < REFILL_PERIOD / 2 => heap.target_bytes * 2,
+            lasted if lasted > REFILL_PERIOD * 2 => heap.target_bytes / 2,
+            _ => heap.target_bytes,
+        };
+        let least = u64::from(self.plan.geometry.segment_bytes / 4);
+        heap.target_bytes = target.min(self.plan.capacity_bytes() / 1024).max(least);
+        heap.largest_recent_bytes /= 2;
+        heap.refills += 1;
+        (heap.target_bytes, heap.refills.saturating_sub(2))
+    }
+
+    /// Takes segments of one tier until the demand is met or the whole table has been seen.
+    async fn search(&self, node: &Node, demand: Demand) -> Result<(), Broken> {
+        let lacking = || {
+            let usable =
+                self.heap.borrow().usable_bytes(demand.largest_bytes, demand.tier, demand.total_bytes);
+            demand.total_bytes.saturating_sub(usable)
+        };
+        let segments = self.plan.segments;
+        let (mut first, mut unseen, mut window) =
+            ((node.host.random() % u64::from(segments)) as u32, segments, 256);
+        while unseen > 0 && lacking() > 0 {
+            let count = window.min(unseen).min(segments - first);
+            let table = self.link.read(self.plan.segment_word(first), count as usize * 8, Flush::No).await?;
+            let mut offers: Vec<_> =
+                (first..).zip(layout::words(&table)).filter(|&(_, word)| suits(word, demand)).collect();
+            offers.sort_by_key(|&(_, word)| Segment::from_word(word).free_bytes());
+            while !offers.is_empty() && lacking() > 0 {
+                let (mut lacking, mut takings) = (lacking(), Vec::new());
+                while let Some((segment, word)) =
+                    offers.pop_if(|_| lacking > 0 && takings.len() < TAKEN_AT_ONCE_MAX)
+                {
+                    lacking = lacking.saturating_sub(Segment::from_word(word).free_bytes());
+                    takings.push((segment, word, self.take(segment, word)));
+                }
+                for (segment, word, (taken, list)) in takings {
+                    if taken.word().await? == word {
+                        self.hold(segment, Segment::from_word(word), &list.await?, demand.tier);
+                    }
+                }
+            }
+            (first, unseen, window) =
+                ((first + count) % segments, unseen - count, (window * 4).min(16 << 10));
+        }
+        Ok(())
+    }
+
+    /// The CAS is flushed, or a power loss would offer the holes again with live records in them.
+    fn take(&self, segment: u32, word: u64) -> (Ticket, Ticket) {
+        let geometry = &self.plan.geometry;
+        let whole = Segment::from_word(word).free_bytes() == u64::from(geometry.segment_bytes);
+        let taken = self.link.cas(
+            self.plan.segment_word(segment),
+            word,
+            Segment::Held(self.pass).to_word(),
+            Flush::Yes,
+        );
+        (
+            taken,
+            self.link.read(
+                self.plan.holes(segment),
+                if whole { 0 } else { geometry.holes_bytes() },
+                Flush::No,
+            ),
+        )
+    }
+
+    fn hold(&self, segment: u32, ready: Segment, list: &[u8], tier: Tier) {
+        let mut heap = self.heap.borrow_mut();
+        let (refill, start) = (heap.refills, self.plan.segment_start(segment));
+        let pile = &mut heap.piles[tier as usize];
+        pile.segments.push((segment, refill));
+        // A list that its word does not vouch for offers nothing. The next sweep writes a new one.
+        let holes = ready.holes(&self.plan.geometry, segment, list).unwrap_or_default();
+        pile.holes.extend(holes.iter().map(|hole| (hole.bytes, start + u64::from(hole.offset))));
+    }
+
+    /// Puts what is left of some segments back on the shelf, so that nothing is lost while meta is down.
+    fn give_back(&self, tier: Tier, stale: impl Fn(u64) -> bool) {
+        let (plan, mut heap) = (&self.plan, self.heap.borrow_mut());
+        let pile = &mut heap.piles[tier as usize];
+        for (segment, refill) in pile.segments.extract_if(.., |&mut (_, refill)| stale(refill)) {
+            let within = plan.segment_start(segment)..plan.segment_start(segment + 1);
+            let left = pile.holes.extract_if(.., |(_, address)| within.contains(address));
+            let mut holes: Vec<_> = left
+                .map(|(bytes, address)| Hole { offset: (address - within.start) as u32, bytes })
+                .collect();
+            let (mut word, list) = Segment::shelve(&plan.geometry, segment, tier, &mut holes);
+            if word.free_bytes() < u64::from(plan.geometry.segment_bytes / 16) {
+                word = Segment::Closed { nonce: self.pass.key.wrapping_add(refill) as u32 };
+            } else {
+                self.link.write(plan.holes(segment), &list, Flush::Yes);
+            }
+            self.link.cas(
+                plan.segment_word(segment),
+                Segment::Held(self.pass).to_word(),
+                word.to_word(),
+                Flush::Yes,
+            );
+        }
+    }
+
+    pub(crate) fn release_if_idle(&self, node: &Node, now: Time) {
+        let heap = self.heap.borrow();
+        if heap.refilling
+            || heap.earmarked_bytes > 0
+            || heap.piles.iter().all(|pile| pile.segments.is_empty())
+        {
+            return;
+        }
+        // Others may be waiting for the reserves, which are small.
+        let (idle, held) = (now.saturating_sub(heap.used_at), now.saturating_sub(heap.refilled_at));
+        drop(heap);
+        if idle > node.config.release_after {
+            self.release();
+        } else if held > node.config.space_patience / 8 {
+            self.give_back(Tier::Delete, |_| true);
+            self.give_back(Tier::Settle, |_| true);
+        }
+    }
+
+    pub(crate) fn release(&self) {
+        Tier::ALL.into_iter().for_each(|tier| self.give_back(tier, |_| true));
+    }
+}
+
+fn suits(word: u64, demand: Demand) -> bool {
+    matches!(Segment::from_word(word), Segment::Ready { tier, largest_bytes, .. }
+        if tier == demand.tier && largest_bytes >= demand.largest_bytes)
+}

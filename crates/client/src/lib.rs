@@ -1,0 +1,25 @@
+//! A compute server: the whole data path of a pool, as a library.
+//!
+//! [`Server`] is the API. Below it, [`bucket`] is the protocol that keeps three replicas of one bucket in
+//! agreement, and [`lease`] is what a server holds on each box. Those two are public for meta and the
+//! mender; applications need neither.
+
+pub mod bucket;
+mod cache;
+mod call;
+mod config;
+mod error;
+pub mod lease;
+mod node;
+mod pulse;
+mod scan;
+mod server;
+mod signal;
+mod update;
+
+pub use config::{Config, Stats};
+pub use error::Error;
+pub use fabric::ConnectError;
+pub use layout::{Version, tag};
+pub use server::{Condition, Increment, Item, KEY_BYTES_MAX, Server, TAG_KEYS_MAX, VALUE_BYTES_MAX};
+pub use update::Update;

@@ -1,0 +1,69 @@
+//! Walking the buckets in order.
+
+use bytes::Bytes;
+use layout::{Bucket, Entry};
+
+use crate::bucket::{Fault, Step};
+use crate::{Error, Server};
+
+const SLOTS_PER_PAGE_MAX: u32 = 8192;
+const BUCKETS_PER_PAGE_MAX: usize = 512;
+
+impl Server {
+    /// One page of keys, and the cursor of the next. Start with 0, and stop when 0 comes back.
+    ///
+    /// A scan sees each key that is present throughout, once. `count` is a hint, and a page may be empty.
+    pub async fn scan(&self, cursor: u64, count: usize) -> Result<(u64, Vec<Bytes>), Error> {
+        let geometry = &self.node.geometry;
+        let first = Bucket::from_word(cursor);
+        if !geometry.contains(first) {
+            return Ok((0, Vec::new()));
+        }
+        let (_admission, deadline) = (self.node.admit()?, self.deadline());
+        let mut end = geometry.buckets_per_partition.min(first.index + SLOTS_PER_PAGE_MAX);
+        let mut occupied =
+            self.persist(first, deadline, async |step| occupied(step, geometry, end).await).await?;
+        if let Some(next) = occupied.get(count.clamp(1, BUCKETS_PER_PAGE_MAX)) {
+            end = next.index;
+            occupied.retain(|bucket| bucket.index < end);
+        }
+        let unix_ms = self.unix_ms();
+        let pages = occupied
+            .iter()
+            .map(|&bucket| self.persist(bucket, deadline, async |step| keys(step, unix_ms).await));
+        let keys = futures::future::try_join_all(pages).await?.concat();
+        let next = match Bucket::from_word(cursor) {
+            Bucket { partition, .. } if end < geometry.buckets_per_partition => {
+                Bucket { partition, index: end }
+            }
+            Bucket { partition, .. } => Bucket { partition: (partition + 1) % geometry.partitions, index: 0 },
+        };
+        Ok((next.to_word(), keys))
+    }
+}
+
+/// The buckets from the step's up to `end` that are not empty on both of two replicas.
+async fn occupied(step: &Step, geometry: &layout::Geometry, end: u32) -> Result<Vec<Bucket>, Fault> {
+    let buckets = (step.bucket.index..end).map(|index| Bucket { index, ..step.bucket });
+    let mut willing = (0..3).filter(|&replica| step.is_willing(replica));
+    let mut ask = || step.ask_slots(willing.next().ok_or(Fault::Silent)?, buckets.len() as u32);
+    let (first, second) = (ask()?, ask()?);
+    let arrays = [first.await?, second.await?];
+    let is_occupied = |bucket: &Bucket| {
+        let offset = (bucket.index - step.bucket.index) as usize;
+        let mut summaries = arrays.iter().map(|array| array[offset].summary(geometry, *bucket));
+        summaries.any(|summary| summary.is_none_or(|summary| summary.subject.is_some()))
+    };
+    Ok(buckets.filter(is_occupied).collect())
+}
+
+/// A key that is present throughout is in the higher of any two states, committed or not.
+async fn keys(step: &Step, unix_ms: u64) -> Result<Vec<Bytes>, Fault> {
+    step.hear_quorum(2).await?;
+    let (holder, _) = step.top().ok_or(Fault::Silent)?;
+    let record = step.record(holder, true).await?;
+    let listed = |entry: &&Entry| entry.part == 0 && !entry.is_expired(unix_ms);
+    let entries: Vec<Entry> = record.header.state.entries.iter().filter(listed).copied().collect();
+    step.fetch(holder, &entries, None).await?;
+    Ok(entries.iter().filter_map(|entry| Some(Bytes::copy_from_slice(&step.blob(entry)?.key))).collect())
+}
