@@ -20,7 +20,7 @@ pub struct Geometry {
     pub segment_bytes: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Bucket {
     pub partition: u32,
     pub index: u32,
@@ -114,11 +114,21 @@ impl Geometry {
     }
 }
 
+/// Zero for a free array. Otherwise its partition plus one, three times: damage must not free an array.
+pub fn array_word(partition: Option<u32>) -> u64 {
+    partition.map_or(0, |partition| u64::from(partition + 1) * (1 << 40 | 1 << 20 | 1))
+}
+
+pub fn array_owner(word: u64) -> Option<u32> {
+    let [a, b, c] = [0, 20, 40].map(|start| crate::bits(word, start, 20) as u32);
+    (a & b | b & c | a & c).checked_sub(1)
+}
+
 /// The addresses on one box.
 #[derive(Clone, Copy, Debug)]
 pub struct Plan {
     pub geometry: Geometry,
-    /// A word for each array: zero if it is free, otherwise its partition plus one.
+    /// An [`array_word`] for each array.
     pub array_table: u64,
     arrays: u64,
     /// A [`Segment`](crate::Segment) word for each segment.

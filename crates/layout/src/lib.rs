@@ -10,7 +10,7 @@ mod scratch;
 mod segment;
 mod slot;
 
-pub use geometry::{Bucket, Fingerprint, Geometry, Plan, tag};
+pub use geometry::{Bucket, Fingerprint, Geometry, Plan, array_owner, array_word, tag};
 pub use label::{FORMAT_VERSION, Label, LabelError, STAMPS, Stamp, seal, unseal};
 pub use map::{BOXES_MAX, BoxId, Map, Member, Partition, Replica, Status, Term};
 pub use record::{Blob, Entry, Header, Mark, PARTS_MAX, Parsed, Rank, State, Trail, Version, View};

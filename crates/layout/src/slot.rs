@@ -52,6 +52,12 @@ impl Head {
         class_bytes(size_class(bytes as u32))
     }
 
+    /// Whether a word has the form of a folded head, sound or not.
+    #[inline]
+    pub fn is_folded(word: u64) -> bool {
+        word >> 63 == 1
+    }
+
     pub fn can_fold(rank: Rank) -> bool {
         rank.view.0 < 1 << 8 && rank.seq < 1 << 20
     }
@@ -72,7 +78,7 @@ impl Head {
     /// A zero word is damage, not an empty bucket.
     #[inline]
     pub fn from_word(word: u64, geometry: &Geometry) -> Option<Head> {
-        if word >> 63 == 1 {
+        if Head::is_folded(word) {
             let rank = Rank { view: View(bits(word, 55, 8) as u32), seq: bits(word, 35, 20) };
             return (checked(word >> 35, 35, geometry) == word).then_some(Head::Folded(rank));
         }
@@ -160,7 +166,7 @@ impl Slot {
     /// What the slot alone tells. `None` means that the record must be read, or that the head is damaged.
     #[inline]
     pub fn summary(&self, geometry: &Geometry, bucket: Bucket) -> Option<Summary> {
-        if self.head >> 63 == 1 {
+        if Head::is_folded(self.head) {
             let Head::Folded(rank) = Head::from_word(self.head, geometry)? else { return None };
             return Some(Summary { rank, promised: rank.view, ..Summary::default() });
         }

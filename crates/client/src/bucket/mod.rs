@@ -28,4 +28,4 @@ pub(crate) use lane::Lanes;
 pub(crate) use read::get;
 pub use retry::Retry;
 pub use step::{Fault, Record, Seat, Step};
-pub use swap::Swap;
+pub use swap::{Swap, folds};

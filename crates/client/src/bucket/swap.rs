@@ -30,7 +30,8 @@ impl Swap {
     }
 }
 
-fn folds(promised: View, state: &State) -> bool {
+/// Whether a replica keeps this state in its head alone.
+pub fn folds(promised: View, state: &State) -> bool {
     // A folded head has no room for a promise, and forgetting one would let a deposed view commit.
     let bare = state.entries.is_empty() && state.trail.marks.is_empty();
     bare && promised == state.rank.view && Head::can_fold(state.rank)

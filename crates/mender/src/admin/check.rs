@@ -1,0 +1,175 @@
+//! Walking a whole pool, which may be in use, without changing it.
+
+use std::rc::Rc;
+
+use client::Server;
+use client::bucket::{Fault, Step};
+use client::lease::Lease;
+use fabric::{Flush, Host};
+use futures::{StreamExt, stream};
+use layout::{Bucket, Entry, Scratch, Segment};
+use meta::sweep;
+use serde::Serialize;
+
+use super::{Error, PATIENCE};
+use crate::level::hear_all;
+use crate::scrub::{Depth, deserves_visit, read_run, seat_active};
+
+const PROBLEMS_LISTED_MAX: usize = 20;
+const BUCKETS_IN_FLIGHT_MAX: usize = 256;
+const MARKS_MAX: usize = 32 << 20;
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct CheckReport {
+    pub keys: u64,
+    pub live_bytes: u64,
+    /// Heads, headers and values that fail their checksum, and shelved holes with live records in them.
+    pub damaged: u64,
+    /// Buckets in which two replicas hold different states of the same rank.
+    pub disagreements: u64,
+    /// Buckets in which a replica is behind. That is normal for a moment, and the scrub makes it good.
+    pub lagging: u64,
+    /// Unreachable, and still not free after a whole sweep.
+    pub leaked_bytes: u64,
+    pub unreachable_boxes: u32,
+    pub problems: Vec<String>,
+}
+
+impl CheckReport {
+    pub fn is_sound(&self) -> bool {
+        self.damaged == 0 && self.disagreements == 0 && self.leaked_bytes == 0 && self.unreachable_boxes == 0
+    }
+
+    fn add(&mut self, other: CheckReport) {
+        self.keys += other.keys;
+        self.live_bytes += other.live_bytes;
+        self.damaged += other.damaged;
+        self.disagreements += other.disagreements;
+        self.lagging += other.lagging;
+        self.leaked_bytes += other.leaked_bytes;
+        self.unreachable_boxes += other.unreachable_boxes;
+        self.problems.extend(other.problems);
+        self.problems.truncate(PROBLEMS_LISTED_MAX);
+    }
+}
+
+pub async fn check(host: Rc<dyn Host>, addresses: &[String]) -> Result<CheckReport, Error> {
+    let server =
+        Server::connect(host.clone(), addresses, client::Config { cache_bytes: 0, ..Default::default() })
+            .await?;
+    let report = walk(&*host, &server).await;
+    server.close().await;
+    report
+}
+
+async fn walk(host: &(dyn Host + 'static), server: &Server) -> Result<CheckReport, Error> {
+    let (map, mut report, mut cursor) = (server.map(), CheckReport::default(), Bucket::default());
+    loop {
+        let (rows, next) = read_run(server, cursor).await;
+        let occupied = rows?.into_iter().filter(|row| deserves_visit(&map.geometry, row, Depth::Deep, false));
+        let mut visits = stream::iter(occupied)
+            .map(|(bucket, _)| server.in_steps(bucket, check_bucket))
+            .buffered(BUCKETS_IN_FLIGHT_MAX);
+        while let Some(found) = visits.next().await {
+            report.add(found?);
+        }
+        cursor = next;
+        if cursor == Bucket::default() {
+            break;
+        }
+    }
+    let spaces = map.members().map(async |(box_id, member)| match server.lease(box_id) {
+        Some(lease) => check_space(host, &lease, &member.address).await,
+        None => Ok(CheckReport {
+            unreachable_boxes: 1,
+            problems: vec![format!("{} does not serve", member.address)],
+            ..Default::default()
+        }),
+    });
+    let mut spaces = stream::iter(spaces).buffered(8);
+    while let Some(found) = spaces.next().await {
+        report.add(found?);
+    }
+    Ok(report)
+}
+
+async fn check_bucket(step: &mut Step) -> Result<CheckReport, Fault> {
+    seat_active(step)?;
+    hear_all(step).await?;
+    let (bucket, mut report, mut states) = (step.bucket, CheckReport::default(), Vec::new());
+    (0..3).for_each(|replica| step.ask_record(replica, true));
+    for replica in (0..3).filter(|&replica| step.heard()[replica].is_some() || step.is_damaged(replica)) {
+        let damaged = match step.record(replica, true).await {
+            Ok(record) => {
+                let state = &record.header.state;
+                let entries: Vec<_> =
+                    state.entries.iter().map(|&entry| Entry { address: 0, ..entry }).collect();
+                let blobs = step.read_blobs(replica, &entries, None).await?;
+                states.push((state.rank, entries));
+                blobs.iter().filter(|blob| blob.is_none()).map(|_| "a value").collect()
+            }
+            Err(_) if step.is_damaged(replica) => vec!["the head or header"],
+            Err(fault) => return Err(fault),
+        };
+        report.damaged += damaged.len() as u64;
+        report
+            .problems
+            .extend(damaged.iter().map(|what| format!("{bucket:?}: {what} is damaged on replica {replica}")));
+    }
+    states.sort_by_key(|&(rank, _)| rank);
+    if states.windows(2).any(|pair| pair[0].0 == pair[1].0 && pair[0].1 != pair[1].1) {
+        report.disagreements = 1;
+        report.problems.push(format!("{bucket:?}: two replicas hold different states of one rank"));
+    }
+    report.lagging = states.windows(2).any(|pair| pair[0].0 != pair[1].0).into();
+    report.keys =
+        states.last().map_or(0, |(_, entries)| entries.iter().filter(|entry| entry.part == 0).count() as u64);
+    Ok(report)
+}
+
+/// Each byte must be live, on the shelf, or held by a server. Garbage is given a whole sweep to get there.
+async fn check_space(
+    host: &(dyn Host + 'static),
+    lease: &Lease,
+    address: &str,
+) -> Result<CheckReport, Error> {
+    let (link, plan, began) = (&lease.link, &lease.plan, host.now());
+    let (mut report, mut found, mut first) = (CheckReport::default(), Vec::new(), 0);
+    while first < plan.segments {
+        let marks = sweep::mark(link, plan, first, MARKS_MAX).await?;
+        (report.live_bytes, first) = (marks.live_bytes, marks.end());
+        for (segment, mut aside) in
+            (marks.first..).zip(marks.segments).filter_map(|(segment, it)| Some((segment, it?)))
+        {
+            let unreachable: u32 =
+                aside.holes(plan.geometry.segment_bytes).iter().map(|hole| hole.bytes).sum();
+            let unshelved = i64::from(unreachable) - Segment::from_word(aside.word).free_bytes() as i64;
+            found.extend((unshelved != 0).then_some((segment, aside.word, unshelved)));
+        }
+    }
+    let (scratch, patience) = (Scratch::of(link.greeting()), PATIENCE * 4 + (host.now() - began) * 8);
+    let sweeps = || link.read(scratch.sweeps, 8, Flush::No).word();
+    let (sweeps_before, began) = (sweeps().await?, host.now());
+    while !found.is_empty() && sweeps().await? < sweeps_before + 2 {
+        if host.now() - began > patience {
+            report
+                .problems
+                .push(format!("{address}: its garbage was not judged, because no meta is sweeping it"));
+            found.retain(|&(.., unshelved)| unshelved < 0);
+            break;
+        }
+        link.write(scratch.sweep_wanted, &1u64.to_le_bytes(), Flush::No);
+        host.sleep(PATIENCE / 100).await;
+    }
+    let table = sweep::segment_table(link, plan).await?;
+    for (segment, _, unshelved) in
+        found.into_iter().filter(|&(segment, word, _)| table[segment as usize] == word)
+    {
+        report.leaked_bytes += unshelved.max(0) as u64;
+        report.damaged += u64::from(unshelved < 0);
+        report.problems.push(format!(
+            "{address}: the shelf is {unshelved} bytes short of what is free in segment {segment}"
+        ));
+    }
+    Ok(report)
+}

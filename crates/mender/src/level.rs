@@ -1,0 +1,172 @@
+//! Levelling: raising replicas that do not vote to the highest state of the others, bucket by bucket.
+//! A rejoin, a rebuild, a move, recovery from a power loss and the repair of one bucket are all this.
+//!
+//! It runs after grace, so every step that counted on the target has ended. Whatever such a step committed
+//! is on one of the sources, and the target gets that or more. A promise that the target has forgotten, or
+//! that levelling overrides, matters only if its view was then installed; and then a source has that view.
+//! Writes that go on meanwhile commit on both sources, so the target merely lags, like any follower may.
+
+use client::bucket::{Fault, Step};
+use client::{Error, Server};
+use fabric::Flush;
+use futures::{StreamExt, TryStreamExt, stream};
+use layout::{Bucket, Partition, Slot, Term, Tier};
+
+use crate::Setback;
+
+const SLOTS_PER_READ: u32 = 1024;
+const BUCKETS_IN_FLIGHT_MAX: usize = 64;
+
+/// What to do with a bucket whose sources are too damaged to tell its state.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Unreadable {
+    /// The target has its own memory of the bucket.
+    Skip,
+    /// The replica that the target replaces is intact, so repair first.
+    GiveUp,
+    /// The lost replica may have had the only other copy: the target must not say "absent".
+    MarkDamaged,
+}
+
+#[derive(Clone, Copy)]
+pub struct Levelling {
+    pub term: Term,
+    pub partition: u32,
+    pub replicas: Partition,
+    /// `None` when no two replicas vote: then all three are both sources and targets.
+    pub target: Option<usize>,
+    pub unreadable: Unreadable,
+    pub tier: Tier,
+}
+
+/// The slots of `count` buckets from `first` on, on each replica that `seat` leaves the step with.
+pub async fn read_slots(
+    server: &Server,
+    first: Bucket,
+    count: u32,
+    seat: impl Fn(&mut Step) -> Result<(), Fault>,
+) -> Result<Vec<(Bucket, Vec<Slot>)>, Error> {
+    let arrays = server
+        .in_steps(first, async |step| {
+            seat(step)?;
+            futures::future::try_join_all((0..3).filter_map(|replica| step.ask_slots(replica, count).ok()))
+                .await
+        })
+        .await?;
+    let row = |offset: u32| {
+        (
+            Bucket { index: first.index + offset, ..first },
+            arrays.iter().map(|array| array[offset as usize]).collect(),
+        )
+    };
+    Ok((0..count).map(row).collect())
+}
+
+/// Takes a replica out of one bucket's agreement, if its head is still the one that the step saw.
+pub async fn zero_head(step: &Step, replica: usize) -> Result<(), Fault> {
+    let (seat, head) = (step.seat(replica)?, step.slot(replica).head);
+    let found = step.answer(replica, seat.lease.link.cas(seat.address, head, 0, Flush::Yes)).await?;
+    if *found == head.to_le_bytes() { Ok(()) } else { Err(Fault::Raced) }
+}
+
+impl Levelling {
+    fn is_source(&self, replica: usize) -> bool {
+        self.target != Some(replica)
+    }
+
+    fn is_target(&self, replica: usize) -> bool {
+        self.target.is_none_or(|target| target == replica)
+    }
+
+    /// A deposed leader's steps stop here, and those that got past are ended by its successor's grace.
+    fn seat(&self, step: &mut Step) -> Result<(), Fault> {
+        step.reseat(&self.replicas);
+        let seated = step.map().term == self.term && (0..3).all(|replica| step.seat(replica).is_ok());
+        if seated { Ok(()) } else { Err(Fault::Silent) }
+    }
+
+    pub async fn run(&self, server: &Server) -> Result<(), Setback> {
+        let geometry = server.map().geometry;
+        for index in (0..geometry.buckets_per_partition).step_by(SLOTS_PER_READ as usize) {
+            let (first, count) =
+                (Bucket { partition: self.partition, index }, geometry.buckets_per_partition - index);
+            let mut rows =
+                read_slots(server, first, count.min(SLOTS_PER_READ), |step| self.seat(step)).await?;
+            // Hints tell most buckets apart without reading a record.
+            rows.retain(|(bucket, slots)| {
+                let ranks: Option<Vec<_>> =
+                    slots.iter().map(|slot| Some(slot.summary(&geometry, *bucket)?.rank)).collect();
+                let behind = |ranks: Vec<_>| {
+                    (0..3).any(|it| self.is_target(it) && Some(&ranks[it]) < ranks.iter().max())
+                };
+                ranks.is_none_or(behind)
+            });
+            let buckets = stream::iter(rows).map(|(bucket, _)| self.bucket(server, bucket));
+            buckets.buffer_unordered(BUCKETS_IN_FLIGHT_MAX).try_collect::<()>().await?;
+        }
+        Ok(())
+    }
+
+    pub async fn bucket(&self, server: &Server, bucket: Bucket) -> Result<(), Setback> {
+        let attempt = async |step: &mut Step| {
+            self.seat(step)?;
+            match (self.raise(step).await, self.unreadable, self.target) {
+                (Err(Fault::Damaged), Unreadable::GiveUp, _) => Ok(false),
+                (Err(Fault::Damaged), Unreadable::MarkDamaged, Some(target)) => {
+                    tracing::error!(?bucket, "a bucket is damaged on one replica and lost on another");
+                    step.disregard(target);
+                    zero_head(step, target).await.map(|()| true)
+                }
+                (Err(Fault::Damaged), ..) => Ok(true),
+                (raised, ..) => raised.map(|()| true),
+            }
+        };
+        if server.in_steps(bucket, attempt).await? { Ok(()) } else { Err(Error::Corrupt.into()) }
+    }
+
+    async fn raise(&self, step: &Step) -> Result<(), Fault> {
+        hear_all(step).await?;
+        let heard = step.heard();
+        let mut sources: Vec<_> =
+            (0..3).filter(|&it| self.is_source(it)).filter_map(|it| Some((heard[it]?.rank, it))).collect();
+        sources.sort_by_key(|&(rank, replica)| {
+            (std::cmp::Reverse(rank), (replica + step.bucket.index as usize) % 3)
+        });
+        let &[(top, _), _, ..] = &sources[..] else { return Err(Fault::Damaged) };
+        let mut best = Err(Fault::Damaged);
+        for &(_, holder) in sources.iter().filter(|&&(rank, _)| rank == top) {
+            if let Err(Fault::Damaged) = best {
+                best = step.record(holder, true).await.map(|record| (holder, record));
+            }
+        }
+        let (holder, record) = best?;
+        let state = &record.header.state;
+        for target in (0..3).filter(|&it| self.is_target(it) && heard[it].is_none_or(|held| held.rank < top))
+        {
+            if !step.is_damaged(target) {
+                step.record(target, false)
+                    .await
+                    .map(drop)
+                    .or_else(|fault| if step.is_damaged(target) { Ok(()) } else { Err(fault) })?;
+            }
+            if step.is_damaged(target) {
+                step.disregard(target);
+            }
+            step.prepare(target, state, holder).await?;
+            let promised = heard[target].map_or(top.view, |held| held.promised.max(top.view));
+            if !step.conclude(&mut step.swap(target, (promised, state), self.tier, |_| false)?).await? {
+                return Err(Fault::Raced);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Afterwards every replica that the step has a seat on is either heard or known to be damaged.
+pub async fn hear_all(step: &Step) -> Result<(), Fault> {
+    let seated: Vec<usize> = (0..3).filter(|&replica| step.seat(replica).is_ok()).collect();
+    seated.iter().for_each(|&replica| step.ask(replica));
+    step.hear(&seated).await;
+    let known = |&replica: &usize| step.heard()[replica].is_some() || step.is_damaged(replica);
+    if seated.iter().all(known) { Ok(()) } else { Err(Fault::Silent) }
+}

@@ -1,0 +1,245 @@
+//! Meta: finds the free space on each box and puts it on that box's shelf. Nothing else.
+//!
+//! Servers never call it, and it keeps nothing: all that it knows of a box is on that box. Any number can
+//! run. A box belongs to the one that holds its meta slot, and passes on when that one's pulse stops.
+
+mod shelve;
+pub mod sweep;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use client::lease::board;
+use fabric::wire::lease_address;
+use fabric::{Broken, Flush, Host, Link};
+use futures::future::select;
+use layout::{META_SLOT, Map, Plan, Scratch, Segment, Tier};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// How often the shelf is looked at.
+    pub poll_every: Duration,
+    /// The least time between sweeps of a box whose shelf is not shrinking.
+    pub idle_sweep_every: Duration,
+    /// How long servers have to acknowledge an epoch before they are revoked.
+    pub grace_patience: Duration,
+    /// How long another meta's pulse, or a box, may be silent.
+    pub take_over_after: Duration,
+    /// Bounds memory: 8 bytes each. A box with more live records is swept in several passes.
+    pub marks_max: usize,
+    pub scans_at_once_max: usize,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        Config {
+            poll_every: Duration::from_millis(10),
+            idle_sweep_every: Duration::from_secs(1),
+            grace_patience: Duration::from_secs(1),
+            take_over_after: Duration::from_secs(1),
+            marks_max: 16 << 20,
+            scans_at_once_max: 4,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct BoxReport {
+    pub address: String,
+    pub capacity_bytes: u64,
+    pub shelf_bytes: u64,
+    pub live_bytes: u64,
+    pub sweeps: u64,
+    pub reclaimed_bytes: u64,
+    pub last_sweep: Duration,
+}
+
+#[derive(Clone)]
+pub struct Meta(Rc<Shared>);
+
+struct Shared {
+    host: Rc<dyn Host>,
+    config: Config,
+    seeds: Vec<String>,
+    map: RefCell<Option<Map>>,
+    /// The boxes that have a task, with a report for those that this meta holds.
+    boxes: RefCell<BTreeMap<String, Option<BoxReport>>>,
+    scans: Cell<usize>,
+}
+
+impl Meta {
+    pub fn new(host: Rc<dyn Host>, addresses: &[String], config: Config) -> Meta {
+        let (map, boxes, scans) = Default::default();
+        Meta(Rc::new(Shared { host, config, seeds: addresses.to_vec(), map, boxes, scans }))
+    }
+
+    /// The boxes that this meta is sweeping.
+    pub fn report(&self) -> Vec<BoxReport> {
+        self.0.boxes.borrow().values().flatten().cloned().collect()
+    }
+
+    /// Runs for ever.
+    pub async fn run(&self) {
+        let Shared { host, config, seeds, .. } = &*self.0;
+        loop {
+            match board::discover(&**host, seeds, config.take_over_after).await {
+                Ok(map) => break self.0.adopt(map),
+                Err(error) => tracing::warn!(%error, "waiting for the pool"),
+            }
+            host.sleep(config.poll_every * 10).await;
+        }
+        std::future::pending().await
+    }
+}
+
+impl Shared {
+    fn adopt(self: &Rc<Shared>, map: Map) {
+        if self.map.borrow().as_ref().is_some_and(|known| known.version >= map.version) {
+            return;
+        }
+        for (_, member) in map.members() {
+            self.boxes.borrow_mut().entry(member.address.clone()).or_insert_with(|| {
+                self.host.spawn(Box::pin(self.clone().attend(member.address.clone())));
+                None
+            });
+        }
+        self.map.replace(Some(map));
+    }
+
+    async fn attend(self: Rc<Shared>, address: String) {
+        while self.map.borrow().as_ref().is_some_and(|map| map.find(&address).is_some()) {
+            if let Ok(link) = self.host.connect(&address).await {
+                // A meta that loses the slot forgets all that it knew of the box, by dropping `serve`.
+                let _ = select(pin!(self.serve(&address, &link)), pin!(self.watch(&link))).await;
+            }
+            self.boxes.borrow_mut().insert(address.clone(), None);
+            self.host.sleep(self.config.poll_every * 5).await;
+        }
+        self.boxes.borrow_mut().remove(&address);
+    }
+
+    /// Follows the map, and ends when the box falls silent.
+    async fn watch(self: &Rc<Shared>, link: &Link) -> Option<()> {
+        loop {
+            let limit = self.config.take_over_after * 5;
+            let notice = self.host.timeout(limit, board::notice(link)).await?.ok()?;
+            if self.map.borrow().as_ref().is_some_and(|map| map.version < notice.map_version)
+                && let Some(map) = self.host.timeout(limit, board::fetch_map(link)).await?.ok()?
+            {
+                self.adopt(map);
+            }
+            self.host.sleep(self.config.take_over_after / 4).await;
+        }
+    }
+
+    async fn serve(&self, address: &str, link: &Link) -> Result<(), Broken> {
+        self.await_vacancy(link).await?;
+        // Only an open box is known to be formatted, and to be this pool's.
+        let Some(map) = board::fetch_map(link).await? else { return Ok(()) };
+        let Some(plan) = map.geometry.plan(link.greeting().region_bytes) else { return Ok(()) };
+        if board::seize(&*self.host, link, META_SLOT).await?.is_none() {
+            return Ok(());
+        }
+        tracing::info!(address, "sweeping this box");
+        let pulse = async {
+            for beat in 1u64.. {
+                link.write(lease_address(META_SLOT) + 8, &beat.to_le_bytes(), Flush::No).await?;
+                self.host.sleep(self.config.take_over_after / 5).await;
+            }
+            Ok(())
+        };
+        select(pin!(pulse), pin!(self.collect(address, link, &plan))).await.factor_first().0
+    }
+
+    async fn await_vacancy(&self, link: &Link) -> Result<(), Broken> {
+        let mut last = None;
+        loop {
+            // Those that hold fewer boxes get there first, which shares the boxes out.
+            let held = self.boxes.borrow().values().flatten().count() as u32;
+            self.host.sleep(self.host.jitter(self.config.poll_every * (1 + held))).await;
+            let slot = link.read(lease_address(META_SLOT), 16, Flush::No).await?;
+            if layout::words(&slot).next() == Some(0) || last.as_ref() == Some(&slot) {
+                return Ok(());
+            }
+            last = Some(slot.to_vec().into());
+            self.host.sleep(self.config.take_over_after).await;
+        }
+    }
+
+    /// Sweeps as late as is safe, because the later a sweep is, the more it finds.
+    async fn collect(&self, address: &str, link: &Link, plan: &Plan) -> Result<(), Broken> {
+        let (host, scratch) = (&*self.host, Scratch::of(link.greeting()));
+        let mut report = BoxReport {
+            address: address.into(),
+            capacity_bytes: plan.capacity_bytes(),
+            ..Default::default()
+        };
+        let mut resume = 0;
+        loop {
+            let began = host.now();
+            link.write(scratch.sweep_wanted, &[0; 8], Flush::No);
+            let (marks, scanning) = self.scan(link, plan, &mut resume).await?;
+            board::grace(host, link, self.config.grace_patience).await?;
+            report.live_bytes = marks.live_bytes;
+            report.reclaimed_bytes += shelve::shelve(link, plan, marks).await?;
+            (report.sweeps, report.last_sweep) = (report.sweeps + 1, host.now() - began);
+            if resume == 0 {
+                let rounds = link.read(scratch.sweeps, 8, Flush::No).word().await?;
+                link.write(scratch.sweeps, &(rounds + 1).to_le_bytes(), Flush::No);
+            }
+
+            let (swept_at, mut stocked) = (host.now(), None);
+            loop {
+                let segments: Vec<_> =
+                    sweep::segment_table(link, plan).await?.into_iter().map(Segment::from_word).collect();
+                let wanted = link.read(scratch.sweep_wanted, 8, Flush::No).word().await? != 0;
+                report.shelf_bytes = segments.iter().map(|segment| segment.free_bytes()).sum();
+                self.boxes.borrow_mut().insert(address.into(), Some(report.clone()));
+
+                let open = segments
+                    .iter()
+                    .filter(|segment| matches!(segment, Segment::Ready { tier: Tier::Put, .. }));
+                let left: u64 = open.map(|segment| segment.free_bytes()).sum();
+                let (taken, rested) =
+                    (stocked.get_or_insert(left).saturating_sub(left), host.now() - swept_at);
+                let runs_out =
+                    taken as f64 * report.last_sweep.as_secs_f64() * 2.0 > left as f64 * rested.as_secs_f64();
+                let low = left < report.capacity_bytes / 32;
+                let rest = match () {
+                    _ if taken > left || (runs_out && taken > left / 8) || wanted => Duration::ZERO,
+                    _ if low || resume != 0 => scanning * 4 + self.config.poll_every * 5,
+                    _ => self.config.idle_sweep_every.max(scanning * 50),
+                };
+                if rested >= rest {
+                    break;
+                }
+                host.sleep(self.config.poll_every + Duration::from_micros(plan.segments.into())).await;
+            }
+        }
+    }
+
+    async fn scan(
+        &self,
+        link: &Link,
+        plan: &Plan,
+        resume: &mut u32,
+    ) -> Result<(sweep::Marks, Duration), Broken> {
+        struct Turn<'a>(&'a Cell<usize>);
+        impl Drop for Turn<'_> {
+            fn drop(&mut self) {
+                self.0.set(self.0.get() - 1);
+            }
+        }
+        while self.scans.get() >= self.config.scans_at_once_max {
+            self.host.sleep(self.config.poll_every).await;
+        }
+        self.scans.set(self.scans.get() + 1);
+        let (_turn, began) = (Turn(&self.scans), self.host.now());
+        let marks = sweep::mark(link, plan, *resume, self.config.marks_max).await?;
+        *resume = marks.end() % plan.segments;
+        Ok((marks, self.host.now() - began))
+    }
+}

@@ -1,0 +1,60 @@
+//! Putting what a sweep did not reach on the shelf, the best of it into the reserves.
+
+use std::cmp::Reverse;
+
+use fabric::{Broken, Flush, Link};
+use layout::{Plan, Segment, Tier};
+
+use crate::sweep::{Marks, segment_table};
+
+const SEGMENTS_PER_EXCHANGE: usize = 64;
+
+/// Returns the bytes gained. Call it only after grace.
+pub async fn shelve(link: &Link, plan: &Plan, mut marks: Marks) -> Result<u64, Broken> {
+    let (geometry, table) = (&plan.geometry, segment_table(link, plan).await?);
+    let mut lacking = Tier::ALL.map(|tier| tier.reserve_bytes(geometry, plan.segments));
+    let mut found = Vec::new();
+    for (segment, &word) in (0u32..).zip(&table) {
+        let aside =
+            segment.checked_sub(marks.first).and_then(|index| marks.segments.get_mut(index as usize)?.take());
+        match (aside, Segment::from_word(word)) {
+            // A ready segment stays on the shelf while it is swept. If its word is the same, nobody has used it.
+            (Some(mut aside), _) if aside.word == word => {
+                let (ready, list) =
+                    Segment::shelve(geometry, segment, Tier::Put, &mut aside.holes(geometry.segment_bytes));
+                found.push((segment, word, ready, list));
+            }
+            (_, Segment::Ready { tier, free_bytes, .. }) => {
+                lacking[tier as usize] = lacking[tier as usize].saturating_sub(free_bytes.into());
+            }
+            _ => {}
+        }
+    }
+
+    let merit = |segment: Segment| match segment {
+        Segment::Ready { tier, largest_bytes, .. } => (largest_bytes, tier),
+        _ => (0, Tier::Put),
+    };
+    found.sort_by_key(|&(_, word, ready, _)| Reverse((merit(ready).0, merit(Segment::from_word(word)).1)));
+    for (_, _, ready, _) in &mut found {
+        let Segment::Ready { tier, free_bytes, .. } = ready else { break };
+        let Some(short) = Tier::ALL.into_iter().rfind(|&tier| lacking[tier as usize] > 0) else { break };
+        (*tier, lacking[short as usize]) =
+            (short, lacking[short as usize].saturating_sub((*free_bytes).into()));
+    }
+
+    found.retain(|&(_, word, ready, _)| ready.to_word() != word);
+    let mut gained = 0;
+    for batch in found.chunks(SEGMENTS_PER_EXCHANGE) {
+        let swaps = batch.iter().map(|(segment, word, ready, list)| {
+            link.stage(plan.holes(*segment), list.len(), |out| out.extend_from_slice(list));
+            link.cas(plan.segment_word(*segment), *word, ready.to_word(), Flush::Yes)
+        });
+        for ((_, word, ready, _), swap) in batch.iter().zip(swaps.collect::<Vec<_>>()) {
+            if swap.word().await? == *word {
+                gained += ready.free_bytes().saturating_sub(Segment::from_word(*word).free_bytes());
+            }
+        }
+    }
+    Ok(gained)
+}

@@ -1,0 +1,152 @@
+//! Finding what is reachable on one box.
+//!
+//! Why nothing live is missed: no new record is written in a segment that was set aside, and a swap points
+//! only to new records and to what its predecessor pointed to. So whatever is unreachable when its head
+//! is scanned stays unreachable, and after grace nobody remembers it either. Overwritten versions, lost
+//! races and the half-finished writes of dead servers are all alike here: there are no lists to lose.
+
+use client::lease::board;
+use fabric::{Broken, Flush, Link};
+use futures::{StreamExt, TryStreamExt, stream};
+use layout::{Bucket, Extent, Head, Header, Hole, Parsed, Plan, SLOT_BYTES, Segment};
+
+/// Short enough not to hold up the servers that share the box's thread.
+const SLOTS_PER_READ: u32 = 2048;
+const READS_IN_FLIGHT_MAX: usize = 4;
+
+/// A segment that was set aside: its word at that moment, and what is live in it.
+pub struct Aside {
+    pub word: u64,
+    live: Vec<(u32, u32)>,
+}
+
+pub struct Marks {
+    pub first: u32,
+    /// From segment `first` on. `None` for one that a server holds.
+    pub segments: Vec<Option<Aside>>,
+    /// On the whole box.
+    pub live_bytes: u64,
+    count: usize,
+}
+
+impl Aside {
+    pub fn holes(&mut self, segment_bytes: u32) -> Vec<Hole> {
+        self.live.sort_unstable();
+        let (mut holes, mut covered) = (Vec::new(), 0);
+        for &(offset, bytes) in self.live.iter().chain(&[(segment_bytes, 0)]) {
+            if offset > covered {
+                holes.push(Hole { offset: covered, bytes: offset - covered });
+            }
+            covered = covered.max(offset + bytes);
+        }
+        holes
+    }
+}
+
+impl Marks {
+    /// The first segment that this pass does not cover.
+    pub fn end(&self) -> u32 {
+        self.first + self.segments.len() as u32
+    }
+
+    fn mark(&mut self, plan: &Plan, extent: Extent, marks_max: usize) {
+        let Some((segment, offset)) = plan.segment_of(extent) else { return };
+        self.live_bytes += u64::from(extent.bytes);
+        if let Some(Some(aside)) =
+            segment.checked_sub(self.first).and_then(|it| self.segments.get_mut(it as usize))
+        {
+            aside.live.push((offset, extent.bytes));
+            self.count += 1;
+        }
+        while self.count > marks_max && self.segments.len() > 1 {
+            self.count -= self.segments.pop().flatten().map_or(0, |aside| aside.live.len());
+        }
+    }
+}
+
+pub async fn segment_table(link: &Link, plan: &Plan) -> Result<Vec<u64>, Broken> {
+    let mut table = Vec::with_capacity(plan.segments as usize);
+    for first in (0..plan.segments).step_by(16 << 10) {
+        let count = (plan.segments - first).min(16 << 10) as usize;
+        table.extend(layout::words(&link.read(plan.segment_word(first), count * 8, Flush::No).await?));
+    }
+    Ok(table)
+}
+
+/// The partition that each of a box's arrays belongs to, if it is in use.
+pub async fn array_table(link: &Link, plan: &Plan) -> Result<Vec<Option<u32>>, Broken> {
+    let table = link.read(plan.array_table, plan.geometry.arrays as usize * 8, Flush::Yes).await?;
+    Ok(layout::words(&table).map(layout::array_owner).collect())
+}
+
+/// Sets aside the segments from `first` on that nobody holds, and marks what is live in them.
+pub async fn mark(link: &Link, plan: &Plan, first: u32, marks_max: usize) -> Result<Marks, Broken> {
+    let table = segment_table(link, plan).await?;
+    // Read second: a lease that was claimed after this could not be in the table.
+    let holders = board::holders(link).await?;
+    let set_aside = |&word: &u64| match Segment::from_word(word) {
+        Segment::Held(pass) if holders.get(pass.slot as usize).is_some_and(|holder| holder.pass == pass) => {
+            None
+        }
+        _ => Some(Aside { word, live: Vec::new() }),
+    };
+    let mut marks = Marks {
+        first,
+        segments: table[first as usize..].iter().map(set_aside).collect(),
+        live_bytes: 0,
+        count: 0,
+    };
+
+    // Every array of the box counts, whether or not the map names it: the mender may be filling one.
+    let arrays =
+        (0..).zip(array_table(link, plan).await?).filter_map(|(array, partition)| Some((array, partition?)));
+    let starts = |(array, partition)| {
+        let indexes = (0..plan.geometry.buckets_per_partition).step_by(SLOTS_PER_READ as usize);
+        indexes.map(move |index| (array, Bucket { partition, index }))
+    };
+    let reads =
+        stream::iter(arrays.flat_map(starts)).map(|(array, bucket)| reachable(link, plan, array, bucket));
+    let mut reads = reads.buffered(READS_IN_FLIGHT_MAX);
+    while let Some(extents) = reads.try_next().await? {
+        extents.into_iter().for_each(|extent| marks.mark(plan, extent, marks_max));
+    }
+    Ok(marks)
+}
+
+/// What a run of heads keeps alive. They are flushed, or a power loss could bring back an older head.
+async fn reachable(link: &Link, plan: &Plan, array: u32, first: Bucket) -> Result<Vec<Extent>, Broken> {
+    let geometry = &plan.geometry;
+    let count = SLOTS_PER_READ.min(geometry.buckets_per_partition - first.index);
+    let slots = link.read(plan.slot(array, first.index), count as usize * SLOT_BYTES, Flush::Yes).await?;
+    let (mut extents, mut directories) = (Vec::new(), Vec::new());
+    let heads = (first.index..).zip(layout::words(&slots).step_by(SLOT_BYTES / 8));
+    for (index, word) in heads.filter(|&(_, word)| !Head::is_folded(word)) {
+        let Some(Head::Record { extent, external, .. }) = Head::from_word(word, geometry) else { continue };
+        extents.push(extent);
+        if external && plan.segment_of(extent).is_some() {
+            let header = link.read(extent.address, Header::GUESS_BYTES.min(extent.bytes as usize), Flush::No);
+            directories.push((Bucket { index, ..first }, word, extent, header));
+        }
+    }
+    for (bucket, word, extent, header) in directories {
+        let mut parsed = Header::parse(geometry, bucket, word, &header.await?);
+        if let Parsed::Longer(length) = parsed
+            && length <= extent.bytes as usize
+        {
+            parsed =
+                Header::parse(geometry, bucket, word, &link.read(extent.address, length, Flush::No).await?);
+        }
+        // Nobody can follow a damaged header, and its repair copies everything afresh.
+        let Parsed::Sound(header) = parsed else { continue };
+        let record = extent.address..extent.address + u64::from(extent.bytes);
+        extents.extend(
+            header
+                .state
+                .entries
+                .iter()
+                .filter(|entry| !record.contains(&entry.address))
+                .map(|entry| entry.extent()),
+        );
+    }
+    Ok(extents)
+}
