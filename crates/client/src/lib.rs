@@ -1,6 +1,8 @@
 //! A compute server: the whole data path of a pool, as a library.
 //!
-//! [`Server`] is the API. Below it, [`bucket`] is the protocol that keeps three replicas of one bucket in
+//! [`Server`] is the API, and [`Client`] a handle to one for programs with several threads.
+//!
+//! Below them, [`bucket`] is the protocol that keeps three replicas of one bucket in
 //! agreement, and [`lease`] is what a server holds on each box. Those two are public for meta and the
 //! mender; applications need neither.
 
@@ -9,6 +11,7 @@ mod cache;
 mod call;
 mod config;
 mod error;
+mod handle;
 pub mod lease;
 mod node;
 mod pulse;
@@ -20,6 +23,7 @@ mod update;
 pub use config::{Config, Stats};
 pub use error::Error;
 pub use fabric::ConnectError;
+pub use handle::{Client, StartError};
 pub use layout::{Version, tag};
 pub use server::{Condition, Increment, Item, KEY_BYTES_MAX, Server, TAG_KEYS_MAX, VALUE_BYTES_MAX};
 pub use update::Update;

@@ -102,6 +102,13 @@ impl Update {
         Some(self.first_part(self.named(key).1)?.version)
     }
 
+    /// The length of a key's value, without the copy that [`Update::get`] makes. 0 if it is absent.
+    pub fn value_bytes(&self, key: &[u8]) -> usize {
+        let fingerprint = self.named(key).1;
+        let parts = self.entries.iter().filter(|entry| entry.fingerprint == fingerprint);
+        parts.map(|part| part.value_bytes as usize).sum()
+    }
+
     pub fn get(&self, key: &[u8]) -> Option<Item> {
         let &Entry { fingerprint, version, expires_at_ms, .. } = self.first_part(self.named(key).1)?;
         let value =
@@ -169,8 +176,13 @@ impl Update {
         present
     }
 
-    /// Differs between two calls if the key was written, deleted or expired in between. For an absent key
-    /// it may also differ because something else in its bucket changed.
+    /// Makes the whole call fail with [`Error::Invalid`], and change nothing.
+    pub fn refuse(&mut self, reason: &'static str) {
+        self.run = Err(Error::Invalid(reason));
+    }
+
+    /// Differs between two calls if the key was written, deleted or expired in between. For a present key it
+    /// is the version. For an absent key it may also differ because something else in its bucket changed.
     pub fn witness(&self, key: &[u8]) -> Version {
         self.version(key).unwrap_or(Version(1 << 63 | self.last_change.0))
     }

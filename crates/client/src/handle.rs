@@ -1,0 +1,141 @@
+//! [`Client`]: a [`Server`] for programs with more than one thread.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fabric::{LocalFuture, PoolFile};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::{Condition, Config, Error, Increment, Item, Server, Stats, Update, Version};
+
+type Job = Box<dyn FnOnce(Server) -> LocalFuture<()> + Send>;
+
+/// Why [`Client::connect`] failed.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error(transparent)]
+    Connect(#[from] fabric::ConnectError),
+    #[error(transparent)]
+    Tls(#[from] fabric::tls::TlsError),
+    #[error("cannot start the client's thread: {0}; check the limits on threads and open files")]
+    Thread(#[from] std::io::Error),
+}
+
+/// A handle to a [`Server`] that runs on a thread of its own, until the last clone is dropped.
+///
+/// It is `Send` and `Sync`, and its futures work under any executor. Each call means what the server's
+/// call of that name means. Dropping a write's future does not call the write off.
+#[derive(Clone)]
+pub struct Client {
+    jobs: mpsc::Sender<Job>,
+    timeout: Duration,
+}
+
+impl Client {
+    pub async fn connect(pool: &PoolFile, config: Config) -> Result<Client, StartError> {
+        let (jobs, mut queue) = mpsc::channel::<Job>(config.calls_max.max(1));
+        let (report, connected) = oneshot::channel();
+        let (pool, timeout) = (pool.clone(), config.timeout);
+        let serve = async move || {
+            let connect = async {
+                let host = fabric::tcp::host(&pool)?;
+                Ok::<_, StartError>((Server::connect(host.clone(), &pool.addresses(), config).await?, host))
+            };
+            let (server, host) = match connect.await {
+                Ok(connected) => connected,
+                Err(error) => return drop(report.send(Err(error))),
+            };
+            drop(report.send(Ok(())));
+            while let Some(job) = queue.recv().await {
+                host.spawn(job(server.clone()));
+            }
+            server.close().await;
+        };
+        std::thread::Builder::new().name("ppool-client".into()).spawn(|| fabric::tcp::block_on(serve()))?;
+        connected.await.map_err(std::io::Error::other)??;
+        Ok(Client { jobs, timeout })
+    }
+
+    /// The same client, with another deadline for each call.
+    pub fn with_timeout(&self, timeout: Duration) -> Client {
+        Client { jobs: self.jobs.clone(), timeout }
+    }
+
+    /// Runs `work` on the server's thread. Several calls made from there cost one hop between threads.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        work: impl AsyncFnOnce(Server) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let ((answer, answered), timeout) = (oneshot::channel(), self.timeout);
+        let job: Job = Box::new(move |server| {
+            Box::pin(async move { drop(answer.send(work(server.with_timeout(timeout)).await)) })
+        });
+        self.jobs.try_send(job).map_err(|_| Error::Busy)?;
+        // Only a panic drops the answer, and it may have come after the write.
+        answered.await.unwrap_or(Err(Error::Unknown))
+    }
+
+    pub async fn get(&self, key: &[u8]) -> Result<Option<Item>, Error> {
+        let key = key.to_vec();
+        self.run(async move |server| server.get(&key).await).await
+    }
+
+    pub async fn multi_get(&self, keys: &[Bytes]) -> Vec<Result<Option<Item>, Error>> {
+        let owned = keys.to_vec();
+        let items = self.run(async move |server| Ok(server.multi_get(&owned).await)).await;
+        items.unwrap_or_else(|error| vec![Err(error); keys.len()])
+    }
+
+    pub async fn put(&self, key: Bytes, value: Bytes, expires_at_ms: Option<u64>) -> Result<(), Error> {
+        self.run(async move |server| server.put(key, value, expires_at_ms).await).await
+    }
+
+    pub async fn put_if(
+        &self,
+        key: Bytes,
+        value: Bytes,
+        expires_at_ms: Option<u64>,
+        condition: Condition,
+    ) -> Result<Option<Version>, Error> {
+        self.run(async move |server| server.put_if(key, value, expires_at_ms, condition).await).await
+    }
+
+    pub async fn delete(&self, key: Bytes) -> Result<bool, Error> {
+        self.run(async move |server| server.delete(key).await).await
+    }
+
+    pub async fn delete_if(&self, key: Bytes, condition: Condition) -> Result<bool, Error> {
+        self.run(async move |server| server.delete_if(key, condition).await).await
+    }
+
+    pub async fn increment(
+        &self,
+        key: Bytes,
+        by: i64,
+        bounds: RangeInclusive<i64>,
+    ) -> Result<Increment, Error> {
+        self.run(async move |server| server.increment(key, by, bounds).await).await
+    }
+
+    pub async fn expire(&self, key: Bytes, expires_at_ms: Option<u64>) -> Result<bool, Error> {
+        self.run(async move |server| server.expire(key, expires_at_ms).await).await
+    }
+
+    /// `change` runs on the server's thread, so it must neither block nor panic.
+    pub async fn update<T: Send + 'static>(
+        &self,
+        keys: Vec<Bytes>,
+        change: impl FnMut(&mut Update) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        self.run(async move |server| server.update(keys, change).await).await
+    }
+
+    pub async fn scan(&self, cursor: u64, count: usize) -> Result<(u64, Vec<Bytes>), Error> {
+        self.run(async move |server| server.scan(cursor, count).await).await
+    }
+
+    pub async fn stats(&self) -> Result<Stats, Error> {
+        self.run(async |server| Ok(server.stats())).await
+    }
+}
