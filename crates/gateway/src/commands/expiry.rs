@@ -1,0 +1,115 @@
+//! The EXPIRE and TTL families, and the four ways in which a command can state a time.
+
+use bytes::Bytes;
+use client::Update;
+
+use super::{integer, lowercase};
+use crate::reply::{Answer, Reply, quoted};
+
+/// The pool keeps 47 bits of a deadline, which last until the year 6429.
+const DEADLINE_MS_MAX: i64 = (1 << 47) - 1;
+
+#[derive(Clone, Copy, PartialEq)]
+pub struct Clock {
+    unit_ms: i64,
+    from_now: bool,
+}
+
+impl Clock {
+    pub const SECONDS: Clock = Clock { unit_ms: 1000, from_now: true };
+    pub const MILLISECONDS: Clock = Clock { unit_ms: 1, from_now: true };
+    pub const UNIX_SECONDS: Clock = Clock { unit_ms: 1000, from_now: false };
+    pub const UNIX_MILLISECONDS: Clock = Clock { unit_ms: 1, from_now: false };
+
+    /// The clock that an option of SET or GETEX names.
+    pub fn of_option(option: &[u8]) -> Option<Clock> {
+        match option {
+            b"ex" => Some(Clock::SECONDS),
+            b"px" => Some(Clock::MILLISECONDS),
+            b"exat" => Some(Clock::UNIX_SECONDS),
+            b"pxat" => Some(Clock::UNIX_MILLISECONDS),
+            _ => None,
+        }
+    }
+
+    fn origin_ms(self, now_ms: u64) -> i64 {
+        if self.from_now { now_ms as i64 } else { 0 }
+    }
+
+    /// A deadline in Unix milliseconds. Any time before 1970 comes out as 0.
+    fn deadline_ms(self, time: i64, now_ms: u64, command: &[u8]) -> Result<u64, Reply> {
+        match time.checked_mul(self.unit_ms).and_then(|ms| ms.checked_add(self.origin_ms(now_ms))) {
+            Some(deadline_ms @ ..=DEADLINE_MS_MAX) => Ok(deadline_ms.max(0) as u64),
+            _ => Err(invalid_time(command)),
+        }
+    }
+
+    /// The same for the SET and GET families, which refuse a time that is not positive.
+    pub fn positive_deadline_ms(self, time: &[u8], now_ms: u64, command: &[u8]) -> Result<u64, Reply> {
+        match integer(time)? {
+            ..=0 => Err(invalid_time(command)),
+            time => self.deadline_ms(time, now_ms, command),
+        }
+    }
+}
+
+fn invalid_time(command: &[u8]) -> Reply {
+    Reply::error(format!("ERR invalid expire time in '{}' command", quoted(&lowercase(command))))
+}
+
+pub fn has_passed(update: &Update, deadline_ms: Option<u64>) -> bool {
+    deadline_ms.is_some_and(|deadline_ms| deadline_ms <= update.unix_ms())
+}
+
+pub fn set_deadline(update: &mut Update, key: &[u8], deadline_ms: Option<u64>) {
+    if has_passed(update, deadline_ms) {
+        update.delete(key);
+    } else {
+        update.expire(key, deadline_ms);
+    }
+}
+
+pub fn expire(update: &mut Update, words: &[Bytes], clock: Clock) -> Answer {
+    let [mut if_none, mut if_some, mut if_later, mut if_sooner] = [false; 4];
+    for option in &words[3..] {
+        match &lowercase(option)[..] {
+            b"nx" => if_none = true,
+            b"xx" => if_some = true,
+            b"gt" => if_later = true,
+            b"lt" => if_sooner = true,
+            _ => return Err(Reply::error(format!("ERR Unsupported option {}", quoted(option)))),
+        }
+    }
+    let clash = |options| Reply::error(format!("ERR {options} options at the same time are not compatible"));
+    if if_none && (if_some || if_later || if_sooner) {
+        return Err(clash("NX and XX, GT or LT"));
+    } else if if_later && if_sooner {
+        return Err(clash("GT and LT"));
+    }
+    let new_ms = clock.deadline_ms(integer(&words[2])?, update.unix_ms(), &words[0])?;
+    let Some(item) = update.get(&words[1]) else { return Ok(false.into()) };
+    let refused = match item.expires_at_ms {
+        None => if_some || if_later,
+        Some(old_ms) => if_none || (if_later && new_ms <= old_ms) || (if_sooner && new_ms >= old_ms),
+    };
+    if !refused {
+        set_deadline(update, &words[1], Some(new_ms));
+    }
+    Ok((!refused).into())
+}
+
+pub fn tell(update: &mut Update, words: &[Bytes], clock: Clock) -> Answer {
+    Ok(Reply::Integer(match update.get(&words[1]).map(|item| item.expires_at_ms) {
+        None => -2,
+        Some(None) => -1,
+        Some(Some(deadline_ms)) => {
+            let time_ms = (deadline_ms as i64 - clock.origin_ms(update.unix_ms())).max(0);
+            (time_ms + clock.unit_ms / 2) / clock.unit_ms
+        }
+    }))
+}
+
+pub fn persist(update: &mut Update, words: &[Bytes]) -> Answer {
+    let expiring = update.get(&words[1]).is_some_and(|item| item.expires_at_ms.is_some());
+    Ok((expiring && update.expire(&words[1], None)).into())
+}

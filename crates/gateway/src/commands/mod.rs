@@ -1,0 +1,231 @@
+//! The table of commands. To add one, write its function and give it a line here and in `docs/redis.md`.
+//!
+//! A command on keys is one function over an [`Update`], whether it runs alone, folded with its
+//! neighbours in a pipeline, or inside MULTI. It may run several times, so it touches nothing else.
+
+pub mod expiry;
+pub mod keyspace;
+pub mod local;
+pub mod strings;
+
+use std::collections::HashMap;
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use client::Update;
+
+use self::expiry::Clock;
+use crate::reply::{Answer, Reply, quoted};
+use crate::request;
+use crate::session::Session;
+
+/// `words[0]` is the command's name, and the number of words suits its arity.
+type OnKeys = fn(update: &mut Update, words: &[Bytes]) -> Answer;
+type OnSession = fn(session: &mut Session, words: &[Bytes]) -> Answer;
+
+pub struct Command {
+    pub name: &'static str,
+    /// As in Redis: the number of words, name included, or if negative the least number.
+    pub arity: i64,
+    pub action: Action,
+}
+
+#[derive(Clone, Copy)]
+pub enum Action {
+    Keyed {
+        keys: Keys,
+        writes: bool,
+        run: OnKeys,
+    },
+    /// Answered without the pool.
+    Local(OnSession),
+    Keyspace(keyspace::Walk),
+    Multi,
+    Exec,
+    Discard,
+    Watch,
+}
+
+/// Which arguments are keys.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Keys {
+    First,
+    /// Every `step`th. Without a way to `merge` the replies for each tag, the keys must share one.
+    Every {
+        step: usize,
+        merge: Option<Merge>,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Merge {
+    Sum,
+    List,
+    Ok,
+}
+
+const fn command(name: &'static str, arity: i64, action: Action) -> Command {
+    Command { name, arity, action }
+}
+
+const fn read(name: &'static str, arity: i64, run: OnKeys) -> Command {
+    command(name, arity, Action::Keyed { keys: Keys::First, writes: false, run })
+}
+
+const fn write(name: &'static str, arity: i64, run: OnKeys) -> Command {
+    command(name, arity, Action::Keyed { keys: Keys::First, writes: true, run })
+}
+
+impl Command {
+    const fn on_keys(mut self, step: usize, merge: Option<Merge>) -> Command {
+        if let Action::Keyed { keys, .. } = &mut self.action {
+            *keys = Keys::Every { step, merge };
+        }
+        self
+    }
+}
+
+pub static COMMANDS: &[Command] = &[
+    read("get", 2, strings::get),
+    write("set", -3, strings::set),
+    write("setnx", 3, strings::set_if_absent),
+    write("setex", 4, |update, words| strings::set_expiring(update, words, Clock::SECONDS)),
+    write("psetex", 4, |update, words| strings::set_expiring(update, words, Clock::MILLISECONDS)),
+    write("getset", 3, strings::get_and_set),
+    write("getdel", 2, strings::get_and_delete),
+    write("getex", -2, strings::get_and_expire),
+    read("mget", -2, strings::get_many).on_keys(1, Some(Merge::List)),
+    write("mset", -3, strings::set_many).on_keys(2, Some(Merge::Ok)),
+    write("msetnx", -3, strings::set_if_absent).on_keys(2, None),
+    write("append", 3, strings::append),
+    read("strlen", 2, strings::length),
+    read("getrange", 4, strings::get_range),
+    read("substr", 4, strings::get_range),
+    write("setrange", 4, strings::set_range),
+    write("incr", 2, strings::increment),
+    write("decr", 2, strings::increment),
+    write("incrby", 3, strings::increment),
+    write("decrby", 3, strings::increment),
+    write("incrbyfloat", 3, strings::increment_float),
+    write("del", -2, strings::delete).on_keys(1, Some(Merge::Sum)),
+    write("unlink", -2, strings::delete).on_keys(1, Some(Merge::Sum)),
+    write("delifeq", 3, strings::delete_if_equal),
+    read("exists", -2, strings::exists).on_keys(1, Some(Merge::Sum)),
+    read("touch", -2, strings::exists).on_keys(1, Some(Merge::Sum)),
+    read("type", 2, strings::kind),
+    write("rename", 3, strings::rename).on_keys(1, None),
+    write("renamenx", 3, strings::rename_if_absent).on_keys(1, None),
+    write("expire", -3, |update, words| expiry::expire(update, words, Clock::SECONDS)),
+    write("pexpire", -3, |update, words| expiry::expire(update, words, Clock::MILLISECONDS)),
+    write("expireat", -3, |update, words| expiry::expire(update, words, Clock::UNIX_SECONDS)),
+    write("pexpireat", -3, |update, words| expiry::expire(update, words, Clock::UNIX_MILLISECONDS)),
+    read("ttl", 2, |update, words| expiry::tell(update, words, Clock::SECONDS)),
+    read("pttl", 2, |update, words| expiry::tell(update, words, Clock::MILLISECONDS)),
+    read("expiretime", 2, |update, words| expiry::tell(update, words, Clock::UNIX_SECONDS)),
+    read("pexpiretime", 2, |update, words| expiry::tell(update, words, Clock::UNIX_MILLISECONDS)),
+    write("persist", 2, expiry::persist),
+    command("scan", -2, Action::Keyspace(keyspace::Walk::Page)),
+    command("keys", 2, Action::Keyspace(keyspace::Walk::List)),
+    command("dbsize", 1, Action::Keyspace(keyspace::Walk::Count)),
+    command("flushall", -1, Action::Keyspace(keyspace::Walk::Flush)),
+    command("flushdb", -1, Action::Keyspace(keyspace::Walk::Flush)),
+    command("multi", 1, Action::Multi),
+    command("exec", 1, Action::Exec),
+    command("discard", 1, Action::Discard),
+    command("watch", -2, Action::Watch),
+    command("unwatch", 1, Action::Local(local::unwatch)),
+    command("ping", -1, Action::Local(local::ping)),
+    command("echo", 2, Action::Local(local::echo)),
+    command("time", 1, Action::Local(local::time)),
+    command("info", -1, Action::Local(local::info)),
+    command("hello", -1, Action::Local(local::hello)),
+    command("auth", -2, Action::Local(local::auth)),
+    command("select", 2, Action::Local(local::select)),
+    command("client", -2, Action::Local(local::client)),
+    command("config", -2, Action::Local(local::config)),
+    command("command", -1, Action::Local(local::command)),
+    command("reset", 1, Action::Local(local::reset)),
+    command("quit", -1, Action::Local(local::quit)),
+];
+
+const NAME_BYTES_MAX: usize = 16;
+
+pub fn find(name: &[u8]) -> Option<&'static Command> {
+    static BY_NAME: LazyLock<HashMap<&[u8], &Command, foldhash::fast::RandomState>> =
+        LazyLock::new(|| COMMANDS.iter().map(|command| (command.name.as_bytes(), command)).collect());
+    BY_NAME.get(&lowercase(name)[..]).copied()
+}
+
+/// A name or an option, ready to be matched. A word that is too long to be either comes out empty.
+pub fn lowercase(word: &[u8]) -> smallvec::SmallVec<[u8; NAME_BYTES_MAX]> {
+    let word = if word.len() <= NAME_BYTES_MAX { word } else { &[] };
+    word.iter().map(u8::to_ascii_lowercase).collect()
+}
+
+pub fn integer(word: &[u8]) -> Result<i64, Reply> {
+    request::integer(word).ok_or(Reply::NOT_AN_INTEGER)
+}
+
+/// A known command with the right number of words.
+#[derive(Clone)]
+pub struct Request {
+    pub command: &'static Command,
+    pub words: Vec<Bytes>,
+}
+
+impl Request {
+    pub fn new(words: Vec<Bytes>) -> Result<Request, Reply> {
+        let command = find(&words[0]).ok_or_else(|| unknown(&words))?;
+        let count = words.len() as i64;
+        if count == command.arity || (command.arity < 0 && count >= -command.arity) {
+            Ok(Request { command, words })
+        } else {
+            Err(Reply::wrong_arity(command.name))
+        }
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
+        let (end, step) = match self.command.action {
+            Action::Keyed { keys: Keys::First, .. } => (2, 1),
+            Action::Keyed { keys: Keys::Every { step, .. }, .. } => (self.words.len(), step),
+            _ => (1, 1),
+        };
+        self.words[1..end].iter().step_by(step)
+    }
+
+    pub fn only_key(&self) -> Option<&Bytes> {
+        let mut keys = self.keys();
+        keys.next().filter(|_| keys.next().is_none())
+    }
+
+    /// `None` if it names no keys.
+    pub fn writes(&self) -> Option<bool> {
+        if let Action::Keyed { writes, .. } = self.command.action { Some(writes) } else { None }
+    }
+
+    /// Runs a command on keys, all of which `update` must cover.
+    pub fn apply(&self, update: &mut Update) -> Reply {
+        let Action::Keyed { run, .. } = self.command.action else { unreachable!("it names no keys") };
+        Reply::of(run(update, &self.words))
+    }
+}
+
+fn unknown(words: &[Bytes]) -> Reply {
+    let mut arguments = String::new();
+    for word in &words[1..] {
+        let Some(room @ 1..) = 128usize.checked_sub(arguments.len()) else { break };
+        arguments += &format!("'{}' ", quoted(&word[..word.len().min(room)]));
+    }
+    Reply::error(format!(
+        "ERR unknown command '{}', with args beginning with: {arguments}",
+        quoted(&words[0])
+    ))
+}
+
+#[test]
+fn every_command_is_documented() {
+    let page = include_str!("../../../../docs/redis.md");
+    for Command { name, .. } in COMMANDS {
+        assert!(page.contains(&format!("`{}`", name.to_uppercase())), "docs/redis.md lacks {name}");
+    }
+}

@@ -1,0 +1,128 @@
+//! What a gateway tells Prometheus.
+
+use std::time::{Duration, Instant};
+
+use client::Stats;
+use metrics::Registry;
+use metrics::prometheus_client::metrics::counter::Counter;
+use metrics::prometheus_client::metrics::family::Family;
+use metrics::prometheus_client::metrics::gauge::Gauge;
+use metrics::prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+
+use crate::pipeline::Done;
+use crate::reply::Reply;
+use crate::worker::Worker;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+const HOT_BUCKETS_MAX: usize = 8;
+
+type Labels<const N: usize> = [(&'static str, String); N];
+type Field = fn(&Stats) -> u64;
+
+const SERVER_COUNTERS: [(&str, &str, Field); 14] = [
+    ("gets", "Reads asked of the pool", |stats| stats.gets),
+    ("writes", "Writes asked of the pool", |stats| stats.writes),
+    ("exchanges", "Frames sent to boxes", |stats| stats.exchanges),
+    ("bytes_sent", "Bytes sent to boxes", |stats| stats.bytes_sent),
+    ("bytes_received", "Bytes received from boxes", |stats| stats.bytes_received),
+    ("arbiter_swaps", "Swaps tried on arbiters", |stats| stats.arbiter_swaps),
+    ("lost_races", "Swaps that lost to another server's and were retried", |stats| stats.lost_races),
+    ("absorbed", "Puts absorbed by a concurrent put", |stats| stats.absorbed),
+    ("view_changes", "Changes of a bucket's arbiter", |stats| stats.view_changes),
+    ("doubts", "Writes whose fate had to be looked up", |stats| stats.doubts),
+    ("cache_hits", "Cached heads that were still right", |stats| stats.cache_hits),
+    ("suspicions", "Times that a box was found slow or gone", |stats| stats.suspicions),
+    ("damage_found", "Checksums that did not match", |stats| stats.damage_found),
+    ("leases_lost", "Leases that were revoked or cut off", |stats| stats.leases_lost),
+];
+
+pub struct Meters {
+    pub clients: Gauge,
+    pub evictions: Counter,
+    buffer_bytes: Gauge,
+    /// A histogram has a lock, so each thread gets its own.
+    latency: Family<Labels<2>, Histogram>,
+    errors: Family<Labels<1>, Counter>,
+    hot_buckets: Family<Labels<2>, Gauge>,
+    server: [Counter; SERVER_COUNTERS.len()],
+}
+
+impl Meters {
+    pub fn new(registry: &mut Registry) -> Meters {
+        let meters = Meters {
+            clients: Gauge::default(),
+            evictions: Counter::default(),
+            buffer_bytes: Gauge::default(),
+            // From 62.5 µs to 4 s, with a bound at the 2 ms that matter.
+            latency: Family::new_with_constructor(|| Histogram::new(exponential_buckets(62.5e-6, 2.0, 17))),
+            errors: Family::default(),
+            hot_buckets: Family::default(),
+            server: Default::default(),
+        };
+        let gateway = registry.sub_registry_with_prefix("gateway");
+        gateway.register("clients", "Open connections", meters.clients.clone());
+        gateway.register("evictions", "Connections closed for their memory", meters.evictions.clone());
+        gateway.register("buffer_bytes", "Memory that connections hold", meters.buffer_bytes.clone());
+        gateway.register("command_seconds", "Time from a command to its reply", meters.latency.clone());
+        gateway.register("errors", "Error replies, by their first word", meters.errors.clone());
+        let server = registry.sub_registry_with_prefix("server");
+        server.register("hot_bucket_lost_races", "The most contended buckets", meters.hot_buckets.clone());
+        for ((name, help, _), counter) in SERVER_COUNTERS.iter().zip(&meters.server) {
+            server.register(*name, *help, counter.clone());
+        }
+        // An alert on an increase would miss the first error if its series began only then.
+        for word in ["UNAVAILABLE", "UNKNOWN", "OOM", "CORRUPT"] {
+            meters.errors.get_or_create_owned(&[("word", word.into())]);
+        }
+        meters
+    }
+
+    pub fn for_thread(&self, thread: usize) -> ThreadMeters {
+        let latency = |kind: &str| {
+            self.latency.get_or_create_owned(&[("kind", kind.into()), ("thread", thread.to_string())])
+        };
+        let [read, write, other] = ["read", "write", "other"].map(latency);
+        ThreadMeters { thread, read, write, other, errors: self.errors.clone() }
+    }
+}
+
+pub struct ThreadMeters {
+    thread: usize,
+    read: Histogram,
+    write: Histogram,
+    other: Histogram,
+    errors: Family<Labels<1>, Counter>,
+}
+
+impl ThreadMeters {
+    pub fn record(&self, done: &Done, now: Instant) {
+        let latency = done.writes.map_or(&self.other, |writes| if writes { &self.write } else { &self.read });
+        latency.observe((now - done.arrived_at).as_secs_f64());
+        if let Reply::Error(text) = &done.reply {
+            self.errors.get_or_create(&[("word", text.split(' ').next().unwrap_or_default().into())]).inc();
+        }
+    }
+}
+
+/// Keeps copying what only the worker's own thread can read to where a scrape finds it.
+pub async fn sample(worker: &Worker) {
+    let meters = &worker.gateway.meters;
+    let (mut stats, mut buffer_bytes, mut hot_labels) = (Stats::default(), 0, Vec::new());
+    loop {
+        tokio::time::sleep(SAMPLE_INTERVAL).await;
+        let before = std::mem::replace(&mut stats, worker.server.stats());
+        for ((_, _, field), counter) in SERVER_COUNTERS.iter().zip(&meters.server) {
+            counter.inc_by(field(&stats) - field(&before));
+        }
+        let before = std::mem::replace(&mut buffer_bytes, worker.budget.held_bytes() as i64);
+        meters.buffer_bytes.inc_by(buffer_bytes - before);
+        for labels in hot_labels.drain(..) {
+            meters.hot_buckets.remove(&labels);
+        }
+        for (bucket, lost_races) in worker.server.hottest_buckets().into_iter().take(HOT_BUCKETS_MAX) {
+            let labels = [("bucket", bucket.to_string()), ("thread", worker.meters.thread.to_string())];
+            meters.hot_buckets.get_or_create(&labels).set(lost_races as i64);
+            hot_labels.push(labels);
+        }
+    }
+}

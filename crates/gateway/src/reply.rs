@@ -1,0 +1,162 @@
+//! Replies, and their bytes in RESP2 and RESP3.
+
+use std::borrow::Cow;
+
+use bytes::Bytes;
+use client::Error;
+
+/// The most that MGET, KEYS or EXEC may answer.
+pub const REPLY_BYTES_MAX: usize = 64 << 20;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Protocol {
+    #[default]
+    Resp2 = 2,
+    Resp3 = 3,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Reply {
+    Status(&'static str),
+    /// Begins with a word in capitals that says what became of the command.
+    Error(Cow<'static, str>),
+    Integer(i64),
+    Bulk(Bytes),
+    /// For a person to read.
+    Text(String),
+    Nil,
+    NilArray,
+    Array(Vec<Reply>),
+    Map(Vec<(&'static str, Reply)>),
+}
+
+/// Both sides go to the client. The split lets a command give up with `?`.
+pub type Answer = Result<Reply, Reply>;
+
+impl Reply {
+    pub const OK: Reply = Reply::Status("OK");
+    pub const SYNTAX: Reply = Reply::fixed_error("ERR syntax error");
+    pub const NOT_AN_INTEGER: Reply = Reply::fixed_error("ERR value is not an integer or out of range");
+    pub const TOO_LARGE: Reply = Reply::fixed_error("ERR reply exceeds 64 MiB; ask for less at a time");
+
+    pub const fn fixed_error(text: &'static str) -> Reply {
+        Reply::Error(Cow::Borrowed(text))
+    }
+
+    /// `text` may quote the client, who must not be able to end the line and forge a second reply.
+    pub fn error(text: String) -> Reply {
+        Reply::Error(text.replace(['\r', '\n'], " ").into())
+    }
+
+    pub fn wrong_arity(name: &str) -> Reply {
+        Reply::error(format!("ERR wrong number of arguments for '{name}' command"))
+    }
+
+    pub fn of(answer: Answer) -> Reply {
+        answer.unwrap_or_else(|error| error)
+    }
+
+    pub fn bulk(text: impl Into<Bytes>) -> Reply {
+        Reply::Bulk(text.into())
+    }
+
+    /// The error of a write in several parts. Its own first word would claim that none was applied.
+    pub fn partly_applied(self) -> Reply {
+        let Reply::Error(cause) = self else { return self };
+        Reply::error(format!("UNKNOWN some keys may have been changed, but one part failed: {cause}"))
+    }
+
+    /// At least the reply's size, in memory or on the wire.
+    pub fn footprint_bytes(&self) -> usize {
+        size_of::<Reply>()
+            + match self {
+                Reply::Status(text) => text.len(),
+                Reply::Error(text) => text.len(),
+                Reply::Text(text) => text.len(),
+                Reply::Bulk(bytes) => bytes.len(),
+                Reply::Integer(_) | Reply::Nil | Reply::NilArray => 0,
+                Reply::Array(items) => items.iter().map(Reply::footprint_bytes).sum(),
+                Reply::Map(pairs) => pairs.iter().map(|(_, value)| 64 + value.footprint_bytes()).sum(),
+            }
+    }
+
+    pub fn encode(&self, protocol: Protocol, out: &mut Vec<u8>) {
+        let resp3 = protocol == Protocol::Resp3;
+        match self {
+            Reply::Status(text) => put_line(out, b"+", text.as_bytes()),
+            Reply::Error(text) => put_line(out, b"-", text.as_bytes()),
+            Reply::Integer(number) => put_number(out, b":", *number),
+            Reply::Bulk(bytes) => put_bulk(out, bytes),
+            Reply::Text(text) if resp3 => {
+                put_number(out, b"=", text.len() + 4);
+                put_line(out, b"txt:", text.as_bytes());
+            }
+            Reply::Text(text) => put_bulk(out, text.as_bytes()),
+            Reply::Nil | Reply::NilArray if resp3 => put_line(out, b"_", b""),
+            Reply::Nil => put_number(out, b"$", -1),
+            Reply::NilArray => put_number(out, b"*", -1),
+            Reply::Array(items) => {
+                put_number(out, b"*", items.len());
+                items.iter().for_each(|item| item.encode(protocol, out));
+            }
+            Reply::Map(pairs) => {
+                let (marker, count) = if resp3 { (b"%", pairs.len()) } else { (b"*", 2 * pairs.len()) };
+                put_number(out, marker, count);
+                for (name, value) in pairs {
+                    put_bulk(out, name.as_bytes());
+                    value.encode(protocol, out);
+                }
+            }
+        }
+    }
+}
+
+impl From<Error> for Reply {
+    fn from(error: Error) -> Reply {
+        let word = match error {
+            Error::Unavailable | Error::Busy => "UNAVAILABLE",
+            Error::Full => "OOM",
+            Error::Unknown => "UNKNOWN",
+            Error::Corrupt => "CORRUPT",
+            Error::CrossTag => "CROSSSLOT",
+            Error::Invalid(_) => "ERR",
+        };
+        Reply::error(format!("{word} {error}"))
+    }
+}
+
+impl From<bool> for Reply {
+    fn from(yes: bool) -> Reply {
+        Reply::Integer(yes.into())
+    }
+}
+
+impl From<Option<client::Item>> for Reply {
+    fn from(item: Option<client::Item>) -> Reply {
+        item.map_or(Reply::Nil, |item| Reply::Bulk(item.value))
+    }
+}
+
+/// The start of a client's word, for an error that names it.
+pub fn quoted(word: &[u8]) -> Cow<'_, str> {
+    String::from_utf8_lossy(&word[..word.len().min(128)])
+}
+
+#[inline]
+fn put_line(out: &mut Vec<u8>, marker: &[u8], text: &[u8]) {
+    out.extend_from_slice(marker);
+    out.extend_from_slice(text);
+    out.extend_from_slice(b"\r\n");
+}
+
+#[inline]
+fn put_number(out: &mut Vec<u8>, marker: &[u8], number: impl itoa::Integer) {
+    put_line(out, marker, itoa::Buffer::new().format(number).as_bytes());
+}
+
+#[inline]
+fn put_bulk(out: &mut Vec<u8>, bytes: &[u8]) {
+    out.reserve(bytes.len() + 16);
+    put_number(out, b"$", bytes.len());
+    put_line(out, b"", bytes);
+}
