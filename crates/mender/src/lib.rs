@@ -7,6 +7,7 @@
 
 pub mod admin;
 mod admit;
+pub mod catalog;
 mod chair;
 mod compact;
 mod council;

@@ -1,0 +1,108 @@
+//! The catalog in a redb file. Whoever holds the file's lock leads.
+
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use redb::{
+    Database, DatabaseError, ReadableDatabase, ReadableTable, StorageError, TableDefinition, TableError,
+};
+
+use super::worker::{Failure, OpenError, Store, Worker};
+use crate::Catalog;
+
+/// By pool id, so that a file left over from another pool reads as empty.
+const MEMOS: TableDefinition<&str, &[u8]> = TableDefinition::new("memos");
+/// The lock lasts as long as the process.
+const LEAD: Duration = Duration::from_secs(365 * 24 * 3600);
+
+pub fn embedded(path: &Path, pool_id: &str) -> Result<impl Catalog + use<>, OpenError> {
+    std::fs::File::options().create(true).append(true).open(path).map_err(|error| {
+        OpenError(format!("cannot open the catalog {}: {error}; name another with --catalog", path.display()))
+    })?;
+    Ok(Worker::start(Embedded { path: path.into(), pool_id: pool_id.into(), database: None }))
+}
+
+struct Embedded {
+    path: PathBuf,
+    pool_id: String,
+    database: Option<Database>,
+}
+
+impl Store for Embedded {
+    fn hold_lead(&mut self) -> Result<Option<Duration>, Failure> {
+        if self.database.is_none() {
+            self.database = match Database::create(&self.path) {
+                Err(DatabaseError::DatabaseAlreadyOpen) => return Ok(None),
+                // The boxes hold all that the catalog does, so a damaged one is not worth an outage.
+                Err(DatabaseError::Storage(error)) if is_damage(&error) => {
+                    let aside = self.path.with_added_extension("damaged");
+                    tracing::warn!(%error, moved_to = %aside.display(), "starting a new catalog");
+                    std::fs::rename(&self.path, aside)?;
+                    Some(Database::create(&self.path)?)
+                }
+                opened => Some(opened?),
+            };
+        }
+        Ok(Some(LEAD))
+    }
+
+    fn load(&mut self) -> Result<Option<Vec<u8>>, Failure> {
+        let Some(database) = &self.database else { return Ok(None) };
+        match database.begin_read()?.open_table(MEMOS) {
+            Err(TableError::TableDoesNotExist(_)) => Ok(None),
+            table => Ok(table?.get(self.pool_id.as_str())?.map(|memo| memo.value().to_vec())),
+        }
+    }
+
+    fn store(&mut self, memo: &[u8]) -> Result<(), Failure> {
+        // After an I/O error redb refuses all work, so then it stays closed until `hold_lead` reopens it.
+        let Some(database) = self.database.take() else { return Ok(()) };
+        let transaction = database.begin_write()?;
+        transaction.open_table(MEMOS)?.insert(self.pool_id.as_str(), memo)?;
+        transaction.commit()?;
+        self.database = Some(database);
+        Ok(())
+    }
+}
+
+fn is_damage(error: &StorageError) -> bool {
+    match error {
+        StorageError::Io(error) => matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof),
+        other => matches!(other, StorageError::Corrupted(_)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fabric::tcp::block_on;
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_standby_takes_over_the_lock_and_the_memo_of_a_catalog_that_was_damaged() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("catalog.redb");
+        std::fs::write(&path, [7; 10_000]).unwrap();
+        block_on(async {
+            let (first, second) = (embedded(&path, "pool").unwrap(), embedded(&path, "pool").unwrap());
+            first.campaign().await;
+            assert_eq!(first.load().await, None);
+            first.store(b"memo".to_vec()).await;
+            assert_eq!(first.load().await.unwrap(), b"memo");
+
+            let mut campaign = second.campaign();
+            assert_eq!(second.load().await, None);
+            assert!((&mut campaign).now_or_never().is_none() && first.leads() && !second.leads());
+            drop(first);
+            campaign.await;
+            assert_eq!(second.load().await.unwrap(), b"memo");
+            drop(second);
+
+            let foreign = embedded(&path, "another pool").unwrap();
+            foreign.campaign().await;
+            assert_eq!(foreign.load().await, None);
+        });
+    }
+}

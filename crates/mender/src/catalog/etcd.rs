@@ -1,0 +1,154 @@
+//! The catalog in etcd, through its JSON gateway, which spares the build a protobuf compiler.
+//!
+//! `ppool/POOL/leader` lives on the leader's lease. `ppool/POOL/memo` is written only while it does.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde_json::{Value, json};
+use ureq::Agent;
+use ureq::tls::{self, Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConfig};
+
+use super::worker::{Failure, OpenError, Store, Worker};
+use crate::Catalog;
+
+const LEASE: Duration = Duration::from_secs(2);
+/// Short enough to try another endpoint before the lease ends.
+const REQUEST_TIME_MAX: Duration = Duration::from_millis(750);
+
+pub struct EtcdConfig {
+    /// Such as `https://etcd1:2379`. Without a scheme, `https` if there is an authority and else `http`.
+    pub endpoints: Vec<String>,
+    /// A PEM file: who may sign etcd's certificate.
+    pub authority: Option<PathBuf>,
+    /// PEM files: our certificate chain, and its key.
+    pub identity: Option<(PathBuf, PathBuf)>,
+}
+
+pub fn etcd(config: EtcdConfig, pool_id: &str) -> Result<impl Catalog + use<>, OpenError> {
+    let scheme = if config.authority.is_some() { "https://" } else { "http://" };
+    let mut endpoints = Vec::new();
+    for given in &config.endpoints {
+        let url = if given.contains("://") { given.clone() } else { format!("{scheme}{given}") };
+        if !url.starts_with(scheme) || url.parse::<ureq::http::Uri>().is_err() {
+            let advice = "use http://HOST:PORT, or https://HOST:PORT with --etcd-ca";
+            return Err(OpenError(format!("cannot use {given} for etcd; {advice}")));
+        }
+        endpoints.push(url.trim_end_matches('/').to_owned());
+    }
+    if endpoints.is_empty() {
+        return Err(OpenError("name at least one endpoint of etcd".into()));
+    }
+    let agent = Agent::config_builder().timeout_global(Some(REQUEST_TIME_MAX)).proxy(None).max_redirects(0);
+    let agent = agent.tls_config(tls_config(&config)?).build().into();
+    let key = |name| BASE64_STANDARD.encode(format!("ppool/{pool_id}/{name}"));
+    Ok(Worker::start(Etcd {
+        agent,
+        endpoints,
+        leader_key: key("leader"),
+        memo_key: key("memo"),
+        lease: None,
+    }))
+}
+
+struct Etcd {
+    agent: Agent,
+    /// The first is the one in use.
+    endpoints: Vec<String>,
+    leader_key: String,
+    memo_key: String,
+    /// Its id, in decimal.
+    lease: Option<String>,
+}
+
+impl Etcd {
+    fn call(&mut self, method: &str, request: Value) -> Result<Value, Failure> {
+        let url = format!("{}/v3/{method}", self.endpoints[0]);
+        let exchange = || -> Result<Value, Failure> {
+            let body = self.agent.post(&url).send(request.to_string())?.body_mut().read_to_vec()?;
+            let reply: Value = serde_json::from_slice(&body)?;
+            // A streaming method reports its failure under a status of 200.
+            reply.get("error").map_or(Ok(()), |error| Err(error.to_string()))?;
+            Ok(reply)
+        };
+        exchange().map_err(|failure| {
+            self.endpoints.rotate_left(1);
+            format!("{url}: {failure}").into()
+        })
+    }
+
+    fn renewed_lease(&mut self) -> Result<String, Failure> {
+        if let Some(lease) = self.lease.clone() {
+            // A lease that has expired comes back without a time to live.
+            if self.call("lease/keepalive", json!({"ID": lease}))?["result"]["TTL"].is_string() {
+                return Ok(lease);
+            }
+        }
+        let granted = self.call("lease/grant", json!({"TTL": LEASE.as_secs()}))?;
+        Ok(self.lease.insert(granted["ID"].as_str().ok_or("etcd granted no lease")?.into()).clone())
+    }
+
+    fn read(&mut self, key: String) -> Result<Option<Value>, Failure> {
+        Ok(self.call("kv/range", json!({"key": key}))?["kvs"].get(0).cloned())
+    }
+
+    /// Puts if the leader's key has that lease, where "0" stands for no leader.
+    fn put_under(&mut self, lease: &str, put: Value) -> Result<bool, Failure> {
+        let compare = json!({"key": self.leader_key, "target": "LEASE", "result": "EQUAL", "lease": lease});
+        let reply = self.call("kv/txn", json!({"compare": [compare], "success": [{"request_put": put}]}))?;
+        Ok(reply["succeeded"] == true)
+    }
+}
+
+impl Store for Etcd {
+    fn hold_lead(&mut self) -> Result<Option<Duration>, Failure> {
+        let lease = self.renewed_lease()?;
+        let leads = match self.read(self.leader_key.clone())? {
+            Some(leader) => leader["lease"] == lease,
+            None => self.put_under("0", json!({"key": self.leader_key, "lease": lease}))?,
+        };
+        Ok(leads.then_some(LEASE))
+    }
+
+    fn load(&mut self) -> Result<Option<Vec<u8>>, Failure> {
+        let entry = self.read(self.memo_key.clone())?;
+        let text = entry.as_ref().and_then(|entry| entry["value"].as_str());
+        Ok(text.map(|text| BASE64_STANDARD.decode(text)).transpose()?)
+    }
+
+    fn store(&mut self, memo: &[u8]) -> Result<(), Failure> {
+        let Some(lease) = self.lease.clone() else { return Ok(()) };
+        self.put_under(&lease, json!({"key": self.memo_key, "value": BASE64_STANDARD.encode(memo)})).map(drop)
+    }
+}
+
+fn tls_config(config: &EtcdConfig) -> Result<TlsConfig, OpenError> {
+    let roots = config.authority.as_ref().map(|path| from_pem(path, certificates)).transpose()?;
+    let mut identity = None;
+    if let Some((chain, key)) = &config.identity {
+        let key = from_pem(key, |pem| Ok(PrivateKey::from_pem(pem)?))?;
+        identity = Some(ClientCert::new_with_certs(&from_pem(chain, certificates)?, key));
+    }
+    let builder = TlsConfig::builder().unversioned_rustls_crypto_provider(fabric::tls::provider());
+    Ok(builder
+        .root_certs(RootCerts::Specific(Arc::new(roots.unwrap_or_default())))
+        .client_cert(identity)
+        .build())
+}
+
+fn from_pem<T>(path: &Path, parse: impl Fn(&[u8]) -> Result<T, Failure>) -> Result<T, OpenError> {
+    let parsed = std::fs::read(path).map_err(Failure::from).and_then(|pem| parse(&pem));
+    parsed.map_err(|failure| OpenError(format!("cannot use {} for TLS to etcd: {failure}", path.display())))
+}
+
+fn certificates(pem: &[u8]) -> Result<Vec<Certificate<'static>>, Failure> {
+    let mut found = Vec::new();
+    for item in tls::parse_pem(pem) {
+        if let PemItem::Certificate(certificate) = item? {
+            found.push(certificate);
+        }
+    }
+    if found.is_empty() { Err("it holds no certificate".into()) } else { Ok(found) }
+}

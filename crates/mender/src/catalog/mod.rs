@@ -1,0 +1,11 @@
+//! The two catalogs of a real pool: a file for one mender, and etcd for several.
+//!
+//! Unlike the rest of the mender these use threads and the machine's clock; the simulator has its own.
+
+mod embedded;
+mod etcd;
+mod worker;
+
+pub use embedded::embedded;
+pub use etcd::{EtcdConfig, etcd};
+pub use worker::OpenError;

@@ -1,0 +1,147 @@
+//! Runs a blocking [`Store`] on a thread of its own, so that a slow disk or etcd never stalls the mender.
+
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+
+use fabric::LocalFuture;
+use futures::channel::oneshot;
+
+use crate::Catalog;
+
+const TICK: Duration = Duration::from_millis(250);
+
+pub(super) type Failure = Box<dyn std::error::Error>;
+
+/// Why a catalog cannot be used as it is configured.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct OpenError(pub(super) String);
+
+pub(super) trait Store: Send + 'static {
+    /// Takes or renews the lead. Returns how long it is certain from the start of this call, or `None`
+    /// if another mender has it.
+    fn hold_lead(&mut self) -> Result<Option<Duration>, Failure>;
+    fn load(&mut self) -> Result<Option<Vec<u8>>, Failure>;
+    fn store(&mut self, memo: &[u8]) -> Result<(), Failure>;
+}
+
+#[derive(Default)]
+struct Desk {
+    /// `None` unless a campaign has been won. After a lapse it takes a new campaign, not just a renewal,
+    /// so the mender cannot miss that another may have led in between.
+    leads_until: Option<Instant>,
+    campaigns: Vec<oneshot::Sender<()>>,
+    loads: Vec<oneshot::Sender<Option<Vec<u8>>>>,
+    /// A newer memo replaces one that is still waiting.
+    memo: Option<Vec<u8>>,
+}
+
+impl Desk {
+    fn leads(&self) -> bool {
+        self.leads_until.is_some_and(|until| Instant::now() < until)
+    }
+}
+
+pub(super) struct Worker {
+    desk: Arc<Mutex<Desk>>,
+    thread: Thread,
+}
+
+impl Worker {
+    /// The thread ends when the worker is dropped.
+    pub fn start(store: impl Store) -> Worker {
+        let desk = Arc::default();
+        let weak = Arc::downgrade(&desk);
+        Worker { desk, thread: thread::spawn(move || work(store, &weak)).thread().clone() }
+    }
+
+    fn leave(&self, request: impl FnOnce(&mut Desk)) {
+        request(&mut lock(&self.desk));
+        self.thread.unpark();
+    }
+}
+
+impl Catalog for Worker {
+    fn campaign(&self) -> LocalFuture<()> {
+        let (sender, won) = oneshot::channel();
+        self.leave(|desk| desk.campaigns.push(sender));
+        Box::pin(async {
+            if won.await.is_err() {
+                std::future::pending().await
+            }
+        })
+    }
+
+    fn leads(&self) -> bool {
+        lock(&self.desk).leads()
+    }
+
+    fn load(&self) -> LocalFuture<Option<Vec<u8>>> {
+        let (sender, memo) = oneshot::channel();
+        self.leave(|desk| desk.loads.push(sender));
+        Box::pin(async { memo.await.ok().flatten() })
+    }
+
+    fn store(&self, memo: Vec<u8>) -> LocalFuture<()> {
+        self.leave(|desk| desk.memo = Some(memo));
+        Box::pin(async {})
+    }
+}
+
+fn work(mut store: impl Store, desk: &Weak<Mutex<Desk>>) {
+    let mut last_failure = None;
+    while let Some(desk) = desk.upgrade() {
+        let failure = serve(&mut store, &desk).err().map(|failure| failure.to_string());
+        if failure != last_failure {
+            match &failure {
+                Some(failure) => tracing::warn!(failure, "the catalog is failing"),
+                None => tracing::info!("the catalog works again"),
+            }
+        }
+        last_failure = failure;
+        drop(desk);
+        thread::park_timeout(TICK);
+    }
+}
+
+fn serve(store: &mut impl Store, desk: &Mutex<Desk>) -> Result<(), Failure> {
+    // Taken first: after a failure they are dropped, which answers them with "unreadable".
+    let loads = std::mem::take(&mut lock(desk).loads);
+    hold_lead(store, desk)?;
+    let memo = lock(desk).memo.take();
+    let stored = match memo {
+        Some(memo) if lock(desk).leads() => store.store(&memo),
+        _ => Ok(()),
+    };
+    for load in loads {
+        let _ = load.send(store.load()?);
+    }
+    stored
+}
+
+fn hold_lead(store: &mut impl Store, desk: &Mutex<Desk>) -> Result<(), Failure> {
+    let mut state = lock(desk);
+    state.campaigns.retain(|campaign| !campaign.is_canceled());
+    if state.campaigns.is_empty() && !state.leads() {
+        return Ok(());
+    }
+    drop(state);
+
+    let began = Instant::now();
+    let until = store.hold_lead()?.map(|certain| began + certain);
+    let mut state = lock(desk);
+    if state.leads() || !state.campaigns.is_empty() {
+        state.leads_until = until;
+    }
+    if state.leads() {
+        for campaign in state.campaigns.drain(..) {
+            let _ = campaign.send(());
+        }
+    }
+    Ok(())
+}
+
+fn lock(desk: &Mutex<Desk>) -> MutexGuard<'_, Desk> {
+    desk.lock().expect("nothing panics while it holds the desk")
+}
