@@ -1,0 +1,134 @@
+//! Prometheus metrics for meta and the mender, copied from their reports once a second.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use metrics::prometheus_client::collector::Collector;
+use metrics::prometheus_client::encoding::DescriptorEncoder;
+use metrics::prometheus_client::metrics::MetricType::{self, Counter, Gauge};
+
+const REFRESH: Duration = Duration::from_secs(1);
+/// How far back the growth of live data is measured.
+const TREND_WINDOW: Duration = Duration::from_secs(6 * 3600);
+const TREND_POINTS_MAX: usize = 360;
+
+#[derive(Debug)]
+pub struct Family {
+    name: &'static str,
+    kind: MetricType,
+    help: &'static str,
+    /// Each with the box that it is about, if any.
+    samples: Vec<(Option<String>, f64)>,
+}
+
+#[derive(Debug, Default)]
+struct Latest(Mutex<Vec<Family>>);
+
+impl Collector for Latest {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
+        for family in self.0.lock().expect("a panic aborts").iter() {
+            let mut encoder = encoder.encode_descriptor(family.name, family.help, None, family.kind)?;
+            for (address, value) in &family.samples {
+                let labels: Vec<_> = address.iter().map(|address| ("box", address.as_str())).collect();
+                let mut encoder = encoder.encode_family(&labels)?;
+                match family.kind {
+                    Counter => encoder.encode_counter::<[(&str, &str); 0], _, f64>(value, None)?,
+                    _ => encoder.encode_gauge(value)?,
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Serves what `sample` returns. It runs on this thread, because the reports cannot leave it.
+pub fn publish(listen: Option<SocketAddr>, mut sample: impl FnMut() -> Vec<Family> + 'static) -> Result<()> {
+    let Some(listen) = listen else { return Ok(()) };
+    let (mut registry, latest) = (metrics::registry(), Arc::new(Latest(Mutex::new(sample()))));
+    registry.register_collector(Box::new(latest.clone()));
+    metrics::serve(listen, registry)?;
+    tokio::task::spawn_local(async move {
+        loop {
+            tokio::time::sleep(REFRESH).await;
+            let families = sample();
+            *latest.0.lock().expect("a panic aborts") = families;
+        }
+    });
+    Ok(())
+}
+
+pub fn of_mender(report: &mender::Report) -> Vec<Family> {
+    let one = |name, kind, help, value: u64| Family { name, kind, help, samples: vec![(None, value as f64)] };
+    vec![
+        one("mender_leading", Gauge, "1 if this mender leads", report.leading.into()),
+        one("mender_term", Gauge, "The term that it last led in", report.term.into()),
+        one("partitions_at_risk", Gauge, "Partitions short of a replica", report.partitions_at_risk),
+        one("partitions_down", Gauge, "Partitions without a majority", report.partitions_down),
+        one("replicas_joined", Counter, "Replicas caught up, rebuilt or moved", report.replicas_joined),
+        one("repairs", Counter, "Damaged buckets repaired", report.repaired),
+        one("expired_keys", Counter, "Keys that the mender expired", report.expired),
+        one("compacted_bytes", Counter, "Bytes moved out of fragmented segments", report.compacted_bytes),
+        one("scrub_passes", Counter, "Walks of the whole pool", report.scrub_passes),
+    ]
+}
+
+pub fn of_meta(reports: &[meta::BoxReport], trend: &mut Trend) -> Vec<Family> {
+    let each = |name, kind, help, value: fn(&meta::BoxReport) -> f64| {
+        let samples = reports.iter().map(|report| (Some(report.address.clone()), value(report))).collect();
+        Family { name, kind, help, samples }
+    };
+    let now = Instant::now();
+    let fullness = reports.iter().filter(|report| report.sweeps > 0 && report.capacity_bytes > 0);
+    let fullest =
+        fullness.map(|report| report.live_bytes as f64 / report.capacity_bytes as f64).reduce(f64::max);
+    let until_full = fullest.and_then(|share| trend.until_full_seconds(now, share));
+    vec![
+        each("capacity_bytes", Gauge, "Space for records", |report| report.capacity_bytes as f64),
+        each("shelf_bytes", Gauge, "Space that servers can take without meta", |report| {
+            report.shelf_bytes as f64
+        }),
+        each("live_bytes", Gauge, "Space in use at the last sweep", |report| report.live_bytes as f64),
+        each("sweeps", Counter, "Sweeps finished", |report| report.sweeps as f64),
+        each("reclaimed_bytes", Counter, "Space put back on the shelf", |report| {
+            report.reclaimed_bytes as f64
+        }),
+        each("last_sweep_seconds", Gauge, "How long the last sweep took", |report| {
+            report.last_sweep.as_secs_f64()
+        }),
+        Family {
+            name: "until_full_seconds",
+            kind: Gauge,
+            help: "When the fullest box fills if live data grows as in the last six hours; absent if it does not grow",
+            samples: until_full.map(|seconds| (None, seconds)).into_iter().collect(),
+        },
+    ]
+}
+
+/// Recent readings of how full the fullest box is, from 0 to 1.
+#[derive(Default)]
+pub struct Trend(VecDeque<(Instant, f64)>);
+
+impl Trend {
+    fn until_full_seconds(&mut self, now: Instant, share: f64) -> Option<f64> {
+        if self.0.back().is_none_or(|&(at, _)| now - at >= TREND_WINDOW / TREND_POINTS_MAX as u32) {
+            self.0.push_back((now, share));
+        }
+        if self.0.len() > TREND_POINTS_MAX {
+            self.0.pop_front();
+        }
+        let &(then, earlier) = self.0.front()?;
+        (share > earlier).then(|| (1.0 - share).max(0.0) / (share - earlier) * (now - then).as_secs_f64())
+    }
+}
+
+#[test]
+fn time_until_full_follows_recent_growth_only() {
+    let (mut trend, start) = (Trend::default(), Instant::now());
+    let minute = |count: u64| start + Duration::from_secs(60 * count);
+    assert_eq!(trend.until_full_seconds(minute(0), 0.25), None);
+    assert_eq!(trend.until_full_seconds(minute(10), 0.5), Some(1200.0));
+    assert_eq!((11..400).map(|count| trend.until_full_seconds(minute(count), 0.5)).last(), Some(None));
+}

@@ -1,0 +1,129 @@
+//! `status` and `check`. Both ask the boxes alone, so they work while meta and the mender are down.
+
+use std::io::{self, IsTerminal, Write};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use indicatif::HumanBytes;
+use mender::admin::{self, CheckReport, Status};
+
+use crate::options::PoolPath;
+
+const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+
+#[derive(clap::Args)]
+pub struct StatusArgs {
+    #[command(flatten)]
+    pool: PoolPath,
+    /// Print one JSON object (with --watch, one a line)
+    #[arg(long)]
+    json: bool,
+    /// Refresh every second until interrupted
+    #[arg(long)]
+    watch: bool,
+}
+
+#[derive(clap::Args)]
+pub struct CheckArgs {
+    #[command(flatten)]
+    pool: PoolPath,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn status(args: StatusArgs) -> Result<()> {
+    args.pool.with_host(async |host, addresses| {
+        let mut output = io::stdout();
+        loop {
+            let status = admin::status(host.clone(), addresses).await;
+            if args.watch && !args.json && output.is_terminal() {
+                write!(output, "{CLEAR_SCREEN}")?;
+            }
+            match &status {
+                Ok(status) if args.json => writeln!(output, "{}", serde_json::to_string(status)?)?,
+                Ok(status) => write_status(&mut output, status)?,
+                Err(error) if args.json => {
+                    writeln!(
+                        output,
+                        "{}",
+                        serde_json::json!({"healthy": false, "error": error.to_string()})
+                    )?;
+                }
+                Err(error) if args.watch => writeln!(output, "{error}")?,
+                Err(_) => {}
+            }
+            if !args.watch {
+                return Ok(status.map(drop)?);
+            }
+            host.sleep(Duration::from_secs(1)).await;
+        }
+    })
+}
+
+fn write_status(output: &mut impl Write, status: &Status) -> io::Result<()> {
+    let Status { partitions, partitions_down, partitions_at_risk, replicas_active, moves_left, .. } = status;
+    if status.healthy {
+        writeln!(output, "healthy   all {partitions} partitions have three active replicas")?;
+    } else if *partitions_down > 0 {
+        writeln!(output, "DOWN      {partitions_down} of {partitions} partitions have no majority")?;
+    } else {
+        writeln!(
+            output,
+            "AT RISK   {partitions_at_risk} of {partitions} partitions are down to two replicas"
+        )?;
+    }
+    let (replicas, map) = (3 * partitions, status.map_version);
+    writeln!(output, "replicas  {replicas_active} of {replicas} active, {moves_left} moves left, map {map}")?;
+    let (free, capacity) = (HumanBytes(status.free_bytes), HumanBytes(status.capacity_bytes));
+    writeln!(output, "space     {free} free of {capacity}\n")?;
+
+    let mut rows =
+        vec![["box", "rack", "state", "active", "capacity", "free", "shelf", "leases"].map(String::from)];
+    rows.extend(status.boxes.iter().map(|entry| {
+        [
+            entry.address.clone(),
+            entry.rack.clone(),
+            format!("{}{}", entry.state, if entry.draining { ", draining" } else { "" }),
+            format!("{}/{}", entry.replicas_active, entry.replicas),
+            HumanBytes(entry.capacity_bytes).to_string(),
+            HumanBytes(entry.free_bytes).to_string(),
+            HumanBytes(entry.shelf_bytes).to_string(),
+            entry.leases.to_string(),
+        ]
+    }));
+    let widths: [usize; 8] =
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
+    for row in &rows {
+        let line: String = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
+        writeln!(output, "{}", line.trim_end())?;
+    }
+    Ok(())
+}
+
+pub fn check(args: CheckArgs) -> Result<ExitCode> {
+    let report = args.pool.with_host(async |host, addresses| Ok(admin::check(host, addresses).await?))?;
+    if args.json {
+        let mut object = serde_json::to_value(&report)?;
+        object["sound"] = report.is_sound().into();
+        writeln!(io::stdout(), "{object}")?;
+    } else {
+        write_report(&mut io::stdout(), &report)?;
+    }
+    Ok(if report.is_sound() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn write_report(output: &mut impl Write, report: &CheckReport) -> io::Result<()> {
+    let CheckReport { keys, damaged, disagreements, lagging, unreachable_boxes, .. } = report;
+    let (live, leaked) = (HumanBytes(report.live_bytes), HumanBytes(report.leaked_bytes));
+    for problem in &report.problems {
+        writeln!(output, "{problem}")?;
+    }
+    writeln!(
+        output,
+        "{}: {keys} keys in {live}; {damaged} damaged, {disagreements} disagreements, {lagging} lagging, \
+         {leaked} leaked, {unreachable_boxes} boxes unreachable",
+        if report.is_sound() { "sound" } else { "NOT SOUND" }
+    )
+}

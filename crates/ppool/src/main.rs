@@ -1,0 +1,141 @@
+//! The one binary. Each subcommand is a thin shell around a library crate.
+
+mod backup;
+mod gauges;
+mod inspect;
+mod keys;
+mod membership;
+mod nodes;
+mod options;
+mod up;
+
+use std::io::{self, IsTerminal};
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tracing_subscriber::EnvFilter;
+
+use crate::options::PoolPath;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A durable, linearizable key-value store on passive memory boxes. Start with `ppool up`.
+#[derive(Parser)]
+#[command(name = "ppool", version)]
+struct Cli {
+    /// Write logs as JSON lines. PPOOL_LOG sets their level, for example to `debug`.
+    #[arg(long, global = true, env = "PPOOL_LOG_JSON", value_parser = clap::builder::FalseyValueParser::new(), help_heading = "Logging")]
+    log_json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a whole pool on this machine, or reopen the one in --dir
+    Up(up::Args),
+    /// Print a key's value; exit with 1 if it is absent
+    Get(keys::KeyArgs),
+    /// Store a value
+    Put(keys::PutArgs),
+    /// Delete a key; print 1 if it was present, else 0
+    Del(keys::KeyArgs),
+    /// Show boxes, replicas, space and rebuild progress
+    Status(inspect::StatusArgs),
+    /// Walk the whole pool; exit with 1 on damage or a leak
+    Check(inspect::CheckArgs),
+    /// Write a pool file, wait for its boxes to start, and format them
+    Init(membership::InitArgs),
+    /// Run a box: a region file behind read, write, compare-and-swap and flush
+    Box(nodes::BoxArgs),
+    /// Run the service that allocates and collects space
+    Meta(nodes::MetaArgs),
+    /// Run the worker that keeps the map, lets boxes back in, rebuilds, expires and scrubs
+    Mender(nodes::MenderArgs),
+    /// Serve Redis's protocol
+    Gateway {
+        #[command(flatten)]
+        pool: PoolPath,
+        #[command(flatten)]
+        args: gateway::Args,
+    },
+    /// Give a running, empty box its share of the replicas
+    AddBox(membership::AddArgs),
+    /// Move every replica off a box, and take it out of the pool
+    DrainBox(membership::DrainArgs),
+    /// Add one box and drain another, which may be dead
+    ReplaceBox(membership::ReplaceArgs),
+    /// Copy every key to a file. Under load this is no snapshot: each key is as it was at some moment of the run
+    Export(backup::Args),
+    /// Verify an export, then put its keys into the pool over any of the same name
+    Import(backup::Args),
+}
+
+impl Command {
+    fn run(self) -> anyhow::Result<ExitCode> {
+        match self {
+            Command::Get(args) => return keys::get(args),
+            Command::Check(args) => return inspect::check(args),
+            Command::Up(args) => up::run(args),
+            Command::Put(args) => keys::put(args),
+            Command::Del(args) => keys::delete(args),
+            Command::Status(args) => inspect::status(args),
+            Command::Init(args) => membership::init(args),
+            Command::Box(args) => nodes::run_box(args),
+            Command::Meta(args) => nodes::run_meta(args),
+            Command::Mender(args) => nodes::run_mender(args),
+            Command::Gateway { pool, args } => gateway::run(pool.load()?, args),
+            Command::AddBox(args) => membership::add(args),
+            Command::DrainBox(args) => membership::drain(args),
+            Command::ReplaceBox(args) => membership::replace(args),
+            Command::Export(args) => backup::export(args),
+            Command::Import(args) => backup::import(args),
+        }
+        .map(|()| ExitCode::SUCCESS)
+    }
+}
+
+fn main() -> ExitCode {
+    abort_on_panic();
+    let cli = Cli::parse();
+    start_logging(cli.log_json);
+    up::end_with_supervisor();
+    // A box has a connection from every server, which is more than the usual soft limit allows.
+    let files = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
+
+    cli.command.run().unwrap_or_else(|error| {
+        // As in `ppool status | head -1`: the reader has what it wanted.
+        if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
+            eprintln!("error: {error:#}");
+        }
+        ExitCode::from(2)
+    })
+}
+
+/// The pool survives any node's crash, but not a node that limps on with a thread or a task missing.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}
+
+fn start_logging(json: bool) {
+    let filter = EnvFilter::try_from_env("PPOOL_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    let logs = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        // A full disk under the log must not stop the node.
+        .log_internal_errors(false);
+    if json { logs.json().init() } else { logs.init() }
+}
+
+#[test]
+fn flags_do_not_clash() {
+    <Cli as clap::CommandFactory>::command().debug_assert();
+}

@@ -1,0 +1,133 @@
+//! `box`, `meta` and `mender`: the nodes one by one. Each runs until it is killed.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::Result;
+use mender::catalog::{self, EtcdConfig};
+use mender::{Catalog, Mender};
+use meta::Meta;
+
+use crate::gauges;
+use crate::options::{PoolPath, parse_seconds, parse_size};
+
+#[derive(clap::Args)]
+pub struct BoxArgs {
+    #[command(flatten)]
+    pool: PoolPath,
+    /// The region. It is created if it does not exist
+    #[arg(long)]
+    file: PathBuf,
+    #[arg(long, default_value = "1G", value_parser = parse_size)]
+    size: u64,
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7100")]
+    listen: SocketAddr,
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    threads: Option<u16>,
+    /// Fault the region in at the start rather than at first use
+    #[arg(long)]
+    populate: bool,
+    /// Do not reserve the region's disk space. The box dies if the disk fills
+    #[arg(long)]
+    sparse: bool,
+    /// Sleep between frames even while cores are idle, which saves CPU and adds latency
+    #[arg(long)]
+    no_busy_poll: bool,
+}
+
+#[derive(clap::Args)]
+pub struct MetaArgs {
+    #[command(flatten)]
+    pool: PoolPath,
+    /// Serve Prometheus metrics here. A bare port means loopback
+    #[arg(long, value_name = "ADDRESS", value_parser = metrics::parse_address)]
+    metrics: Option<SocketAddr>,
+}
+
+#[derive(clap::Args)]
+pub struct MenderArgs {
+    #[command(flatten)]
+    pool: PoolPath,
+    /// Serve Prometheus metrics here. A bare port means loopback
+    #[arg(long, value_name = "ADDRESS", value_parser = metrics::parse_address)]
+    metrics: Option<SocketAddr>,
+    /// The embedded catalog [default: catalog.redb beside the pool file]
+    #[arg(long, value_name = "FILE", conflicts_with = "etcd")]
+    catalog: Option<PathBuf>,
+    /// Keep the catalog in etcd, so that menders on other machines can stand by
+    #[arg(long, value_name = "URL,...", value_delimiter = ',')]
+    etcd: Vec<String>,
+    /// The authority that signed etcd's certificate, for https URLs
+    #[arg(long, value_name = "PEM", requires = "etcd")]
+    etcd_ca: Option<PathBuf>,
+    /// A client certificate for etcd
+    #[arg(long, value_name = "PEM", requires_all = ["etcd_ca", "etcd_key"])]
+    etcd_cert: Option<PathBuf>,
+    /// Its key
+    #[arg(long, value_name = "PEM", requires = "etcd_cert")]
+    etcd_key: Option<PathBuf>,
+    /// Rebuild a box's replicas elsewhere once it has been away this long [default: 60]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    rebuild_after: Option<Duration>,
+    /// When a partition has lost its majority, wait this long for its third box before two serve [default: 3]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    wait_for_third: Option<Duration>,
+    /// Never serve such a partition without its third box
+    #[arg(long, conflicts_with = "wait_for_third")]
+    require_third: bool,
+    /// How much the scrub reads each second
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    scrub_rate: Option<u64>,
+}
+
+pub fn run_box(args: BoxArgs) -> Result<()> {
+    let defaults = membox::Config::new(args.file, args.size, args.listen, args.pool.load()?);
+    let threads = args.threads.map_or(defaults.threads, usize::from);
+    let running = membox::start(membox::Config {
+        threads,
+        sparse: args.sparse,
+        populate: args.populate,
+        busy_poll: !args.no_busy_poll,
+        ..defaults
+    })?;
+    Err(running.wait().into())
+}
+
+pub fn run_meta(args: MetaArgs) -> Result<()> {
+    args.pool.with_host(async |host, addresses| {
+        let meta = Meta::new(host, addresses, meta::Config::default());
+        let (observed, mut trend) = (meta.clone(), gauges::Trend::default());
+        gauges::publish(args.metrics, move || gauges::of_meta(&observed.report(), &mut trend))?;
+        tracing::info!(boxes = addresses.len(), "meta is running");
+        meta.run().await;
+        Ok(())
+    })
+}
+
+pub fn run_mender(args: MenderArgs) -> Result<()> {
+    let pool_id = args.pool.load()?.id;
+    let catalog: Rc<dyn Catalog> = if args.etcd.is_empty() {
+        let path = args.catalog.unwrap_or_else(|| args.pool.path.with_file_name("catalog.redb"));
+        Rc::new(catalog::embedded(&path, &pool_id)?)
+    } else {
+        let identity = args.etcd_cert.zip(args.etcd_key);
+        Rc::new(catalog::etcd(
+            EtcdConfig { endpoints: args.etcd, authority: args.etcd_ca, identity },
+            &pool_id,
+        )?)
+    };
+    let mut config = mender::Config::default();
+    config.rebuild_after = args.rebuild_after.unwrap_or(config.rebuild_after);
+    config.wait_for_third = args.wait_for_third.or(config.wait_for_third).filter(|_| !args.require_third);
+    config.scrub_bytes_per_s = args.scrub_rate.unwrap_or(config.scrub_bytes_per_s);
+    args.pool.with_host(async |host, addresses| {
+        let mender = Rc::new(Mender::new(host, addresses, catalog, config));
+        let observed = mender.clone();
+        gauges::publish(args.metrics, move || gauges::of_mender(&observed.report()))?;
+        tracing::info!(boxes = addresses.len(), "the mender is running");
+        mender.run().await;
+        Ok(())
+    })
+}

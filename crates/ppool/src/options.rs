@@ -1,0 +1,112 @@
+//! Flags and formats that several commands share.
+
+use std::future::Future;
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use client::Server;
+use fabric::{Host, PoolFile, tcp};
+use indicatif::{ProgressBar, ProgressStyle};
+
+#[derive(clap::Args)]
+pub struct PoolPath {
+    /// The pool file, which `up` or `init` wrote
+    #[arg(long = "pool", value_name = "FILE", env = "PPOOL_POOL", default_value = "pool/pool.toml")]
+    pub path: PathBuf,
+}
+
+impl PoolPath {
+    pub fn load(&self) -> Result<PoolFile> {
+        ensure!(
+            self.path.exists(),
+            "there is no pool file at {}; start a pool with `ppool up`, or name its file with --pool",
+            self.path.display()
+        );
+        Ok(PoolFile::load(&self.path)?)
+    }
+
+    /// Runs `work` on this thread, with a way to reach the boxes and their addresses.
+    pub fn with_host<T>(&self, work: impl AsyncFnOnce(Rc<dyn Host>, &[String]) -> Result<T>) -> Result<T> {
+        let pool = self.load()?;
+        tcp::block_on(async { work(tcp::host(&pool)?, &pool.addresses()).await })
+    }
+
+    pub fn with_server<T>(&self, work: impl AsyncFnOnce(Server) -> Result<T>) -> Result<T> {
+        self.with_host(async |host, addresses| as_server(host, addresses, work).await)
+    }
+}
+
+/// Gives the leases back afterwards, so that the next sweep need not wait for them.
+pub async fn as_server<T>(
+    host: Rc<dyn Host>,
+    addresses: &[String],
+    work: impl AsyncFnOnce(Server) -> Result<T>,
+) -> Result<T> {
+    let server = Server::connect(host, addresses, client::Config::default()).await?;
+    let outcome = work(server.clone()).await;
+    server.close().await;
+    outcome
+}
+
+/// Parses `4096`, `64M`, `1.5T` or `2GiB`. Every unit is a power of 1024.
+pub fn parse_size(text: &str) -> Result<u64, String> {
+    let (number, unit) = text.split_at(text.find(|c: char| c.is_ascii_alphabetic()).unwrap_or(text.len()));
+    let shift = match unit.to_ascii_uppercase().as_str() {
+        "" | "B" => Some(0),
+        "K" | "KB" | "KIB" => Some(10),
+        "M" | "MB" | "MIB" => Some(20),
+        "G" | "GB" | "GIB" => Some(30),
+        "T" | "TB" | "TIB" => Some(40),
+        _ => None,
+    };
+    let bytes = number.parse::<f64>().ok().zip(shift).map(|(number, shift)| number * (1u64 << shift) as f64);
+    bytes
+        .filter(|bytes| (1.0..=(1u64 << 50) as f64).contains(bytes))
+        .map(|bytes| bytes as u64)
+        .ok_or_else(|| "give a size like 64M, 1G or 1.5T".into())
+}
+
+pub fn parse_seconds(text: &str) -> Result<Duration, String> {
+    let seconds = text.parse::<f64>().ok().filter(|seconds| (0.0..1e10).contains(seconds));
+    seconds.map(Duration::from_secs_f64).ok_or_else(|| "give a number of seconds, like 60 or 0.5".into())
+}
+
+/// Drawn only on a terminal. Without a length it counts up.
+pub fn progress(length: Option<u64>, unit: &'static str) -> ProgressBar {
+    let template = match length {
+        Some(_) => "{wide_bar} {human_pos}/{human_len} {prefix}, {eta} left",
+        None => "{spinner} {human_pos} {prefix} in {elapsed}",
+    };
+    let style = ProgressStyle::with_template(template).expect("the templates are valid");
+    length.map_or_else(ProgressBar::no_length, ProgressBar::new).with_style(style).with_prefix(unit)
+}
+
+/// Repeats a call that is safe to apply twice, to ride out a box's restart or a sweep that is due.
+pub async fn patiently<T, F>(mut call: impl FnMut() -> F) -> Result<T, client::Error>
+where
+    F: Future<Output = Result<T, client::Error>>,
+{
+    use client::Error::{Busy, Full, Unavailable, Unknown};
+    for attempt in 0..8 {
+        match call().await {
+            Err(Unavailable | Busy | Unknown | Full) => {
+                tokio::time::sleep(Duration::from_millis(25 << attempt)).await;
+            }
+            outcome => return outcome,
+        }
+    }
+    call().await
+}
+
+#[test]
+fn sizes() {
+    assert_eq!(parse_size("4096"), Ok(4096));
+    assert_eq!(parse_size("64m"), Ok(64 << 20));
+    assert_eq!(parse_size("2GiB"), Ok(2 << 30));
+    assert_eq!(parse_size("1.5T"), Ok(3 << 39));
+    for bad in ["", "G", "0", "-1G", "1X", "1e3", "99999999T"] {
+        assert!(parse_size(bad).is_err(), "{bad}");
+    }
+}

@@ -1,0 +1,193 @@
+//! `up`: a whole pool on this machine, each node a child process.
+
+mod directory;
+mod plan;
+mod supervisor;
+
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use client::Server;
+use fabric::{Host, PoolFile, tcp};
+use mender::admin;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{sleep, timeout};
+
+use self::directory::Directory;
+use self::plan::{Plan, Role};
+use self::supervisor::Supervisor;
+pub use self::supervisor::end_with_supervisor;
+use crate::membership::{self, BOXES_MAX, BOXES_MIN};
+use crate::options::{as_server, parse_seconds, parse_size};
+
+const POLL: Duration = Duration::from_millis(25);
+/// Long enough to pre-fault very large regions. A box that exits instead is noticed at once.
+const BOX_START_MAX: Duration = Duration::from_secs(600);
+/// How long `ready` is held back for third replicas, once the pool serves on two.
+const HEALTH_WAIT: Duration = Duration::from_secs(10);
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
+const PROBE_LIFE_MS: u64 = 10_000;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where the pool keeps its files. If it has a pool, that one is reopened
+    #[arg(long, default_value = "pool")]
+    dir: PathBuf,
+    /// Boxes in a new pool [default: 3]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(BOXES_MIN as i64..=BOXES_MAX as i64))]
+    boxes: Option<u16>,
+    /// The size of each box of a new pool [default: 1G]
+    #[arg(long, value_parser = parse_size)]
+    box_size: Option<u64>,
+    /// Deal a new pool's boxes out to this many racks [default: one each]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(3..))]
+    racks: Option<u16>,
+    /// How many keys to size a new pool's index for [default: one per 2 KiB of space]
+    #[arg(long)]
+    keys: Option<u64>,
+    /// Encrypt the links to a new pool's boxes
+    #[arg(long)]
+    tls: bool,
+    /// Gateways, on consecutive ports
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(..=256))]
+    gateways: u16,
+    /// The first gateway's port; 0 picks free ports, which nodes.json lists
+    #[arg(long, default_value_t = 6379)]
+    port: u16,
+    /// Metas, which share the boxes out
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=BOXES_MAX as i64))]
+    metas: u16,
+    /// Threads in each box
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    box_threads: Option<u16>,
+    /// Threads in each gateway
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    gateway_threads: Option<u16>,
+    /// Fault the regions in at the start rather than at first use
+    #[arg(long)]
+    populate: bool,
+    /// Rebuild a box's replicas elsewhere once it has been away this long [default: 60]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    rebuild_after: Option<Duration>,
+    /// Let the gateways' clients run FLUSHALL and FLUSHDB
+    #[arg(long)]
+    allow_flush: bool,
+    /// Leave a node dead when it dies
+    #[arg(long)]
+    no_restart: bool,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    tcp::block_on(async {
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let directory = Directory::lock(&args.dir)?;
+        let supervisor = Supervisor::new(&directory);
+        let outcome = tokio::select! {
+            // Ctrl-C reaches the nodes too, and their deaths are then no failure.
+            biased;
+            _ = interrupt.recv() => Ok(()),
+            _ = terminate.recv() => Ok(()),
+            outcome = serve(&args, &directory, &supervisor) => outcome,
+        };
+        supervisor.stop_all();
+        outcome.and(directory.close())
+    })
+}
+
+async fn serve(args: &Args, directory: &Directory, supervisor: &Supervisor<'_>) -> Result<()> {
+    let plan = Plan::prepare(args, directory).await?;
+    tokio::select! {
+        started = start(args, directory, &plan, supervisor) => started?,
+        death = supervisor.first_death() => return Err(death),
+    }
+    let gateways: Vec<_> = plan.nodes(Role::Gateway).map(|node| node.addr.to_string()).collect();
+    let redis =
+        if gateways.is_empty() { String::new() } else { format!(", Redis on {}", gateways.join(" ")) };
+    let (boxes, file) = (plan.pool.boxes.len(), directory.pool_file());
+    // The pool is of use even if nobody reads this.
+    let _ = writeln!(io::stdout(), "ready: {boxes} boxes{redis}, pool file {}", file.path.display());
+    supervisor.keep(!args.no_restart).await
+}
+
+async fn start(args: &Args, directory: &Directory, plan: &Plan, supervisor: &Supervisor<'_>) -> Result<()> {
+    let host = tcp::host(&plan.pool)?;
+    supervisor.start(plan.nodes(Role::Box))?;
+    let own_boxes: Vec<_> = plan.nodes(Role::Box).map(|node| node.addr.to_string()).collect();
+    membership::wait_for_boxes(&host, &own_boxes, BOX_START_MAX).await?;
+    if plan.is_new {
+        admin::init(host.clone(), &plan.pool.boxes, args.keys).await?;
+        directory.mark_formatted()?;
+    }
+    supervisor.start(plan.nodes(Role::Meta).chain(plan.nodes(Role::Mender)))?;
+
+    let began = Instant::now();
+    until_ok("the mender to let the boxes in", async || {
+        let status = admin::status(host.clone(), &plan.pool.addresses()).await?;
+        ensure!(status.partitions_down == 0, "{} partitions have no majority", status.partitions_down);
+        ensure!(status.healthy || began.elapsed() > HEALTH_WAIT, "some replicas are catching up");
+        Ok(())
+    })
+    .await;
+    let key = format!("ppool-up-probe-{:016x}", rand::random::<u64>());
+    until_ok("a first write", async || {
+        let probe = async |server| probe_pool(server, host.clone(), &plan.pool, &key).await;
+        as_server(host.clone(), &plan.pool.addresses(), probe).await
+    })
+    .await;
+
+    supervisor.start(plan.nodes(Role::Gateway))?;
+    for node in plan.nodes(Role::Gateway) {
+        until_ok(&node.name, async || timeout(COMPLAINT_INTERVAL, probe_gateway(node.addr, &key)).await?)
+            .await;
+    }
+    Ok(())
+}
+
+/// Does not give up: a pool that lacks a box added by hand starts serving when that box does.
+async fn until_ok(awaited: &str, mut attempt: impl AsyncFnMut() -> Result<()>) {
+    let mut last_complaint = Instant::now();
+    while let Err(error) = attempt().await {
+        if last_complaint.elapsed() > COMPLAINT_INTERVAL {
+            tracing::warn!("still waiting for {awaited}: {error:#}");
+            last_complaint = Instant::now();
+        }
+        sleep(POLL).await;
+    }
+}
+
+async fn probe_pool(server: Server, host: Rc<dyn Host>, pool: &PoolFile, key: &str) -> Result<()> {
+    let key = Bytes::copy_from_slice(key.as_bytes());
+    match server.put(key.clone(), key.clone(), Some(server.unix_ms() + PROBE_LIFE_MS)).await {
+        // A full pool must open, or nobody could delete from it. But a new one only waits for its shelf.
+        Err(client::Error::Full) if is_mostly_used(host, pool).await? => {
+            return Ok(server.get(&key).await.map(drop)?);
+        }
+        outcome => outcome?,
+    }
+    server.get(&key).await?.context("the probe expired before it was read")?;
+    server.delete(key).await?;
+    Ok(())
+}
+
+async fn is_mostly_used(host: Rc<dyn Host>, pool: &PoolFile) -> Result<bool> {
+    let status = admin::status(host, &pool.addresses()).await?;
+    Ok(status.boxes.iter().any(|entry| entry.free_bytes < entry.capacity_bytes / 2))
+}
+
+async fn probe_gateway(address: SocketAddr, key: &str) -> Result<()> {
+    let mut stream = BufReader::new(TcpStream::connect(address).await?);
+    stream.write_all(format!("*2\r\n$3\r\nGET\r\n${}\r\n{key}\r\n", key.len()).as_bytes()).await?;
+    let mut reply = String::new();
+    stream.read_line(&mut reply).await?;
+    // A gateway that took a password from the environment listens only once it has reached the pool.
+    ensure!(reply.starts_with('$') || reply.starts_with("-NOAUTH"), "it answers {:?}", reply.trim_end());
+    Ok(())
+}

@@ -1,0 +1,243 @@
+//! Which nodes `up` runs, on which ports, with which command lines.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use fabric::{BoxEntry, PoolFile};
+use indicatif::HumanBytes;
+use serde::Serialize;
+
+use super::directory::{Directory, State};
+use super::{Args, POLL};
+use crate::membership::{self, BOXES_MIN};
+
+const BOX_BYTES_DEFAULT: u64 = 1 << 30;
+const BOX_BYTES_MIN: u64 = 16 << 20;
+/// For the catalog and the logs.
+const SPARE_DISK_BYTES: u64 = 8 << 20;
+/// Below the ports of outgoing connections, one of which could otherwise take a dead node's port.
+const NODE_PORTS: Range<u16> = 10_000..32_000;
+/// The nodes of an `up` that was killed take a moment to let go of their ports.
+const PORT_RELEASE_WAIT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Box,
+    Meta,
+    Mender,
+    Gateway,
+}
+
+/// An entry of `nodes.json`.
+#[derive(Clone, Serialize)]
+pub struct Node {
+    pub name: String,
+    pub role: Role,
+    pub pid: u32,
+    pub argv: Vec<String>,
+    /// For meta and the mender, which nobody calls, this is where their metrics are.
+    pub addr: SocketAddr,
+    pub file: Option<PathBuf>,
+    pub metrics: Option<SocketAddr>,
+}
+
+pub struct Plan {
+    pub pool: PoolFile,
+    pub is_new: bool,
+    nodes: Vec<Node>,
+    _claims: Vec<UdpSocket>,
+}
+
+impl Plan {
+    /// Writes nothing until the ports and the disk have been checked.
+    pub async fn prepare(args: &Args, directory: &Directory) -> Result<Plan> {
+        let mut state = match directory.state()? {
+            Some(state) => reopened(args, state),
+            None => fresh(args, directory)?,
+        };
+        let existing = state.formatted.then(|| directory.pool_file().load()).transpose()?;
+        let mut planner = Planner { args, directory, ports: state.ports.clone(), claims: Vec::new() };
+        let mut nodes = planner.nodes(&state)?;
+        if let Some(listed) = existing.as_ref().map(PoolFile::addresses) {
+            // A drained box stays off.
+            nodes.retain(|node| node.role != Role::Box || listed.contains(&node.addr.to_string()));
+        }
+        check_disk(directory, &nodes, state.box_size_bytes)?;
+        check_ports(&nodes).await?;
+
+        state.ports = planner.ports;
+        directory.save_state(&state)?;
+        let pool = match existing {
+            Some(pool) => pool,
+            None => {
+                let racks = (0..args.racks.unwrap_or(state.boxes)).cycle().map(|rack| format!("rack{rack}"));
+                let boxes = nodes.iter().filter(|node| node.role == Role::Box).zip(racks);
+                let boxes = boxes.map(|(node, rack)| BoxEntry { address: node.addr.to_string(), rack });
+                membership::write_pool_file(&directory.pool_file(), boxes.collect(), args.tls)?
+            }
+        };
+        Ok(Plan { pool, is_new: !state.formatted, nodes, _claims: planner.claims })
+    }
+
+    pub fn nodes(&self, role: Role) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(move |node| node.role == role)
+    }
+}
+
+fn fresh(args: &Args, directory: &Directory) -> Result<State> {
+    let boxes = args.boxes.unwrap_or(BOXES_MIN as u16);
+    let box_size_bytes = args.box_size.unwrap_or(BOX_BYTES_DEFAULT);
+    ensure!(box_size_bytes >= BOX_BYTES_MIN, "--box-size must be at least {}", HumanBytes(BOX_BYTES_MIN));
+    directory.ensure_unused(boxes)?;
+    Ok(State { formatted: false, boxes, box_size_bytes, ports: BTreeMap::new() })
+}
+
+fn reopened(args: &Args, state: State) -> State {
+    if args.boxes.is_some_and(|boxes| boxes != state.boxes)
+        || args.box_size.is_some_and(|size| size != state.box_size_bytes)
+    {
+        let (boxes, size) = (state.boxes, HumanBytes(state.box_size_bytes));
+        tracing::warn!(
+            "reopening the pool as it was made, with {boxes} boxes of {size}; grow it with add-box"
+        );
+    }
+    state
+}
+
+fn check_disk(directory: &Directory, nodes: &[Node], box_size_bytes: u64) -> Result<()> {
+    let lacking =
+        |file: &PathBuf| box_size_bytes.saturating_sub(file.metadata().map_or(0, |file| file.blocks() * 512));
+    let regions_bytes: u64 = nodes.iter().filter_map(|node| node.file.as_ref()).map(lacking).sum();
+    let (needed, free) = (regions_bytes + SPARE_DISK_BYTES, directory.free_bytes()?);
+    ensure!(
+        regions_bytes == 0 || needed <= free,
+        "too little disk: the boxes need {} and {} has {} free; make room, or choose a smaller --box-size or another --dir",
+        HumanBytes(needed),
+        directory.join("").display(),
+        HumanBytes(free)
+    );
+    Ok(())
+}
+
+async fn check_ports(nodes: &[Node]) -> Result<()> {
+    let deadline = Instant::now() + PORT_RELEASE_WAIT;
+    for node in nodes {
+        for address in [node.addr].into_iter().chain(node.metrics) {
+            while let Err(error) = TcpListener::bind(address) {
+                let is_chosen_by_user = node.role == Role::Gateway && address == node.addr;
+                let or_else = if is_chosen_by_user { ", or choose another --port" } else { "" };
+                ensure!(
+                    Instant::now() < deadline,
+                    "{} cannot listen on {address}: {error}; stop what is using that port{or_else}",
+                    node.name
+                );
+                tokio::time::sleep(POLL).await;
+            }
+        }
+    }
+    Ok(())
+}
+
+struct Planner<'a> {
+    args: &'a Args,
+    directory: &'a Directory,
+    ports: BTreeMap<String, u16>,
+    /// The UDP twins of our ports. They keep another `up` off a port while its node is down.
+    claims: Vec<UdpSocket>,
+}
+
+impl Planner<'_> {
+    fn nodes(&mut self, state: &State) -> Result<Vec<Node>> {
+        let args = self.args;
+        let mut nodes = Vec::new();
+        for index in 0..state.boxes {
+            let (name, file) = (format!("box{index}"), self.directory.region(index));
+            let mut node = self.node(Role::Box, "box", name, None)?;
+            node.flag("--file", file.display()).flag("--size", state.box_size_bytes).listen();
+            node.flag("--threads", args.box_threads.unwrap_or_else(|| share_of_cores(2 * state.boxes)));
+            node.argv.extend(args.populate.then(|| "--populate".into()));
+            nodes.push(Node { file: Some(file), ..node });
+        }
+        for index in 0..args.metas {
+            let mut node = self.node(Role::Meta, "meta", format!("meta{index}"), None)?;
+            node.serve_metrics(node.addr);
+            nodes.push(node);
+        }
+        let mut node = self.node(Role::Mender, "mender", "mender0".into(), None)?;
+        node.serve_metrics(node.addr);
+        node.flag("--catalog", self.directory.join("catalog.redb").display());
+        if let Some(delay) = args.rebuild_after {
+            node.flag("--rebuild-after", delay.as_secs_f64());
+        }
+        nodes.push(node);
+        for index in 0..args.gateways {
+            let port =
+                args.port.checked_add(index).context("the gateways' ports pass 65535; lower --port")?;
+            let name = format!("gateway{index}");
+            let mut node = self.node(Role::Gateway, "gateway", name, (args.port != 0).then_some(port))?;
+            node.listen();
+            node.serve_metrics(self.address(&format!("{}-metrics", node.name))?);
+            node.flag("--threads", args.gateway_threads.unwrap_or_else(|| share_of_cores(2 * args.gateways)));
+            node.argv.extend(args.allow_flush.then(|| "--allow-flush".into()));
+            nodes.push(node);
+        }
+        Ok(nodes)
+    }
+
+    fn node(&mut self, role: Role, command: &str, name: String, port: Option<u16>) -> Result<Node> {
+        let addr = port.map_or_else(|| self.address(&name), |port| Ok(loopback(port)))?;
+        let argv = vec![std::env::current_exe()?.display().to_string(), command.into()];
+        let mut node = Node { name, role, pid: 0, argv, addr, file: None, metrics: None };
+        node.flag("--pool", self.directory.pool_file().path.display());
+        Ok(node)
+    }
+
+    /// The address that `name` had last time, or a free one.
+    fn address(&mut self, name: &str) -> Result<SocketAddr> {
+        if let Some(&port) = self.ports.get(name) {
+            self.claims.extend(UdpSocket::bind(loopback(port)));
+            return Ok(loopback(port));
+        }
+        let of_gateways = self.args.port..self.args.port.saturating_add(self.args.gateways);
+        let (port, claim) = std::iter::repeat_with(|| rand::random_range(NODE_PORTS))
+            .take(1000)
+            .filter(|port| !of_gateways.contains(port) && !self.ports.values().any(|taken| taken == port))
+            .filter_map(|port| Some((port, UdpSocket::bind(loopback(port)).ok()?)))
+            .find(|&(port, _)| TcpListener::bind(loopback(port)).is_ok())
+            .context("found no free port on loopback")?;
+        self.ports.insert(name.into(), port);
+        self.claims.push(claim);
+        Ok(loopback(port))
+    }
+}
+
+impl Node {
+    fn flag(&mut self, flag: &str, value: impl ToString) -> &mut Node {
+        self.argv.extend([flag.into(), value.to_string()]);
+        self
+    }
+
+    fn listen(&mut self) {
+        self.flag("--listen", self.addr);
+    }
+
+    fn serve_metrics(&mut self, address: SocketAddr) {
+        self.flag("--metrics", address).metrics = Some(address);
+    }
+}
+
+fn loopback(port: u16) -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, port).into()
+}
+
+/// Threads for a node that shares this machine. More than a few only break up the batches.
+fn share_of_cores(sharers: u16) -> u16 {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    (cores / usize::from(sharers)).clamp(1, 4) as u16
+}

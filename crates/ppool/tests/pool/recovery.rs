@@ -1,0 +1,114 @@
+//! Boxes that come back, stay away or rot.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+
+use crate::common::*;
+
+/// Restarts `box0` after `meddle` has had its region and a copy from before the last writes. Then the
+/// box must be able to stand in for the only other one that has those writes.
+fn box_returns(meddle: impl FnOnce(&str, &str)) {
+    let mut pool = Pool::start(&[]);
+    let (region, old_copy) = (pool.node("box0").file.unwrap().display().to_string(), pool.path("old.region"));
+    let mut redis = pool.redis();
+    redis.write(0..1000, 0, 300);
+    pool.freeze("box0");
+    fs::copy(&region, &old_copy).unwrap();
+    pool.thaw("box0");
+    redis.write(0..1000, 1, 300);
+    pool.kill("box0");
+    redis.write(500..1500, 2, 300);
+    redis.delete(0..100);
+
+    meddle(&region, &old_copy);
+    let load = Load::start(&pool);
+    pool.revive("box0");
+    pool.wait_until_healthy();
+    load.finish();
+    pool.assert_sound();
+
+    pool.kill("box1");
+    assert_eq!(redis.read(0..100), vec![Reply::Nil; 100]);
+    redis.verify(100..500, 1, 300);
+    redis.verify(500..1500, 2, 300);
+}
+
+#[test]
+fn a_box_returns_with_its_own_disk() {
+    box_returns(|_, _| {});
+}
+
+#[test]
+fn a_box_returns_with_an_old_disk() {
+    box_returns(|region, old_copy| fs::rename(old_copy, region).unwrap());
+}
+
+#[test]
+fn a_box_returns_with_an_empty_disk() {
+    box_returns(|region, _| fs::remove_file(region).unwrap());
+}
+
+#[test]
+fn a_restarted_box_does_not_vote_until_the_mender_lets_it_in() {
+    let mut pool = Pool::start(&[]);
+    let mut redis = pool.redis();
+    redis.write(0..100, 0, 100);
+    for name in ["mender0", "box0", "box1"] {
+        pool.kill(name);
+    }
+    pool.revive("box0");
+    assert!(redis.call(&["GET", "key:0"]).is_error("UNAVAILABLE"));
+
+    pool.revive("mender0");
+    eventually("gets are served", || redis.read(0..100).iter().all(|reply| !reply.is_error("UNAVAILABLE")));
+    redis.verify(0..100, 0, 100);
+}
+
+#[test]
+fn power_loss_that_also_takes_a_disk_and_the_catalog_loses_nothing() {
+    let mut pool = Pool::start(&[]);
+    pool.redis().write(0..1000, 0, 300);
+    pool.kill_everything();
+    fs::remove_file(pool.path("box1.region")).unwrap();
+    fs::remove_file(pool.path("catalog.redb")).unwrap();
+    pool.open(&[]);
+    pool.redis().verify(0..1000, 0, 300);
+    pool.wait_until_healthy();
+    pool.assert_sound();
+}
+
+#[test]
+fn a_box_that_stays_away_is_rebuilt_on_the_others() {
+    let pool = Pool::start(&["--boxes", "5", "--rebuild-after", "1"]);
+    let mut redis = pool.redis();
+    redis.write(0..2000, 0, 300);
+    pool.kill("box3");
+    let load = Load::start(&pool);
+    pool.wait_until_healthy();
+    load.finish();
+    pool.kill("box0");
+    redis.verify(0..2000, 0, 300);
+}
+
+#[test]
+fn damage_in_a_region_is_found_by_check_and_repaired() {
+    let mut pool = Pool::start(&[]);
+    let mut redis = pool.redis();
+    redis.write(0..200, 0, 1000);
+    let (region, needle) = (pool.node("box0").file.unwrap(), value(7, 0, 1000));
+    let find = || fs::read(&region).unwrap().windows(32).position(|window| window == &needle[500..532]);
+    eventually("every copy has landed", || pool.check()["lagging"] == 0 && find().is_some());
+    pool.kill("mender0");
+
+    let file = fs::File::options().write(true).open(&region).unwrap();
+    while let Some(offset) = find() {
+        file.write_all_at(&[0xff; 32], offset as u64).unwrap();
+    }
+    let report = pool.check();
+    assert!(report["damaged"] == 1 && report["sound"] == false, "{report}");
+
+    pool.revive("mender0");
+    eventually("the scrub has repaired it", || pool.check()["sound"] == true);
+    pool.kill("box1");
+    redis.verify(0..200, 0, 1000);
+}

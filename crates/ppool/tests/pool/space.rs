@@ -1,0 +1,80 @@
+//! Space runs out, comes back, and changes shape.
+
+use crate::common::*;
+
+fn free_bytes(pool: &Pool) -> u64 {
+    pool.status()["free_bytes"].as_u64().unwrap()
+}
+
+#[test]
+fn a_pool_is_overwritten_ten_times() {
+    let pool = Pool::start(&["--box-size", "32M"]);
+    let mut redis = pool.redis();
+    redis.write(5000..6000, 0, 1000);
+    for round in 0..85 {
+        redis.write(0..1000, round, 4000);
+    }
+    redis.verify(0..1000, 84, 4000);
+    redis.verify(5000..6000, 0, 1000);
+    pool.assert_sound();
+    let meta = pool.node("meta0").addr;
+    eventually("meta reports it", || metric(&meta, "ppool_reclaimed_bytes_total") > Some(800e6));
+}
+
+#[test]
+fn a_full_pool_refuses_writes_serves_gets_and_deletes_reopens_and_recovers() {
+    let mut pool = Pool::start(&["--box-size", "32M"]);
+    let mut redis = pool.redis();
+    let (stored, refusal) = (0..10_000)
+        .map(|index| (index, redis.try_write(index..index + 1, 0, 4000).remove(0)))
+        .find(|(_, reply)| !reply.is_ok())
+        .expect("40 MB fitted in 32 MiB");
+    assert!(refusal.is_error("OOM"), "{refusal:?}");
+    assert!(stored > 5000, "full after only {stored} values");
+    assert_eq!(redis.read(stored..stored + 1), [Reply::Nil]);
+    redis.verify(0..stored, 0, 4000);
+
+    pool.kill_everything();
+    pool.open(&[]);
+    let mut redis = pool.redis();
+    redis.delete(0..stored / 2);
+    redis.write_through(&["OOM"], 0..stored / 4, 1, 4000);
+    redis.verify(0..stored / 4, 1, 4000);
+    redis.verify(stored / 2..stored, 0, 4000);
+    pool.assert_sound();
+}
+
+#[test]
+fn values_grow_from_64_bytes_to_4_kilobytes_among_keys_that_stay() {
+    let pool = Pool::start(&["--box-size", "32M", "--keys", "30000"]);
+    let mut redis = pool.redis();
+    // Survivors are scattered over so much of the heap that the large values fit only if it is compacted.
+    let (small_keys, stride) = (60_000, 12);
+    redis.write_through(&["OOM"], 0..small_keys, 0, 64);
+    redis.delete((0..small_keys).filter(|index| index % stride != 0));
+    let growing = small_keys..small_keys + 4000;
+    for length in [64, 256, 1024, 4096] {
+        redis.write_through(&["OOM"], growing.clone(), 1, length);
+    }
+    redis.verify(growing, 1, 4096);
+    for index in (0..small_keys).step_by(stride as usize) {
+        redis.verify(index..index + 1, 0, 64);
+    }
+    pool.assert_sound();
+}
+
+#[test]
+fn keys_that_nobody_reads_expire_and_their_space_comes_back() {
+    let pool = Pool::start(&["--box-size", "32M"]);
+    let mut redis = pool.redis();
+    redis.write(0..10, 0, 100);
+    let free_before = free_bytes(&pool);
+    let set = |index| vec!["SET".into(), key(index), value(index, 0, 4000), "PX".into(), "1000".into()];
+    assert!(redis.pipeline((10..4010).map(set)).iter().all(Reply::is_ok));
+
+    let mender = pool.node("mender0").addr;
+    eventually("the mender has expired them", || metric(&mender, "ppool_expired_keys_total") > Some(2000.0));
+    eventually("the space is back", || free_bytes(&pool) > free_before / 10 * 9);
+    assert_eq!(pool.check()["keys"], 10);
+    redis.verify(0..10, 0, 100);
+}
