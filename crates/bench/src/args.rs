@@ -1,0 +1,244 @@
+//! The command line.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::value_parser;
+
+use crate::workload::{Mix, Popularity, Workload};
+
+pub const PARTS_MAX: u64 = 1024;
+
+const TARGET: &str = "Target (default: a pool of its own, removed afterwards)";
+const OWN: &str = "Its own pool";
+const CHANGE: &str = "Changes to the workload";
+const LOAD: &str = "Load";
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(group = clap::ArgGroup::new("elsewhere").args(["pool", "redis", "etcd"]))]
+pub struct Args {
+    /// The workload file; see workloads/
+    pub workload: PathBuf,
+    /// Print the report as one JSON object
+    #[arg(long)]
+    pub json: bool,
+    /// Search for the highest rate at which the last phase holds the latency limit
+    #[arg(long)]
+    pub goodput: bool,
+    /// The limit on the p99 of reads and of writes, or one for each: READ,WRITE
+    #[arg(long, value_name = "MS", default_value = "2", requires = "goodput")]
+    pub limit_ms: Limit,
+
+    /// A running pool, by its pool file
+    #[arg(long, value_name = "FILE", help_heading = TARGET)]
+    pub pool: Option<PathBuf>,
+    /// A gateway, Redis or Valkey; several are shards. A password goes in REDISCLI_AUTH
+    #[arg(long, value_name = "ADDR,..", value_delimiter = ',', help_heading = TARGET)]
+    pub redis: Vec<String>,
+    /// Acknowledge a write only once WAITAOF has seen it on the primary and one replica
+    #[arg(long, requires = "redis", help_heading = TARGET)]
+    pub wait_aof: bool,
+    /// The members of an etcd cluster
+    #[arg(long, value_name = "ADDR,..", value_delimiter = ',', help_heading = TARGET)]
+    pub etcd: Vec<String>,
+    /// A nodes.json with the target's processes, for their CPU and memory [default: beside the pool file]
+    #[arg(long, value_name = "FILE", requires = "elsewhere", help_heading = TARGET)]
+    pub nodes: Option<PathBuf>,
+
+    #[command(flatten, next_help_heading = OWN)]
+    pub own: OwnPool,
+
+    /// Run only these phases, counted from 1
+    #[arg(long, value_name = "N,..", value_delimiter = ',', help_heading = CHANGE)]
+    pub phase: Vec<usize>,
+    /// The length of every phase
+    #[arg(long, help_heading = CHANGE)]
+    pub seconds: Option<f64>,
+    /// Operations a second in every phase; 0 is a closed loop
+    #[arg(long, help_heading = CHANGE)]
+    pub rate: Option<f64>,
+    /// Operations in flight for each server in a closed loop
+    #[arg(long, help_heading = CHANGE)]
+    pub depth: Option<usize>,
+    /// The size of the key space
+    #[arg(long, help_heading = CHANGE)]
+    pub keys: Option<u64>,
+    /// Independent compute servers
+    #[arg(long, help_heading = CHANGE)]
+    pub servers: Option<usize>,
+    /// Give every value this size
+    #[arg(long, value_name = "BYTES", help_heading = CHANGE)]
+    pub value_bytes: Option<usize>,
+    /// Make all keys equally popular
+    #[arg(long, help_heading = CHANGE)]
+    pub uniform: bool,
+    /// Turn all other writes into puts
+    #[arg(long, help_heading = CHANGE)]
+    pub gets_and_puts: bool,
+
+    /// Threads that the servers share [default: one each, up to half the cores]
+    #[arg(long, value_parser = value_parser!(u16).range(1..), help_heading = LOAD)]
+    pub threads: Option<u16>,
+    /// Each server's cache, such as 64M
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, help_heading = LOAD)]
+    pub cache_bytes: Option<u64>,
+    /// The most that a server has in flight in an open loop [default: its share of 512 a thread, or the depth]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..), help_heading = LOAD)]
+    pub in_flight: Option<u32>,
+    /// Release arrivals at most this often. The wait counts as latency
+    #[arg(long, value_name = "US", default_value_t = 50, help_heading = LOAD)]
+    pub tick_us: u32,
+    /// Run the Ith of N shares of the servers and the preload, I from 0. Each process checks staleness only
+    /// among its own writes, and counters only from below
+    #[arg(long, value_name = "I/N", requires_all = ["start_at", "elsewhere"], conflicts_with = "goodput", help_heading = LOAD)]
+    pub part: Option<Part>,
+    /// Begin the first phase at this time. The same for all parts, and after all have preloaded
+    #[arg(long, value_name = "UNIX_S", help_heading = LOAD)]
+    pub start_at: Option<u32>,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[group(conflicts_with = "elsewhere")]
+pub struct OwnPool {
+    /// How many boxes
+    #[arg(long, default_value_t = 3, value_parser = value_parser!(u16).range(3..))]
+    pub boxes: u16,
+    /// The size of each, such as 4G [default: what the workload needs]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub box_size: Option<u64>,
+    /// Size the boxes so that they end about this full, such as 0.7
+    #[arg(long, value_name = "SHARE", conflicts_with = "box_size")]
+    pub fill: Option<f64>,
+    /// Threads of each box [default: to suit the cores]
+    #[arg(long, value_name = "N")]
+    pub box_threads: Option<usize>,
+    /// Make the pool's directory in this one, for example on a disk [default: /dev/shm]
+    #[arg(long)]
+    pub dir: Option<PathBuf>,
+    /// Encrypt the links to the boxes
+    #[arg(long)]
+    pub tls: bool,
+    /// Go through this many gateways, over Redis's protocol
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub gateways: usize,
+    /// Threads of each gateway [default: to suit the cores]
+    #[arg(long, value_name = "N")]
+    pub gateway_threads: Option<usize>,
+    /// Measure the bare ceiling: the same verbs to the same boxes, with no protocol and no checks
+    #[arg(long, conflicts_with_all = ["gateways", "fault"])]
+    pub ceiling: bool,
+    /// Kill or freeze one box so long after the first phase begins, and bring it back so much later
+    #[arg(long, value_name = "kill|freeze@SECONDS[+SECONDS]", conflicts_with = "goodput")]
+    pub fault: Option<Fault>,
+}
+
+impl Args {
+    /// The workload, with the changes that were asked for.
+    pub fn workload(&self) -> Result<Workload> {
+        let mut workload = Workload::load(&self.workload)?;
+        if !self.phase.is_empty() {
+            let count = workload.phases.len();
+            let pick = |&number: &usize| workload.phases.get(number.wrapping_sub(1)).cloned();
+            let picked: Option<_> = self.phase.iter().map(pick).collect();
+            workload.phases = picked.with_context(|| format!("--phase must be from 1 to {count}"))?;
+        }
+        workload.keys = self.keys.unwrap_or(workload.keys);
+        workload.servers = self.servers.unwrap_or(workload.servers);
+        for phase in &mut workload.phases {
+            phase.seconds = self.seconds.unwrap_or(phase.seconds);
+            phase.rate = self.rate.unwrap_or(phase.rate);
+            phase.depth = self.depth.unwrap_or(phase.depth);
+            if let Some(size) = self.value_bytes {
+                phase.value_bytes = vec![(size, 1.0)];
+            }
+            if self.uniform {
+                phase.popularity = Popularity::Uniform { shift_every_s: None };
+            }
+            if self.gets_and_puts {
+                let [get, writes @ ..] = phase.mix.weights();
+                phase.mix = Mix { get, put: writes.iter().sum(), ..Mix::default() };
+            }
+        }
+        workload.validate()?;
+        let parts = self.part.map_or(1, |part| part.count);
+        ensure!(workload.servers as u64 >= parts, "{parts} parts need at least as many servers");
+        let seconds: f64 = workload.phases.iter().map(|phase| phase.seconds).sum();
+        let in_time = |fault: Fault| (fault.at + fault.lasts.unwrap_or_default()).as_secs_f64() < seconds;
+        ensure!(self.own.fault.is_none_or(in_time), "--fault must fall within the run's {seconds} seconds");
+        Ok(workload)
+    }
+}
+
+/// One of several equal shares.
+#[derive(Clone, Copy, Debug)]
+pub struct Part {
+    pub index: u64,
+    pub count: u64,
+}
+
+impl Part {
+    pub const WHOLE: Part = Part { index: 0, count: 1 };
+
+    pub fn of(self, all: Range<u64>) -> Range<u64> {
+        let boundary = |index| all.start + (all.end - all.start) * index / self.count;
+        boundary(self.index)..boundary(self.index + 1)
+    }
+}
+
+impl FromStr for Part {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Part> {
+        let (index, count) = text.split_once('/').context("write it as 0/4")?;
+        let (index, count) = (index.parse()?, count.parse()?);
+        ensure!(index < count && count <= PARTS_MAX, "I runs from 0 to N - 1, and N up to {PARTS_MAX}");
+        Ok(Part { index, count })
+    }
+}
+
+#[derive(Clone, Copy, Debug, serde::Serialize)]
+pub struct Limit {
+    pub read_us: f64,
+    pub write_us: f64,
+}
+
+impl FromStr for Limit {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Limit> {
+        let (read, write) = text.split_once(',').unwrap_or((text, text));
+        let (read_us, write_us) = (read.parse::<f64>()? * 1e3, write.parse::<f64>()? * 1e3);
+        ensure!([read_us, write_us].iter().all(|us| (1.0..=1e6).contains(us)), "give 0.001 to 1000");
+        Ok(Limit { read_us, write_us })
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Fault {
+    pub kills: bool,
+    pub at: Duration,
+    pub lasts: Option<Duration>,
+}
+
+impl FromStr for Fault {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Fault> {
+        let Some((kind @ ("kill" | "freeze"), times)) = text.split_once('@') else {
+            bail!("write it as kill@5 or freeze@5+2")
+        };
+        let seconds = |text: &str| Ok::<_, Self::Err>(Duration::try_from_secs_f32(text.parse()?)?);
+        let (at, lasts) = times.split_once('+').map_or((times, None), |(at, lasts)| (at, Some(lasts)));
+        Ok(Fault { kills: kind == "kill", at: seconds(at)?, lasts: lasts.map(seconds).transpose()? })
+    }
+}
+
+fn parse_size(text: &str) -> Result<u64> {
+    let unit_at = text.find(|letter: char| letter.is_ascii_alphabetic()).unwrap_or(text.len());
+    let (number, unit) = (text[..unit_at].parse::<f64>()?, text[unit_at..].to_ascii_uppercase());
+    let power = ["", "K", "M", "G", "T"].iter().position(|&known| known == unit.trim_end_matches(['I', 'B']));
+    Ok((number * 1024f64.powi(power.context("write it as 512M or 4G")? as i32)) as u64)
+}

@@ -1,0 +1,245 @@
+//! The report, as JSON and as text.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::Serialize;
+
+use crate::check::Wrong;
+use crate::goodput::Search;
+use crate::nodes::Usage;
+use crate::store::{Counts, Failure};
+use crate::tally::{Findings, LATE_US, Percentiles, Second, Tally};
+use crate::workload::Phase;
+
+#[derive(Default, Serialize)]
+pub struct Report {
+    pub workload: String,
+    pub target: &'static str,
+    pub keys: u64,
+    pub servers: usize,
+    pub threads: usize,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub box_bytes: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub round_trip: Option<Percentiles>,
+    /// What the checks could not see.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub caveat: Option<&'static str>,
+    pub preload_s: f64,
+    #[serde(flatten)]
+    pub search: Option<Search>,
+    pub wrong: u64,
+    pub phases: Vec<PhaseReport>,
+    /// What was done to a box, and how many seconds after the first phase began.
+    pub events: Vec<Event>,
+    pub peak_rss_bytes: BTreeMap<String, u64>,
+    pub peak_heap_bytes: BTreeMap<String, u64>,
+}
+
+#[derive(Serialize)]
+pub struct Event {
+    pub what: &'static str,
+    pub at_s: f64,
+}
+
+/// In all latencies, a call that failed or was refused counts as ten seconds.
+#[derive(Serialize)]
+pub struct PhaseReport {
+    pub seconds: f64,
+    pub rate: f64,
+    pub ops_per_s: f64,
+    pub read: Percentiles,
+    pub write: Percentiles,
+    pub errors: u64,
+    pub error_kinds: BTreeMap<Failure, u64>,
+    pub wrong: u64,
+    pub wrong_kinds: BTreeMap<Wrong, u64>,
+    #[serde(skip)]
+    pub findings: Findings,
+    /// Of reads or of writes, whichever is worse.
+    pub worst_second_p99_us: f64,
+    /// The longest that one server had calls waiting and finished none.
+    pub longest_stall_ms: f64,
+    pub server_ops_min: u64,
+    pub server_ops_max: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub exchanges_per_op: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cas_per_write: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bytes_sent_per_s: Option<f64>,
+    /// Of all processes in `cpu_cores`, the generator and its checks included.
+    pub cpu_us_per_op: f64,
+    pub cpu_cores: BTreeMap<String, f64>,
+    /// What the servers counted in this phase.
+    pub counts: Counts,
+    pub series: Vec<SecondReport>,
+}
+
+#[derive(Serialize)]
+pub struct SecondReport {
+    pub ops: u64,
+    pub errors: u64,
+    pub read_p99_us: f64,
+    pub write_p99_us: f64,
+    #[serde(flatten)]
+    pub pool: Option<PoolState>,
+}
+
+/// The part of `ppool status --json` that is sampled each second.
+#[derive(Clone, Copy, Serialize, serde::Deserialize)]
+pub struct PoolState {
+    pub healthy: bool,
+    pub capacity_bytes: u64,
+    pub free_bytes: u64,
+}
+
+impl PhaseReport {
+    pub fn new(phase: &Phase, tally: &Tally, before: &Usage, after: &Usage) -> PhaseReport {
+        let (mut total, mut series) = (Second::default(), Vec::new());
+        let idle = Second::default();
+        for index in 0..phase.seconds.ceil() as usize {
+            let second = tally.seconds.get(index).unwrap_or(&idle);
+            total.add(second);
+            series.push(SecondReport {
+                ops: second.done,
+                errors: (second.read.failed + second.write.failed).round() as u64,
+                read_p99_us: second.read.percentiles().p99_us,
+                write_p99_us: second.write.percentiles().p99_us,
+                pool: None,
+            });
+        }
+        let done = total.done.max(1) as f64;
+        let count = |name| tally.counts.get(name).map(|&count| count as f64);
+        let cpu_s = after.cpu_s_since(before);
+        let p99s = series.iter().flat_map(|second| [second.read_p99_us, second.write_p99_us]);
+        let swaps = count("arbiter_swaps").zip(count("writes"));
+        let mut report = PhaseReport {
+            seconds: phase.seconds,
+            rate: phase.rate,
+            ops_per_s: (total.done as f64 / phase.seconds).round(),
+            read: total.read.percentiles(),
+            write: total.write.percentiles(),
+            errors: tally.failures.values().sum(),
+            error_kinds: tally.failures.clone(),
+            wrong: 0,
+            wrong_kinds: BTreeMap::new(),
+            findings: Findings::default(),
+            worst_second_p99_us: p99s.fold(0.0, f64::max),
+            longest_stall_ms: rounded(tally.longest_stall_ns as f64 / 1e6),
+            server_ops_min: tally.done_by_server.iter().copied().min().unwrap_or(0),
+            server_ops_max: tally.done_by_server.iter().copied().max().unwrap_or(0),
+            exchanges_per_op: count("exchanges").map(|exchanges| rounded(exchanges / done)),
+            cas_per_write: swaps.map(|(swaps, writes)| rounded(swaps / writes.max(1.0))),
+            bytes_sent_per_s: count("bytes_sent").map(|bytes| (bytes / phase.seconds).round()),
+            cpu_us_per_op: rounded(cpu_s.values().sum::<f64>() * 1e6 / done),
+            cpu_cores: cpu_s
+                .into_iter()
+                .map(|(role, cpu_s)| (role, rounded(cpu_s / phase.seconds)))
+                .collect(),
+            counts: tally.counts.clone(),
+            series,
+        };
+        report.add_findings(&tally.findings);
+        report
+    }
+
+    pub fn add_findings(&mut self, findings: &Findings) {
+        self.findings.add(findings);
+        self.wrong_kinds = self.findings.kinds.clone();
+        self.wrong = self.wrong_kinds.values().sum();
+    }
+}
+
+fn rounded(number: f64) -> f64 {
+    (number * 1e3).round() / 1e3
+}
+
+/// `name value, name value`.
+fn list<K: fmt::Display, V: fmt::Display>(entries: impl IntoIterator<Item = (K, V)>) -> String {
+    entries.into_iter().map(|(name, value)| format!("{name} {value}")).collect::<Vec<_>>().join(", ")
+}
+
+fn latency(micros: f64) -> String {
+    match micros {
+        LATE_US => "failed".into(),
+        ..1e3 => format!("{micros:.0} us"),
+        _ => format!("{:.2} ms", micros / 1e3),
+    }
+}
+
+impl fmt::Display for Percentiles {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let values = [self.p50_us, self.p99_us, self.p999_us, self.max_us].map(latency);
+        out.write_str(&list(["p50", "p99", "p99.9", "max"].into_iter().zip(values)))
+    }
+}
+
+impl fmt::Display for PhaseReport {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let offered = if self.rate > 0.0 { format!("{} offered", self.rate) } else { "closed loop".into() };
+        let PhaseReport { ops_per_s, seconds, errors, wrong, .. } = self;
+        writeln!(out, "{ops_per_s} ops/s for {seconds} s ({offered}), {errors} errors, {wrong} wrong")?;
+        for (name, percentiles) in [("read", self.read), ("write", self.write)] {
+            if percentiles.max_us > 0.0 {
+                writeln!(out, "  {name:7}{percentiles}")?;
+            }
+        }
+        let (worst, stall) = (latency(self.worst_second_p99_us), latency(self.longest_stall_ms * 1e3));
+        let (least, most) = (self.server_ops_min, self.server_ops_max);
+        writeln!(out, "  worst  second's p99 {worst}, stall {stall}; a server did {least} to {most} ops")?;
+        let cores = list(self.cpu_cores.iter().map(|(role, cores)| (role, format!("{cores:.2}"))));
+        writeln!(out, "  cpu    {:.2} us an op; cores: {cores}", self.cpu_us_per_op)?;
+        if let (Some(exchanges), Some(swaps), Some(bytes)) =
+            (self.exchanges_per_op, self.cas_per_write, self.bytes_sent_per_s)
+        {
+            let megabytes = bytes / 1e6;
+            writeln!(
+                out,
+                "  wire   {exchanges} exchanges an op, {swaps} CAS a write, {megabytes:.0} MB/s sent"
+            )?;
+        }
+        if self.counts.values().any(|&count| count > 0) {
+            writeln!(out, "  counts {}", list(self.counts.iter().filter(|&(_, &count)| count > 0)))?;
+        }
+        if self.errors > 0 {
+            writeln!(out, "  errors {:?}", self.error_kinds)?;
+        }
+        if self.wrong > 0 {
+            writeln!(out, "  WRONG  {:?}", self.wrong_kinds)?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Report { workload, target, keys, servers, threads, preload_s, .. } = self;
+        write!(out, "{workload} on {target}: {keys} keys, {servers} servers on {threads} threads")?;
+        if let Some(bytes) = self.box_bytes {
+            write!(out, ", boxes of {} MiB", bytes >> 20)?;
+        }
+        writeln!(out, ", preloaded in {preload_s:.1} s")?;
+        self.caveat.iter().try_for_each(|caveat| writeln!(out, "note: {caveat}"))?;
+        self.round_trip.iter().try_for_each(|round_trip| writeln!(out, "bare round trip: {round_trip}"))?;
+        self.events
+            .iter()
+            .try_for_each(|event| writeln!(out, "a box was {} at {:.2} s", event.what, event.at_s))?;
+        for probe in self.search.iter().flat_map(|search| &search.probes) {
+            let (read, write) = (latency(probe.read.p99_us), latency(probe.write.p99_us));
+            let verdict = if probe.held { "held" } else { "late" };
+            writeln!(
+                out,
+                "probe {:>9} ops/s, p99 read {read:>9}, write {write:>9}: {verdict}",
+                probe.ops_per_s
+            )?;
+        }
+        for (phase, number) in self.phases.iter().zip(1..) {
+            write!(out, "phase {number}: {phase}")?;
+        }
+        let mebibytes = self.peak_rss_bytes.iter().map(|(role, bytes)| (role, bytes >> 20));
+        writeln!(out, "peak MiB of one process: {}", list(mebibytes))?;
+        self.search.iter().try_for_each(|search| writeln!(out, "goodput: {} ops/s", search.goodput))
+    }
+}

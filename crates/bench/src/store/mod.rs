@@ -1,0 +1,80 @@
+//! The stores that a workload can run on.
+
+mod etcd;
+mod pool;
+mod redis;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+pub use etcd::Etcd;
+pub use redis::Redis;
+use serde::Serialize;
+
+/// How long a call to a peer or a gateway may take.
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Named counts that only rise.
+pub type Counts = BTreeMap<&'static str, u64>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Failure {
+    /// Never sent: the generator's own queue was too long or too old.
+    Backlog,
+    Busy,
+    Unavailable,
+    Full,
+    Corrupt,
+    Unknown,
+    /// An error that does not say what became of the call.
+    Other,
+}
+
+impl Failure {
+    /// Whether the call certainly did not apply.
+    pub fn is_certain(self) -> bool {
+        !matches!(self, Failure::Unknown | Failure::Other)
+    }
+}
+
+pub struct Found {
+    pub value: Bytes,
+    /// `None` where conditions compare values.
+    pub version: Option<u64>,
+}
+
+impl Found {
+    pub fn number(&self) -> Option<u64> {
+        str::from_utf8(&self.value).ok()?.parse().ok()
+    }
+}
+
+/// One server's connections to a store. Every call ends in bounded time.
+pub trait Store: 'static {
+    /// Whether a key is absent from its deadline on, and not merely soon after.
+    const EXPIRES_ON_TIME: bool = true;
+
+    async fn get(&self, key: &[u8]) -> Result<Option<Found>, Failure>;
+
+    async fn put(&self, key: Bytes, value: Bytes, expires_at_ms: Option<u64>) -> Result<(), Failure>;
+
+    /// Puts if the key is still as `seen`, and tells whether it was.
+    async fn put_if(
+        &self,
+        key: Bytes,
+        value: Bytes,
+        expires_at_ms: Option<u64>,
+        seen: Option<&Found>,
+    ) -> Result<bool, Failure>;
+
+    async fn delete(&self, key: Bytes) -> Result<(), Failure>;
+
+    /// Adds one. `None` if the key holds no count.
+    async fn increment(&self, key: Bytes) -> Result<Option<u64>, Failure>;
+
+    fn counts(&self) -> Counts {
+        Counts::new()
+    }
+}
