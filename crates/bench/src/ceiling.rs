@@ -166,11 +166,11 @@ impl Actor for Bare {
     fn counts(&self) -> Counts {
         let mut counts = self.counts.borrow_mut();
         for traffic in self.leases.iter().map(|lease| lease.link.take_traffic()) {
-            *counts.entry("exchanges").or_default() += traffic.exchanges;
-            *counts.entry("bytes_sent").or_default() += traffic.bytes_sent;
-            *counts.entry("bytes_received").or_default() += traffic.bytes_received;
+            *counts.entry("exchanges".into()).or_default() += traffic.exchanges;
+            *counts.entry("bytes_sent".into()).or_default() += traffic.bytes_sent;
+            *counts.entry("bytes_received".into()).or_default() += traffic.bytes_received;
         }
-        counts.extend(["writes", "arbiter_swaps"].map(|name| (name, self.writes.get())));
+        counts.extend(["writes", "arbiter_swaps"].map(|name| (name.into(), self.writes.get())));
         counts.clone()
     }
 }

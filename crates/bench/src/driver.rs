@@ -176,7 +176,8 @@ impl<A: Actor> Driver<A> {
             }
             self.sleep_until(stage.end_ns).await;
             let after = self.counts();
-            let gained = after.iter().map(|(&name, count)| (name, count - before.get(name).unwrap_or(&0)));
+            let gained =
+                after.iter().map(|(name, count)| (name.clone(), count - before.get(name).unwrap_or(&0)));
             stage.tally.borrow_mut().counts = gained.collect();
             before = after;
         }

@@ -123,8 +123,8 @@ impl Tally {
     }
 }
 
-pub fn add_counts<K: Ord + Copy>(sums: &mut BTreeMap<K, u64>, counts: &BTreeMap<K, u64>) {
-    counts.iter().for_each(|(&name, count)| *sums.entry(name).or_default() += count);
+pub fn add_counts<K: Ord + Clone>(sums: &mut BTreeMap<K, u64>, counts: &BTreeMap<K, u64>) {
+    counts.iter().for_each(|(name, count)| *sums.entry(name.clone()).or_default() += count);
 }
 
 #[cfg(test)]

@@ -242,7 +242,7 @@ impl<S: Store> Actor for Checked<S> {
 
     fn counts(&self) -> Counts {
         let mut counts = self.store.counts();
-        counts.insert("conditions_failed", self.conditions_failed.get());
+        counts.insert("conditions_failed".into(), self.conditions_failed.get());
         counts
     }
 }

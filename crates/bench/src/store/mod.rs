@@ -16,7 +16,7 @@ use serde::Serialize;
 const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Named counts that only rise.
-pub type Counts = BTreeMap<&'static str, u64>;
+pub type Counts = BTreeMap<String, u64>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]

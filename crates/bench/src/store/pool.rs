@@ -52,21 +52,6 @@ impl Store for Server {
     }
 
     fn counts(&self) -> Counts {
-        let stats = self.stats();
-        Counts::from([
-            ("gets", stats.gets),
-            ("writes", stats.writes),
-            ("exchanges", stats.exchanges),
-            ("bytes_sent", stats.bytes_sent),
-            ("bytes_received", stats.bytes_received),
-            ("arbiter_swaps", stats.arbiter_swaps),
-            ("lost_races", stats.lost_races),
-            ("absorbed", stats.absorbed),
-            ("view_changes", stats.view_changes),
-            ("cache_hits", stats.cache_hits),
-            ("suspicions", stats.suspicions),
-            ("damage_found", stats.damage_found),
-            ("leases_lost", stats.leases_lost),
-        ])
+        serde_json::to_value(self.stats()).and_then(serde_json::from_value).expect("stats are counts")
     }
 }
