@@ -46,6 +46,8 @@ enum Command {
     Status(inspect::StatusArgs),
     /// Walk the whole pool; exit with 1 on damage or a leak
     Check(inspect::CheckArgs),
+    /// Run a workload and check every answer
+    Bench(Box<bench::Args>),
     /// Write a pool file, wait for its boxes to start, and format them
     Init(membership::InitArgs),
     /// Run a box: a region file behind read, write, compare-and-swap and flush
@@ -78,6 +80,7 @@ impl Command {
         match self {
             Command::Get(args) => return keys::get(args),
             Command::Check(args) => return inspect::check(args),
+            Command::Bench(args) => return bench::run(*args),
             Command::Up(args) => up::run(args),
             Command::Put(args) => keys::put(args),
             Command::Del(args) => keys::delete(args),
