@@ -120,16 +120,16 @@ pub async fn across_tags(server: &Server, account: &Account, request: Request) -
         .map(async |positions| {
             let arguments = positions.iter().flat_map(|position| &words[1 + position * step..][..step]);
             let words = words[..1].iter().chain(arguments).cloned().collect();
-            (positions, alone(server, Request { command, words }).await)
+            (positions, Reply::of(alone(server, Request { command, words }).await))
         })
         .buffer_unordered(TAGS_AT_ONCE);
 
     let mut list = vec![Reply::Nil; if merge == Merge::List { words.len() - 1 } else { 0 }];
     let (mut sum, mut reply_bytes) = (0, 0);
-    while let Some((positions, answer)) = parts.next().await {
-        match answer {
-            Ok(Reply::Integer(count)) => sum += count,
-            Ok(Reply::Array(values)) => {
+    while let Some((positions, reply)) = parts.next().await {
+        match reply {
+            Reply::Integer(count) => sum += count,
+            Reply::Array(values) => {
                 let part_bytes = values.iter().map(Reply::footprint_bytes).sum();
                 reply_bytes += part_bytes;
                 if reply_bytes > REPLY_BYTES_MAX {
@@ -138,14 +138,14 @@ pub async fn across_tags(server: &Server, account: &Account, request: Request) -
                 account.charge(part_bytes);
                 positions.iter().zip(values).for_each(|(&position, value)| list[position] = value);
             }
-            Ok(_) => {}
-            Err(error) if writes && groups.len() > 1 => {
+            Reply::Status(_) => {}
+            error if writes && groups.len() > 1 => {
                 // The parts in flight must end before the connection's next command begins.
                 failed.set(true);
                 parts.count().await;
                 return Err(error.partly_applied());
             }
-            Err(error) => return Err(error),
+            error => return Err(error),
         }
     }
     Ok(match merge {
