@@ -23,7 +23,10 @@ const ATTEMPTS_MAX: u32 = 8;
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> anyhow::Result<()> {
     let path = std::env::args_os().nth(1).context("give the path of the pool file")?;
-    let client = Client::connect(&fabric::PoolFile::load(path.as_ref())?, Config::default()).await?;
+    sell(Client::connect(&fabric::PoolFile::load(path.as_ref())?, Config::default()).await?).await
+}
+
+pub async fn sell(client: Client) -> anyhow::Result<()> {
     let show = SystemTime::UNIX_EPOCH.elapsed()?.as_micros();
     let row: Vec<Bytes> = (0..SEATS_IN_ROW).map(|seat| format!("{{{show}:row}}:{seat}").into()).collect();
 

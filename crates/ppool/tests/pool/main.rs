@@ -1,10 +1,15 @@
 //! Tests of whole pools, each node a real process. One binary, so that it is linked once.
 
+// The name by which the library's example knows it.
+extern crate client as ppool_client;
+
 mod common;
 
 mod backup;
 mod bad_input;
 mod catalog;
+mod gateway;
+mod library;
 mod membership;
 mod outages;
 mod recovery;

@@ -1,0 +1,69 @@
+//! Other projects' clients, unmodified and on their default settings.
+
+use std::process::Command;
+use std::thread;
+
+use super::{Wire, installed, port};
+use crate::common::{Pool, eventually, succeeds};
+
+const SCRIPTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/pool/gateway");
+const TICKET_SALE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/ticket_sale.py");
+
+#[test]
+fn redis_cli_and_redis_benchmark() {
+    let Some(_) = installed("redis-tools", &["redis-benchmark", "--version"]) else { return };
+    let pool = Pool::start(&[]);
+    let address = pool.node("gateway0").addr;
+    let shell = |line: &str| succeeds(Command::new("sh").args(["-c", line]).env("PORT", port(&address)));
+    assert_eq!(shell("redis-cli -p $PORT set seat mine nx; redis-cli -3 -p $PORT get seat"), "OK\nmine\n");
+    assert_eq!(shell("redis-cli -p $PORT --scan"), "seat\n");
+    let piped = shell(r"printf 'INCR n\r\nINCR n\r\n' | redis-cli -p $PORT --pipe");
+    assert!(piped.contains("errors: 0, replies: 2"), "{piped}");
+    for depth in [1, 20] {
+        let report =
+            shell(&format!("redis-benchmark -p $PORT -n 2000 -P {depth} -q -t ping,set,get,incr,mset 2>&1"));
+        assert_eq!(report.matches("requests per second").count(), 6, "{report}");
+        assert!(!report.contains("WARNING"), "{report}");
+    }
+    assert_eq!(shell("redis-cli -p $PORT get counter:__rand_int__"), "4000\n");
+}
+
+fn run_script(client: &str, probe: &[&str], script: &str) {
+    let Some(_) = installed(client, probe) else { return };
+    let pool = Pool::start(&[]);
+    let address = pool.node("gateway0").addr;
+    let output = succeeds(Command::new(probe[0]).args([&format!("{SCRIPTS}/{script}"), port(&address)]));
+    assert_eq!(output, "done\n");
+}
+
+#[test]
+fn redis_py() {
+    run_script("redis-py", &["python3", "-c", "import redis"], "redis_py.py");
+}
+
+#[test]
+fn ioredis() {
+    run_script("ioredis", &["node", "-e", "require('ioredis')"], "ioredis.js");
+}
+
+#[test]
+fn node_redis() {
+    run_script("node-redis", &["node", "-e", "require('redis')"], "node_redis.js");
+}
+
+#[test]
+fn the_ticket_sale_runs_to_its_end_while_a_box_is_killed() {
+    let Some(_) = installed("redis-py", &["python3", "-c", "import redis"]) else { return };
+    let pool = Pool::start(&[]);
+    let address = pool.node("gateway0").addr;
+    let mut wire = Wire::connect(&address);
+    let mut seats_taken = || wire.call("DBSIZE")[1..].parse::<u32>().unwrap();
+    thread::scope(|scope| {
+        let flags = ["--port", port(&address), "--seats", "500", "--buyers", "32"];
+        let sale = scope.spawn(move || succeeds(Command::new("python3").arg(TICKET_SALE).args(flags)));
+        eventually("the sale is under way", || seats_taken() > 20 || sale.is_finished());
+        pool.kill("box1");
+        assert!(!sale.is_finished(), "the sale ended before the box did");
+        assert!(sale.join().unwrap().ends_with("all 500 seats sold, none twice\n"));
+    });
+}

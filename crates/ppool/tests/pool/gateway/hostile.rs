@@ -1,0 +1,86 @@
+//! Clients that misbehave harm only themselves.
+
+use std::net::Shutdown;
+
+use super::{Wire, encode, spawn_gateway};
+use crate::common::{Pool, eventually, free_address, metric};
+
+#[test]
+fn garbage_gets_an_error_after_the_earlier_replies_and_ends_the_connection() {
+    let pool = Pool::start(&[]);
+    let address = pool.node("gateway0").addr;
+    let cases = [
+        ("*99999999999\r\n", "invalid multibulk length"),
+        ("*1\r\n$99999999999\r\n", "invalid bulk length"),
+        ("*1\r\n$-2\r\n", "invalid bulk length"),
+        ("*1\r\n*1\r\n", "expected '$', got '*'"),
+        ("GET \"a\r\n", "unbalanced quotes in request"),
+    ];
+    for (count, (garbage, complaint)) in (1..).zip(cases) {
+        let mut wire = Wire::connect(&address);
+        wire.send(&format!("INCR n\r\n{garbage}INCR n\r\n")).unwrap();
+        assert_eq!(
+            [wire.reply(), wire.reply()],
+            [format!(":{count}"), format!("-ERR Protocol error: {complaint}")]
+        );
+        assert!(wire.is_closed());
+    }
+    let mut browser = Wire::connect(&address);
+    browser.send("POST / HTTP/1.1\r\nHost: localhost\r\n\r\nINCR n\r\n").unwrap();
+    assert!(browser.is_closed());
+
+    let mut wire = Wire::connect(&address);
+    wire.send(&(encode(&["no\r\n+OK"]) + "GET n\r\n")).unwrap();
+    wire.0.get_ref().shutdown(Shutdown::Write).unwrap();
+    assert!(wire.reply().starts_with("-ERR unknown command"));
+    assert_eq!(wire.reply(), "$1 5");
+}
+
+#[test]
+fn hoarders_are_closed_and_others_served() {
+    let (mut pool, metrics) = (Pool::start(&["--gateways", "0"]), free_address());
+    let address = spawn_gateway(&mut pool, &["--memory-mib", "32", "--metrics", &metrics]);
+    let (mut modest, value) = (Wire::connect(&address), "v".repeat(256 << 10));
+    modest.expect(&format!("SET big {value} => +OK"));
+
+    let never_read = "GET big\r\n".repeat(10_000);
+    let never_finished = format!("*99\r\n{}", format!("${}\r\n{value}\r\n", value.len()).repeat(32));
+    let never_executed = format!("MULTI\r\n{}", encode(&["SET", "k", &value]).repeat(32));
+    let mut hoarders = Vec::new();
+    for (count, attack) in (1..).zip([&never_read, &never_finished, &never_executed].repeat(16)) {
+        let mut hoarder = Wire::connect(&address);
+        // It may be closed before it has sent everything.
+        let _ = hoarder.send(attack);
+        hoarders.push(hoarder);
+        modest.expect(&format!("INCR served => :{count} \n STRLEN big => :{}", value.len()));
+    }
+    // Each holds at least 4 MiB.
+    eventually("most are closed", || metric(&metrics, "ppool_gateway_evictions_total") >= Some(40.0));
+    modest.expect("PING => +PONG");
+}
+
+#[test]
+fn a_client_may_send_a_long_pipeline_before_it_reads() {
+    let pool = Pool::start(&[]);
+    let message = "m".repeat(4000);
+    let replies =
+        Wire::connect(&pool.node("gateway0").addr).pipeline(&vec![format!("ECHO {message}"); 10_000]);
+    assert!(replies.iter().all(|reply| reply.strip_prefix("$4000 ") == Some(&message)));
+}
+
+#[test]
+fn connections_beyond_the_limit_are_refused_until_one_leaves() {
+    let mut pool = Pool::start(&["--gateways", "0"]);
+    let address = spawn_gateway(&mut pool, &["--clients-max", "1"]);
+    let admitted = || {
+        let mut wire = Wire::connect(&address);
+        let mut reply = [0; 7];
+        let _ = wire.send("PING\r\n").and_then(|()| std::io::Read::read_exact(&mut wire.0, &mut reply));
+        (&reply == b"+PONG\r\n").then_some(wire)
+    };
+    let mut first = None;
+    eventually("the first is let in", || first.insert(admitted()).is_some());
+    assert_eq!(Wire::connect(&address).reply(), "-ERR max number of clients reached");
+    drop(first);
+    eventually("the next is let in", || admitted().is_some());
+}

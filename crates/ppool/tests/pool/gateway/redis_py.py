@@ -1,0 +1,32 @@
+import sys
+
+import redis
+
+client = redis.Redis(port=int(sys.argv[1]))
+binary = bytes(range(256))
+
+assert client.info()["loading"] == 0
+assert client.set("seat", binary, nx=True, ex=500) is True
+assert client.set("seat", "theirs", nx=True) is None
+assert client.mget("seat", "nobody") == [binary, None]
+assert 0 < client.ttl("seat") <= 500
+assert client.incrbyfloat("price", 1.5) == 1.5
+assert sorted(client.scan_iter(count=1000)) == [b"price", b"seat"]
+
+pipeline = client.pipeline(transaction=False)
+for index in range(1000):
+    pipeline.incr(f"counter{index % 10}")
+assert pipeline.execute() == [index // 10 + 1 for index in range(1000)]
+
+with client.pipeline() as transaction:
+    transaction.watch("{ann}balance")
+    client.set("{ann}balance", 10)
+    transaction.multi()
+    transaction.set("{ann}balance", 0)
+    try:
+        transaction.execute()
+        sys.exit("a watched key changed, and the transaction ran")
+    except redis.WatchError:
+        pass
+assert client.pipeline().decrby("{ann}balance", 3).incrby("{ann}spent", 3).execute() == [7, 3]
+print("done")
