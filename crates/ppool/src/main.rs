@@ -81,6 +81,7 @@ impl Command {
             Command::Get(args) => return keys::get(args),
             Command::Check(args) => return inspect::check(args),
             Command::Bench(args) => return bench::run(*args),
+            Command::Torture(args) => return torture::run(args),
             Command::Up(args) => up::run(args),
             Command::Put(args) => keys::put(args),
             Command::Del(args) => keys::delete(args),

@@ -14,4 +14,5 @@ mod membership;
 mod outages;
 mod recovery;
 mod space;
+mod torture;
 mod up;

@@ -1,0 +1,95 @@
+//! Short runs of `ppool torture`, and proof that it notices a pool that breaks its promises.
+
+use std::fs;
+use std::process::Output;
+
+use crate::common::{Pool, finish, ppool, scratch};
+
+/// The run must end well, with a verdict on each of `promises`. It bounds its own waits.
+#[track_caller]
+fn torture(args: &str, promises: &[&str]) {
+    let out = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let regions = scratch();
+    let mut command = ppool(&["torture", "--seed", "1", "--pause-us", "10000"]);
+    command.args(args.split(' ')).arg("--out").arg(out.path()).arg("--regions").arg(regions.path());
+    let Output { status, stdout, stderr } = command.output().unwrap();
+    let (stdout, stderr) = (String::from_utf8_lossy(&stdout), String::from_utf8_lossy(&stderr));
+    assert!(status.success(), "{stdout}{stderr}the record is kept in {}", out.keep().display());
+    for promise in ["1, 2", "3", "7", "healed"].iter().chain(promises) {
+        assert!(stdout.contains(&format!("\nkept   {promise}")), "no verdict on {promise}:\n{stdout}");
+    }
+}
+
+#[test]
+fn boxes_are_killed_frozen_and_cut_off() {
+    let promises = ["6 no needless refusal", "8 conditions", "a connection's order"];
+    torture("chaos --rounds 4 --faults kill,freeze,cut,split", &promises);
+}
+
+#[test]
+fn disks_come_back_empty_old_and_damaged() {
+    torture("chaos --rounds 4 --faults wipe,roll-back,flip,ambush", &["3 damage", "5 without a majority"]);
+}
+
+#[test]
+fn majorities_are_lost() {
+    torture("chaos --rounds 3 --faults two-out,blackout,blackout-and-loss", &["5 without a majority"]);
+}
+
+#[test]
+fn sleepers_touch_no_reused_memory() {
+    torture("sleepers", &["reclamation"]);
+}
+
+#[test]
+fn a_killed_rack_blocks_no_key_and_leaks_no_space() {
+    torture("massacre --rounds 2", &["half-finished writes"]);
+}
+
+#[test]
+fn the_shelf_lasts_without_meta() {
+    torture("meta-down", &["4 without meta", "4 the shelf"]);
+}
+
+#[test]
+fn two_boxes_out_stop_only_their_keys() {
+    torture("two-out", &["5 two boxes frozen", "5 two boxes cut off", "5 two boxes killed"]);
+}
+
+#[test]
+fn one_of_300_servers_gets_the_seat() {
+    torture("race --rounds 4", &["8 one seat", "hot keys"]);
+}
+
+/// Putting the whole pool back in time is beyond every promise, and loses acknowledged writes for certain.
+#[test]
+fn the_judge_notices_a_pool_that_lost_writes() {
+    let mut pool = Pool::start(&[]);
+    let records = ["first", "second", "audit"].map(|name| pool.path(&format!("{name}.jsonl")));
+    let disks = ["box0.region", "box1.region", "box2.region", "catalog.redb"].map(|name| pool.path(name));
+    let work = |pool: &Pool, id: usize| {
+        pool.run(&["torture", "work", "--calls", "5000", "--id", &id.to_string(), "--record", &records[id]])
+    };
+    let judge = |records: &[String]| {
+        let Output { status, stdout, .. } = finish(ppool(&["torture", "judge"]).args(records));
+        (status.code(), String::from_utf8(stdout).unwrap())
+    };
+
+    work(&pool, 0);
+    pool.kill_everything();
+    disks.iter().for_each(|disk| _ = fs::copy(disk, format!("{disk}.old")).unwrap());
+    pool.open(&["--no-restart"]);
+    work(&pool, 1);
+    let (code, verdicts) = judge(&records[..2]);
+    assert_eq!(code, Some(0), "{verdicts}");
+
+    pool.kill_everything();
+    disks.iter().for_each(|disk| fs::rename(format!("{disk}.old"), disk).unwrap());
+    pool.open(&["--no-restart"]);
+    pool.run(&["torture", "audit", "--id", "2", "--record", &records[2], &records[0], &records[1]]);
+    let (code, verdicts) = judge(&records);
+    assert!(
+        code == Some(1) && verdicts.contains("BROKEN 1, 2") && verdicts.contains("BROKEN 8"),
+        "{verdicts}"
+    );
+}

@@ -1,0 +1,347 @@
+//! Rounds of faults under every kind of call. Each round hurts the boxes in one way and, at the same time,
+//! some of the other nodes, but never beyond what the promises cover: at most one disk is lost at a time.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::ValueEnum;
+use history::Refusal;
+use rand::prelude::*;
+use rustix::process::Signal;
+
+use crate::pool::{Shape, Status, until};
+use crate::proxy::{Cut, Direction};
+use crate::record::{Rule, now_ns};
+use crate::run::Run;
+use crate::verdict::Verdict;
+use crate::{Settings, word};
+
+const WORKERS: usize = 4;
+const BYTES_FLIPPED: u64 = 1000;
+/// Long enough for a running mender to stamp the boxes, so that an image taken before is recognisably old.
+const STAMP_WAIT: Duration = Duration::from_millis(1500);
+const ANY_REFUSAL: Rule = Rule::Excuse { worker: None, refusal: None };
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum Fault {
+    /// A box loses power, and comes back with its disk
+    Kill,
+    /// A box stands still
+    Freeze,
+    /// A box is cut off from everybody, in one direction or both
+    Cut,
+    /// Each worker loses a different box, and connections break
+    Split,
+    /// A box comes back with an empty disk; with more than three boxes, only after it was rebuilt elsewhere
+    Wipe,
+    /// A box comes back with an old disk
+    RollBack,
+    /// Bytes change in a box's region
+    Flip,
+    /// Two boxes are killed, frozen or cut off
+    TwoOut,
+    /// All boxes lose power, and again while they recover
+    Blackout,
+    /// All boxes lose power, and one never comes back
+    BlackoutAndLoss,
+    /// A box with an old or empty disk meets one that missed writes, while the only good one is frozen
+    Ambush,
+}
+
+pub fn shape(settings: &Settings) -> Shape {
+    Shape { boxes: settings.boxes, box_mib: 64, gateways: 2, proxies: true, rebuild_after_s: 3 }
+}
+
+struct Chaos<'a> {
+    run: &'a mut Run,
+    workers: Vec<u32>,
+    worker_flags: String,
+    /// The boxes' numbers in this round's order.
+    boxes: Vec<usize>,
+    label: String,
+    flipped: u64,
+    damaged: u64,
+}
+
+pub fn chaos(run: &mut Run, settings: &Settings) -> Result<()> {
+    let worker_flags = format!("--servers 2 --depth 4 --pause-us {}", settings.pause_us);
+    let workers = run.start_many(WORKERS, &worker_flags, 100)?;
+    let gateways: Vec<_> =
+        run.pool.names("gateway").iter().map(|name| run.pool.address(name).to_owned()).collect();
+    let flags = format!("--gateways {} --servers 6 --pause-us {}", gateways.join(","), 4 * settings.pause_us);
+    run.start_many(1, &flags, 100)?;
+
+    let boxes = (0..settings.boxes.into()).collect();
+    let mut chaos = Chaos { run, workers, worker_flags, boxes, label: String::new(), flipped: 0, damaged: 0 };
+    let menu = if settings.faults.is_empty() { Fault::value_variants() } else { &settings.faults };
+    let mut deck = Vec::new();
+    for _ in 0..settings.rounds.unwrap_or(24) {
+        if deck.is_empty() {
+            deck = menu.to_vec();
+            deck.shuffle(&mut chaos.run.random);
+        }
+        let from_ns = now_ns();
+        chaos.round(deck.pop().expect("the deck was filled"))?;
+        chaos.run.window(&chaos.label, from_ns, Rule::Steady)?;
+    }
+    if chaos.flipped > 0 {
+        let Chaos { flipped, damaged, .. } = chaos;
+        let figures =
+            format!("{flipped} bytes changed; `ppool check` found {damaged} damaged, and later none");
+        run.verdicts.push(Verdict::new("3 damage is repaired", damaged > 0, figures));
+    }
+    Ok(())
+}
+
+impl Chaos<'_> {
+    fn round(&mut self, fault: Fault) -> Result<()> {
+        self.boxes.shuffle(&mut self.run.random);
+        let [first, second, third] = [0, 1, 2].map(|position| format!("box{}", self.boxes[position]));
+        self.label = format!("{} {first}", word(fault));
+        self.run.say(&self.label);
+        match fault {
+            Fault::Kill => self.run.pool.kill(&[&first])?,
+            Fault::Freeze => self.run.pool.signal(&first, Signal::STOP)?,
+            Fault::Cut => self.cut(Some(self.boxes[0]), None),
+            Fault::Split => self.split()?,
+            Fault::Wipe => self.wipe(&first)?,
+            Fault::RollBack => {
+                self.run.pool.take_image(&first)?;
+                self.wait(0, 1500);
+                self.run.pool.kill(&[&first])?;
+                self.run.pool.roll_back(&first)?;
+            }
+            Fault::Flip => return self.flip(&first),
+            Fault::TwoOut => return self.outage(|chaos| chaos.two_out()),
+            Fault::Blackout => return self.outage(|chaos| chaos.blackout(None)),
+            Fault::BlackoutAndLoss => return self.outage(|chaos| chaos.blackout(Some(&first))),
+            Fault::Ambush => return self.ambush(&first, &second, &third),
+        }
+        self.endure()
+    }
+
+    /// With at most one box out, hurts other nodes too, demands service meanwhile, and heals.
+    fn endure(&mut self) -> Result<()> {
+        let from_ns = now_ns();
+        let metas_down = self.run.random.random_bool(0.4);
+        for name in
+            &self.run.pool.names("meta")[..if metas_down { 2 } else { self.run.random.random_range(0..2) }]
+        {
+            self.hurt(name)?;
+        }
+        let mender_killed = self.run.random.random() && self.hurt("mender0")?;
+        if mender_killed && self.run.random.random() {
+            self.run.say("  and its catalog is lost");
+            self.run.pool.wipe("mender0")?;
+        }
+        if self.run.random.random() {
+            self.hurt("gateway0")?;
+        }
+        let victim = self.hurt_worker()?;
+
+        let hurt_ns = now_ns();
+        self.wait(300, 2000);
+        self.run.probe()?;
+        self.run.window(&self.label, hurt_ns, if metas_down { Rule::MetaDown } else { Rule::Serve })?;
+        // Waking a worker that is awake does nothing.
+        self.run.signal(&self.workers, Signal::CONT)?;
+        if self.run.random.random_bool(0.3) {
+            self.run.pool.network.reset();
+        }
+        self.recover()?;
+        self.run.window(&self.label, from_ns, Rule::Excuse { worker: Some(victim), refusal: None })?;
+        if metas_down {
+            self.run.window(
+                &self.label,
+                from_ns,
+                Rule::Excuse { worker: None, refusal: Some(Refusal::Full) },
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Heals, and returns when every replica is active and every worker is served.
+    fn recover(&mut self) -> Result<()> {
+        self.run.pool.heal()?;
+        self.run.pool.wait_until_healthy()?;
+        self.workers.iter().try_for_each(|&id| self.run.wait_for_calls(id, 100))
+    }
+
+    /// Kills, freezes or cuts off a node that is not a box, and says whether it killed it.
+    fn hurt(&mut self, name: &str) -> Result<bool> {
+        let how = self.run.random.random_range(0..3);
+        self.run.say(&format!("  and {name} is {}", ["killed", "frozen", "cut off"][how]));
+        match how {
+            0 => self.run.pool.kill(&[name])?,
+            1 => self.run.pool.signal(name, Signal::STOP)?,
+            _ => self.cut(None, Some(self.run.pool.pid(name))),
+        }
+        Ok(how == 0)
+    }
+
+    fn hurt_worker(&mut self) -> Result<u32> {
+        let (place, how) = (self.run.random.random_range(0..WORKERS), self.run.random.random_range(0..3));
+        let id = self.workers[place];
+        self.run.say(&format!("  and worker {id} is {}", ["killed", "frozen", "cut off"][how]));
+        match how {
+            0 => {
+                self.run.kill(&[id])?;
+                self.workers[place] = self.run.start(&self.worker_flags)?;
+            }
+            1 => self.run.signal(&[id], Signal::STOP)?,
+            _ => {
+                let pid = self.run.worker(id)?.pid();
+                self.cut(None, Some(pid));
+            }
+        }
+        Ok(id)
+    }
+
+    fn cut(&mut self, box_index: Option<usize>, pid: Option<u32>) {
+        let direction =
+            [Direction::ToBox, Direction::FromBox, Direction::Both][self.run.random.random_range(0..3)];
+        self.run.pool.network.cut(Cut { box_index, pid, direction });
+    }
+
+    fn wait(&mut self, min_ms: u64, max_ms: u64) {
+        sleep(Duration::from_millis(self.run.random.random_range(min_ms..=max_ms)));
+    }
+
+    /// Every worker still reaches two boxes, but no box is reached by all, so they fight over arbiters.
+    fn split(&mut self) -> Result<()> {
+        for _ in 0..3 {
+            self.run.pool.network.reset();
+            self.wait(200, 400);
+        }
+        for place in 0..WORKERS {
+            let pid = self.run.worker(self.workers[place])?.pid();
+            self.cut(Some(self.boxes[place % 3]), Some(pid));
+        }
+        Ok(())
+    }
+
+    fn wipe(&mut self, name: &str) -> Result<()> {
+        self.run.pool.kill(&[name])?;
+        self.run.pool.wipe(name)?;
+        if self.boxes.len() > 3 {
+            let rebuilt = |status: &Status| status.boxes[self.boxes[0]].replicas == 0 && status.healthy;
+            self.run.pool.status_when("a lost box has been rebuilt on the others", rebuilt)?;
+        }
+        Ok(())
+    }
+
+    /// The damage must be gone before the next round, or another box's loss would be a second one.
+    fn flip(&mut self, name: &str) -> Result<()> {
+        let from_ns = now_ns();
+        // The scrub must not get there before the gets do, nor before the damage has been counted.
+        self.run.pool.signal("mender0", Signal::STOP)?;
+        self.flipped += self.run.pool.flip_bytes(name, BYTES_FLIPPED, &mut self.run.random)?;
+        self.damaged += self.run.pool.damaged()?;
+        self.run.probe()?;
+        self.run.pool.revive("mender0")?;
+        self.run.window(&self.label, from_ns, Rule::Serve)?;
+        until("the damage has been repaired", || Ok((self.run.pool.damaged()? == 0).then_some(())))?;
+        self.recover()?;
+        self.run.window(
+            &self.label,
+            from_ns,
+            Rule::Excuse { worker: None, refusal: Some(Refusal::Corrupt) },
+        )?;
+        Ok(())
+    }
+
+    /// Runs a fault during which calls may be refused, until the pool has recovered.
+    fn outage(&mut self, fault: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        let from_ns = now_ns();
+        fault(self)?;
+        self.recover()?;
+        self.run.window(&self.label, from_ns, ANY_REFUSAL).map(drop)
+    }
+
+    /// Stays as things are for longer than a call's deadline. If that leaves no key a majority, says so.
+    fn hold(&mut self, affects_all_keys: bool) -> Result<()> {
+        // Replies that a box sent before it fell silent are still on their way.
+        self.wait(100, 100);
+        let from_ns = now_ns();
+        self.wait(2500, 4000);
+        if affects_all_keys {
+            self.run.window(&self.label, from_ns, Rule::Refuse)?;
+        }
+        Ok(())
+    }
+
+    fn two_out(&mut self) -> Result<()> {
+        for index in [self.boxes[0], self.boxes[1]] {
+            match self.run.random.random_range(0..3) {
+                0 => self.run.pool.kill(&[format!("box{index}")])?,
+                1 => self.run.pool.signal(&format!("box{index}"), Signal::STOP)?,
+                _ => self.cut(Some(index), None),
+            }
+            self.wait(0, 300);
+        }
+        self.hold(self.boxes.len() == 3)
+    }
+
+    fn blackout(&mut self, lost: Option<&str>) -> Result<()> {
+        let mut returning = self.run.pool.names("box");
+        let mut victims = returning.clone();
+        if self.run.random.random() {
+            self.run.say("  and so do the metas, the mender and a worker");
+            victims.extend(["meta0", "meta1", "mender0"].map(String::from));
+            self.run.kill(&[self.workers[0]])?;
+            self.workers[0] = self.run.start(&self.worker_flags)?;
+        }
+        returning.retain(|name| Some(name.as_str()) != lost);
+        returning.shuffle(&mut self.run.random);
+        for _ in 0..self.run.random.random_range(1..=3) {
+            self.run.pool.kill(&victims)?;
+            self.wait(0, 300);
+            let others = victims.iter().filter(|name| !name.starts_with("box"));
+            victims = returning.iter().chain(others).cloned().collect();
+            victims.iter().try_for_each(|name| self.run.pool.revive(name))?;
+            self.wait(0, 600);
+        }
+        if let Some(lost) = lost {
+            self.run.pool.wipe(lost)?;
+            // All that was acknowledged must be on the others. Then a new box takes the lost one's address.
+            self.run.audit(false)?;
+            let from_ns = now_ns();
+            self.run.probe()?;
+            self.run.window(&self.label, from_ns, Rule::Serve)?;
+        }
+        Ok(())
+    }
+
+    fn ambush(&mut self, forgetful: &str, behind: &str, good: &str) -> Result<()> {
+        let empty = self.run.random.random_bool(0.3);
+        self.run.say(&format!(
+            "  {} disk; {behind} is behind, {good} frozen",
+            if empty { "empty" } else { "old" }
+        ));
+        self.run.pool.take_image(forgetful)?;
+        self.run.pool.network.cut(Cut {
+            box_index: Some(self.boxes[1]),
+            pid: None,
+            direction: Direction::Both,
+        });
+        sleep(STAMP_WAIT);
+        self.outage(|chaos| {
+            let pool = &mut chaos.run.pool;
+            pool.signal(good, Signal::STOP)?;
+            pool.kill(&[forgetful])?;
+            if empty {
+                pool.wipe(forgetful)?
+            } else {
+                pool.roll_back(forgetful)?
+            }
+            pool.revive(forgetful)?;
+            pool.network.reset();
+            pool.network.heal();
+            // The mender gives up on a third box after 3 s, and the trap must still be set then.
+            chaos.hold(chaos.boxes.len() == 3)?;
+            chaos.wait(2000, 2000);
+            Ok(())
+        })
+    }
+}

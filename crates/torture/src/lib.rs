@@ -1,0 +1,124 @@
+//! `ppool torture`: a real pool under load and faults, and its record held against each promise.
+//!
+//! Workers are processes that write down every call before they send it ([`worker`], [`record`]). A scenario
+//! hurts the pool and writes down what the promises demand meanwhile ([`chaos`], [`scenarios`]). The verdicts
+//! are then drawn from those files ([`verdict`]). TESTING.md is the guide.
+
+mod chaos;
+mod gateway;
+mod library;
+mod load;
+mod order;
+mod pool;
+mod proxy;
+mod record;
+mod run;
+mod scenarios;
+mod verdict;
+mod worker;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::ValueEnum;
+
+use crate::record::Record;
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
+pub struct Args {
+    #[command(subcommand)]
+    half: Option<Half>,
+    #[command(flatten)]
+    settings: Settings,
+}
+
+/// For pools on other machines, where something else makes the faults.
+#[derive(clap::Subcommand)]
+enum Half {
+    /// Put load on a running pool, and record every call
+    Work(worker::Args),
+    /// Read back every key that some records name, into one more record
+    Audit(worker::AuditArgs),
+    /// Check records together; exit with 1 if a promise was broken
+    Judge {
+        #[arg(required = true)]
+        records: Vec<PathBuf>,
+        #[command(flatten)]
+        allowance: verdict::Allowance,
+    },
+}
+
+#[derive(clap::Args)]
+struct Settings {
+    /// What to run [default: all]
+    scenarios: Vec<Scenario>,
+    /// Chooses the faults and the calls, but not their timing [default: random]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Rounds of faults in `chaos`, of killing in `massacre`, and of seats in `race` [default: 24, 10, 20]
+    #[arg(long)]
+    rounds: Option<u32>,
+    /// Limit `chaos` to these faults
+    #[arg(long, value_delimiter = ',')]
+    faults: Vec<chaos::Fault>,
+    /// Boxes in `chaos`
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(3..=24))]
+    boxes: u16,
+    /// In `chaos`, each caller's mean pause between calls
+    #[arg(long, default_value_t = 2000)]
+    pause_us: u64,
+    /// Each scenario leaves a directory here, with its records and the nodes' logs
+    #[arg(long, default_value = "torture")]
+    out: PathBuf,
+    /// Where the regions go for the length of a run [default: /dev/shm if it has room, else --out]
+    #[arg(long)]
+    regions: Option<PathBuf>,
+    #[command(flatten)]
+    allowance: verdict::Allowance,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Scenario {
+    /// Every kind of call, while nodes are killed, frozen, cut off, wiped, rolled back and damaged
+    Chaos,
+    /// A reader and a writer are frozen while the whole pool is reused, then woken
+    Sleepers,
+    /// 100 servers are killed at once in mid-write, again and again
+    Massacre,
+    /// Meta is down under load until the shelf runs out, and comes back
+    MetaDown,
+    /// Two boxes of five are out
+    TwoOut,
+    /// 300 servers race for one seat, one value and one counter
+    Race,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let mut kept = true;
+    match args.half {
+        Some(Half::Work(args)) => worker::work(&args)?,
+        Some(Half::Audit(args)) => worker::audit(&args)?,
+        Some(Half::Judge { records, allowance }) => {
+            kept = verdict::print(
+                &verdict::judge(&Record::load(&records)?, &allowance),
+                &mut std::io::stdout(),
+            )?;
+        }
+        None => {
+            let settings = &args.settings;
+            let seed = settings.seed.unwrap_or_else(|| rand::random::<u32>().into());
+            let all = settings.scenarios.is_empty();
+            for &scenario in if all { Scenario::value_variants() } else { &settings.scenarios } {
+                kept &= run::scenario(scenario, seed, settings)?;
+            }
+        }
+    }
+    Ok(if kept { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// The word for `value` on the command line.
+fn word(value: impl ValueEnum) -> String {
+    value.to_possible_value().expect("no variant is hidden").get_name().into()
+}

@@ -1,0 +1,304 @@
+//! A pool of real processes. `up` makes it; then its nodes are started again from `nodes.json` as our own
+//! children, so that no signal can go to a stranger.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use rand::prelude::*;
+use rustix::process::{Pid, Signal, kill_process};
+use serde::Deserialize;
+use tempfile::TempDir;
+
+use crate::proxy::Network;
+use crate::worker::PATIENCE;
+
+/// A region file starts with the box's own header, without which the box refuses to start.
+const REGION_HEADER_BYTES: u64 = 4096;
+
+/// Waits for `attempt` to give something.
+pub fn until<T>(what: &str, mut attempt: impl FnMut() -> Result<Option<T>>) -> Result<T> {
+    let (began, mut pause) = (Instant::now(), Duration::from_millis(2));
+    loop {
+        if let Some(found) = attempt()? {
+            return Ok(found);
+        }
+        ensure!(began.elapsed() < 2 * PATIENCE, "gave up after {:?} of waiting until {what}", 2 * PATIENCE);
+        std::thread::sleep(pause);
+        pause = (2 * pause).min(Duration::from_millis(100));
+    }
+}
+
+/// A free port. Its UDP twin keeps other pools off it while nothing listens, as in `up`.
+pub fn claim_address() -> Result<(String, UdpSocket)> {
+    let addresses = std::iter::repeat_with(|| format!("127.0.0.1:{}", rand::random_range(10_000..32_000)));
+    let mut claimed =
+        addresses.take(1000).filter_map(|address| Some((address.clone(), UdpSocket::bind(address).ok()?)));
+    claimed.find(|(address, _)| TcpListener::bind(address).is_ok()).context("found no free port on loopback")
+}
+
+/// A run of our own binary, which is killed when this is dropped, or when we are.
+pub struct Process(Child);
+
+impl Process {
+    pub fn spawn(args: &[String], log: &Path) -> Result<Process> {
+        let log = File::options().create(true).append(true).open(log)?;
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(args).env("PPOOL_SUPERVISOR_PID", std::process::id().to_string());
+        Ok(Process(command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()?))
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.0.id()
+    }
+
+    pub fn ended(&mut self) -> Result<Option<ExitStatus>> {
+        Ok(self.0.try_wait()?)
+    }
+
+    /// Fails if the process has ended by itself. After a SIGSTOP, returns once all its threads stand still.
+    pub fn signal(&mut self, signal: Signal) -> Result<()> {
+        if let Some(status) = self.ended()? {
+            bail!("it has ended by itself ({status}); see its log");
+        }
+        kill_process(Pid::from_child(&self.0), signal)?;
+        let runs = |thread: fs::DirEntry| {
+            fs::read_to_string(thread.path().join("stat")).is_ok_and(|it| !it.contains(") T "))
+        };
+        until("a process has stopped", || {
+            Ok((signal != Signal::STOP
+                || !fs::read_dir(format!("/proc/{}/task", self.pid()))?.flatten().any(runs))
+            .then_some(()))
+        })
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+#[derive(Deserialize)]
+struct Node {
+    name: String,
+    role: String,
+    argv: Vec<String>,
+    addr: String,
+    file: Option<PathBuf>,
+}
+
+#[derive(Deserialize)]
+pub struct Status {
+    pub healthy: bool,
+    pub capacity_bytes: u64,
+    pub free_bytes: u64,
+    pub moves_left: u32,
+    pub boxes: Vec<BoxStatus>,
+}
+
+#[derive(Deserialize)]
+pub struct BoxStatus {
+    pub shelf_bytes: u64,
+    pub replicas: u32,
+}
+
+pub struct Shape {
+    pub boxes: u16,
+    pub box_mib: u64,
+    pub gateways: u16,
+    pub proxies: bool,
+    pub rebuild_after_s: u64,
+}
+
+/// Nodes go by their names in `nodes.json`: `box0`, `meta1`, `mender0`, `gateway0`.
+pub struct Pool {
+    running: BTreeMap<String, Process>,
+    nodes: BTreeMap<String, Node>,
+    pub network: Network,
+    pub box_bytes: u64,
+    logs: PathBuf,
+    claims: Vec<UdpSocket>,
+    directory: TempDir,
+}
+
+impl Pool {
+    pub fn start(shape: &Shape, regions: &Path, logs: &Path) -> Result<Pool> {
+        let directory = tempfile::Builder::new().prefix("ppool-torture-").tempdir_in(regions)?;
+        let Shape { boxes, box_mib, gateways, rebuild_after_s, .. } = shape;
+        // Few buckets, so that most keys have neighbours.
+        let flags = format!(
+            "up --no-restart --boxes {boxes} --box-size {box_mib}M --keys 2000 --metas 2 --gateways {gateways} \
+             --port 0 --box-threads 2 --gateway-threads 2 --rebuild-after {rebuild_after_s} --dir"
+        );
+        let args: Vec<_> =
+            flags.split(' ').map(String::from).chain([directory.path().display().to_string()]).collect();
+        let log = logs.join("up.log");
+        let mut up = Process::spawn(&args, &log)?;
+        until("the pool is ready", || {
+            let said = fs::read_to_string(&log)?;
+            ensure!(up.ended()?.is_none(), "the pool did not start:\n{said}");
+            Ok(said.lines().any(|line| line.starts_with("ready")).then_some(()))
+        })?;
+        let nodes: Vec<Node> = serde_json::from_slice(&fs::read(directory.path().join("nodes.json"))?)?;
+        up.signal(Signal::TERM)?;
+        until("`up` has ended", || up.ended())?;
+
+        let claims = nodes.iter().filter_map(|node| UdpSocket::bind(&node.addr).ok()).collect();
+        let nodes = nodes.into_iter().map(|node| (node.name.clone(), node)).collect();
+        let (running, network, logs) = (BTreeMap::new(), Network::default(), logs.to_owned());
+        let mut pool = Pool { running, nodes, network, box_bytes: box_mib << 20, logs, claims, directory };
+        for index in (0..usize::from(*boxes)).filter(|_| shape.proxies) {
+            pool.hide_behind_proxy(index)?;
+        }
+        for role in ["box", "meta", "mender"] {
+            pool.names(role).iter().try_for_each(|name| pool.revive(name))?;
+        }
+        pool.wait_until_healthy()?;
+        pool.names("gateway").iter().try_for_each(|name| pool.revive(name))?;
+        Ok(pool)
+    }
+
+    fn hide_behind_proxy(&mut self, index: usize) -> Result<()> {
+        let (private, claim) = claim_address()?;
+        let node = self.nodes.get_mut(&format!("box{index}")).context("nodes.json lacks a box")?;
+        node.argv.iter_mut().filter(|word| **word == node.addr).for_each(|word| word.clone_from(&private));
+        self.claims.push(claim);
+        self.network.forward(index, &node.addr, private)
+    }
+
+    pub fn file(&self) -> PathBuf {
+        self.directory.path().join("pool.toml")
+    }
+
+    pub fn names(&self, role: &str) -> Vec<String> {
+        self.nodes.values().filter(|node| node.role == role).map(|node| node.name.clone()).collect()
+    }
+
+    pub fn address(&self, name: &str) -> &str {
+        &self.nodes[name].addr
+    }
+
+    pub fn pid(&self, name: &str) -> u32 {
+        self.running[name].pid()
+    }
+
+    pub fn signal(&mut self, name: &str, signal: Signal) -> Result<()> {
+        self.running
+            .get_mut(name)
+            .context("it is not running")
+            .and_then(|it| it.signal(signal))
+            .context(name.to_owned())
+    }
+
+    /// All at once. Returns when they are gone.
+    pub fn kill(&mut self, names: &[impl AsRef<str>]) -> Result<()> {
+        names.iter().try_for_each(|name| self.signal(name.as_ref(), Signal::KILL))?;
+        self.running.retain(|name, _| names.iter().all(|killed| killed.as_ref() != name));
+        Ok(())
+    }
+
+    /// Starts a node if it is dead, and wakes it if it is frozen.
+    pub fn revive(&mut self, name: &str) -> Result<()> {
+        if self.running.contains_key(name) {
+            return self.signal(name, Signal::CONT);
+        }
+        let node = &self.nodes[name];
+        let mut process = Process::spawn(&node.argv[1..], &self.logs.join(format!("{name}.log")))?;
+        if let Some(listen) =
+            node.argv.iter().skip_while(|word| *word != "--listen").nth(1).filter(|_| node.role == "box")
+        {
+            until("a box listens", || {
+                ensure!(process.ended()?.is_none(), "{name} did not start; see its log");
+                Ok(TcpStream::connect(listen).ok())
+            })?;
+        }
+        self.running.insert(name.into(), process);
+        Ok(())
+    }
+
+    /// Ends every cut, and starts or wakes every node.
+    pub fn heal(&mut self) -> Result<()> {
+        self.network.heal();
+        self.nodes.keys().cloned().collect::<Vec<_>>().iter().try_for_each(|name| self.revive(name))
+    }
+
+    fn region(&self, name: &str) -> Result<&Path> {
+        self.nodes[name].file.as_deref().context("nodes.json names no file for a box")
+    }
+
+    /// A box's disk, or the mender's catalog.
+    fn disk(&self, name: &str) -> Result<&Path> {
+        let catalog = self.nodes[name].argv.iter().skip_while(|word| *word != "--catalog").nth(1);
+        catalog.map_or_else(|| self.region(name), |path| Ok(Path::new(path)))
+    }
+
+    /// The node must be dead.
+    pub fn wipe(&self, name: &str) -> Result<()> {
+        Ok(fs::remove_file(self.disk(name)?)?)
+    }
+
+    /// Copies a running node's disk, as a power loss at this moment would leave it.
+    pub fn take_image(&mut self, name: &str) -> Result<()> {
+        self.signal(name, Signal::STOP)?;
+        fs::copy(self.disk(name)?, self.disk(name)?.with_extension("image"))?;
+        self.signal(name, Signal::CONT)
+    }
+
+    /// The node must be dead.
+    pub fn roll_back(&self, name: &str) -> Result<()> {
+        Ok(fs::rename(self.disk(name)?.with_extension("image"), self.disk(name)?)?)
+    }
+
+    /// Changes about `count` bytes that are in use, a fifth of them among the label, index and tables.
+    pub fn flip_bytes(&self, name: &str, count: u64, random: &mut StdRng) -> Result<u64> {
+        let file = File::options().read(true).write(true).open(self.region(name)?)?;
+        let (length, mut flipped) = (file.metadata()?.len(), 0);
+        for _ in 0..1000 * count {
+            let end = if flipped % 5 == 0 { length / 16 } else { length };
+            let (at, mut byte) = (random.random_range(REGION_HEADER_BYTES..end), [0]);
+            file.read_exact_at(&mut byte, at)?;
+            if byte != [0] && flipped < count {
+                file.write_all_at(&[byte[0] ^ random.random_range(1..=255)], at)?;
+                flipped += 1;
+            }
+        }
+        Ok(flipped)
+    }
+
+    /// What `ppool COMMAND --json` prints, if it gets an answer from the pool.
+    fn ask<T: serde::de::DeserializeOwned>(&self, command: &str) -> Result<Option<T>> {
+        let output = self.directory.path().join("answer.json");
+        fs::write(&output, "")?;
+        let args = [command.into(), "--json".into(), "--pool".into(), self.file().display().to_string()];
+        let mut process = Process::spawn(&args, &output)?;
+        until(&format!("`ppool {command}` has ended"), || process.ended())?;
+        Ok(fs::read_to_string(output)?.lines().find_map(|line| serde_json::from_str(line).ok()))
+    }
+
+    pub fn status_when(&self, what: &str, holds: impl Fn(&Status) -> bool) -> Result<Status> {
+        until(what, || Ok(self.ask("status")?.filter(&holds)))
+    }
+
+    pub fn wait_until_healthy(&self) -> Result<Status> {
+        self.status_when("the pool is healthy", |status| status.healthy && status.moves_left == 0)
+    }
+
+    pub fn status(&self) -> Result<Status> {
+        self.status_when("`ppool status` answers", |_| true)
+    }
+
+    pub fn damaged(&self) -> Result<u64> {
+        self.check()?["damaged"].as_u64().context("`ppool check` has no count of damage")
+    }
+
+    pub fn check(&self) -> Result<serde_json::Value> {
+        until("`ppool check` answers", || self.ask("check"))
+    }
+}

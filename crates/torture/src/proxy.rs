@@ -1,0 +1,186 @@
+//! A TCP proxy in front of each box, so that links can be cut without privileges.
+//!
+//! A cut holds bytes back rather than dropping them, as TCP does across a partition. When it heals they
+//! arrive late, unless the links are reset first.
+
+use std::collections::{HashMap, HashSet};
+use std::fs;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    ToBox,
+    FromBox,
+    Both,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Cut {
+    /// `None` for every box.
+    pub box_index: Option<usize>,
+    /// `None` for every process.
+    pub pid: Option<u32>,
+    pub direction: Direction,
+}
+
+/// The proxies end when this is dropped.
+#[derive(Default)]
+pub struct Network {
+    cuts: watch::Sender<Vec<Cut>>,
+    resets: watch::Sender<()>,
+}
+
+impl Network {
+    pub fn forward(&self, box_index: usize, public: &str, private: String) -> Result<()> {
+        let listener =
+            std::net::TcpListener::bind(public).with_context(|| format!("cannot listen on {public}"))?;
+        listener.set_nonblocking(true)?;
+        let (cuts, mut resets, owners) =
+            (self.cuts.subscribe(), self.resets.subscribe(), Arc::<Owners>::default());
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let accept = async move {
+            let listener = TcpListener::from_std(listener)?;
+            loop {
+                let (stream, peer) = tokio::select! {
+                    accepted = listener.accept() => accepted?,
+                    changed = resets.changed() => if changed.is_ok() { continue } else { return anyhow::Ok(()) },
+                };
+                let (cuts, owners) = (cuts.clone(), owners.clone());
+                let link = Link { box_index, port: peer.port(), since: Instant::now(), cuts, owners };
+                tokio::spawn(link.carry(stream, private.clone(), resets.clone()));
+            }
+        };
+        std::thread::spawn(move || runtime.block_on(accept));
+        Ok(())
+    }
+
+    pub fn cut(&self, cut: Cut) {
+        self.cuts.send_modify(|cuts| cuts.push(cut));
+    }
+
+    pub fn heal(&self) {
+        self.cuts.send_modify(Vec::clear);
+    }
+
+    /// Breaks every connection, and loses what was on its way.
+    pub fn reset(&self) {
+        self.resets.send_replace(());
+    }
+}
+
+struct Link {
+    box_index: usize,
+    port: u16,
+    since: Instant,
+    cuts: watch::Receiver<Vec<Cut>>,
+    owners: Arc<Owners>,
+}
+
+impl Link {
+    async fn carry(
+        self,
+        mut client: TcpStream,
+        private: String,
+        mut resets: watch::Receiver<()>,
+    ) -> Result<()> {
+        let mut upstream = TcpStream::connect(private).await?;
+        client.set_nodelay(true)?;
+        upstream.set_nodelay(true)?;
+        let ((from_client, to_client), (from_box, to_box)) = (client.split(), upstream.split());
+        // What a server sent before it hung up still reaches the box, even if the box's replies cannot be sent.
+        let answers = async {
+            let _ = self.pump(from_box, to_client, Direction::FromBox).await;
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        };
+        tokio::select! {
+            _ = async { tokio::join!(self.pump(from_client, to_box, Direction::ToBox), answers) } => {}
+            _ = resets.changed() => {}
+        }
+        Ok(())
+    }
+
+    async fn pump(&self, mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, direction: Direction) -> Result<()> {
+        let (mut buffer, mut cuts) = (vec![0; 64 << 10], self.cuts.clone());
+        loop {
+            let length = from.read(&mut buffer).await.unwrap_or(0);
+            cuts.wait_for(|cuts| !cuts.iter().any(|cut| self.is_held(cut, direction))).await?;
+            if length == 0 {
+                return Ok(to.shutdown().await?);
+            }
+            to.write_all(&buffer[..length]).await?;
+        }
+    }
+
+    fn is_held(&self, cut: &Cut, direction: Direction) -> bool {
+        (cut.direction == direction || cut.direction == Direction::Both)
+            && cut.box_index.is_none_or(|index| index == self.box_index)
+            && cut.pid.is_none_or(|pid| self.owners.owns(pid, self.port, self.since))
+    }
+}
+
+/// Which local ports some processes had, and when that was looked up.
+#[derive(Default)]
+struct Owners(Mutex<HashMap<u32, (Instant, HashSet<u16>)>>);
+
+impl Owners {
+    fn owns(&self, pid: u32, port: u16, connected: Instant) -> bool {
+        let mut known = self.0.lock().expect("a panic ends the process");
+        if known.get(&pid).is_none_or(|(looked, _)| *looked < connected) {
+            known.insert(pid, (Instant::now(), ports_of(pid)));
+        }
+        known[&pid].1.contains(&port)
+    }
+}
+
+fn ports_of(pid: u32) -> HashSet<u16> {
+    let files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    let sockets: HashSet<_> = files.filter_map(|file| fs::read_link(file.path()).ok()).collect();
+    let port = |line: &str| {
+        let fields: Vec<&str> = line.split_whitespace().collect();
+        let (local, inode) = (fields.get(1)?, fields.get(9)?);
+        sockets.get(std::path::Path::new(&format!("socket:[{inode}]")))?;
+        u16::from_str_radix(local.rsplit(':').next()?, 16).ok()
+    };
+    fs::read_to_string("/proc/net/tcp").unwrap_or_default().lines().filter_map(port).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    fn arrives(from: &mut TcpStream, to: &mut TcpStream, within: Duration) -> bool {
+        from.write_all(b"x").unwrap();
+        to.set_read_timeout(Some(within)).unwrap();
+        to.read_exact(&mut [0]).is_ok()
+    }
+
+    #[test]
+    fn a_cut_holds_one_direction_of_one_process_until_it_heals() {
+        let (long, short) = (Duration::from_secs(30), Duration::from_millis(200));
+        let (network, listener) = (Network::default(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let (public, _claim) = crate::pool::claim_address().unwrap();
+        network.forward(0, &public, listener.local_addr().unwrap().to_string()).unwrap();
+        let mut client = TcpStream::connect(public).unwrap();
+        let mut the_box = listener.accept().unwrap().0;
+
+        network.cut(Cut { box_index: None, pid: Some(u32::MAX), direction: Direction::Both });
+        network.cut(Cut { box_index: Some(0), pid: Some(std::process::id()), direction: Direction::ToBox });
+        assert!(arrives(&mut the_box, &mut client, long));
+        assert!(!arrives(&mut client, &mut the_box, short));
+        network.heal();
+        the_box.set_read_timeout(Some(long)).unwrap();
+        the_box.read_exact(&mut [0]).unwrap();
+        network.reset();
+        assert_eq!(the_box.read(&mut [0]).unwrap(), 0);
+    }
+}

@@ -1,0 +1,204 @@
+//! One run of one scenario: its pool, its workers and its record, from the start to the verdicts.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{Read, Seek, SeekFrom};
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use rand::prelude::*;
+use rustix::process::Signal;
+
+use crate::pool::{Pool, Process, Shape, until};
+use crate::record::{Event, Record, Recorder, Rule, Window, now_ns};
+use crate::verdict::{self, Verdict};
+use crate::{Scenario, Settings, chaos, scenarios, word};
+
+pub struct Run {
+    workers: BTreeMap<u32, Process>,
+    workers_started: u32,
+    pub pool: Pool,
+    pub random: StdRng,
+    /// The scenario's own findings, beside those that the record gives.
+    pub verdicts: Vec<Verdict>,
+    directory: PathBuf,
+    faults: Recorder,
+    began: Instant,
+}
+
+/// Runs a scenario, prints its verdicts, and says whether every promise was kept.
+pub fn scenario(scenario: Scenario, seed: u64, settings: &Settings) -> Result<bool> {
+    fs::create_dir_all(&settings.out).with_context(|| format!("cannot create {}", settings.out.display()))?;
+    let prefix = format!("{}-{seed}-", word(scenario));
+    let directory = tempfile::Builder::new().prefix(&prefix).tempdir_in(&settings.out)?.keep();
+    println!("{}, seed {seed}, recorded in {}", word(scenario), directory.display());
+
+    let plain = Shape { boxes: 3, box_mib: 32, gateways: 0, proxies: false, rebuild_after_s: 3600 };
+    let (shape, script): (_, fn(&mut Run, &Settings) -> Result<()>) = match scenario {
+        Scenario::Chaos => (chaos::shape(settings), chaos::chaos),
+        Scenario::Sleepers => (Shape { proxies: true, ..plain }, scenarios::sleepers),
+        Scenario::Massacre => (Shape { box_mib: 128, ..plain }, scenarios::massacre),
+        Scenario::MetaDown => (plain, scenarios::meta_down),
+        Scenario::TwoOut => (Shape { boxes: 5, proxies: true, ..plain }, scenarios::two_out),
+        Scenario::Race => (Shape { box_mib: 256, ..plain }, scenarios::race),
+    };
+    let roomy = rustix::fs::statvfs("/dev/shm").is_ok_and(|shm| shm.f_bavail * shm.f_frsize > 4 << 30);
+    let regions =
+        settings.regions.as_deref().unwrap_or(if roomy { Path::new("/dev/shm") } else { &settings.out });
+    let mut run = Run {
+        workers: BTreeMap::new(),
+        workers_started: 0,
+        pool: Pool::start(&shape, regions, &directory)?,
+        random: StdRng::seed_from_u64(seed),
+        verdicts: Vec::new(),
+        faults: Recorder::create(&directory.join("faults.jsonl"))?,
+        directory,
+        began: Instant::now(),
+    };
+    // A run that breaks off is still judged: its record may show why.
+    let ending = script(&mut run, settings).and_then(|()| run.conclude());
+    run.workers.clear();
+    let mut verdicts = verdict::judge(&run.record()?, &settings.allowance);
+    verdicts.append(&mut run.verdicts);
+    verdicts.push(Verdict::new(
+        "healed",
+        ending.is_ok(),
+        ending.unwrap_or_else(|error| format!("{error:#}")),
+    ));
+    verdict::print(&verdicts, &mut File::create(run.directory.join("verdicts.txt"))?)?;
+    Ok(verdict::print(&verdicts, &mut std::io::stdout())?)
+}
+
+impl Run {
+    pub fn say(&self, what: &str) {
+        println!("  {:6.1} s  {what}", self.began.elapsed().as_secs_f64());
+    }
+
+    fn spawn(&mut self, half: &str, rest: impl Iterator<Item = String>) -> Result<u32> {
+        let id = self.workers_started;
+        let [pool, record] = [self.pool.file(), self.record_of(id)].map(|path| path.display().to_string());
+        let fixed = ["torture", half, "--id", &id.to_string(), "--pool", &pool, "--record", &record]
+            .map(String::from);
+        let args: Vec<String> = fixed.into_iter().chain(rest).collect();
+        self.workers.insert(id, Process::spawn(&args, &self.directory.join("workers.log"))?);
+        self.workers_started += 1;
+        Ok(id)
+    }
+
+    /// Starts `ppool torture work` with these flags, and returns the worker's number.
+    pub fn start(&mut self, flags: &str) -> Result<u32> {
+        let flags = format!("{flags} --seed {}", self.random.random::<u32>());
+        self.spawn("work", flags.split(' ').map(String::from))
+    }
+
+    /// Starts `count` like workers, and waits until each has made `calls` calls.
+    pub fn start_many(&mut self, count: usize, flags: &str, calls: usize) -> Result<Vec<u32>> {
+        let ids = (0..count).map(|_| self.start(flags)).collect::<Result<Vec<_>>>()?;
+        ids.iter().try_for_each(|&id| self.wait_for_calls(id, calls))?;
+        Ok(ids)
+    }
+
+    /// Waits until a worker has had this many more calls done.
+    pub fn wait_for_calls(&mut self, id: u32, calls: usize) -> Result<()> {
+        let path = self.record_of(id);
+        let start = fs::metadata(&path).map_or(0, |file| file.len());
+        until("a worker's calls are done", || {
+            ensure!(self.worker(id)?.ended()?.is_none(), "worker {id} has ended; see workers.log");
+            let (Ok(mut file), mut text) = (File::open(&path), String::new()) else { return Ok(None) };
+            file.seek(SeekFrom::Start(start))?;
+            file.read_to_string(&mut text)?;
+            Ok((text.matches("\"Done\"").count() >= calls).then_some(()))
+        })
+    }
+
+    pub fn worker(&mut self, id: u32) -> Result<&mut Process> {
+        self.workers.get_mut(&id).context("no such worker")
+    }
+
+    pub fn signal(&mut self, ids: &[u32], signal: Signal) -> Result<()> {
+        ids.iter().try_for_each(|&id| self.worker(id)?.signal(signal).with_context(|| format!("worker {id}")))
+    }
+
+    pub fn kill(&mut self, ids: &[u32]) -> Result<()> {
+        self.signal(ids, Signal::KILL)?;
+        self.workers.retain(|id, _| !ids.contains(id));
+        Ok(())
+    }
+
+    /// Lets workers finish their calls and end.
+    pub fn stop(&mut self, ids: &[u32]) -> Result<()> {
+        self.signal(ids, Signal::TERM)?;
+        ids.iter().try_for_each(|&id| self.join(id, "a worker's last calls have returned"))
+    }
+
+    fn join(&mut self, id: u32, what: &str) -> Result<()> {
+        let status = until(what, || self.worker(id)?.ended())?;
+        self.workers.remove(&id);
+        let log = fs::read_to_string(self.directory.join("workers.log"))?;
+        ensure!(
+            status.success(),
+            "worker {id} failed ({status}): {}",
+            log.lines().last().unwrap_or_default()
+        );
+        Ok(())
+    }
+
+    /// Runs a worker that ends by itself once `what` has happened.
+    pub fn complete(&mut self, flags: &str, what: &str) -> Result<u32> {
+        let id = self.start(flags)?;
+        self.join(id, what).map(|()| id)
+    }
+
+    /// Returns once a new server has had a run of gets and puts done.
+    pub fn probe(&mut self) -> Result<u32> {
+        self.complete("--load cold --calls 400 --depth 8", "a new server is served")
+    }
+
+    /// Reads every key that was ever named, and fails if one is blocked.
+    pub fn audit(&mut self, rewrite: bool) -> Result<u32> {
+        let records: Vec<_> = self.records().iter().map(|path| path.display().to_string()).collect();
+        let id = self.spawn("audit", records.into_iter().chain(rewrite.then(|| "--rewrite".into())))?;
+        self.join(id, "every key has been read").map(|()| id)
+    }
+
+    /// Notes that `rule` has applied from `from_ns` until now.
+    pub fn window(&self, label: &str, from_ns: u64, rule: Rule) -> Result<Window> {
+        let window = Window { label: label.into(), from_ns, to_ns: now_ns(), rule };
+        self.faults.write(&Event::Window(window.clone()))?;
+        Ok(window)
+    }
+
+    fn record_of(&self, id: u32) -> PathBuf {
+        self.directory.join(format!("worker{id}.jsonl"))
+    }
+
+    fn records(&self) -> Vec<PathBuf> {
+        let of_workers = (0..self.workers_started).map(|id| self.record_of(id)).filter(|path| path.exists());
+        of_workers.chain([self.directory.join("faults.jsonl")]).collect()
+    }
+
+    pub fn record(&self) -> Result<Record> {
+        Record::load(&self.records())
+    }
+
+    /// Heals the pool, reads everything, and has the pool walked.
+    fn conclude(&mut self) -> Result<String> {
+        self.pool.heal()?;
+        self.stop(&self.workers.keys().copied().collect::<Vec<_>>())?;
+        self.pool.wait_until_healthy()?;
+        self.audit(false)?;
+        // What killed servers held counts as a leak until the next sweep.
+        let mut report = serde_json::Value::Null;
+        let sound = until("`ppool check` finds the pool sound", || {
+            report = self.pool.check()?;
+            Ok((report["sound"] == true).then_some(()))
+        });
+        sound.with_context(|| report.to_string())?;
+        self.pool.heal()?;
+        Ok(format!(
+            "no node died by itself; every key answers; `ppool check` finds {} keys and no fault",
+            report["keys"]
+        ))
+    }
+}

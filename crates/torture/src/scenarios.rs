@@ -1,0 +1,288 @@
+//! The failures that appear only at scale, and the promises about outages, each staged on its own.
+
+use std::collections::BTreeMap;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use history::{Call, Key, Outcome, Refusal, Reply};
+use rustix::process::Signal;
+
+use crate::load::{COLD_KEYS, Family, LARGE_BYTES, Names};
+use crate::pool::Status;
+use crate::proxy::{Cut, Direction};
+use crate::record::{Rule, Tally, now_ns};
+use crate::run::Run;
+use crate::verdict::Verdict;
+use crate::{Settings, worker};
+
+/// A crowd of servers shares this many processes.
+const PROCESSES: usize = 10;
+/// Crowds on a small machine queue for the processor, which is not what these scenarios are about.
+const PATIENT: &str = "--timeout-ms 10000";
+
+fn mib(bytes: u64) -> String {
+    format!("{:.1} MiB", bytes as f64 / f64::from(1 << 20))
+}
+
+/// Gives every cold key a 4 KB value.
+fn preload(run: &mut Run) -> Result<()> {
+    run.complete(&format!("--load read --calls {} --depth 32", 12 * COLD_KEYS), "the keys have been named")?;
+    run.audit(true).map(drop)
+}
+
+pub fn sleepers(run: &mut Run, _: &Settings) -> Result<()> {
+    const TIMES_OVER: u64 = 3;
+    preload(run)?;
+    let reader = run.start_many(1, "--load read --depth 32", 1000)?[0];
+    let writer = run.start_many(1, "--load fill --depth 32", 1000)?[0];
+    // Their last verbs are held in the network, so that some are sure to reach the boxes after the reuse.
+    for id in [reader, writer] {
+        let pid = Some(run.worker(id)?.pid());
+        run.pool.network.cut(Cut { box_index: None, pid, direction: Direction::ToBox });
+    }
+    sleep(Duration::from_millis(100));
+    run.signal(&[reader, writer], Signal::STOP)?;
+    let (asleep, frozen_ns) = (Instant::now(), now_ns());
+    run.say("a reader and a writer are frozen");
+    let puts = TIMES_OVER * run.pool.box_bytes / LARGE_BYTES as u64;
+    let filler =
+        run.complete(&format!("--load fill --depth 32 --calls {puts}"), "the pool has been reused")?;
+    let (slept, woken_ns) = (asleep.elapsed(), now_ns());
+
+    run.say("their verbs arrive, and they wake");
+    run.pool.network.heal();
+    let damaged = run.pool.damaged()?;
+    run.signal(&[reader, writer], Signal::CONT)?;
+    [reader, writer].iter().try_for_each(|&id| run.wait_for_calls(id, 1000))?;
+    run.stop(&[reader, writer])?;
+
+    let (record, both) = (run.record()?, [reader, writer]);
+    let filled = Tally::of(record.calls_of(&[filler]));
+    let spanning = |call: &&Call| call.called_ns < frozen_ns && call.returned_ns > Some(woken_ns);
+    let [reads, writes] = both.map(|id| record.calls_of(&[id]).filter(spanning).count());
+    let (revoked, found) = (record.counter("leases_lost", Some(&both)), record.counter("damage_found", None));
+    let figures = format!(
+        "{reads} gets and {writes} puts slept {slept:.1?} in mid-call, while {} went to boxes of {} with {} refusals; \
+         the sleepers lost {revoked} leases; {damaged} damaged records on the boxes, {found} met by servers",
+        mib(filled.writes * LARGE_BYTES as u64),
+        mib(run.pool.box_bytes),
+        filled.refused,
+    );
+    let kept = reads > 0 && writes > 0 && revoked > 0 && damaged + found == 0;
+    run.verdicts.push(Verdict::new("reclamation", kept, figures));
+    Ok(())
+}
+
+pub fn massacre(run: &mut Run, settings: &Settings) -> Result<()> {
+    const SERVERS: usize = 100;
+    preload(run)?;
+    // With no garbage and nothing held, all is free but the live values.
+    let capacity = run.pool.wait_until_healthy()?.capacity_bytes;
+    let live =
+        run.pool.check()?["live_bytes"].as_u64().context("`ppool check` has no count of live bytes")?;
+    let (rounds, mut killed, mut lowest) = (settings.rounds.unwrap_or(10), Vec::new(), u64::MAX);
+    let before = run.pool.status()?.free_bytes.max(capacity - live);
+    for round in 1..=rounds {
+        let flags = format!("--load fill --servers {} --depth 8 {PATIENT}", SERVERS / PROCESSES);
+        let crowd = run.start_many(PROCESSES, &flags, 200)?;
+        run.kill(&crowd)?;
+        run.say(&format!("{SERVERS} servers are killed ({round} of {rounds})"));
+        killed.extend(crowd);
+        lowest = lowest.min(run.pool.status()?.free_bytes);
+    }
+    let ended = Instant::now();
+    let auditor = run.audit(true)?;
+    let within = |status: &Status| status.free_bytes >= before - before / 100;
+    let recovered = run.pool.status_when("free space is back within 1%", within);
+    let after = run.pool.wait_until_healthy()?.free_bytes;
+
+    let record = run.record()?;
+    let (crowds, audit) = (Tally::of(record.calls_of(&killed)), Tally::of(record.calls_of(&[auditor])));
+    let figures = format!(
+        "{rounds} times {SERVERS} servers left {} puts half done; then every key was read and written ({audit}, \
+         slowest {} ms); free space {} before, {} at worst, {} after {:.1?}",
+        crowds.unknown,
+        audit.slowest_ms,
+        mib(before),
+        mib(lowest),
+        mib(after),
+        ended.elapsed(),
+    );
+    let kept = recovered.is_ok() && crowds.unknown >= u64::from(rounds) * SERVERS as u64;
+    run.verdicts.push(Verdict::new("half-finished writes", kept, figures));
+    Ok(())
+}
+
+pub fn meta_down(run: &mut Run, _: &Settings) -> Result<()> {
+    let shelf_bytes = |run: &Run| {
+        let status = run.pool.wait_until_healthy()?;
+        status.boxes.iter().map(|entry| entry.shelf_bytes).min().context("the pool has no boxes")
+    };
+    preload(run)?;
+    let began_ns = now_ns();
+    let reader = run.start_many(1, "--load read --pause-us 1000", 100)?[0];
+    let writer = run.start_many(1, "--load fill --pause-us 20000", 20)?[0];
+    run.pool.kill(&run.pool.names("meta"))?;
+    let (down_ns, shelf_before) = (now_ns(), shelf_bytes(run)?);
+    run.say("meta is killed");
+    let filler = run.complete("--load fill --depth 16 --until-full", "the shelf has run out")?;
+    let (full_ns, shelf_after) = (now_ns(), shelf_bytes(run)?);
+    run.say("the shelf has run out");
+    run.wait_for_calls(reader, 1000)?;
+    run.complete("--load read --calls 1000", "a new server reads from a full pool")?;
+    let down = run.window("meta down", down_ns, Rule::MetaDown)?;
+
+    run.pool.heal()?;
+    let back = Instant::now();
+    run.complete("--load fill --calls 100", "writes are taken again")?;
+    let resumed = back.elapsed();
+    run.wait_for_calls(writer, 20)?;
+    run.window("meta down", down_ns, Rule::Excuse { worker: None, refusal: Some(Refusal::Full) })?;
+    run.window("meta down and back", began_ns, Rule::Steady)?;
+
+    let (record, writers) = (run.record()?, [writer, filler]);
+    let puts = record.calls_of(&writers).filter(|call| down.contains(call));
+    let refusals = puts.clone().filter(|call| call.outcome == Outcome::NotDone(Refusal::Full)).count();
+    let written = Tally::of(puts).writes * LARGE_BYTES as u64;
+    let full =
+        Tally::of(record.history.calls.iter().filter(|call| down.contains(call) && call.called_ns > full_ns));
+    let figures = format!(
+        "servers wrote {} from a shelf of {}, and left {}; then {refusals} puts were refused as full while {} gets \
+         were served; 100 puts were done {resumed:.1?} after meta was back",
+        mib(written),
+        mib(shelf_before),
+        mib(shelf_after),
+        full.reads,
+    );
+    run.verdicts.push(Verdict::new("4 the shelf", written > shelf_before / 2 && refusals > 0, figures));
+    Ok(())
+}
+
+pub fn two_out(run: &mut Run, _: &Settings) -> Result<()> {
+    preload(run)?;
+    let (names, pool_file) = (Names { prefix: "torture".into() }, run.pool.file());
+    let map = fabric::tcp::block_on(async {
+        anyhow::Ok(worker::connect(&pool_file, Default::default()).await?.map())
+    })?;
+    let boxes_of = |key: Key| {
+        let replicas = &map.partitions[map.geometry.locate(&names.of(key)).0.partition as usize];
+        replicas.map(|replica| replica.box_id)
+    };
+    let [one, other, _] = boxes_of(Family::Cold.key(0));
+    let is_down =
+        |call: &&Call| call.request.keys().map(boxes_of).all(|on| on.contains(&one) && on.contains(&other));
+    let out = [one, other].map(|index| format!("box{index}"));
+    let workers = run.start_many(2, "--load cold --depth 32 --pause-us 10000", 100)?;
+
+    for how in ["frozen", "cut off", "killed"] {
+        run.say(&format!("{} and {} are {how}", out[0], out[1]));
+        // A box that did not restart must count again with nobody's help.
+        let helpers = if how == "killed" { &[][..] } else { &["meta0", "meta1", "mender0"] };
+        run.pool.kill(helpers)?;
+        for (name, index) in out.iter().zip([one, other]) {
+            match how {
+                "frozen" => run.pool.signal(name, Signal::STOP)?,
+                "killed" => run.pool.kill(&[name])?,
+                _ => run.pool.network.cut(Cut {
+                    box_index: Some(index),
+                    pid: None,
+                    direction: Direction::Both,
+                }),
+            }
+        }
+        sleep(Duration::from_millis(500));
+        let from_ns = now_ns();
+        sleep(Duration::from_millis(4000));
+        let window = run.window(how, from_ns, Rule::Excuse { worker: None, refusal: None })?;
+
+        let back = Instant::now();
+        if how == "cut off" {
+            run.pool.network.heal()
+        } else {
+            run.pool.revive(&out[0])?
+        }
+        run.probe()?;
+        let resumed = back.elapsed();
+        run.pool.heal()?;
+        run.pool.wait_until_healthy()?;
+
+        let record = run.record()?;
+        let calls = record.calls_of(&workers).filter(|call| window.contains(call));
+        let (down, others) =
+            (Tally::of(calls.clone().filter(is_down)), Tally::of(calls.filter(|it| !is_down(it))));
+        let kept = down.done() == 0
+            && down.refused > 0
+            && others.refused == 0
+            && others.reads.min(others.writes) > 0;
+        let figures =
+            format!("their keys: {down}; other keys: {others}; all served {resumed:.1?} after their return");
+        run.verdicts.push(Verdict::new(&format!("5 two boxes {how}"), kept, figures));
+    }
+    Ok(())
+}
+
+pub fn race(run: &mut Run, settings: &Settings) -> Result<()> {
+    const SERVERS: usize = 300;
+    const SWAPS_A_WRITE_MAX: f64 = 3.0;
+    const GET_COST_GROWTH_MAX: f64 = 2.0;
+    let (each, seats) = (SERVERS / PROCESSES, settings.rounds.unwrap_or(20) as usize);
+    let crowd = |load| format!("--load {load} --servers {each} --depth 1 {PATIENT}");
+    let hot_gets = format!("--load hot-get --depth 1 --calls 300 {PATIENT}");
+
+    run.say("seats");
+    let racers = run.start_many(PROCESSES, &crowd("seats"), 2 * each)?;
+    run.wait_for_calls(racers[0], seats * each)?;
+    run.stop(&racers)?;
+    run.say("puts of one key");
+    let few = run.start_many(1, "--load hot-put --servers 10 --depth 1", 100)?;
+    let calm_reader = run.complete(&hot_gets, "a key has been read")?;
+    run.stop(&few)?;
+    let putters = run.start_many(PROCESSES, &crowd("hot-put"), 5 * each)?;
+    let hot_reader = run.complete(&hot_gets, "a hot key has been read")?;
+    run.stop(&putters)?;
+    run.say("increments of one key");
+    let counters = run.start_many(PROCESSES, &crowd("hot-count"), seats * each)?;
+    run.stop(&counters)?;
+
+    let record = run.record()?;
+    let mut by_seat: BTreeMap<Key, Vec<&Outcome>> = BTreeMap::new();
+    for call in record.calls_of(&racers) {
+        by_seat
+            .entry(call.request.keys().next().context("a call has a key")?)
+            .or_default()
+            .push(&call.outcome);
+    }
+    let count =
+        |outcomes: &[&Outcome], kind: fn(&Outcome) -> bool| outcomes.iter().filter(|it| kind(it)).count();
+    let won = |outcomes: &[&Outcome]| count(outcomes, |it| matches!(it, Outcome::Done(Reply::AppliedAt(_))));
+    let single = by_seat.values().filter(|outcomes| won(outcomes) == 1).count();
+    // The winner may be one who was told "unknown". The audit shows who, and the record's check that it is one.
+    let in_doubt =
+        by_seat.values().filter(|it| won(it) == 0 && count(it, |it| *it == Outcome::Unknown) > 0).count();
+    let most = by_seat.values().map(Vec::len).max().unwrap_or(0);
+    let figures = format!(
+        "{} seats, up to {most} servers after each: {single} with exactly one winner, {in_doubt} won by a call in doubt",
+        by_seat.len()
+    );
+    run.verdicts.push(Verdict::new(
+        "8 one seat",
+        single + in_doubt == by_seat.len() && most > SERVERS / 2,
+        figures,
+    ));
+
+    let each_call = |counter, workers: &[u32]| {
+        record.counter(counter, Some(workers)) as f64 / Tally::of(record.calls_of(workers)).done() as f64
+    };
+    let swaps = [&racers, &putters, &counters].map(|workers| each_call("arbiter_swaps", workers));
+    let slowest_ms =
+        [&racers, &putters, &counters].map(|workers| Tally::of(record.calls_of(workers)).slowest_ms);
+    let [calm, hot] = [calm_reader, hot_reader].map(|id| each_call("exchanges", &[id]));
+    let figures = format!(
+        "arbiter swaps for each seat, put and increment {swaps:.2?} (limit {SWAPS_A_WRITE_MAX}), slowest {slowest_ms:?} ms; \
+         exchanges a get {calm:.2} beside 10 writers, {hot:.2} beside {SERVERS} (limit {GET_COST_GROWTH_MAX} times)"
+    );
+    let kept = swaps.iter().all(|&swaps| swaps <= SWAPS_A_WRITE_MAX) && hot <= GET_COST_GROWTH_MAX * calm;
+    run.verdicts.push(Verdict::new("hot keys", kept, figures));
+    Ok(())
+}
