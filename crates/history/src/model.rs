@@ -195,8 +195,7 @@ fn meaning(request: &Request, reply: Option<&Reply>) -> Option<(Test, Effect)> {
         Request::PutIf { value, expires_at_ms, condition, .. } => {
             (Some(condition), put(value, expires_at_ms))
         }
-        // It deletes nothing either way, so its answer means nothing.
-        Request::Delete { condition: Condition::Absent, .. } => return Some((Test::Any, Effect::Keep)),
+        Request::Delete { condition: Condition::Absent, .. } => (Some(Condition::Absent), Effect::Keep),
         Request::Delete { condition, .. } => (Some(condition), Effect::Delete),
         Request::Expire { expires_at_ms, .. } => (Some(Condition::Present), Effect::SetExpiry(expires_at_ms)),
         Request::Update { .. } => return None,

@@ -236,7 +236,7 @@ impl Chaos<'_> {
         let from_ns = now_ns();
         // The scrub must not get there before the gets do, nor before the damage has been counted.
         self.run.pool.signal("mender0", Signal::STOP)?;
-        self.flipped += self.run.pool.flip_bytes(name, BYTES_FLIPPED, &mut self.run.random)?;
+        self.flipped += self.run.pool.flip_bytes(name, BYTES_FLIPPED, self.run.random.random())?;
         self.damaged += self.run.pool.damaged()?;
         self.run.probe()?;
         self.run.pool.revive("mender0")?;
@@ -259,12 +259,12 @@ impl Chaos<'_> {
         self.run.window(&self.label, from_ns, ANY_REFUSAL).map(drop)
     }
 
-    /// Stays as things are for longer than a call's deadline. If that leaves no key a majority, says so.
+    /// Stays as things are until every caller has had a whole call refused. If that leaves no key a majority, says so.
     fn hold(&mut self, affects_all_keys: bool) -> Result<()> {
         // Replies that a box sent before it fell silent are still on their way.
         self.wait(100, 100);
         let from_ns = now_ns();
-        self.wait(2500, 4000);
+        self.wait(4500, 5000);
         if affects_all_keys {
             self.run.window(&self.label, from_ns, Rule::Refuse)?;
         }
@@ -338,10 +338,8 @@ impl Chaos<'_> {
             pool.revive(forgetful)?;
             pool.network.reset();
             pool.network.heal();
-            // The mender gives up on a third box after 3 s, and the trap must still be set then.
-            chaos.hold(chaos.boxes.len() == 3)?;
-            chaos.wait(2000, 2000);
-            Ok(())
+            // This outlasts the 3 s for which the mender waits for a third box.
+            chaos.hold(chaos.boxes.len() == 3)
         })
     }
 }

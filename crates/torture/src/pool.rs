@@ -257,7 +257,8 @@ impl Pool {
     }
 
     /// Changes about `count` bytes that are in use, a fifth of them among the label, index and tables.
-    pub fn flip_bytes(&self, name: &str, count: u64, random: &mut StdRng) -> Result<u64> {
+    pub fn flip_bytes(&self, name: &str, count: u64, seed: u64) -> Result<u64> {
+        let mut random = StdRng::seed_from_u64(seed);
         let file = File::options().read(true).write(true).open(self.region(name)?)?;
         let (length, mut flipped) = (file.metadata()?.len(), 0);
         for _ in 0..1000 * count {

@@ -150,9 +150,12 @@ fn served(record: &Record, rule: Rule, promise: &str) -> Option<Verdict> {
 fn refused(record: &Record) -> Option<Verdict> {
     let windows = inside(record, Rule::Refuse);
     let calls = windows.iter().flat_map(|(_, calls)| calls.clone());
-    let done = calls.clone().filter(|call| matches!(call.outcome, Outcome::Done(_))).map(show).collect();
-    let figures = format!("{} spells: {}", windows.len(), Tally::of(calls));
-    (!windows.is_empty()).then(|| Verdict::unless("5 without a majority", done, figures))
+    let tally = Tally::of(calls.clone());
+    let mut evidence: Vec<_> =
+        calls.filter(|call| matches!(call.outcome, Outcome::Done(_))).map(show).collect();
+    evidence.extend((tally.refused == 0).then(|| "no call was refused".into()));
+    let figures = format!("{} spells: {tally}", windows.len());
+    (!windows.is_empty()).then(|| Verdict::unless("5 without a majority", evidence, figures))
 }
 
 /// Only calls with a deadline count: a gateway's client cannot tell what befell the gateway.
