@@ -1,0 +1,105 @@
+//! Invariants of a box's bytes, checked before every verb that changes them.
+//!
+//! Checksums and the other two replicas would hide most of these slips from the history.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use fabric::wire::Verb;
+use layout::{Bucket, Head, Header, Plan};
+
+use crate::anatomy::{Anatomy, Place, span};
+use crate::machine::{Access, Observer, World};
+
+pub struct Auditor {
+    pub world: Rc<World>,
+    pub plan: Plan,
+    /// Boxes that have had a bit flipped. Their bytes may be anything.
+    pub damaged: RefCell<Vec<String>>,
+}
+
+impl Observer for Auditor {
+    fn before(&self, &Access { sender, target, verb }: &Access) -> bool {
+        if matches!(verb, Verb::Read { .. } | Verb::Flush { .. })
+            || self.damaged.borrow().contains(&target.address)
+        {
+            return false;
+        }
+        let (anatomy, (address, length)) = (Anatomy { model: target, plan: &self.plan }, verb.span());
+        let verdict = match (verb, anatomy.place(address)) {
+            (_, Place::Heap { .. }) => spares_live_bytes(anatomy, address, length as u64),
+            (Verb::Cas { expected, new, .. }, Place::Head { array, index })
+                if target.word(address) == expected =>
+            {
+                let by_server = sender.name.starts_with("server");
+                let check = |bucket| {
+                    let published = is_whole(anatomy, bucket, new)?;
+                    if by_server {
+                        moves_forward(anatomy.header(bucket, expected), &published)
+                    } else {
+                        Ok(())
+                    }
+                };
+                // The mender zeroes a head to take it out of the vote.
+                anatomy.bucket(array, index).filter(|_| by_server || new != 0).map_or(Ok(()), check)
+            }
+            _ => Ok(()),
+        };
+        if let Err(breach) = verdict {
+            self.world.fail(format!(
+                "{} {breach}, at {} {:?}",
+                sender.name,
+                target.address,
+                anatomy.place(address)
+            ));
+        }
+        false
+    }
+}
+
+/// A byte is live if a head reaches it, or would after a power loss.
+fn spares_live_bytes(anatomy: Anatomy, start: u64, length: u64) -> Result<(), String> {
+    let medium = anatomy.model.medium.borrow();
+    for (bucket, slot) in anatomy.slots() {
+        for head in medium.earlier_words(slot).chain([medium.word(slot)]) {
+            if anatomy
+                .reach(bucket, head)
+                .map(span)
+                .any(|live| live.start < start + length && start < live.end)
+            {
+                return Err(format!("overwrites live bytes of {bucket:?}"));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// All that a new head reaches is sound, and durable already.
+fn is_whole(anatomy: Anatomy, bucket: Bucket, head: u64) -> Result<Header, String> {
+    let (geometry, medium) = (&anatomy.plan.geometry, anatomy.model.medium.borrow());
+    let header = anatomy.header(bucket, head).ok_or("publishes an unsound record")?;
+    if let Some(Head::Record { extent, .. }) = Head::from_word(head, geometry) {
+        let start = extent.address as usize;
+        medium
+            .is_durable(start..start + header.state.header_bytes())
+            .then_some(())
+            .ok_or("publishes an unflushed record")?;
+    }
+    for entry in &header.state.entries {
+        let blob = entry.address as usize..entry.address as usize + entry.blob_bytes();
+        entry
+            .open(geometry, Bytes::copy_from_slice(&medium.visible()[blob.clone()]), None)
+            .ok_or("publishes an unsound value")?;
+        medium.is_durable(blob).then_some(()).ok_or("publishes an unflushed value")?;
+    }
+    Ok(header)
+}
+
+fn moves_forward(old: Option<Header>, new: &Header) -> Result<(), String> {
+    match old {
+        Some(old) if new.promised < old.promised => Err("lowers a promise".into()),
+        Some(old) if new.state.rank < old.state.rank => Err("replaces a state with an older one".into()),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,13 @@
+//! The simulated machinery. It knows the four verbs, and nothing of keys.
+
+mod dice;
+mod medium;
+mod model_box;
+mod network;
+mod world;
+
+pub use dice::Dice;
+pub use medium::Medium;
+pub use model_box::{Access, ModelBox, Observer};
+pub use network::{Network, Weather};
+pub use world::{Clock, Process, World};

@@ -1,0 +1,204 @@
+//! A box that does the least that the contract in [`fabric::wire`] allows.
+//!
+//! Connections interleave between any two verbs, and within a read or a write, whose words go in any
+//! order. A flush completes at the last permitted moment, and covers only what was written before it.
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+use std::rc::Rc;
+
+use fabric::wire::{self, PREFIX_BYTES, Refusal, SCRATCH, Verb};
+use fabric::{BootId, Flush, Greeting, Pass};
+
+use super::{Clock, Medium, Network, Process, World};
+
+/// One verb, or one piece of a torn verb, that is about to take effect.
+pub struct Access<'a> {
+    pub sender: &'a Rc<Process>,
+    pub target: &'a Rc<ModelBox>,
+    pub verb: Verb<'a>,
+}
+
+pub trait Observer {
+    /// If this is true, other tasks get a turn right after the verb.
+    fn before(&self, access: &Access) -> bool;
+}
+
+pub struct ModelBox {
+    pub address: String,
+    pub medium: RefCell<Medium>,
+    scratch: RefCell<Vec<u8>>,
+    greeting: Cell<Greeting>,
+    process: RefCell<Rc<Process>>,
+}
+
+/// A flush that has been asked for and is not complete.
+struct Owed {
+    span: Range<usize>,
+    serial: u64,
+    of_write: bool,
+}
+
+impl ModelBox {
+    pub fn new(world: &World, address: String, greeting: Greeting) -> Rc<ModelBox> {
+        let model = Rc::new(ModelBox {
+            medium: RefCell::new(Medium::new(vec![0; greeting.region_bytes as usize])),
+            scratch: RefCell::default(),
+            greeting: Cell::new(greeting),
+            process: RefCell::new(Process::new(&address, Clock::TRUE)),
+            address,
+        });
+        model.boot(world);
+        model
+    }
+
+    pub fn greeting(&self) -> Greeting {
+        self.greeting.get()
+    }
+
+    pub fn process(&self) -> Rc<Process> {
+        self.process.borrow().clone()
+    }
+
+    pub fn boot(&self, world: &World) {
+        let greeting = Greeting { boot: BootId(world.dice.word() | 1), ..self.greeting() };
+        self.greeting.set(greeting);
+        self.scratch.replace(vec![0; greeting.scratch_bytes as usize]);
+        self.process.replace(Process::new(&self.address, Clock::TRUE));
+    }
+
+    pub fn lose_power(&self, world: &World) {
+        world.kill(&self.process());
+        self.medium.borrow_mut().lose_power(&world.dice);
+    }
+
+    /// Looks at either address space, as no node can.
+    pub fn peek<T>(&self, address: u64, length: usize, look: impl FnOnce(&[u8]) -> T) -> T {
+        match address.checked_sub(SCRATCH) {
+            Some(offset) => look(&self.scratch.borrow()[offset as usize..][..length]),
+            None => look(&self.medium.borrow().visible()[address as usize..][..length]),
+        }
+    }
+
+    pub fn word(&self, address: u64) -> u64 {
+        self.peek(address, 8, |bytes| u64::from_le_bytes(bytes.as_chunks().0[0]))
+    }
+
+    pub fn store(&self, address: u64, bytes: &[u8]) {
+        match address.checked_sub(SCRATCH) {
+            Some(offset) => {
+                self.scratch.borrow_mut()[offset as usize..][..bytes.len()].copy_from_slice(bytes)
+            }
+            None => self.medium.borrow_mut().write(address as usize, bytes),
+        }
+    }
+
+    fn admit(&self, pass: Option<Pass>, verb: &Verb) -> Result<(), Refusal> {
+        let (greeting, (address, length)) = (self.greeting(), verb.span());
+        let end = if address >= SCRATCH { SCRATCH + greeting.scratch_bytes } else { greeting.region_bytes };
+        let misaligned = matches!(verb, Verb::Cas { .. }) && address % 8 != 0;
+        if address + length as u64 > end || misaligned || (pass.is_none() && address < SCRATCH) {
+            return Err(Refusal::OutOfRange);
+        }
+        let admitted = pass.is_none_or(|Pass { slot, key }| {
+            slot < greeting.lease_slots && self.word(wire::lease_address(slot)) == key
+        });
+        if admitted { Ok(()) } else { Err(Refusal::Revoked) }
+    }
+
+    /// The reply to one request. If this is dropped, the rest of the frame never happens.
+    pub(super) async fn serve(
+        self: &Rc<Self>,
+        network: &Network,
+        sender: &Rc<Process>,
+        frame: &[u8],
+    ) -> Result<Vec<u8>, Refusal> {
+        let (pass, verbs) = wire::open_request(frame)?;
+        let mut reply = Vec::with_capacity(256);
+        reply.resize(PREFIX_BYTES, 0);
+        let mut owed: Vec<Owed> = Vec::new();
+        for verb in verbs {
+            let verb = verb?;
+            let ((address, length), reply_start) = (verb.span(), reply.len());
+            self.admit(pass, &verb)?;
+            reply.resize(reply_start + verb.reply_bytes(), 0);
+            for piece in pieces(network, &verb).into_iter().flatten() {
+                network.dawdle().await;
+                self.admit(pass, &verb)?;
+                if matches!(verb, Verb::Cas { .. }) {
+                    self.settle(&mut owed, |flush| flush.of_write);
+                }
+                let access = Access { sender, target: self, verb: narrow(verb, piece.clone()) };
+                let interrupted = network.observe(&access);
+                self.apply(access.verb, reply.get_mut(reply_start + piece.start..).unwrap_or_default());
+                if interrupted {
+                    network.world.sleep(Default::default()).await;
+                }
+            }
+            if address < SCRATCH && is_flushed(&verb) {
+                let (span, serial) =
+                    (address as usize..address as usize + length, self.medium.borrow().serial());
+                owed.push(Owed { span, serial, of_write: matches!(verb, Verb::Write { .. }) });
+            }
+        }
+        if !owed.is_empty() {
+            network.dawdle().await;
+            self.settle(&mut owed, |_| true);
+        }
+        wire::seal(&mut reply);
+        Ok(reply)
+    }
+
+    fn settle(&self, owed: &mut Vec<Owed>, due: impl Fn(&Owed) -> bool) {
+        let mut medium = self.medium.borrow_mut();
+        owed.extract_if(.., |flush| due(flush)).for_each(|flush| medium.flush(flush.span, flush.serial));
+    }
+
+    fn apply(&self, verb: Verb, answer: &mut [u8]) {
+        match verb {
+            Verb::Read { address, length, .. } => {
+                self.peek(address, length as usize, |bytes| answer[..bytes.len()].copy_from_slice(bytes));
+            }
+            Verb::Write { address, bytes, .. } => self.store(address, bytes),
+            Verb::Cas { address, expected, new, .. } => {
+                let found = self.word(address);
+                answer.copy_from_slice(&found.to_le_bytes());
+                if found == expected {
+                    self.store(address, &new.to_le_bytes());
+                }
+            }
+            Verb::Flush { .. } => {}
+        }
+    }
+}
+
+fn is_flushed(verb: &Verb) -> bool {
+    match *verb {
+        Verb::Read { flush, .. } | Verb::Write { flush, .. } | Verb::Cas { flush, .. } => flush == Flush::Yes,
+        Verb::Flush { .. } => true,
+    }
+}
+
+/// The verb's bytes as one piece, or torn at two word boundaries and in any order.
+fn pieces(network: &Network, verb: &Verb) -> [Option<Range<usize>>; 3] {
+    let (dice, (address, length)) = (&network.world.dice, verb.span());
+    if length <= 8 || matches!(verb, Verb::Flush { .. }) || !dice.one_in(network.weather().tear_one_in) {
+        return [Some(0..length), None, None];
+    }
+    let boundary =
+        || ((address + dice.below(length) as u64).next_multiple_of(8) - address).min(length as u64);
+    let (one, other) = (boundary() as usize, boundary() as usize);
+    let mut pieces = [0..one.min(other), one.min(other)..one.max(other), one.max(other)..length];
+    pieces.swap(2, dice.below(3));
+    pieces.swap(1, dice.below(2));
+    pieces.map(|piece| Some(piece).filter(|piece| !piece.is_empty()))
+}
+
+fn narrow(verb: Verb, piece: Range<usize>) -> Verb {
+    let address = verb.span().0 + piece.start as u64;
+    match verb {
+        Verb::Read { flush, .. } => Verb::Read { address, length: piece.len() as u32, flush },
+        Verb::Write { bytes, flush, .. } => Verb::Write { address, bytes: &bytes[piece], flush },
+        whole => whole,
+    }
+}

@@ -1,0 +1,335 @@
+//! Connections between processes and boxes, and the [`Host`] that the real code runs on.
+//!
+//! A connection behaves as TCP does: frames come in order or not at all, a cut only holds them up, and
+//! each end learns of a break in its own time. So frames outlive their sender, and its lease.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::rc::{Rc, Weak};
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use fabric::wire::{self, Refusal};
+use fabric::{ConnectError, Host, Link, LocalFuture, Port, Time};
+
+use super::{Access, ModelBox, Observer, Process, World};
+
+const CONNECT_LIMIT: Duration = Duration::from_millis(40);
+
+/// How badly the network and the boxes behave, short of a fault. A chance of one in 0 is none.
+#[derive(Clone, Copy, Debug)]
+pub struct Weather {
+    /// A frame takes between a quarter of this and all of it.
+    pub delay: Duration,
+    /// Frames that take up to `lag` longer.
+    pub late_one_in: usize,
+    /// Verbs before which other connections get a turn.
+    pub yield_one_in: usize,
+    /// Such turns that last up to `lag`.
+    pub stall_one_in: usize,
+    /// Reads and writes that happen in pieces.
+    pub tear_one_in: usize,
+    pub lag: Duration,
+}
+
+impl Weather {
+    pub const CALM: Weather = Weather {
+        delay: Duration::from_micros(800),
+        late_one_in: 0,
+        yield_one_in: 0,
+        stall_one_in: 0,
+        tear_one_in: 0,
+        lag: Duration::ZERO,
+    };
+}
+
+/// Holds up frames from one process to another. `None` stands for any.
+struct Cut {
+    from: Option<Rc<Process>>,
+    to: Option<Rc<Process>>,
+    until: Time,
+}
+
+/// One direction of a connection. `None` in the queue ends it.
+struct Pipe {
+    from: Rc<Process>,
+    to: Rc<Process>,
+    queue: RefCell<VecDeque<(Time, Option<Vec<u8>>)>>,
+    idle_receiver: Cell<Option<Waker>>,
+    armed_for: Cell<Time>,
+}
+
+struct Connection {
+    requests: Pipe,
+    replies: Pipe,
+}
+
+/// One end's hold on a connection. Dropping it closes the direction in which that end sends.
+struct End {
+    network: Rc<Network>,
+    connection: Rc<Connection>,
+    outgoing: fn(&Connection) -> &Pipe,
+}
+
+pub struct Network {
+    pub world: Rc<World>,
+    pub boxes: Vec<Rc<ModelBox>>,
+    weather: Cell<Weather>,
+    cuts: RefCell<Vec<Cut>>,
+    connections: RefCell<Vec<Weak<Connection>>>,
+    observers: RefCell<Vec<Rc<dyn Observer>>>,
+    pub frames: Cell<u64>,
+    pub refused_frames: Cell<u64>,
+}
+
+impl Pipe {
+    fn new(from: &Rc<Process>, to: &Rc<Process>) -> Pipe {
+        let (queue, idle_receiver, armed_for) = Default::default();
+        Pipe { from: from.clone(), to: to.clone(), queue, idle_receiver, armed_for }
+    }
+
+    fn send(&self, network: &Network, frame: Option<Vec<u8>>) {
+        let (world, weather) = (&network.world, network.weather());
+        let mut due = world.now() + weather.delay / 4 + world.dice.up_to(weather.delay * 3 / 4);
+        // A machine that loses power says no goodbye, so the other end may take long to notice.
+        if world.dice.one_in(weather.late_one_in) || (!self.from.is_alive() && world.dice.one_in(2)) {
+            due += world.dice.any_scale(weather.lag);
+        }
+        self.queue.borrow_mut().push_back((due, frame));
+        if let Some(receiver) = self.idle_receiver.take() {
+            self.armed_for.set(due);
+            world.wake_at(due, receiver);
+        }
+    }
+
+    /// Ends the pipe, and loses any number of the last frames in it.
+    fn close(&self, network: &Network, lossy: bool) {
+        let mut queue = self.queue.borrow_mut();
+        if lossy {
+            let kept = network.world.dice.below(queue.len() + 1);
+            queue.truncate(kept);
+        }
+        drop(queue);
+        self.send(network, None);
+    }
+
+    fn poll_receive(&self, network: &Network, context: &mut Context) -> Poll<Option<Vec<u8>>> {
+        let mut queue = self.queue.borrow_mut();
+        let Some(&(arrival, _)) = queue.front() else {
+            self.idle_receiver.set(Some(context.waker().clone()));
+            return Poll::Pending;
+        };
+        let due = arrival.max(network.held_until(self));
+        if due <= network.world.now() {
+            return Poll::Ready(queue.pop_front().and_then(|(_, frame)| frame));
+        }
+        if self.armed_for.replace(due) != due {
+            network.world.wake_at(due, context.waker().clone());
+        }
+        Poll::Pending
+    }
+
+    async fn receive(&self, network: &Network) -> Option<Vec<u8>> {
+        poll_fn(|context| self.poll_receive(network, context)).await
+    }
+}
+
+impl Drop for End {
+    fn drop(&mut self) {
+        let outgoing = (self.outgoing)(&self.connection);
+        outgoing.close(&self.network, !outgoing.from.is_alive());
+    }
+}
+
+impl Network {
+    pub fn new(world: Rc<World>, boxes: Vec<Rc<ModelBox>>) -> Rc<Network> {
+        let (cuts, connections, observers, frames, refused_frames) = Default::default();
+        let weather = Cell::new(Weather::CALM);
+        Rc::new(Network { world, boxes, weather, cuts, connections, observers, frames, refused_frames })
+    }
+
+    pub fn host(self: &Rc<Self>, process: &Rc<Process>) -> Rc<dyn Host> {
+        Rc::new(Node { network: self.clone(), process: process.clone() })
+    }
+
+    pub fn weather(&self) -> Weather {
+        self.weather.get()
+    }
+
+    pub fn set_weather(&self, weather: Weather) {
+        self.weather.set(weather);
+    }
+
+    pub fn add_observer(&self, observer: Rc<dyn Observer>) {
+        self.observers.borrow_mut().push(observer);
+    }
+
+    pub fn cut(&self, from: Option<Rc<Process>>, to: Option<Rc<Process>>, until: Time) {
+        let mut cuts = self.cuts.borrow_mut();
+        cuts.retain(|cut| cut.until > self.world.now());
+        cuts.push(Cut { from, to, until });
+    }
+
+    /// Breaks the connections that `chosen` accepts, given the node and the box. Requests on their way may
+    /// still arrive, up to `lag` later.
+    pub fn reset(&self, lag: Duration, chosen: impl Fn(&Rc<Process>, &Rc<Process>) -> bool) {
+        let connections: Vec<_> = self.connections.borrow().iter().filter_map(Weak::upgrade).collect();
+        for Connection { requests, replies } in connections.iter().map(Rc::as_ref) {
+            if chosen(&requests.from, &requests.to) {
+                requests
+                    .queue
+                    .borrow_mut()
+                    .iter_mut()
+                    .for_each(|(due, _)| *due += self.world.dice.up_to(lag));
+                requests.close(self, true);
+                replies.close(self, true);
+            }
+        }
+    }
+
+    fn held_until(&self, pipe: &Pipe) -> Time {
+        let is = |named: &Option<Rc<Process>>, process| {
+            named.as_ref().is_none_or(|named| Rc::ptr_eq(named, process))
+        };
+        let cuts = self.cuts.borrow();
+        let across = cuts.iter().filter(|cut| is(&cut.from, &pipe.from) && is(&cut.to, &pipe.to));
+        across.map(|cut| cut.until).max().unwrap_or_default()
+    }
+
+    pub(super) fn observe(&self, access: &Access) -> bool {
+        self.world.absorb(access.verb.span().0);
+        self.observers
+            .borrow()
+            .iter()
+            .fold(false, |interrupted, observer| observer.before(access) | interrupted)
+    }
+
+    /// What a box may do between any two steps of a connection.
+    pub(super) async fn dawdle(&self) {
+        let (dice, weather) = (&self.world.dice, self.weather());
+        if dice.one_in(weather.yield_one_in) {
+            let stalls = dice.one_in(weather.stall_one_in);
+            self.world
+                .sleep(if stalls { dice.any_scale(weather.lag) } else { dice.up_to(weather.delay / 2) })
+                .await;
+        }
+    }
+
+    async fn connect(self: Rc<Self>, node: Rc<Process>, address: String) -> Result<Link, ConnectError> {
+        let unreachable =
+            |reason: &str| ConnectError::Unreachable { address: address.clone(), reason: reason.into() };
+        let target = self.boxes.iter().find(|model| model.address == address);
+        let Some(target) = target.filter(|model| model.process().is_alive()) else {
+            self.world.sleep(self.weather().delay + self.world.dice.any_scale(CONNECT_LIMIT)).await;
+            return Err(unreachable("connection refused"));
+        };
+        let (process, greeting) = (target.process(), target.greeting());
+        let connection =
+            Rc::new(Connection { requests: Pipe::new(&node, &process), replies: Pipe::new(&process, &node) });
+        self.remember(&connection);
+        let end = |outgoing| End { network: self.clone(), connection: connection.clone(), outgoing };
+        let near = end(|connection| &connection.requests);
+        self.world.spawn(&process, Box::pin(answer(end(|connection| &connection.replies), target.clone())));
+        connection.requests.send(&self, Some(Vec::new()));
+        let greeted = self.host(&node).timeout(CONNECT_LIMIT, connection.replies.receive(&self)).await;
+        greeted.flatten().ok_or_else(|| unreachable("no greeting"))?;
+        let (link, port) = Link::new(greeting);
+        self.world.spawn(&node, Box::pin(drive(near, port)));
+        Ok(link)
+    }
+
+    fn remember(&self, connection: &Rc<Connection>) {
+        let mut connections = self.connections.borrow_mut();
+        if connections.len() == connections.capacity() {
+            connections.retain(|connection| connection.strong_count() > 0);
+        }
+        connections.push(Rc::downgrade(connection));
+    }
+
+    /// Frees everything that the run made.
+    pub fn end(&self) {
+        self.world.end();
+        self.observers.take();
+    }
+}
+
+/// The box's end of a connection.
+async fn answer(end: End, target: Rc<ModelBox>) {
+    let (network, Connection { requests, replies }) = (&*end.network, &*end.connection);
+    let Some(hello) = requests.receive(network).await else { return };
+    replies.send(network, Some(hello));
+    while let Some(frame) = requests.receive(network).await {
+        network.frames.update(|frames| frames + 1);
+        match target.serve(network, &requests.from, &frame).await {
+            Ok(reply) => replies.send(network, Some(reply)),
+            Err(reason) => {
+                let (sender, address) = (&requests.from.name, &target.address);
+                network.world.note(format_args!("{sender} is refused by {address}: {reason}"));
+                if reason != Refusal::Revoked {
+                    network.world.fail(format!("{sender} sent {address} a bad frame: {reason}"));
+                }
+                network.refused_frames.update(|frames| frames + 1);
+                return replies.send(network, Some(wire::refusal_frame(reason).to_vec()));
+            }
+        }
+    }
+}
+
+/// The node's end. It runs in the node's process, so a paused node neither sends nor hears.
+async fn drive(end: End, port: Port) {
+    let (network, Connection { requests, replies }) = (&*end.network, &*end.connection);
+    poll_fn(|context| {
+        let now = requests.from.clock.reading(network.world.now());
+        while let Poll::Ready(reply) = replies.poll_receive(network, context) {
+            if reply.is_none_or(|reply| port.deliver(reply.into(), now).is_err()) {
+                return Poll::Ready(());
+            }
+        }
+        while let Poll::Ready(open) = port.poll_ready(context) {
+            if open.is_err() {
+                return Poll::Ready(());
+            }
+            if network.world.dice.one_in(2) {
+                context.waker().wake_by_ref();
+                break;
+            }
+            if let Some(frame) = port.take_frame(now) {
+                requests.send(network, Some(frame));
+            }
+        }
+        Poll::Pending
+    })
+    .await;
+}
+
+struct Node {
+    network: Rc<Network>,
+    process: Rc<Process>,
+}
+
+impl Host for Node {
+    fn now(&self) -> Time {
+        self.process.clock.reading(self.network.world.now())
+    }
+
+    fn unix_ms(&self) -> u64 {
+        self.process.clock.unix_ms(self.network.world.now())
+    }
+
+    fn random(&self) -> u64 {
+        self.network.world.dice.word()
+    }
+
+    fn spawn(&self, task: LocalFuture<()>) {
+        self.network.world.spawn(&self.process, task);
+    }
+
+    fn wake_at(&self, time: Time, waker: Waker) {
+        self.network.world.wake_at(self.process.clock.reaches(time), waker);
+    }
+
+    fn connect(&self, address: &str) -> LocalFuture<Result<Link, ConnectError>> {
+        Box::pin(self.network.clone().connect(self.process.clone(), address.into()))
+    }
+}

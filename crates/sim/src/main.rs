@@ -1,0 +1,51 @@
+use std::io::Write;
+use std::ops::Range;
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Runs Passive Pool under simulated faults. A seed always gives the same run of the same code.
+#[derive(Parser)]
+struct Args {
+    /// The seeds to run; the last is not included.
+    #[arg(long, default_value = "0..1000", value_parser = parse_range)]
+    seeds: Range<u64>,
+    /// Runs this one seed, and prints every call, fault and verb.
+    #[arg(long, value_name = "SEED")]
+    trace: Option<u64>,
+    /// One for each core by default.
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Stops after this many seeds have failed.
+    #[arg(long, default_value_t = 10)]
+    failures_max: usize,
+}
+
+fn parse_range(text: &str) -> Result<Range<u64>, &'static str> {
+    let range = text.split_once("..").and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?));
+    range.filter(|range| !range.is_empty()).ok_or("give a range such as 0..10000")
+}
+
+fn main() -> std::io::Result<ExitCode> {
+    let (args, mut out) = (Args::parse(), std::io::BufWriter::new(std::io::stdout()));
+    if let Some(seed) = args.trace {
+        let verdict = ppool_sim::run_seed(seed, true);
+        verdict.trace.iter().try_for_each(|line| writeln!(out, "{line}"))?;
+        writeln!(out, "seed {seed}: {}", verdict.failure.as_deref().unwrap_or("passed"))?;
+        return Ok(u8::from(verdict.failure.is_some()).into());
+    }
+    let threads = args.threads.map_or_else(|| std::thread::available_parallelism().map(usize::from), Ok)?;
+    let findings = ppool_sim::search(args.seeds, threads.max(1), args.failures_max);
+    writeln!(out, "{:<28} {:>14} {:>10}", "", "times", "in seeds")?;
+    for (what, times) in &findings.counts {
+        writeln!(out, "{what:<28} {times:>14} {:>10}", findings.seeds_with[what])?;
+    }
+    for (seed, failure) in &findings.failures {
+        writeln!(out, "seed {seed} failed: {}", failure.lines().next().unwrap_or_default())?;
+    }
+    writeln!(out, "{} seeds, {} failed", findings.seeds, findings.failures.len())?;
+    if let Some((seed, _)) = findings.failures.first() {
+        writeln!(out, "To see why: cargo run --release -p ppool-sim -- --trace {seed}")?;
+    }
+    Ok(u8::from(!findings.failures.is_empty()).into())
+}

@@ -1,0 +1,261 @@
+//! A whole pool of the real client, meta and mender, on the simulated machinery.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use client::Server;
+use fabric::{BootId, BoxEntry, Greeting, Host};
+use layout::{Map, Notice, Plan, Scratch};
+use mender::Mender;
+use meta::Meta;
+
+use crate::anatomy::Anatomy;
+use crate::audit::Auditor;
+use crate::catalog::SharedCatalog;
+use crate::machine::{Clock, ModelBox, Network, Process, World};
+use crate::recipe::{Recipe, ms};
+use crate::trace::Tracer;
+use crate::workload::{Caller, Workload};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Server,
+    Meta,
+    Mender,
+}
+
+#[derive(Clone)]
+pub enum Software {
+    Connecting,
+    Server(Server),
+    Meta(Meta),
+    Mender(Rc<Mender>),
+}
+
+/// One run of one compute-side process.
+pub struct Node {
+    pub id: u32,
+    pub role: Role,
+    pub process: Rc<Process>,
+    pub software: RefCell<Software>,
+}
+
+/// How often each thing happened.
+pub type Counts = BTreeMap<String, u64>;
+
+pub struct Pool {
+    pub world: Rc<World>,
+    pub network: Rc<Network>,
+    pub recipe: Recipe,
+    pub plan: Plan,
+    pub catalog: Rc<SharedCatalog>,
+    pub workload: Workload,
+    pub auditor: Rc<Auditor>,
+    /// The nodes that are alive.
+    pub nodes: RefCell<Vec<Rc<Node>>>,
+    pub counts: RefCell<Counts>,
+    /// While this is set, servers make random calls.
+    pub calling: Cell<bool>,
+    nodes_started: Cell<u32>,
+}
+
+impl Node {
+    pub fn caller(&self) -> Option<Caller> {
+        let Software::Server(server) = &*self.software.borrow() else { return None };
+        Some(Caller { id: self.id, server: server.clone(), process: self.process.clone() })
+    }
+}
+
+impl Pool {
+    pub fn new(world: Rc<World>, recipe: Recipe) -> Rc<Pool> {
+        let Recipe { region_bytes, scratch_bytes, lease_slots, .. } = recipe;
+        let greeting = Greeting { boot: BootId::default(), region_bytes, scratch_bytes, lease_slots };
+        let model = |index| ModelBox::new(&world, format!("box{index}"), greeting);
+        let network = Network::new(world.clone(), (0..recipe.boxes + recipe.spares).map(model).collect());
+        let plan = recipe.geometry.plan(region_bytes).expect("a recipe leaves room for a heap");
+        if world.is_traced() {
+            network.add_observer(Rc::new(Tracer { world: world.clone(), plan }));
+        }
+        Rc::new(Pool {
+            catalog: SharedCatalog::new(world.clone()),
+            workload: Workload::new(world.clone(), recipe.mix.clone(), recipe.client.timeout),
+            auditor: Rc::new(Auditor { world: world.clone(), plan, damaged: RefCell::default() }),
+            nodes: RefCell::default(),
+            counts: RefCell::default(),
+            calling: Cell::new(false),
+            nodes_started: Cell::new(0),
+            world,
+            network,
+            recipe,
+            plan,
+        })
+    }
+
+    /// Formats the boxes, and starts the metas and menders.
+    pub async fn init(self: &Rc<Self>) -> Result<(), String> {
+        let entry = |address: &String| BoxEntry { address: address.clone(), rack: String::new() };
+        let entries: Vec<_> = self.addresses()[..self.recipe.boxes].iter().map(entry).collect();
+        let formatted = mender::admin::init_with(self.operator(), &entries, self.recipe.geometry).await;
+        formatted.map_err(|error| format!("init failed: {error}"))?;
+        (0..self.recipe.metas).for_each(|_| drop(self.start(Role::Meta)));
+        (0..self.recipe.menders).for_each(|_| drop(self.start(Role::Mender)));
+        Ok(())
+    }
+
+    /// Every box, as a pool file that is kept up to date would list them.
+    pub fn addresses(&self) -> Vec<String> {
+        self.network.boxes.iter().map(|model| model.address.clone()).collect()
+    }
+
+    pub fn operator(&self) -> Rc<dyn Host> {
+        self.network.host(&Process::new("operator", Clock::TRUE))
+    }
+
+    pub fn anatomy<'a>(&'a self, model: &'a ModelBox) -> Anatomy<'a> {
+        Anatomy { model, plan: &self.plan }
+    }
+
+    pub fn count(&self, what: &str, times: u64) {
+        *self.counts.borrow_mut().entry(what.into()).or_default() += times;
+    }
+
+    pub fn with_role(&self, role: Role) -> Vec<Rc<Node>> {
+        self.nodes.borrow().iter().filter(|node| node.role == role).cloned().collect()
+    }
+
+    pub fn start(self: &Rc<Self>, role: Role) -> Rc<Node> {
+        self.launch(role, self.recipe.meta.clone())
+    }
+
+    pub fn start_meta(self: &Rc<Self>, config: meta::Config) {
+        self.launch(Role::Meta, config);
+    }
+
+    fn launch(self: &Rc<Self>, role: Role, meta: meta::Config) -> Rc<Node> {
+        let (dice, recipe, id) = (&self.world.dice, &self.recipe, self.nodes_started.get());
+        self.nodes_started.set(id + 1);
+        let clock = Clock {
+            rate: if recipe.drift { dice.within(48..=96) as u64 } else { Clock::TRUE.rate },
+            wall_skew_ms: dice.within(0..=2 * recipe.wall_skew_ms) as i64 - recipe.wall_skew_ms as i64,
+        };
+        let process = Process::new(format!("{role:?}{id}").to_lowercase(), clock);
+        let (host, addresses) = (self.network.host(&process), self.addresses());
+        let software = match role {
+            Role::Server => Software::Connecting,
+            Role::Meta => Software::Meta(Meta::new(host.clone(), &addresses, meta)),
+            Role::Mender => {
+                let catalog = self.catalog.open(&process);
+                Software::Mender(Rc::new(Mender::new(
+                    host.clone(),
+                    &addresses,
+                    catalog,
+                    recipe.mender.clone(),
+                )))
+            }
+        };
+        let node = Rc::new(Node { id, role, process, software: RefCell::new(software.clone()) });
+        self.nodes.borrow_mut().push(node.clone());
+        let (pool, started) = (self.clone(), node.clone());
+        host.spawn(Box::pin(async move {
+            match software {
+                Software::Meta(meta) => meta.run().await,
+                Software::Mender(mender) => mender.run().await,
+                _ => pool.serve(&started).await,
+            }
+        }));
+        node
+    }
+
+    async fn serve(&self, node: &Node) {
+        let server = loop {
+            let host = self.network.host(&node.process);
+            match Server::connect(host, &self.addresses(), self.recipe.client.clone()).await {
+                Ok(server) => break server,
+                Err(_) => self.world.sleep(ms(5)).await,
+            }
+        };
+        node.software.replace(Software::Server(server));
+        let caller = node.caller().expect("it has just connected");
+        let callers = (0..self.recipe.callers_per_server)
+            .map(|_| self.workload.keep_calling(&caller, || !self.calling.get()));
+        futures::future::join_all(callers).await;
+    }
+
+    pub fn kill(&self, node: &Rc<Node>) {
+        self.nodes.borrow_mut().retain(|alive| !Rc::ptr_eq(alive, node));
+        self.workload.history.borrow_mut().excuse(node.id);
+        self.tally(node);
+        self.world.kill(&node.process);
+    }
+
+    fn tally(&self, node: &Node) {
+        let counts = match node.software.replace(Software::Connecting) {
+            Software::Connecting => Vec::new(),
+            Software::Server(server) => {
+                let stats = server.stats();
+                vec![
+                    ("view changes", stats.view_changes),
+                    ("absorbed puts", stats.absorbed),
+                    ("lost races", stats.lost_races),
+                    ("writes in doubt", stats.doubts),
+                    ("cache hits", stats.cache_hits),
+                    ("leases lost", stats.leases_lost),
+                    ("damage met by servers", stats.damage_found),
+                ]
+            }
+            Software::Meta(meta) => vec![("sweeps", meta.report().iter().map(|report| report.sweeps).sum())],
+            Software::Mender(mender) => {
+                let report = mender.report();
+                vec![
+                    ("replicas rejoined", report.replicas_joined),
+                    ("repairs", report.repaired),
+                    ("keys expired by the mender", report.expired),
+                    ("bytes compacted", report.compacted_bytes),
+                ]
+            }
+        };
+        counts.into_iter().for_each(|(what, times)| self.count(what, times));
+    }
+
+    /// The map that a box shows.
+    pub fn map_on(&self, model: &ModelBox) -> Option<Map> {
+        let scratch = Scratch::of(model.greeting());
+        let notice = Some(Notice::from_word(model.word(scratch.notice))).filter(|notice| notice.is_open())?;
+        model.peek(scratch.map(notice.copy), scratch.map_room_bytes as usize, layout::unseal)
+    }
+
+    /// The newest map that a running box shows.
+    pub fn map(&self) -> Option<Map> {
+        let version = |model: &&Rc<ModelBox>| {
+            Notice::from_word(model.word(Scratch::of(model.greeting()).notice)).map_version
+        };
+        self.map_on(self.network.boxes.iter().filter(|model| model.process().is_alive()).max_by_key(version)?)
+    }
+
+    /// Looks every so often until `attempt` succeeds, and gives its last complaint if `limit` passes first.
+    pub async fn eventually<T>(
+        &self,
+        limit: Duration,
+        mut attempt: impl AsyncFnMut() -> Result<T, String>,
+    ) -> Result<T, String> {
+        let began = self.world.now();
+        loop {
+            match attempt().await {
+                Err(_) if self.world.now() - began < limit => {
+                    self.world.sleep(ms(10) + (self.world.now() - began) / 8).await
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Stops every node, so that all is counted and all memory is freed.
+    pub fn end(&self) {
+        self.nodes.take().iter().for_each(|node| self.tally(node));
+        self.count("frames", self.network.frames.get());
+        self.count("frames of revoked leases", self.network.refused_frames.get());
+        self.network.end();
+    }
+}

@@ -1,0 +1,183 @@
+//! One seed from start to end: a storm of calls and faults, then calm, then the verdict.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+use std::time::Duration;
+
+use history::{Condition, Key, Outcome, Refusal, Request};
+use layout::{Segment, Tier};
+use mender::admin;
+
+use crate::faults::Saboteur;
+use crate::machine::{Weather, World};
+use crate::pool::{Counts, Pool, Role};
+use crate::recipe::{Recipe, ms};
+use crate::workload::Caller;
+
+/// How long a pool that is left in peace may take over each part of its recovery.
+const RECOVERY_LIMIT: Duration = Duration::from_secs(20);
+
+pub struct Verdict {
+    pub failure: Option<String>,
+    pub counts: Counts,
+    /// Covers every verb and every answer, and when each came.
+    pub digest: u64,
+    pub trace: Vec<String>,
+}
+
+pub fn run_seed(seed: u64, traced: bool) -> Verdict {
+    let world = World::new(seed, traced);
+    let recipe = Recipe::draw(&world.dice);
+    world.note(format_args!("{recipe:?}"));
+    run(Pool::new(world, recipe), storm_and_calm)
+}
+
+/// Runs a script on a new pool, under the auditor's eye, and then judges the history.
+pub fn run(pool: Rc<Pool>, script: impl AsyncFnOnce(Rc<Pool>) -> Result<(), String> + 'static) -> Verdict {
+    pool.network.add_observer(pool.auditor.clone());
+    let (world, scripted) = (pool.world.clone(), pool.clone());
+    let ran = catch_unwind(AssertUnwindSafe(|| world.run(async move { script(scripted).await }).flatten()));
+    let ran = ran.unwrap_or_else(|panic| {
+        let text =
+            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Err(format!("panic: {}", text.unwrap_or("no message")))
+    });
+    pool.end();
+    // A wrong answer says more than whatever followed from it.
+    let failure = judge(&pool, ran.is_ok()).and(ran).err();
+    Verdict { failure, counts: pool.counts.take(), digest: world.digest(), trace: world.take_trace() }
+}
+
+fn judge(pool: &Pool, finished: bool) -> Result<(), String> {
+    let mut history = pool.workload.history.take();
+    let open = history.calls.iter_mut().filter(|call| !finished && call.returned_ns.is_none());
+    open.for_each(|call| call.deadline_ns = None);
+    let options = history::Options {
+        server_skew_ns: (pool.recipe.wall_skew_ms as u64 + 1) * 1_000_000,
+        done_min: 0,
+        ..Default::default()
+    };
+    let report = history::check(&history, &options);
+    pool.count("reads done", report.reads_done);
+    pool.count("writes done", report.writes_done);
+    pool.count("unknown outcomes", report.unknown);
+    let refused =
+        |reason| history.calls.iter().filter(|call| call.outcome == Outcome::NotDone(reason)).count() as u64;
+    for reason in [Refusal::Unavailable, Refusal::Full, Refusal::Corrupt, Refusal::Invalid] {
+        pool.count(&format!("refused: {reason:?}"), refused(reason));
+    }
+    if let Some(anomaly) = report.anomalies.first() {
+        return Err(anomaly.to_string());
+    }
+    if pool.auditor.damaged.borrow().is_empty()
+        && pool.counts.borrow().get("damage met by servers") > Some(&0)
+    {
+        return Err(
+            "a server met damage, though no bit was flipped: it read memory that had been reused".into()
+        );
+    }
+    Ok(())
+}
+
+async fn storm_and_calm(pool: Rc<Pool>) -> Result<(), String> {
+    pool.init().await?;
+    pool.network.set_weather(pool.recipe.weather);
+    pool.calling.set(true);
+    (0..pool.recipe.servers).for_each(|_| drop(pool.start(Role::Server)));
+    let saboteur = Saboteur::new(&pool);
+    saboteur.rage().await;
+    pool.calling.set(false);
+    pool.network.set_weather(Weather::CALM);
+    saboteur.calm().await;
+    if saboteur.beyond_repair.get() {
+        // Any answer may be an error now. The history tells whether one is wrong.
+        pool.world.sleep(ms(300)).await;
+        for caller in pool.with_role(Role::Server).iter().filter_map(|node| node.caller()).take(1) {
+            let gets =
+                (0..pool.recipe.mix.keys as Key).map(|key| pool.workload.call(&caller, Request::Get { key }));
+            futures::future::join_all(gets).await;
+        }
+        let idle = async || pool.workload.is_idle().then_some(()).ok_or("a call never ends".into());
+        return pool.eventually(RECOVERY_LIMIT, idle).await;
+    }
+    recovers(&pool).await
+}
+
+/// The pool heals, every key answers, nothing is left damaged, and all space comes back.
+pub async fn recovers(pool: &Rc<Pool>) -> Result<(), String> {
+    let healthy = async || {
+        let status = admin::status(pool.operator(), &pool.addresses())
+            .await
+            .map_err(|error| format!("no status: {error}"))?;
+        status.healthy.then_some(()).ok_or_else(|| format!("the pool does not heal: {status:?}"))
+    };
+    pool.eventually(RECOVERY_LIMIT, healthy).await?;
+    let keys = 0..pool.recipe.mix.keys as Key;
+    insist(pool, keys.clone().map(|key| move || Request::Get { key })).await?;
+
+    // The check's own server is set for real networks, so it needs a patient meta.
+    pool.with_role(Role::Meta).iter().for_each(|node| pool.kill(node));
+    pool.start_meta(meta::Config {
+        grace_patience: ms(500),
+        take_over_after: ms(60),
+        ..pool.recipe.meta.clone()
+    });
+    let sound = async || {
+        let report = admin::check(pool.operator(), &pool.addresses())
+            .await
+            .map_err(|error| format!("no check: {error}"))?;
+        let sound = report.is_sound() && report.lagging == 0;
+        sound.then_some(()).ok_or_else(|| format!("the pool is not sound: {report:?}"))
+    };
+    pool.eventually(RECOVERY_LIMIT, sound).await?;
+
+    insist(pool, keys.map(|key| move || Request::Delete { key, condition: Condition::Present })).await?;
+    let put = || Request::Put { key: 0, value: pool.workload.fresh_value(), expires_at_ms: None };
+    insist(pool, [put]).await?;
+    pool.eventually(RECOVERY_LIMIT, async || has_all_space(pool)).await
+}
+
+/// Makes each call, through any server, until it is done.
+async fn insist(pool: &Pool, requests: impl IntoIterator<Item = impl Fn() -> Request>) -> Result<(), String> {
+    let any_caller = || -> Option<Caller> { pool.world.dice.pick(&pool.with_role(Role::Server)).caller() };
+    let calls = requests.into_iter().map(async |request| {
+        let call = async || match pool
+            .workload
+            .call(&any_caller().ok_or("a server cannot connect")?, request())
+            .await
+        {
+            Outcome::Done(_) => Ok(()),
+            outcome => Err(format!("after healing, {:?} still ends as {outcome:?}", request())),
+        };
+        pool.eventually(RECOVERY_LIMIT, call).await
+    });
+    futures::future::try_join_all(calls).await.map(drop)
+}
+
+/// Counted from the boxes' bytes, with none of meta's code: each byte is either reachable or on the shelf.
+fn has_all_space(pool: &Pool) -> Result<(), String> {
+    let map = pool.map().ok_or("no box shows a map")?;
+    for model in &pool.network.boxes {
+        let (Some(box_id), anatomy) = (map.find(&model.address), pool.anatomy(model)) else { continue };
+        let named = map.replicas_on(box_id).count() * map.geometry.buckets_per_partition as usize;
+        if anatomy.slots().count() != named {
+            return Err(format!("{} keeps an array that the map does not name", model.address));
+        }
+        let live = anatomy.slots().flat_map(|(bucket, slot)| anatomy.reach(bucket, model.word(slot)));
+        let mut live: Vec<_> = live.map(crate::anatomy::span).collect();
+        live.sort_by_key(|span| (span.start, std::cmp::Reverse(span.end)));
+        live.dedup_by(|inner, outer| inner.end <= outer.end);
+        let live_bytes: u64 = live.iter().map(|span| span.end - span.start).sum();
+        let free_bytes: u64 = anatomy.segments().map(Segment::free_bytes).sum();
+        if live_bytes + free_bytes != pool.plan.capacity_bytes() {
+            let lost_bytes = pool.plan.capacity_bytes() as i64 - (live_bytes + free_bytes) as i64;
+            return Err(format!("space does not come back: {} lacks {lost_bytes} bytes", model.address));
+        }
+        let has =
+            |tier| anatomy.segments().any(|it| matches!(it, Segment::Ready { tier: its, .. } if its == tier));
+        if !Tier::ALL.into_iter().all(has) {
+            return Err(format!("a tier of the shelf stays empty on {}", model.address));
+        }
+    }
+    pool.workload.is_idle().then_some(()).ok_or("a call never ends".into())
+}

@@ -1,0 +1,97 @@
+//! Aims a fault at the moment right after a verb. Picking a time would hardly ever hit the rare ones.
+
+use std::cell::Cell;
+use std::future::poll_fn;
+use std::rc::{Rc, Weak};
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use fabric::wire::Verb;
+
+use crate::anatomy::Place;
+use crate::machine::{Access, ModelBox, Observer};
+use crate::pool::{Node, Pool};
+
+/// Where a fault strikes.
+pub struct Scene {
+    pub node: Option<Rc<Node>>,
+    pub model: Rc<ModelBox>,
+}
+
+type Bait = fn(&Access, Place) -> bool;
+
+fn changes(access: &Access) -> bool {
+    matches!(access.verb, Verb::Write { .. } | Verb::Cas { .. })
+}
+
+const BAITS: [Bait; 10] = [
+    |_, _| true,
+    |access, place| changes(access) && matches!(place, Place::Head { .. }),
+    |access, place| changes(access) && matches!(place, Place::Head { .. } | Place::Heap { .. }),
+    |_, place| matches!(place, Place::Head { .. }),
+    |access, place| changes(access) && matches!(place, Place::SegmentWord { .. } | Place::Holes { .. }),
+    |access, place| {
+        changes(access) && matches!(place, Place::Label | Place::LabelPointer | Place::ArrayWord { .. })
+    },
+    |access, place| changes(access) && matches!(place, Place::Notice | Place::LeaseKey { .. }),
+    |access, place| {
+        access.sender.name.starts_with("meta") && !matches!(place, Place::Notice | Place::Scratch { .. })
+    },
+    |access, _| access.sender.name.starts_with("mender") && changes(access),
+    |access, place| access.sender.name.starts_with("mender") && matches!(place, Place::Head { .. }),
+];
+
+pub struct Trap {
+    pool: Weak<Pool>,
+    /// The verbs that it waits for, and how many of them it lets pass.
+    bait: Cell<Option<(Bait, usize)>>,
+    caught: Cell<Option<Scene>>,
+    waker: Cell<Option<Waker>>,
+}
+
+impl Trap {
+    pub fn set_up(pool: &Rc<Pool>) -> Rc<Trap> {
+        let (bait, caught, waker) = Default::default();
+        let trap = Rc::new(Trap { pool: Rc::downgrade(pool), bait, caught, waker });
+        pool.network.add_observer(trap.clone());
+        trap
+    }
+
+    /// Waits for a verb of a random kind, and mostly names its sender and its box.
+    pub async fn spring(&self, limit: Duration) -> Scene {
+        let pool = self.pool.upgrade().expect("a trap is sprung by its pool");
+        let dice = &pool.world.dice;
+        self.bait.set(Some((dice.pick(&BAITS), dice.below(4))));
+        let caught = poll_fn(|context| {
+            self.waker.set(Some(context.waker().clone()));
+            self.caught.take().map_or(Poll::Pending, Poll::Ready)
+        });
+        let (node, model) =
+            pool.operator().timeout(limit, caught).await.map(|scene| (scene.node, scene.model)).unzip();
+        self.bait.set(None);
+        let nodes = pool.nodes.borrow();
+        let alive = node.flatten().filter(|node| node.process.is_alive() && !dice.one_in(4));
+        Scene {
+            node: alive.or_else(|| nodes.get(dice.below(nodes.len())).cloned()),
+            model: model.filter(|_| !dice.one_in(4)).unwrap_or_else(|| dice.pick(&pool.network.boxes)),
+        }
+    }
+}
+
+impl Observer for Trap {
+    fn before(&self, access: &Access) -> bool {
+        let Some((bait, passes)) = self.bait.get() else { return false };
+        let Some(pool) = self.pool.upgrade() else { return false };
+        if !bait(access, pool.anatomy(access.target).place(access.verb.span().0)) {
+            return false;
+        }
+        self.bait.set(passes.checked_sub(1).map(|passes| (bait, passes)));
+        if passes == 0 {
+            let node =
+                pool.nodes.borrow().iter().find(|node| Rc::ptr_eq(&node.process, access.sender)).cloned();
+            self.caught.set(Some(Scene { node, model: access.target.clone() }));
+            self.waker.take().into_iter().for_each(Waker::wake);
+        }
+        passes == 0
+    }
+}

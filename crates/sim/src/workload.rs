@@ -1,0 +1,259 @@
+//! What the servers are asked to do, and the record of what they answered.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use client::{Error, Increment, Server, Update, Version};
+use history::{Change, Condition, History, Item, Key, Outcome, Refusal, Reply, Request, Value};
+
+use crate::machine::{Clock, Dice, Process, World};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Operation {
+    Get,
+    Put,
+    PutIf,
+    Delete,
+    DeleteIf,
+    Increment,
+    Expire,
+    Update,
+    Snapshot,
+}
+
+/// The calls of one run.
+#[derive(Clone, Debug)]
+pub struct Mix {
+    pub operations: Vec<(Operation, usize)>,
+    pub keys: usize,
+    /// So many keys in a row share a tag.
+    pub keys_per_tag: usize,
+    /// Calls that go to the first keys, whatever the others' share.
+    pub hot_one_in: usize,
+    pub value_bytes_max: usize,
+    pub expiring_one_in: usize,
+    /// Calls that their caller drops before they end.
+    pub abandoned_one_in: usize,
+    /// The longest that a caller rests between two calls.
+    pub rest: Duration,
+}
+
+pub struct Workload {
+    world: Rc<World>,
+    pub mix: Mix,
+    pub history: RefCell<History>,
+    /// The last version that anybody saw of each key.
+    versions: Vec<Cell<u64>>,
+    tokens: Cell<u64>,
+    timeout: Duration,
+}
+
+/// A compute server, and the process that it runs in.
+#[derive(Clone)]
+pub struct Caller {
+    pub id: u32,
+    pub server: Server,
+    pub process: Rc<Process>,
+}
+
+impl Workload {
+    pub fn new(world: Rc<World>, mix: Mix, timeout: Duration) -> Workload {
+        let versions = vec![Cell::new(0); mix.keys];
+        Workload { world, mix, history: RefCell::default(), versions, tokens: Cell::new(0), timeout }
+    }
+
+    pub fn name(&self, key: Key) -> Bytes {
+        match self.mix.keys_per_tag as u64 {
+            1 => format!("key{key}").into(),
+            per_tag => format!("{{tag{}}}{key}", key / per_tag).into(),
+        }
+    }
+
+    /// Whether every call that has a deadline to keep has ended.
+    pub fn is_idle(&self) -> bool {
+        self.history
+            .borrow()
+            .calls
+            .iter()
+            .all(|call| call.returned_ns.is_some() || call.deadline_ns.is_none())
+    }
+
+    pub fn fresh_value(&self) -> Value {
+        self.tokens.update(|tokens| tokens + 1);
+        Value::Token(self.tokens.get())
+    }
+
+    fn dice(&self) -> &Dice {
+        &self.world.dice
+    }
+
+    pub fn draw(&self) -> Request {
+        let (dice, mix) = (self.dice(), &self.mix);
+        let key = dice.below(if dice.one_in(mix.hot_one_in) { mix.keys.min(2) } else { mix.keys }) as Key;
+        let soon_ms = || Clock::TRUE.unix_ms(self.world.now()) + dice.below(100) as u64;
+        let expiry = || dice.one_in(mix.expiring_one_in).then(soon_ms);
+        let at_version = Condition::At(self.versions[key as usize].get());
+        let first_of_tag = key - key % mix.keys_per_tag as u64;
+        let tagged = (first_of_tag..mix.keys as u64).take(mix.keys_per_tag);
+        let tagged = tagged.filter(|&other| other == key || !dice.one_in(3));
+        match dice.weighted(&mix.operations).unwrap_or(Operation::Get) {
+            Operation::Get => Request::Get { key },
+            Operation::Put => Request::Put { key, value: self.fresh_value(), expires_at_ms: expiry() },
+            Operation::PutIf => {
+                let condition = dice.pick(&[Condition::Absent, Condition::Present, at_version, at_version]);
+                Request::PutIf { key, value: self.fresh_value(), expires_at_ms: expiry(), condition }
+            }
+            Operation::Delete => Request::Delete { key, condition: Condition::Present },
+            Operation::DeleteIf => Request::Delete { key, condition: at_version },
+            Operation::Increment => {
+                // Most increments go to the last key, which other writes mostly miss.
+                let key = if dice.one_in(4) { key } else { mix.keys as Key - 1 };
+                Request::Increment {
+                    key,
+                    by: dice.within(1..=9) as i64,
+                    min: 0,
+                    max: dice.pick(&[20, 1 << 40]),
+                }
+            }
+            Operation::Expire => Request::Expire { key, expires_at_ms: (!dice.one_in(3)).then(soon_ms) },
+            Operation::Snapshot => {
+                Request::Update { changes: tagged.map(|key| (key, Change::Keep)).collect() }
+            }
+            Operation::Update => {
+                let put = || Change::Put { value: self.fresh_value(), expires_at_ms: expiry() };
+                let change = || dice.pick(&[Change::Keep, Change::Delete, Change::Add(1), put(), put()]);
+                Request::Update { changes: tagged.map(|key| (key, change())).collect() }
+            }
+        }
+    }
+
+    /// Calls at random until `stop`.
+    pub async fn keep_calling(&self, caller: &Caller, stop: impl Fn() -> bool) {
+        while !stop() {
+            let call = self.call(caller, self.draw());
+            if self.dice().one_in(self.mix.abandoned_one_in) {
+                let first = self.history.borrow().calls.len();
+                let patience = self.world.sleep(self.dice().any_scale(Duration::from_millis(10)));
+                futures::future::select(Box::pin(call), Box::pin(patience)).await;
+                self.history.borrow_mut().calls[first].deadline_ns = None;
+            } else if !matches!(call.await, Outcome::Done(_)) {
+                self.world.sleep(self.dice().up_to(self.timeout / 8)).await;
+            }
+            self.world.sleep(self.dice().any_scale(self.mix.rest)).await;
+        }
+    }
+
+    /// Makes one call, and records it.
+    pub async fn call(&self, caller: &Caller, request: Request) -> Outcome {
+        let (world, clock, name) = (&self.world, caller.process.clock, &caller.process.name);
+        let deadline = clock.reaches(clock.reading(world.now()) + self.timeout);
+        let (called_ns, deadline_ns) = (stamp_ns(world.now()), stamp_ns(deadline));
+        let index = self.history.borrow_mut().begin(caller.id, request.clone(), called_ns, Some(deadline_ns));
+        world.note(format_args!("{name} calls #{index} {request:?}"));
+        let outcome = match self.perform(&caller.server, request).await {
+            Ok(reply) => Outcome::Done(reply),
+            Err(Error::Unknown) => Outcome::Unknown,
+            Err(Error::Unavailable) => Outcome::NotDone(Refusal::Unavailable),
+            Err(Error::Busy) => Outcome::NotDone(Refusal::Busy),
+            Err(Error::Full) => Outcome::NotDone(Refusal::Full),
+            Err(Error::Corrupt) => Outcome::NotDone(Refusal::Corrupt),
+            Err(Error::CrossTag | Error::Invalid(_)) => Outcome::NotDone(Refusal::Invalid),
+        };
+        world.note(format_args!("{name} ends #{index} {outcome:?}"));
+        world.absorb(index as u64);
+        self.history.borrow_mut().end(index, outcome.clone(), stamp_ns(world.now()));
+        outcome
+    }
+
+    fn encode(&self, key: Key, value: Value) -> Bytes {
+        let limit = self.mix.value_bytes_max >> self.dice().pick(&[0, 0, 1, 3]);
+        value.encode(key, self.dice().below(limit + 1)).into()
+    }
+
+    fn decode(&self, key: Key, item: Option<client::Item>) -> Option<Item> {
+        let client::Item { value, version: Version(version), expires_at_ms } = item?;
+        self.versions[key as usize].set(version);
+        Some(Item { value: Value::decode(key, &value), version: Some(version), expires_at_ms })
+    }
+
+    async fn perform(&self, server: &Server, request: Request) -> Result<Reply, Error> {
+        let applied = |done| if done { Reply::Applied } else { Reply::Declined };
+        let translate = |condition| match condition {
+            Condition::Absent => client::Condition::Absent,
+            Condition::Present => client::Condition::Present,
+            Condition::At(version) => client::Condition::At(Version(version)),
+        };
+        Ok(match request {
+            Request::Get { key } => Reply::Got(self.decode(key, server.get(&self.name(key)).await?)),
+            Request::Put { key, value, expires_at_ms } => {
+                server.put(self.name(key), self.encode(key, value), expires_at_ms).await?;
+                Reply::Applied
+            }
+            Request::PutIf { key, value, expires_at_ms, condition } => {
+                let put = server.put_if(
+                    self.name(key),
+                    self.encode(key, value),
+                    expires_at_ms,
+                    translate(condition),
+                );
+                put.await?.map_or(Reply::Declined, |Version(version)| Reply::AppliedAt(version))
+            }
+            Request::Delete { key, condition: Condition::Present } => {
+                applied(server.delete(self.name(key)).await?)
+            }
+            Request::Delete { key, condition } => {
+                applied(server.delete_if(self.name(key), translate(condition)).await?)
+            }
+            Request::Increment { key, by, min, max } => {
+                match server.increment(self.name(key), by, min..=max).await? {
+                    Increment::Done(sum) => Reply::Counted(sum),
+                    Increment::OutOfBounds(number) => Reply::OutOfBounds(number),
+                    Increment::NotANumber => Reply::NotANumber,
+                }
+            }
+            Request::Expire { key, expires_at_ms } => {
+                applied(server.expire(self.name(key), expires_at_ms).await?)
+            }
+            Request::Update { changes } => Reply::Read(self.update(server, changes).await?),
+        })
+    }
+
+    async fn update(&self, server: &Server, changes: Vec<(Key, Change)>) -> Result<Vec<Option<Item>>, Error> {
+        let prepare = |&(key, change): &(Key, Change)| match change {
+            Change::Put { value, .. } => (self.name(key), change, self.encode(key, value)),
+            _ => (self.name(key), change, Bytes::new()),
+        };
+        let prepared: Vec<_> = changes.iter().map(prepare).collect();
+        let names = prepared.iter().map(|(name, ..)| name.clone()).collect();
+        let change_all = move |update: &mut Update| -> Vec<_> {
+            prepared.iter().map(|(name, change, value)| apply(update, name, *change, value)).collect()
+        };
+        let found = server.update(names, change_all).await?;
+        Ok(changes.iter().zip(found).map(|(&(key, _), item)| self.decode(key, item)).collect())
+    }
+}
+
+/// A time on the history's scale, which is the true wall clock's.
+fn stamp_ns(time: Duration) -> u64 {
+    Clock::TRUE.unix_ms(Duration::ZERO) * 1_000_000 + time.as_nanos() as u64
+}
+
+/// Returns what the key held before.
+fn apply(update: &mut Update, name: &[u8], change: Change, value: &Bytes) -> Option<client::Item> {
+    let found = update.get(name);
+    match change {
+        Change::Keep => {}
+        Change::Put { expires_at_ms, .. } => update.put(name, value.clone(), expires_at_ms),
+        Change::Delete => drop(update.delete(name)),
+        Change::Add(by) => {
+            let parse = |item: &client::Item| str::from_utf8(&item.value).ok()?.parse::<i64>().ok();
+            if let Some(number) = found.as_ref().map_or(Some(0), parse) {
+                let expires_at_ms = found.as_ref().and_then(|item| item.expires_at_ms);
+                update.put(name, (number + by).to_string().into(), expires_at_ms);
+            }
+        }
+    }
+    found
+}
