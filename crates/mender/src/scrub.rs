@@ -155,7 +155,12 @@ impl Reign<'_> {
             sequel.settle = Some(Rank { seq: top.rank.seq + 1, ..top.rank });
         } else if heard.iter().any(|&replica| step.heard()[replica].is_some_and(|held| held.rank < top.rank))
         {
-            step.commit(state, || ()).await?;
+            // One by one, because `commit` is content with either, and hides that the other lacked space.
+            for follower in quorum::followers(step.bucket, top.rank.view) {
+                if heard.contains(&follower) {
+                    step.copy(follower, state).await?;
+                }
+            }
         }
         let expired: Vec<Entry> =
             state.entries.iter().filter(|it| it.part == 0 && it.is_expired(unix_ms)).copied().collect();
