@@ -10,6 +10,9 @@ use history::{Change, Condition, History, Item, Key, Outcome, Refusal, Reply, Re
 
 use crate::machine::{Clock, Dice, Process, World};
 
+/// An abandoned write may take effect at any later time, and each such widens the checker's search.
+const ABANDONED_MAX: usize = 4;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Operation {
     Get,
@@ -47,6 +50,7 @@ pub struct Workload {
     /// The last version that anybody saw of each key.
     versions: Vec<Cell<u64>>,
     tokens: Cell<u64>,
+    abandoned: Cell<usize>,
     timeout: Duration,
 }
 
@@ -61,7 +65,8 @@ pub struct Caller {
 impl Workload {
     pub fn new(world: Rc<World>, mix: Mix, timeout: Duration) -> Workload {
         let versions = vec![Cell::new(0); mix.keys];
-        Workload { world, mix, history: RefCell::default(), versions, tokens: Cell::new(0), timeout }
+        let (history, tokens, abandoned) = Default::default();
+        Workload { world, mix, history, versions, tokens, abandoned, timeout }
     }
 
     pub fn name(&self, key: Key) -> Bytes {
@@ -133,7 +138,8 @@ impl Workload {
     pub async fn keep_calling(&self, caller: &Caller, stop: impl Fn() -> bool) {
         while !stop() {
             let call = self.call(caller, self.draw());
-            if self.dice().one_in(self.mix.abandoned_one_in) {
+            if self.abandoned.get() < ABANDONED_MAX && self.dice().one_in(self.mix.abandoned_one_in) {
+                self.abandoned.update(|abandoned| abandoned + 1);
                 let first = self.history.borrow().calls.len();
                 let patience = self.world.sleep(self.dice().any_scale(Duration::from_millis(10)));
                 futures::future::select(Box::pin(call), Box::pin(patience)).await;
