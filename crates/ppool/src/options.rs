@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use client::Server;
 use fabric::{Host, PoolFile, tcp};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -44,7 +44,9 @@ pub async fn as_server<T>(
     addresses: &[String],
     work: impl AsyncFnOnce(Server) -> Result<T>,
 ) -> Result<T> {
-    let server = Server::connect(host, addresses, client::Config::default()).await?;
+    let server = Server::connect(host, addresses, client::Config::default())
+        .await
+        .context("cannot join the pool (is it running? see `ppool status`)")?;
     let outcome = work(server.clone()).await;
     server.close().await;
     outcome

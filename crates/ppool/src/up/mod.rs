@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use client::Server;
 use fabric::{Host, PoolFile, tcp};
-use mender::admin;
+use mender::admin::{self, BoxState};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::signal::unix::{SignalKind, signal};
@@ -61,7 +61,7 @@ pub struct Args {
     /// The first gateway's port; 0 picks free ports, which nodes.json lists
     #[arg(long, default_value_t = 6379)]
     port: u16,
-    /// Metas, which share the boxes out
+    /// Metas, which share the boxes out and take over from one another
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=BOXES_MAX as i64))]
     metas: u16,
     /// Threads in each box
@@ -132,7 +132,11 @@ async fn start(args: &Args, directory: &Directory, plan: &Plan, supervisor: &Sup
     until_ok("the mender to let the boxes in", async || {
         let status = admin::status(host.clone(), &plan.pool.addresses()).await?;
         ensure!(status.partitions_down == 0, "{} partitions have no majority", status.partitions_down);
-        ensure!(status.healthy || began.elapsed() > HEALTH_WAIT, "some replicas are catching up");
+        let lacks_a_box = status.boxes.iter().any(|entry| matches!(entry.state, BoxState::Unreachable));
+        ensure!(
+            status.healthy || lacks_a_box || began.elapsed() > HEALTH_WAIT,
+            "some replicas are catching up"
+        );
         Ok(())
     })
     .await;

@@ -46,13 +46,13 @@ fn a_full_pool_refuses_writes_serves_gets_and_deletes_reopens_and_recovers() {
 
 #[test]
 fn values_grow_from_64_bytes_to_4_kilobytes_among_keys_that_stay() {
-    let pool = Pool::start(&["--box-size", "32M", "--keys", "30000"]);
+    let pool = Pool::start(&["--box-size", "16M", "--keys", "15000"]);
     let mut redis = pool.redis();
     // Survivors are scattered over so much of the heap that the large values fit only if it is compacted.
-    let (small_keys, stride) = (60_000, 12);
+    let (small_keys, stride) = (30_000, 12);
     redis.write_through(&["OOM"], 0..small_keys, 0, 64);
     redis.delete((0..small_keys).filter(|index| index % stride != 0));
-    let growing = small_keys..small_keys + 4000;
+    let growing = small_keys..small_keys + 2100;
     for length in [64, 256, 1024, 4096] {
         redis.write_through(&["OOM"], growing.clone(), 1, length);
     }
@@ -61,6 +61,8 @@ fn values_grow_from_64_bytes_to_4_kilobytes_among_keys_that_stay() {
         redis.verify(index..index + 1, 0, 64);
     }
     pool.assert_sound();
+    let mender = pool.node("mender0").addr;
+    eventually("the mender reports it", || metric(&mender, "ppool_compacted_bytes_total") > Some(0.0));
 }
 
 #[test]
