@@ -7,6 +7,7 @@ mod common;
 
 mod backup;
 mod bad_input;
+mod bench;
 mod catalog;
 mod gateway;
 mod library;

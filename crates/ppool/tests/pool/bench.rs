@@ -1,0 +1,131 @@
+//! `ppool bench` against real pools.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use rustix::process::Signal;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::common::{Pool, Process, eventually, is_running, ppool, refuses, scratch, signal, succeeds};
+
+/// Every kind of operation, in a closed loop and then in an open one.
+const WORKLOAD: &str = r#"
+    name = "everything"
+    seed = 1
+    keys = 500
+    preload = 0.8
+    key_bytes = [4, 60]
+    servers = 4
+
+    [[phase]]
+    seconds = 1
+    rate = 0
+    depth = 2
+    mix = { get = 60, put = 15, insert = 2, delete = 5, cas = 13, incr = 5 }
+    popularity = { kind = "zipf", theta = 0.99, shift_every_s = 0.3 }
+    value_bytes = [[0, 5], [3, 5], [20, 10], [200, 70], [5000, 10]]
+    ttl_s = [0.01, 0.5]
+    ttl_share = 0.2
+
+    [[phase]]
+    seconds = 1
+    rate = 1000
+    depth = 2
+    mix = { get = 70, put = 20, insert = 10 }
+    popularity = { kind = "latest", theta = 0.9 }
+    value_bytes = [[100, 1]]
+"#;
+
+/// A directory with the workload, and room for a pool.
+struct Bench(TempDir);
+
+impl Bench {
+    fn new() -> Bench {
+        let directory = scratch();
+        fs::write(directory.path().join("workload.toml"), WORKLOAD).unwrap();
+        Bench(directory)
+    }
+
+    fn command(&self, flags: &[&str]) -> Command {
+        let mut command = ppool(&["bench", "--json"]);
+        command.arg(self.0.path().join("workload.toml")).args(flags);
+        command
+    }
+
+    fn on_own_pool(&self, flags: &[&str]) -> Command {
+        let mut command = self.command(flags);
+        command.args(["--box-size=64M", "--box-threads=1", "--dir"]).arg(self.0.path().join("pools"));
+        command
+    }
+
+    fn pools(&self) -> Vec<std::path::PathBuf> {
+        let entries = fs::read_dir(self.0.path().join("pools")).into_iter().flatten();
+        entries.map(|entry| entry.unwrap().path()).collect()
+    }
+}
+
+/// The report of a run that did some work, and got no wrong answer.
+#[track_caller]
+fn report(command: &mut Command) -> Value {
+    let report: Value = serde_json::from_str(&succeeds(command)).unwrap();
+    for phase in report["phases"].as_array().unwrap() {
+        assert!(phase["ops_per_s"].as_f64().unwrap() > 0.0 && phase["wrong"] == 0, "{phase}");
+    }
+    report
+}
+
+fn pids(pool: &Path) -> Vec<u32> {
+    let nodes: Vec<Value> =
+        serde_json::from_slice(&fs::read(pool.join("nodes.json")).unwrap_or("[]".into())).unwrap();
+    nodes.iter().map(|node| node["pid"].as_u64().unwrap() as u32).collect()
+}
+
+#[test]
+fn runs_on_a_pool_of_its_own_and_removes_it() {
+    let bench = Bench::new();
+    for flags in [&[][..], &["--ceiling"]] {
+        let report = report(&mut bench.on_own_pool(flags));
+        for figure in
+            ["exchanges_per_op", "cas_per_write", "cpu_us_per_op", "worst_second_p99_us", "longest_stall_ms"]
+        {
+            assert!(report["phases"][0][figure].as_f64().unwrap() > 0.0, "{figure} in {report}");
+        }
+        assert!(bench.pools().is_empty());
+    }
+}
+
+#[test]
+fn answers_stay_right_while_a_box_is_killed_and_comes_back() {
+    let report = report(&mut Bench::new().on_own_pool(&["--fault=kill@0.3+0.4"]));
+    assert_eq!([&report["events"][0]["what"], &report["events"][1]["what"]], ["killed", "restarted"]);
+}
+
+#[test]
+fn runs_on_one_pool_through_the_library_and_then_through_its_gateway() {
+    let (bench, pool) = (Bench::new(), Pool::start(&[]));
+    report(&mut bench.command(&["--pool", &pool.path("pool.toml")]));
+    report(&mut bench.command(&["--redis", &pool.node("gateway0").addr]));
+}
+
+#[test]
+fn leaves_nothing_behind_when_it_is_interrupted_or_killed() {
+    let bench = Bench::new();
+    for ending in [Signal::INT, Signal::KILL] {
+        let mut command = bench.on_own_pool(&["--seconds=600", "--rate=100"]);
+        let running = Process(command.stdout(Stdio::null()).spawn().unwrap());
+        eventually("five nodes run", || bench.pools().first().is_some_and(|pool| pids(pool).len() == 5));
+        let pids = pids(&bench.pools()[0]);
+        signal(running.0.id(), ending);
+        eventually("all is gone", || bench.pools().is_empty() && !pids.iter().any(|&pid| is_running(pid)));
+    }
+}
+
+#[test]
+fn refuses_what_it_cannot_run() {
+    let bench = Bench::new();
+    refuses(&mut bench.command(&["--phase=3"]), "from 1 to 2");
+    refuses(&mut bench.command(&["--box-size=900T"]), "the pool needs");
+    refuses(&mut bench.command(&["--fault=kill@9"]), "within the run");
+}
