@@ -88,6 +88,9 @@ pub struct Args {
     /// The most that a server has in flight in an open loop [default: its share of 512 a thread, or the depth]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..), help_heading = LOAD)]
     pub in_flight: Option<u32>,
+    /// Each server's connections to a gateway or shard
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..), help_heading = LOAD)]
+    pub connections: u16,
     /// Release arrivals at most this often. The wait counts as latency
     #[arg(long, value_name = "US", default_value_t = 50, help_heading = LOAD)]
     pub tick_us: u32,
@@ -127,6 +130,9 @@ pub struct OwnPool {
     /// Threads of each gateway [default: to suit the cores]
     #[arg(long, value_name = "N")]
     pub gateway_threads: Option<usize>,
+    /// The gateways' --order
+    #[arg(long, value_name = "ORDER", requires = "gateways")]
+    pub gateway_order: Option<String>,
     /// Measure the bare ceiling: the same verbs to the same boxes, with no protocol and no checks
     #[arg(long, conflicts_with_all = ["gateways", "fault"])]
     pub ceiling: bool,

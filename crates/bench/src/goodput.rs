@@ -13,6 +13,8 @@ const PROBES_MAX: usize = 14;
 /// The search ends when a rate that held and one that did not are this close.
 const PRECISION: f64 = 1.04;
 const RATE_MIN: f64 = 100.0;
+/// Light loads, as shares of the best probe's rate. They only complete the curve.
+const CURVE_SHARES: [f64; 2] = [0.1, 0.4];
 /// The shares of the best probe's rate that are tried at full length, until one holds.
 const CONFIRM_SHARES: [f64; 5] = [0.98, 0.93, 0.85, 0.7, 0.5];
 
@@ -80,6 +82,9 @@ pub fn search(
             (None, Some(bad)) if bad > RATE_MIN => (bad / 3.0).max(RATE_MIN),
             _ => break,
         };
+    }
+    for rate in good.iter().flat_map(|good| CURVE_SHARES.map(|share| good * share)) {
+        probe(rate, probe_s)?;
     }
     for rate in good.iter().flat_map(|good| CONFIRM_SHARES.map(|share| good * share)) {
         if let (true, ops_per_s, _) = probe(rate, phase.seconds)? {

@@ -156,7 +156,7 @@ fn connect(
 ) -> Result<Crew> {
     let run = args.start_at.map_or_else(rand::random, u64::from);
     let checker = Arc::new(Checker::new(&setup.workload, run, setup.part));
-    let Args { redis, wait_aof, etcd, cache_bytes, .. } = args.clone();
+    let Args { redis, connections, wait_aof, etcd, cache_bytes, .. } = args.clone();
     if let Some(pool) = pool.filter(|_| gateways.is_empty()) {
         *target = "a pool";
         return Crew::start(setup, async move |servers| {
@@ -185,7 +185,7 @@ fn connect(
             // Any gateway serves any key.
             let shards =
                 if gateways.is_empty() { &redis[..] } else { &gateways[server % gateways.len()..][..1] };
-            Ok(Checked::new(Redis::connect(shards, wait_aof).await?, checker.clone(), server))
+            Ok(Checked::new(Redis::connect(shards, connections, wait_aof).await?, checker.clone(), server))
         };
         each(servers, connect).await
     })

@@ -69,6 +69,9 @@ impl Rig {
             format!("--keys={}", needs.keys as u64),
         ]);
         up.args(options.tls.then_some("--tls")).args(in_memory.then_some("--populate"));
+        up.args(options.gateway_order.iter().flat_map(|order| ["--gateway-order", order]));
+        // The nodes that die do so on purpose.
+        up.envs((options.ceiling || options.fault.is_some()).then_some(("PPOOL_LOG", "error")));
         let mut output = BufReader::new(rig.spawn(&mut up)?.stdout.take().expect("piped"));
         let ready = (&mut output).lines().map_while(Result::ok).any(|line| line.starts_with("ready"));
         ensure!(ready, "the pool did not start; the reason is above");

@@ -1,7 +1,7 @@
 //! Anything that speaks Redis's protocol: a gateway, or Valkey. Commands are pipelined, and all that a
 //! server has for a shard travels in one write.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io::{self, Write};
@@ -106,6 +106,19 @@ async fn dial(address: &str) -> Result<(Replies, OwnedWriteHalf)> {
     Ok((replies, writer))
 }
 
+/// A replica that is asked before it has synced speaks up only a second later, so ask every millisecond.
+async fn wait_aof(replies: &mut Replies, writer: &mut OwnedWriteHalf) -> io::Result<()> {
+    loop {
+        writer.write_all(b"WAITAOF 1 1 1\r\n").await?;
+        if replies.next().await? != Reply::Array(2) {
+            return Err(io::Error::other("WAITAOF was refused"));
+        }
+        if let [Reply::Integer(1..), Reply::Integer(1..)] = [replies.next().await?, replies.next().await?] {
+            return Ok(());
+        }
+    }
+}
+
 #[derive(Default)]
 struct Connection {
     unsent: RefCell<Vec<u8>>,
@@ -173,25 +186,18 @@ impl Connection {
     }
 
     /// Answers each batch once the primary and one replica have synced it: two of three, as in a pool.
-    /// WAITAOF blocks its connection, and can stall for a second if it is sent before the batch's replies.
+    /// WAITAOF blocks its connection, so reads have another.
     async fn serve_durably(
         &self,
         mut replies: Replies,
         mut writer: OwnedWriteHalf,
     ) -> io::Result<Infallible> {
-        let (mut batch, mut held, mut wait) = (Vec::new(), Vec::new(), Vec::new());
-        encode(&mut wait, &[b"WAITAOF", b"1", b"1", b"0"]);
+        let (mut batch, mut held) = (Vec::new(), Vec::new());
         loop {
             for _ in 0..self.send_next(&mut writer, &mut batch).await? {
                 held.push(replies.next().await?);
             }
-            writer.write_all(&wait).await?;
-            let synced = replies.next().await? == Reply::Array(2)
-                && matches!(replies.next().await?, Reply::Integer(1..))
-                && matches!(replies.next().await?, Reply::Integer(1..));
-            if !synced {
-                return Err(io::Error::other("WAITAOF failed"));
-            }
+            timeout(TIMEOUT, wait_aof(&mut replies, &mut writer)).await??;
             held.drain(..).for_each(|reply| self.deliver(reply));
         }
     }
@@ -219,22 +225,30 @@ struct Shard {
     writes: Rc<Connection>,
 }
 
-pub struct Redis(Vec<Shard>);
+pub struct Redis {
+    /// The connections to each shard, which are used in turn.
+    shards: Vec<Vec<Shard>>,
+    calls: Cell<usize>,
+}
 
 impl Redis {
-    pub async fn connect(addresses: &[String], wait_aof: bool) -> Result<Redis> {
+    pub async fn connect(addresses: &[String], connections: u16, durable: bool) -> Result<Redis> {
         let mut shards = Vec::new();
         for address in addresses {
-            let reads = Connection::open(address, false).await?;
-            let writes = if wait_aof { Connection::open(address, true).await? } else { reads.clone() };
-            shards.push(Shard { reads, writes });
+            let shard = shards.push_mut(Vec::new());
+            for _ in 0..connections {
+                let reads = Connection::open(address, false).await?;
+                let writes = if durable { Connection::open(address, true).await? } else { reads.clone() };
+                shard.push(Shard { reads, writes });
+            }
         }
-        Ok(Redis(shards))
+        Ok(Redis { shards, calls: Cell::new(0) })
     }
 
     fn shard(&self, key: &[u8]) -> &Shard {
         let hash = key.iter().take(16).fold(0, |hash: u64, &byte| hash.rotate_left(7) ^ u64::from(byte));
-        &self.0[mix(hash) as usize % self.0.len()]
+        let shard = &self.shards[mix(hash) as usize % self.shards.len()];
+        &shard[self.calls.replace(self.calls.get() + 1) % shard.len()]
     }
 
     async fn set(&self, words: &[&[u8]], expires_at_ms: Option<u64>) -> Result<bool, Failure> {

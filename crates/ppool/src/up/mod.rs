@@ -70,6 +70,9 @@ pub struct Args {
     /// Threads in each gateway
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     gateway_threads: Option<u16>,
+    /// The gateways' --order
+    #[arg(long, value_parser = ["strict", "key"])]
+    gateway_order: Option<String>,
     /// Fault the regions in at the start rather than at first use
     #[arg(long)]
     populate: bool,
