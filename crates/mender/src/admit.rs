@@ -17,8 +17,8 @@ pub async fn admit(council: &Council) -> Result<(), Setback> {
             let plan = chair.plan(&map)?;
             let arrays = council.patiently(&chair, array_table(&chair.link, &plan)).await?;
             // Judged before it is stamped again, or an old disk would look good.
-            let intact =
-                council.has_good_stamp(box_id) && member.region_bytes == chair.link.greeting().region_bytes;
+            let intact = council.has_good_stamp(box_id, &chair)
+                && member.region_bytes == chair.link.greeting().region_bytes;
             tracing::info!(address = chair.address, intact, "letting a box back in");
             arrivals.push((box_id, chair, plan, arrays, intact));
         }

@@ -125,7 +125,8 @@ impl Council {
                 return Err(Setback::NoMajority("waiting a moment for the other boxes"));
             }
         }
-        let counts = |box_id| fresh(box_id) || (by_stamps && self.has_good_stamp(box_id));
+        let stamped = |box_id| self.chair(box_id).is_some_and(|chair| self.has_good_stamp(box_id, &chair));
+        let counts = |box_id| fresh(box_id) || (by_stamps && stamped(box_id));
         if !map.is_quorum(counts) {
             return Err(Setback::NoMajority("too many boxes are away, or have an old or empty disk"));
         }
@@ -139,11 +140,9 @@ impl Council {
     }
 
     /// Whether a box's disk, as it was when its chair was taken, is as new as anybody knows it to have been.
-    pub fn has_good_stamp(&self, box_id: BoxId) -> bool {
-        self.chair(box_id).is_some_and(|chair| {
-            let own = chair.stamps[box_id];
-            chair.label.is_ok() && own > Stamp::default() && own >= self.stamps.borrow()[box_id]
-        })
+    pub fn has_good_stamp(&self, box_id: BoxId, chair: &Chair) -> bool {
+        let own = chair.stamps[box_id];
+        chair.label.is_ok() && own > Stamp::default() && own >= self.stamps.borrow()[box_id]
     }
 
     pub fn map(&self) -> Rc<Map> {
