@@ -336,7 +336,11 @@ impl Reign<'_> {
                 let (greeting, box_id) =
                     (chair.link.greeting(), map.boxes.iter().take_while(|it| it.is_some()).count());
                 self.council.patiently(&chair, chair.format(&chair.plan(&map)?)).await?;
+                // It counts in the majorities of the next map, so it must be able to vote after a power loss.
+                self.council.patiently(&chair, chair.write_label(box_id, self.council.term, &map)).await?;
                 self.council.seat(box_id, Some(chair));
+                self.council.stamp().await?;
+                self.council.chair_of(box_id)?;
                 let member = Member {
                     address,
                     rack,
