@@ -111,7 +111,7 @@ impl Reign<'_> {
         let attempt = async |step: &mut Step| {
             seat_active(step)?;
             let sequel = self.examine(step, depth, victims).await;
-            if (0..3).any(|replica| step.is_damaged(replica)) {
+            if matches!(sequel, Err(Fault::Damaged)) || (0..3).any(|replica| step.is_damaged(replica)) {
                 self.note_damage(bucket);
             }
             match sequel {

@@ -383,9 +383,22 @@ async fn isolate(step: &Step) -> Result<Option<usize>, Fault> {
         }
     }
     let damaged: Vec<usize> = (0..3).filter(|&replica| step.is_damaged(replica)).collect();
-    let (&[target], Some((holder, _))) = (&damaged[..], step.top()) else { return Ok(None) };
-    if holder != target
-        && step.fetch(holder, &step.record(holder, true).await?.header.state.entries, None).await.is_err()
+    let has_values = async |holder| match step
+        .fetch(holder, &step.record(holder, true).await?.header.state.entries, None)
+        .await
+    {
+        Err(Fault::Damaged) => Ok(false),
+        fetched => fetched.map(|()| true),
+    };
+    let target = match (&damaged[..], step.top()) {
+        (&[target], _) => target,
+        // A state whose only copy is damaged can never commit, and every later write would build on it.
+        ([], Some((holder, top))) if !step.is_committed(top.rank) && !has_values(holder).await? => holder,
+        _ => return Ok(None),
+    };
+    let others = [1, 2].map(|offset| (target + offset) % 3);
+    if !has_values(std::cmp::max_by_key(others[0], others[1], |&it| step.heard()[it].map(|it| it.rank)))
+        .await?
     {
         return Ok(None);
     }
