@@ -1,6 +1,6 @@
 //! Every change of the map after a term's first, one after another, the most urgent first.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use client::bucket::{Fault, Step};
 use client::lease::board;
@@ -17,6 +17,8 @@ use crate::{Reign, Setback};
 const MOVES_AT_ONCE_MAX: usize = 16;
 const REPAIRS_AT_ONCE_MAX: usize = 256;
 const DAMAGED_KNOWN_MAX: usize = 4096;
+/// The array tables are looked over this often even if nothing has moved, because they can be damaged too.
+const TIDY_EVERY_ROUNDS: u64 = 32;
 
 fn activate(map: &mut Map, partition: u32, position: usize, replica: Replica) {
     map.partitions[partition as usize][position] =
@@ -29,8 +31,10 @@ fn boxes_of(jobs: &[Levelling]) -> impl Iterator<Item = BoxId> {
 
 impl Reign<'_> {
     pub async fn work(&self) -> Setback {
-        let (mender, mut tidied) = (self.mender, false);
+        let (mender, mut tidied, mut rounds) = (self.mender, false, 0u64);
         loop {
+            rounds += 1;
+            tidied &= rounds % TIDY_EVERY_ROUNDS != 0;
             let version = self.council.map().version;
             // One job that keeps failing must not keep the others from their turn.
             let mut outcomes = vec![
@@ -224,16 +228,16 @@ impl Reign<'_> {
         for (box_id, chair) in
             map.members().filter_map(|(box_id, _)| Some((box_id, self.council.chair(box_id)?)))
         {
-            let named: BTreeSet<u32> = map
-                .replicas_on(box_id)
-                .filter(|(_, it)| it.status != Status::Blank)
-                .map(|(_, it)| it.array)
-                .collect();
-            let used = (0..)
-                .zip(array_table(&chair.link, &chair.plan(&map)?).await?)
-                .filter(|(_, owner)| owner.is_some());
-            unnamed
-                .extend(used.filter(|(array, _)| !named.contains(array)).map(|(array, _)| (box_id, array)));
+            let kept = map.replicas_on(box_id).filter(|(_, it)| it.status != Status::Blank);
+            let named: BTreeMap<u32, u32> = kept.map(|(partition, it)| (it.array, partition)).collect();
+            let plan = chair.plan(&map)?;
+            for (array, owner) in (0..).zip(array_table(&chair.link, &plan).await?) {
+                match named.get(&array).copied() {
+                    partition if partition == owner => {}
+                    None => unnamed.push((box_id, array)),
+                    partition => chair.assign_array(&plan, array, partition).await?,
+                }
+            }
         }
         // Until grace has passed on its own box, a step with an older map may still be using an array.
         self.council.grace(unnamed.iter().map(|&(box_id, _)| box_id)).await?;
