@@ -86,7 +86,7 @@ pub struct Saboteur {
     images: RefCell<Vec<(Rc<ModelBox>, Vec<u8>)>>,
     /// When the last fault so far is over.
     calm_at: Cell<Time>,
-    /// Bits have flipped on several boxes.
+    /// Two boxes may have lost the same bucket.
     pub beyond_repair: Cell<bool>,
 }
 
@@ -324,7 +324,9 @@ impl Saboteur {
             }
             _ => model,
         };
-        if !self.claim_loss(model, true, false) {
+        // A box that stays away until it is rebuilt elsewhere has been lost too, even if it then returns.
+        let hasty = self.pool.recipe.mender.rebuild_after < self.pool.recipe.storm + self.pool.recipe.fault_length;
+        if !self.claim_loss(model, true, false) || (hasty && self.pool.network.boxes.len() > 3) {
             self.beyond_repair.set(true);
         }
         let anatomy = self.pool.anatomy(model);

@@ -100,7 +100,7 @@ impl Recipe {
             scans_at_once_max: dice.pick(&[2, 8]),
         };
         let mender = mender::Config {
-            rebuild_after: ms(dice.pick(&[30, 200, 60_000])),
+            rebuild_after: ms(dice.pick(&[30, 200, 60_000, 60_000])),
             wait_for_third: dice.pick(&[None, Some(ms(10)), Some(ms(80))]),
             scrub_bytes_per_s: dice.pick(&[100 << 10, 1 << 20]),
             scrub_rest: ms(dice.pick(&[30, 150, 600])),
