@@ -113,8 +113,10 @@ impl Council {
         Ok(council)
     }
 
+    /// Asks only the newest map's own members. A box that the map removed has no chair, and with one box
+    /// changed at a time, a majority of the members meets every majority of the former ones.
     async fn raise_term(&self, mender: &Mender) -> Result<(), Setback> {
-        let map = self.map();
+        let map = self.map().successor(self.term);
         let fresh = |box_id| self.chair(box_id).is_some_and(|chair| chair.is_fresh());
         let by_stamps = !map.is_quorum(fresh);
         if by_stamps && !map.members().all(|(box_id, _)| self.chair(box_id).is_some()) {
