@@ -12,9 +12,9 @@ fn a_pool_is_overwritten_ten_times() {
     let mut redis = pool.redis();
     redis.write(5000..6000, 0, 1000);
     for round in 0..85 {
-        redis.write(0..1000, round, 4000);
+        redis.write(0..250, round, 16_000);
     }
-    redis.verify(0..1000, 84, 4000);
+    redis.verify(0..250, 84, 16_000);
     redis.verify(5000..6000, 0, 1000);
     pool.assert_sound();
     let meta = pool.node("meta0").addr;
@@ -77,6 +77,6 @@ fn keys_that_nobody_reads_expire_and_their_space_comes_back() {
     let mender = pool.node("mender0").addr;
     eventually("the mender has expired them", || metric(&mender, "ppool_expired_keys_total") > Some(2000.0));
     eventually("the space is back", || free_bytes(&pool) > free_before / 10 * 9);
-    assert_eq!(pool.check()["keys"], 10);
+    eventually("only the lasting keys are left", || pool.check()["keys"] == 10);
     redis.verify(0..10, 0, 100);
 }

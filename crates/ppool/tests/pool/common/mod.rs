@@ -93,9 +93,9 @@ pub fn signal(pid: u32, signal: Signal) {
 
 /// False also for a process that has ended and not yet been reaped.
 pub fn is_running(pid: u32) -> bool {
-    let mut threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    threads
-        .any(|thread| fs::read_to_string(thread.path().join("stat")).is_ok_and(|stat| !stat.contains(") Z ")))
+    // The main thread can be a zombie while the others still hold the sockets and locks.
+    let has_ended = |status: String| status.contains("State:\tZ") && status.contains("Threads:\t1\n");
+    !fs::read_to_string(format!("/proc/{pid}/status")).map_or(true, has_ended)
 }
 
 /// The sum of a metric's samples, or `None` if there is none or nobody listens.
