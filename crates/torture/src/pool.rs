@@ -152,7 +152,7 @@ impl Pool {
 
         let claims = nodes.iter().filter_map(|node| UdpSocket::bind(&node.addr).ok()).collect();
         let nodes = nodes.into_iter().map(|node| (node.name.clone(), node)).collect();
-        let (running, network, logs) = (BTreeMap::new(), Network::default(), logs.to_owned());
+        let (running, network, logs) = (BTreeMap::new(), Network::new(), logs.to_owned());
         let mut pool = Pool { running, nodes, network, box_bytes: box_mib << 20, logs, claims, directory };
         for index in (0..usize::from(*boxes)).filter(|_| shape.proxies) {
             pool.hide_behind_proxy(index)?;

@@ -5,8 +5,9 @@
 
 use std::collections::{HashMap, HashSet};
 use std::fs;
-use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -30,20 +31,43 @@ pub struct Cut {
     pub direction: Direction,
 }
 
-/// The proxies end when this is dropped.
+/// A connection's ports: the client's, then the proxy's.
+type Ports = (u16, u16);
+
 #[derive(Default)]
+struct Cuts {
+    list: Vec<Cut>,
+    /// The connections that the processes on the list have been seen to have.
+    connections: HashSet<(u32, Ports)>,
+}
+
+/// The proxies end when this is dropped.
 pub struct Network {
-    cuts: watch::Sender<Vec<Cut>>,
+    cuts: Arc<watch::Sender<Cuts>>,
     resets: watch::Sender<()>,
 }
 
 impl Network {
+    pub fn new() -> Network {
+        let cuts = Arc::<watch::Sender<Cuts>>::default();
+        let weak = Arc::downgrade(&cuts);
+        // A look-up can take long, and must not hold up other processes' links. So a process that is cut off
+        // gets through on a new connection until the next one.
+        std::thread::spawn(move || {
+            while let Some(cuts) = weak.upgrade() {
+                look_up_connections(&cuts);
+                std::thread::sleep(Duration::from_millis(20));
+            }
+        });
+        Network { cuts, resets: watch::Sender::default() }
+    }
+
     pub fn forward(&self, box_index: usize, public: &str, private: String) -> Result<()> {
         let listener =
             std::net::TcpListener::bind(public).with_context(|| format!("cannot listen on {public}"))?;
         listener.set_nonblocking(true)?;
-        let (cuts, mut resets, owners) =
-            (self.cuts.subscribe(), self.resets.subscribe(), Arc::<Owners>::default());
+        let (cuts, mut resets, port) =
+            (self.cuts.subscribe(), self.resets.subscribe(), listener.local_addr()?.port());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let accept = async move {
             let listener = TcpListener::from_std(listener)?;
@@ -52,8 +76,7 @@ impl Network {
                     accepted = listener.accept() => accepted?,
                     changed = resets.changed() => if changed.is_ok() { continue } else { return anyhow::Ok(()) },
                 };
-                let (cuts, owners) = (cuts.clone(), owners.clone());
-                let link = Link { box_index, port: peer.port(), since: Instant::now(), cuts, owners };
+                let link = Link { box_index, ports: (peer.port(), port), cuts: cuts.clone() };
                 tokio::spawn(link.carry(stream, private.clone(), resets.clone()));
             }
         };
@@ -62,11 +85,12 @@ impl Network {
     }
 
     pub fn cut(&self, cut: Cut) {
-        self.cuts.send_modify(|cuts| cuts.push(cut));
+        self.cuts.send_modify(|cuts| cuts.list.push(cut));
+        look_up_connections(&self.cuts);
     }
 
     pub fn heal(&self) {
-        self.cuts.send_modify(Vec::clear);
+        self.cuts.send_replace(Cuts::default());
     }
 
     /// Breaks every connection, and loses what was on its way.
@@ -77,10 +101,8 @@ impl Network {
 
 struct Link {
     box_index: usize,
-    port: u16,
-    since: Instant,
-    cuts: watch::Receiver<Vec<Cut>>,
-    owners: Arc<Owners>,
+    ports: Ports,
+    cuts: watch::Receiver<Cuts>,
 }
 
 impl Link {
@@ -110,7 +132,7 @@ impl Link {
         let (mut buffer, mut cuts) = (vec![0; 64 << 10], self.cuts.clone());
         loop {
             let length = from.read(&mut buffer).await.unwrap_or(0);
-            cuts.wait_for(|cuts| !cuts.iter().any(|cut| self.is_held(cut, direction))).await?;
+            cuts.wait_for(|cuts| !self.is_held(cuts, direction)).await?;
             if length == 0 {
                 return Ok(to.shutdown().await?);
             }
@@ -118,37 +140,34 @@ impl Link {
         }
     }
 
-    fn is_held(&self, cut: &Cut, direction: Direction) -> bool {
-        (cut.direction == direction || cut.direction == Direction::Both)
-            && cut.box_index.is_none_or(|index| index == self.box_index)
-            && cut.pid.is_none_or(|pid| self.owners.owns(pid, self.port, self.since))
+    fn is_held(&self, cuts: &Cuts, direction: Direction) -> bool {
+        cuts.list.iter().any(|cut| {
+            (cut.direction == direction || cut.direction == Direction::Both)
+                && cut.box_index.is_none_or(|index| index == self.box_index)
+                && cut.pid.is_none_or(|pid| cuts.connections.contains(&(pid, self.ports)))
+        })
     }
 }
 
-/// Which local ports some processes had, and when that was looked up.
-#[derive(Default)]
-struct Owners(Mutex<HashMap<u32, (Instant, HashSet<u16>)>>);
-
-impl Owners {
-    fn owns(&self, pid: u32, port: u16, connected: Instant) -> bool {
-        let mut known = self.0.lock().expect("a panic ends the process");
-        if known.get(&pid).is_none_or(|(looked, _)| *looked < connected) {
-            known.insert(pid, (Instant::now(), ports_of(pid)));
-        }
-        known[&pid].1.contains(&port)
+fn look_up_connections(cuts: &watch::Sender<Cuts>) {
+    let pids: Vec<u32> = cuts.borrow().list.iter().filter_map(|cut| cut.pid).collect();
+    if pids.is_empty() {
+        return;
     }
-}
-
-fn ports_of(pid: u32) -> HashSet<u16> {
-    let files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
-    let sockets: HashSet<_> = files.filter_map(|file| fs::read_link(file.path()).ok()).collect();
-    let port = |line: &str| {
+    let mut owners = HashMap::new();
+    for &pid in &pids {
+        let files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+        owners.extend(files.filter_map(|file| Some((fs::read_link(file.path()).ok()?, pid))));
+    }
+    let connection = |line: &str| {
         let fields: Vec<&str> = line.split_whitespace().collect();
-        let (local, inode) = (fields.get(1)?, fields.get(9)?);
-        sockets.get(std::path::Path::new(&format!("socket:[{inode}]")))?;
-        u16::from_str_radix(local.rsplit(':').next()?, 16).ok()
+        let port = |field: usize| u16::from_str_radix(fields.get(field)?.rsplit(':').next()?, 16).ok();
+        let owner = owners.get(Path::new(&format!("socket:[{}]", fields.get(9)?)))?;
+        Some((*owner, (port(1)?, port(2)?)))
     };
-    fs::read_to_string("/proc/net/tcp").unwrap_or_default().lines().filter_map(port).collect()
+    let table = fs::read_to_string("/proc/net/tcp").unwrap_or_default();
+    let found: Vec<_> = table.lines().filter_map(connection).collect();
+    cuts.send_modify(|cuts| cuts.connections.extend(found));
 }
 
 #[cfg(test)]
@@ -167,7 +186,7 @@ mod tests {
     #[test]
     fn a_cut_holds_one_direction_of_one_process_until_it_heals() {
         let (long, short) = (Duration::from_secs(30), Duration::from_millis(200));
-        let (network, listener) = (Network::default(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let (network, listener) = (Network::new(), TcpListener::bind("127.0.0.1:0").unwrap());
         let (public, _claim) = crate::pool::claim_address().unwrap();
         network.forward(0, &public, listener.local_addr().unwrap().to_string()).unwrap();
         let mut client = TcpStream::connect(public).unwrap();
