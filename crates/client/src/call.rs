@@ -36,6 +36,8 @@ pub struct Call {
     pub run: Cell<Result<bool, Error>>,
     /// A swap that carries the call's change has been sent, and is not known to have come to nothing.
     pub sent: Cell<bool>,
+    /// What the call is waiting for, as the error that it ends with if its time runs out.
+    pub obstacle: Cell<Error>,
     outcome: Cell<Option<Result<(), Error>>>,
     waker: Cell<Option<Waker>>,
 }
@@ -51,6 +53,7 @@ impl Call {
             ceiling: Cell::new(None),
             run: Cell::new(Ok(false)),
             sent: Cell::new(false),
+            obstacle: Cell::new(Error::Unavailable),
             outcome: Cell::new(None),
             waker: Cell::new(None),
         }
@@ -82,7 +85,7 @@ impl Call {
     }
 
     pub fn time_out(&self) {
-        self.fail(Error::Unavailable);
+        self.fail(self.obstacle.get());
     }
 
     /// Ends the call if its time is up, and returns whether it is still open.

@@ -40,7 +40,7 @@ impl Default for Config {
             reconnect_every: Duration::from_millis(100),
             poll_every: Duration::from_millis(250),
             step_limit: Duration::from_millis(500),
-            space_patience: Duration::from_millis(1500),
+            space_patience: Duration::from_millis(1200),
             release_after: Duration::from_secs(3),
             trail_lifetime: Duration::from_secs(5),
         }

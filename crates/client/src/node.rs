@@ -8,7 +8,7 @@ use std::time::Duration;
 use fabric::{Host, Time};
 use layout::{BoxId, Epoch, Geometry, Map};
 
-use crate::bucket::Lanes;
+use crate::bucket::{HotBuckets, Lanes};
 use crate::cache::Cache;
 use crate::call::Call;
 use crate::lease::{self, Lease, Reach};
@@ -43,6 +43,7 @@ pub struct Node {
     pub reach: RefCell<BTreeMap<String, Reach>>,
     pub fetching_map: Cell<bool>,
     pub lanes: Lanes,
+    pub hot: HotBuckets,
     pub cache: Cache,
     /// Writes whose deadline the pulse enforces.
     pub calls: RefCell<Vec<Rc<Call>>>,
@@ -75,6 +76,7 @@ impl Node {
             reach: RefCell::default(),
             fetching_map: Cell::new(false),
             lanes: Lanes::default(),
+            hot: HotBuckets::default(),
             cache: Cache::new(config.cache_bytes),
             calls: RefCell::default(),
             calls_in_flight: Cell::new(0),

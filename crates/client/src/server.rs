@@ -279,7 +279,7 @@ impl Server {
 
     /// The buckets on which this server has lost most races, each with about how many.
     pub fn hottest_buckets(&self) -> Vec<(u64, u64)> {
-        self.node.lanes.hottest().into_iter().map(|(bucket, losses)| (bucket.to_word(), losses)).collect()
+        self.node.hot.losses()
     }
 }
 

@@ -1,7 +1,7 @@
 //! A record: one replica's whole state for one bucket. Immutable once a head names it.
 //!
 //! ```text
-//! header   checksum 8 | promised 4 | view 4 | seq 8 | author 8 | entries 2 | marks 1 | blind 1 | trail's time 4
+//! header   checksum 8 | promised 4 | view 4 | seq 8 | author 8 | entries 2 | marks 1 | crowd, blind 1 | trail's time 4
 //! mark     view 8 | seq 8 | author 8
 //! entry    fingerprint 8 | version 8 | checksum 8 | deadline 6, key length and part 2 | address 5, length 3
 //! blob     key | one part of the value                       the first entry's blob usually follows directly
@@ -78,6 +78,8 @@ pub struct State {
     pub author: u64,
     /// See [`Summary::blind`](crate::Summary::blind).
     pub blind: bool,
+    /// How crowded its writers have found the bucket, below 128. It tells losers how long to back off.
+    pub crowd: u8,
     pub trail: Trail,
     /// The key written last comes first. The parts of a value are together and in order.
     pub entries: SmallVec<[Entry; 2]>,
@@ -172,7 +174,7 @@ impl Header {
         out.put_u64_le(state.author);
         out.put_u16_le(state.entries.len() as u16);
         out.put_u8(state.trail.marks.len() as u8);
-        out.put_u8(state.blind.into());
+        out.put_u8(state.crowd << 1 | u8::from(state.blind));
         out.put_u32_le(state.trail.made_at_s);
         for mark in &state.trail.marks {
             [mark.rank.view.0.into(), mark.rank.seq, mark.author]
@@ -197,7 +199,8 @@ impl Header {
         let rank = Rank { view: View(fixed.get_u32_le()), seq: fixed.get_u64_le() };
         let author = fixed.get_u64_le();
         let (entries, marks) = (usize::from(fixed.get_u16_le()), usize::from(fixed.get_u8()));
-        let (blind, made_at_s) = (fixed.get_u8() == 1, fixed.get_u32_le());
+        let (flags, made_at_s) = (fixed.get_u8(), fixed.get_u32_le());
+        let (crowd, blind) = (flags >> 1, flags & 1 == 1);
         if entries > geometry.entries_max() {
             return Parsed::Damaged;
         }
@@ -208,7 +211,7 @@ impl Header {
         }
         let marks = (0..marks).map(|_| parse_mark(&mut rest)).collect();
         let entries = (0..entries).map(|_| parse_entry(&mut rest)).collect();
-        let state = State { rank, author, blind, trail: Trail { marks, made_at_s }, entries };
+        let state = State { rank, author, blind, crowd, trail: Trail { marks, made_at_s }, entries };
         Parsed::Sound(Header { promised, state })
     }
 }

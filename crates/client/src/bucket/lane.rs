@@ -4,9 +4,7 @@ use std::cell::RefCell;
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 use std::rc::Rc;
-use std::time::Duration;
 
-use fabric::Host;
 use foldhash::fast::FixedState;
 use layout::Bucket;
 
@@ -15,14 +13,10 @@ use crate::call::Call;
 use crate::node::Node;
 use crate::update::CALLS_PER_STEP_MAX;
 
-const HOTTEST_BUCKETS: usize = 16;
-
 #[derive(Default)]
 pub struct Lanes {
     /// A bucket is here for as long as some task has its turn.
     waiting: RefCell<HashMap<Bucket, VecDeque<Rc<Call>>, FixedState>>,
-    /// Lost races, of the buckets that have most.
-    hottest: RefCell<Vec<(Bucket, u64)>>,
 }
 
 impl Lanes {
@@ -51,29 +45,5 @@ impl Lanes {
             Entry::Occupied(lane) if lane.get().is_empty() => drop(lane.remove()),
             _ => node.host.spawn(Box::pin(write::drive(node.clone(), bucket, write::Batch::new()))),
         }
-    }
-
-    /// Notes a lost race, and says how long to back off.
-    pub(super) fn lose(
-        &self,
-        bucket: Bucket,
-        races: u32,
-        round_trip: Duration,
-        host: &(dyn Host + 'static),
-    ) -> Duration {
-        let mut hottest = self.hottest.borrow_mut();
-        if let Some((_, losses)) = hottest.iter_mut().find(|(hot, _)| *hot == bucket) {
-            *losses += 1;
-        } else if hottest.len() < HOTTEST_BUCKETS {
-            hottest.push((bucket, 1));
-        } else if let Some(coldest) = hottest.iter_mut().min_by_key(|(_, losses)| *losses) {
-            *coldest = (bucket, coldest.1 + 1);
-        }
-        // The first retry is at once: most losers are puts, which then find themselves absorbed.
-        if races < 3 { Duration::ZERO } else { host.jitter(round_trip * (1 << (races - 3).min(6))) }
-    }
-
-    pub fn hottest(&self) -> Vec<(Bucket, u64)> {
-        self.hottest.borrow().clone()
     }
 }

@@ -12,9 +12,10 @@
 //! - [`quorum`]: those rules, as pure functions.
 //! - `step`, `swap`: one attempt's view of the three replicas, and the one way to change a replica.
 //! - `read`, `write`: a get and a batch of writes. `commit`: copies and view changes. `doubt`: a write
-//!   whose fate is not known. `retry`: what to do between steps.
+//!   whose fate is not known. `lane`, `retry`, `crowd`: who takes the next step, and when.
 
 mod commit;
+mod crowd;
 mod doubt;
 mod lane;
 pub mod quorum;
@@ -24,6 +25,7 @@ mod step;
 mod swap;
 mod write;
 
+pub(crate) use crowd::HotBuckets;
 pub(crate) use lane::Lanes;
 pub(crate) use read::get;
 pub use retry::Retry;

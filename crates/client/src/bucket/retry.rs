@@ -54,12 +54,16 @@ impl Retry {
         for replica in (0..3).filter(|&replica| step.is_damaged(replica)) {
             (self.left_out[replica], self.cause) = (true, Error::Corrupt);
         }
+        let (crowd, short_of_space) = (step.crowd(), matches!(fault, Fault::NoSpace { .. }));
         drop(step);
         let node = self.node.clone();
         let pause = match fault {
             Fault::Raced => {
                 self.races += 1;
-                node.lanes.lose(self.bucket, self.races, node.round_trip.get(), &*node.host)
+                node.hot.note_loss(self.bucket, crowd, node.host.now());
+                // Plain puts read no record, and duels over a view write none, so neither learns of a crowd.
+                let blindly = node.round_trip.get() * self.races.saturating_sub(4).min(16);
+                node.host.jitter(super::crowd::window(crowd).max(blindly))
             }
             Fault::NoSpace { replica, lease, demand } => {
                 if !lease.await_space(&node, demand, self.deadline).await {
@@ -77,8 +81,9 @@ impl Retry {
             }
         };
         let now = node.host.now();
-        if now + pause >= self.deadline || node.closed.get() || self.is_hopeless(now) {
-            return Err(self.cause);
+        let pause = pause.min(self.deadline.saturating_sub(now) / 2);
+        if now >= self.deadline || node.closed.get() || self.is_hopeless(now) {
+            return Err(if short_of_space && now >= self.deadline { Error::Full } else { self.cause });
         }
         if !pause.is_zero() {
             node.host.sleep(pause).await;

@@ -170,6 +170,17 @@ impl Step {
         self.sights.borrow()[replica].slot
     }
 
+    /// The highest crowd in the records that were read.
+    pub(super) fn crowd(&self) -> u8 {
+        self.sights
+            .borrow()
+            .iter()
+            .flat_map(|sight| &sight.record)
+            .map(|it| it.header.state.crowd)
+            .max()
+            .unwrap_or(0)
+    }
+
     pub fn is_damaged(&self, replica: usize) -> bool {
         self.damaged[replica].get()
     }

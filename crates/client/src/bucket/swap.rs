@@ -45,10 +45,7 @@ impl Step {
         }
         let fresh = |entry: &Entry| if self.has_blob(entry) { entry.extent().bytes } else { 0 };
         let record = Head::round_up(state.header_bytes() + state.entries.first().map_or(0, fresh) as usize);
-        let sizes = state.entries.iter().skip(1).map(fresh).chain([record]);
-        let (largest_bytes, total_bytes) =
-            sizes.fold((0, 0), |(largest, total), bytes| (bytes.max(largest), total + u64::from(bytes)));
-        Some(Demand { largest_bytes, total_bytes, tier })
+        Some(Demand::of(state.entries.iter().skip(1).map(fresh).chain([record]), tier))
     }
 
     pub(super) fn has_blob(&self, entry: &Entry) -> bool {
@@ -128,8 +125,7 @@ impl Step {
             Head::round_up(header_bytes + inline.as_ref().map_or(0, |_| entries[0].extent().bytes as usize));
 
         let sizes = fresh.iter().map(|&(index, _)| entries[index].extent().bytes).chain([room]);
-        let total_bytes = sizes.clone().map(u64::from).sum();
-        let demand = Demand { largest_bytes: sizes.max().unwrap_or(room), total_bytes, tier };
+        let demand = Demand::of(sizes, tier);
         let allocate = |bytes| -> Result<Extent, Fault> {
             lease.allocate(&self.node, bytes, tier).ok_or_else(|| Fault::NoSpace {
                 replica,

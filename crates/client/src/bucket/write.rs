@@ -6,10 +6,11 @@ use layout::{Blob, Bucket, Rank, State, Summary, Trail, View};
 use smallvec::SmallVec;
 
 use super::doubt::Doubt;
-use super::quorum;
 use super::retry::Retry;
 use super::step::{Fault, Step};
 use super::swap::Swap;
+use super::{crowd, quorum};
+use crate::Error;
 use crate::cache::OwnSlot;
 use crate::call::{Call, Needs};
 use crate::lease::Earmark;
@@ -40,6 +41,9 @@ pub(super) struct Proposal {
 /// Has the bucket's turn until one batch is settled or swapped in, and then sees that batch to its end.
 pub async fn drive(node: Rc<Node>, bucket: Bucket, mut batch: Batch) {
     let mut retry = Retry::new(&node, bucket, Default::default());
+    if let Some(window) = node.hot.courtesy(bucket, || node.host.now()) {
+        Box::pin(node.host.sleep(node.host.jitter(window))).await;
+    }
     let (step, mut proposal) = loop {
         node.lanes.top_up(bucket, &mut batch);
         let Some(deadline) = batch.iter().map(|call| call.deadline).max() else {
@@ -50,15 +54,24 @@ pub async fn drive(node: Rc<Node>, bucket: Bucket, mut batch: Batch) {
         match step.attempt(&mut batch, goal, &retry).await {
             Ok(Attempt::Sent(proposal)) => break (step, proposal),
             Ok(Attempt::Settled(_)) => batch.iter().for_each(|call| call.finish()),
-            Err(fault) => match Box::pin(retry.after(step, fault)).await {
-                Ok(()) => continue,
-                Err(error) => batch.iter().for_each(|call| call.fail(error)),
-            },
+            Err(fault) => {
+                let short_of_space = matches!(fault, Fault::NoSpace { .. });
+                batch.iter().for_each(|call| {
+                    call.obstacle.set(if short_of_space { Error::Full } else { Error::Unavailable })
+                });
+                match Box::pin(retry.after(step, fault)).await {
+                    Ok(()) => continue,
+                    Err(error) => batch.iter().for_each(|call| call.fail(error)),
+                }
+            }
         }
         retry = Retry::new(&node, bucket, deadline);
     };
     // The next batch may build on the arbiter's state before it is copied.
     node.lanes.pass_turn(&node, bucket);
+    if proposal.state.crowd > 0 || retry.races > 0 {
+        node.hot.note_win(bucket, proposal.state.crowd, node.host.now());
+    }
     let committed = || {
         step.remember(&proposal.state);
         batch.iter().for_each(|call| call.finish());
@@ -100,7 +113,7 @@ impl Step {
         let view_holds =
             !outbid && usable && arbiter.is_some_and(|arbiter| arbiter.rank.view == top.rank.view);
         let base = self.base(batch, holder, top, view_holds).await?;
-        let (mut state, tier) = self.apply(batch, &base, retry.full);
+        let (mut state, tier) = self.apply(batch, &base, retry);
 
         // A call that changes nothing is answered like a get: never from the arbiter alone, which may be deposed.
         let changed = batch.iter().any(|call| call.run.get() == Ok(true));
@@ -230,12 +243,12 @@ impl Step {
     }
 
     /// The state that follows `base` in its view, and the tier of space that it may use.
-    fn apply(&self, batch: &mut Batch, base: &State, full: bool) -> (State, layout::Tier) {
+    fn apply(&self, batch: &mut Batch, base: &State, retry: &Retry) -> (State, layout::Tier) {
         let unix_ms = self.node.host.unix_ms();
         // The calls are concurrent, so any order will do. This one lets other servers' puts be absorbed.
         batch.retain(|call| call.is_open());
         batch.sort_by_key(|call| call.needs != Needs::Nothing);
-        let mut update = Update::new(*self.geometry(), unix_ms, base.rank.seq, full);
+        let mut update = Update::new(*self.geometry(), unix_ms, base.rank.seq, retry.full);
         (update.entries, update.blobs) = (base.entries.clone(), self.blobs.take());
         batch.iter().for_each(|call| update.apply(call));
         self.blobs.replace(update.blobs);
@@ -244,10 +257,19 @@ impl Step {
         let put_subject = |call: &Rc<Call>| Some(call.keys[0].1) == subject && call.run.get() == Ok(true);
         let blind = batch.iter().take_while(|call| call.needs == Needs::Nothing).any(put_subject);
         let trail = if self.is_stale(&base.trail) { Trail::default() } else { base.trail.clone() };
+        // Plain puts are absorbed, so they need not keep out of each other's way.
+        let crowd = if blind { 0 } else { crowd::next(base.crowd, retry.races) };
         let rank = Rank { seq: base.rank.seq + 1, ..base.rank };
         // The author is new for each attempt, so that a writer in doubt cannot take one attempt for another.
         (
-            State { rank, author: self.node.host.random().max(1), blind, trail, entries: update.entries },
+            State {
+                rank,
+                author: self.node.host.random().max(1),
+                blind,
+                crowd,
+                trail,
+                entries: update.entries,
+            },
             update.tier,
         )
     }

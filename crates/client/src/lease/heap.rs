@@ -25,6 +25,19 @@ pub struct Demand {
     pub tier: Tier,
 }
 
+impl Demand {
+    /// Extents of mixed sizes do not pack tightly. At worst each takes as much as the largest, and best fit
+    /// leaves at most one hole half empty.
+    #[inline]
+    pub(crate) fn of(sizes: impl Iterator<Item = u32>, tier: Tier) -> Demand {
+        let (mut count, mut sum, mut largest) = (0, 0, 0);
+        for bytes in sizes.filter(|&bytes| bytes > 0).map(u64::from) {
+            (count, sum, largest) = (count + 1, sum + bytes, largest.max(bytes));
+        }
+        Demand { largest_bytes: largest as u32, total_bytes: (count * largest).min(2 * sum + largest), tier }
+    }
+}
+
 /// Space that later writes must leave for a copy that is yet to be made.
 pub struct Earmark(Rc<Lease>, u64);
 

@@ -1,0 +1,40 @@
+# One job for rejoin, rebuild, move, recovery and repair
+
+**Problem.** The first design had five procedures for a replica that must catch up, each with its own rules: carry
+the highest promise, change the view first if the newcomer is ahead, compare authors at equal ranks, hold a view
+change that hears all three after a power loss, and void the job if a boot id changed. Two reviews on paper had each
+found lost writes there. We looked for a design with fewer rules instead of more care.
+
+**Options.**
+
+1. *As designed.* Every bucket needs the headers of all three replicas, because promises and authors are only there.
+2. *Fence old views.* Put a generation in the view number, so that a rejoined replica never arbitrates an old view.
+   Ranks are then unique for ever, but a third of all buckets need a view change at their next write, and a view no
+   longer fits in a hint. Dropped on paper.
+3. *Level* (chosen). After grace, raise the target to the highest state of the sources, committed or not, and ignore
+   promises.
+
+**Why that is enough.** A promise binds only together with the view change that asked for it. After grace that step
+has ended: either it installed its view, and then a source has it, or it never will. And an uncommitted state that
+levelling commits is on a source that every later view change hears, or on the target itself.
+
+What is left is that an arbiter which lost its disk can give one rank to two states. No replica holds the first, so
+only its writer can be fooled, into thinking "my CAS won rank r, and r is committed". Each replica in the map says
+`since` which map it has forgotten nothing, and a writer in doubt trusts its own CAS only if that has not changed.
+
+**What else went.**
+
+- The epoch and the map that servers see are in the box's volatile memory. A restarted box is therefore closed until
+  a mender opens it, and nobody can act on an old disk's map, shelf or lease table.
+- A box with a bad stamp is formatted whole. An image copied from a running box is not even consistent with itself.
+- Whenever a box connects anew, the mender holds a new election and starts its jobs afresh. That replaces every "void
+  if anything changed" check. The price: a box that restarts every second or two starves long rebuilds.
+- The mender holds one lease slot on each box, so reading a label and writing it is atomic without any CAS protocol.
+- Arrays of slots have fixed places, with room for twice a box's share. A rebuild never needs a long run of free heap.
+
+**What it buys.** Levelling compares ranks, and those are in the hints. So a box that comes back with its own disk is
+checked by reading three arrays in bulk, and only buckets that changed while it was away cost a record read.
+
+**A wrong guess.** We first made the election one round: read the labels, write the new map. Holding the slot makes
+that atomic on each box, but not across them: a leader that loses one box between its read and its write can leave a
+stale map with a high term on the other. The term must be raised on a majority first.
