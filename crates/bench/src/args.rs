@@ -82,6 +82,9 @@ pub struct Args {
     /// Threads that the servers share [default: one each, up to half the cores]
     #[arg(long, value_parser = value_parser!(u16).range(1..), help_heading = LOAD)]
     pub threads: Option<u16>,
+    /// Leave the threads to the scheduler. By default each of its own pool's, and of the load, gets a core
+    #[arg(long, help_heading = LOAD)]
+    pub no_pin: bool,
     /// Each server's cache, such as 64M
     #[arg(long, value_name = "SIZE", value_parser = parse_size, help_heading = LOAD)]
     pub cache_bytes: Option<u64>,

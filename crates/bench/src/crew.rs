@@ -33,6 +33,8 @@ pub struct Setup {
     pub workload: Workload,
     pub part: Part,
     pub threads: usize,
+    /// Give each thread a core of its own, from the first on.
+    pub pin: bool,
     /// The most that a server has in flight in an open loop.
     pub in_flight: Option<usize>,
     /// The least time between two releases of arrivals.
@@ -149,7 +151,11 @@ impl Crew {
                 Err(error) => drop(ready.send(Err(error))),
             };
             let thread = std::thread::Builder::new().name(format!("load-{index}"));
-            crew.threads.push(thread.spawn(move || fabric::tcp::block_on(work()))?);
+            let core = crew.setup.pin.then_some(index as usize);
+            crew.threads.push(thread.spawn(move || {
+                core.into_iter().for_each(fabric::tcp::pin_thread);
+                fabric::tcp::block_on(work())
+            })?);
             crew.orders.push(order);
             connected.push(is_ready);
         }

@@ -95,7 +95,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
 fn prepare(args: &Args, workload: &Workload, report: &mut Report) -> Result<Session> {
     let cores = std::thread::available_parallelism().map_or(2, usize::from);
     let elsewhere = args.pool.is_some() || !args.redis.is_empty() || !args.etcd.is_empty();
-    let rig = if elsewhere { None } else { Some(Rig::start(&args.own, workload, cores)?) };
+    // Behind gateways the servers do little, and the gateways need the cores.
+    let threads = (cores / if args.own.gateways > 0 { 4 } else { 2 }).max(1);
+    let threads = args.threads.map_or(threads, usize::from);
+    let pin_from = (!args.no_pin && !elsewhere).then_some(threads.min(workload.servers));
+    let rig = if elsewhere { None } else { Some(Rig::start(&args.own, workload, cores, pin_from)?) };
     let pool_file = rig.as_ref().map(Rig::pool_file).or(args.pool.clone());
 
     let mut usage = Usage::default();
@@ -106,12 +110,11 @@ fn prepare(args: &Args, workload: &Workload, report: &mut Report) -> Result<Sess
         usage.watch(&node.role, node.pid);
     }
 
-    // Behind gateways the servers do little, and the gateways need the cores.
-    let threads = (cores / if args.own.gateways > 0 { 4 } else { 2 }).max(1);
     let setup = Setup {
         workload: workload.clone(),
         part: args.part.unwrap_or(Part::WHOLE),
-        threads: args.threads.map_or(threads, usize::from),
+        threads,
+        pin: rig.as_ref().is_some_and(|rig| rig.pinned),
         in_flight: args.in_flight.map(|count| count as usize),
         tick_ns: u64::from(args.tick_us) * 1000,
         inserted: Default::default(),

@@ -27,10 +27,16 @@ pub struct Rig {
     children: Vec<Child>,
     pub nodes: Vec<Node>,
     pub box_bytes: u64,
+    pub pinned: bool,
 }
 
 impl Rig {
-    pub fn start(options: &OwnPool, workload: &Workload, cores: usize) -> Result<Rig> {
+    pub fn start(
+        options: &OwnPool,
+        workload: &Workload,
+        cores: usize,
+        pin_from: Option<usize>,
+    ) -> Result<Rig> {
         let in_memory = options.dir.is_none() && Path::new(TMPFS).is_dir();
         let parent =
             options.dir.clone().unwrap_or(if in_memory { TMPFS.into() } else { std::env::temp_dir() });
@@ -52,7 +58,14 @@ impl Rig {
             let _ = janitor.wait();
             std::process::exit(130);
         })?;
-        let mut rig = Rig { dir: dir.keep(), janitor, children: Vec::new(), nodes: Vec::new(), box_bytes };
+        let mut rig = Rig {
+            dir: dir.keep(),
+            janitor,
+            children: Vec::new(),
+            nodes: Vec::new(),
+            box_bytes,
+            pinned: false,
+        };
 
         // Half of the cores go to the servers, wherever they run, and most of the rest to the boxes.
         let box_threads = options.box_threads.unwrap_or((cores * 3 / 8 / usize::from(options.boxes)).max(1));
@@ -68,6 +81,11 @@ impl Rig {
             format!("--gateway-threads={gateway_threads}"),
             format!("--keys={}", needs.keys as u64),
         ]);
+        // Only if every thread can have a core, with one left for meta and the mender.
+        let threads = box_threads * usize::from(options.boxes) + gateway_threads * options.gateways;
+        let pin_from = pin_from.filter(|first| first + threads < cores);
+        rig.pinned = pin_from.is_some();
+        up.args(pin_from.map(|first| format!("--pin-from={first}")));
         up.args(options.tls.then_some("--tls")).args(in_memory.then_some("--populate"));
         up.args(options.gateway_order.iter().flat_map(|order| ["--gateway-order", order]));
         // The nodes that die do so on purpose.

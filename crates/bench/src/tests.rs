@@ -174,7 +174,8 @@ impl Store for Memory {
 fn run_part(memory: &Memory, workload: &Workload, run: u64, part: Part) -> Vec<PhaseReport> {
     let (memory, checker) = (memory.clone(), Arc::new(Checker::new(workload, run, part)));
     let (workload, phases, inserted) = (workload.clone(), &workload.phases, Default::default());
-    let setup = Setup { workload, part, threads: 2, in_flight: Some(8), tick_ns: 50_000, inserted };
+    let setup =
+        Setup { workload, part, threads: 2, pin: false, in_flight: Some(8), tick_ns: 50_000, inserted };
     let crew = Crew::start(setup, async move |servers| {
         each(servers, async |server| Ok(Checked::new(memory.clone(), checker.clone(), server))).await
     });

@@ -47,6 +47,9 @@ pub struct Args {
     /// Threads that serve clients, each a compute server of its own
     #[arg(long, default_value = "1")]
     pub threads: NonZeroUsize,
+    /// Give each thread a core of its own, from this one on
+    #[arg(long, value_name = "CORE")]
+    pub pin_from: Option<usize>,
     /// A file with the password for AUTH. Without it, $PPOOL_PASSWORD is used if it is set
     #[arg(long, value_name = "FILE")]
     pub password_file: Option<PathBuf>,
@@ -158,6 +161,7 @@ fn start_workers(gateway: &Arc<Gateway>, pool: Arc<PoolFile>) -> anyhow::Result<
     let (report, reports) = std::sync::mpsc::sync_channel(threads);
     for thread in 0..threads {
         let (gateway, pool, report) = (gateway.clone(), pool.clone(), report.clone());
+        let core = gateway.args.pin_from.map(|first| first + thread);
         let work = async move || match Worker::connect(gateway, &pool, thread).await {
             Err(error) => drop(report.send(Err(error))),
             Ok(worker) => {
@@ -166,9 +170,10 @@ fn start_workers(gateway: &Arc<Gateway>, pool: Arc<PoolFile>) -> anyhow::Result<
                 worker.run(clients).await;
             }
         };
-        std::thread::Builder::new()
-            .name(format!("gateway-{thread}"))
-            .spawn(|| fabric::tcp::block_on(work()))?;
+        std::thread::Builder::new().name(format!("gateway-{thread}")).spawn(move || {
+            core.into_iter().for_each(fabric::tcp::pin_thread);
+            fabric::tcp::block_on(work())
+        })?;
     }
     let mut workers: Vec<_> = reports.iter().take(threads).collect::<Result<_, _>>()?;
     workers.sort_by_key(|&(thread, _)| thread);

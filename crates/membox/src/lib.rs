@@ -43,6 +43,8 @@ pub struct Config {
     pub populate: bool,
     /// Poll between requests that follow each other closely, while the machine has idle cores.
     pub busy_poll: bool,
+    /// Give each thread a core of its own, from this one on.
+    pub pin_from: Option<usize>,
 }
 
 impl Config {
@@ -56,6 +58,7 @@ impl Config {
             sparse: false,
             populate: false,
             busy_poll: true,
+            pin_from: None,
         }
     }
 }

@@ -87,7 +87,11 @@ impl Network {
                 spare: RefCell::default(),
                 vigil: Vigil::new(config.busy_poll),
             };
-            network.spawn(format!("box-{index}"), async move || Rc::new(worker).run(arrivals).await)?;
+            let core = config.pin_from.map(|first| first + index);
+            network.spawn(format!("box-{index}"), async move || {
+                core.into_iter().for_each(fabric::tcp::pin_thread);
+                Rc::new(worker).run(arrivals).await
+            })?;
         }
         network.spawn("box-accept".into(), async move || {
             tokio::select! {

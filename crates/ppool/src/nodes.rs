@@ -35,6 +35,9 @@ pub struct BoxArgs {
     /// Sleep between frames even while cores are idle, which saves CPU and adds latency
     #[arg(long)]
     no_busy_poll: bool,
+    /// Give each thread a core of its own, from this one on
+    #[arg(long, value_name = "CORE")]
+    pin_from: Option<usize>,
 }
 
 #[derive(clap::Args)]
@@ -90,6 +93,7 @@ pub fn run_box(args: BoxArgs) -> Result<()> {
         sparse: args.sparse,
         populate: args.populate,
         busy_poll: !args.no_busy_poll,
+        pin_from: args.pin_from,
         ..defaults
     })?;
     Err(running.wait().into())

@@ -325,7 +325,8 @@ impl Saboteur {
             _ => model,
         };
         // A box that stays away until it is rebuilt elsewhere has been lost too, even if it then returns.
-        let hasty = self.pool.recipe.mender.rebuild_after < self.pool.recipe.storm + self.pool.recipe.fault_length;
+        let hasty =
+            self.pool.recipe.mender.rebuild_after < self.pool.recipe.storm + self.pool.recipe.fault_length;
         if !self.claim_loss(model, true, false) || (hasty && self.pool.network.boxes.len() > 3) {
             self.beyond_repair.set(true);
         }

@@ -11,6 +11,7 @@ use std::task::Waker;
 use std::time::{Duration, SystemTime};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use self::handshake::Acceptor;
@@ -42,6 +43,18 @@ pub fn block_on<T>(future: impl Future<Output = T>) -> T {
         Timers::start().expect("cannot create a timer; raise the limit on open files");
         future.await
     })
+}
+
+/// Keeps this thread on the `nth` of the cores that it may use, if there are that many. A scheduler likes
+/// to run a thread where its waker runs, and so stacks servers and boxes on a few cores while others idle.
+pub fn pin_thread(nth: usize) {
+    let allowed = sched_getaffinity(None).unwrap_or_default();
+    if let Some(core) = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).nth(nth) {
+        let mut only = CpuSet::new();
+        only.set(core);
+        // Where the system does not permit it, the thread runs as before.
+        let _ = sched_setaffinity(None, &only);
+    }
 }
 
 /// This thread's host. Call it inside [`block_on`].

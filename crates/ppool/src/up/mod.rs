@@ -76,6 +76,9 @@ pub struct Args {
     /// Fault the regions in at the start rather than at first use
     #[arg(long)]
     populate: bool,
+    /// Give each thread of the boxes and gateways a core of its own, from this one on
+    #[arg(long, value_name = "CORE")]
+    pin_from: Option<usize>,
     /// Rebuild a box's replicas elsewhere once it has been away this long [default: 60]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     rebuild_after: Option<Duration>,

@@ -156,11 +156,19 @@ impl Planner<'_> {
     fn nodes(&mut self, state: &State) -> Result<Vec<Node>> {
         let args = self.args;
         let mut nodes = Vec::new();
+        let mut next_core = args.pin_from;
+        let mut give_threads = |node: &mut Node, threads: u16| {
+            node.flag("--threads", threads);
+            if let Some(core) = &mut next_core {
+                node.flag("--pin-from", *core);
+                *core += usize::from(threads);
+            }
+        };
         for index in 0..state.boxes {
             let (name, file) = (format!("box{index}"), self.directory.region(index));
             let mut node = self.node(Role::Box, "box", name, None)?;
             node.flag("--file", file.display()).flag("--size", state.box_size_bytes).listen();
-            node.flag("--threads", args.box_threads.unwrap_or_else(|| share_of_cores(2 * state.boxes)));
+            give_threads(&mut node, args.box_threads.unwrap_or_else(|| share_of_cores(2 * state.boxes)));
             node.argv.extend(args.populate.then(|| "--populate".into()));
             nodes.push(Node { file: Some(file), ..node });
         }
@@ -183,7 +191,10 @@ impl Planner<'_> {
             let mut node = self.node(Role::Gateway, "gateway", name, (args.port != 0).then_some(port))?;
             node.listen();
             node.serve_metrics(self.address(&format!("{}-metrics", node.name))?);
-            node.flag("--threads", args.gateway_threads.unwrap_or_else(|| share_of_cores(2 * args.gateways)));
+            give_threads(
+                &mut node,
+                args.gateway_threads.unwrap_or_else(|| share_of_cores(2 * args.gateways)),
+            );
             node.argv.extend(args.gateway_order.iter().flat_map(|order| ["--order".into(), order.clone()]));
             node.argv.extend(args.allow_flush.then(|| "--allow-flush".into()));
             nodes.push(node);
