@@ -152,6 +152,10 @@ impl Chaos<'_> {
         self.recover()?;
         self.run.window(&self.label, from_ns, Rule::Excuse { worker: Some(victim), refusal: None })?;
         if metas_down {
+            // Meta is back once it has taken over, and the next round starts with a shelf again.
+            let quarter = self.run.pool.box_bytes / 4;
+            let stocked = |status: &Status| status.boxes.iter().all(|entry| entry.shelf_bytes > quarter);
+            self.run.pool.status_when("meta has filled the shelves again", stocked)?;
             self.run.window(
                 &self.label,
                 from_ns,
