@@ -107,6 +107,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             )?;
         }
         None => {
+            pool::catch_interrupts();
             let settings = &args.settings;
             let seed = settings.seed.unwrap_or_else(|| rand::random::<u32>().into());
             let all = settings.scenarios.is_empty();

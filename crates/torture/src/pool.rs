@@ -7,6 +7,7 @@ use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -21,10 +22,24 @@ use crate::worker::PATIENCE;
 /// A region file starts with the box's own header, without which the box refuses to start.
 const REGION_HEADER_BYTES: u64 = 4096;
 
+static INTERRUPTED: AtomicBool = AtomicBool::new(false);
+
+/// Makes Ctrl-C and SIGTERM fail the next wait, so that the regions are removed and the record is judged.
+pub fn catch_interrupts() {
+    std::thread::spawn(|| {
+        fabric::tcp::block_on(async {
+            crate::worker::interrupted()?.await;
+            INTERRUPTED.store(true, Ordering::Relaxed);
+            anyhow::Ok(())
+        })
+    });
+}
+
 /// Waits for `attempt` to give something.
 pub fn until<T>(what: &str, mut attempt: impl FnMut() -> Result<Option<T>>) -> Result<T> {
     let (began, mut pause) = (Instant::now(), Duration::from_millis(2));
     loop {
+        ensure!(!INTERRUPTED.load(Ordering::Relaxed), "interrupted");
         if let Some(found) = attempt()? {
             return Ok(found);
         }

@@ -99,13 +99,11 @@ struct Worker<'a> {
 
 pub fn work(args: &Args) -> Result<()> {
     tcp::block_on(async {
-        let (mut interrupt, mut terminate) =
-            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let interrupted = interrupted()?;
         let worker = Worker::new(&args.identity)?;
         let stop = async {
             tokio::select! {
-                _ = interrupt.recv() => {}
-                _ = terminate.recv() => {}
+                () = interrupted => {}
                 () = sleep(Duration::from_secs(args.seconds.unwrap_or(u32::MAX.into()))) => {}
             }
             worker.stopping.set(true);
@@ -118,6 +116,17 @@ pub fn work(args: &Args) -> Result<()> {
         tokio::select! {
             ended = try_join_all((0..args.servers).map(client)) => ended.map(drop),
             never = stop => never,
+        }
+    })
+}
+
+/// Ends on Ctrl-C or SIGTERM, which are caught from now on.
+pub fn interrupted() -> Result<impl Future<Output = ()>> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
         }
     })
 }
