@@ -142,7 +142,12 @@ impl Chaos<'_> {
 
         let hurt_ns = now_ns();
         self.wait(300, 2000);
-        self.run.probe()?;
+        if metas_down {
+            self.run
+                .complete("--load cold --calls 400 --until-full", "a new server is served from the shelf")?;
+        } else {
+            self.run.probe()?;
+        }
         self.run.window(&self.label, hurt_ns, if metas_down { Rule::MetaDown } else { Rule::Serve })?;
         // Waking a worker that is awake does nothing.
         self.run.signal(&self.workers, Signal::CONT)?;
