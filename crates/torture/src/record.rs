@@ -193,7 +193,7 @@ pub struct Tally {
     pub writes: u64,
     pub refused: u64,
     pub unknown: u64,
-    /// Of those that were done.
+    /// Of those that were done, and had a deadline.
     pub slowest_ms: u64,
 }
 
@@ -207,7 +207,9 @@ impl Tally {
                 Outcome::NotDone(_) => &mut tally.refused,
                 Outcome::Unknown => &mut tally.unknown,
             } += 1;
-            if let (Outcome::Done(_), Some(at_ns)) = (&call.outcome, call.returned_ns) {
+            if let (Outcome::Done(_), Some(at_ns), Some(_)) =
+                (&call.outcome, call.returned_ns, call.deadline_ns)
+            {
                 tally.slowest_ms = tally.slowest_ms.max(at_ns.saturating_sub(call.called_ns) / 1_000_000);
             }
         }

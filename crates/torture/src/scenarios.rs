@@ -100,7 +100,7 @@ pub fn massacre(run: &mut Run, settings: &Settings) -> Result<()> {
     let record = run.record()?;
     let (crowds, audit) = (Tally::of(record.calls_of(&killed)), Tally::of(record.calls_of(&[auditor])));
     let figures = format!(
-        "{rounds} times {SERVERS} servers left {} puts half done; then every key was read and written ({audit}, \
+        "{rounds} times {SERVERS} servers left {} puts in flight; then every key was read and written ({audit}, \
          slowest {} ms); free space {} before, {} at worst, {} after {:.1?}",
         crowds.unknown,
         audit.slowest_ms,
