@@ -1,3 +1,5 @@
+mod planted;
+
 use std::io::Write;
 use std::ops::Range;
 use std::process::ExitCode;
@@ -6,7 +8,10 @@ use clap::Parser;
 
 /// Runs Passive Pool under simulated faults. A seed always gives the same run of the same code.
 #[derive(Parser)]
+#[command(args_conflicts_with_subcommands = true)]
 struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
     /// The seeds to run; the last is not included.
     #[arg(long, default_value = "0..1000", value_parser = parse_range)]
     seeds: Range<u64>,
@@ -21,13 +26,23 @@ struct Args {
     failures_max: usize,
 }
 
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Shows that the planted bugs are found. The source tree is left as it is.
+    Planted(planted::Args),
+}
+
 fn parse_range(text: &str) -> Result<Range<u64>, &'static str> {
     let range = text.split_once("..").and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?));
     range.filter(|range| !range.is_empty()).ok_or("give a range such as 0..10000")
 }
 
-fn main() -> std::io::Result<ExitCode> {
+fn main() -> anyhow::Result<ExitCode> {
     let (args, mut out) = (Args::parse(), std::io::BufWriter::new(std::io::stdout()));
+    match args.command {
+        Some(Command::Planted(args)) => return planted::run(args),
+        None => {}
+    }
     if let Some(seed) = args.trace {
         let verdict = ppool_sim::run_seed(seed, true);
         verdict.trace.iter().try_for_each(|line| writeln!(out, "{line}"))?;
