@@ -90,6 +90,13 @@ impl Anatomy<'_> {
         all.filter_map(move |(array, index)| Some((self.bucket(array, index)?, self.plan.slot(array, index))))
     }
 
+    /// The addresses at which this box has `bucket`. A move may leave it in two arrays for a while.
+    pub fn slots_of(self, bucket: Bucket) -> impl Iterator<Item = u64> {
+        let arrays =
+            (0..self.plan.geometry.arrays).filter(move |&it| self.bucket(it, bucket.index) == Some(bucket));
+        arrays.map(move |array| self.plan.slot(array, bucket.index))
+    }
+
     /// The header that the word `head` names, if both are sound.
     pub fn header(self, bucket: Bucket, head: u64) -> Option<Header> {
         let extent = match Head::from_word(head, &self.plan.geometry)? {

@@ -1,8 +1,8 @@
-//! Invariants of a box's bytes, checked before every verb that changes them.
+//! Invariants of the boxes' bytes, checked before every verb that changes them and at every answer.
 //!
 //! Checksums and the other two replicas would hide most of these slips from the history.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -10,13 +10,37 @@ use fabric::wire::Verb;
 use layout::{Bucket, Head, Header, Plan};
 
 use crate::anatomy::{Anatomy, Place, span};
-use crate::machine::{Access, Observer, World};
+use crate::machine::{Access, ModelBox, Observer, World};
+
+/// A version is the seq of the state that made it, and then this many bits.
+const VERSION_POSITION_BITS: u32 = 8;
 
 pub struct Auditor {
     pub world: Rc<World>,
     pub plan: Plan,
     /// Boxes that have had a bit flipped. Their bytes may be anything.
     pub damaged: RefCell<Vec<String>>,
+    /// A box has lost its disk, and that has not been made good yet.
+    pub one_lost: Cell<bool>,
+    pub boxes: Vec<Rc<ModelBox>>,
+}
+
+impl Auditor {
+    /// Whatever a caller is told would survive a power loss on all boxes at this moment, on two of them.
+    pub fn require_durable(&self, key: &[u8], version: u64) {
+        let ((bucket, _), seq) = (self.plan.geometry.locate(key), version >> VERSION_POSITION_BITS);
+        let keeps = |model: &&Rc<ModelBox>| {
+            let (anatomy, medium) = (Anatomy { model, plan: &self.plan }, model.medium.borrow());
+            let has = |head| anatomy.header(bucket, head).is_some_and(|header| header.state.rank.seq >= seq);
+            let mut slots = anatomy.slots_of(bucket);
+            slots.any(|slot| medium.earlier_words(slot).chain([medium.word(slot)]).all(has))
+        };
+        let copies = self.boxes.iter().filter(keeps).count();
+        if copies + usize::from(self.one_lost.get()) < 2 && self.damaged.borrow().is_empty() {
+            self.world
+                .fail(format!("a caller saw seq {seq} of {bucket:?}, which is durable on {copies} boxes"));
+        }
+    }
 }
 
 impl Observer for Auditor {

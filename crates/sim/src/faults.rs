@@ -25,6 +25,8 @@ pub enum Fault {
     Cut,
     /// A connection breaks, and its last requests may arrive much later.
     Reset,
+    /// A box stops in the middle of one frame, and goes on serving the other connections.
+    Stall,
     /// Somebody clears a slot of the lease table, which anybody may.
     Revoke,
     PauseBox,
@@ -46,13 +48,14 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Fault; 17] = {
+    pub const ALL: [Fault; 18] = {
         use Fault::*;
         [
             Crash,
             Pause,
             Cut,
             Reset,
+            Stall,
             Revoke,
             PauseBox,
             PowerLoss,
@@ -173,7 +176,8 @@ impl Saboteur {
                 pool.network
                     .reset(lag, |from, to| is(from, &node.process) && (everywhere || is(to, &target)));
             }
-            (Fault::Crash | Fault::Pause | Fault::Cut | Fault::Reset, None) => return,
+            (Fault::Stall, Some(node)) => pool.network.stall(node.process.clone(), self.until()),
+            (Fault::Crash | Fault::Pause | Fault::Cut | Fault::Reset | Fault::Stall, None) => return,
             (Fault::Revoke, _) => {
                 let slots = (0..model.greeting().lease_slots).filter(|_| dice.one_in(2));
                 slots.for_each(|slot| model.store(lease_address(slot), &[0; 8]));
@@ -246,7 +250,9 @@ impl Saboteur {
             map.find(&loss.model.address).is_some_and(is_back)
                 && map.partitions.iter().flatten().all(|replica| replica.status == Status::Active)
         };
-        self.loss.borrow_mut().take_if(made_good);
+        if self.loss.borrow_mut().take_if(made_good).is_some() {
+            self.pool.auditor.one_lost.set(false);
+        }
     }
 
     /// Makes `model` the box that has lost something, unless another is.
@@ -256,6 +262,7 @@ impl Saboteur {
             !self.beyond_repair.get() && loss.as_ref().is_none_or(|loss| Rc::ptr_eq(&loss.model, model));
         if allowed {
             let lasting = lasting || loss.as_ref().is_some_and(|loss| loss.lasting);
+            self.pool.auditor.one_lost.set(true);
             *loss = Some(Loss { model: model.clone(), lasting, alone });
         }
         allowed

@@ -11,10 +11,12 @@ mod machine;
 mod pool;
 mod recipe;
 mod run;
+mod scale;
 mod search;
 mod trace;
 mod trap;
 mod workload;
 
 pub use run::{Verdict, run_seed};
+pub use scale::scale;
 pub use search::{Findings, search};

@@ -30,6 +30,13 @@ struct Args {
 enum Command {
     /// Shows that the planted bugs are found. The source tree is left as it is.
     Planted(planted::Args),
+    /// Prints what a wide pool costs: leases, polling, idle segments, grace and reconnecting.
+    Scale {
+        #[arg(long, default_value_t = 1000)]
+        servers: usize,
+        #[arg(long, default_value_t = 96)]
+        boxes: usize,
+    },
 }
 
 fn parse_range(text: &str) -> Result<Range<u64>, &'static str> {
@@ -41,6 +48,10 @@ fn main() -> anyhow::Result<ExitCode> {
     let (args, mut out) = (Args::parse(), std::io::BufWriter::new(std::io::stdout()));
     match args.command {
         Some(Command::Planted(args)) => return planted::run(args),
+        Some(Command::Scale { servers, boxes }) => {
+            writeln!(out, "{}", ppool_sim::scale(servers, boxes).map_err(anyhow::Error::msg)?.join("\n"))?;
+            return Ok(ExitCode::SUCCESS);
+        }
         None => {}
     }
     if let Some(seed) = args.trace {

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use serde::Deserialize;
 
 #[derive(clap::Args)]
@@ -66,9 +66,15 @@ impl Edit {
         let ((offsets, text), (_, wanted)) = (visible(source), visible(&self.find));
         let starts: Vec<_> = (0..text.len()).filter(|&start| text[start..].starts_with(&wanted)).collect();
         let [start] = starts[..] else {
-            bail!("`{}` occurs {} times in {}; update planted/bugs.toml", self.find, starts.len(), self.file.display());
+            bail!(
+                "`{}` occurs {} times in {}; update planted/bugs.toml",
+                self.find,
+                starts.len(),
+                self.file.display()
+            );
         };
-        Ok([&source[..offsets[start]], &self.replace, &source[offsets[start + wanted.len() - 1] + 1..]].concat())
+        Ok([&source[..offsets[start]], &self.replace, &source[offsets[start + wanted.len() - 1] + 1..]]
+            .concat())
     }
 }
 
@@ -88,16 +94,18 @@ fn mirror(from: &Path, to: &Path) -> Result<()> {
 
 /// Builds the copy with `bug` in it, and says what found it, if anything did.
 fn hunt(bug: &Bug, args: &Args) -> Result<Option<String>> {
-    fs::create_dir_all(&args.directory)?;
-    for part in ["Cargo.toml", "Cargo.lock", "crates"] {
-        mirror(&root().join(part), &args.directory.join(part))?;
-    }
+    let mut originals = Vec::new();
     for edit in &bug.edit {
         let path = args.directory.join("crates").join(&edit.file);
-        fs::write(&path, edit.apply(&fs::read_to_string(&path)?)?)?;
+        let source = fs::read_to_string(&path)?;
+        fs::write(&path, edit.apply(&source)?)?;
+        originals.push((path, source));
     }
-    let mut cargo = Command::new(env!("CARGO"));
-    cargo.current_dir(&args.directory).env("CARGO_TARGET_DIR", "target").env("CARGO_PROFILE_DEV_DEBUG", "false");
+    let mut cargo = Command::new("cargo");
+    cargo
+        .current_dir(&args.directory)
+        .env("CARGO_TARGET_DIR", "target")
+        .env("CARGO_PROFILE_DEV_DEBUG", "false");
     let threads = args.threads.map(|threads| threads.to_string());
     cargo.envs(threads.iter().map(|threads| ("CARGO_BUILD_JOBS", threads)));
     let sign = if let Some(scenario) = &bug.scenario {
@@ -105,12 +113,19 @@ fn hunt(bug: &Bug, args: &Args) -> Result<Option<String>> {
         "... FAILED"
     } else {
         cargo.args(["run", "--package", "ppool-sim", "--", "--failures-max", "1"]);
-        cargo.arg(format!("--seeds=0..{}", args.seeds)).args(threads.map(|threads| format!("--threads={threads}")));
+        cargo
+            .arg(format!("--seeds=0..{}", args.seeds))
+            .args(threads.map(|threads| format!("--threads={threads}")));
         " failed: "
     };
     let output = cargo.output()?;
-    let found = String::from_utf8_lossy(&output.stdout).lines().find(|line| line.contains(sign)).map(String::from);
-    ensure!(found.is_some() || output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    originals.into_iter().rev().try_for_each(|(path, source)| fs::write(path, source))?;
+    let found =
+        String::from_utf8_lossy(&output.stdout).lines().find(|line| line.contains(sign)).map(String::from);
+    if found.is_none() && !output.status.success() {
+        eprintln!("{}", String::from_utf8_lossy(&output.stderr));
+        bail!("it did not build or run");
+    }
     Ok(found)
 }
 
@@ -120,12 +135,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
         bail!("planted/bugs.toml has no bug called {name}");
     }
     bugs.retain(|bug| args.names.is_empty() || args.names.contains(&bug.name));
+    fs::create_dir_all(&args.directory)?;
+    for part in ["Cargo.toml", "Cargo.lock", "crates"] {
+        mirror(&root().join(part), &args.directory.join(part))?;
+    }
     for bug in &bugs {
         let line = match &bug.unfound {
             Some(reason) if args.names.is_empty() => format!("not tried: {reason}"),
-            _ => hunt(bug, &args).with_context(|| format!("cannot plant {}", bug.name))?.unwrap_or_else(|| {
+            _ => hunt(bug, &args).and_then(|found| found.context(bug.rule.clone())).unwrap_or_else(|error| {
                 missed += 1;
-                format!("MISSED: {}", bug.rule)
+                format!("MISSED: {error}")
             }),
         };
         println!("{:<32} {line:.120}", bug.name);

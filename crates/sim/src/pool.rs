@@ -78,10 +78,12 @@ impl Pool {
         if world.is_traced() {
             network.add_observer(Rc::new(Tracer { world: world.clone(), plan }));
         }
+        let ((damaged, one_lost), boxes) = (Default::default(), network.boxes.clone());
+        let auditor = Rc::new(Auditor { world: world.clone(), plan, damaged, one_lost, boxes });
         Rc::new(Pool {
             catalog: SharedCatalog::new(world.clone()),
-            workload: Workload::new(world.clone(), recipe.mix.clone(), recipe.client.timeout),
-            auditor: Rc::new(Auditor { world: world.clone(), plan, damaged: RefCell::default() }),
+            workload: Workload::new(auditor.clone(), recipe.mix.clone(), recipe.client.timeout),
+            auditor,
             nodes: RefCell::default(),
             counts: RefCell::default(),
             calling: Cell::new(false),

@@ -59,7 +59,11 @@ fn draw_mix(dice: &Dice, geometry: &Geometry) -> Mix {
         keys: if overfull { 3 * buckets } else { dice.pick(&[1, 1, 2, 3, 5, buckets, 3 * buckets]) },
         keys_per_tag: dice.pick(&[1, 1, 2, 3]),
         hot_one_in: dice.pick(&[0, 0, 2]),
-        value_bytes_max: if overfull { 16 * part_bytes } else { dice.pick(&[16, 100, part_bytes, 3 * part_bytes]) },
+        value_bytes_max: if overfull {
+            16 * part_bytes
+        } else {
+            dice.pick(&[16, 100, part_bytes, 3 * part_bytes])
+        },
         expiring_one_in: dice.pick(&[0, 0, 2, 6]),
         abandoned_one_in: dice.pick(&[0, 0, 0, 10]),
         rest: ms(dice.pick(&[4, 40, 150])),

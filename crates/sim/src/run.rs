@@ -32,9 +32,8 @@ pub fn run_seed(seed: u64, traced: bool) -> Verdict {
     run(Pool::new(world, recipe), storm_and_calm)
 }
 
-/// Runs a script on a new pool, under the auditor's eye, and then judges the history.
+/// Runs a script on a new pool, and then judges the history.
 pub fn run(pool: Rc<Pool>, script: impl AsyncFnOnce(Rc<Pool>) -> Result<(), String> + 'static) -> Verdict {
-    pool.network.add_observer(pool.auditor.clone());
     let (world, scripted) = (pool.world.clone(), pool.clone());
     let ran = catch_unwind(AssertUnwindSafe(|| world.run(async move { script(scripted).await }).flatten()));
     let ran = ran.unwrap_or_else(|panic| {
@@ -55,6 +54,7 @@ fn judge(pool: &Pool, finished: bool) -> Result<(), String> {
     let options = history::Options {
         server_skew_ns: (pool.recipe.wall_skew_ms as u64 + 1) * 1_000_000,
         done_min: 0,
+        search_steps: 50_000_000,
         ..Default::default()
     };
     let report = history::check(&history, &options);
@@ -80,6 +80,7 @@ fn judge(pool: &Pool, finished: bool) -> Result<(), String> {
 }
 
 async fn storm_and_calm(pool: Rc<Pool>) -> Result<(), String> {
+    pool.network.add_observer(pool.auditor.clone());
     pool.init().await?;
     pool.network.set_weather(pool.recipe.weather);
     pool.calling.set(true);

@@ -8,9 +8,12 @@ use bytes::Bytes;
 use client::{Error, Increment, Server, Update, Version};
 use history::{Change, Condition, History, Item, Key, Outcome, Refusal, Reply, Request, Value};
 
+use crate::audit::Auditor;
 use crate::machine::{Clock, Dice, Process, World};
 
-/// An abandoned write may take effect at any later time, and each such widens the checker's search.
+/// A write of unknown outcome may take effect at any later time, and unless it is a plain put, each doubles
+/// the checker's search. So a key that has this many, open calls included, gets only gets and plain puts.
+const UNSETTLED_MAX: usize = 8;
 const ABANDONED_MAX: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,10 +48,12 @@ pub struct Mix {
 
 pub struct Workload {
     world: Rc<World>,
+    auditor: Rc<Auditor>,
     pub mix: Mix,
     pub history: RefCell<History>,
     /// The last version that anybody saw of each key.
     versions: Vec<Cell<u64>>,
+    unsettled: Vec<Cell<usize>>,
     tokens: Cell<u64>,
     abandoned: Cell<usize>,
     timeout: Duration,
@@ -63,10 +68,20 @@ pub struct Caller {
 }
 
 impl Workload {
-    pub fn new(world: Rc<World>, mix: Mix, timeout: Duration) -> Workload {
-        let versions = vec![Cell::new(0); mix.keys];
+    pub fn new(auditor: Rc<Auditor>, mix: Mix, timeout: Duration) -> Workload {
+        let (versions, unsettled) = (vec![Cell::new(0); mix.keys], vec![Cell::new(0); mix.keys]);
         let (history, tokens, abandoned) = Default::default();
-        Workload { world, mix, history, versions, tokens, abandoned, timeout }
+        Workload {
+            world: auditor.world.clone(),
+            auditor,
+            mix,
+            history,
+            versions,
+            unsettled,
+            tokens,
+            abandoned,
+            timeout,
+        }
     }
 
     pub fn name(&self, key: Key) -> Bytes {
@@ -94,7 +109,25 @@ impl Workload {
         &self.world.dice
     }
 
-    pub fn draw(&self) -> Request {
+    /// Keys that share a tag are judged together, so they share a count.
+    fn unsettled(&self, request: &Request) -> Option<&Cell<usize>> {
+        let key = request
+            .keys()
+            .next()
+            .filter(|_| !request.is_read() && !matches!(request, Request::Put { .. }))?;
+        self.unsettled.get(key as usize / self.mix.keys_per_tag)
+    }
+
+    fn draw(&self) -> Request {
+        loop {
+            let request = self.draw_any();
+            if self.unsettled(&request).is_none_or(|count| count.get() < UNSETTLED_MAX) {
+                return request;
+            }
+        }
+    }
+
+    fn draw_any(&self) -> Request {
         let (dice, mix) = (self.dice(), &self.mix);
         let key = dice.below(if dice.one_in(mix.hot_one_in) { mix.keys.min(2) } else { mix.keys }) as Key;
         let soon_ms = || Clock::TRUE.unix_ms(self.world.now()) + dice.below(100) as u64;
@@ -117,9 +150,9 @@ impl Workload {
                 let key = if dice.one_in(4) { key } else { mix.keys as Key - 1 };
                 Request::Increment {
                     key,
-                    by: dice.within(1..=9) as i64,
+                    by: dice.pick(&[1, 1, 100]),
                     min: 0,
-                    max: dice.pick(&[20, 1 << 40]),
+                    max: dice.pick(&[500, 1 << 40, 1 << 40]),
                 }
             }
             Operation::Expire => Request::Expire { key, expires_at_ms: (!dice.one_in(3)).then(soon_ms) },
@@ -158,6 +191,7 @@ impl Workload {
         let (called_ns, deadline_ns) = (stamp_ns(world.now()), stamp_ns(deadline));
         let index = self.history.borrow_mut().begin(caller.id, request.clone(), called_ns, Some(deadline_ns));
         world.note(format_args!("{name} calls #{index} {request:?}"));
+        let unsettled = self.unsettled(&request).inspect(|count| count.update(|count| count + 1));
         let outcome = match self.perform(&caller.server, request).await {
             Ok(reply) => Outcome::Done(reply),
             Err(Error::Unknown) => Outcome::Unknown,
@@ -169,6 +203,9 @@ impl Workload {
         };
         world.note(format_args!("{name} ends #{index} {outcome:?}"));
         world.absorb(index as u64);
+        if let Some(count) = unsettled.filter(|_| outcome != Outcome::Unknown) {
+            count.update(|count| count - 1);
+        }
         self.history.borrow_mut().end(index, outcome.clone(), stamp_ns(world.now()));
         outcome
     }
@@ -178,9 +215,15 @@ impl Workload {
         value.encode(key, self.dice().below(limit + 1)).into()
     }
 
+    fn saw(&self, key: Key, version: u64) -> u64 {
+        self.auditor.require_durable(&self.name(key), version);
+        self.versions[key as usize].set(version);
+        version
+    }
+
     fn decode(&self, key: Key, item: Option<client::Item>) -> Option<Item> {
         let client::Item { value, version: Version(version), expires_at_ms } = item?;
-        self.versions[key as usize].set(version);
+        self.saw(key, version);
         Some(Item { value: Value::decode(key, &value), version: Some(version), expires_at_ms })
     }
 
@@ -204,7 +247,8 @@ impl Workload {
                     expires_at_ms,
                     translate(condition),
                 );
-                put.await?.map_or(Reply::Declined, |Version(version)| Reply::AppliedAt(version))
+                put.await?
+                    .map_or(Reply::Declined, |Version(version)| Reply::AppliedAt(self.saw(key, version)))
             }
             Request::Delete { key, condition: Condition::Present } => {
                 applied(server.delete(self.name(key)).await?)

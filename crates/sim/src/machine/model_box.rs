@@ -123,7 +123,7 @@ impl ModelBox {
             self.admit(pass, &verb)?;
             reply.resize(reply_start + verb.reply_bytes(), 0);
             for piece in pieces(network, &verb).into_iter().flatten() {
-                network.dawdle().await;
+                network.dawdle(sender).await;
                 self.admit(pass, &verb)?;
                 if matches!(verb, Verb::Cas { .. }) {
                     self.settle(&mut owed, |flush| flush.of_write);
@@ -142,7 +142,7 @@ impl ModelBox {
             }
         }
         if !owed.is_empty() {
-            network.dawdle().await;
+            network.dawdle(sender).await;
             self.settle(&mut owed, |_| true);
         }
         wire::seal(&mut reply);

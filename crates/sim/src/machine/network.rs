@@ -77,10 +77,12 @@ pub struct Network {
     pub boxes: Vec<Rc<ModelBox>>,
     weather: Cell<Weather>,
     cuts: RefCell<Vec<Cut>>,
+    stall: RefCell<Option<(Rc<Process>, Time)>>,
     connections: RefCell<Vec<Weak<Connection>>>,
     observers: RefCell<Vec<Rc<dyn Observer>>>,
     pub frames: Cell<u64>,
     pub refused_frames: Cell<u64>,
+    pub reply_bytes: Cell<u64>,
 }
 
 impl Pipe {
@@ -144,9 +146,20 @@ impl Drop for End {
 
 impl Network {
     pub fn new(world: Rc<World>, boxes: Vec<Rc<ModelBox>>) -> Rc<Network> {
-        let (cuts, connections, observers, frames, refused_frames) = Default::default();
+        let (cuts, stall, connections, observers, frames, refused_frames, reply_bytes) = Default::default();
         let weather = Cell::new(Weather::CALM);
-        Rc::new(Network { world, boxes, weather, cuts, connections, observers, frames, refused_frames })
+        Rc::new(Network {
+            world,
+            boxes,
+            weather,
+            cuts,
+            stall,
+            connections,
+            observers,
+            frames,
+            refused_frames,
+            reply_bytes,
+        })
     }
 
     pub fn host(self: &Rc<Self>, process: &Rc<Process>) -> Rc<dyn Host> {
@@ -169,6 +182,11 @@ impl Network {
         let mut cuts = self.cuts.borrow_mut();
         cuts.retain(|cut| cut.until > self.world.now());
         cuts.push(Cut { from, to, until });
+    }
+
+    /// The next of `sender`'s frames that a box works on stops where it is, which may be halfway.
+    pub fn stall(&self, sender: Rc<Process>, until: Time) {
+        self.stall.replace(Some((sender, until)));
     }
 
     /// Breaks the connections that `chosen` accepts, given the node and the box. Requests on their way may
@@ -206,9 +224,12 @@ impl Network {
     }
 
     /// What a box may do between any two steps of a connection.
-    pub(super) async fn dawdle(&self) {
+    pub(super) async fn dawdle(&self, sender: &Rc<Process>) {
         let (dice, weather) = (&self.world.dice, self.weather());
-        if dice.one_in(weather.yield_one_in) {
+        let stall = self.stall.borrow_mut().take_if(|(stalled, _)| Rc::ptr_eq(stalled, sender));
+        if let Some((_, until)) = stall {
+            self.world.sleep(until.saturating_sub(self.world.now())).await;
+        } else if dice.one_in(weather.yield_one_in) {
             let stalls = dice.one_in(weather.stall_one_in);
             self.world
                 .sleep(if stalls { dice.any_scale(weather.lag) } else { dice.up_to(weather.delay / 2) })
@@ -262,7 +283,10 @@ async fn answer(end: End, target: Rc<ModelBox>) {
     while let Some(frame) = requests.receive(network).await {
         network.frames.update(|frames| frames + 1);
         match target.serve(network, &requests.from, &frame).await {
-            Ok(reply) => replies.send(network, Some(reply)),
+            Ok(reply) => {
+                network.reply_bytes.update(|bytes| bytes + reply.len() as u64);
+                replies.send(network, Some(reply));
+            }
             Err(reason) => {
                 let (sender, address) = (&requests.from.name, &target.address);
                 network.world.note(format_args!("{sender} is refused by {address}: {reason}"));

@@ -1,0 +1,28 @@
+use ppool_sim::{run_seed, scale, search};
+
+#[test]
+fn random_faults_break_no_promise_and_reach_the_rare_paths() {
+    let findings = search(0..300, std::thread::available_parallelism().map_or(2, usize::from), 1);
+    assert_eq!(findings.failures, [], "see why with `cargo run --release -p ppool-sim -- --trace SEED`");
+    let never: Vec<_> =
+        findings.counts.iter().filter(|&(what, &times)| times == 0 && what != "bytes compacted").collect();
+    assert!(never.is_empty(), "the search has gone blunt: {never:?}");
+    assert!(findings.seeds_with["reads done"].min(findings.seeds_with["writes done"]) > 280);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..8 {
+        let (first, second) = (run_seed(seed, true), run_seed(seed, true));
+        assert!(first.trace.len() > 100 && first.trace == second.trace, "seed {seed}");
+        // Tracing changes nothing, and neither does the thread.
+        let untraced = std::thread::spawn(move || run_seed(seed, false).digest).join().unwrap();
+        assert_eq!(first.digest, untraced, "seed {seed}");
+        assert_ne!(first.digest, run_seed(seed + 1, false).digest);
+    }
+}
+
+#[test]
+fn a_wide_pool_reconnects_rejoins_and_frees_what_the_dead_held() {
+    scale(30, 8).unwrap();
+}
