@@ -5,6 +5,7 @@
 //! Keys that share a `{tag}` change together, so a row's seats share one, and so do a buyer's balance
 //! and deposit. Nothing is atomic across tags. The purchase is therefore a chain of steps, each
 //! safe to repeat when its outcome is unknown.
+#![allow(clippy::disallowed_methods, reason = "an application may use any clock")]
 
 use std::time::{Duration, SystemTime};
 

@@ -80,7 +80,7 @@ impl Figures {
 
         network.reset(Duration::ZERO, |node, _| node.name.starts_with("server"));
         let reconnected = async {
-            world.sleep(ms(100)).await;
+            world.sleep(ms(1)).await;
             self.all_leased().await
         };
         self.measure("every connection breaks, and is made again", reconnected).await?;

@@ -1,5 +1,7 @@
 //! Runs a blocking [`Store`] on a thread of its own, so that a slow disk or etcd never stalls the mender.
 
+#![allow(clippy::disallowed_methods, reason = "the simulator has a catalog of its own")]
+
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
