@@ -81,7 +81,9 @@ impl Retry {
             }
         };
         let now = node.host.now();
-        let pause = pause.min(self.deadline.saturating_sub(now) / 2);
+        // Halving what is left leaves time for another attempt, but would never reach the deadline.
+        let left = self.deadline.saturating_sub(now);
+        let pause = pause.min((left / 2).max(node.config.tick)).min(left);
         if now >= self.deadline || node.closed.get() || self.is_hopeless(now) {
             return Err(if short_of_space && now >= self.deadline { Error::Full } else { self.cause });
         }
