@@ -3,11 +3,12 @@
 //! Checksums and the other two replicas would hide most of these slips from the history.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use fabric::wire::Verb;
-use layout::{Bucket, Head, Header, Plan};
+use layout::{Bucket, Head, Header, Label, Map, Notice, Plan, Scratch};
 
 use crate::anatomy::{Anatomy, Place, span};
 use crate::machine::{Access, ModelBox, Observer, World};
@@ -23,9 +24,35 @@ pub struct Auditor {
     /// A box has lost its disk, and that has not been made good yet.
     pub one_lost: Cell<bool>,
     pub boxes: Vec<Rc<ModelBox>>,
+    /// Every map that servers have been shown, by version.
+    pub shown: RefCell<BTreeMap<u32, Map>>,
 }
 
 impl Auditor {
+    /// A map that is shown is on a majority of labels, and no other map has its version.
+    fn is_agreed(&self, target: &ModelBox, notice: Notice) -> Result<(), String> {
+        let scratch = Scratch::of(target.greeting());
+        if Notice::from_word(target.word(scratch.notice)).map_version >= notice.map_version {
+            return Ok(());
+        }
+        let map = target.peek(scratch.map(notice.copy), scratch.map_room_bytes as usize, layout::unseal);
+        let map: Map = map.ok_or("shows a torn map")?;
+        let holds = |model: &&Rc<ModelBox>| {
+            let (region_bytes, copy) =
+                (model.greeting().region_bytes, Label::copy_named(model.word(Label::POINTER)));
+            let (address, room) =
+                (Label::address(region_bytes, copy == Ok(true)), Label::room_bytes(region_bytes));
+            let label: Option<Label> = model.peek(address, room as usize, layout::unseal);
+            label.is_some_and(|label| label.map.version >= map.version)
+        };
+        let labels = self.boxes.iter().filter(holds).count() + usize::from(self.one_lost.get());
+        if labels <= map.members().count() / 2 && self.damaged.borrow().is_empty() {
+            return Err(format!("shows map {}, which no majority holds", map.version));
+        }
+        let same = *self.shown.borrow_mut().entry(map.version).or_insert_with(|| map.clone()) == map;
+        same.then_some(()).ok_or_else(|| format!("shows a second map of version {}", map.version))
+    }
+
     /// Whatever a caller is told would survive a power loss on all boxes at this moment, on two of them.
     pub fn require_durable(&self, key: &[u8], version: u64) {
         let ((bucket, _), seq) = (self.plan.geometry.locate(key), version >> VERSION_POSITION_BITS);
@@ -68,6 +95,7 @@ impl Observer for Auditor {
                 // The mender zeroes a head to take it out of the vote.
                 anatomy.bucket(array, index).filter(|_| by_server || new != 0).map_or(Ok(()), check)
             }
+            (Verb::Cas { new, .. }, Place::Notice) => self.is_agreed(target, Notice::from_word(new)),
             _ => Ok(()),
         };
         if let Err(breach) = verdict {

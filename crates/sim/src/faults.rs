@@ -274,6 +274,10 @@ impl Saboteur {
             self.pool.count("disks replaced", 1);
             self.cut_power(model);
             model.medium.replace(Medium::new(image));
+            // Only then does a write that the disk has lost hang on the third box.
+            if !alone && self.dice().one_in(2) {
+                self.cut_power(&self.dice().pick(&self.pool.network.boxes));
+            }
         }
     }
 

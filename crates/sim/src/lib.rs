@@ -12,6 +12,8 @@ mod pool;
 mod recipe;
 mod run;
 mod scale;
+#[cfg(test)]
+mod scenarios;
 mod search;
 mod trace;
 mod trap;

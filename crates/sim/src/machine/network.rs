@@ -334,7 +334,7 @@ struct Node {
 
 impl Host for Node {
     fn now(&self) -> Time {
-        self.process.clock.reading(self.network.world.now())
+        self.network.world.read_clock(&self.process)
     }
 
     fn unix_ms(&self) -> u64 {

@@ -15,7 +15,7 @@ use fabric::{LocalFuture, Time};
 
 use super::Dice;
 
-/// More polls than this at one instant are a loop that never waits.
+/// More polls than this at one instant, or readings of the clock in one poll, are a loop that never waits.
 const POLLS_PER_INSTANT_MAX: u64 = 2_000_000;
 
 /// How a process's clocks differ from the true time.
@@ -134,6 +134,7 @@ pub struct World {
     failure: RefCell<Option<String>>,
     trace: Option<RefCell<Vec<String>>>,
     digest: Cell<u64>,
+    readings: Cell<u64>,
 }
 
 impl World {
@@ -150,11 +151,19 @@ impl World {
             failure: RefCell::default(),
             trace: traced.then(RefCell::default),
             digest: Cell::default(),
+            readings: Cell::default(),
         })
     }
 
     pub fn now(&self) -> Time {
         self.now.get()
+    }
+
+    /// Time stands still during a poll, so only a panic gets out of a loop that watches the clock.
+    pub fn read_clock(&self, process: &Process) -> Time {
+        self.readings.update(|readings| readings + 1);
+        assert!(self.readings.get() < POLLS_PER_INSTANT_MAX, "{} spins without yielding", process.name);
+        process.clock.reading(self.now())
     }
 
     pub fn spawn(&self, process: &Rc<Process>, future: LocalFuture<()>) {
@@ -271,6 +280,7 @@ impl World {
         if polls > POLLS_PER_INSTANT_MAX {
             self.fail(format!("{} spins without waiting", task.process.name));
         }
+        self.readings.set(0);
         let resumes_at = task.process.paused_until();
         if resumes_at > self.now() {
             if std::mem::replace(&mut task.parked_until, resumes_at) != resumes_at {
@@ -285,6 +295,7 @@ impl World {
 
     /// Drops every task. They refer to the world, so without this neither would be freed.
     pub fn end(&self) {
+        self.readings.set(0);
         let tasks = self.tasks.replace(Slab::new().into_inner()).places;
         tasks.iter().flatten().for_each(|task| task.process.alive.set(false));
         drop(tasks);

@@ -1,0 +1,96 @@
+//! Scripts for what takes too many coincidences for the random search. Each runs on a few random pools.
+
+use std::rc::Rc;
+
+use history::{Condition, Key, Outcome, Refusal, Request};
+
+use crate::machine::{Medium, World};
+use crate::pool::{Pool, Role};
+use crate::recipe::{Recipe, ms};
+use crate::run::{recovers, run};
+use crate::workload::Caller;
+
+const KEYS: Key = 6;
+
+/// Runs `script` on three boxes with one server.
+fn play(script: impl AsyncFnOnce(&Rc<Pool>, Caller) -> Result<(), String> + Clone + 'static) {
+    for seed in 0..6 {
+        let (world, script) = (World::new(seed, false), script.clone());
+        let mut recipe =
+            Recipe { boxes: 3, spares: 0, menders: 1, drift: false, ..Recipe::draw(&world.dice) };
+        (recipe.mix.keys, recipe.mix.keys_per_tag, recipe.mix.value_bytes_max) = (KEYS as usize, 2, 16);
+        (recipe.client.timeout, recipe.mender.wait_for_third) = (ms(600), None);
+        let verdict = run(Pool::new(world, recipe), async move |pool| {
+            pool.network.add_observer(pool.auditor.clone());
+            pool.init().await?;
+            let server = pool.start(Role::Server);
+            pool.world.sleep(ms(200)).await;
+            script(&pool, server.caller().ok_or("the server has not connected")?).await
+        });
+        assert_eq!(verdict.failure, None, "seed {seed}");
+    }
+}
+
+async fn put(pool: &Pool, caller: &Caller, key: Key) -> Outcome {
+    pool.workload
+        .call(caller, Request::Put { key, value: pool.workload.fresh_value(), expires_at_ms: None })
+        .await
+}
+
+fn kill_all(pool: &Pool, role: Role) {
+    pool.with_role(role).iter().for_each(|node| pool.kill(node));
+}
+
+#[test]
+fn a_full_pool_still_deletes() {
+    play(async |pool, caller| {
+        kill_all(pool, Role::Meta);
+        for key in (0..KEYS).cycle().take(100_000) {
+            if put(pool, &caller, key).await == Outcome::NotDone(Refusal::Full) {
+                break;
+            }
+        }
+        // Each has a neighbour, so what is left of its bucket needs a new record.
+        for key in (0..KEYS).step_by(2) {
+            let outcome =
+                pool.workload.call(&caller, Request::Delete { key, condition: Condition::Present }).await;
+            matches!(outcome, Outcome::Done(_))
+                .then_some(())
+                .ok_or(format!("a delete ended as {outcome:?}"))?;
+        }
+        recovers(pool).await
+    });
+}
+
+/// Only the box that is away has the last writes: one missed them, and one has an old disk with a good stamp.
+#[test]
+fn recovery_can_wait_for_the_third_box() {
+    play(async |pool, caller| {
+        let (world, [old, away, lagging]) = (&pool.world, &pool.network.boxes[..]) else { unreachable!() };
+        kill_all(pool, Role::Mender);
+        world.sleep(ms(20)).await;
+        let image = old.medium.borrow().image();
+        lagging.lose_power(world);
+        for key in 0..KEYS {
+            assert!(matches!(put(pool, &caller, key).await, Outcome::Done(_)));
+        }
+        [old, away].iter().for_each(|model| model.lose_power(world));
+        old.medium.replace(Medium::new(image));
+        pool.auditor.one_lost.set(true);
+        [old, lagging].iter().for_each(|model| model.boot(world));
+        pool.start(Role::Mender);
+        let keep_reading = async |key| {
+            let end = world.now() + ms(2000);
+            while world.now() < end {
+                pool.workload.call(&caller, Request::Get { key }).await;
+                world.sleep(ms(1)).await;
+            }
+        };
+        let comes_back = async {
+            world.sleep(ms(1000)).await;
+            away.boot(world);
+        };
+        futures::join!(futures::future::join_all((0..KEYS).map(keep_reading)), comes_back);
+        recovers(pool).await
+    });
+}
