@@ -2,10 +2,11 @@
 //! the cache saves a round trip and can never make an answer stale.
 
 use std::cell::{Cell, RefCell};
+use std::hash::BuildHasher;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
-use layout::{Bucket, Entry, Fingerprint, Rank, Slot};
+use layout::{Bucket, Entry, Fingerprint, Rank, Slot, View};
 use quick_cache::Weighter;
 use quick_cache::unsync::DefaultLifecycle;
 
@@ -45,18 +46,58 @@ type Entries = quick_cache::unsync::Cache<Bucket, Cached, BySize, FixedState>;
 
 pub struct Cache {
     entries: RefCell<Entries>,
-    /// Out of 256: how often this server's last write of a bucket was still the latest at its next.
+    /// A digest of the last state seen of each bucket, by hash. A state is cached only when it is met for
+    /// the second time: most are met once, and caching those cost more than all the hits saved.
+    met: Box<[Cell<u16>]>,
+    /// The views of buckets on which a get has run into the arbiter's uncommitted state.
+    views: [Cell<(Bucket, View)>; 32],
+    /// Out of 256: how often a write has lately found its bucket as this server last saw it.
     undisturbed: Cell<u32>,
 }
 
 impl Cache {
     pub fn new(bytes: usize) -> Cache {
-        let entries = Entries::with(bytes as u64, BySize, FixedState::default(), DefaultLifecycle::default());
-        Cache { entries: RefCell::new(entries), undisturbed: Cell::new(256) }
+        let entries = Entries::with(
+            (bytes - bytes / 256) as u64,
+            BySize,
+            FixedState::default(),
+            DefaultLifecycle::default(),
+        );
+        Cache {
+            entries: RefCell::new(entries),
+            met: vec![Cell::new(0); (bytes / 512).max(1)].into(),
+            views: Default::default(),
+            undisturbed: Cell::new(256),
+        }
+    }
+
+    #[inline]
+    fn digest(&self, Key { bucket, rank, .. }: Key) -> (&Cell<u16>, u16) {
+        let hash = FixedState::default().hash_one(bucket);
+        (
+            &self.met[((u64::from(hash as u32) * self.met.len() as u64) >> 32) as usize],
+            ((hash >> 48) ^ rank.seq) as u16,
+        )
+    }
+
+    #[inline]
+    pub fn has_met(&self, key: Key) -> bool {
+        let (last, digest) = self.digest(key);
+        last.get() == digest
+    }
+
+    /// Notes that a state was met. Returns whether it had been met before, and so is worth remembering.
+    #[inline]
+    pub fn meet(&self, key: Key) -> bool {
+        let (last, digest) = self.digest(key);
+        last.replace(digest) == digest
     }
 
     #[inline]
     pub fn value(&self, key: Key, fingerprint: Fingerprint) -> Option<(Entry, Bytes)> {
+        if !self.has_met(key) {
+            return None;
+        }
         let entries = self.entries.borrow();
         let cached =
             entries.get(&key.bucket).filter(|it| it.key == key && it.entry.fingerprint == fingerprint)?;
@@ -73,6 +114,17 @@ impl Cache {
         let entries = self.entries.borrow();
         let cached = entries.peek(&bucket)?;
         cached.own.filter(|own| own.era == era).map(|own| (cached.key.rank, own.slot))
+    }
+
+    /// A guess, so that a get can ask the followers.
+    #[inline]
+    pub fn view(&self, bucket: Bucket) -> View {
+        let (known, view) = self.views[bucket.index as usize % self.views.len()].get();
+        if known == bucket { view } else { View::default() }
+    }
+
+    pub fn note_view(&self, bucket: Bucket, view: View) {
+        self.views[bucket.index as usize % self.views.len()].set((bucket, view));
     }
 
     /// Whether swapping without looking first has lately been likely to win.

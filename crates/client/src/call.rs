@@ -16,7 +16,9 @@ use crate::{Error, Update};
 pub enum Needs {
     /// A plain put of one key. Only these are absorbed.
     Nothing,
+    /// The call replaces or deletes its key, or leaves it alone.
     Versions,
+    Entries,
     Values,
 }
 
@@ -38,6 +40,8 @@ pub struct Call {
     pub sent: Cell<bool>,
     /// What the call is waiting for, as the error that it ends with if its time runs out.
     pub obstacle: Cell<Error>,
+    /// Another server is waiting for this call.
+    pub relayed: Cell<bool>,
     outcome: Cell<Option<Result<(), Error>>>,
     waker: Cell<Option<Waker>>,
 }
@@ -54,6 +58,7 @@ impl Call {
             run: Cell::new(Ok(false)),
             sent: Cell::new(false),
             obstacle: Cell::new(Error::Unavailable),
+            relayed: Cell::new(false),
             outcome: Cell::new(None),
             waker: Cell::new(None),
         }

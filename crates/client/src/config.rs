@@ -26,6 +26,8 @@ pub struct Config {
     pub release_after: Duration,
     /// How long the trace of a view change is kept for writers in doubt.
     pub trail_lifetime: Duration,
+    /// Servers combine their increments of a counter once they must back off for this many round trips.
+    pub relay_from_round_trips: u32,
 }
 
 impl Default for Config {
@@ -43,6 +45,7 @@ impl Default for Config {
             space_patience: Duration::from_millis(1200),
             release_after: Duration::from_secs(3),
             trail_lifetime: Duration::from_secs(5),
+            relay_from_round_trips: 24,
         }
     }
 }
@@ -76,6 +79,8 @@ counters! {
     lost_races,
     /// Puts that a concurrent put of the same key stood in for.
     absorbed,
+    /// Increments that went through a combiner.
+    relayed,
     view_changes,
     /// Steps whose fate had to be looked up afterwards.
     doubts,

@@ -15,9 +15,11 @@ mod handle;
 pub mod lease;
 mod node;
 mod pulse;
+mod relay;
 mod scan;
 mod server;
 mod signal;
+mod submit;
 mod update;
 
 pub use config::{Config, Stats};

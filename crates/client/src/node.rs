@@ -55,6 +55,9 @@ pub struct Node {
     pub rouse: Signal,
     /// A slow round trip to a healthy box.
     pub round_trip: Cell<Duration>,
+    /// Batches of other servers' increments that this one has claimed. It claims no more once it is closing.
+    pub serving: Cell<usize>,
+    pub closing: Cell<bool>,
     pub closed: Cell<bool>,
     stats: RefCell<Stats>,
 }
@@ -84,6 +87,8 @@ impl Node {
             busy: Cell::new(false),
             rouse: Signal::default(),
             round_trip: Cell::default(),
+            serving: Cell::new(0),
+            closing: Cell::new(false),
             closed: Cell::new(false),
             stats: RefCell::default(),
             host,

@@ -1,6 +1,5 @@
 //! The calls that an application makes.
 
-use std::cell::Cell;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
@@ -8,13 +7,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use fabric::{ConnectError, Host, Time};
 use futures::StreamExt;
-use layout::{Bucket, Map, Rank, Version, tag};
+use layout::{Bucket, Map, Order, Rank, Version, tag};
 
 use crate::bucket::{self, Fault, Retry, Step};
-use crate::call::{Call, Change, Keys, Needs};
+use crate::call::{Call, Keys, Needs};
 use crate::lease::{Lease, Reach, board};
 use crate::node::Node;
-use crate::{Config, Error, Stats, Update};
+use crate::submit::{check_key, returning};
+use crate::{Config, Error, Stats, Update, relay};
 
 pub const KEY_BYTES_MAX: usize = 1024;
 pub const VALUE_BYTES_MAX: usize = 1 << 20;
@@ -97,6 +97,11 @@ impl Server {
 
     /// Gives back the leases and the space held under them, which otherwise takes a sweep. Ends all clones.
     pub async fn close(&self) {
+        self.node.closing.set(true);
+        let deadline = self.deadline();
+        while self.node.serving.get() > 0 && self.node.host.now() < deadline {
+            self.node.host.sleep(self.node.config.tick).await;
+        }
         let era = self.node.era();
         // Copies that go on behind their acknowledgements get a moment to finish.
         self.node.host.sleep(self.node.round_trip.get() * 2 + self.node.config.tick).await;
@@ -153,7 +158,7 @@ impl Server {
         }
         let keys = [key.clone()];
         let change = Box::new(move |update: &mut Update| update.put(&key, value.clone(), expires_at_ms));
-        self.submit(keys, Needs::Nothing, self.deadline(), change).await
+        self.node.submit(self.node.call(keys, Needs::Nothing, self.deadline(), change)?).await
     }
 
     /// The new version, or `None` if the condition did not hold.
@@ -191,23 +196,22 @@ impl Server {
         by: i64,
         bounds: RangeInclusive<i64>,
     ) -> Result<Increment, Error> {
-        self.run([key.clone()], Needs::Values, self.deadline(), move |update| {
-            let item = update.get(&key);
-            let Some(current) = item.as_ref().map_or(Some(0), |item| parse_number(&item.value)) else {
-                return Increment::NotANumber;
-            };
-            let Some(sum) = current.checked_add(by).filter(|sum| bounds.contains(sum)) else {
-                return Increment::OutOfBounds(current);
-            };
-            update.put(&key, sum.to_string().into(), item.and_then(|item| item.expires_at_ms));
-            Increment::Done(sum)
-        })
-        .await
+        let (node, deadline, (bucket, fingerprint)) =
+            (&self.node, self.deadline(), self.node.geometry.locate(&key));
+        let deadline_ms = self.unix_ms() + self.timeout.as_millis() as u64;
+        let order =
+            Order { bucket, fingerprint, by, least: *bounds.start(), most: *bounds.end(), deadline_ms };
+        if node.hot.relays(bucket, node.pulse_at.get())
+            && let Some(outcome) = Box::pin(relay::increment(node, &key, order, deadline)).await
+        {
+            return outcome;
+        }
+        node.increment(key, order, deadline, false).await
     }
 
     /// Sets or clears a key's deadline. Returns whether the key was present.
     pub async fn expire(&self, key: Bytes, expires_at_ms: Option<u64>) -> Result<bool, Error> {
-        self.run([key.clone()], Needs::Versions, self.deadline(), move |update| {
+        self.run([key.clone()], Needs::Entries, self.deadline(), move |update| {
             update.expire(&key, expires_at_ms)
         })
         .await
@@ -235,41 +239,10 @@ impl Server {
         keys: impl IntoIterator<Item = Bytes>,
         needs: Needs,
         deadline: Time,
-        mut change: impl FnMut(&mut Update) -> T + 'static,
+        change: impl FnMut(&mut Update) -> T + 'static,
     ) -> Result<T, Error> {
-        let result = Rc::new(Cell::new(None));
-        let last_run = result.clone();
-        self.submit(keys, needs, deadline, Box::new(move |update| last_run.set(Some(change(update)))))
-            .await?;
-        Ok(result.take().expect("a call that is done has run"))
-    }
-
-    async fn submit(
-        &self,
-        keys: impl IntoIterator<Item = Bytes>,
-        needs: Needs,
-        deadline: Time,
-        change: Change,
-    ) -> Result<(), Error> {
-        let (mut bucket, mut named) = (None, Keys::new());
-        for key in keys {
-            check_key(&key)?;
-            let (located, fingerprint) = self.node.geometry.locate(&key);
-            bucket = Some(located);
-            named.push((key, fingerprint));
-        }
-        self.node.stats().writes += 1;
-        self.enqueue(bucket.expect("a call has a key"), Call::new(named, needs, change, deadline)).await
-    }
-
-    async fn enqueue(&self, bucket: Bucket, call: Call) -> Result<(), Error> {
-        if self.node.closed.get() {
-            return Err(Error::Unavailable);
-        }
-        let (_admission, call) = (self.node.admit()?, Rc::new(call));
-        self.node.calls.borrow_mut().push(call.clone());
-        self.node.lanes.submit(&self.node, bucket, call.clone());
-        call.outcome().await
+        let (change, result) = returning(change);
+        self.node.submit(self.node.call(keys, needs, deadline, change)?).await.map(result)
     }
 
     pub fn stats(&self) -> Stats {
@@ -321,26 +294,13 @@ impl Server {
 
     /// Commits a state of `bucket` that is at least `goal`, changing the view if that takes it.
     pub async fn settle(&self, bucket: Bucket, goal: Rank) -> Result<(), Error> {
-        let mut call = Call::new(Keys::new(), Needs::Versions, Box::new(|_| ()), self.deadline());
+        let mut call = Call::new(Keys::new(), Needs::Entries, Box::new(|_| ()), self.deadline());
         call.goal = goal;
-        self.enqueue(bucket, call).await
+        self.node.submit((bucket, Rc::new(call))).await
     }
 
     /// Deletes those of `keys`, which are in one bucket, that are past their deadline.
     pub async fn reap(&self, keys: Vec<Bytes>) -> Result<(), Error> {
-        self.submit(keys, Needs::Versions, self.deadline(), Box::new(|_| ())).await
+        self.run(keys, Needs::Entries, self.deadline(), |_| ()).await
     }
-}
-
-fn check_key(key: &[u8]) -> Result<(), Error> {
-    if key.len() > KEY_BYTES_MAX {
-        Err(Error::Invalid("the key is longer than 1 KiB; hash it first"))
-    } else {
-        Ok(())
-    }
-}
-
-/// Only the text that the number would be written as, so no sign `+`, spaces or leading zeros.
-fn parse_number(text: &[u8]) -> Option<i64> {
-    str::from_utf8(text).ok()?.parse().ok().filter(|number: &i64| number.to_string().as_bytes() == text)
 }

@@ -7,9 +7,7 @@ use smallvec::SmallVec;
 use crate::call::{Call, Keys, Needs};
 use crate::{Error, Item, TAG_KEYS_MAX, VALUE_BYTES_MAX};
 
-/// A version is a step's seq and a call's position in that step, so no two writes share one.
-const POSITION_BITS: u32 = 8;
-pub(crate) const CALLS_PER_STEP_MAX: usize = (1 << POSITION_BITS) - 1;
+pub(crate) const CALLS_PER_STEP_MAX: usize = Version::POSITIONS as usize - 1;
 
 pub(crate) const VALUE_TOO_LARGE: Error =
     Error::Invalid("the value is larger than 1 MiB; split it over several keys");
@@ -46,7 +44,7 @@ pub(crate) fn assemble<'a>(blobs: &[(Entry, Blob)], parts: impl Iterator<Item = 
 
 impl Update {
     pub(crate) fn new(geometry: Geometry, unix_ms: u64, base_seq: u64, full: bool) -> Update {
-        let version = Version((base_seq + 1) << POSITION_BITS);
+        let version = Version::first_of(base_seq + 1);
         Update {
             geometry,
             unix_ms,

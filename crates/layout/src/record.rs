@@ -35,6 +35,15 @@ pub struct Rank {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Version(pub u64);
 
+impl Version {
+    /// A version is a step's seq and a call's position in that step, so no two writes share one.
+    pub const POSITIONS: u64 = 256;
+
+    pub fn first_of(seq: u64) -> Version {
+        Version(seq * Version::POSITIONS)
+    }
+}
+
 /// Who made a state. Zero if that is no longer known.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Mark {
@@ -49,8 +58,17 @@ pub struct Trail {
     pub made_at_s: u32,
 }
 
+/// Advice from one writer of a bucket to the next. It is never needed for a right answer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Crowd {
+    /// How long losers should back off. Below 64.
+    pub level: u8,
+    /// A server is combining the others' increments.
+    pub relayed: bool,
+}
+
 /// One part of one key's value.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Entry {
     pub fingerprint: Fingerprint,
     pub version: Version,
@@ -78,8 +96,7 @@ pub struct State {
     pub author: u64,
     /// See [`Summary::blind`](crate::Summary::blind).
     pub blind: bool,
-    /// How crowded its writers have found the bucket, below 128. It tells losers how long to back off.
-    pub crowd: u8,
+    pub crowd: Crowd,
     pub trail: Trail,
     /// The key written last comes first. The parts of a value are together and in order.
     pub entries: SmallVec<[Entry; 2]>,
@@ -174,7 +191,7 @@ impl Header {
         out.put_u64_le(state.author);
         out.put_u16_le(state.entries.len() as u16);
         out.put_u8(state.trail.marks.len() as u8);
-        out.put_u8(state.crowd << 1 | u8::from(state.blind));
+        out.put_u8(state.crowd.level << 2 | u8::from(state.crowd.relayed) << 1 | u8::from(state.blind));
         out.put_u32_le(state.trail.made_at_s);
         for mark in &state.trail.marks {
             [mark.rank.view.0.into(), mark.rank.seq, mark.author]
@@ -200,7 +217,7 @@ impl Header {
         let author = fixed.get_u64_le();
         let (entries, marks) = (usize::from(fixed.get_u16_le()), usize::from(fixed.get_u8()));
         let (flags, made_at_s) = (fixed.get_u8(), fixed.get_u32_le());
-        let (crowd, blind) = (flags >> 1, flags & 1 == 1);
+        let (crowd, blind) = (Crowd { level: flags >> 2, relayed: flags & 2 != 0 }, flags & 1 != 0);
         if entries > geometry.entries_max() {
             return Parsed::Damaged;
         }

@@ -1,12 +1,12 @@
 //! A box's scratch space. It is zero after a boot, so a restarted box is closed until a mender opens it.
 //!
-//! The first quarter is the lease table, the second holds the notice and the mailboxes, and the other two
+//! The first quarter is the lease table, the second holds the notice, the mailboxes and the relay, and the other two
 //! hold the map that servers are shown, in turn.
 
 use fabric::Greeting;
 use fabric::wire::SCRATCH;
 
-use crate::bits;
+use crate::{Fingerprint, Order, Receipt, bits};
 
 /// Whoever holds this lease slot is the box's meta.
 pub const META_SLOT: u32 = 0;
@@ -53,6 +53,9 @@ pub struct Scratch {
     pub damage: u64,
     /// An operator's sealed request to the mender.
     pub request: u64,
+    roles: u64,
+    posts: u64,
+    letters: u64,
     maps: u64,
     pub map_room_bytes: u64,
 }
@@ -70,9 +73,29 @@ impl Scratch {
             sweep_wanted: notice + 72,
             damage: notice + 128,
             request: notice + 512,
+            roles: notice + 256,
+            posts: notice + 1024,
+            letters: notice + 1024 + u64::from(greeting.lease_slots) * 8,
             maps: notice + quarter,
             map_room_bytes: quarter,
         }
+    }
+
+    /// The word that a counter's combiner holds.
+    pub fn role(&self, fingerprint: Fingerprint) -> u64 {
+        self.roles + (fingerprint.0 >> 59) * 8
+    }
+
+    pub fn post(&self, slot: u32) -> u64 {
+        self.posts + u64::from(slot) * 8
+    }
+
+    pub fn order(&self, slot: u32) -> u64 {
+        self.letters + u64::from(slot) * (Order::BYTES + Receipt::BYTES) as u64
+    }
+
+    pub fn receipt(&self, slot: u32) -> u64 {
+        self.order(slot) + Order::BYTES as u64
     }
 
     pub fn map(&self, copy: bool) -> u64 {

@@ -3,13 +3,13 @@
 //! ```text
 //! head, folded    1 | view 8 | seq 20 | check 35                        an empty bucket needs no record
 //! head, pointer   0 | address / 8: 39 | size class 8 | external | expires | check 14
-//! hint            view 16 | seq 44 | flags 4,   subject 64,   checksum of the bucket, the head and the hint
+//! hint            view 16 | seq 43 | flags 5,   subject 64,   checksum of the bucket, the head and the hint
 //! ```
 //!
 //! A hint is believed only if its checksum matches the head beside it. Head words repeat when space is
 //! reused, so a swap never publishes a head that the hint it found would vouch for.
 
-use crate::{Bucket, Fingerprint, Geometry, Header, Rank, View, bits, checksum_words};
+use crate::{Bucket, Fingerprint, Geometry, Header, Rank, Version, View, bits, checksum_words};
 
 pub const SLOT_BYTES: usize = 32;
 pub(crate) const ADDRESS_LIMIT: u64 = 8 << 39;
@@ -105,6 +105,8 @@ pub struct Summary {
     /// This state's step began, as far as the subject goes, with a plain put.
     pub blind: bool,
     pub has_trail: bool,
+    /// The subject has the first version of this state's step, and no deadline.
+    pub plain: bool,
 }
 
 impl Summary {
@@ -116,6 +118,9 @@ impl Summary {
             promised: header.promised,
             subject,
             neighbours: state.entries.iter().any(|entry| Some(entry.fingerprint) != subject),
+            plain: state.entries.first().is_some_and(|it| {
+                it.version == Version::first_of(state.rank.seq) && it.expires_at_ms.is_none()
+            }),
             blind: state.blind,
             has_trail: !state.trail.marks.is_empty(),
         }
@@ -153,13 +158,14 @@ impl Slot {
     /// The hint for `head`, unless the summary is one of the rare ones that do not fit.
     pub fn hint_for(geometry: &Geometry, bucket: Bucket, head: u64, summary: &Summary) -> Option<[u64; 3]> {
         let Rank { view, seq } = summary.rank;
-        if summary.promised != view || view.0 >= 1 << 16 || seq >= 1 << 44 {
+        if summary.promised != view || view.0 >= 1 << 16 || seq >= 1 << 43 {
             return None;
         }
-        let flags = [summary.subject.is_some(), summary.neighbours, summary.blind, summary.has_trail];
+        let flags =
+            [summary.plain, summary.subject.is_some(), summary.neighbours, summary.blind, summary.has_trail];
         let flags = flags.into_iter().fold(0, |flags, flag| flags << 1 | u64::from(flag));
         let (fields, subject) =
-            (u64::from(view.0) << 48 | seq << 4 | flags, summary.subject.unwrap_or_default().0);
+            (u64::from(view.0) << 48 | seq << 5 | flags, summary.subject.unwrap_or_default().0);
         Some([fields, subject, checksum_words(geometry.seed, [bucket.to_word(), head, fields, subject])])
     }
 
@@ -174,12 +180,13 @@ impl Slot {
         let view = View(bits(fields, 48, 16) as u32);
         (sum == checksum_words(geometry.seed, [bucket.to_word(), self.head, fields, subject])).then(|| {
             Summary {
-                rank: Rank { view, seq: bits(fields, 4, 44) },
+                rank: Rank { view, seq: bits(fields, 5, 43) },
                 promised: view,
                 subject: (bits(fields, 3, 1) == 1).then_some(Fingerprint(subject)),
                 neighbours: bits(fields, 2, 1) == 1,
                 blind: bits(fields, 1, 1) == 1,
                 has_trail: bits(fields, 0, 1) == 1,
+                plain: bits(fields, 4, 1) == 1,
             }
         })
     }

@@ -22,7 +22,7 @@ const BUCKETS_IN_FLIGHT_MAX: usize = 64;
 pub enum Unreadable {
     /// The target has its own memory of the bucket.
     Skip,
-    /// The replica that the target replaces is intact, so repair first.
+    /// The replica that the target replaces may still be needed for the repair.
     GiveUp,
     /// The lost replica may have had the only other copy: the target must not say "absent".
     MarkDamaged,
@@ -40,6 +40,7 @@ pub struct Levelling {
 }
 
 /// The slots of `count` buckets from `first` on, on each replica that `seat` leaves the step with.
+/// Buckets that have never been written are left out.
 pub async fn read_slots(
     server: &Server,
     first: Bucket,
@@ -59,7 +60,9 @@ pub async fn read_slots(
             arrays.iter().map(|array| array[offset as usize]).collect(),
         )
     };
-    Ok((0..count).map(row).collect())
+    let initial = Slot::initial(&server.map().geometry).head;
+    let used = |&offset: &u32| arrays.iter().any(|array| array[offset as usize].head != initial);
+    Ok((0..count).filter(used).map(row).collect())
 }
 
 /// Takes a replica out of one bucket's agreement, if its head is still the one that the step saw.

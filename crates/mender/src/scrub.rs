@@ -6,7 +6,7 @@ use std::time::Duration;
 use client::bucket::{Fault, Step, quorum};
 use client::{Error, Server};
 use futures::{StreamExt, stream};
-use layout::{Bucket, Entry, Geometry, Head, Rank, Slot, Status, Tier};
+use layout::{Bucket, Entry, Geometry, Head, Rank, SLOT_BYTES, Slot, Status, Tier};
 
 use crate::compact::Victims;
 use crate::level::{hear_all, read_slots};
@@ -79,7 +79,7 @@ impl Reign<'_> {
         loop {
             let (rows, next) = read_run(&self.server, cursor.get()).await;
             let mut rows = rows.unwrap_or_default();
-            let slot_bytes: usize = rows.iter().map(|(_, slots)| size_of_val(&slots[..])).sum();
+            let slot_bytes = 3 * SLOT_BYTES * SLOTS_PER_READ.min(geometry.buckets_per_partition) as usize;
             let map = self.council.map();
             rows.retain(|row| {
                 row.1.len() >= 2 && deserves_visit(&geometry, row, depth, victims.may_concern(&map, row))

@@ -195,7 +195,10 @@ impl Reign<'_> {
                 &mut replicas[position],
                 Replica { box_id: to, array: array as u32, status: Status::Blank, since: 0 },
             );
-            let unreadable = if self.is_present(&old) { Unreadable::GiveUp } else { Unreadable::MarkDamaged };
+            // A box that is merely away may yet bring back what a damaged bucket needs. Draining it says that it will not.
+            let written_off = old.status == Status::Blank
+                || (!self.is_present(&old) && map.member(old.box_id).is_some_and(|it| it.draining));
+            let unreadable = if written_off { Unreadable::MarkDamaged } else { Unreadable::GiveUp };
             let tier = if old.box_id == to { Tier::Delete } else { Tier::Put };
             let job = Levelling { unreadable, tier, ..self.levelling(partition, replicas, Some(position)) };
             // The bulk is copied while the old replica still votes.

@@ -216,7 +216,9 @@ impl Shared {
                 if rested >= rest {
                     break;
                 }
-                host.sleep(self.config.poll_every + Duration::from_micros(plan.segments.into())).await;
+                let calm = if taken < left / 8 && !low { 4 } else { 1 };
+                host.sleep((self.config.poll_every + Duration::from_micros(plan.segments.into())) * calm)
+                    .await;
             }
         }
     }

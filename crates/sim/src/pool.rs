@@ -200,6 +200,7 @@ impl Pool {
                 vec![
                     ("view changes", stats.view_changes),
                     ("absorbed puts", stats.absorbed),
+                    ("increments relayed", stats.relayed),
                     ("lost races", stats.lost_races),
                     ("writes in doubt", stats.doubts),
                     ("cache hits", stats.cache_hits),

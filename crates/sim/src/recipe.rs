@@ -95,6 +95,7 @@ impl Recipe {
             space_patience: ms(dice.pick(&[30, 150])),
             release_after: ms(dice.pick(&[20, 200])),
             trail_lifetime: ms(dice.pick(&[0, 5000])),
+            relay_from_round_trips: dice.pick(&[0, 0, 24]),
         };
         let meta = meta::Config {
             poll_every: ms(dice.pick(&[8, 20])),
@@ -131,7 +132,7 @@ impl Recipe {
                 0
             },
             region_bytes: (28 << 10) + segments * u64::from(geometry.segment_bytes + 136),
-            scratch_bytes: 8 << 10,
+            scratch_bytes: 16 << 10,
             // With the fewest, dead servers' leases must be revoked before new ones can be had.
             lease_slots: servers as u32 + dice.pick(&[6, 12]),
             geometry,

@@ -8,27 +8,31 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use fabric::Time;
-use layout::Bucket;
+use layout::{Bucket, Crowd};
 
-const CROWD_MAX: u32 = 56;
+use crate::node::Node;
+
+const LEVEL_MAX: u32 = 56;
 const HOT_BUCKETS_MAX: usize = 16;
+const RELAY_MEMORY: Duration = Duration::from_millis(500);
 
-/// The crowd of the state that a writer makes after losing this many races.
-pub fn next(crowd: u8, races: u32) -> u8 {
-    (u32::from(crowd) + races.min(6)).saturating_sub(1).min(CROWD_MAX) as u8
+/// The level of the state that a writer makes after losing this many races.
+pub fn next_level(crowd: Crowd, races: u32) -> u8 {
+    (u32::from(crowd.level) + races.min(6)).saturating_sub(1).min(LEVEL_MAX) as u8
 }
 
-/// Attempts are spread over this long. It doubles with every fourth step of the crowd.
-pub fn window(crowd: u8) -> Duration {
-    let crowd = u32::from(crowd).min(CROWD_MAX);
-    Duration::from_micros((u64::from(4 + crowd % 4) << (crowd / 4)) * 4 - 16)
+/// Attempts are spread over this long. It doubles with every fourth level.
+pub fn window(crowd: Crowd) -> Duration {
+    let level = u32::from(crowd.level).min(LEVEL_MAX);
+    Duration::from_micros((u64::from(4 + level % 4) << (level / 4)) * 4 - 16)
 }
 
+#[derive(Default)]
 struct Hot {
     bucket: Bucket,
     losses: u64,
-    crowd: u8,
-    seen_at: Time,
+    courteous_until: Time,
+    relay_until: Time,
 }
 
 /// The buckets on which this server has lost most races.
@@ -36,32 +40,44 @@ struct Hot {
 pub struct HotBuckets(RefCell<Vec<Hot>>);
 
 impl HotBuckets {
-    pub fn note_loss(&self, bucket: Bucket, crowd: u8, now: Time) {
+    /// Notes the crowd that a step met. Its increments go through a [relay](crate::relay) from now on if the
+    /// crowd is large, unless the server has enough calls of its own to fold: it was not `alone`.
+    pub fn note(&self, node: &Node, bucket: Bucket, crowd: Crowd, lost: bool, alone: bool) {
+        let (now, large) = (node.host.now(), node.round_trip.get() * node.config.relay_from_round_trips);
         let mut all = self.0.borrow_mut();
-        let hot = |losses| Hot { bucket, losses, crowd, seen_at: now };
-        if let Some(known) = all.iter_mut().find(|known| known.bucket == bucket) {
-            *known = hot(known.losses + 1);
-        } else if all.len() < HOT_BUCKETS_MAX {
-            all.push(hot(1));
-        } else if let Some(coldest) = all.iter_mut().min_by_key(|known| known.losses) {
-            *coldest = hot(coldest.losses + 1);
+        if all.len() < HOT_BUCKETS_MAX && all.iter().all(|hot| hot.bucket != bucket) {
+            all.push(Hot { bucket, ..Hot::default() });
+        }
+        let hot = all.iter_mut().min_by_key(|hot| (hot.bucket != bucket, hot.losses)).expect("there is one");
+        if hot.bucket != bucket {
+            *hot = Hot { bucket, losses: hot.losses, ..Hot::default() };
+        }
+        hot.losses += u64::from(lost);
+        hot.courteous_until = now + window(crowd);
+        if alone && (crowd.relayed || window(crowd) > large) {
+            hot.relay_until = now + RELAY_MEMORY;
         }
     }
 
-    pub fn note_win(&self, bucket: Bucket, crowd: u8, now: Time) {
-        if let Some(known) = self.0.borrow_mut().iter_mut().find(|known| known.bucket == bucket) {
-            (known.crowd, known.seen_at) = (crowd, now);
-        }
+    fn with<T>(&self, bucket: Bucket, look: impl FnOnce(&mut Hot) -> T) -> Option<T> {
+        self.0.borrow_mut().iter_mut().find(|hot| hot.bucket == bucket).map(look)
     }
 
     /// The window for a first attempt: a server that has just had its turn waits like the others.
     pub fn courtesy(&self, bucket: Bucket, now: impl FnOnce() -> Time) -> Option<Duration> {
-        let all = self.0.borrow();
-        let known = all.iter().find(|known| known.bucket == bucket && known.crowd > 0)?;
-        window(known.crowd).checked_sub(now() - known.seen_at)
+        self.with(bucket, |hot| hot.courteous_until)?.checked_sub(now())
+    }
+
+    pub fn relays(&self, bucket: Bucket, now: Time) -> bool {
+        self.with(bucket, |hot| hot.relay_until > now).unwrap_or(false)
+    }
+
+    /// Goes on relaying, or stops.
+    pub fn relay(&self, bucket: Bucket, worthwhile: bool, now: Time) {
+        self.with(bucket, |hot| hot.relay_until = if worthwhile { now + RELAY_MEMORY } else { now });
     }
 
     pub fn losses(&self) -> Vec<(u64, u64)> {
-        self.0.borrow().iter().map(|known| (known.bucket.to_word(), known.losses)).collect()
+        self.0.borrow().iter().map(|hot| (hot.bucket.to_word(), hot.losses)).collect()
     }
 }

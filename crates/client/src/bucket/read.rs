@@ -33,8 +33,11 @@ impl Step {
     async fn get(&self, key: &[u8], fingerprint: Fingerprint) -> Result<Option<Option<Item>>, Fault> {
         self.hear_quorum(2).await?;
         let (holder, top) = self.top().ok_or(Fault::Silent)?;
-        if !self.is_committed(top.rank) && !Box::pin(self.await_commit(top.rank)).await {
-            return Ok(None);
+        if !self.is_committed(top.rank) {
+            self.node.cache.note_view(self.bucket, top.rank.view);
+            if !Box::pin(self.await_commit(top.rank)).await {
+                return Ok(None);
+            }
         }
         if !top.may_hold(fingerprint) {
             return Ok(Some(None));
@@ -58,7 +61,9 @@ impl Step {
                         assemble(&self.blobs.borrow(), parts.iter())
                     }
                 };
-                self.node.cache.remember(self.cache_key(top.rank), (entry, value.clone()), None);
+                if self.node.cache.meet(self.cache_key(top.rank)) {
+                    self.node.cache.remember(self.cache_key(top.rank), (entry, value.clone()), None);
+                }
                 (entry, value)
             }
         };

@@ -22,6 +22,9 @@ pub struct Retry {
     /// A box has no room for new values.
     pub(super) full: bool,
     pub(super) races: u32,
+    /// The step is for a single call, and for other servers' calls.
+    pub(super) alone: bool,
+    pub(super) urgent: bool,
     failures: u32,
     hopeless_since: Option<Time>,
 }
@@ -39,6 +42,8 @@ impl Retry {
             cause,
             full: false,
             races: 0,
+            alone: false,
+            urgent: false,
             failures: 0,
             hopeless_since: None,
         }
@@ -60,10 +65,14 @@ impl Retry {
         let pause = match fault {
             Fault::Raced => {
                 self.races += 1;
-                node.hot.note_loss(self.bucket, crowd, node.host.now());
+                node.hot.note(&node, self.bucket, crowd, true, self.alone);
                 // Plain puts read no record, and duels over a view write none, so neither learns of a crowd.
                 let blindly = node.round_trip.get() * self.races.saturating_sub(4).min(16);
-                node.host.jitter(super::crowd::window(crowd).max(blindly))
+                node.host.jitter(if self.urgent {
+                    blindly / 4
+                } else {
+                    super::crowd::window(crowd).max(blindly)
+                })
             }
             Fault::NoSpace { replica, lease, demand } => {
                 if !lease.await_space(&node, demand, self.deadline).await {

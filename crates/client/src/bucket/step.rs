@@ -11,7 +11,7 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use fabric::{Flush, Ticket, Time};
-use layout::{Blob, Bucket, Entry, Extent, Geometry, Head, Header, Map, Parsed, Replica, SLOT_BYTES};
+use layout::{Blob, Bucket, Crowd, Entry, Extent, Geometry, Head, Header, Map, Parsed, Replica, SLOT_BYTES};
 use layout::{Scratch, Slot, Status, Summary};
 use smallvec::SmallVec;
 
@@ -170,15 +170,11 @@ impl Step {
         self.sights.borrow()[replica].slot
     }
 
-    /// The highest crowd in the records that were read.
-    pub(super) fn crowd(&self) -> u8 {
-        self.sights
-            .borrow()
-            .iter()
-            .flat_map(|sight| &sight.record)
-            .map(|it| it.header.state.crowd)
-            .max()
-            .unwrap_or(0)
+    /// The crowd in the highest record at hand.
+    pub(super) fn crowd(&self) -> Crowd {
+        let sights = self.sights.borrow();
+        let states = sights.iter().flat_map(|sight| &sight.record).map(|record| &record.header.state);
+        states.max_by_key(|state| state.rank).map_or_else(Crowd::default, |state| state.crowd)
     }
 
     pub fn is_damaged(&self, replica: usize) -> bool {
@@ -293,9 +289,9 @@ impl Step {
         sight.summary.is_some()
     }
 
-    /// Hears two replicas, asking `count` at first and by preference the followers of the first view.
+    /// Hears two replicas, asking `count` at first and by preference the followers.
     pub async fn hear_quorum(&self, count: usize) -> Result<(), Fault> {
-        let arbiter = quorum::arbiter(self.bucket, Default::default());
+        let arbiter = quorum::arbiter(self.bucket, self.node.cache.view(self.bucket));
         let order = [(arbiter + 1) % 3, (arbiter + 2) % 3, arbiter];
         let mut count = count;
         loop {

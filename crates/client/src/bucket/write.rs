@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use layout::{Blob, Bucket, Rank, State, Summary, Trail, View};
+use layout::{Blob, Bucket, Crowd, Rank, State, Summary, Trail, Version, View};
 use smallvec::SmallVec;
 
 use super::doubt::Doubt;
@@ -38,10 +38,16 @@ pub(super) struct Proposal {
     earmarks: SmallVec<[Earmark; 3]>,
 }
 
+/// A combiner works for the crowd, and does not make way for it.
+fn is_relayed(batch: &Batch) -> bool {
+    batch.iter().any(|call| call.relayed.get())
+}
+
 /// Has the bucket's turn until one batch is settled or swapped in, and then sees that batch to its end.
 pub async fn drive(node: Rc<Node>, bucket: Bucket, mut batch: Batch) {
     let mut retry = Retry::new(&node, bucket, Default::default());
-    if let Some(window) = node.hot.courtesy(bucket, || node.host.now()) {
+    node.lanes.top_up(bucket, &mut batch);
+    if let Some(window) = node.hot.courtesy(bucket, || node.host.now()).filter(|_| !is_relayed(&batch)) {
         Box::pin(node.host.sleep(node.host.jitter(window))).await;
     }
     let (step, mut proposal) = loop {
@@ -49,7 +55,7 @@ pub async fn drive(node: Rc<Node>, bucket: Bucket, mut batch: Batch) {
         let Some(deadline) = batch.iter().map(|call| call.deadline).max() else {
             return node.lanes.pass_turn(&node, bucket);
         };
-        retry.deadline = deadline;
+        (retry.deadline, retry.alone, retry.urgent) = (deadline, batch.len() == 1, is_relayed(&batch));
         let (step, goal) = (retry.step(), batch.iter().map(|call| call.goal).max().unwrap_or_default());
         match step.attempt(&mut batch, goal, &retry).await {
             Ok(Attempt::Sent(proposal)) => break (step, proposal),
@@ -69,8 +75,8 @@ pub async fn drive(node: Rc<Node>, bucket: Bucket, mut batch: Batch) {
     };
     // The next batch may build on the arbiter's state before it is copied.
     node.lanes.pass_turn(&node, bucket);
-    if proposal.state.crowd > 0 || retry.races > 0 {
-        node.hot.note_win(bucket, proposal.state.crowd, node.host.now());
+    if step.crowd() != Crowd::default() && !is_relayed(&batch) {
+        node.hot.note(&node, bucket, step.crowd(), false, batch.len() == 1);
     }
     let committed = || {
         step.remember(&proposal.state);
@@ -93,14 +99,13 @@ impl Step {
         goal: Rank,
         retry: &Retry,
     ) -> Result<Attempt, Fault> {
-        let own = self.node.cache.own(self.bucket, self.era.number);
-        let guessed = own.is_some_and(|own| retry.races == 0 && self.guess(batch, own));
+        let guessed = retry.races == 0 && self.guess(batch);
         if !guessed {
             self.look().await?;
         }
         let (holder, top) = self.top().ok_or(Fault::Silent)?;
         if !guessed {
-            own.inspect(|&(rank, _)| self.node.cache.note_guess(rank == top.rank));
+            self.node.cache.note_guess(self.node.cache.has_met(self.cache_key(top.rank)));
             if self.absorb(batch, holder, top).await? {
                 return Ok(Attempt::Settled(holder));
             }
@@ -153,12 +158,14 @@ impl Step {
     }
 
     /// Takes the arbiter to be as this server left it, which saves plain puts a round trip. The CAS checks.
-    fn guess(&self, batch: &Batch, (rank, slot): (Rank, layout::Slot)) -> bool {
-        let arbiter = quorum::arbiter(self.bucket, rank.view);
+    fn guess(&self, batch: &Batch) -> bool {
         let plain = !batch.is_empty() && batch.iter().all(|call| call.needs == Needs::Nothing);
-        let promising =
-            plain && self.node.cache.guessing_pays() && (0..3).all(|replica| self.is_willing(replica));
-        promising && slot.summary(self.geometry(), self.bucket).is_some() && self.see(arbiter, slot)
+        if !plain || !self.node.cache.guessing_pays() || !(0..3).all(|replica| self.is_willing(replica)) {
+            return false;
+        }
+        let Some((rank, slot)) = self.node.cache.own(self.bucket, self.era.number) else { return false };
+        slot.summary(self.geometry(), self.bucket).is_some()
+            && self.see(quorum::arbiter(self.bucket, rank.view), slot)
     }
 
     /// Ends the plain puts that another plain put of their key has overtaken. Returns whether that was all.
@@ -205,10 +212,21 @@ impl Step {
         let mut base = State { rank: top.rank, ..State::default() };
         if !top.has_trail && !top.neighbours && view_holds {
             let Some(subject) = top.subject else { return Ok(base) };
-            if !batch.is_empty()
-                && batch.iter().all(|call| call.needs == Needs::Nothing && call.keys[0].1 == subject)
-            {
+            let only = |needs: &[Needs]| {
+                !batch.is_empty()
+                    && batch.iter().all(|call| needs.contains(&call.needs) && call.keys[0].1 == subject)
+            };
+            if only(&[Needs::Nothing]) {
                 // Whatever is there is about to be replaced.
+                return Ok(base);
+            }
+            if top.plain && only(&[Needs::Nothing, Needs::Versions]) {
+                // All that the calls look at is in the hint, and this entry is replaced if anything is written.
+                base.entries.push(layout::Entry {
+                    fingerprint: subject,
+                    version: Version::first_of(top.rank.seq),
+                    ..Default::default()
+                });
                 return Ok(base);
             }
             let cached = self.node.cache.value(self.cache_key(top.rank), subject);
@@ -258,7 +276,8 @@ impl Step {
         let blind = batch.iter().take_while(|call| call.needs == Needs::Nothing).any(put_subject);
         let trail = if self.is_stale(&base.trail) { Trail::default() } else { base.trail.clone() };
         // Plain puts are absorbed, so they need not keep out of each other's way.
-        let crowd = if blind { 0 } else { crowd::next(base.crowd, retry.races) };
+        let level = if blind { 0 } else { crowd::next_level(base.crowd, retry.races) };
+        let crowd = Crowd { level, relayed: is_relayed(batch) };
         let rank = Rank { seq: base.rank.seq + 1, ..base.rank };
         // The author is new for each attempt, so that a writer in doubt cannot take one attempt for another.
         (
@@ -367,6 +386,10 @@ impl Step {
     }
 
     fn remember(&self, state: &State) {
+        self.node.cache.meet(self.cache_key(state.rank));
+        if !self.node.cache.guessing_pays() {
+            return;
+        }
         let Some(entry) = state.entries.first().filter(|first| state.parts(first.fingerprint).count() == 1)
         else {
             return;

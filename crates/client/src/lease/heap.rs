@@ -195,10 +195,16 @@ impl Lease {
         let usable = heap.usable_bytes(demand.largest_bytes, demand.tier, u64::MAX);
         heap.budget_bytes = usable.saturating_sub(target_bytes / 2).max(usable / 2) as i64;
         (heap.refilled_at, heap.used_at) = (now, now);
-        let since = heap.drought(demand).map_or(now, |drought| drought.since);
         let drought = &mut heap.piles[demand.tier as usize].drought;
         if usable < needed.max(1) {
-            *drought = Some(Drought { largest_bytes: demand.largest_bytes, since, searched_at: now });
+            // Writes of different sizes share one drought, or each would wait out its own.
+            let ongoing = drought.filter(|it| {
+                it.largest_bytes <= demand.largest_bytes
+                    || now - it.searched_at < node.config.space_patience / 8
+            });
+            let largest_bytes = ongoing.map_or(u32::MAX, |it| it.largest_bytes).min(demand.largest_bytes);
+            *drought =
+                Some(Drought { largest_bytes, since: ongoing.map_or(now, |it| it.since), searched_at: now });
         } else {
             drought.take_if(|drought| drought.largest_bytes <= demand.largest_bytes);
         }

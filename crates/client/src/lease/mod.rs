@@ -30,6 +30,8 @@ pub struct Lease {
     pub(crate) acknowledged: Cell<Epoch>,
     pub(crate) slow_round_trip: Cell<Duration>,
     pub(crate) judged_at: Cell<Time>,
+    /// The lease's one post in the box's relay is in use.
+    pub(crate) posting: Cell<bool>,
     lateness: Cell<Option<Duration>>,
     nudge_at: Cell<Time>,
 }
@@ -163,6 +165,7 @@ async fn claim(
         ended: Signal::default(),
         acknowledged: Cell::default(),
         judged_at: Cell::default(),
+        posting: Cell::new(false),
         lateness: Cell::new(None),
         nudge_at: Cell::new(Time::MAX),
     });

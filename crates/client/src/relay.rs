@@ -1,0 +1,201 @@
+//! Combining the increments of many servers on one counter.
+//!
+//! Racing servers get one increment through every two round trips at best, however well they back off. So
+//! when a counter is crowded, they post their increments in a box's scratch space instead. One of them, the
+//! **combiner**, claims the posts, runs them as its own calls, which share one swap, and leaves receipts.
+//!
+//! The bucket protocol knows nothing of this, and who combines is only a hint. An increment is applied at
+//! most once because its post is claimed by one CAS or withdrawn by another, never both. The price: if a
+//! combiner or the box dies with a post claimed, that increment's outcome is unknown.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use fabric::{Broken, Flush, Time};
+use futures::future::join_all;
+use layout::{Bucket, Fingerprint, Order, Post, Receipt, Scratch, Status};
+
+use crate::lease::Lease;
+use crate::node::Node;
+use crate::{Error, Increment};
+
+/// A combiner gives up its role after this many looks at the posts without finding one.
+const IDLE_ROUNDS_MAX: u32 = 16;
+
+type Outcome = Option<Result<Increment, Error>>;
+
+/// `None` is an increment that certainly was not applied, and that its own server must now make.
+fn receipt(outcome: Outcome, company: usize) -> Receipt {
+    let (outcome, value) = match outcome {
+        Some(Ok(Increment::Done(value))) => (1, value),
+        Some(Ok(Increment::OutOfBounds(value))) => (2, value),
+        Some(Ok(Increment::NotANumber)) => (3, 0),
+        Some(Err(Error::Unknown)) => (4, 0),
+        Some(Err(_)) | None => (0, 0),
+    };
+    Receipt { outcome, company: company as u32, value }
+}
+
+fn outcome(receipt: Receipt) -> Outcome {
+    match receipt.outcome {
+        0 => None,
+        1 => Some(Ok(Increment::Done(receipt.value))),
+        2 => Some(Ok(Increment::OutOfBounds(receipt.value))),
+        3 => Some(Ok(Increment::NotANumber)),
+        _ => Some(Err(Error::Unknown)),
+    }
+}
+
+/// Clears a flag when dropped.
+struct Using<'a>(&'a Cell<bool>);
+
+impl Drop for Using<'_> {
+    fn drop(&mut self) {
+        self.0.set(false);
+    }
+}
+
+/// One counter's meeting place, on the first of its boxes that answers well.
+#[derive(Clone)]
+struct Relay {
+    node: Rc<Node>,
+    lease: Rc<Lease>,
+    scratch: Scratch,
+    key: Bytes,
+    bucket: Bucket,
+    fingerprint: Fingerprint,
+}
+
+/// Has a combiner carry out `order`. `None` if none did, and none will.
+pub async fn increment(node: &Rc<Node>, key: &Bytes, order: Order, deadline: Time) -> Outcome {
+    let Order { bucket, fingerprint, .. } = order;
+    let lease = {
+        let era = node.era();
+        let active =
+            era.map.partitions[bucket.partition as usize].iter().filter(|it| it.status == Status::Active);
+        active
+            .filter_map(|replica| era.lease(replica.box_id))
+            .find(|lease| lease.lateness().is_none())?
+            .clone()
+    };
+    // A lease has one post. A server with more increments than that folds them in its own lane.
+    if lease.posting.replace(true) {
+        node.hot.relay(bucket, false, node.host.now());
+        return None;
+    }
+    let _using = Using(&lease.posting);
+    let scratch = Scratch::of(lease.link.greeting());
+    let relay =
+        Relay { node: node.clone(), lease: lease.clone(), scratch, key: key.clone(), bucket, fingerprint };
+    let limit = deadline.saturating_sub(node.host.now());
+    node.note_busy();
+    node.host
+        .timeout(limit, relay.post(order))
+        .await
+        .and_then(Result::ok)
+        .unwrap_or(Some(Err(Error::Unknown)))
+}
+
+impl Relay {
+    /// Holds a number that its combiner changes with every round, or zero.
+    fn role(&self) -> u64 {
+        self.scratch.role(self.fingerprint)
+    }
+
+    async fn post(&self, order: Order) -> Result<Outcome, Broken> {
+        let (node, link, slot) = (&self.node, &self.lease.link, self.lease.pass.slot);
+        let (post, began) = (Post::new(self.fingerprint, node.host.random()), node.host.now());
+        link.write(self.scratch.order(slot), &order.encode(post), Flush::No);
+        link.write(self.scratch.post(slot), &post.0.to_le_bytes(), Flush::No);
+        let mut pulse = (0, began);
+        loop {
+            let answer = link.read(self.scratch.receipt(slot), Receipt::BYTES, Flush::No);
+            let (role, now) = (link.read(self.role(), 8, Flush::No).word().await?, node.host.now());
+            if let Some(receipt) = Receipt::decode(post, &answer.await?) {
+                node.stats().relayed += 1;
+                node.hot.relay(
+                    self.bucket,
+                    receipt.outcome != 0 && (receipt.company > 1 || node.host.random() % 4 > 0),
+                    now,
+                );
+                return Ok(outcome(receipt));
+            }
+            if role != pulse.0 {
+                pulse = (role, now);
+            }
+            if role == 0 || now - pulse.1 > node.suspect_after() * 2 {
+                node.host.spawn(Box::pin(self.clone().combine(role)));
+            }
+            // Nobody comes for it, perhaps because the role is busy with another counter.
+            let neglected = now - began > node.suspect_after() * 4;
+            if neglected && link.cas(self.scratch.post(slot), post.0, 0, Flush::No).word().await? == post.0 {
+                node.hot.relay(self.bucket, false, now);
+                return Ok(None);
+            }
+            node.host.sleep(node.round_trip.get().max(node.config.tick / 4).max((now - began) / 4)).await;
+        }
+    }
+
+    /// Takes the role from `incumbent`, and serves posts for as long as they come.
+    async fn combine(self, mut incumbent: u64) {
+        let (node, link, mut idle_rounds) = (&self.node, &self.lease.link, 0);
+        let posts_bytes = link.greeting().lease_slots as usize * 8;
+        let mut elected = false;
+        while idle_rounds < IDLE_ROUNDS_MAX && !node.closing.get() {
+            let pulse = node.host.random().max(1);
+            let role = link.cas(self.role(), std::mem::replace(&mut incumbent, pulse), pulse, Flush::No);
+            // The losers of an election, who may be hundreds, do not read the posts.
+            let posts = link.read(self.scratch.post(0), if elected { posts_bytes } else { 0 }, Flush::No);
+            let confirmed = link.read(self.role(), 8, Flush::No);
+            let (Ok(_), Ok(posts), Ok(holder)) = (role.await, posts.await, confirmed.word().await) else {
+                return;
+            };
+            if holder != pulse {
+                return;
+            }
+            elected = true;
+            let waiting: Vec<_> = (0..)
+                .zip(layout::words(&posts).map(Post))
+                .filter(|(_, it)| it.awaits(self.fingerprint))
+                .collect();
+            idle_rounds = if waiting.is_empty() { idle_rounds + 1 } else { 0 };
+            if !waiting.is_empty() && !node.closing.get() {
+                node.serving.set(node.serving.get() + 1);
+                node.host.spawn(Box::pin(self.clone().serve(waiting)));
+            }
+            node.host.sleep(node.round_trip.get() / 2).await;
+        }
+        link.cas(self.role(), incumbent, 0, Flush::No);
+    }
+
+    async fn serve(self, posts: Vec<(u32, Post)>) {
+        let (node, link, company) = (&self.node, &self.lease.link, posts.len());
+        let serve_one = async |(slot, post): (u32, Post)| {
+            let claim = link.cas(self.scratch.post(slot), post.0, post.claimed().0, Flush::No);
+            let order = link.read(self.scratch.order(slot), Order::BYTES, Flush::No);
+            if claim.word().await? == post.0 {
+                let ours = |order: &Order| {
+                    (order.bucket, order.fingerprint) == (self.bucket, self.fingerprint)
+                        && order.deadline_ms > node.host.unix_ms()
+                };
+                let outcome = match Order::decode(post, &order.await?).filter(ours) {
+                    Some(order) => Some(
+                        node.increment(
+                            self.key.clone(),
+                            order,
+                            node.host.now() + node.config.step_limit * 2,
+                            true,
+                        )
+                        .await,
+                    ),
+                    None => None,
+                };
+                link.write(self.scratch.receipt(slot), &receipt(outcome, company).encode(post), Flush::No);
+            }
+            Ok::<(), Broken>(())
+        };
+        join_all(posts.into_iter().map(serve_one)).await;
+        node.serving.set(node.serving.get() - 1);
+    }
+}
