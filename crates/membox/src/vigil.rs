@@ -36,7 +36,7 @@ impl Vigil {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         loop {
             self.wanted.notified().await;
-            if runnable_threads().is_none_or(|runnable| runnable * 2 > cores) {
+            if !fabric::trial!("box-spin") && runnable_threads().is_none_or(|runnable| runnable * 2 > cores) {
                 tokio::time::sleep(LOOK_AROUND_EVERY).await;
                 continue;
             }

@@ -41,6 +41,15 @@ pub fn block_on<T>(future: impl Future<Output = T>) -> T {
     let _entered = runtime.enter();
     tokio::task::LocalSet::new().block_on(&runtime, async {
         Timers::start().expect("cannot create a timer; raise the limit on open files");
+        if crate::trial!("load-spin")
+            && std::thread::current().name().is_some_and(|name| name.starts_with("load"))
+        {
+            tokio::task::spawn_local(async {
+                loop {
+                    tokio::task::yield_now().await;
+                }
+            });
+        }
         future.await
     })
 }
