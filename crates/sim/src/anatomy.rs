@@ -127,6 +127,17 @@ impl Anatomy<'_> {
             .map(move |segment| Segment::from_word(self.model.word(self.plan.segment_word(segment))))
     }
 
+    /// The bytes that `word` offers in a segment.
+    pub fn holes(self, segment: u32, word: Segment) -> Vec<Range<u64>> {
+        let (geometry, start) = (&self.plan.geometry, self.plan.segment_start(segment));
+        let holes = self.model.peek(self.plan.holes(segment), geometry.holes_bytes(), |list| {
+            word.holes(geometry, segment, list)
+        });
+        let extent =
+            |hole: layout::Hole| Extent { address: start + u64::from(hole.offset), bytes: hole.bytes };
+        holes.into_iter().flatten().map(extent).map(span).collect()
+    }
+
     /// What `word` would mean at `address`.
     pub fn describe(self, address: u64, word: u64) -> String {
         match self.place(address) {

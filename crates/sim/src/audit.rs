@@ -1,14 +1,15 @@
-//! Invariants of the boxes' bytes, checked before every verb that changes them and at every answer.
+//! Invariants of the boxes' bytes, checked before every verb and at every answer.
 //!
 //! Checksums and the other two replicas would hide most of these slips from the history.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use fabric::wire::Verb;
-use layout::{Bucket, Head, Header, Label, Map, Notice, Plan, Scratch};
+use layout::{Bucket, Head, Header, Label, Map, Notice, Plan, Scratch, Segment};
 
 use crate::anatomy::{Anatomy, Place, span};
 use crate::machine::{Access, ModelBox, Observer, World};
@@ -72,18 +73,29 @@ impl Auditor {
 
 impl Observer for Auditor {
     fn before(&self, &Access { sender, target, verb }: &Access) -> bool {
-        if matches!(verb, Verb::Read { .. } | Verb::Flush { .. })
-            || self.damaged.borrow().contains(&target.address)
-        {
+        let (anatomy, (address, length)) = (Anatomy { model: target, plan: &self.plan }, verb.span());
+        if self.damaged.borrow().contains(&target.address) || length == 0 {
             return false;
         }
-        let (anatomy, (address, length)) = (Anatomy { model: target, plan: &self.plan }, verb.span());
+        let (bytes, by_server) = (address..address + length as u64, sender.name.starts_with("server"));
+        let word_of = |segment| Segment::from_word(target.word(self.plan.segment_word(segment)));
         let verdict = match (verb, anatomy.place(address)) {
-            (_, Place::Heap { .. }) => spares_live_bytes(anatomy, address, length as u64),
-            (Verb::Cas { expected, new, .. }, Place::Head { array, index })
-                if target.word(address) == expected =>
-            {
-                let by_server = sender.name.starts_with("server");
+            (Verb::Read { .. }, Place::Heap { segment, .. }) if by_server => {
+                let freed = anatomy.holes(segment, word_of(segment)).iter().any(|hole| overlap(hole, &bytes));
+                if freed { Err("reads bytes that have been freed".into()) } else { Ok(()) }
+            }
+            (Verb::Write { .. }, Place::Heap { segment, .. }) => match word_of(segment) {
+                Segment::Held(_) => spares_live_bytes(anatomy, &[bytes], "overwrites"),
+                _ => Err("writes in a segment that nobody holds".into()),
+            },
+            (_, Place::Head { array, index }) if by_server && anatomy.bucket(array, index).is_none() => {
+                Err("uses an array that has been freed".into())
+            }
+            (Verb::Cas { expected, .. }, _) if target.word(address) != expected => Ok(()),
+            (Verb::Cas { new, .. }, Place::SegmentWord { segment }) => {
+                spares_live_bytes(anatomy, &anatomy.holes(segment, Segment::from_word(new)), "shelves")
+            }
+            (Verb::Cas { expected, new, .. }, Place::Head { array, index }) => {
                 let check = |bucket| {
                     let published = is_whole(anatomy, bucket, new)?;
                     if by_server {
@@ -110,17 +122,17 @@ impl Observer for Auditor {
     }
 }
 
+fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
+    one.start < other.end && other.start < one.end
+}
+
 /// A byte is live if a head reaches it, or would after a power loss.
-fn spares_live_bytes(anatomy: Anatomy, start: u64, length: u64) -> Result<(), String> {
+fn spares_live_bytes(anatomy: Anatomy, spans: &[Range<u64>], deed: &str) -> Result<(), String> {
     let medium = anatomy.model.medium.borrow();
-    for (bucket, slot) in anatomy.slots() {
+    for (bucket, slot) in anatomy.slots().take_while(|_| !spans.is_empty()) {
         for head in medium.earlier_words(slot).chain([medium.word(slot)]) {
-            if anatomy
-                .reach(bucket, head)
-                .map(span)
-                .any(|live| live.start < start + length && start < live.end)
-            {
-                return Err(format!("overwrites live bytes of {bucket:?}"));
+            if anatomy.reach(bucket, head).any(|live| spans.iter().any(|it| overlap(it, &span(live)))) {
+                return Err(format!("{deed} live bytes of {bucket:?}"));
             }
         }
     }
