@@ -2,9 +2,11 @@
 
 use std::rc::Rc;
 
+use fabric::wire::Verb;
 use history::{Condition, Key, Outcome, Refusal, Request};
 
-use crate::machine::{Medium, World};
+use crate::anatomy::Place;
+use crate::machine::{Access, Medium, Observer, World};
 use crate::pool::{Pool, Role};
 use crate::recipe::{Recipe, ms};
 use crate::run::{recovers, run};
@@ -20,6 +22,9 @@ fn play(script: impl AsyncFnOnce(&Rc<Pool>, Caller) -> Result<(), String> + Clon
             Recipe { boxes: 3, spares: 0, menders: 1, drift: false, ..Recipe::draw(&world.dice) };
         (recipe.mix.keys, recipe.mix.keys_per_tag, recipe.mix.value_bytes_max) = (KEYS as usize, 2, 16);
         (recipe.client.timeout, recipe.mender.wait_for_third) = (ms(600), None);
+        (recipe.client.step_limit, recipe.client.hang_up_after) = (ms(600), ms(600));
+        (recipe.client.cache_bytes, recipe.client.release_after) = (0, ms(20));
+        (recipe.meta.idle_sweep_every, recipe.meta.grace_patience) = (ms(10), ms(500));
         let verdict = run(Pool::new(world, recipe), async move |pool| {
             pool.network.add_observer(pool.auditor.clone());
             pool.init().await?;
@@ -92,5 +97,61 @@ fn recovery_can_wait_for_the_third_box() {
         };
         futures::join!(futures::future::join_all((0..KEYS).map(keep_reading)), comes_back);
         recovers(pool).await
+    });
+}
+
+/// The gets have read their slots on one box and wait for another, while the keys are overwritten and swept.
+#[test]
+fn a_slow_reader_holds_up_the_sweep() {
+    play(async |pool, reader| {
+        let (world, writer) = (&pool.world, pool.start(Role::Server));
+        for key in 0..KEYS {
+            put(pool, &reader, key).await;
+        }
+        pool.network.boxes[2].lose_power(world);
+        world.sleep(ms(200)).await;
+        let slow = pool.network.boxes[1].process();
+        pool.network.cut(Some(slow), Some(reader.process.clone()), world.now() + ms(400));
+        let (writer, gets) = (writer.caller().ok_or("no writer")?, (0..KEYS).map(|key| Request::Get { key }));
+        let overwrite = async {
+            world.sleep(ms(5)).await;
+            futures::future::join_all((0..KEYS).map(|key| put(pool, &writer, key))).await
+        };
+        futures::join!(
+            futures::future::join_all(gets.map(|get| pool.workload.call(&reader, get))),
+            overwrite
+        );
+        pool.network.boxes[2].boot(world);
+        recovers(pool).await
+    });
+}
+
+/// Kills the first server that swaps a head, and holds up the flush that follows.
+struct BeforeFlush(Rc<Pool>);
+
+impl Observer for BeforeFlush {
+    fn before(&self, &Access { sender, target, verb }: &Access) -> bool {
+        let (pool, place) = (self.0.clone(), self.0.anatomy(target).place(verb.span().0));
+        let strikes = sender.is_alive() && matches!((verb, place), (Verb::Cas { .. }, Place::Head { .. }));
+        if strikes {
+            pool.network.stall(sender.clone(), pool.world.now() + ms(2000));
+            kill_all(&pool, Role::Server);
+        }
+        strikes
+    }
+}
+
+#[test]
+fn a_sweep_spares_what_a_power_loss_could_bring_back() {
+    play(async |pool, caller| {
+        put(pool, &caller, 0).await;
+        pool.world.sleep(ms(100)).await;
+        // The scrub would flush the head too.
+        kill_all(pool, Role::Mender);
+        pool.network.add_observer(Rc::new(BeforeFlush(pool.clone())));
+        let (host, pool_there) = (pool.network.host(&caller.process), pool.clone());
+        host.spawn(Box::pin(async move { drop(put(&pool_there, &caller, 0).await) }));
+        pool.world.sleep(ms(1500)).await;
+        pool.with_role(Role::Server).is_empty().then_some(()).ok_or("no head was swapped".into())
     });
 }
