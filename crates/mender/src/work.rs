@@ -173,10 +173,10 @@ impl Reign<'_> {
     /// Builds some replicas anew, each in an array that the map does not name until it is level.
     /// Returns whether there were any.
     async fn relocate(&self) -> Result<bool, Setback> {
-        let (map, mut moves) = (self.council.map(), Vec::new());
+        let (map, mut moves, mut presence) = (self.council.map(), Vec::new(), Vec::new());
         // How full the boxes are is read only if there is something to move.
         for room in [false, true] {
-            let presence = self.presence(&map, room).await?;
+            presence = self.presence(&map, room).await?;
             moves = placement::moves(&map, |box_id| presence[box_id]);
             if moves.is_empty() {
                 return Ok(false);
@@ -195,9 +195,11 @@ impl Reign<'_> {
                 &mut replicas[position],
                 Replica { box_id: to, array: array as u32, status: Status::Blank, since: 0 },
             );
-            // A box that is merely away may yet bring back what a damaged bucket needs. Draining it says that it will not.
+            // A box that is merely away may yet bring back what a damaged bucket needs. Draining it says
+            // that it will not, once it has been gone for long: a pause in a planned drain says nothing.
             let written_off = old.status == Status::Blank
-                || (!self.is_present(&old) && map.member(old.box_id).is_some_and(|it| it.draining));
+                || (presence[old.box_id] == Presence::Gone
+                    && map.member(old.box_id).is_some_and(|it| it.draining));
             let unreadable = if written_off { Unreadable::MarkDamaged } else { Unreadable::GiveUp };
             let tier = if old.box_id == to { Tier::Delete } else { Tier::Put };
             let job = Levelling { unreadable, tier, ..self.levelling(partition, replicas, Some(position)) };
