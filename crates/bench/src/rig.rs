@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::args::OwnPool;
 use crate::nodes::{self, Node};
@@ -95,6 +96,11 @@ impl Rig {
         ensure!(ready, "the pool did not start; the reason is above");
         std::thread::spawn(move || io::copy(&mut output, &mut io::sink()));
         rig.nodes = nodes::load(&rig.dir.join("nodes.json"))?;
+        if let Some(first) = pin_from {
+            rig.with_role("meta")
+                .chain(rig.with_role("mender"))
+                .try_for_each(|node| confine(node, first + threads))?;
+        }
         Ok(rig)
     }
 
@@ -118,6 +124,17 @@ impl Rig {
         let (program, arguments) = node.argv.split_first().context("nodes.json has no argv")?;
         Ok(self.spawn(Command::new(program).args(arguments).stdout(Stdio::null()))?.id())
     }
+}
+
+/// Keeps a node off the first `taken` cores, where it would hold up a thread that cannot move away.
+fn confine(node: &Node, taken: usize) -> Result<()> {
+    let (allowed, mut rest) = (sched_getaffinity(None)?, CpuSet::new());
+    (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).skip(taken).for_each(|core| rest.set(core));
+    for thread in std::fs::read_dir(format!("/proc/{}/task", node.pid))? {
+        // A thread may have ended meanwhile.
+        let _ = sched_setaffinity(Pid::from_raw(thread?.file_name().to_string_lossy().parse()?), &rest);
+    }
+    Ok(())
 }
 
 pub fn signal(node: &Node, signal: Signal) -> Result<()> {

@@ -85,7 +85,7 @@ impl Network {
                 acceptor: acceptor.clone(),
                 memory: memory.clone(),
                 spare: RefCell::default(),
-                vigil: Vigil::new(config.busy_poll),
+                vigil: Vigil::new(config.busy_poll && config.pin_from.is_none()),
             };
             let core = config.pin_from.map(|first| first + index);
             network.spawn(format!("box-{index}"), async move || {
@@ -142,8 +142,6 @@ struct Worker {
 
 impl Worker {
     async fn run(self: Rc<Self>, mut arrivals: mpsc::Receiver<(TcpStream, Load)>) {
-        let worker = self.clone();
-        tokio::task::spawn_local(async move { worker.vigil.keep().await });
         let mut handshakes = VecDeque::new();
         while let Some((socket, load)) = arrivals.recv().await {
             let (place, displaced) = oneshot::channel::<()>();

@@ -7,8 +7,6 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
-use tokio::sync::Notify;
-
 /// How long a worker polls after a reply. A longer pause between requests does not start it.
 const POLL_FOR: Duration = Duration::from_micros(150);
 const LOOK_AROUND_EVERY: Duration = Duration::from_millis(20);
@@ -16,39 +14,27 @@ const LOOK_AROUND_EVERY: Duration = Duration::from_millis(20);
 pub struct Vigil {
     enabled: bool,
     replied_at: Cell<Instant>,
-    wanted: Notify,
+    /// When the machine was last looked at, and whether it had cores to spare.
+    looked: Cell<(Instant, bool)>,
+    cores: usize,
 }
 
 impl Vigil {
     pub fn new(enabled: bool) -> Vigil {
-        Vigil { enabled, replied_at: Cell::new(Instant::now()), wanted: Notify::new() }
+        let (now, cores) = (Instant::now(), std::thread::available_parallelism().map_or(1, usize::from));
+        Vigil { enabled, replied_at: Cell::new(now), looked: Cell::new((now, false)), cores }
     }
 
     pub fn note_reply(&self) {
         let now = Instant::now();
-        if self.enabled && now - self.replied_at.replace(now) < POLL_FOR {
-            self.wanted.notify_one();
+        if !self.enabled || now - self.replied_at.replace(now) >= POLL_FOR {
+            return;
         }
-    }
-
-    /// Runs for ever, beside the worker's connections.
-    pub async fn keep(&self) {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        loop {
-            self.wanted.notified().await;
-            if !fabric::trial!("box-spin") && runnable_threads().is_none_or(|runnable| runnable * 2 > cores) {
-                tokio::time::sleep(LOOK_AROUND_EVERY).await;
-                continue;
-            }
-            let until = Instant::now() + LOOK_AROUND_EVERY;
-            while Instant::now() < until {
-                if self.replied_at.get().elapsed() < POLL_FOR {
-                    // With a task ready, the runtime polls its sockets and does not sleep.
-                    tokio::task::yield_now().await;
-                } else {
-                    self.wanted.notified().await;
-                }
-            }
+        if now - self.looked.get().0 > LOOK_AROUND_EVERY {
+            self.looked.set((now, runnable_threads().is_some_and(|runnable| runnable * 2 <= self.cores)));
+        }
+        if self.looked.get().1 {
+            fabric::tcp::stay_awake(POLL_FOR);
         }
     }
 }

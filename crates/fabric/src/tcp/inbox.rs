@@ -18,6 +18,7 @@ use crate::wire::{self, PREFIX_BYTES};
 
 const BUFFER_BYTES: usize = 512 << 10;
 const ROOM_BYTES_MIN: usize = 128 << 10;
+const AWAKE_FOR: std::time::Duration = std::time::Duration::from_millis(1);
 const RETIRED_MAX: usize = 8;
 
 thread_local! {
@@ -95,6 +96,9 @@ impl Inbox {
     }
 
     fn cut(&mut self, mut received: BytesMut) -> Frames {
+        if super::OWNS_CORE.get() && !crate::trial!("sleep") {
+            super::stay_awake(AWAKE_FOR);
+        }
         let mut rest = &received[..];
         while let Some(after) = rest.get(front_frame_bytes(rest)..) {
             rest = after;

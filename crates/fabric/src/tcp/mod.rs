@@ -18,11 +18,15 @@ pub use self::handshake::Acceptor;
 use self::handshake::{Connector, Failure};
 pub use self::inbox::{Frames, Inbox};
 use self::timer::Timers;
-pub use self::timer::sleep_until;
+pub use self::timer::{sleep_until, stay_awake};
 use crate::tls::TlsError;
 use crate::{ConnectError, Host, Link, LocalFuture, PoolFile, Time};
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(1);
+
+thread_local! {
+ static OWNS_CORE: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+}
 
 /// A socket, with or without TLS.
 pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
@@ -41,28 +45,20 @@ pub fn block_on<T>(future: impl Future<Output = T>) -> T {
     let _entered = runtime.enter();
     tokio::task::LocalSet::new().block_on(&runtime, async {
         Timers::start().expect("cannot create a timer; raise the limit on open files");
-        if crate::trial!("load-spin")
-            && std::thread::current().name().is_some_and(|name| name.starts_with("load"))
-        {
-            tokio::task::spawn_local(async {
-                loop {
-                    tokio::task::yield_now().await;
-                }
-            });
-        }
         future.await
     })
 }
 
 /// Keeps this thread on the `nth` of the cores that it may use, if there are that many. A scheduler likes
 /// to run a thread where its waker runs, and so stacks servers and boxes on a few cores while others idle.
+/// A thread that has a core to itself also stays awake for as long as frames keep coming.
 pub fn pin_thread(nth: usize) {
     let allowed = sched_getaffinity(None).unwrap_or_default();
     if let Some(core) = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).nth(nth) {
         let mut only = CpuSet::new();
         only.set(core);
         // Where the system does not permit it, the thread runs as before.
-        let _ = sched_setaffinity(None, &only);
+        OWNS_CORE.set(sched_setaffinity(None, &only).is_ok());
     }
 }
 

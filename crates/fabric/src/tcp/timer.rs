@@ -41,6 +41,14 @@ pub async fn sleep_until(at: Instant) {
     .await
 }
 
+/// Keeps this thread polling its sockets and timers instead of sleeping. Waking a core costs the waker
+/// about as much as ten operations, and the sleeper more than the rest of a round trip.
+pub fn stay_awake(duration: Time) {
+    let timers = Timers::current();
+    timers.awake_until_ns.set((now() + duration).as_nanos() as u64);
+    timers.ring_by(1);
+}
+
 struct Timer {
     due_ns: u64,
     waker: Waker,
@@ -72,6 +80,7 @@ pub(super) struct Timers {
     alarm: AsyncFd<OwnedFd>,
     /// `u64::MAX` while the alarm is not set.
     alarm_ns: Cell<u64>,
+    awake_until_ns: Cell<u64>,
     heap: RefCell<BinaryHeap<Timer>>,
 }
 
@@ -80,7 +89,12 @@ impl Timers {
         let alarm = time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         #[allow(deprecated, reason = "sound for an owned descriptor, and its successor is unsafe")]
         let alarm = AsyncFd::with_interest(alarm, Interest::READABLE)?;
-        let timers = Rc::new(Timers { alarm, alarm_ns: Cell::new(u64::MAX), heap: RefCell::default() });
+        let timers = Rc::new(Timers {
+            alarm,
+            alarm_ns: Cell::new(u64::MAX),
+            awake_until_ns: Cell::new(0),
+            heap: RefCell::default(),
+        });
         CURRENT.set(Rc::downgrade(&timers));
         tokio::task::spawn_local(timers.run());
         Ok(())
@@ -113,12 +127,19 @@ impl Timers {
         // Setting the alarm resets it, so it never has to be read.
         while let Ok(mut rung) = self.alarm.readable().await {
             rung.clear_ready();
-            let now_ns = now().as_nanos() as u64;
-            // Yielding polls the sockets. So a reply that came before a timer was due is delivered before
-            // that timer's task runs, however long this thread was off the processor.
-            tokio::task::yield_now().await;
-            while let Some(timer) = self.pop_due(now_ns) {
-                timer.waker.wake();
+            // Until this ends no timer sets the alarm, which in a virtual machine is as dear as a wake-up.
+            self.alarm_ns.set(0);
+            loop {
+                let now_ns = now().as_nanos() as u64;
+                // Yielding polls the sockets. So a reply that came before a timer was due is delivered before
+                // that timer's task runs, however long this thread was off the processor.
+                tokio::task::yield_now().await;
+                while let Some(timer) = self.pop_due(now_ns) {
+                    timer.waker.wake();
+                }
+                if now_ns >= self.awake_until_ns.get() {
+                    break;
+                }
             }
             self.alarm_ns.set(u64::MAX);
             if let Some(next) = self.heap.borrow().peek() {
