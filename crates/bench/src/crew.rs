@@ -153,7 +153,7 @@ impl Crew {
             let thread = std::thread::Builder::new().name(format!("load-{index}"));
             let core = crew.setup.pin.then_some(index as usize);
             crew.threads.push(thread.spawn(move || {
-                core.into_iter().for_each(fabric::tcp::pin_thread);
+                core.into_iter().for_each(|core| fabric::tcp::pin_thread(core, 96 << 20));
                 fabric::tcp::block_on(work())
             })?);
             crew.orders.push(order);

@@ -171,7 +171,7 @@ fn start_workers(gateway: &Arc<Gateway>, pool: Arc<PoolFile>) -> anyhow::Result<
             }
         };
         std::thread::Builder::new().name(format!("gateway-{thread}")).spawn(move || {
-            core.into_iter().for_each(fabric::tcp::pin_thread);
+            core.into_iter().for_each(|core| fabric::tcp::pin_thread(core, 64 << 20));
             fabric::tcp::block_on(work())
         })?;
     }

@@ -154,8 +154,12 @@ impl Entry {
         }
         let blob = Blob { key: bytes.split_to(self.key_bytes.into()), value: bytes };
         let key_sound = key == Some(&blob.key) || geometry.fingerprint(&blob.key) == self.fingerprint;
-        (key_sound && Entry::checksum_of(geometry, self.fingerprint, self.part, &blob.value) == self.checksum)
-            .then_some(blob)
+        (key_sound && self.vouches_for(geometry, &blob.value)).then_some(blob)
+    }
+
+    #[inline]
+    pub fn vouches_for(&self, geometry: &Geometry, value: &[u8]) -> bool {
+        Entry::checksum_of(geometry, self.fingerprint, self.part, value) == self.checksum
     }
 }
 

@@ -89,7 +89,7 @@ impl Network {
             };
             let core = config.pin_from.map(|first| first + index);
             network.spawn(format!("box-{index}"), async move || {
-                core.into_iter().for_each(fabric::tcp::pin_thread);
+                core.into_iter().for_each(|core| fabric::tcp::pin_thread(core, 8 << 20));
                 Rc::new(worker).run(arrivals).await
             })?;
         }

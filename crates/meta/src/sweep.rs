@@ -11,8 +11,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use layout::{Bucket, Extent, Head, Header, Hole, Parsed, Plan, SLOT_BYTES, Segment};
 
 /// Short enough not to hold up the servers that share the box's thread.
-const SLOTS_PER_READ: u32 = 2048;
-const READS_IN_FLIGHT_MAX: usize = 4;
+const SLOTS_PER_READ: u32 = 1024;
+const READS_IN_FLIGHT_MAX: usize = 3;
 
 /// A segment that was set aside: its word at that moment, and what is live in it.
 pub struct Aside {

@@ -103,7 +103,17 @@ impl Command {
     }
 }
 
+/// Memory that the allocator hands back to the kernel is soon needed again, and faulting it in stalls a
+/// thread for milliseconds, or for tens of them in a virtual machine.
+#[allow(unsafe_code)]
+fn keep_freed_memory() {
+    const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+    // SAFETY: this stores an integer in the allocator's table of options, before there is another thread.
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, -1) };
+}
+
 fn main() -> ExitCode {
+    keep_freed_memory();
     abort_on_panic();
     let cli = Cli::parse();
     start_logging(cli.log_json);

@@ -48,18 +48,17 @@ impl Step {
                 cached
             }
             None => {
-                let record = self.record(holder, top.subject == Some(fingerprint)).await?;
-                let state = &record.header.state;
-                let parts: SmallVec<[Entry; 1]> = state.parts(fingerprint).copied().collect();
-                let Some(&entry) = parts.first() else { return Ok(Some(None)) };
-                let inline = record.inline(&entry).filter(|_| parts.len() == 1);
-                let value = match inline.and_then(|bytes| entry.open(self.geometry(), bytes, Some(key))) {
-                    // A copy, so that the caller does not keep a whole reply alive.
-                    Some(blob) => Bytes::copy_from_slice(&blob.value),
-                    None => {
-                        Box::pin(self.fetch(holder, &parts, Some(key))).await?;
-                        assemble(&self.blobs.borrow(), parts.iter())
-                    }
+                let inline = if top.subject == Some(fingerprint) {
+                    self.inline_value(holder, key).await
+                } else {
+                    None
+                };
+                let (entry, value) = match inline {
+                    Some(found) => found,
+                    None => match Box::pin(self.any_value(holder, key, fingerprint)).await? {
+                        Some(found) => found,
+                        None => return Ok(Some(None)),
+                    },
                 };
                 if self.node.cache.meet(self.cache_key(top.rank)) {
                     self.node.cache.remember(self.cache_key(top.rank), (entry, value.clone()), None);
@@ -72,6 +71,18 @@ impl Step {
             return Ok(None);
         }
         Ok(Some(Some(Item { value, version: entry.version, expires_at_ms: entry.expires_at_ms })))
+    }
+
+    async fn any_value(
+        &self,
+        holder: usize,
+        key: &[u8],
+        fingerprint: Fingerprint,
+    ) -> Result<Option<(Entry, Bytes)>, Fault> {
+        let record = self.record(holder, false).await?;
+        let parts: SmallVec<[Entry; 1]> = record.header.state.parts(fingerprint).copied().collect();
+        self.fetch(holder, &parts, Some(key)).await?;
+        Ok(parts.first().map(|&entry| (entry, assemble(&self.blobs.borrow(), parts.iter()))))
     }
 
     #[inline]

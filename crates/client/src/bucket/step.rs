@@ -319,7 +319,9 @@ impl Step {
                     engaged += 1;
                 }
             }
-            if engaged < 2 || !self.hear_one(&order).await {
+            // When every answer is needed, waiting for one at a time saves wake-ups.
+            let next = order.iter().position(|&replica| self.is_asked(replica)).unwrap_or(0);
+            if engaged < 2 || !self.hear_one(if engaged == 2 { &order[next..=next] } else { &order }).await {
                 return Err(if self.damaged.iter().any(Cell::get) { Fault::Damaged } else { Fault::Silent });
             }
             count = 2;
@@ -332,9 +334,10 @@ impl Step {
     }
 
     /// Starts reading the record that a replica's head names: all of it, or enough for most headers.
-    pub fn ask_record(&self, replica: usize, whole: bool) {
-        let (Some(Head::Record { extent, .. }), Ok(seat)) = (self.head(replica), self.seat(replica)) else {
-            return;
+    /// Returns its address.
+    pub fn ask_record(&self, replica: usize, whole: bool) -> Option<u64> {
+        let (Head::Record { extent, .. }, seat) = (self.head(replica)?, self.seat(replica).ok()?) else {
+            return None;
         };
         let sight = &mut self.sights.borrow_mut()[replica];
         if sight.record.is_none()
@@ -345,6 +348,29 @@ impl Step {
                 if whole { extent.bytes as usize } else { Header::GUESS_BYTES.min(extent.bytes as usize) };
             sight.record_asked = Some(seat.lease.link.read(extent.address, length, Flush::No));
         }
+        Some(extent.address)
+    }
+
+    /// The commonest read, without the bookkeeping: a value that is whole in the record that a replica's head
+    /// names. `None` leaves everything else, damage included, to [`Step::record`], which reads no second time.
+    pub(super) async fn inline_value(&self, replica: usize, key: &[u8]) -> Option<(Entry, Bytes)> {
+        let head = self.slot(replica).head;
+        let address = self.ask_record(replica, true)?;
+        let ticket = self.sights.borrow()[replica].record_asked.clone()?;
+        poll_fn(|context| self.poll_answer(replica, &ticket, context)).await.ok()?;
+        let bytes = ticket.peek()?.ok()?;
+        let Parsed::Sound(header) = Header::parse(self.geometry(), self.bucket, head, bytes) else {
+            return None;
+        };
+        let entry = *header
+            .state
+            .entries
+            .first()
+            .filter(|first| header.state.parts(first.fingerprint).count() == 1)?;
+        let blob = bytes.get(entry.address.checked_sub(address)? as usize..)?.get(..entry.blob_bytes())?;
+        let value = blob.strip_prefix(key).filter(|value| entry.vouches_for(self.geometry(), value))?;
+        // A copy, so that the caller does not keep a whole reply alive.
+        Some((entry, Bytes::copy_from_slice(value)))
     }
 
     /// The record that a replica's head named when it was last seen.

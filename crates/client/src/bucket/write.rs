@@ -351,7 +351,7 @@ impl Step {
             match self.heard()[follower] {
                 _ if !self.is_willing(follower) => {}
                 Some(held) if held.rank.seq + 1 == state.rank.seq && shares_blobs => {
-                    self.ask_record(follower, false)
+                    self.ask_record(follower, false);
                 }
                 Some(held) if held.rank.seq + 1 == state.rank.seq => {}
                 _ => self.ask(follower),

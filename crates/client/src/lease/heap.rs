@@ -3,7 +3,7 @@
 //! Space is allocated in the same breath as the swap that names it is queued. So once a segment's holes
 //! are forgotten, the CAS that gives it back follows every swap that names it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use super::Lease;
 use crate::node::Node;
 
 /// A refill aims to last about this long, which bounds both the refills a second and the space held idle.
-const REFILL_PERIOD: Duration = Duration::from_millis(20);
+const REFILL_PERIOD: Duration = Duration::from_millis(8);
 const TAKEN_AT_ONCE_MAX: usize = 32;
 
 /// The space that a swap needs.
@@ -303,12 +303,20 @@ impl Lease {
     fn give_back(&self, tier: Tier, stale: impl Fn(u64) -> bool) {
         let (plan, mut heap) = (&self.plan, self.heap.borrow_mut());
         let pile = &mut heap.piles[tier as usize];
-        for (segment, refill) in pile.segments.extract_if(.., |&mut (_, refill)| stale(refill)) {
-            let within = plan.segment_start(segment)..plan.segment_start(segment + 1);
-            let left = pile.holes.extract_if(.., |(_, address)| within.contains(address));
-            let mut holes: Vec<_> = left
-                .map(|(bytes, address)| Hole { offset: (address - within.start) as u32, bytes })
-                .collect();
+        let leaving = pile.segments.extract_if(.., |&mut (_, refill)| stale(refill));
+        let mut leaving: BTreeMap<_, _> =
+            leaving.map(|(segment, refill)| (segment, (refill, Vec::new()))).collect();
+        if leaving.is_empty() {
+            return;
+        }
+        // Building a set from sorted holes is much quicker than removing from one.
+        let stays = |&(bytes, address): &(u32, u64)| {
+            let (segment, offset) =
+                plan.segment_of(Extent { address, bytes }).expect("a hole is in a segment");
+            leaving.get_mut(&segment).map(|(_, holes)| holes.push(Hole { offset, bytes })).is_none()
+        };
+        pile.holes = std::mem::take(&mut pile.holes).into_iter().filter(stays).collect();
+        for (segment, (refill, mut holes)) in leaving {
             let (mut word, list) = Segment::shelve(&plan.geometry, segment, tier, &mut holes);
             if word.free_bytes() < u64::from(plan.geometry.segment_bytes / 16) {
                 word = Segment::Closed { nonce: self.pass.key.wrapping_add(refill) as u32 };

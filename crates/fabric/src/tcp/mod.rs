@@ -52,7 +52,9 @@ pub fn block_on<T>(future: impl Future<Output = T>) -> T {
 /// Keeps this thread on the `nth` of the cores that it may use, if there are that many. A scheduler likes
 /// to run a thread where its waker runs, and so stacks servers and boxes on a few cores while others idle.
 /// A thread that has a core to itself also stays awake for as long as frames keep coming.
-pub fn pin_thread(nth: usize) {
+/// It faults in `heap_bytes` now, and not while requests wait.
+pub fn pin_thread(nth: usize, heap_bytes: usize) {
+    drop(std::hint::black_box(vec![vec![1u8; 32 << 10]; heap_bytes >> 15]));
     let allowed = sched_getaffinity(None).unwrap_or_default();
     if let Some(core) = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).nth(nth) {
         let mut only = CpuSet::new();
