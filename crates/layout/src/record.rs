@@ -40,7 +40,7 @@ impl Version {
     pub const POSITIONS: u64 = 256;
 
     pub fn first_of(seq: u64) -> Version {
-        Version(seq * Version::POSITIONS)
+        Version(seq.wrapping_mul(Version::POSITIONS))
     }
 }
 

@@ -1,0 +1,155 @@
+//! Every field survives its encoding, up to the limits of its width.
+
+use fabric::Pass;
+use layout::{Bucket, Extent, Post, Receipt, SLOT_BYTES, Segment, Slot, Stamp, Summary, Term, Tier, View};
+use layout::{Epoch, FORMAT_VERSION, Fingerprint, Head, Header, Label, LabelError, Notice, Order, Parsed};
+use proptest::prelude::*;
+
+use crate::samples::{self, BUCKET, GEOMETRY, bits, encode, parse, rank, room_with};
+
+proptest! {
+    #[test]
+    fn heads(head in samples::head()) {
+        prop_assert_eq!(Head::from_word(head.to_word(&GEOMETRY), &GEOMETRY), Some(head));
+    }
+
+    #[test]
+    fn hints(rank in rank(16, 43), subject: Option<u64>, flags: [bool; 4], head in samples::record_head()) {
+        let ([neighbours, blind, has_trail, plain], subject) = (flags, subject.map(Fingerprint));
+        let summary = Summary { rank, promised: rank.view, subject, neighbours, blind, has_trail, plain };
+        let head = head.to_word(&GEOMETRY);
+        let slot = Slot { head, hint: Slot::hint_for(&GEOMETRY, BUCKET, head, &summary).unwrap() };
+        prop_assert_eq!(Slot::from_bytes(&slot.to_bytes()).summary(&GEOMETRY, BUCKET), Some(summary));
+        prop_assert_eq!(slot.summary(&GEOMETRY, Bucket { index: 0, ..BUCKET }), None);
+    }
+
+    #[test]
+    fn headers(header in samples::header(), head: u64, blob: Vec<u8>) {
+        let mut record = encode(&header, head);
+        prop_assert_eq!(record.len(), header.state.header_bytes());
+        record.extend(blob);
+        let elsewhere = Header::parse(&GEOMETRY, Bucket { partition: 0, ..BUCKET }, head, &record);
+        prop_assert!(matches!(elsewhere, Parsed::Damaged));
+        prop_assert_eq!(parse(head, &record), Some(header));
+    }
+
+    #[test]
+    fn a_header_that_is_cut_short_says_how_long_it_is(header in samples::header()) {
+        let (bytes, least) = (encode(&header, 1), Header::default().state.header_bytes());
+        for cut in least..bytes.len() {
+            let parsed = Header::parse(&GEOMETRY, BUCKET, 1, &bytes[..cut]);
+            prop_assert!(matches!(parsed, Parsed::Longer(length) if length == bytes.len()));
+        }
+    }
+
+    #[test]
+    fn shelved_holes(mut holes in samples::holes(), tier in proptest::sample::select(&Tier::ALL[..])) {
+        let (ready, list) = Segment::shelve(&GEOMETRY, 7, tier, &mut holes);
+        prop_assert_eq!(Segment::from_word(ready.to_word()), ready);
+        prop_assert_eq!(ready.free_bytes(), holes.iter().map(|hole| u64::from(hole.bytes)).sum::<u64>());
+        let Segment::Ready { largest_bytes, .. } = ready else { panic!("{ready:?} has holes") };
+        prop_assert!((holes[0].bytes * 4 / 5..=holes[0].bytes).contains(&largest_bytes));
+
+        let room = room_with(list);
+        holes.truncate(room.len() / 8);
+        prop_assert_eq!(ready.holes(&GEOMETRY, 7, &room), Some(holes));
+        prop_assert_eq!(ready.holes(&GEOMETRY, 8, &room), None);
+    }
+
+    #[test]
+    fn held_and_closed_segments(slot in bits(14), key in bits(48), nonce: u32) {
+        for segment in [Segment::Held(Pass { slot: slot as u32, key }), Segment::Closed { nonce }] {
+            prop_assert_eq!(Segment::from_word(segment.to_word()), segment);
+        }
+    }
+
+    #[test]
+    fn stamps(term in bits(26), round in bits(22)) {
+        let stamp = Stamp { term: Term(term as u32), round: round as u32 };
+        prop_assert_eq!(Stamp::from_word(stamp.to_word()), stamp);
+    }
+
+    #[test]
+    fn notices(map_version in bits(31), copy: bool, epoch: u32) {
+        let notice = Notice { map_version: map_version as u32, copy, epoch: Epoch(epoch) };
+        prop_assert_eq!(Notice::from_word(notice.to_word()), notice);
+    }
+
+    #[test]
+    fn orders_and_receipts_belong_to_one_post(words: [u64; 3], numbers: [i64; 3], counts: [u32; 2]) {
+        let ([fingerprint, nonce, deadline_ms], [by, least, most]) = (words, numbers);
+        let fingerprint = Fingerprint(fingerprint);
+        let (post, other) = (Post::new(fingerprint, nonce), Post::new(fingerprint, !nonce));
+        prop_assert!(post.awaits(fingerprint) && !post.claimed().awaits(fingerprint));
+
+        let order = Order { bucket: BUCKET, fingerprint, by, least, most, deadline_ms };
+        let bytes = order.encode(post);
+        prop_assert_eq!(bytes.len(), Order::BYTES);
+        prop_assert_eq!([post, other].map(|it| Order::decode(it, &bytes)), [Some(order), None]);
+
+        let receipt = Receipt { outcome: counts[0], company: counts[1], value: by };
+        let bytes = receipt.encode(post);
+        prop_assert_eq!(bytes.len(), Receipt::BYTES);
+        prop_assert_eq!([post, other].map(|it| Receipt::decode(it, &bytes)), [Some(receipt), None]);
+    }
+
+    #[test]
+    fn the_parts_of_a_region_do_not_overlap(region_bytes in 4u64 << 20..8 << 40) {
+        let plan = GEOMETRY.plan(region_bytes).unwrap();
+        let last = plan.segments - 1;
+        let last_slot = plan.slot(GEOMETRY.arrays - 1, GEOMETRY.buckets_per_partition - 1);
+        let bounds = [
+            [Label::address(region_bytes, true) + Label::room_bytes(region_bytes), plan.array_word(0)],
+            [plan.array_word(GEOMETRY.arrays), plan.slot(0, 0)],
+            [last_slot + SLOT_BYTES as u64, plan.segment_word(0)],
+            [plan.segment_word(plan.segments), plan.holes(0)],
+            [plan.holes(plan.segments), plan.segment_start(0)],
+            [plan.segment_start(plan.segments), region_bytes],
+        ];
+        prop_assert!(bounds.as_flattened().is_sorted(), "{bounds:?}");
+
+        let tail = Extent { address: plan.segment_start(plan.segments) - 8, bytes: 8 };
+        prop_assert_eq!(plan.segment_of(tail), Some((last, GEOMETRY.segment_bytes - 8)));
+        prop_assert_eq!(plan.segment_of(Extent { bytes: 16, ..tail }), None);
+        let head = Head::Record { extent: tail, external: false, expires: false };
+        prop_assert_eq!(Head::from_word(head.to_word(&GEOMETRY), &GEOMETRY), Some(head));
+    }
+}
+
+#[test]
+fn a_summary_that_does_not_fit_gets_no_hint() {
+    let at = |view, seq, promised| Summary {
+        rank: layout::Rank { view: View(view), seq },
+        promised: View(promised),
+        ..Summary::default()
+    };
+    for summary in [at(1, 1, 2), at(1 << 16, 1, 1 << 16), at(1, 1 << 43, 1)] {
+        assert_eq!(Slot::hint_for(&GEOMETRY, BUCKET, 1, &summary), None);
+    }
+}
+
+#[test]
+fn labels() {
+    let mut room = layout::seal(&samples::label());
+    room.resize(4096, 0x55);
+    assert_eq!(layout::unseal(&room), Some(samples::label()));
+    for copy in [false, true] {
+        assert_eq!(Label::copy_named(Label::pointer_to(copy)), Ok(copy));
+    }
+    let (mut pointer, next) = (Label::pointer_to(false).to_le_bytes(), FORMAT_VERSION + 1);
+    pointer[5..7].copy_from_slice(&[next, !next]);
+    assert_eq!(Label::copy_named(u64::from_le_bytes(pointer)), Err(LabelError::Format(next)));
+    assert_eq!(Label::copy_named(0), Err(LabelError::Empty));
+}
+
+#[test]
+fn keys_that_share_a_tag_share_a_bucket_and_nothing_else() {
+    let located = ["seat", "{seat}", "a{seat}b", "{seat}{other}"].map(|key| GEOMETRY.locate(key.as_bytes()));
+    for (index, (bucket, fingerprint)) in located.iter().enumerate() {
+        assert_eq!(*bucket, located[0].0);
+        assert!(located[..index].iter().all(|(_, earlier)| earlier != fingerprint));
+    }
+    for untagged in ["", "{", "}{", "{}{seat}"] {
+        assert_eq!(layout::tag(untagged.as_bytes()), untagged.as_bytes());
+    }
+}
