@@ -31,6 +31,10 @@ pub struct Args {
     /// The limit on the p99 of reads and of writes, or one for each: READ,WRITE
     #[arg(long, value_name = "MS", default_value = "2", requires = "goodput")]
     pub limit_ms: Limit,
+    /// Measure the bare ceiling: the same verbs to the same boxes, with no protocol and no checks. With
+    /// --pool, the boxes must not have been formatted
+    #[arg(long, conflicts_with_all = ["gateways", "fault", "redis", "etcd"])]
+    pub ceiling: bool,
 
     /// A running pool, by its pool file
     #[arg(long, value_name = "FILE", help_heading = TARGET)]
@@ -136,9 +140,6 @@ pub struct OwnPool {
     /// The gateways' --order
     #[arg(long, value_name = "ORDER", requires = "gateways")]
     pub gateway_order: Option<String>,
-    /// Measure the bare ceiling: the same verbs to the same boxes, with no protocol and no checks
-    #[arg(long, conflicts_with_all = ["gateways", "fault"])]
-    pub ceiling: bool,
     /// Kill or freeze one box so long after the first phase begins, and bring it back so much later
     #[arg(long, value_name = "kill|freeze@SECONDS[+SECONDS]", conflicts_with = "goodput")]
     pub fault: Option<Fault>,

@@ -4,13 +4,13 @@
 //! where its hash says, and each server writes its way round a slice of the heap.
 
 use std::cell::{Cell, RefCell};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use bytes::Buf;
 use fabric::wire::lease_address;
 use fabric::{Broken, Flush, Host, Link, Pass, PoolFile, Ticket};
-use futures::future::select;
+use futures::future::{select, try_join_all};
 
 use crate::check::{key_bytes, mix};
 use crate::driver::{Actor, Miss};
@@ -24,6 +24,7 @@ const RECORD_HEADER_BYTES: usize = 80;
 const COUNTER_BYTES: usize = 8;
 const RECORD_BYTES_MAX: usize = RECORD_HEADER_BYTES + client::KEY_BYTES_MAX + client::VALUE_BYTES_MAX;
 const ROUND_TRIPS: usize = 5000;
+const ROUND_TRIPS_LAST_MAX: Duration = Duration::from_secs(2);
 
 static FILLER: [u8; RECORD_BYTES_MAX] = [0; RECORD_BYTES_MAX];
 
@@ -56,11 +57,18 @@ async fn claim(host: &dyn Host, address: &str) -> Result<Link> {
     bail!("the box at {address} has no free lease slot; use fewer servers")
 }
 
+/// Somebody else's boxes may be scribbled over only if there is nothing on them.
+pub async fn require_empty(pool: &PoolFile) -> Result<()> {
+    let host = fabric::tcp::host(pool)?;
+    try_join_all(pool.boxes.iter().map(|entry| mender::admin::require_empty(&*host, &entry.address))).await?;
+    Ok(())
+}
+
 /// The time that one small read takes on an idle pool.
 pub async fn round_trip(pool: &PoolFile) -> Result<Percentiles> {
     let link = claim(&*fabric::tcp::host(pool)?, &pool.boxes[0].address).await?;
-    let mut latencies = Latencies::default();
-    for _ in 0..ROUND_TRIPS {
+    let (mut latencies, began) = (Latencies::default(), Instant::now());
+    for _ in (0..ROUND_TRIPS).take_while(|_| began.elapsed() < ROUND_TRIPS_LAST_MAX) {
         let sent = Instant::now();
         link.read(0, HEAD_BYTES, Flush::Yes).await?;
         latencies.record(sent.elapsed().as_nanos() as u64);

@@ -99,7 +99,7 @@ fn prepare(args: &Args, workload: &Workload, report: &mut Report) -> Result<Sess
     let threads = (cores / if args.own.gateways > 0 { 4 } else { 2 }).max(1);
     let threads = args.threads.map_or(threads, usize::from);
     let pin_from = (!args.no_pin && !elsewhere).then_some(threads.min(workload.servers));
-    let rig = if elsewhere { None } else { Some(Rig::start(&args.own, workload, cores, pin_from)?) };
+    let rig = if elsewhere { None } else { Some(Rig::start(args, workload, cores, pin_from)?) };
     let pool_file = rig.as_ref().map(Rig::pool_file).or(args.pool.clone());
 
     let mut usage = Usage::default();
@@ -125,11 +125,15 @@ fn prepare(args: &Args, workload: &Workload, report: &mut Report) -> Result<Sess
     report.caveat = (setup.part.count > 1).then_some(PART_CAVEAT);
 
     let pool = pool_file.as_deref().map(PoolFile::load).transpose()?;
-    let crew = match (&rig, pool) {
-        (Some(rig), Some(pool)) if args.own.ceiling => {
-            // They would revoke the leases, and repair what is scribbled.
-            let mut keepers = rig.with_role("meta").chain(rig.with_role("mender"));
-            keepers.try_for_each(|node| rig::signal(node, Signal::KILL))?;
+    let crew = match pool {
+        Some(pool) if args.ceiling => {
+            if let Some(rig) = &rig {
+                // They would revoke the leases, and repair what is scribbled.
+                let mut keepers = rig.with_role("meta").chain(rig.with_role("mender"));
+                keepers.try_for_each(|node| rig::signal(node, Signal::KILL))?;
+            } else {
+                fabric::tcp::block_on(ceiling::require_empty(&pool))?;
+            }
             report.target = "the bare ceiling";
             report.round_trip = Some(fabric::tcp::block_on(ceiling::round_trip(&pool))?);
             let workload = workload.clone();
@@ -138,14 +142,14 @@ fn prepare(args: &Args, workload: &Workload, report: &mut Report) -> Result<Sess
                 each(servers, async |server| Bare::connect(&*host, &pool, &workload, server).await).await
             })?
         }
-        (_, pool) => {
+        pool => {
             let gateways = rig.iter().flat_map(|rig| rig.with_role("gateway"));
             let gateways = gateways.filter_map(|node| node.addr.clone()).collect();
             connect(args, setup, pool, gateways, &mut report.target)?
         }
     };
     // Each process of a shared run would ask again.
-    let sampled = pool_file.filter(|_| !args.own.ceiling && crew.setup.part.index == 0);
+    let sampled = pool_file.filter(|_| !args.ceiling && crew.setup.part.index == 0);
     Ok(Session { crew, rig, usage, sampled, fault: args.own.fault, events: Vec::new() })
 }
 

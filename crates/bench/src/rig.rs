@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-use crate::args::OwnPool;
+use crate::args::{Args, OwnPool};
 use crate::nodes::{self, Node};
 use crate::workload::{Phase, Workload};
 
@@ -32,12 +32,8 @@ pub struct Rig {
 }
 
 impl Rig {
-    pub fn start(
-        options: &OwnPool,
-        workload: &Workload,
-        cores: usize,
-        pin_from: Option<usize>,
-    ) -> Result<Rig> {
+    pub fn start(args: &Args, workload: &Workload, cores: usize, pin_from: Option<usize>) -> Result<Rig> {
+        let options = &args.own;
         let in_memory = options.dir.is_none() && Path::new(TMPFS).is_dir();
         let parent =
             options.dir.clone().unwrap_or(if in_memory { TMPFS.into() } else { std::env::temp_dir() });
@@ -90,7 +86,7 @@ impl Rig {
         up.args(options.tls.then_some("--tls")).args(in_memory.then_some("--populate"));
         up.args(options.gateway_order.iter().flat_map(|order| ["--gateway-order", order]));
         // The nodes that die do so on purpose.
-        up.envs((options.ceiling || options.fault.is_some()).then_some(("PPOOL_LOG", "error")));
+        up.envs((args.ceiling || options.fault.is_some()).then_some(("PPOOL_LOG", "error")));
         let mut output = BufReader::new(rig.spawn(&mut up)?.stdout.take().expect("piped"));
         let ready = (&mut output).lines().map_while(Result::ok).any(|line| line.starts_with("ready"));
         ensure!(ready, "the pool did not start; the reason is above");

@@ -104,7 +104,8 @@ async fn visit<T>(
     Ok(seen)
 }
 
-async fn require_empty(host: &dyn Host, address: &str) -> Result<fabric::Greeting, Error> {
+/// Refuses a box that has been formatted.
+pub async fn require_empty(host: &dyn Host, address: &str) -> Result<fabric::Greeting, Error> {
     let link = host.connect(address).await?;
     match visit(host, &link, read_label(&link)).await? {
         (Err(LabelError::Empty), _) => Ok(link.greeting()),

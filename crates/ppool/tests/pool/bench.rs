@@ -106,6 +106,7 @@ fn answers_stay_right_while_a_box_is_killed_and_comes_back() {
 fn runs_on_one_pool_through_the_library_and_then_through_its_gateway() {
     let (bench, pool) = (Bench::new(), Pool::start(&[]));
     report(&mut bench.command(&["--pool", &pool.path("pool.toml")]));
+    refuses(&mut bench.command(&["--pool", &pool.path("pool.toml"), "--ceiling"]), "already holds data");
     report(&mut bench.command(&["--redis", &pool.node("gateway0").addr]));
 }
 
