@@ -15,6 +15,8 @@ use crate::node::Node;
 
 /// A refill aims to last about this long, which bounds both the refills a second and the space held idle.
 const REFILL_PERIOD: Duration = Duration::from_millis(8);
+/// And at least this many round trips: a refill takes two or three, and what is left must outlast it.
+const REFILL_ROUND_TRIPS: u32 = 16;
 const TAKEN_AT_ONCE_MAX: usize = 32;
 
 /// The space that a swap needs.
@@ -183,7 +185,7 @@ impl Lease {
     }
 
     async fn refill(&self, node: &Node, demand: Demand) -> Result<(), Broken> {
-        let (target_bytes, stale) = self.retarget(node.host.now());
+        let (target_bytes, stale) = self.retarget(node);
         self.give_back(Tier::Put, |refill| refill < stale);
         let needed = demand.total_bytes + self.heap.borrow().earmarked_bytes;
         for &tier in &Tier::ALL[..=demand.tier as usize] {
@@ -212,11 +214,12 @@ impl Lease {
     }
 
     /// Fits the target to the rate of writing. Returns it, and the first refill whose segments are kept.
-    fn retarget(&self, now: Time) -> (u64, u64) {
+    fn retarget(&self, node: &Node) -> (u64, u64) {
+        let period = REFILL_PERIOD.max(node.round_trip.get() * REFILL_ROUND_TRIPS);
         let mut heap = self.heap.borrow_mut();
-        let target = match now.saturating_sub(heap.refilled_at) {
-            lasted if lasted < REFILL_PERIOD / 2 => heap.target_bytes * 2,
-            lasted if lasted > REFILL_PERIOD * 2 => heap.target_bytes / 2,
+        let target = match node.host.now().saturating_sub(heap.refilled_at) {
+            lasted if lasted < period / 2 => heap.target_bytes * 2,
+            lasted if lasted > period * 2 => heap.target_bytes / 2,
             _ => heap.target_bytes,
         };
         let least = u64::from(self.plan.geometry.segment_bytes / 4);
