@@ -116,6 +116,19 @@ async fn keep(node: Rc<Node>, address: String) {
     node.reach.borrow_mut().remove(&address);
 }
 
+/// Once calls know to do without a closed box, it is watched on one connection. Hundreds of servers that
+/// kept connecting anew would crowd out the mender that has to open it.
+async fn await_opening(node: &Node, address: &str, link: &Link) -> Result<bool, Broken> {
+    let until = node.host.now() + node.config.hang_up_after * 2 / 3;
+    while !board::notice(link).await?.is_open() {
+        if node.reach.borrow().get(address) != Some(&Reach::Failed) || node.host.now() >= until {
+            return Ok(false);
+        }
+        node.host.sleep(node.config.poll_every).await;
+    }
+    Ok(true)
+}
+
 /// Claims a slot, then reads the epoch, then the map: grace that began before the claim is thereby honoured.
 async fn claim(
     node: &Rc<Node>,
@@ -132,7 +145,7 @@ async fn claim(
     if let Some(pass) = *previous {
         board::revoke(&link, pass);
     }
-    if !board::notice(&link).await?.is_open() {
+    if !await_opening(node, address, &link).await? {
         return Ok(None);
     }
     let Some(pass) = board::claim(&*node.host, &link).await? else {
