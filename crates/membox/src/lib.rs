@@ -17,6 +17,7 @@ mod words;
 
 use std::io;
 use std::net::SocketAddr;
+use std::num::NonZeroU16;
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 
@@ -45,6 +46,8 @@ pub struct Config {
     pub busy_poll: bool,
     /// Give each thread a core of its own, from this one on.
     pub pin_from: Option<usize>,
+    /// How many frames a server may leave unanswered before its verbs gather. `None` suits the medium.
+    pub window: Option<NonZeroU16>,
 }
 
 impl Config {
@@ -59,6 +62,7 @@ impl Config {
             populate: false,
             busy_poll: true,
             pin_from: None,
+            window: None,
         }
     }
 }

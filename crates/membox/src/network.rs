@@ -77,6 +77,8 @@ impl Network {
         let acceptor = Arc::new(acceptor);
         let (stop, stopped) = oneshot::channel();
         let mut network = Network { stop: Some(stop), threads: Vec::new() };
+        let usual = if memory.is_on_disk() { WINDOW_ON_DISK } else { WINDOW_IN_MEMORY };
+        let window = config.window.map_or(usual, u16::from);
         let mut doors = Vec::new();
         for index in 0..config.threads.max(1) {
             let (sockets, arrivals) = mpsc::channel(HANDSHAKES_MAX);
@@ -84,6 +86,7 @@ impl Network {
             let worker = Worker {
                 acceptor: acceptor.clone(),
                 memory: memory.clone(),
+                window,
                 spare: RefCell::default(),
                 vigil: Vigil::new(config.busy_poll && config.pin_from.is_none()),
             };
@@ -135,6 +138,7 @@ async fn accept(listener: TcpListener, doors: Vec<Door>) {
 struct Worker {
     acceptor: Arc<Acceptor>,
     memory: Arc<Memory>,
+    window: u16,
     /// Buffers for replies. A connection has one only while it is being answered.
     spare: RefCell<Vec<Vec<u8>>>,
     vigil: Vigil,
@@ -163,8 +167,7 @@ impl Worker {
         displaced: oneshot::Receiver<()>,
     ) -> io::Result<Box<dyn Stream>> {
         let socket = tokio::net::TcpStream::from_std(socket)?;
-        let window = if self.memory.is_on_disk() { WINDOW_ON_DISK } else { WINDOW_IN_MEMORY };
-        let handshake = self.acceptor.accept(socket, self.memory.greeting, window);
+        let handshake = self.acceptor.accept(socket, self.memory.greeting, self.window);
         tokio::select! {
             stream = timeout(HANDSHAKE_LIMIT, handshake) => stream?,
             _ = displaced => Err(io::ErrorKind::TimedOut.into()),
