@@ -22,6 +22,15 @@ pub enum Needs {
     Values,
 }
 
+/// Only a server's own writes make way for a crowd.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    Write,
+    Get,
+    /// Another server's increment.
+    Relay,
+}
+
 pub type Keys = SmallVec<[(Bytes, Fingerprint); 1]>;
 pub type Change = Box<dyn FnMut(&mut Update)>;
 
@@ -40,8 +49,7 @@ pub struct Call {
     pub sent: Cell<bool>,
     /// What the call is waiting for, as the error that it ends with if its time runs out.
     pub obstacle: Cell<Error>,
-    /// Another server is waiting for this call.
-    pub relayed: Cell<bool>,
+    pub origin: Cell<Origin>,
     outcome: Cell<Option<Result<(), Error>>>,
     waker: Cell<Option<Waker>>,
 }
@@ -58,7 +66,7 @@ impl Call {
             run: Cell::new(Ok(false)),
             sent: Cell::new(false),
             obstacle: Cell::new(Error::Unavailable),
-            relayed: Cell::new(false),
+            origin: Cell::new(Origin::Write),
             outcome: Cell::new(None),
             waker: Cell::new(None),
         }

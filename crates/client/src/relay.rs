@@ -16,6 +16,7 @@ use fabric::{Broken, Flush, Time};
 use futures::future::join_all;
 use layout::{Bucket, Fingerprint, Order, Post, Receipt, Scratch, Status};
 
+use crate::call::Origin;
 use crate::lease::Lease;
 use crate::node::Node;
 use crate::{Error, Increment};
@@ -185,7 +186,7 @@ impl Relay {
                             self.key.clone(),
                             order,
                             node.host.now() + node.config.step_limit * 2,
-                            true,
+                            Origin::Relay,
                         )
                         .await,
                     ),

@@ -10,7 +10,7 @@ use futures::StreamExt;
 use layout::{Bucket, Map, Order, Rank, Version, tag};
 
 use crate::bucket::{self, Fault, Retry, Step};
-use crate::call::{Call, Keys, Needs};
+use crate::call::{Call, Keys, Needs, Origin};
 use crate::lease::{Lease, Reach, board};
 use crate::node::Node;
 use crate::submit::{check_key, returning};
@@ -138,8 +138,11 @@ impl Server {
         }
         drop(admission);
         let key = Bytes::copy_from_slice(key);
-        let slow = self.run([key.clone()], Needs::Values, deadline, move |update| update.get(&key));
-        Box::pin(slow).await.map_err(|error| if error == Error::Unknown { Error::Unavailable } else { error })
+        let (keys, (change, result)) = ([key.clone()], returning(move |update| update.get(&key)));
+        let call = self.node.call(keys, Needs::Values, deadline, change)?;
+        call.1.origin.set(Origin::Get);
+        let outcome = Box::pin(self.node.submit(call)).await.map(result);
+        outcome.map_err(|error| if error == Error::Unknown { Error::Unavailable } else { error })
     }
 
     /// Gets each key by itself. For a snapshot of keys that share a tag, use [`Server::update`].
@@ -206,7 +209,7 @@ impl Server {
         {
             return outcome;
         }
-        node.increment(key, order, deadline, false).await
+        node.increment(key, order, deadline, Origin::Write).await
     }
 
     /// Sets or clears a key's deadline. Returns whether the key was present.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use fabric::Time;
 use layout::{Bucket, Order};
 
-use crate::call::{Call, Change, Keys, Needs};
+use crate::call::{Call, Change, Keys, Needs, Origin};
 use crate::node::Node;
 use crate::{Error, Increment, KEY_BYTES_MAX, Update};
 
@@ -70,7 +70,7 @@ impl Node {
         key: Bytes,
         order: Order,
         deadline: Time,
-        relayed: bool,
+        origin: Origin,
     ) -> Result<Increment, Error> {
         let keys = [key.clone()];
         let (change, result) = returning(move |update| {
@@ -87,7 +87,7 @@ impl Node {
             Increment::Done(sum)
         });
         let call = self.call(keys, Needs::Values, deadline, change)?;
-        call.1.relayed.set(relayed);
+        call.1.origin.set(origin);
         self.submit(call).await.map(result)
     }
 }

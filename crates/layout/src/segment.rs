@@ -1,7 +1,7 @@
 //! The segment table: who may write where in the heap.
 //!
 //! ```text
-//! ready    2 | tier 2 | free bytes / 8: 21 | size of the largest hole 7 | checksum of the list of holes 32
+//! ready    2 | tier 2 | free bytes / 8: 21 | size class of the largest hole 9 | checksum of the list of holes 30
 //! held     1 | slot 14 | key 48
 //! closed   0 | anything
 //! ```
@@ -11,6 +11,7 @@
 
 use fabric::Pass;
 
+use crate::slot::{class_bytes, size_class};
 use crate::{Geometry, bits, checksum, words};
 
 /// A lease's key must fit in a held word.
@@ -75,7 +76,7 @@ impl Segment {
                 holes.iter().map(|hole| u64::from(hole.offset) << 32 | u64::from(hole.bytes)).chain([0]);
             list.extend(words.take(geometry.holes_bytes() / 8).flat_map(u64::to_le_bytes));
         }
-        let largest_bytes = coarse_bytes(coarse_class(largest.bytes));
+        let largest_bytes = class_bytes(class_within(largest.bytes));
         (
             Segment::Ready {
                 tier,
@@ -108,8 +109,8 @@ impl Segment {
     pub fn to_word(self) -> u64 {
         match self {
             Segment::Ready { tier, free_bytes, largest_bytes, checksum } => {
-                let sizes = u64::from(free_bytes / 8) << 7 | coarse_class(largest_bytes);
-                2 << 62 | (tier as u64) << 60 | sizes << 32 | u64::from(checksum)
+                let sizes = u64::from(free_bytes / 8) << 9 | class_within(largest_bytes);
+                2 << 62 | (tier as u64) << 60 | sizes << 30 | u64::from(checksum)
             }
             Segment::Held(pass) => 1 << 62 | u64::from(pass.slot) << SEGMENT_KEY_BITS | pass.key,
             Segment::Closed { nonce } => nonce.into(),
@@ -122,8 +123,8 @@ impl Segment {
             (2, Some(&tier)) => Segment::Ready {
                 tier,
                 free_bytes: bits(word, 39, 21) as u32 * 8,
-                largest_bytes: coarse_bytes(bits(word, 32, 7)),
-                checksum: word as u32,
+                largest_bytes: class_bytes(bits(word, 30, 9)),
+                checksum: bits(word, 0, 30) as u32,
             },
             (1, _) => {
                 let (slot, key) = (bits(word, SEGMENT_KEY_BITS, 14) as u32, bits(word, 0, SEGMENT_KEY_BITS));
@@ -134,16 +135,12 @@ impl Segment {
     }
 }
 
-/// Four steps to each doubling.
-fn coarse_class(bytes: u32) -> u64 {
-    let shift = bytes.max(4).ilog2() - 2;
-    u64::from(shift * 4 + (bytes >> shift) % 4)
-}
-
-fn coarse_bytes(class: u64) -> u32 {
-    ((4 + class % 4) << (class / 4)) as u32
+/// The largest size class that fits. The hole that a record leaves must be seen to fit another like it.
+fn class_within(bytes: u32) -> u64 {
+    let class = size_class(bytes);
+    class - u64::from(class_bytes(class) > bytes)
 }
 
 fn list_checksum(geometry: &Geometry, segment: u32, list: &[u8]) -> u32 {
-    checksum(geometry.seed.wrapping_add(segment.into()), list) as u32
+    checksum(geometry.seed.wrapping_add(segment.into()), list) as u32 >> 2
 }

@@ -35,15 +35,15 @@ pub enum Head {
 }
 
 /// Sizes rise by 8 bytes up to 256, and then by 16 steps to each doubling.
-fn size_class(bytes: u32) -> u64 {
+pub(crate) fn size_class(bytes: u32) -> u64 {
     let units = u64::from(bytes.div_ceil(8));
     let shift = (u64::BITS - units.leading_zeros()).saturating_sub(5);
     u64::from(shift) * 16 + units.div_ceil(1 << shift)
 }
 
-fn class_bytes(class: u64) -> u32 {
+pub(crate) fn class_bytes(class: u64) -> u32 {
     let shift = (class / 16).saturating_sub(1);
-    (((class - shift * 16) << shift) * 8) as u32
+    (((class - shift * 16) << shift) * 8).min(1 << 30) as u32
 }
 
 impl Head {

@@ -66,7 +66,13 @@ impl Default for Config {
             scrub_rest: Duration::from_secs(1),
             round_every: Duration::from_millis(100),
             patience: Duration::from_secs(1),
-            client: client::Config { cache_bytes: 0, timeout: Duration::from_secs(5), ..Default::default() },
+            client: client::Config {
+                cache_bytes: 0,
+                // Grace waits for the idlest server.
+                poll_every: Duration::from_millis(25),
+                timeout: Duration::from_secs(5),
+                ..Default::default()
+            },
         }
     }
 }

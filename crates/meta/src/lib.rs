@@ -184,7 +184,8 @@ impl Shared {
             let (marks, scanning) = self.scan(link, plan, &mut resume).await?;
             board::grace(host, link, self.config.grace_patience).await?;
             report.live_bytes = marks.live_bytes;
-            report.reclaimed_bytes += shelve::shelve(link, plan, marks).await?;
+            let gained = shelve::shelve(link, plan, marks).await?;
+            report.reclaimed_bytes += gained;
             (report.sweeps, report.last_sweep) = (report.sweeps + 1, host.now() - began);
             if resume == 0 {
                 let rounds = link.read(scratch.sweeps, 8, Flush::No).word().await?;
@@ -207,9 +208,12 @@ impl Shared {
                     (stocked.get_or_insert(left).saturating_sub(left), host.now() - swept_at);
                 let runs_out =
                     taken as f64 * report.last_sweep.as_secs_f64() * 2.0 > left as f64 * rested.as_secs_f64();
-                let low = left < report.capacity_bytes / 32;
+                // On a box this full, much of the shelf is holes too small to use, and what was gained is all there is.
+                let low = left < report.capacity_bytes / 8;
+                let spent = taken > left || (runs_out && taken > left / 8) || (low && taken > gained / 4);
                 let rest = match () {
-                    _ if taken > left || (runs_out && taken > left / 8) || wanted => Duration::ZERO,
+                    _ if (spent || wanted) && gained > report.capacity_bytes / 256 => Duration::ZERO,
+                    _ if spent || wanted => scanning,
                     _ if low || resume != 0 => scanning * 4 + self.config.poll_every * 5,
                     _ => self.config.idle_sweep_every.max(scanning * 50),
                 };

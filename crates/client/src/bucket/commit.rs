@@ -60,7 +60,7 @@ impl Step {
     }
 
     /// Gives the author of an uncommitted state a round trip to commit it, which is nearly always enough.
-    pub(super) async fn await_commit(&self, rank: Rank) -> bool {
+    async fn await_commit(&self, rank: Rank) -> bool {
         let followers = quorum::followers(self.bucket, rank.view);
         for look_again in [false, true] {
             if look_again && !self.is_committed(rank) {

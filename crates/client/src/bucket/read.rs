@@ -16,14 +16,17 @@ use crate::node::Node;
 use crate::update::assemble;
 use crate::{Error, Item};
 
-/// `Ok(None)` if the answer must first be written: the state is uncommitted, or the key is past its deadline.
+/// `Ok(None)` if the answer must first be written: the view must change, or the key is past its deadline.
 pub async fn get(node: &Rc<Node>, key: &[u8], deadline: Time) -> Result<Option<Option<Item>>, Error> {
     let (bucket, fingerprint) = node.geometry.locate(key);
     let mut retry = Retry::new(node, bucket, deadline);
+    retry.urgent = true;
     loop {
         let step = retry.step();
         match step.get(key, fingerprint).await {
             Ok(answer) => return Ok(answer),
+            // Its copies are refused: somebody began a view change, and has had time to finish it.
+            Err(Fault::Raced) if retry.races >= 2 => return Ok(None),
             Err(fault) => Box::pin(retry.after(step, fault)).await?,
         }
     }
@@ -35,9 +38,7 @@ impl Step {
         let (holder, top) = self.top().ok_or(Fault::Silent)?;
         if !self.is_committed(top.rank) {
             self.node.cache.note_view(self.bucket, top.rank.view);
-            if !Box::pin(self.await_commit(top.rank)).await {
-                return Ok(None);
-            }
+            Box::pin(self.settle(holder, top.rank)).await?;
         }
         if !top.may_hold(fingerprint) {
             return Ok(Some(None));

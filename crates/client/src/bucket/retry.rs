@@ -22,7 +22,7 @@ pub struct Retry {
     /// A box has no room for new values.
     pub(super) full: bool,
     pub(super) races: u32,
-    /// The step is for a single call, and for other servers' calls.
+    /// The step is for a single call, and for one that does not make way for a crowd.
     pub(super) alone: bool,
     pub(super) urgent: bool,
     failures: u32,

@@ -12,7 +12,7 @@ use super::swap::Swap;
 use super::{crowd, quorum};
 use crate::Error;
 use crate::cache::OwnSlot;
-use crate::call::{Call, Needs};
+use crate::call::{Call, Needs, Origin};
 use crate::lease::Earmark;
 use crate::node::Node;
 use crate::update::Update;
@@ -38,16 +38,19 @@ pub(super) struct Proposal {
     earmarks: SmallVec<[Earmark; 3]>,
 }
 
-/// A combiner works for the crowd, and does not make way for it.
-fn is_relayed(batch: &Batch) -> bool {
-    batch.iter().any(|call| call.relayed.get())
+fn is_plain(batch: &Batch) -> bool {
+    !batch.is_empty() && batch.iter().all(|call| call.needs == Needs::Nothing)
+}
+
+fn is_urgent(batch: &Batch) -> bool {
+    batch.iter().any(|call| call.origin.get() != Origin::Write)
 }
 
 /// Has the bucket's turn until one batch is settled or swapped in, and then sees that batch to its end.
 pub async fn drive(node: Rc<Node>, bucket: Bucket, mut batch: Batch) {
     let mut retry = Retry::new(&node, bucket, Default::default());
     node.lanes.top_up(bucket, &mut batch);
-    if let Some(window) = node.hot.courtesy(bucket, || node.host.now()).filter(|_| !is_relayed(&batch)) {
+    if let Some(window) = node.hot.courtesy(bucket, || node.host.now()).filter(|_| !is_urgent(&batch)) {
         Box::pin(node.host.sleep(node.host.jitter(window))).await;
     }
     let (step, mut proposal) = loop {
@@ -55,7 +58,7 @@ pub async fn drive(node: Rc<Node>, bucket: Bucket, mut batch: Batch) {
         let Some(deadline) = batch.iter().map(|call| call.deadline).max() else {
             return node.lanes.pass_turn(&node, bucket);
         };
-        (retry.deadline, retry.alone, retry.urgent) = (deadline, batch.len() == 1, is_relayed(&batch));
+        (retry.deadline, retry.alone, retry.urgent) = (deadline, batch.len() == 1, is_urgent(&batch));
         let (step, goal) = (retry.step(), batch.iter().map(|call| call.goal).max().unwrap_or_default());
         match step.attempt(&mut batch, goal, &retry).await {
             Ok(Attempt::Sent(proposal)) => break (step, proposal),
@@ -75,9 +78,10 @@ pub async fn drive(node: Rc<Node>, bucket: Bucket, mut batch: Batch) {
     };
     // The next batch may build on the arbiter's state before it is copied.
     node.lanes.pass_turn(&node, bucket);
-    if step.crowd() != Crowd::default() && !is_relayed(&batch) {
+    if step.crowd() != Crowd::default() && !is_urgent(&batch) {
         node.hot.note(&node, bucket, step.crowd(), false, batch.len() == 1);
     }
+    node.hot.note_absorbed(bucket, false);
     let committed = || {
         step.remember(&proposal.state);
         batch.iter().for_each(|call| call.finish());
@@ -99,6 +103,9 @@ impl Step {
         goal: Rank,
         retry: &Retry,
     ) -> Result<Attempt, Fault> {
+        if retry.races == 0 && self.node.hot.absorbs(self.bucket) && is_plain(batch) {
+            return Box::pin(self.stand_by(batch)).await;
+        }
         let guessed = retry.races == 0 && self.guess(batch);
         if !guessed {
             self.look().await?;
@@ -107,6 +114,7 @@ impl Step {
         if !guessed {
             self.node.cache.note_guess(self.node.cache.has_met(self.cache_key(top.rank)));
             if self.absorb(batch, holder, top).await? {
+                self.node.hot.note_absorbed(self.bucket, true);
                 return Ok(Attempt::Settled(holder));
             }
         }
@@ -143,6 +151,23 @@ impl Step {
         proposal.map(Attempt::Sent)
     }
 
+    /// Watches a follower for two round trips, in the hope of being absorbed at a third of the cost of racing.
+    async fn stand_by(&self, batch: &mut Batch) -> Result<Attempt, Fault> {
+        self.hear_quorum(2).await?;
+        for look in 0..3 {
+            let (holder, top) = self.top().ok_or(Fault::Silent)?;
+            if self.absorb(batch, holder, top).await? {
+                return Ok(Attempt::Settled(holder));
+            }
+            let follower =
+                [quorum::followers(self.bucket, top.rank.view)[self.node.host.random() as usize % 2]];
+            self.ask_willing(follower.into_iter().filter(|_| look < 2));
+            self.hear(&follower).await;
+        }
+        self.node.hot.note_absorbed(self.bucket, false);
+        Err(Fault::Raced)
+    }
+
     /// Hears a quorum and the arbiter. The third answer is left to come when it does.
     async fn look(&self) -> Result<(), Fault> {
         self.hear_quorum(3).await?;
@@ -159,8 +184,10 @@ impl Step {
 
     /// Takes the arbiter to be as this server left it, which saves plain puts a round trip. The CAS checks.
     fn guess(&self, batch: &Batch) -> bool {
-        let plain = !batch.is_empty() && batch.iter().all(|call| call.needs == Needs::Nothing);
-        if !plain || !self.node.cache.guessing_pays() || !(0..3).all(|replica| self.is_willing(replica)) {
+        if !is_plain(batch)
+            || !self.node.cache.guessing_pays()
+            || !(0..3).all(|replica| self.is_willing(replica))
+        {
             return false;
         }
         let Some((rank, slot)) = self.node.cache.own(self.bucket, self.era.number) else { return false };
@@ -277,7 +304,7 @@ impl Step {
         let trail = if self.is_stale(&base.trail) { Trail::default() } else { base.trail.clone() };
         // Plain puts are absorbed, so they need not keep out of each other's way.
         let level = if blind { 0 } else { crowd::next_level(base.crowd, retry.races) };
-        let crowd = Crowd { level, relayed: is_relayed(batch) };
+        let crowd = Crowd { level, relayed: batch.iter().any(|call| call.origin.get() == Origin::Relay) };
         let rank = Rank { seq: base.rank.seq + 1, ..base.rank };
         // The author is new for each attempt, so that a writer in doubt cannot take one attempt for another.
         (

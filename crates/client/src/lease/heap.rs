@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::{Broken, Flush, Ticket, Time};
-use layout::{Extent, Hole, Segment, Tier};
+use layout::{Extent, Hole, Scratch, Segment, Tier};
 
 use super::Lease;
 use crate::node::Node;
@@ -199,6 +199,7 @@ impl Lease {
         (heap.refilled_at, heap.used_at) = (now, now);
         let drought = &mut heap.piles[demand.tier as usize].drought;
         if usable < needed.max(1) {
+            self.link.write(Scratch::of(self.link.greeting()).sweep_wanted, &1u64.to_le_bytes(), Flush::No);
             // Writes of different sizes share one drought, or each would wait out its own.
             let ongoing = drought.filter(|it| {
                 it.largest_bytes <= demand.largest_bytes
