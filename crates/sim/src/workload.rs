@@ -5,8 +5,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use client::{Error, Increment, Server, Update, Version};
-use history::{Change, Condition, History, Item, Key, Outcome, Refusal, Reply, Request, Value};
+use client::Server;
+use history::{Change, Condition, History, Key, Outcome, Reply, Request, Value};
 
 use crate::audit::Auditor;
 use crate::machine::{Clock, Dice, Process, World};
@@ -192,15 +192,9 @@ impl Workload {
         let index = self.history.borrow_mut().begin(caller.id, request.clone(), called_ns, Some(deadline_ns));
         world.note(format_args!("{name} calls #{index} {request:?}"));
         let unsettled = self.unsettled(&request).inspect(|count| count.update(|count| count + 1));
-        let outcome = match self.perform(&caller.server, request).await {
-            Ok(reply) => Outcome::Done(reply),
-            Err(Error::Unknown) => Outcome::Unknown,
-            Err(Error::Unavailable) => Outcome::NotDone(Refusal::Unavailable),
-            Err(Error::Busy) => Outcome::NotDone(Refusal::Busy),
-            Err(Error::Full) => Outcome::NotDone(Refusal::Full),
-            Err(Error::Corrupt) => Outcome::NotDone(Refusal::Corrupt),
-            Err(Error::CrossTag | Error::Invalid(_)) => Outcome::NotDone(Refusal::Invalid),
-        };
+        let encode = |key, value| self.encode(key, value);
+        let outcome = caller::call(&caller.server, &request, |key| self.name(key), encode).await;
+        self.note_versions(&request, &outcome);
         world.note(format_args!("{name} ends #{index} {outcome:?}"));
         world.absorb(index as u64);
         if let Some(count) = unsettled.filter(|_| outcome != Outcome::Unknown) {
@@ -215,95 +209,28 @@ impl Workload {
         value.encode(key, self.dice().below(limit + 1)).into()
     }
 
-    fn saw(&self, key: Key, version: u64) -> u64 {
-        self.auditor.require_durable(&self.name(key), version);
-        self.versions[key as usize].set(version);
-        version
-    }
-
-    fn decode(&self, key: Key, item: Option<client::Item>) -> Option<Item> {
-        let client::Item { value, version: Version(version), expires_at_ms } = item?;
-        self.saw(key, version);
-        Some(Item { value: Value::decode(key, &value), version: Some(version), expires_at_ms })
-    }
-
-    async fn perform(&self, server: &Server, request: Request) -> Result<Reply, Error> {
-        let applied = |done| if done { Reply::Applied } else { Reply::Declined };
-        let translate = |condition| match condition {
-            Condition::Absent => client::Condition::Absent,
-            Condition::Present => client::Condition::Present,
-            Condition::At(version) => client::Condition::At(Version(version)),
+    /// A version that a caller has been told must be durable.
+    fn note_versions(&self, request: &Request, outcome: &Outcome) {
+        let saw = |key: Key, version: Option<u64>| {
+            if let Some(version) = version {
+                self.auditor.require_durable(&self.name(key), version);
+                self.versions[key as usize].set(version);
+            }
         };
-        Ok(match request {
-            Request::Get { key } => Reply::Got(self.decode(key, server.get(&self.name(key)).await?)),
-            Request::Put { key, value, expires_at_ms } => {
-                server.put(self.name(key), self.encode(key, value), expires_at_ms).await?;
-                Reply::Applied
-            }
-            Request::PutIf { key, value, expires_at_ms, condition } => {
-                let put = server.put_if(
-                    self.name(key),
-                    self.encode(key, value),
-                    expires_at_ms,
-                    translate(condition),
-                );
-                put.await?
-                    .map_or(Reply::Declined, |Version(version)| Reply::AppliedAt(self.saw(key, version)))
-            }
-            Request::Delete { key, condition: Condition::Present } => {
-                applied(server.delete(self.name(key)).await?)
-            }
-            Request::Delete { key, condition } => {
-                applied(server.delete_if(self.name(key), translate(condition)).await?)
-            }
-            Request::Increment { key, by, min, max } => {
-                match server.increment(self.name(key), by, min..=max).await? {
-                    Increment::Done(sum) => Reply::Counted(sum),
-                    Increment::OutOfBounds(number) => Reply::OutOfBounds(number),
-                    Increment::NotANumber => Reply::NotANumber,
-                }
-            }
-            Request::Expire { key, expires_at_ms } => {
-                applied(server.expire(self.name(key), expires_at_ms).await?)
-            }
-            Request::Update { changes } => Reply::Read(self.update(server, changes).await?),
-        })
-    }
-
-    async fn update(&self, server: &Server, changes: Vec<(Key, Change)>) -> Result<Vec<Option<Item>>, Error> {
-        let prepare = |&(key, change): &(Key, Change)| match change {
-            Change::Put { value, .. } => (self.name(key), change, self.encode(key, value)),
-            _ => (self.name(key), change, Bytes::new()),
-        };
-        let prepared: Vec<_> = changes.iter().map(prepare).collect();
-        let names = prepared.iter().map(|(name, ..)| name.clone()).collect();
-        let change_all = move |update: &mut Update| -> Vec<_> {
-            prepared.iter().map(|(name, change, value)| apply(update, name, *change, value)).collect()
-        };
-        let found = server.update(names, change_all).await?;
-        Ok(changes.iter().zip(found).map(|(&(key, _), item)| self.decode(key, item)).collect())
+        let Outcome::Done(reply) = outcome else { return };
+        match (request, reply) {
+            (&Request::Get { key }, Reply::Got(Some(item))) => saw(key, item.version),
+            (&Request::PutIf { key, .. }, &Reply::AppliedAt(version)) => saw(key, Some(version)),
+            (Request::Update { changes }, Reply::Read(items)) => changes
+                .iter()
+                .zip(items)
+                .for_each(|(&(key, _), item)| saw(key, item.and_then(|it| it.version))),
+            _ => {}
+        }
     }
 }
 
 /// A time on the history's scale, which is the true wall clock's.
 fn stamp_ns(time: Duration) -> u64 {
     Clock::TRUE.unix_ms(Duration::ZERO) * 1_000_000 + time.as_nanos() as u64
-}
-
-/// Returns what the key held before.
-fn apply(update: &mut Update, name: &[u8], change: Change, value: &Bytes) -> Option<client::Item> {
-    let found = update.get(name);
-    match change {
-        Change::Keep => {}
-        Change::Put { expires_at_ms, .. } => update.put(name, value.clone(), expires_at_ms),
-        Change::Delete => drop(update.delete(name)),
-        Change::Add(by) => {
-            let parse = |item: &client::Item| str::from_utf8(&item.value).ok()?.parse::<i64>().ok();
-            if let Some(number) = found.as_ref().map_or(Some(0), parse) {
-                let expires_at_ms = found.as_ref().and_then(|item| item.expires_at_ms);
-                update.put(name, (number + by).to_string().into(), expires_at_ms);
-            }
-        }
-    }
-    found
 }

@@ -6,7 +6,6 @@
 
 mod chaos;
 mod gateway;
-mod library;
 mod load;
 mod order;
 mod pool;

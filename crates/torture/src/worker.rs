@@ -18,9 +18,9 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 
 use crate::gateway::{self, Connection};
-use crate::load::{Caller, Load, Names, SEAT_EVERY_MS, Tokens, now_ms};
+use crate::load::{Caller, Load, Names, SEAT_EVERY_MS, Tokens, bytes_of, now_ms};
+use crate::order;
 use crate::record::{CLIENT_BITS, Event, Record, Recorder, Rule, Window, now_ns};
-use crate::{library, order};
 
 /// How long a pool gets for anything that it must do sooner or later.
 pub const PATIENCE: Duration = Duration::from_secs(60);
@@ -207,7 +207,7 @@ impl Worker<'_> {
 
     async fn call(&self, server: &Server, index: u32, request: &Request) -> Result<Outcome> {
         let call = self.recorder.called(self.client(index), request.clone(), Some(self.timeout()))?;
-        let outcome = library::call(server, &self.identity.names, request).await;
+        let outcome = caller::call(server, request, |key| self.identity.names.of(key), bytes_of).await;
         self.recorder.returned(call, outcome.clone())?;
         if !matches!(outcome, Outcome::Done(_)) {
             sleep(RETRY_PAUSE).await;
