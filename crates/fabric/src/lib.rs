@@ -3,17 +3,6 @@
 //! [`wire`] is the contract with a box. A [`Link`] batches verbs into frames and knows no sockets. A
 //! [`Host`] supplies connections, time and randomness, so TCP and the simulator drive the same code.
 
-/// Whether `PPOOL_TRIAL` names a design that is being measured against the chosen one.
-#[macro_export]
-macro_rules! trial {
-    ($name:literal) => {{
-        static ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-            std::env::var("PPOOL_TRIAL").is_ok_and(|names| names.contains($name))
-        });
-        *ON
-    }};
-}
-
 mod host;
 mod link;
 mod pool_file;

@@ -158,7 +158,7 @@ impl Slot {
     /// The hint for `head`, unless the summary is one of the rare ones that do not fit.
     pub fn hint_for(geometry: &Geometry, bucket: Bucket, head: u64, summary: &Summary) -> Option<[u64; 3]> {
         let Rank { view, seq } = summary.rank;
-        if fabric::trial!("no-hints") || summary.promised != view || view.0 >= 1 << 16 || seq >= 1 << 43 {
+        if summary.promised != view || view.0 >= 1 << 16 || seq >= 1 << 43 {
             return None;
         }
         let flags =

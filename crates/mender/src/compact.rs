@@ -45,7 +45,6 @@ impl OnBox {
         let table = segment_table(link, &plan).await?;
         let (segment_bytes, large_bytes) =
             (plan.geometry.segment_bytes, plan.geometry.part_bytes() as u32 * 3 / 2);
-        let large_bytes = if fabric::trial!("cleaning") { segment_bytes } else { large_bytes };
         let (mut roomy_bytes, mut perforated) = (0, Vec::new());
         for (segment, &word) in (0..).zip(&table) {
             let Segment::Ready { tier: Tier::Put, free_bytes, largest_bytes, .. } = Segment::from_word(word)
@@ -62,7 +61,7 @@ impl OnBox {
             }
         }
         self.earlier = table;
-        if roomy_bytes > plan.capacity_bytes() / if fabric::trial!("cleaning") { 4 } else { 8 } {
+        if roomy_bytes > plan.capacity_bytes() / 8 {
             return Ok(());
         }
         perforated.sort_unstable();

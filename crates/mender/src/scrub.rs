@@ -86,19 +86,11 @@ impl Reign<'_> {
             });
             let visits = stream::iter(rows).map(|(bucket, _)| self.mend(bucket, depth, &victims));
             // Whatever fails is met again in the next pass.
-            let charged = visits
-                .buffer_unordered(if fabric::trial!("cleaning") { 256 } else { BUCKETS_IN_FLIGHT_MAX })
-                .map(|bytes| VISIT_BYTES + bytes.unwrap_or(0));
+            let charged =
+                visits.buffer_unordered(BUCKETS_IN_FLIGHT_MAX).map(|bytes| VISIT_BYTES + bytes.unwrap_or(0));
             let bytes = charged.fold(slot_bytes as u64, async |sum, bytes| sum + bytes).await;
             // Writes may be waiting for what compaction frees.
-            let bytes_per_s = mender.config.scrub_bytes_per_s.max(1)
-                * if fabric::trial!("cleaning") {
-                    1000
-                } else if victims.is_empty() {
-                    1
-                } else {
-                    8
-                };
+            let bytes_per_s = mender.config.scrub_bytes_per_s.max(1) * if victims.is_empty() { 1 } else { 8 };
             mender.host.sleep(Duration::from_secs_f64(bytes as f64 / bytes_per_s as f64)).await;
             cursor.set(next);
             if next != Bucket::default() {
@@ -108,7 +100,7 @@ impl Reign<'_> {
                 Depth::Deep => mender.report.borrow_mut().scrub_passes += 1,
                 Depth::Light => victims.renew(&self.council).await,
             }
-            if victims.is_empty() && !(fabric::trial!("cleaning") && depth == Depth::Light) {
+            if victims.is_empty() {
                 mender.host.sleep(mender.config.scrub_rest).await;
             }
         }

@@ -14,7 +14,6 @@ use crate::node::Node;
 
 const LEVEL_MAX: u32 = 56;
 const HOT_BUCKETS_MAX: usize = 16;
-const ABSORBED_IN_A_ROW: u32 = 6;
 const RELAY_MEMORY: Duration = Duration::from_millis(500);
 
 /// The level of the state that a writer makes after losing this many races.
@@ -34,8 +33,6 @@ struct Hot {
     losses: u64,
     courteous_until: Time,
     relay_until: Time,
-    /// How many of this server's puts in a row were absorbed.
-    absorbed: u32,
 }
 
 /// The buckets on which this server has lost most races.
@@ -78,15 +75,6 @@ impl HotBuckets {
     /// Goes on relaying, or stops.
     pub fn relay(&self, bucket: Bucket, worthwhile: bool, now: Time) {
         self.with(bucket, |hot| hot.relay_until = if worthwhile { now + RELAY_MEMORY } else { now });
-    }
-
-    /// Whether other servers put so often that a put of this one can expect to be absorbed without racing.
-    pub fn absorbs(&self, bucket: Bucket) -> bool {
-        self.with(bucket, |hot| hot.absorbed >= ABSORBED_IN_A_ROW).unwrap_or(false)
-    }
-
-    pub fn note_absorbed(&self, bucket: Bucket, absorbed: bool) {
-        self.with(bucket, |hot| hot.absorbed = if absorbed { hot.absorbed.saturating_add(1) } else { 0 });
     }
 
     pub fn losses(&self) -> Vec<(u64, u64)> {

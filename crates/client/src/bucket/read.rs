@@ -34,7 +34,7 @@ pub async fn get(node: &Rc<Node>, key: &[u8], deadline: Time) -> Result<Option<O
 
 impl Step {
     async fn get(&self, key: &[u8], fingerprint: Fingerprint) -> Result<Option<Option<Item>>, Fault> {
-        self.hear_quorum(if fabric::trial!("read-three") { 3 } else { 2 }).await?;
+        self.hear_quorum(2).await?;
         let (holder, top) = self.top().ok_or(Fault::Silent)?;
         if !self.is_committed(top.rank) {
             self.node.cache.note_view(self.bucket, top.rank.view);

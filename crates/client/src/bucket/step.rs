@@ -258,19 +258,6 @@ impl Step {
             && !self.see(replica, Slot::from_bytes(bytes))
         {
             // Without a hint the record must tell. If it cannot, the replica stays unheard.
-            if fabric::trial!("no-hints") {
-                // Without hints every record is read, so read them side by side.
-                self.ask_record(replica, true);
-                for &other in replicas {
-                    let slot = self.sights.borrow()[other]
-                        .slot_asked
-                        .as_ref()
-                        .and_then(|it| Some(Slot::from_bytes(it.peek()?.ok()?)));
-                    if slot.is_some_and(|slot| !self.see(other, slot)) {
-                        self.ask_record(other, false);
-                    }
-                }
-            }
             let _ = Box::pin(self.record(replica, false)).await;
         }
         true
@@ -294,7 +281,7 @@ impl Step {
     #[inline]
     pub(super) fn see(&self, replica: usize, slot: Slot) -> bool {
         let sight = &mut self.sights.borrow_mut()[replica];
-        if sight.slot.head != slot.head || (sight.summary.is_none() && sight.record_asked.is_none()) {
+        if sight.slot.head != slot.head || sight.summary.is_none() {
             (sight.record, sight.record_asked) = (None, None);
             sight.summary = slot.summary(self.geometry(), self.bucket);
         }

@@ -38,10 +38,6 @@ pub(super) struct Proposal {
     earmarks: SmallVec<[Earmark; 3]>,
 }
 
-fn is_plain(batch: &Batch) -> bool {
-    !batch.is_empty() && batch.iter().all(|call| call.needs == Needs::Nothing)
-}
-
 fn is_urgent(batch: &Batch) -> bool {
     batch.iter().any(|call| call.origin.get() != Origin::Write)
 }
@@ -81,7 +77,6 @@ pub async fn drive(node: Rc<Node>, bucket: Bucket, mut batch: Batch) {
     if step.crowd() != Crowd::default() && !is_urgent(&batch) {
         node.hot.note(&node, bucket, step.crowd(), false, batch.len() == 1);
     }
-    node.hot.note_absorbed(bucket, false);
     let committed = || {
         step.remember(&proposal.state);
         batch.iter().for_each(|call| call.finish());
@@ -103,9 +98,6 @@ impl Step {
         goal: Rank,
         retry: &Retry,
     ) -> Result<Attempt, Fault> {
-        if retry.races == 0 && self.node.hot.absorbs(self.bucket) && is_plain(batch) {
-            return Box::pin(self.stand_by(batch)).await;
-        }
         let guessed = retry.races == 0 && self.guess(batch);
         if !guessed {
             self.look().await?;
@@ -114,7 +106,6 @@ impl Step {
         if !guessed {
             self.node.cache.note_guess(self.node.cache.has_met(self.cache_key(top.rank)));
             if self.absorb(batch, holder, top).await? {
-                self.node.hot.note_absorbed(self.bucket, true);
                 return Ok(Attempt::Settled(holder));
             }
         }
@@ -151,23 +142,6 @@ impl Step {
         proposal.map(Attempt::Sent)
     }
 
-    /// Watches a follower for two round trips, in the hope of being absorbed at a third of the cost of racing.
-    async fn stand_by(&self, batch: &mut Batch) -> Result<Attempt, Fault> {
-        self.hear_quorum(2).await?;
-        for look in 0..3 {
-            let (holder, top) = self.top().ok_or(Fault::Silent)?;
-            if self.absorb(batch, holder, top).await? {
-                return Ok(Attempt::Settled(holder));
-            }
-            let follower =
-                [quorum::followers(self.bucket, top.rank.view)[self.node.host.random() as usize % 2]];
-            self.ask_willing(follower.into_iter().filter(|_| look < 2));
-            self.hear(&follower).await;
-        }
-        self.node.hot.note_absorbed(self.bucket, false);
-        Err(Fault::Raced)
-    }
-
     /// Hears a quorum and the arbiter. The third answer is left to come when it does.
     async fn look(&self) -> Result<(), Fault> {
         self.hear_quorum(3).await?;
@@ -184,10 +158,8 @@ impl Step {
 
     /// Takes the arbiter to be as this server left it, which saves plain puts a round trip. The CAS checks.
     fn guess(&self, batch: &Batch) -> bool {
-        if !is_plain(batch)
-            || !self.node.cache.guessing_pays()
-            || !(0..3).all(|replica| self.is_willing(replica))
-        {
+        let plain = !batch.is_empty() && batch.iter().all(|call| call.needs == Needs::Nothing);
+        if !plain || !self.node.cache.guessing_pays() || !(0..3).all(|replica| self.is_willing(replica)) {
             return false;
         }
         let Some((rank, slot)) = self.node.cache.own(self.bucket, self.era.number) else { return false };

@@ -243,15 +243,8 @@ impl Lease {
         while unseen > 0 && lacking() > 0 {
             let count = window.min(unseen).min(segments - first);
             let table = self.link.read(self.plan.segment_word(first), count as usize * 8, Flush::No).await?;
-            let mut offers: Vec<_> = (first..)
-                .zip(layout::words(&table))
-                .filter(|&(_, word)| {
-                    suits(word, demand)
-                        && (!fabric::trial!("cleaning")
-                            || Segment::from_word(word).free_bytes()
-                                == u64::from(self.plan.geometry.segment_bytes))
-                })
-                .collect();
+            let mut offers: Vec<_> =
+                (first..).zip(layout::words(&table)).filter(|&(_, word)| suits(word, demand)).collect();
             offers.sort_by_key(|&(_, word)| Segment::from_word(word).free_bytes());
             while !offers.is_empty() && lacking() > 0 {
                 let (mut lacking, mut takings) = (lacking(), Vec::new());

@@ -96,7 +96,7 @@ impl Inbox {
     }
 
     fn cut(&mut self, mut received: BytesMut) -> Frames {
-        if super::OWNS_CORE.get() && !crate::trial!("sleep") {
+        if super::OWNS_CORE.get() {
             super::stay_awake(AWAKE_FOR);
         }
         let mut rest = &received[..];
