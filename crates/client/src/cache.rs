@@ -24,6 +24,8 @@ pub struct Key {
 pub struct OwnSlot {
     pub era: u64,
     pub slot: Slot,
+    /// Later, a view change may have left no trail to tell a swap on the deposed arbiter from a real one.
+    pub until: fabric::Time,
 }
 
 struct Cached {
@@ -110,10 +112,10 @@ impl Cache {
     }
 
     /// The rank and slot that this server's last write left, if they are from this era.
-    pub fn own(&self, bucket: Bucket, era: u64) -> Option<(Rank, Slot)> {
+    pub fn own(&self, bucket: Bucket, era: u64, now: fabric::Time) -> Option<(Rank, Slot)> {
         let entries = self.entries.borrow();
         let cached = entries.peek(&bucket)?;
-        cached.own.filter(|own| own.era == era).map(|own| (cached.key.rank, own.slot))
+        cached.own.filter(|own| own.era == era && now <= own.until).map(|own| (cached.key.rank, own.slot))
     }
 
     /// A guess, so that a get can ask the followers.

@@ -77,7 +77,7 @@ pub async fn increment(node: &Rc<Node>, key: &Bytes, order: Order, deadline: Tim
             era.map.partitions[bucket.partition as usize].iter().filter(|it| it.status == Status::Active);
         active
             .filter_map(|replica| era.lease(replica.box_id))
-            .find(|lease| lease.lateness().is_none())?
+            .find(|lease| lease.lateness().is_none() && lease.link.broken().is_none())?
             .clone()
     };
     // A lease has one post. A server with more increments than that folds them in its own lane.
@@ -89,7 +89,8 @@ pub async fn increment(node: &Rc<Node>, key: &Bytes, order: Order, deadline: Tim
     let scratch = Scratch::of(lease.link.greeting());
     let relay =
         Relay { node: node.clone(), lease: lease.clone(), scratch, key: key.clone(), bucket, fingerprint };
-    let limit = deadline.saturating_sub(node.host.now());
+    let limit =
+        deadline.saturating_sub(node.host.now()).min(node.config.step_limit.max(node.suspect_after() * 32));
     node.note_busy();
     node.host
         .timeout(limit, relay.post(order))

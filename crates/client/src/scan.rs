@@ -28,9 +28,7 @@ impl Server {
             occupied.retain(|bucket| bucket.index < end);
         }
         let unix_ms = self.unix_ms();
-        let pages = occupied
-            .iter()
-            .map(|&bucket| self.persist(bucket, deadline, async |step| keys(step, unix_ms).await));
+        let pages = occupied.iter().map(|&bucket| self.keys(bucket, deadline, unix_ms));
         let keys = futures::future::try_join_all(pages).await?.concat();
         let next = match Bucket::from_word(cursor) {
             Bucket { partition, .. } if end < geometry.buckets_per_partition => {
@@ -39,6 +37,24 @@ impl Server {
             Bucket { partition, .. } => Bucket { partition: (partition + 1) % geometry.partitions, index: 0 },
         };
         Ok((next.to_word(), keys))
+    }
+
+    async fn keys(&self, bucket: Bucket, deadline: fabric::Time, unix_ms: u64) -> Result<Vec<Bytes>, Error> {
+        loop {
+            let attempt = async |step: &mut Step| match keys(step, unix_ms).await {
+                Err(Fault::Raced) => Ok(None),
+                keys => keys.map(Some),
+            };
+            match self.persist(bucket, deadline, attempt).await? {
+                Some(keys) => return Ok(keys),
+                // Its copies are refused, so a view change must be finished first.
+                None => {
+                    self.with_timeout(deadline.saturating_sub(self.node.host.now()))
+                        .settle(bucket, Default::default())
+                        .await?
+                }
+            }
+        }
     }
 }
 
@@ -57,10 +73,11 @@ async fn occupied(step: &Step, geometry: &layout::Geometry, end: u32) -> Result<
     Ok(buckets.filter(is_occupied).collect())
 }
 
-/// A key that is present throughout is in the higher of any two states, committed or not.
+/// The keys of a committed state. An uncommitted one may have a delete that will never happen.
 async fn keys(step: &Step, unix_ms: u64) -> Result<Vec<Bytes>, Fault> {
     step.hear_quorum(2).await?;
-    let (holder, _) = step.top().ok_or(Fault::Silent)?;
+    let (holder, top) = step.top().ok_or(Fault::Silent)?;
+    step.settle(holder, top.rank).await?;
     let record = step.record(holder, true).await?;
     let listed = |entry: &&Entry| entry.part == 0 && !entry.is_expired(unix_ms);
     let entries: Vec<Entry> = record.header.state.entries.iter().filter(listed).copied().collect();

@@ -1,5 +1,7 @@
 //! The next state of a bucket, while a step's calls are applied to it one after another.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use bytes::Bytes;
 use layout::{Blob, Entry, Fingerprint, Geometry, Tier, Version};
 use smallvec::SmallVec;
@@ -68,7 +70,10 @@ impl Update {
                 self.remove(*fingerprint);
             }
         }
-        (call.change.borrow_mut())(self);
+        // The task that runs the change has the bucket's turn, and other callers wait for it.
+        if catch_unwind(AssertUnwindSafe(|| (call.change.borrow_mut())(self))).is_err() {
+            self.run = Err(Error::Invalid("the update panicked; nothing was changed"));
+        }
         if self.run.is_err() {
             (self.entries, self.tier, self.last_change) = before;
         }

@@ -72,7 +72,7 @@ impl Step {
     }
 
     /// Sees to it that the state at `rank`, which `holder` has, is committed.
-    pub(super) async fn settle(&self, holder: usize, rank: Rank) -> Result<(), Fault> {
+    pub(crate) async fn settle(&self, holder: usize, rank: Rank) -> Result<(), Fault> {
         if self.await_commit(rank).await {
             return Ok(());
         }

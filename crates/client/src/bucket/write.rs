@@ -162,7 +162,10 @@ impl Step {
         if !plain || !self.node.cache.guessing_pays() || !(0..3).all(|replica| self.is_willing(replica)) {
             return false;
         }
-        let Some((rank, slot)) = self.node.cache.own(self.bucket, self.era.number) else { return false };
+        let Some((rank, slot)) = self.node.cache.own(self.bucket, self.era.number, self.node.pulse_at.get())
+        else {
+            return false;
+        };
         slot.summary(self.geometry(), self.bucket).is_some()
             && self.see(quorum::arbiter(self.bucket, rank.view), slot)
     }
@@ -394,8 +397,11 @@ impl Step {
             return;
         };
         let Some(blob) = self.blob(entry) else { return };
-        let own =
-            OwnSlot { era: self.era.number, slot: self.slot(quorum::arbiter(self.bucket, state.rank.view)) };
+        let own = OwnSlot {
+            era: self.era.number,
+            until: self.node.pulse_at.get() + self.node.config.trail_lifetime / 2,
+            slot: self.slot(quorum::arbiter(self.bucket, state.rank.view)),
+        };
         // A copy, because the caller's bytes may be a slice of something much larger.
         let value = bytes::Bytes::copy_from_slice(&blob.value);
         self.node.cache.remember(self.cache_key(state.rank), (*entry, value), Some(own));

@@ -143,7 +143,10 @@ pub async fn raise(link: &Link, change: impl Fn(Notice) -> Notice) -> Result<Epo
     let address = Scratch::of(link.greeting()).notice;
     let mut old = notice(link).await?;
     loop {
-        let new = Notice { epoch: Epoch(old.epoch.0 + 1), ..change(old) };
+        let new = Notice {
+            epoch: Epoch(old.epoch.0.checked_add(1).expect("the box has used up its epochs; restart it")),
+            ..change(old)
+        };
         match link.cas(address, old.to_word(), new.to_word(), Flush::No).word().await? {
             found if found == old.to_word() => return Ok(new.epoch),
             found => old = Notice::from_word(found),
