@@ -74,7 +74,7 @@ proptest! {
     #[test]
     fn lists_of_holes_with_a_right_checksum(room in bytes(200), free_bytes in 0..GEOMETRY.segment_bytes) {
         let count = layout::words(&room).take_while(|&word| word != 0).count();
-        let checksum = checksum(GEOMETRY.seed + 7, &room[..room.len().min(count * 8 + 8)]) as u32;
+        let checksum = checksum(GEOMETRY.seed + 7, &room[..room.len().min(count * 8 + 8)]) as u32 >> 2;
         let ready = Segment::Ready { tier: layout::Tier::Put, free_bytes, largest_bytes: 8, checksum };
         prop_assert_eq!(ready.holes(&GEOMETRY, 7, &room).map(|holes| holes.len()), Some(count));
     }
