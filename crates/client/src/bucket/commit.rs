@@ -24,7 +24,10 @@ impl Step {
         };
         let [first, second] = quorum::followers(self.bucket, state.rank.view);
         match futures::join!(copy(first), copy(second)) {
-            (Err(fault @ Fault::NoSpace { .. }), Err(_)) | (Err(_), Err(fault)) => Err(fault),
+            // Silence says least: the other fault tells the caller to wait for space, or to change the view.
+            (Err(fault), Err(Fault::Silent))
+            | (Err(fault @ Fault::NoSpace { .. }), Err(_))
+            | (Err(_), Err(fault)) => Err(fault),
             _ => Ok(()),
         }
     }
