@@ -2,8 +2,10 @@
 
 use std::rc::Rc;
 
+use client::bucket::{Step, quorum};
 use fabric::wire::Verb;
 use history::{Condition, Key, Outcome, Refusal, Request};
+use layout::{Bucket, Header, Tier};
 
 use crate::anatomy::Place;
 use crate::machine::{Access, Medium, Observer, World};
@@ -154,4 +156,47 @@ fn a_sweep_spares_what_a_power_loss_could_bring_back() {
         pool.world.sleep(ms(1500)).await;
         pool.with_role(Role::Server).is_empty().then_some(()).ok_or("no head was swapped".into())
     });
+}
+
+/// Gives one replica of a key's bucket what `change` makes of its header, as a writer that then died might.
+async fn tamper(caller: &Caller, bucket: Bucket, replica: usize, change: impl Fn(&mut Header)) {
+    let swap = async |step: &mut Step| {
+        step.ask(replica);
+        step.hear(&[replica]).await;
+        let mut header = step.record(replica, false).await?.header.clone();
+        change(&mut header);
+        let mut swap = step.swap(replica, (header.promised, &header.state), Tier::Settle, |_| false)?;
+        step.conclude(&mut swap).await
+    };
+    assert_eq!(caller.server.in_steps(bucket, swap).await, Ok(true));
+}
+
+/// Puts key 0 with no mender about. Returns its bucket, and the bucket's arbiter and followers.
+async fn lone_key(pool: &Pool, caller: &Caller) -> (Bucket, usize, [usize; 2]) {
+    kill_all(pool, Role::Mender);
+    assert!(matches!(put(pool, caller, 0).await, Outcome::Done(_)));
+    pool.world.sleep(ms(100)).await;
+    let (bucket, _) = caller.server.map().geometry.locate(&pool.workload.name(0));
+    let view = async |step: &mut Step| step.hear_quorum(3).await.map(|()| step.top().unwrap().1.rank.view);
+    let view = caller.server.in_steps(bucket, view).await.unwrap();
+    (bucket, quorum::arbiter(bucket, view), quorum::followers(bucket, view))
+}
+
+/// The arbiter has an uncommitted state, one follower has promised to refuse it, and the other is down.
+#[test]
+fn a_get_finishes_an_abandoned_view_change() {
+    for down in [0, 1] {
+        play(async move |pool, caller| {
+            let (bucket, arbiter, followers) = lone_key(pool, &caller).await;
+            tamper(&caller, bucket, arbiter, |header| header.state.rank.seq += 1).await;
+            tamper(&caller, bucket, followers[1 - down], |header| header.promised.0 += 1).await;
+            let replicas = caller.server.map().partitions[bucket.partition as usize];
+            pool.network.boxes[replicas[followers[down]].box_id].lose_power(&pool.world);
+            pool.world.sleep(ms(100)).await;
+            match pool.workload.call(&caller, Request::Get { key: 0 }).await {
+                Outcome::Done(_) => Ok(()),
+                outcome => Err(format!("the get ended as {outcome:?}")),
+            }
+        });
+    }
 }
