@@ -58,7 +58,8 @@ impl Server {
     }
 }
 
-/// The buckets from the step's up to `end` that are not empty on both of two replicas.
+/// The buckets from the step's up to `end` that may hold a key. One is known to be empty only if two replicas
+/// have the same empty state: otherwise one may lag, and the other have a delete that will never happen.
 async fn occupied(step: &Step, geometry: &layout::Geometry, end: u32) -> Result<Vec<Bucket>, Fault> {
     let buckets = (step.bucket.index..end).map(|index| Bucket { index, ..step.bucket });
     let mut willing = (0..3).filter(|&replica| step.is_willing(replica));
@@ -67,8 +68,10 @@ async fn occupied(step: &Step, geometry: &layout::Geometry, end: u32) -> Result<
     let arrays = [first.await?, second.await?];
     let is_occupied = |bucket: &Bucket| {
         let offset = (bucket.index - step.bucket.index) as usize;
-        let mut summaries = arrays.iter().map(|array| array[offset].summary(geometry, *bucket));
-        summaries.any(|summary| summary.is_none_or(|summary| summary.subject.is_some()))
+        match arrays.each_ref().map(|array| array[offset].summary(geometry, *bucket)) {
+            [Some(one), Some(other)] => one.rank != other.rank || one.subject.is_some(),
+            _ => true,
+        }
     };
     Ok(buckets.filter(is_occupied).collect())
 }

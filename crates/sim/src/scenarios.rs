@@ -5,7 +5,7 @@ use std::rc::Rc;
 use client::bucket::{Step, quorum};
 use fabric::wire::Verb;
 use history::{Condition, Key, Outcome, Refusal, Request};
-use layout::{Bucket, Header, Tier};
+use layout::{Bucket, Header, Tier, View};
 
 use crate::anatomy::Place;
 use crate::machine::{Access, Medium, Observer, World};
@@ -197,6 +197,30 @@ fn a_get_finishes_an_abandoned_view_change() {
                 Outcome::Done(_) => Ok(()),
                 outcome => Err(format!("the get ended as {outcome:?}")),
             }
+        });
+    }
+}
+
+/// The arbiter has a delete whose writer died, and one follower never had the key.
+#[test]
+fn a_scan_misses_no_key_that_a_get_finds() {
+    for lagging in [0, 1] {
+        play(async move |pool, caller| {
+            let (writer, map) = (pool.start(Role::Server), caller.server.map());
+            let (bucket, _) = map.geometry.locate(&pool.workload.name(0));
+            let follower = quorum::followers(bucket, View(0))[lagging];
+            let deaf = &pool.network.boxes[map.partitions[bucket.partition as usize][follower].box_id];
+            pool.world.sleep(ms(200)).await;
+            pool.network.cut(Some(writer.process.clone()), Some(deaf.process()), pool.world.now() + ms(5000));
+            let (_, arbiter, _) = lone_key(pool, &writer.caller().ok_or("no writer")?).await;
+            let delete = |header: &mut Header| {
+                header.state.entries.clear();
+                header.state.rank.seq += 1;
+            };
+            tamper(&caller, bucket, arbiter, delete).await;
+            let (_, listed) = caller.server.scan(bucket.to_word(), 1).await.unwrap();
+            let found = caller.server.get(&pool.workload.name(0)).await.unwrap();
+            (found.is_none() || !listed.is_empty()).then_some(()).ok_or("the scan missed the key".into())
         });
     }
 }
