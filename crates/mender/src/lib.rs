@@ -2,7 +2,7 @@
 //!
 //! One mender leads, in a succession of **reigns**. A reign begins with an election on the boxes' labels
 //! (`council`), lets in the boxes that have restarted (`admit`), and then stamps them, brings replicas
-//! level and moves them (`placement`, `work`, `level`), and scrubs (`scrub`, `compact`). It ends whenever a
+//! level and moves them (`work`, `level`, `placement`), and scrubs (`scrub`, `compact`). It ends whenever a
 //! box connects anew, so that no job has to ask whether a box restarted under it.
 
 pub mod admin;
@@ -13,6 +13,9 @@ mod compact;
 mod council;
 mod level;
 mod placement;
+mod relocate;
+mod repair;
+mod requests;
 mod scrub;
 mod work;
 

@@ -1,8 +1,8 @@
-//! Committing a state by copying it to the followers, and the promise that begins a view change.
+//! Committing a state by copying it to the followers.
 
 use std::cell::Cell;
 
-use layout::{Rank, State, Tier, View};
+use layout::{Rank, State, Tier};
 
 use super::quorum;
 use super::step::{Fault, Step};
@@ -84,23 +84,5 @@ impl Step {
             return Err(Fault::Raced);
         }
         Box::pin(self.commit(&record.header.state, || ())).await
-    }
-
-    /// Has one of the followers of `view` that were heard promise to take nothing older, or finds that one
-    /// has. What was heard from it is then the last that it took from older views.
-    pub(super) async fn promise(&self, view: View) -> Result<(), Fault> {
-        let heard = self.heard();
-        let followers =
-            quorum::followers(self.bucket, view).into_iter().filter_map(|it| Some((it, heard[it]?)));
-        let merit =
-            |&(follower, summary): &(usize, layout::Summary)| (summary.promised, self.is_willing(follower));
-        let (follower, summary) = followers.max_by_key(merit).ok_or(Fault::Silent)?;
-        if summary.promised == view {
-            return Ok(());
-        }
-        assert!(summary.promised < view, "a promise is never lowered");
-        let record = self.record(follower, false).await?;
-        let mut swap = self.swap(follower, (view, &record.header.state), Tier::Settle, |_| false)?;
-        if self.conclude(&mut swap).await? { Ok(()) } else { Err(Fault::Raced) }
     }
 }

@@ -7,10 +7,11 @@ use std::rc::Rc;
 
 use layout::{Bucket, Mark, State};
 
+use super::propose::Proposal;
 use super::quorum;
 use super::retry::Retry;
 use super::step::{Fault, Step};
-use super::write::{Attempt, Batch, Proposal};
+use super::write::{Attempt, Batch};
 use crate::Error;
 use crate::node::Node;
 

@@ -10,24 +10,31 @@
 //! states are returned, and every head is flushed by whoever reads it.
 //!
 //! - [`quorum`]: those rules, as pure functions.
-//! - `step`, `swap`: one attempt's view of the three replicas, and the one way to change a replica.
-//! - `read`, `write`: a get and a batch of writes. `commit`: copies and view changes. `doubt`: a write
-//!   whose fate is not known. `lane`, `retry`, `crowd`: who takes the next step, and when.
+//! - `step`: one attempt. `hear` reads its slots, `fetch` its records, and `swap` changes a replica.
+//! - `read`: a get. `write`: a batch of writes, which goes through `absorb`, `view`, `propose` and `commit`,
+//!   and through `doubt` if its fate is not known.
+//! - `lane`, `retry`, `crowd`: who takes the next step, and when.
 
+mod absorb;
 mod commit;
 mod crowd;
 mod doubt;
+mod fetch;
+mod hear;
 mod lane;
+mod propose;
 pub mod quorum;
 mod read;
 mod retry;
 mod step;
 mod swap;
+mod view;
 mod write;
 
 pub(crate) use crowd::HotBuckets;
+pub use fetch::Record;
 pub(crate) use lane::Lanes;
 pub(crate) use read::get;
 pub use retry::Retry;
-pub use step::{Fault, Record, Seat, Step};
+pub use step::{Fault, Seat, Step};
 pub use swap::{Swap, folds};

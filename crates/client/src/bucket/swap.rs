@@ -6,7 +6,8 @@ use fabric::{Flush, Ticket};
 use layout::{Blob, Entry, Extent, Head, Header, SLOT_BYTES, Slot, State, Summary, Tier, View};
 use smallvec::SmallVec;
 
-use super::step::{Fault, Record, Seat, Step};
+use super::fetch::Record;
+use super::step::{Fault, Seat, Step};
 use crate::lease::Demand;
 
 /// A swap that has been sent.

@@ -2,23 +2,19 @@
 
 use std::rc::Rc;
 
-use layout::{Blob, Bucket, Crowd, Rank, State, Summary, Trail, Version, View};
+use layout::{Blob, Bucket, Crowd, Rank, State, Summary, Trail, Version};
 use smallvec::SmallVec;
 
 use super::doubt::Doubt;
+use super::propose::Proposal;
 use super::retry::Retry;
 use super::step::{Fault, Step};
-use super::swap::Swap;
 use super::{crowd, quorum};
 use crate::Error;
 use crate::cache::OwnSlot;
 use crate::call::{Call, Needs, Origin};
-use crate::lease::Earmark;
 use crate::node::Node;
 use crate::update::Update;
-
-/// The most marks in a trail: two for each view change.
-const TRAIL_MARKS_MAX: usize = 8;
 
 pub type Batch = SmallVec<[Rc<Call>; 2]>;
 
@@ -28,14 +24,6 @@ pub(super) enum Attempt {
     Settled(usize),
     /// The swap on the arbiter won, or has not been answered.
     Sent(Proposal),
-}
-
-pub(super) struct Proposal {
-    pub state: State,
-    pub swap: Swap,
-    /// The arbiter's [`since`](layout::Replica::since) when the swap was sent.
-    pub since: u32,
-    earmarks: SmallVec<[Earmark; 3]>,
 }
 
 fn is_urgent(batch: &Batch) -> bool {
@@ -170,39 +158,6 @@ impl Step {
             && self.see(quorum::arbiter(self.bucket, rank.view), slot)
     }
 
-    /// Ends the plain puts that another plain put of their key has overtaken. Returns whether that was all.
-    ///
-    /// Such a put is ordered just before the other, where nobody can see it. That moment lies within the
-    /// call if the other was not yet committed when the call began, and is committed when it ends.
-    async fn absorb(&self, batch: &mut Batch, holder: usize, top: Summary) -> Result<bool, Fault> {
-        let heard = self.heard();
-        let ceiling = quorum::ceiling(&heard);
-        batch.iter().for_each(|call| call.ceiling.set(call.ceiling.get().or(ceiling)));
-        let absorbs = |other: &Summary, call: &Call| {
-            let overtook = call.ceiling.get().is_some_and(|ceiling| other.rank > ceiling);
-            call.needs == Needs::Nothing && overtook && other.blind && other.subject == Some(call.keys[0].1)
-        };
-        let absorb_into = |batch: &mut Batch, other: &Summary| {
-            for call in batch.iter().filter(|call| absorbs(other, call)) {
-                self.node.stats().absorbed += 1;
-                call.absorb();
-            }
-            batch.retain(|call| call.is_open());
-        };
-        if batch.is_empty() {
-            return Ok(false);
-        }
-        for other in heard.iter().flatten().filter(|other| self.is_committed(other.rank)) {
-            absorb_into(batch, other);
-        }
-        let outbid = quorum::highest_promise(&heard) > top.rank.view;
-        if !batch.is_empty() && !outbid && batch.iter().all(|call| absorbs(&top, call)) {
-            self.settle(holder, top.rank).await?;
-            absorb_into(batch, &top);
-        }
-        Ok(batch.is_empty())
-    }
-
     /// As much of the top state as the batch depends on, with the values that it reads.
     async fn base(
         &self,
@@ -293,98 +248,6 @@ impl Step {
             },
             update.tier,
         )
-    }
-
-    /// Whether every writer that could be in doubt about a trail's view changes has had its time.
-    pub fn is_stale(&self, trail: &Trail) -> bool {
-        let age_ms = || self.node.host.unix_ms().abs_diff(u64::from(trail.made_at_s) * 1000);
-        !trail.marks.is_empty() && age_ms() > self.node.config.trail_lifetime.as_millis() as u64 + 1000
-    }
-
-    /// Makes `state` the first of a new view. It builds on the highest state heard, and what was heard
-    /// includes a follower that has promised and the new arbiter, whose CAS will show that it has not moved.
-    async fn change_view(
-        &self,
-        state: &mut State,
-        holder: usize,
-        top: Summary,
-        least: View,
-    ) -> Result<(), Fault> {
-        let base = self.record(holder, false).await?.header.state.mark();
-        let heard = self.heard();
-        if heard.iter().flatten().any(|summary| summary.rank > top.rank) {
-            return Err(Fault::Raced);
-        }
-        let mut willing = heard;
-        (0..3).filter(|&replica| !self.is_willing(replica)).for_each(|replica| willing[replica] = None);
-        let least = least.max(quorum::highest_promise(&heard)).max(View(top.rank.view.0 + 1));
-        state.rank.view = quorum::next_view(self.bucket, &willing, least).ok_or(Fault::Silent)?;
-        self.promise(state.rank.view).await?;
-        self.node.stats().view_changes += 1;
-        state.trail.marks.splice(..0, [state.mark(), base]);
-        state.trail.marks.truncate(TRAIL_MARKS_MAX);
-        state.trail.made_at_s = (self.node.host.unix_ms() / 1000) as u32;
-        Ok(())
-    }
-
-    /// Swaps `state` in on its arbiter. An error means that it certainly did not get there.
-    async fn propose(
-        &self,
-        batch: &Batch,
-        state: State,
-        holder: usize,
-        tier: layout::Tier,
-    ) -> Result<Proposal, Fault> {
-        let arbiter = quorum::arbiter(self.bucket, state.rank.view);
-        let head = self.slot(arbiter).head;
-        self.prepare(arbiter, &state, holder).await?;
-        let earmarks = self.secure_space(&state, tier)?;
-        // A call that has been refused in the meantime must not be applied after all.
-        if !batch.iter().all(|call| call.is_open()) || self.slot(arbiter).head != head {
-            return Err(Fault::Raced);
-        }
-        let mut swap = self.swap(arbiter, (state.rank.view, &state), tier, |_| false)?;
-        batch.iter().for_each(|call| call.sent.set(call.run.get() == Ok(true)));
-        self.node.stats().arbiter_swaps += 1;
-
-        // While the swap is under way, learn what the copies will need.
-        let shares_blobs = !state.entries.iter().all(|entry| self.has_blob(entry));
-        for follower in quorum::followers(self.bucket, state.rank.view) {
-            match self.heard()[follower] {
-                _ if !self.is_willing(follower) => {}
-                Some(held) if held.rank.seq + 1 == state.rank.seq && shares_blobs => {
-                    self.ask_record(follower, false);
-                }
-                Some(held) if held.rank.seq + 1 == state.rank.seq => {}
-                _ => self.ask(follower),
-            }
-        }
-        if let Ok(false) = self.conclude(&mut swap).await {
-            batch.iter().for_each(|call| call.sent.set(false));
-            self.node.stats().lost_races += 1;
-            return Err(Fault::Raced);
-        }
-        let since = self.map().partitions[self.bucket.partition as usize][arbiter].since;
-        Ok(Proposal { state, swap, since, earmarks })
-    }
-
-    /// A state that could not be copied for lack of space would block every reader of its bucket.
-    fn secure_space(&self, state: &State, tier: layout::Tier) -> Result<SmallVec<[Earmark; 3]>, Fault> {
-        let (mut earmarks, mut lacking) = (SmallVec::new(), None);
-        let Some(demand) = self.demand(state, tier) else { return Ok(earmarks) };
-        for replica in (0..3).filter(|&replica| self.is_willing(replica)) {
-            let lease = &self.seat(replica)?.lease;
-            match lease.earmark(&self.node, demand) {
-                Some(_) if replica == quorum::arbiter(self.bucket, state.rank.view) => {}
-                Some(earmark) => earmarks.push(earmark),
-                None => lacking = Some(Fault::NoSpace { replica, lease: lease.clone(), demand }),
-            }
-        }
-        match lacking {
-            Some(fault) => Err(fault),
-            None if earmarks.is_empty() => Err(Fault::Silent),
-            None => Ok(earmarks),
-        }
     }
 
     fn remember(&self, state: &State) {
