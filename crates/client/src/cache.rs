@@ -10,6 +10,8 @@ use layout::{Bucket, Entry, Fingerprint, Rank, Slot, View};
 use quick_cache::Weighter;
 use quick_cache::unsync::DefaultLifecycle;
 
+const SAMPLE_ONE_IN: u32 = 16;
+
 /// Names one committed state.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Key {
@@ -53,6 +55,8 @@ pub struct Cache {
     met: Box<[Cell<u16>]>,
     /// The views of buckets on which a get has run into the arbiter's uncommitted state.
     views: [Cell<(Bucket, View)>; 32],
+    /// Out of 65,536: how often a sampled bucket has lately been as it was last met.
+    unchanged: Cell<u32>,
     /// Out of 256: how often a write has lately found its bucket as this server last saw it.
     undisturbed: Cell<u32>,
 }
@@ -69,6 +73,7 @@ impl Cache {
             entries: RefCell::new(entries),
             met: vec![Cell::new(0); (bytes / 512).max(1)].into(),
             views: Default::default(),
+            unchanged: Cell::new(1 << 16),
             undisturbed: Cell::new(256),
         }
     }
@@ -82,17 +87,32 @@ impl Cache {
         )
     }
 
+    /// Where states mostly change between two meetings, even the hits cost more than they save. So the cache
+    /// then serves only a sample of the buckets, which tells when that changes.
+    #[inline]
+    fn serves(&self, bucket: Bucket) -> bool {
+        bucket.index.is_multiple_of(SAMPLE_ONE_IN) || self.unchanged.get() > 1 << 15
+    }
+
     #[inline]
     pub fn has_met(&self, key: Key) -> bool {
+        if !self.serves(key.bucket) {
+            return false;
+        }
         let (last, digest) = self.digest(key);
+        if key.bucket.index.is_multiple_of(SAMPLE_ONE_IN) {
+            self.unchanged.update(|share| share - share / 256 + if last.get() == digest { 256 } else { 0 });
+        }
         last.get() == digest
     }
 
     /// Notes that a state was met. Returns whether it had been met before, and so is worth remembering.
     #[inline]
     pub fn meet(&self, key: Key) -> bool {
-        let (last, digest) = self.digest(key);
-        last.replace(digest) == digest
+        self.serves(key.bucket) && {
+            let (last, digest) = self.digest(key);
+            last.replace(digest) == digest
+        }
     }
 
     #[inline]

@@ -99,9 +99,7 @@ fn judge(node: &Node, lease: &Lease, now: Time) {
             slow - (slow - capped) / 32
         });
     }
-    // A box may be farther or busier than the others without being suspect, within reason.
-    let allowance = lease.slow_round_trip.get().min(node.round_trip.get() * 3) * 4;
-    let (limit, lateness) = (node.suspect_after().max(allowance), silence.max(round_trip));
+    let (limit, lateness) = (node.suspect_after(), silence.max(round_trip));
     if silence > limit && lease.lateness().is_none() {
         node.stats().suspicions += 1;
         lease.set_lateness(Some(lateness));

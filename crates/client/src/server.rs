@@ -266,6 +266,11 @@ impl Server {
         self.node.era().map.clone()
     }
 
+    /// A slow round trip to a healthy box.
+    pub fn round_trip(&self) -> Duration {
+        self.node.round_trip.get()
+    }
+
     pub fn lease(&self, box_id: layout::BoxId) -> Option<Rc<Lease>> {
         self.node.era().lease(box_id).cloned()
     }

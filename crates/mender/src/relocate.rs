@@ -58,8 +58,9 @@ impl Reign<'_> {
             }
         }
         moves.sort_by_cached_key(|_| self.mender.host.random());
-        let (began, mut jobs) = (self.mender.host.now(), Vec::new());
-        for &Move { partition, position, to } in moves.iter().take(MOVES_AT_ONCE_MAX) {
+        moves.truncate(MOVES_AT_ONCE_MAX);
+        let (began, mut copying, mut jobs) = (self.mender.host.now(), Vec::new(), Vec::new());
+        for &Move { partition, position, to } in &moves {
             let (chair, mut replicas) = (self.council.chair_of(to)?, map.partitions[partition as usize]);
             let plan = chair.plan(&map)?;
             let Some(array) = array_table(&chair.link, &plan).await?.iter().position(Option::is_none) else {
@@ -79,8 +80,14 @@ impl Reign<'_> {
             let tier = if old.box_id == to { Tier::Delete } else { Tier::Put };
             let job = Levelling { unreadable, tier, ..self.levelling(partition, replicas, Some(position)) };
             // The bulk is copied while the old replica still votes.
-            match job.run(&self.server).await {
-                Ok(()) => jobs.push(job),
+            copying.push(job);
+            if copying.len() < self.breadth() {
+                continue;
+            }
+            let (copied, outcome) = self.level(&std::mem::take(&mut copying), false).await;
+            jobs.extend(copied);
+            match outcome {
+                Ok(()) => {}
                 Err(setback) if jobs.is_empty() => return Err(setback),
                 Err(_) => break,
             }
@@ -88,6 +95,8 @@ impl Reign<'_> {
                 break;
             }
         }
+        let (copied, outcome) = self.level(&copying, false).await;
+        jobs.extend(copied);
         let retire = |map: &mut Map| {
             for job in &jobs {
                 let old =
@@ -96,7 +105,7 @@ impl Reign<'_> {
             }
         };
         if jobs.is_empty() {
-            return Err(Setback::Changed("no box has a free array"));
+            return outcome.and(Err(Setback::Changed("no box has a free array")));
         }
         self.council.publish(retire).await?;
         self.level_and_activate(&jobs, false).await.map(|()| true)

@@ -59,7 +59,7 @@ impl Retry {
         for replica in (0..3).filter(|&replica| step.is_damaged(replica)) {
             (self.left_out[replica], self.cause) = (true, Error::Corrupt);
         }
-        let (crowd, short_of_space) = (step.crowd(), matches!(fault, Fault::NoSpace { .. }));
+        let (crowd, obstacle) = (step.crowd(), fault.obstacle());
         drop(step);
         let node = self.node.clone();
         let pause = match fault {
@@ -94,7 +94,11 @@ impl Retry {
         let left = self.deadline.saturating_sub(now);
         let pause = pause.min((left / 2).max(node.config.tick)).min(left);
         if now >= self.deadline || node.closed.get() || self.is_hopeless(now) {
-            return Err(if short_of_space && now >= self.deadline { Error::Full } else { self.cause });
+            return Err(if obstacle == Error::Full && now >= self.deadline {
+                Error::Full
+            } else {
+                self.cause
+            });
         }
         if !pause.is_zero() {
             node.host.sleep(pause).await;

@@ -33,6 +33,16 @@ pub enum Fault {
     },
 }
 
+impl Fault {
+    /// What to tell a caller whose time runs out while this is in its way.
+    pub(super) fn obstacle(&self) -> crate::Error {
+        match self {
+            Fault::NoSpace { lease, demand, .. } if lease.is_dry(*demand) => crate::Error::Full,
+            _ => crate::Error::Unavailable,
+        }
+    }
+}
+
 /// Where one replica's slot is.
 #[derive(Clone)]
 pub struct Seat {

@@ -10,7 +10,6 @@ use super::propose::Proposal;
 use super::retry::Retry;
 use super::step::{Fault, Step};
 use super::{crowd, quorum};
-use crate::Error;
 use crate::cache::OwnSlot;
 use crate::call::{Call, Needs, Origin};
 use crate::node::Node;
@@ -48,10 +47,7 @@ pub async fn drive(node: Rc<Node>, bucket: Bucket, mut batch: Batch) {
             Ok(Attempt::Sent(proposal)) => break (step, proposal),
             Ok(Attempt::Settled(_)) => batch.iter().for_each(|call| call.finish()),
             Err(fault) => {
-                let short_of_space = matches!(fault, Fault::NoSpace { .. });
-                batch.iter().for_each(|call| {
-                    call.obstacle.set(if short_of_space { Error::Full } else { Error::Unavailable })
-                });
+                batch.iter().for_each(|call| call.obstacle.set(fault.obstacle()));
                 match Box::pin(retry.after(step, fault)).await {
                     Ok(()) => continue,
                     Err(error) => batch.iter().for_each(|call| call.fail(error)),

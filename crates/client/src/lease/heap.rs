@@ -139,6 +139,11 @@ impl Lease {
         Some(Extent { address, bytes })
     }
 
+    /// The shelf has been searched in vain. Until then, a write is only waiting for the network.
+    pub(crate) fn is_dry(&self, demand: Demand) -> bool {
+        self.heap.borrow().drought(demand).is_some()
+    }
+
     /// Waits, outside any step, until another attempt is worth making. False if the box has no such space.
     pub(crate) async fn await_space(
         self: &Rc<Lease>,
@@ -146,6 +151,7 @@ impl Lease {
         demand: Demand,
         deadline: Time,
     ) -> bool {
+        let was_dry = self.is_dry(demand);
         loop {
             let (now, drought) = (node.host.now(), self.heap.borrow().drought(demand));
             if self.heap.borrow().has_room(demand) || self.link.broken().is_some() || now >= deadline {
@@ -160,7 +166,7 @@ impl Lease {
             }
             self.nudge_by(deadline.min(now + node.config.tick * 8));
             node.host.timeout(node.config.tick * 16, self.refilled.next()).await;
-            if self.lateness().is_some() {
+            if self.lateness().is_some() || self.is_dry(demand) != was_dry {
                 return true;
             }
         }

@@ -1,0 +1,43 @@
+# 300 servers on one counter
+
+**Problem.** An increment cannot be absorbed like a put: it must see the value before it. A step reads the slot, reads
+the record and swaps, so one increment gets through every two round trips at best, and everybody else who tried in that
+time has lost. The first fault run with 300 servers showed 10 swaps for each increment, and a slowest call of 7 s.
+
+Closed loop, 300 servers with one increment each in flight. The first three rows are single runs on a busy machine.
+
+| design | commit | increments a second | swaps each | slowest call |
+|---|---|---|---|---|
+| Each call doubles its own pause | e7e6b2e | 2,700 | 5 to 10 | 7 s |
+| One pause for all, kept in the record | 1b1b8af | 3,100 | 2.3 | 1.0 s |
+| Combining through a box | c74dff3 | 40,000 | 0.04 | 0.9 s |
+| The same, machine quiet, threads pinned | ae3dad0 | 165,000 | 0.02 | 0.75 s |
+
+**A private pause is unfair.** A call that has just won starts again with no pause, and one that has lost ten times
+waits longest. We moved the pause into the record: a winner that had to lose more than once lengthens it for everyone,
+and one that did not lose shortens it. Servers then did 14 to 54 increments each in 3 s. That keeps retries from
+multiplying, but it cannot beat the two round trips.
+
+**Combining in the state** was the first plan: the winner applies posted increments and records a receipt for each in
+the record. Every writer must then carry receipts forward, across view changes too, until each poster has seen its own.
+That is 6 KB a record, and a new way to apply a call twice. Dropped on paper.
+
+**Combining beside the protocol** (chosen). A server posts its increment in a box's volatile memory. A combiner claims it
+by CAS, runs it as one of its own calls, and writes back a receipt. Its lane folds hundreds into one swap. The poster can
+withdraw by a CAS on the same word, so an increment is claimed or withdrawn and never both, and the bucket protocol did
+not change. This is also "forwarding to one server", with the box as the mailbox, since servers do not listen.
+
+**What it costs.** One more CAS for each increment, on a word of its own. If a combiner dies, the increments that it had
+claimed are unknown to servers that are themselves healthy. It takes about eight round trips, so it starts only when the
+shared pause has grown past 24, and that ramp is where the slowest calls are. It does nothing for other
+read-modify-writes, whose code cannot be posted. So both designs stay.
+
+**A trap.** Once combining works, the record looks uncontended, the pause shrinks, and newcomers race the combiner. Its
+states therefore carry a flag that sends them to the relay.
+
+## Hot puts: standing by, which failed
+
+With 300 servers putting one key, a put costs 9.7 exchanges: look at three boxes, lose, look again, and be absorbed. We
+let a server whose puts kept being absorbed just watch a follower instead (6054469, removed in 05614ea). Swaps a put
+fell from 0.85 to 0.44, but exchanges stayed at 9.8 and the rate at about 210,000 a second. A write takes three round trips and
+we watched for two, so many of the watchers saw nothing and then paid the full price as well.
