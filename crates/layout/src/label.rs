@@ -1,7 +1,7 @@
 //! The start of a region: whose box this is, its vote on the map, and the stamps that expose an old disk.
 //!
 //! ```text
-//! 0       pointer: "ppool" 5 | format version and its complement 2 | which copy of the label is current 1
+//! 0       pointer: "ppool" 5 | format version and its check 2 | which copy of the label is current 1
 //! 1024    a stamp for each box of the pool
 //! 4096    two copies of the label
 //! ```
@@ -59,9 +59,14 @@ impl Label {
             b'o',
             b'l',
             FORMAT_VERSION,
-            !FORMAT_VERSION,
+            Label::format_check(FORMAT_VERSION),
             if copy { 0xf0 } else { 0x0f },
         ])
+    }
+
+    /// Not a complement, which the same bit flipped in both bytes would satisfy.
+    pub fn format_check(version: u8) -> u8 {
+        version.wrapping_mul(167) ^ 0x59
     }
 
     pub fn copy_named(pointer: u64) -> Result<bool, LabelError> {
@@ -69,7 +74,9 @@ impl Label {
             _ if pointer == 0 => Err(LabelError::Empty),
             _ if pointer == Label::pointer_to(false) => Ok(false),
             _ if pointer == Label::pointer_to(true) => Ok(true),
-            [b'p', b'p', b'o', b'o', b'l', other, check, _] if other == !check && other != FORMAT_VERSION => {
+            [b'p', b'p', b'o', b'o', b'l', other, check, _]
+                if other < 64 && check == Label::format_check(other) && other != FORMAT_VERSION =>
+            {
                 Err(LabelError::Format(other))
             }
             _ => Err(LabelError::Damaged),

@@ -5,10 +5,10 @@ use futures::future::join_all;
 use layout::Status;
 use meta::sweep::array_table;
 
-use crate::Setback;
 use crate::council::Council;
+use crate::{Mender, Setback};
 
-pub async fn admit(council: &Council) -> Result<(), Setback> {
+pub async fn admit(mender: &Mender, council: &Council) -> Result<(), Setback> {
     let map = council.map();
     let mut arrivals = Vec::new();
     for (box_id, member) in map.members() {
@@ -42,7 +42,10 @@ pub async fn admit(council: &Council) -> Result<(), Setback> {
     // An old image may have been copied while the box ran, so nothing on it is believed, not even its shelf.
     let formats = arrivals.iter().filter(|(_, chair, .., intact)| !intact && !chair.open);
     join_all(formats.map(|(_, chair, plan, ..)| council.patiently(chair, chair.format(plan)))).await;
+    // The second round notes the first on the other boxes. Only then is a disk from before this term exposed.
     council.stamp().await?;
+    council.stamp().await?;
+    council.host.timeout(mender.config.round_every, mender.note_down(council)).await;
     council.on_each(async |_, chair| chair.show(&map).await).await;
     Ok(())
 }

@@ -15,7 +15,7 @@ use std::time::Duration;
 use client::lease::board;
 use fabric::{BootId, Host};
 use futures::future::{join_all, try_join_all};
-use layout::{BOXES_MAX, BoxId, LabelError, Map, Stamp, Term};
+use layout::{BOXES_MAX, BoxId, Label, LabelError, Map, Stamp, Term};
 
 use crate::chair::Chair;
 use crate::{Mender, Setback};
@@ -79,8 +79,17 @@ impl Council {
         let mut stamps = memo.map_or_else(Vec::new, |memo| memo.stamps);
         stamps.resize(BOXES_MAX, Stamp::default());
         let (mut chairs, mut strangers, mut promised) = (vec![None; BOXES_MAX], Vec::new(), Term::default());
-        for chair in found {
+        for mut chair in found {
             let Some(box_id) = map.find(&chair.address) else { continue };
+            // An image from when this box had another place in the map is its own, and as good as empty.
+            let renumbered = |label: &Label| {
+                label.box_id != box_id
+                    && label.map.find(&chair.address) == Some(label.box_id)
+                    && label.map.geometry == map.geometry
+            };
+            if chair.label.as_ref().is_ok_and(renumbered) {
+                chair.label = Err(LabelError::Damaged);
+            }
             let belongs = match &chair.label {
                 Ok(label) => label.box_id == box_id && label.map.geometry == map.geometry,
                 Err(error) => !matches!(error, LabelError::Format(_)),
@@ -123,7 +132,7 @@ impl Council {
             // The missing box may be the only one that can tell that a disk is old.
             let chairs = self.chairs();
             let restarted = chairs.iter().filter(|chair| !chair.is_fresh()).map(|chair| &chair.address);
-            if !mender.has_waited(mender.config.wait_for_third.or(Some(self.patience * 3)), restarted) {
+            if !mender.has_waited(mender.config.wait_for_third, restarted) {
                 return Err(Setback::NoMajority("waiting a moment for the other boxes"));
             }
         }

@@ -156,7 +156,11 @@ impl Mender {
         let mut server = None;
         loop {
             self.catalog.campaign().await;
-            if let Some(memo) = self.catalog.load().await.and_then(|memo| layout::unseal(&memo)) {
+            if let Some(mut memo) = self.catalog.load().await.and_then(|memo| layout::unseal::<Memo>(&memo)) {
+                // The catalog may have come back older than this mender's own memory.
+                let own = self.memo.take();
+                let known = own.stamps.into_iter().filter(|_| own.pool == memo.pool);
+                memo.stamps.iter_mut().zip(known).for_each(|(stamp, known)| *stamp = known.max(*stamp));
                 self.memo.replace(memo);
             }
             let mut said = String::new();
@@ -176,7 +180,7 @@ impl Mender {
 
     async fn reign(&self, server: &mut Option<Server>) -> Result<std::convert::Infallible, Setback> {
         let council = Council::elect(self).await?;
-        admit::admit(&council).await?;
+        admit::admit(self, &council).await?;
         tracing::info!(term = council.term.0, map = council.map().version, "leading");
         let server = match server {
             Some(server) => server.clone(),
@@ -197,6 +201,18 @@ impl Mender {
             Box::pin(reign.scrub(scrub::Depth::Deep)),
         ];
         Err(futures::future::select_all(duties).await.0)
+    }
+
+    /// Keeps the stamps in memory at once, and in the catalog in due course.
+    fn note_down(&self, council: &Council) -> LocalFuture<()> {
+        let map = council.map();
+        let addresses = map.members().map(|(_, member)| member.address.clone()).collect();
+        self.memo.replace(Memo {
+            pool: map.geometry.seed,
+            addresses,
+            stamps: council.stamps.borrow().clone(),
+        });
+        self.catalog.store(layout::seal(&*self.memo.borrow()))
     }
 
     /// Whether the boxes at these addresses have been back for so long that others are not waited for.
@@ -245,13 +261,7 @@ impl Reign<'_> {
 
     async fn keep_memo(&self) -> Setback {
         loop {
-            let map = self.council.map();
-            let addresses = map.members().map(|(_, member)| member.address.clone()).collect();
-            let memo =
-                Memo { pool: map.geometry.seed, addresses, stamps: self.council.stamps.borrow().clone() };
-            let stored = self.mender.catalog.store(layout::seal(&memo));
-            self.mender.memo.replace(memo);
-            stored.await;
+            self.mender.note_down(&self.council).await;
             self.mender.host.sleep(self.mender.config.round_every).await;
         }
     }

@@ -165,7 +165,7 @@ impl Lease {
                 return false;
             }
             self.nudge_by(deadline.min(now + node.config.tick * 8));
-            node.host.timeout(node.config.tick * 16, self.refilled.next()).await;
+            node.host.timeout((node.config.tick * 16).min(deadline - now), self.refilled.next()).await;
             if self.lateness().is_some() || self.is_dry(demand) != was_dry {
                 return true;
             }

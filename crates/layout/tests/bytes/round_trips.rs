@@ -137,7 +137,7 @@ fn labels() {
         assert_eq!(Label::copy_named(Label::pointer_to(copy)), Ok(copy));
     }
     let (mut pointer, next) = (Label::pointer_to(false).to_le_bytes(), FORMAT_VERSION + 1);
-    pointer[5..7].copy_from_slice(&[next, !next]);
+    pointer[5..7].copy_from_slice(&[next, Label::format_check(next)]);
     assert_eq!(Label::copy_named(u64::from_le_bytes(pointer)), Err(LabelError::Format(next)));
     assert_eq!(Label::copy_named(0), Err(LabelError::Empty));
 }
