@@ -35,6 +35,11 @@ only its writer can be fooled, into thinking "my CAS won rank r, and r is commit
 **What it buys.** Levelling compares ranks, and those are in the hints. So a box that comes back with its own disk is
 checked by reading three arrays in bulk, and only buckets that changed while it was away cost a record read.
 
+**What a million seeds added.** Twice, two different maps got the same version. A box was rolled back to just before a
+term's first stamp had been noted anywhere else, while the only other holder of that term's map was out. Now that stamp is
+noted on the other boxes and in the catalog before the map is shown. And one partition at a time was far too slow over a
+network (two minutes after a power loss), so up to 16 are levelled side by side.
+
 **A wrong guess.** We first made the election one round: read the labels, write the new map. Holding the slot makes
 that atomic on each box, but not across them: a leader that loses one box between its read and its write can leave a
 stale map with a high term on the other. The term must be raised on a majority first.

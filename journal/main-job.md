@@ -9,13 +9,16 @@ machine that others were using; BENCHMARKS.md has the careful ones.
    those cores too, and a pinned thread cannot move away. It wins only when meta and the mender are kept off them.
 2. **Waking cores.** 22% of a server's time was one kernel function, sending the interrupt that wakes a box. A pinned
    thread now polls for a millisecond after each frame, and runs its timers from that loop. At 700,000 a second the
-   median read went from 1,750 to 309 µs, and the peak from 1.5 to 2.0 million. The price is that pinned cores are always
+   median read went from 1,750 to 309 µs, and the peak from 1.5 to 2.0 million, against unpinned threads. Against pinned
+   ones that sleep (`PPOOL_TRIAL=sleep` at 6054469), 2.76, 3.15 and 3.03 million against 2.14, 2.44 and 2.53. The price is that pinned cores are always
    busy under load, so their CPU an operation says little.
 3. **Page faults.** Stalls of 25 to 150 ms came from the kernel zeroing fresh memory for the allocator, 27% of one profile.
    We had blamed the sweep. The binary now keeps freed memory, and a pinned thread faults its heap in at the start.
 4. **The cache.** Turning it *off* raised throughput from 1.7 to 2.2 million. With 16 servers and 15% writes, a key is
    unchanged between two reads by one server only 31% of the time, whatever its popularity; with 400 servers, 2%. Now a
    state is cached only when it is met for the second time, which a two-byte digest tells. Read-mostly keys still hit.
+   Even that cost 10% (2.76 to 3.15 million, against 3.18 to 3.52 with no cache), so where fewer than half of a sample of
+   buckets are unchanged, the cache now serves only the sample.
 5. **A lock that we did not know of.** One feature of the runtime made every turn of every thread take a global lock, to
    look for orphaned child processes.
 6. **A round trip of conditional writes.** They read the record only for a version that is nearly always the first of
