@@ -335,11 +335,7 @@ impl Saboteur {
             }
             _ => model,
         };
-        // A draining box that stays away until it is written off has been lost too, even if it then returns.
-        let drains = self.pool.recipe.faults.iter().any(|&(fault, _)| fault == Fault::DrainBox);
-        let hasty =
-            self.pool.recipe.mender.rebuild_after < self.pool.recipe.storm + self.pool.recipe.fault_length;
-        if !self.claim_loss(model, true, false) || (drains && hasty && self.pool.network.boxes.len() > 3) {
+        if !self.claim_loss(model, true, false) {
             self.beyond_repair.set(true);
         }
         let anatomy = self.pool.anatomy(model);

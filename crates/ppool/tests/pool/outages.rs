@@ -108,14 +108,14 @@ fn a_second_meta_takes_over_and_the_one_that_wakes_does_no_harm() {
     let mut redis = pool.redis();
     redis.write(1000..2000, 0, 1000);
     let mut overwrite_the_pool =
-        || (0..20).for_each(|round| redis.write_through(&["OOM"], 0..125, round, 16_000));
+        || (0..20).for_each(|round| redis.write_through(&["OOM"], 0..500, round, 4000));
     pool.freeze("meta0");
     overwrite_the_pool();
     pool.thaw("meta0");
     overwrite_the_pool();
     pool.kill("meta1");
     overwrite_the_pool();
-    redis.verify(0..125, 19, 16_000);
+    redis.verify(0..500, 19, 4000);
     redis.verify(1000..2000, 0, 1000);
     pool.assert_sound();
 }

@@ -12,9 +12,9 @@ fn a_pool_is_overwritten_ten_times() {
     let mut redis = pool.redis();
     redis.write(5000..6000, 0, 1000);
     for round in 0..85 {
-        redis.write(0..250, round, 16_000);
+        redis.write(0..1000, round, 4000);
     }
-    redis.verify(0..250, 84, 16_000);
+    redis.verify(0..1000, 84, 4000);
     redis.verify(5000..6000, 0, 1000);
     pool.assert_sound();
     let meta = pool.node("meta0").addr;
