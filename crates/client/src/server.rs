@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fabric::{ConnectError, Host, Time};
-use futures::StreamExt;
+use futures::{StreamExt, TryFutureExt};
 use layout::{Bucket, Map, Order, Rank, Version, tag};
 
 use crate::bucket::{self, Fault, Retry, Step};
@@ -28,6 +28,25 @@ pub struct Item {
     pub version: Version,
     /// Milliseconds since 1970.
     pub expires_at_ms: Option<u64>,
+}
+
+/// What a get found. An absent key has a [witness](Update::witness) too.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Found {
+    Present(Item),
+    Absent(Version),
+}
+
+impl Found {
+    pub fn witness(&self) -> Version {
+        match *self {
+            Found::Present(Item { version, .. }) | Found::Absent(version) => version,
+        }
+    }
+
+    pub fn item(self) -> Option<Item> {
+        if let Found::Present(item) = self { Some(item) } else { None }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -129,7 +148,12 @@ impl Server {
         self.node.host.now() + self.timeout - (self.node.config.tick * 2).min(self.timeout / 2)
     }
 
-    pub async fn get(&self, key: &[u8]) -> Result<Option<Item>, Error> {
+    pub fn get(&self, key: &[u8]) -> impl Future<Output = Result<Option<Item>, Error>> {
+        self.find(key).map_ok(Found::item)
+    }
+
+    /// A get that also tells the witness of an absent key.
+    pub async fn find(&self, key: &[u8]) -> Result<Found, Error> {
         check_key(key)?;
         let (admission, deadline) = (self.node.admit()?, self.deadline());
         self.node.stats().gets += 1;
@@ -138,7 +162,10 @@ impl Server {
         }
         drop(admission);
         let key = Bytes::copy_from_slice(key);
-        let (keys, (change, result)) = ([key.clone()], returning(move |update| update.get(&key)));
+        let keys = [key.clone()];
+        let (change, result) = returning(move |update| {
+            update.get(&key).map_or(Found::Absent(update.witness(&key)), Found::Present)
+        });
         let call = self.node.call(keys, Needs::Values, deadline, change)?;
         call.1.origin.set(Origin::Get);
         let outcome = Box::pin(self.node.submit(call)).await.map(result);

@@ -187,7 +187,7 @@ impl Update {
     /// Differs between two calls if the key was written, deleted or expired in between. For a present key it
     /// is the version. For an absent key it may also differ because something else in its bucket changed.
     pub fn witness(&self, key: &[u8]) -> Version {
-        self.version(key).unwrap_or(Version(1 << 63 | self.last_change.0))
+        self.version(key).unwrap_or(crate::horizon::absent_after(self.last_change))
     }
 
     /// The wall clock by which this run judges deadlines.

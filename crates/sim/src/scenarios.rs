@@ -224,3 +224,34 @@ fn a_scan_misses_no_key_that_a_get_finds() {
         });
     }
 }
+
+#[test]
+fn a_horizon_covers_what_is_committed_and_nothing_else() {
+    play(async |pool, caller| {
+        let (server, name) = (&caller.server, pool.workload.name(0));
+        let (bucket, ..) = lone_key(pool, &caller).await;
+        let witness = async || server.find(&name).await.unwrap().witness();
+        let (delete, mut covered) = (Request::Delete { key: 0, condition: Condition::Present }, 0);
+        // The second time round, the key is absent before and after.
+        for _ in 0..2 {
+            let Some(horizon) = server.glance(&name).await else { continue };
+            covered += usize::from(horizon.covers(witness().await));
+            put(pool, &caller, 0).await;
+            assert!(!horizon.covers(witness().await));
+            pool.workload.call(&caller, delete.clone()).await;
+            assert!(!horizon.covers(witness().await));
+            pool.world.sleep(ms(100)).await;
+        }
+        // Whichever replica is asked, it is the arbiter of one of these views, and alone in having its state.
+        let uncommitted = 1000;
+        for view in [3, 4, 5].map(View) {
+            let swap = |header: &mut Header| {
+                (header.promised, header.state.rank) = (view, layout::Rank { view, seq: uncommitted });
+            };
+            tamper(&caller, bucket, quorum::arbiter(bucket, view), swap).await;
+            let horizon = server.glance(&name).await;
+            assert!(!horizon.is_some_and(|it| it.covers(client::Version::first_of(uncommitted))));
+        }
+        (covered == 2).then_some(()).ok_or("a glance did not cover a key at rest".into())
+    });
+}

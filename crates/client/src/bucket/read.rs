@@ -12,12 +12,13 @@ use smallvec::SmallVec;
 
 use super::retry::Retry;
 use super::step::{Fault, Step};
+use crate::horizon::{absent_after, last_version_of};
 use crate::node::Node;
 use crate::update::assemble;
-use crate::{Error, Item};
+use crate::{Error, Found, Item};
 
 /// `Ok(None)` if the answer must first be written: the view must change, or the key is past its deadline.
-pub async fn get(node: &Rc<Node>, key: &[u8], deadline: Time) -> Result<Option<Option<Item>>, Error> {
+pub async fn get(node: &Rc<Node>, key: &[u8], deadline: Time) -> Result<Option<Found>, Error> {
     let (bucket, fingerprint) = node.geometry.locate(key);
     let mut retry = Retry::new(node, bucket, deadline);
     retry.urgent = true;
@@ -33,15 +34,16 @@ pub async fn get(node: &Rc<Node>, key: &[u8], deadline: Time) -> Result<Option<O
 }
 
 impl Step {
-    async fn get(&self, key: &[u8], fingerprint: Fingerprint) -> Result<Option<Option<Item>>, Fault> {
+    async fn get(&self, key: &[u8], fingerprint: Fingerprint) -> Result<Option<Found>, Fault> {
         self.hear_quorum(2).await?;
         let (holder, top) = self.top().ok_or(Fault::Silent)?;
         if !self.is_committed(top.rank) {
             self.node.cache.note_view(self.bucket, top.rank.view);
             Box::pin(self.settle(holder, top.rank)).await?;
         }
+        let absent = || Found::Absent(absent_after(last_version_of(top.rank.seq)));
         if !top.may_hold(fingerprint) {
-            return Ok(Some(None));
+            return Ok(Some(absent()));
         }
         let (entry, value) = match self.node.cache.value(self.cache_key(top.rank), fingerprint) {
             Some(cached) => {
@@ -58,7 +60,7 @@ impl Step {
                     Some(found) => found,
                     None => match Box::pin(self.any_value(holder, key, fingerprint)).await? {
                         Some(found) => found,
-                        None => return Ok(Some(None)),
+                        None => return Ok(Some(absent())),
                     },
                 };
                 if self.node.cache.meet(self.cache_key(top.rank)) {
@@ -71,7 +73,7 @@ impl Step {
         if entry.expires_at_ms.is_some() && entry.is_expired(self.node.host.unix_ms()) {
             return Ok(None);
         }
-        Ok(Some(Some(Item { value, version: entry.version, expires_at_ms: entry.expires_at_ms })))
+        Ok(Some(Found::Present(Item { value, version: entry.version, expires_at_ms: entry.expires_at_ms })))
     }
 
     async fn any_value(
