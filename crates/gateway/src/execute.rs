@@ -86,20 +86,17 @@ pub struct Look {
     pub witness: Version,
 }
 
-/// `missed` is a hint that the key is absent. A get is the cheapest read, but has no witness for that case.
-pub async fn look(server: &Server, request: &Request, missed: bool) -> Result<Look, Error> {
-    if request.command.name == "get"
-        && !missed
-        && let Some(item) = server.get(&request.words[1]).await?
-    {
-        return Ok(Look { reply: Reply::Bulk(item.value), witness: item.version });
+pub async fn look(server: &Server, request: &Request) -> Result<Look, Error> {
+    if request.command.name == "get" {
+        let found = server.find(&request.words[1]).await?;
+        return Ok(Look { witness: found.witness(), reply: found.item().into() });
     }
     let (keys, request) = (vec![request.words[1].clone()], request.clone());
     let read = move |update: &mut Update| Look {
         reply: request.apply(update),
         witness: update.witness(&request.words[1]),
     };
-    server.update(keys, read).await
+    Box::pin(server.update(keys, read)).await
 }
 
 /// Runs any command on keys. One that may span tags is atomic for each tag, and has no order among them.

@@ -12,6 +12,7 @@ mod meters;
 mod pipeline;
 mod reply;
 mod request;
+mod restless;
 mod session;
 mod transaction;
 mod worker;

@@ -5,29 +5,34 @@
 //! the last has ended, and is one of these:
 //!
 //! - A **fold**: neighbouring commands on one tag run in order inside one update.
-//! - A **pass**: neighbouring reads are all looked up at once. A read whose key has the same witness as at
-//!   a look in an *earlier* turn had that value at the instant when this turn began. So the leading reads
-//!   with unchanged witnesses take effect at that instant, and one more takes effect at its own look,
-//!   which is later. The rest wait for the next pass. A pass thus answers one read at worst, and a run of
-//!   reads that nobody disturbs takes two.
+//! - A **pass**: neighbouring reads are all looked up at once. The turn before has glanced at their keys, and
+//!   a read that finds nothing beyond that [`Horizon`] had its value at the instant when this turn began. So
+//!   the leading reads that are covered take effect at that instant, and one more takes effect at its own
+//!   look, which is later. The rest wait for the next pass.
 //! - Any other command, by itself.
 //!
 //! Writes on different tags never overlap: a write may be seen as soon as it is sent.
 //! `journal/pipelines.md` has the costs.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use client::{Error, Version};
-use futures::future::{join, join_all};
+use client::Horizon;
+use futures::FutureExt;
+use futures::future::join_all;
+use smallvec::SmallVec;
 
 use crate::commands::Request;
-use crate::execute::{self, Look};
+use crate::execute;
 use crate::reply::Reply;
 use crate::request::footprint_bytes;
 use crate::session::Session;
+use crate::worker::Worker;
 
 const COMMANDS_MAX: usize = 256;
 const HELD_BYTES_MAX: usize = 1 << 20;
@@ -56,9 +61,8 @@ pub struct Done {
 
 struct Waiting {
     request: Result<Request, Reply>,
-    /// The key's witness at a look in an earlier turn.
-    seen: Option<Version>,
-    missed: bool,
+    /// As it was known before this turn began.
+    horizon: Cell<Option<Horizon>>,
 }
 
 impl Waiting {
@@ -103,7 +107,7 @@ impl Pipeline {
             request.as_ref().map_or((None, 0), |request| (request.writes(), footprint_bytes(&request.words)));
         self.held_bytes += bytes;
         self.arrivals.push_back((writes, now, bytes));
-        self.waiting.push_back(Waiting { request, seen: None, missed: false });
+        self.waiting.push_back(Waiting { request, horizon: Cell::new(None) });
     }
 
     /// Runs one or more of the first commands, and returns their replies in order.
@@ -143,58 +147,61 @@ impl Pipeline {
 
     async fn fold(&mut self, session: &Session, count: usize) -> Vec<Reply> {
         let fold = execute::folded(&session.worker.server, self.take(count).collect());
-        // Meanwhile the reads that follow get their first look, which saves them a pass. The last needs none.
-        let ahead = self.leading_reads().saturating_sub(1);
-        if ahead == 0 {
-            return fold.await;
-        }
-        let (replies, looks) = join(fold, self.look(session, ahead)).await;
-        self.remember(looks.into_iter());
-        replies
+        self.glancing(session, 0, fold).await
     }
 
-    async fn pass(&mut self, session: &Session, mut count: usize) -> Vec<Reply> {
-        if self.waiting.range(..count - 1).any(|waiting| waiting.seen.is_none()) {
-            // This pass cannot answer the last read, and the next can without a first look.
-            count -= 1;
-        }
-        let mut looks = self.look(session, count).await.into_iter();
-        let (mut replies, mut disturbed) = (Vec::with_capacity(count), false);
+    async fn pass(&mut self, session: &Session, reads: usize) -> Vec<Reply> {
+        let Worker { server, restless, .. } = &*session.worker;
+        // No read after one without a horizon could be answered.
+        let count =
+            1 + self.waiting.range(..reads - 1).take_while(|read| read.horizon.get().is_some()).count();
+        let look = async |waiting: &Waiting| {
+            let look = execute::look(server, waiting.as_read().expect("a read")).await;
+            look.inspect(|look| session.account.charge(look.reply.footprint_bytes()))
+        };
+        let looks = join_all(self.waiting.range(..count).map(look));
+        let mut looks = self.glancing(session, count, looks).await.into_iter();
+        let mut replies = Vec::with_capacity(count);
         for look in looks.by_ref() {
-            let seen = self.waiting.pop_front().and_then(|waiting| waiting.seen);
+            let read = self.waiting.pop_front().expect("a look has a read");
             // A read that failed saw nothing, so it fits in anywhere.
-            let (reply, witness) =
-                look.map_or_else(|error| (error.into(), seen), |look| (look.reply, Some(look.witness)));
-            replies.push(reply);
-            if witness != seen {
-                disturbed = seen.is_some();
+            let changed =
+                look.as_ref().is_ok_and(|look| read.horizon.get().is_some_and(|it| !it.covers(look.witness)));
+            replies.push(look.map_or_else(Reply::from, |look| look.reply));
+            if changed {
+                restless.note(read.only_key().expect("a read has a key"));
                 break;
             }
         }
-        if disturbed {
-            // Among hot keys, looks far ahead would be repeated many times.
+        if replies.len() < count {
+            // Among keys that change, looks far ahead would be repeated many times.
             self.window = self.window.min(2 * replies.len()).max(WINDOW_MIN);
-        } else if replies.len() == self.window {
+        } else if count == self.window {
             self.widen(&replies);
         }
-        self.remember(looks);
+        for (read, look) in self.waiting.iter().zip(looks) {
+            read.horizon.update(|old| old.and(look.ok()).map(|look| Horizon::of(look.witness)));
+        }
         replies
     }
 
-    async fn look(&self, session: &Session, count: usize) -> Vec<Result<Look, Error>> {
-        let look = async |waiting: &Waiting| {
-            let look =
-                execute::look(&session.worker.server, waiting.as_read().expect("a read"), waiting.missed);
-            look.await.inspect(|look| session.account.charge(look.reply.footprint_bytes()))
-        };
-        join_all(self.waiting.range(..count).map(look)).await
-    }
-
-    fn remember(&mut self, looks: impl Iterator<Item = Result<Look, Error>>) {
-        for (waiting, look) in self.waiting.iter_mut().zip(looks) {
-            waiting.missed = look.as_ref().is_ok_and(|look| look.reply == Reply::Nil);
-            waiting.seen = look.ok().map(|look| look.witness);
-        }
+    /// While `work` lasts, learns the horizons for a pass that would begin at `first`.
+    async fn glancing<T>(&self, session: &Session, first: usize, work: impl Future<Output = T>) -> T {
+        let Worker { server, restless, .. } = &*session.worker;
+        let reads = || self.waiting.range(first..).take(self.window).take_while(|it| it.as_read().is_some());
+        // The last read of a pass needs none, and a key that would be found changed may as well be the last.
+        let mut glances: SmallVec<[_; WINDOW_START]> = (reads().zip(reads().skip(1)))
+            .map_while(|(read, _)| Some((read, read.only_key().filter(|key| !restless.expects(key))?)))
+            .map(|(read, key)| (read, server.glance(key)))
+            .collect();
+        let mut work = pin!(work);
+        poll_fn(|context| {
+            glances.retain(|(read, glance)| {
+                glance.poll_unpin(context).map(|it| read.horizon.set(it)).is_pending()
+            });
+            work.poll_unpin(context)
+        })
+        .await
     }
 
     /// A turn under [`Order::Key`]: one fold for each tag, all at once.

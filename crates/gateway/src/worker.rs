@@ -14,6 +14,7 @@ use tokio::sync::{Semaphore, mpsc};
 use crate::budget::{Account, Budget};
 use crate::connection::{self, GREETING_TIME_MAX};
 use crate::meters::{self, ThreadMeters};
+use crate::restless::Restless;
 use crate::session::Session;
 use crate::{Admitted, Gateway};
 
@@ -29,6 +30,7 @@ pub struct Worker {
     pub meters: ThreadMeters,
     /// Cloned by each pipeline for the length of a turn, so its count says how many are at work.
     pub busy: Rc<()>,
+    pub restless: Restless,
     /// Keeps walks of the whole index from crowding out other commands.
     pub walks: Semaphore,
 }
@@ -64,6 +66,7 @@ impl Worker {
             budget,
             meters,
             busy: Rc::default(),
+            restless: Restless::new(),
             walks: Semaphore::new(WALKS_AT_ONCE),
         })
     }
