@@ -1,7 +1,7 @@
 //! Anything that speaks Redis's protocol: a gateway, or Valkey. Commands are pipelined, and all that a
 //! server has for a shard travels in one write.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io::{self, Write};
@@ -226,9 +226,8 @@ struct Shard {
 }
 
 pub struct Redis {
-    /// The connections to each shard, which are used in turn.
+    /// The connections to each shard, of which a call takes the least busy.
     shards: Vec<Vec<Shard>>,
-    calls: Cell<usize>,
 }
 
 impl Redis {
@@ -242,13 +241,14 @@ impl Redis {
                 shard.push(Shard { reads, writes });
             }
         }
-        Ok(Redis { shards, calls: Cell::new(0) })
+        Ok(Redis { shards })
     }
 
     fn shard(&self, key: &[u8]) -> &Shard {
         let hash = key.iter().take(16).fold(0, |hash: u64, &byte| hash.rotate_left(7) ^ u64::from(byte));
         let shard = &self.shards[mix(hash) as usize % self.shards.len()];
-        &shard[self.calls.replace(self.calls.get() + 1) % shard.len()]
+        let load = |pair: &&Shard| pair.reads.callers.borrow().len() + pair.writes.callers.borrow().len();
+        shard.iter().min_by_key(load).expect("a shard has a connection")
     }
 
     async fn set(&self, words: &[&[u8]], expires_at_ms: Option<u64>) -> Result<bool, Failure> {
