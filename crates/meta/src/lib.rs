@@ -187,6 +187,7 @@ impl Shared {
             let gained = shelve::shelve(link, plan, marks).await?;
             report.reclaimed_bytes += gained;
             (report.sweeps, report.last_sweep) = (report.sweeps + 1, host.now() - began);
+            tracing::debug!(address, gained, report.live_bytes, ?scanning, ?report.last_sweep, "swept");
             if resume == 0 {
                 let rounds = link.read(scratch.sweeps, 8, Flush::No).word().await?;
                 link.write(scratch.sweeps, &(rounds + 1).to_le_bytes(), Flush::No);

@@ -55,6 +55,7 @@ pub fn shape(settings: &Settings) -> Shape {
 
 struct Chaos<'a> {
     run: &'a mut Run,
+    geometry: layout::Geometry,
     workers: Vec<u32>,
     worker_flags: String,
     /// The boxes' numbers in this round's order.
@@ -72,8 +73,9 @@ pub fn chaos(run: &mut Run, settings: &Settings) -> Result<()> {
     let flags = format!("--gateways {} --servers 6 --pause-us {}", gateways.join(","), 4 * settings.pause_us);
     run.start_many(1, &flags, 100)?;
 
-    let boxes = (0..settings.boxes.into()).collect();
-    let mut chaos = Chaos { run, workers, worker_flags, boxes, label: String::new(), flipped: 0, damaged: 0 };
+    let (boxes, geometry) = ((0..settings.boxes.into()).collect(), run.pool.map()?.geometry);
+    let mut chaos =
+        Chaos { run, geometry, workers, worker_flags, boxes, label: String::new(), flipped: 0, damaged: 0 };
     let menu = if settings.faults.is_empty() { Fault::value_variants() } else { &settings.faults };
     let mut deck = Vec::new();
     for _ in 0..settings.rounds.unwrap_or(24) {
@@ -125,6 +127,7 @@ impl Chaos<'_> {
     fn endure(&mut self) -> Result<()> {
         let from_ns = now_ns();
         let metas_down = self.run.random.random_bool(0.4);
+        let watch = metas_down.then(|| self.run.pool.watch_shelves(self.geometry));
         for name in
             &self.run.pool.names("meta")[..if metas_down { 2 } else { self.run.random.random_range(0..2) }]
         {
@@ -142,12 +145,7 @@ impl Chaos<'_> {
 
         let hurt_ns = now_ns();
         self.wait(300, 2000);
-        if metas_down {
-            self.run
-                .complete("--load cold --calls 400 --until-full", "a new server is served from the shelf")?;
-        } else {
-            self.run.probe()?;
-        }
+        self.run.probe()?;
         self.run.window(&self.label, hurt_ns, if metas_down { Rule::MetaDown } else { Rule::Serve })?;
         // Waking a worker that is awake does nothing.
         self.run.signal(&self.workers, Signal::CONT)?;
@@ -156,16 +154,12 @@ impl Chaos<'_> {
         }
         self.recover()?;
         self.run.window(&self.label, from_ns, Rule::Excuse { worker: Some(victim), refusal: None })?;
-        if metas_down {
-            // Meta is back once it has taken over, and the next round starts with a shelf again.
+        if let Some(watch) = watch {
+            // The next round starts with a shelf again, and so must get writes done even without meta.
             let quarter = self.run.pool.box_bytes / 4;
             let stocked = |status: &Status| status.boxes.iter().all(|entry| entry.shelf_bytes > quarter);
             self.run.pool.status_when("meta has filled the shelves again", stocked)?;
-            self.run.window(
-                &self.label,
-                from_ns,
-                Rule::Excuse { worker: None, refusal: Some(Refusal::Full) },
-            )?;
+            self.run.note_shelves(watch)?;
         }
         Ok(())
     }

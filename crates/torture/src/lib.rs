@@ -13,6 +13,7 @@ mod proxy;
 mod record;
 mod run;
 mod scenarios;
+mod shelf;
 mod verdict;
 mod worker;
 

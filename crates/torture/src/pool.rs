@@ -17,10 +17,11 @@ use serde::Deserialize;
 use tempfile::TempDir;
 
 use crate::proxy::Network;
-use crate::worker::PATIENCE;
+use crate::shelf::Watch;
+use crate::worker::{self, PATIENCE};
 
 /// A region file starts with the box's own header, without which the box refuses to start.
-const REGION_HEADER_BYTES: u64 = 4096;
+pub const REGION_HEADER_BYTES: u64 = 4096;
 
 static INTERRUPTED: AtomicBool = AtomicBool::new(false);
 
@@ -246,6 +247,20 @@ impl Pool {
 
     fn region(&self, name: &str) -> Result<&Path> {
         self.nodes[name].file.as_deref().context("nodes.json names no file for a box")
+    }
+
+    pub fn map(&self) -> Result<layout::Map> {
+        fabric::tcp::block_on(async {
+            let server = worker::connect(&self.file(), Default::default()).await?;
+            let map = layout::Map::clone(&server.map());
+            server.close().await;
+            Ok(map)
+        })
+    }
+
+    pub fn watch_shelves(&self, geometry: layout::Geometry) -> Watch {
+        let boxes = self.nodes.values().filter(|node| node.role == "box");
+        Watch::start(geometry, boxes.filter_map(|node| node.file.clone()).collect())
     }
 
     /// A box's disk, or the mender's catalog.

@@ -60,11 +60,13 @@ pub enum Rule {
     Steady,
     /// A fault is in force, and reads and writes complete all the same.
     Serve,
-    /// No meta runs. Reads complete, and writes may be refused for lack of space.
+    /// No meta runs, and reads and writes complete all the same.
     MetaDown,
+    /// Since meta went down, some box has run out of holes larger than this. Nothing else excuses `Full`.
+    ShelfOut { hole_bytes: u32 },
     /// No key has two replicas, so no call completes.
     Refuse,
-    /// Calls may be refused: those of one worker or of all, for one reason or for any.
+    /// Calls may be refused: those of one worker or of all, for one reason or for any but lack of space.
     Excuse { worker: Option<u32>, refusal: Option<Refusal> },
     /// This worker's whole process stood still, so it could keep no deadline.
     Paused { worker: u32 },

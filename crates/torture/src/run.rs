@@ -12,6 +12,7 @@ use rustix::process::Signal;
 
 use crate::pool::{Pool, Process, Shape, until};
 use crate::record::{Event, Record, Recorder, Rule, Window, now_ns};
+use crate::shelf::Watch;
 use crate::verdict::{self, Verdict};
 use crate::{Scenario, Settings, chaos, scenarios, word};
 
@@ -167,6 +168,11 @@ impl Run {
         let window = Window { label: label.into(), from_ns, to_ns: now_ns(), rule };
         self.faults.write(&Event::Window(window.clone()))?;
         Ok(window)
+    }
+
+    /// Ends a watch, and notes when it found a shelf out.
+    pub fn note_shelves(&self, watch: Watch) -> Result<()> {
+        watch.end().into_iter().try_for_each(|window| self.faults.write(&Event::Window(window)))
     }
 
     fn record_of(&self, id: u32) -> PathBuf {

@@ -8,13 +8,13 @@ use anyhow::{Context, Result};
 use history::{Call, Key, Outcome, Refusal, Reply};
 use rustix::process::Signal;
 
+use crate::Settings;
 use crate::load::{COLD_KEYS, Family, LARGE_BYTES, Names};
 use crate::pool::Status;
 use crate::proxy::{Cut, Direction};
 use crate::record::{Rule, Tally, now_ns};
 use crate::run::Run;
 use crate::verdict::Verdict;
-use crate::{Settings, worker};
 
 /// A crowd of servers shares this many processes.
 const PROCESSES: usize = 10;
@@ -82,7 +82,7 @@ pub fn massacre(run: &mut Run, settings: &Settings) -> Result<()> {
     let live =
         run.pool.check()?["live_bytes"].as_u64().context("`ppool check` has no count of live bytes")?;
     let (rounds, mut killed, mut lowest) = (settings.rounds.unwrap_or(10), Vec::new(), u64::MAX);
-    let before = run.pool.status()?.free_bytes.max(capacity - live);
+    let (before, began_ns) = (run.pool.status()?.free_bytes.max(capacity - live), now_ns());
     for round in 1..=rounds {
         let flags = format!("--load fill --servers {} --depth 8 {PATIENT}", SERVERS / PROCESSES);
         let crowd = run.start_many(PROCESSES, &flags, 200)?;
@@ -93,6 +93,7 @@ pub fn massacre(run: &mut Run, settings: &Settings) -> Result<()> {
     }
     let ended = Instant::now();
     let auditor = run.audit(true)?;
+    run.window("massacre", began_ns, Rule::Steady)?;
     let within = |status: &Status| status.free_bytes >= before - before / 100;
     let recovered = run.pool.status_when("free space is back within 1%", within);
     let after = run.pool.wait_until_healthy()?.free_bytes;
@@ -100,8 +101,10 @@ pub fn massacre(run: &mut Run, settings: &Settings) -> Result<()> {
     let record = run.record()?;
     let (crowds, audit) = (Tally::of(record.calls_of(&killed)), Tally::of(record.calls_of(&[auditor])));
     let figures = format!(
-        "{rounds} times {SERVERS} servers left {} puts in flight; then every key was read and written ({audit}, \
+        "{rounds} times {SERVERS} servers did {} puts, the slowest in {} ms, and left {} in flight; then every key was read and written ({audit}, \
          slowest {} ms); free space {} before, {} at worst, {} after {:.1?}",
+        crowds.writes,
+        crowds.slowest_ms,
         crowds.unknown,
         audit.slowest_ms,
         mib(before),
@@ -123,6 +126,7 @@ pub fn meta_down(run: &mut Run, _: &Settings) -> Result<()> {
     let began_ns = now_ns();
     let reader = run.start_many(1, "--load read --pause-us 1000", 100)?[0];
     let writer = run.start_many(1, "--load fill --pause-us 20000", 20)?[0];
+    let watch = run.pool.watch_shelves(run.pool.map()?.geometry);
     run.pool.kill(&run.pool.names("meta"))?;
     let (down_ns, shelf_before) = (now_ns(), shelf_bytes(run)?);
     run.say("meta is killed");
@@ -138,7 +142,7 @@ pub fn meta_down(run: &mut Run, _: &Settings) -> Result<()> {
     run.complete("--load fill --calls 100", "writes are taken again")?;
     let resumed = back.elapsed();
     run.wait_for_calls(writer, 20)?;
-    run.window("meta down", down_ns, Rule::Excuse { worker: None, refusal: Some(Refusal::Full) })?;
+    run.note_shelves(watch)?;
     run.window("meta down and back", began_ns, Rule::Steady)?;
 
     let (record, writers) = (run.record()?, [writer, filler]);
@@ -161,10 +165,7 @@ pub fn meta_down(run: &mut Run, _: &Settings) -> Result<()> {
 
 pub fn two_out(run: &mut Run, _: &Settings) -> Result<()> {
     preload(run)?;
-    let (names, pool_file) = (Names { prefix: "torture".into() }, run.pool.file());
-    let map = fabric::tcp::block_on(async {
-        anyhow::Ok(worker::connect(&pool_file, Default::default()).await?.map())
-    })?;
+    let (names, map) = (Names { prefix: "torture".into() }, run.pool.map()?);
     let boxes_of = |key: Key| {
         let replicas = &map.partitions[map.geometry.locate(&names.of(key)).0.partition as usize];
         replicas.map(|replica| replica.box_id)

@@ -6,8 +6,8 @@ use std::io::{self, Write};
 use history::{Anomaly, Call, Kind, Options, Outcome, Refusal, Report};
 
 use crate::load::Family;
-use crate::order;
 use crate::record::{Record, Rule, Tally, Window, worker_of};
+use crate::{order, shelf};
 
 const EVIDENCE_SHOWN_MAX: usize = 3;
 /// Porcupine's search is exponential in this.
@@ -70,6 +70,7 @@ pub fn judge(record: &Record, allowance: &Allowance) -> Vec<Verdict> {
     };
     let mut verdicts = safety(record, &history::check(&record.history, &options));
     verdicts.extend(served(record, Rule::MetaDown, "4 without meta"));
+    verdicts.extend(full(record));
     verdicts.extend(refused(record));
     verdicts.extend(served(record, Rule::Serve, "6 with a box out"));
     verdicts.extend(steady(record));
@@ -139,7 +140,7 @@ fn served(record: &Record, rule: Rule, promise: &str) -> Option<Verdict> {
     let windows = inside(record, rule);
     let idle = windows.iter().filter_map(|(window, calls)| {
         let tally = Tally::of(calls.clone());
-        let is_idle = tally.reads == 0 || tally.writes == 0 && rule == Rule::Serve;
+        let is_idle = tally.reads == 0 || tally.writes == 0;
         is_idle.then(|| format!("{}: {tally}", window.label))
     });
     let all = Tally::of(windows.iter().flat_map(|(_, calls)| calls.clone()));
@@ -158,6 +159,25 @@ fn refused(record: &Record) -> Option<Verdict> {
     (!windows.is_empty()).then(|| Verdict::unless("5 without a majority", evidence, figures))
 }
 
+/// No run fills its pool with live values, so a shelf can run out only for want of meta.
+fn full(record: &Record) -> Option<Verdict> {
+    let windows = inside(record, Rule::Steady);
+    let calls = windows.iter().flat_map(|(_, calls)| calls.clone());
+    let is_rightful = |call: &&Call| {
+        let lacks = |rule| matches!(rule, Rule::ShelfOut { hole_bytes } if hole_bytes < shelf::needed_bytes(&call.request));
+        record.windows.iter().any(|window| window.overlaps(call) && lacks(window.rule))
+    };
+    let (rightful, needless): (Vec<_>, Vec<_>) =
+        calls.filter(|call| call.outcome == Outcome::NotDone(Refusal::Full)).partition(is_rightful);
+    let figures = format!(
+        "{} writes were refused while meta was away and a box had no hole for them, and {} calls at other times",
+        rightful.len(),
+        needless.len()
+    );
+    let evidence = needless.into_iter().map(show).collect();
+    (!windows.is_empty()).then(|| Verdict::unless("4 full only when full", evidence, figures))
+}
+
 /// Only calls with a deadline count: a gateway's client cannot tell what befell the gateway.
 fn steady(record: &Record) -> Option<Verdict> {
     let windows = inside(record, Rule::Steady);
@@ -174,6 +194,7 @@ fn steady(record: &Record) -> Option<Verdict> {
         let mut unexcused = BTreeMap::new();
         for call in calls.clone().filter(|call| call.deadline_ns.is_some()) {
             match call.outcome {
+                Outcome::NotDone(Refusal::Full) => {}
                 Outcome::NotDone(reason) if excused(call, reason) => allowed += 1,
                 Outcome::NotDone(reason) => unexcused.entry(reason).or_insert((0, call)).0 += 1,
                 _ => {}
@@ -193,8 +214,12 @@ mod tests {
 
     use super::*;
 
-    /// 100 puts and then 100 gets that are all right, and at millisecond 1000 one more get.
     fn broken(last: Outcome, rules: &[Rule]) -> Vec<String> {
+        broken_by(&[(Request::Get { key: 200 }, last)], rules)
+    }
+
+    /// 100 puts and then 100 gets that are all right, and at millisecond 1000 these calls.
+    fn broken_by(last: &[(Request, Outcome)], rules: &[Rule]) -> Vec<String> {
         let mut record = Record::default();
         let put = |key| (Request::Put { key, value: Value::Token(1), expires_at_ms: None }, Reply::Applied);
         let get = |key| (Request::Get { key }, Reply::Got(None));
@@ -202,8 +227,10 @@ mod tests {
             let index = record.history.begin(0, request, 0, None);
             record.history.end(index, Outcome::Done(reply), 1);
         }
-        let index = record.history.begin(0, Request::Get { key: 200 }, 1000 * MS, Some(2000 * MS));
-        record.history.end(index, last, 1001 * MS);
+        for (request, outcome) in last.iter().cloned() {
+            let index = record.history.begin(0, request, 1000 * MS, Some(2000 * MS));
+            record.history.end(index, outcome, 1001 * MS);
+        }
         let window = |&rule| Window { label: String::new(), from_ns: 900 * MS, to_ns: 1100 * MS, rule };
         record.windows.extend(rules.iter().map(window));
         let verdicts = judge(&record, &Allowance { clock_skew_us: 0, deadline_grace_ms: 0 });
@@ -213,7 +240,7 @@ mod tests {
     #[test]
     fn each_rule_of_availability_can_be_broken() {
         let (done, refused) = (|| Outcome::Done(Reply::Got(None)), || Outcome::NotDone(Refusal::Unavailable));
-        assert!(broken(done(), &[Rule::Steady, Rule::MetaDown]).is_empty());
+        assert!(broken(done(), &[Rule::Steady]).is_empty());
         assert_eq!(broken(done(), &[Rule::Refuse]), ["5 without a majority"]);
         assert_eq!(broken(done(), &[Rule::Serve]), ["6 with a box out"]);
         assert_eq!(broken(refused(), &[Rule::MetaDown, Rule::Refuse]), ["4 without meta"]);
@@ -221,6 +248,23 @@ mod tests {
         let excused = |worker, refusal| broken(refused(), &[Rule::Steady, Rule::Excuse { worker, refusal }]);
         assert!(excused(Some(0), Some(Refusal::Unavailable)).is_empty());
         assert_eq!(excused(Some(1), None), ["6 no needless refusal"]);
-        assert_eq!(excused(None, Some(Refusal::Full)), ["6 no needless refusal"]);
+        assert_eq!(excused(None, Some(Refusal::Corrupt)), ["6 no needless refusal"]);
+    }
+
+    #[test]
+    fn without_meta_writes_go_on_until_no_hole_fits() {
+        let (get, full) = (Request::Get { key: 200 }, Outcome::NotDone(Refusal::Full));
+        let put = Request::Put { key: 201, value: Value::Token(1), expires_at_ms: None };
+        let calls =
+            [(get.clone(), Outcome::Done(Reply::Got(None))), (put.clone(), Outcome::Done(Reply::Applied))];
+        assert!(broken_by(&calls, &[Rule::MetaDown]).is_empty());
+        assert_eq!(broken_by(&calls[..1], &[Rule::MetaDown]), ["4 without meta"]);
+
+        let refused =
+            |request: &Request, rule| broken_by(&[(request.clone(), full.clone())], &[Rule::Steady, rule]);
+        assert!(refused(&put, Rule::ShelfOut { hole_bytes: 64 }).is_empty());
+        assert_eq!(refused(&put, Rule::ShelfOut { hole_bytes: 4096 }), ["4 full only when full"]);
+        assert_eq!(refused(&get, Rule::ShelfOut { hole_bytes: 0 }), ["4 full only when full"]);
+        assert_eq!(refused(&put, Rule::Excuse { worker: None, refusal: None }), ["4 full only when full"]);
     }
 }

@@ -22,7 +22,7 @@ fn torture(args: &str, promises: &[&str]) {
 
 #[test]
 fn boxes_are_killed_frozen_and_cut_off() {
-    let promises = ["6 no needless refusal", "8 conditions", "a connection's order"];
+    let promises = ["4 full only", "6 no needless refusal", "8 conditions", "a connection's order"];
     torture("chaos --rounds 4 --faults kill,freeze,cut,split", &promises);
 }
 
@@ -43,12 +43,12 @@ fn sleepers_touch_no_reused_memory() {
 
 #[test]
 fn a_killed_rack_blocks_no_key_and_leaks_no_space() {
-    torture("massacre --rounds 2", &["half-finished writes"]);
+    torture("massacre --rounds 2", &["half-finished writes", "4 full only", "6 no needless refusal"]);
 }
 
 #[test]
 fn the_shelf_lasts_without_meta() {
-    torture("meta-down", &["4 without meta", "4 the shelf"]);
+    torture("meta-down", &["4 without meta", "4 full only", "4 the shelf"]);
 }
 
 #[test]
