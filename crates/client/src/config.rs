@@ -20,7 +20,8 @@ pub struct Config {
     pub poll_every: Duration,
     /// How long one attempt at an operation may hold up grace. Keep it below meta's patience.
     pub step_limit: Duration,
-    /// How long writes wait for a sweep once the shelf is empty, before they are refused.
+    /// How long writes wait for a sweep once the shelf is empty, before they are refused. They wait up to four
+    /// times as long while meta is alive and its last sweep found room for them.
     pub space_patience: Duration,
     /// Segments go back on the shelf after this long without a write.
     pub release_after: Duration,

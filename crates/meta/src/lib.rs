@@ -12,9 +12,9 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use client::lease::board;
+use client::lease::{Outlook, board};
 use fabric::wire::lease_address;
-use fabric::{Broken, Flush, Host, Link};
+use fabric::{Broken, Flush, Host, Link, Time};
 use futures::future::select;
 use layout::{META_SLOT, Map, Plan, Scratch, Segment, Tier};
 
@@ -70,6 +70,13 @@ struct Shared {
     scans: Cell<usize>,
 }
 
+/// How the sweeps of one box are going.
+struct Progress {
+    /// For the [`Outlook`].
+    hole_bytes: Cell<u32>,
+    in_grace_since: Cell<Option<Time>>,
+}
+
 impl Meta {
     pub fn new(host: Rc<dyn Host>, addresses: &[String], config: Config) -> Meta {
         let (map, boxes, scans) = Default::default();
@@ -110,10 +117,11 @@ impl Shared {
     }
 
     async fn attend(self: Rc<Shared>, address: String) {
+        let key = Cell::new(None);
         while self.map.borrow().as_ref().is_some_and(|map| map.find(&address).is_some()) {
             if let Ok(link) = self.host.connect(&address).await {
                 // A meta that loses the slot forgets all that it knew of the box, by dropping `serve`.
-                let _ = select(pin!(self.serve(&address, &link)), pin!(self.watch(&link))).await;
+                let _ = select(pin!(self.serve(&address, &link, &key)), pin!(self.watch(&link))).await;
             }
             self.boxes.borrow_mut().insert(address.clone(), None);
             self.host.sleep(self.config.poll_every * 5).await;
@@ -135,42 +143,62 @@ impl Shared {
         }
     }
 
-    async fn serve(&self, address: &str, link: &Link) -> Result<(), Broken> {
-        self.await_vacancy(link).await?;
+    async fn serve(&self, address: &str, link: &Link, key: &Cell<Option<u64>>) -> Result<(), Broken> {
+        self.await_vacancy(link, key.get()).await?;
         // Only an open box is known to be formatted, and to be this pool's.
         let Some(map) = board::fetch_map(link).await? else { return Ok(()) };
         let Some(plan) = map.geometry.plan(link.greeting().region_bytes) else { return Ok(()) };
-        if board::seize(&*self.host, link, META_SLOT).await?.is_none() {
-            return Ok(());
-        }
+        let Some(pass) = board::seize(&*self.host, link, META_SLOT).await? else { return Ok(()) };
+        key.set(Some(pass.key));
         tracing::info!(address, "sweeping this box");
+        // Until a sweep has shown otherwise, it is worth waiting for.
+        let progress =
+            Progress { hole_bytes: plan.geometry.segment_bytes.into(), in_grace_since: None.into() };
         let pulse = async {
-            for beat in 1u64.. {
-                link.write(lease_address(META_SLOT) + 8, &beat.to_le_bytes(), Flush::No).await?;
+            for beat in (1..=u32::MAX).cycle() {
+                let outlook = Outlook { beat, hole_bytes: progress.hole_bytes.get() };
+                link.write(Outlook::ADDRESS, &outlook.to_word().to_le_bytes(), Flush::No).await?;
                 self.host.sleep(self.config.take_over_after / 5).await;
             }
             Ok(())
         };
-        select(pin!(pulse), pin!(self.collect(address, link, &plan))).await.factor_first().0
+        futures::try_join!(
+            pulse,
+            self.collect(address, link, &plan, &progress),
+            self.call_roll(link, &progress)
+        )
+        .map(drop)
     }
 
-    async fn await_vacancy(&self, link: &Link) -> Result<(), Broken> {
-        let mut last = None;
+    /// Returns once the slot is free, is this meta's `own` from a connection that broke, or has lost its pulse.
+    async fn await_vacancy(&self, link: &Link, own: Option<u64>) -> Result<(), Broken> {
+        let (mut last, mut changed_at) = (Vec::new(), Time::ZERO);
         loop {
             // Those that hold fewer boxes get there first, which shares the boxes out.
             let held = self.boxes.borrow().values().flatten().count() as u32;
             self.host.sleep(self.host.jitter(self.config.poll_every * (1 + held))).await;
-            let slot = link.read(lease_address(META_SLOT), 16, Flush::No).await?;
-            if layout::words(&slot).next() == Some(0) || last.as_ref() == Some(&slot) {
+            let asked_at = self.host.now();
+            let slot: Vec<u64> =
+                layout::words(&link.read(lease_address(META_SLOT), 16, Flush::No).await?).collect();
+            let silent = slot == last && asked_at - changed_at >= self.config.take_over_after;
+            if slot[0] == 0 || Some(slot[0]) == own || silent {
                 return Ok(());
             }
-            last = Some(slot.to_vec().into());
-            self.host.sleep(self.config.take_over_after).await;
+            if slot != last {
+                (last, changed_at) = (slot, self.host.now());
+            }
+            self.host.sleep(self.config.take_over_after / 8).await;
         }
     }
 
     /// Sweeps as late as is safe, because the later a sweep is, the more it finds.
-    async fn collect(&self, address: &str, link: &Link, plan: &Plan) -> Result<(), Broken> {
+    async fn collect(
+        &self,
+        address: &str,
+        link: &Link,
+        plan: &Plan,
+        progress: &Progress,
+    ) -> Result<(), Broken> {
         let (host, scratch) = (&*self.host, Scratch::of(link.greeting()));
         let mut report = BoxReport {
             address: address.into(),
@@ -182,9 +210,13 @@ impl Shared {
             let began = host.now();
             link.write(scratch.sweep_wanted, &[0; 8], Flush::No);
             let (marks, scanning) = self.scan(link, plan, &mut resume).await?;
+            progress.in_grace_since.set(Some(host.now()));
             board::grace(host, link, self.config.grace_patience).await?;
+            progress.in_grace_since.set(None);
             report.live_bytes = marks.live_bytes;
-            let gained = shelve::shelve(link, plan, marks).await?;
+            let harvest = shelve::shelve(link, plan, marks).await?;
+            let gained = harvest.gained_bytes;
+            progress.hole_bytes.set(harvest.hole_bytes);
             report.reclaimed_bytes += gained;
             (report.sweeps, report.last_sweep) = (report.sweeps + 1, host.now() - began);
             tracing::debug!(address, gained, report.live_bytes, ?scanning, ?report.last_sweep, "swept");
@@ -224,6 +256,18 @@ impl Shared {
                 let calm = if taken < left / 8 && !low { 4 } else { 1 };
                 host.sleep((self.config.poll_every + Duration::from_micros(plan.segments.into())) * calm)
                     .await;
+            }
+        }
+    }
+
+    /// Servers die in racks. Those that acknowledged a sweep's epoch and then died would hold up the next sweep
+    /// for as long again, so beside a grace that drags on runs another, which revokes them sooner.
+    async fn call_roll(&self, link: &Link, progress: &Progress) -> Result<(), Broken> {
+        let (host, patience) = (&*self.host, self.config.grace_patience);
+        loop {
+            host.sleep(patience / 16).await;
+            if progress.in_grace_since.get().is_some_and(|since| host.now() - since > patience * 5 / 16) {
+                board::grace(host, link, patience).await?;
             }
         }
     }

@@ -9,8 +9,14 @@ use crate::sweep::{Marks, segment_table};
 
 const SEGMENTS_PER_EXCHANGE: usize = 64;
 
-/// Returns the bytes gained. Call it only after grace.
-pub async fn shelve(link: &Link, plan: &Plan, mut marks: Marks) -> Result<u64, Broken> {
+pub struct Harvest {
+    pub gained_bytes: u64,
+    /// The largest hole for puts in the segments that were swept.
+    pub hole_bytes: u32,
+}
+
+/// Call it only after grace.
+pub async fn shelve(link: &Link, plan: &Plan, mut marks: Marks) -> Result<Harvest, Broken> {
     let (geometry, table) = (&plan.geometry, segment_table(link, plan).await?);
     let mut lacking = Tier::ALL.map(|tier| tier.reserve_bytes(geometry, plan.segments));
     let mut found = Vec::new();
@@ -43,8 +49,10 @@ pub async fn shelve(link: &Link, plan: &Plan, mut marks: Marks) -> Result<u64, B
             (short, lacking[short as usize].saturating_sub((*free_bytes).into()));
     }
 
+    let for_puts = found.iter().map(|&(_, _, ready, _)| merit(ready)).find(|&(_, tier)| tier == Tier::Put);
+    let hole_bytes = for_puts.map_or(0, |(bytes, _)| bytes);
     found.retain(|&(_, word, ready, _)| ready.to_word() != word);
-    let mut gained = 0;
+    let mut gained_bytes = 0;
     for batch in found.chunks(SEGMENTS_PER_EXCHANGE) {
         let swaps = batch.iter().map(|(segment, word, ready, list)| {
             link.stage(plan.holes(*segment), list.len(), |out| out.extend_from_slice(list));
@@ -52,9 +60,9 @@ pub async fn shelve(link: &Link, plan: &Plan, mut marks: Marks) -> Result<u64, B
         });
         for ((_, word, ready, _), swap) in batch.iter().zip(swaps.collect::<Vec<_>>()) {
             if swap.word().await? == *word {
-                gained += ready.free_bytes().saturating_sub(Segment::from_word(*word).free_bytes());
+                gained_bytes += ready.free_bytes().saturating_sub(Segment::from_word(*word).free_bytes());
             }
         }
     }
-    Ok(gained)
+    Ok(Harvest { gained_bytes, hole_bytes })
 }

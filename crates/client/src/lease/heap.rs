@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
+use fabric::wire::lease_address;
 use fabric::{Broken, Flush, Ticket, Time};
-use layout::{Extent, Hole, Scratch, Segment, Tier};
+use layout::{Extent, Hole, META_SLOT, Scratch, Segment, Tier};
 
 use super::Lease;
 use crate::node::Node;
@@ -18,6 +19,29 @@ const REFILL_PERIOD: Duration = Duration::from_millis(8);
 /// And at least this many round trips: a refill takes two or three, and what is left must outlast it.
 const REFILL_ROUND_TRIPS: u32 = 16;
 const TAKEN_AT_ONCE_MAX: usize = 32;
+/// How many times the usual patience writes have with an empty shelf, while meta says that space is coming.
+const HOPEFUL_PATIENCES: u32 = 4;
+
+/// Meta's pulse, in the second word of its lease slot. It tells a sweep that is held up, as by the leases of
+/// dead servers, from a box that is full or has no meta.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Outlook {
+    pub beat: u32,
+    /// The largest hole that the last sweep found for puts.
+    pub hole_bytes: u32,
+}
+
+impl Outlook {
+    pub const ADDRESS: u64 = lease_address(META_SLOT) + 8;
+
+    pub fn to_word(self) -> u64 {
+        u64::from(self.beat) << 32 | u64::from(self.hole_bytes)
+    }
+
+    fn from_word(word: u64) -> Outlook {
+        Outlook { beat: (word >> 32) as u32, hole_bytes: word as u32 }
+    }
+}
 
 /// The space that a swap needs.
 #[derive(Clone, Copy, Debug)]
@@ -55,6 +79,16 @@ struct Drought {
     largest_bytes: u32,
     since: Time,
     searched_at: Time,
+    outlook: Outlook,
+    /// When meta was last seen alive with such a hole in view, or else `since`.
+    hoped_at: Time,
+}
+
+impl Drought {
+    fn outlasts(self, patience: Duration) -> bool {
+        self.searched_at - self.hoped_at >= patience
+            || self.searched_at - self.since >= patience * HOPEFUL_PATIENCES
+    }
 }
 
 #[derive(Default)]
@@ -158,9 +192,8 @@ impl Lease {
                 return true;
             }
             self.start_refill(node, demand);
-            let patience = node.config.space_patience;
             if !self.heap.borrow().refilling
-                && drought.is_some_and(|it| it.searched_at - it.since >= patience)
+                && drought.is_some_and(|it| it.outlasts(node.config.space_patience))
             {
                 return false;
             }
@@ -199,24 +232,42 @@ impl Lease {
             let wanted = if tier == Tier::Put { needed + target_bytes } else { needed };
             self.search(node, Demand { total_bytes: wanted, tier, ..demand }).await?;
         }
-        let (mut heap, now) = (self.heap.borrow_mut(), node.host.now());
-        let usable = heap.usable_bytes(demand.largest_bytes, demand.tier, u64::MAX);
-        heap.budget_bytes = usable.saturating_sub(target_bytes / 2).max(usable / 2) as i64;
-        (heap.refilled_at, heap.used_at) = (now, now);
-        let drought = &mut heap.piles[demand.tier as usize].drought;
-        if usable < needed.max(1) {
-            self.link.write(Scratch::of(self.link.greeting()).sweep_wanted, &1u64.to_le_bytes(), Flush::No);
-            // Writes of different sizes share one drought, or each would wait out its own.
-            let ongoing = drought.filter(|it| {
-                it.largest_bytes <= demand.largest_bytes
-                    || now - it.searched_at < node.config.space_patience / 8
-            });
-            let largest_bytes = ongoing.map_or(u32::MAX, |it| it.largest_bytes).min(demand.largest_bytes);
-            *drought =
-                Some(Drought { largest_bytes, since: ongoing.map_or(now, |it| it.since), searched_at: now });
-        } else {
-            drought.take_if(|drought| drought.largest_bytes <= demand.largest_bytes);
+        {
+            let (mut heap, now) = (self.heap.borrow_mut(), node.host.now());
+            let usable = heap.usable_bytes(demand.largest_bytes, demand.tier, u64::MAX);
+            heap.budget_bytes = usable.saturating_sub(target_bytes / 2).max(usable / 2) as i64;
+            (heap.refilled_at, heap.used_at) = (now, now);
+            if usable >= needed.max(1) {
+                heap.piles[demand.tier as usize]
+                    .drought
+                    .take_if(|it| it.largest_bytes <= demand.largest_bytes);
+                return Ok(());
+            }
         }
+        self.note_drought(node, demand).await
+    }
+
+    async fn note_drought(&self, node: &Node, demand: Demand) -> Result<(), Broken> {
+        self.link.write(Scratch::of(self.link.greeting()).sweep_wanted, &1u64.to_le_bytes(), Flush::No);
+        let outlook = Outlook::from_word(self.link.read(Outlook::ADDRESS, 8, Flush::No).word().await?);
+        let (mut heap, now) = (self.heap.borrow_mut(), node.host.now());
+        let drought = &mut heap.piles[demand.tier as usize].drought;
+        let new = Drought {
+            largest_bytes: demand.largest_bytes,
+            since: now,
+            searched_at: now,
+            outlook,
+            hoped_at: now,
+        };
+        // Writes of different sizes share one drought, or each would wait out its own.
+        let ongoing = drought.filter(|it| {
+            it.largest_bytes <= demand.largest_bytes || now - it.searched_at < node.config.space_patience / 8
+        });
+        let old = ongoing.unwrap_or(new);
+        let largest_bytes = old.largest_bytes.min(new.largest_bytes);
+        let hopeful = outlook.beat != old.outlook.beat && outlook.hole_bytes >= largest_bytes;
+        let hoped_at = if hopeful { now } else { old.hoped_at };
+        *drought = Some(Drought { largest_bytes, since: old.since, hoped_at, ..new });
         Ok(())
     }
 

@@ -14,7 +14,7 @@ use fabric::wire::lease_address;
 use fabric::{Broken, Flush, Link, Pass, Time};
 use layout::{BoxId, Epoch, Plan, Scratch};
 
-pub use heap::{Demand, Earmark};
+pub use heap::{Demand, Earmark, Outlook};
 
 use crate::node::Node;
 use crate::signal::Signal;
