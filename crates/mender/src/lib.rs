@@ -16,6 +16,7 @@ mod placement;
 mod relocate;
 mod repair;
 mod requests;
+mod salvage;
 mod scrub;
 mod work;
 

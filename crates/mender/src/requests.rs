@@ -34,6 +34,9 @@ impl Reign<'_> {
             return Ok(());
         }
         match request {
+            Request::Salvage { buckets } => {
+                self.salvage(buckets.into_iter().map(Bucket::from_word).collect()).await
+            }
             Request::Drain { address } => {
                 let drain = |map: &mut Map| {
                     map.boxes

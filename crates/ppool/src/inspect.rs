@@ -120,6 +120,12 @@ fn write_report(output: &mut impl Write, report: &CheckReport) -> io::Result<()>
     for problem in &report.problems {
         writeln!(output, "{problem}")?;
     }
+    for lost in &report.lost_buckets {
+        writeln!(output, "LOST {lost}")?;
+    }
+    if report.lost > 0 {
+        writeln!(output, "{} buckets are beyond repair; see `ppool salvage --help`", report.lost)?;
+    }
     writeln!(
         output,
         "{}: {keys} keys in {live}; {damaged} damaged, {disagreements} disagreements, {lagging} lagging, \

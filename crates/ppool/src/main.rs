@@ -7,6 +7,7 @@ mod keys;
 mod membership;
 mod nodes;
 mod options;
+mod salvage;
 mod up;
 
 use std::io::{self, IsTerminal};
@@ -46,6 +47,8 @@ enum Command {
     Status(inspect::StatusArgs),
     /// Walk the whole pool; exit with 1 on damage or a leak
     Check(inspect::CheckArgs),
+    /// Accept the loss of buckets that `check` calls lost, and serve what is left of them
+    Salvage(salvage::Args),
     /// Run a workload and check every answer
     Bench(Box<bench::Args>),
     /// Run a pool under load and faults, and check what its clients saw against each promise
@@ -82,6 +85,7 @@ impl Command {
         match self {
             Command::Get(args) => return keys::get(args),
             Command::Check(args) => return inspect::check(args),
+            Command::Salvage(args) => return salvage::run(args),
             Command::Bench(args) => return bench::run(*args),
             Command::Torture(args) => return torture::run(*args),
             Command::Up(args) => up::run(args),

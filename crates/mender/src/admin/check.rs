@@ -13,9 +13,11 @@ use serde::Serialize;
 
 use super::{Error, PATIENCE};
 use crate::level::hear_all;
+use crate::salvage::{LostBucket, survey};
 use crate::scrub::{Depth, deserves_visit, read_run, seat_active};
 
 const PROBLEMS_LISTED_MAX: usize = 20;
+const LOST_LISTED_MAX: usize = 10_000;
 const BUCKETS_IN_FLIGHT_MAX: usize = 256;
 const MARKS_MAX: usize = 32 << 20;
 
@@ -33,6 +35,9 @@ pub struct CheckReport {
     pub leaked_bytes: u64,
     pub unreachable_boxes: u32,
     pub problems: Vec<String>,
+    /// Damaged buckets that no repair can mend, and the first of them.
+    pub lost: u64,
+    pub lost_buckets: Vec<LostBucket>,
 }
 
 impl CheckReport {
@@ -48,6 +53,9 @@ impl CheckReport {
         self.lagging += other.lagging;
         self.leaked_bytes += other.leaked_bytes;
         self.unreachable_boxes += other.unreachable_boxes;
+        self.lost += other.lost;
+        self.lost_buckets.extend(other.lost_buckets);
+        self.lost_buckets.truncate(LOST_LISTED_MAX);
         self.problems.extend(other.problems);
         self.problems.truncate(PROBLEMS_LISTED_MAX);
     }
@@ -115,6 +123,10 @@ async fn check_bucket(step: &mut Step) -> Result<CheckReport, Fault> {
         report
             .problems
             .extend(damaged.iter().map(|what| format!("{bucket:?}: {what} is damaged on replica {replica}")));
+    }
+    if report.damaged > 0 {
+        report.lost_buckets.extend(survey(step).await?);
+        report.lost = report.lost_buckets.len() as u64;
     }
     states.sort_by_key(|&(rank, _)| rank);
     if states.windows(2).any(|pair| pair[0].0 == pair[1].0 && pair[0].1 != pair[1].1) {

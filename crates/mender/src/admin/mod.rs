@@ -2,6 +2,7 @@
 
 mod check;
 mod init;
+mod salvage;
 mod status;
 
 use std::rc::Rc;
@@ -12,11 +13,13 @@ use client::lease::board;
 use fabric::{Broken, ConnectError, Flush, Host, Link};
 pub use init::{init, init_with};
 use layout::{BOXES_MAX, LabelError, Map, Scratch};
+pub use salvage::salvage;
 use serde::{Deserialize, Serialize};
 pub use status::{BoxState, BoxStatus, Status, status};
 
 use crate::chair::read_label;
 use crate::placement::Loads;
+pub use crate::salvage::{LostBucket, Survivor};
 
 /// How long a box may take to answer.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -49,11 +52,16 @@ pub enum Request {
     Drain {
         address: String,
     },
+    /// Buckets, as words. The map does not show the outcome, so this goes through [`salvage()`].
+    Salvage {
+        buckets: Vec<u64>,
+    },
 }
 
 impl Request {
     pub(crate) fn is_granted(&self, map: &Map) -> bool {
         match self {
+            Request::Salvage { .. } => false,
             Request::Add { address, .. } => map.find(address).is_some(),
             Request::Drain { address } => {
                 map.members().all(|(_, member)| member.address != *address || member.draining)
@@ -63,6 +71,7 @@ impl Request {
 
     pub(crate) fn objection(&self, map: &Map) -> Option<String> {
         match self {
+            Request::Salvage { .. } => None,
             Request::Add { .. } => {
                 (map.members().count() >= BOXES_MAX).then(|| format!("a pool has at most {BOXES_MAX} boxes"))
             }

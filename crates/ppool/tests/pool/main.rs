@@ -14,6 +14,7 @@ mod library;
 mod membership;
 mod outages;
 mod recovery;
+mod salvage;
 mod space;
 mod torture;
 mod up;

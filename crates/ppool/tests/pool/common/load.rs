@@ -16,6 +16,10 @@ pub struct Load {
 }
 
 impl Load {
+    pub fn keys() -> impl Iterator<Item = Vec<u8>> {
+        KEYS.map(super::key).chain(["rounds".into()])
+    }
+
     pub fn start(pool: &Pool) -> Load {
         let (mut redis, (stop, stopped)) = (pool.redis(), mpsc::channel());
         let (started, first_round) = mpsc::channel();

@@ -1,0 +1,56 @@
+//! `salvage`: the operator accepts that some buckets are lost, and has them served again.
+
+use std::process::ExitCode;
+
+use anyhow::{Result, ensure};
+use layout::Bucket;
+use mender::admin;
+
+use crate::options::PoolPath;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    pool: PoolPath,
+    /// As `ppool check` names them
+    #[arg(value_name = "PARTITION:INDEX", value_parser = parse_bucket, required_unless_present = "all")]
+    buckets: Vec<Bucket>,
+    /// Walk the pool as `check` does, and take every bucket that is lost
+    #[arg(long, conflicts_with = "buckets")]
+    all: bool,
+    /// Their keys may go back to older values, vanish, or return after a delete
+    #[arg(long)]
+    accept_loss: bool,
+}
+
+fn parse_bucket(text: &str) -> Result<Bucket, &'static str> {
+    let parse = |(partition, index): (&str, &str)| {
+        Some(Bucket { partition: partition.parse().ok()?, index: index.parse().ok()? })
+    };
+    text.split_once(':').and_then(parse).ok_or("name a bucket as `ppool check` does, such as 5:120")
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    ensure!(
+        args.accept_loss,
+        "a salvage may lose acknowledged writes; see what `ppool check` says of each bucket, and add --accept-loss"
+    );
+    args.pool.with_host(async |host, addresses| {
+        let (mut buckets, mut unlisted, mut salvaged) = (args.buckets.clone(), 0, 0);
+        if args.all {
+            let report = admin::check(host.clone(), addresses).await?;
+            buckets = report.lost_buckets.iter().map(admin::LostBucket::bucket).collect();
+            unlisted = report.lost - buckets.len() as u64;
+        }
+        let done = |lost| {
+            salvaged += 1;
+            println!("salvaged {lost}");
+        };
+        admin::salvage(host, addresses, &buckets, done).await?;
+        println!("{salvaged} salvaged, {} not lost and left alone", buckets.len() - salvaged);
+        if unlisted > 0 {
+            println!("{unlisted} more are lost; run this again");
+        }
+        Ok(if unlisted > 0 { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+    })
+}
