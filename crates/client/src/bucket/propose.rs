@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 
 use super::quorum;
 use super::step::{Fault, Step};
-use super::swap::Swap;
+use super::swap::{Swap, folds};
 use super::write::Batch;
 use crate::lease::Earmark;
 
@@ -62,9 +62,11 @@ impl Step {
     /// A state that could not be copied for lack of space would block every reader of its bucket.
     fn secure_space(&self, state: &State, tier: layout::Tier) -> Result<SmallVec<[Earmark; 3]>, Fault> {
         let (mut earmarks, mut lacking) = (SmallVec::new(), None);
-        let Some(demand) = self.demand(state, tier) else { return Ok(earmarks) };
+        if folds(state.rank.view, state) {
+            return Ok(earmarks);
+        }
         for replica in (0..3).filter(|&replica| self.is_willing(replica)) {
-            let lease = &self.seat(replica)?.lease;
+            let (lease, demand) = (&self.seat(replica)?.lease, self.demand(replica, state, tier));
             match lease.earmark(&self.node, demand) {
                 Some(_) if replica == quorum::arbiter(self.bucket, state.rank.view) => {}
                 Some(earmark) => earmarks.push(earmark),

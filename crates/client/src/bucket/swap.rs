@@ -39,14 +39,15 @@ pub fn folds(promised: View, state: &State) -> bool {
 }
 
 impl Step {
-    /// The space that `state` takes on a replica that lacks just the blobs that this step has.
-    pub(super) fn demand(&self, state: &State, tier: Tier) -> Option<Demand> {
-        if folds(state.rank.view, state) {
-            return None;
-        }
-        let fresh = |entry: &Entry| if self.has_blob(entry) { entry.extent().bytes } else { 0 };
+    /// The space that `state` takes on a replica: the blobs that this step has, less those that the replica is
+    /// known to hold. What was fetched for one that lags must not be charged to one that is full.
+    pub(super) fn demand(&self, replica: usize, state: &State, tier: Tier) -> Demand {
+        let sight = &self.sights.borrow()[replica];
+        let own = sight.record.as_ref().map_or(&[][..], |record| &record.header.state.entries);
+        let lacks = |entry: &Entry| self.has_blob(entry) && !own.iter().any(|own| own.same_blob(entry));
+        let fresh = |entry: &Entry| if lacks(entry) { entry.extent().bytes } else { 0 };
         let record = Head::round_up(state.header_bytes() + state.entries.first().map_or(0, fresh) as usize);
-        Some(Demand::of(state.entries.iter().skip(1).map(fresh).chain([record]), tier))
+        Demand::of(state.entries.iter().skip(1).map(fresh).chain([record]), tier)
     }
 
     pub(super) fn has_blob(&self, entry: &Entry) -> bool {
