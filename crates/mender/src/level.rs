@@ -10,7 +10,7 @@ use client::bucket::{Fault, Step};
 use client::{Error, Server};
 use fabric::Flush;
 use futures::{StreamExt, TryStreamExt, stream};
-use layout::{Bucket, Partition, Slot, Term, Tier};
+use layout::{Bucket, Partition, Slot, Status, Term, Tier};
 
 use crate::Setback;
 
@@ -130,6 +130,10 @@ impl Levelling {
     async fn raise(&self, step: &Step) -> Result<(), Fault> {
         hear_all(step).await?;
         let heard = step.heard();
+        // A repaired bucket votes as soon as its swap lands, answered or not, and may have promised since.
+        if self.target.is_some_and(|it| self.replicas[it].status == Status::Active && heard[it].is_some()) {
+            return Ok(());
+        }
         let mut sources: Vec<_> =
             (0..3).filter(|&it| self.is_source(it)).filter_map(|it| Some((heard[it]?.rank, it))).collect();
         sources.sort_by_key(|&(rank, replica)| {

@@ -82,6 +82,9 @@ impl Reign<'_> {
                 resumed.extend(inactive().map(|position| (partition, position, replicas[position])));
             }
         }
+        // A deposed leader that reaches the third box may still be levelling these two.
+        let pairs = resumed.iter().flat_map(|&(partition, ..)| map.partitions[partition as usize]);
+        self.council.grace(pairs.filter(|it| self.is_present(it)).map(|it| it.box_id)).await?;
         self.activate_all(resumed).await
     }
 
