@@ -81,10 +81,11 @@ impl Council {
         let (mut chairs, mut strangers, mut promised) = (vec![None; BOXES_MAX], Vec::new(), Term::default());
         for mut chair in found {
             let Some(box_id) = map.find(&chair.address) else { continue };
-            // An image from when this box had another place in the map is its own, and as good as empty.
+            // An image from when this box had another place in the map, or was about to get one, is as good
+            // as empty. Another box's image names that box in its place.
             let renumbered = |label: &Label| {
                 label.box_id != box_id
-                    && label.map.find(&chair.address) == Some(label.box_id)
+                    && label.map.member(label.box_id).is_none_or(|member| member.address == chair.address)
                     && label.map.geometry == map.geometry
             };
             if chair.label.as_ref().is_ok_and(renumbered) {

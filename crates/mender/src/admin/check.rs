@@ -1,13 +1,14 @@
 //! Walking a whole pool, which may be in use, without changing it.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use client::Server;
 use client::bucket::{Fault, Step};
 use client::lease::Lease;
-use fabric::{Flush, Host};
+use fabric::{Broken, Flush, Host};
 use futures::{StreamExt, stream};
-use layout::{Bucket, Entry, Scratch, Segment};
+use layout::{BoxId, Bucket, Entry, Scratch, Segment};
 use meta::sweep;
 use serde::Serialize;
 
@@ -20,6 +21,7 @@ const PROBLEMS_LISTED_MAX: usize = 20;
 const LOST_LISTED_MAX: usize = 10_000;
 const BUCKETS_IN_FLIGHT_MAX: usize = 256;
 const MARKS_MAX: usize = 32 << 20;
+const LEASES_TRIED_MAX: usize = 5;
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct CheckReport {
@@ -86,17 +88,10 @@ async fn walk(host: &(dyn Host + 'static), server: &Server) -> Result<CheckRepor
             break;
         }
     }
-    let spaces = map.members().map(async |(box_id, member)| match server.lease(box_id) {
-        Some(lease) => check_space(host, &lease, &member.address).await,
-        None => Ok(CheckReport {
-            unreachable_boxes: 1,
-            problems: vec![format!("{} does not serve", member.address)],
-            ..Default::default()
-        }),
-    });
+    let spaces = map.members().map(|(box_id, member)| check_box(host, server, box_id, &member.address));
     let mut spaces = stream::iter(spaces).buffered(8);
     while let Some(found) = spaces.next().await {
-        report.add(found?);
+        report.add(found);
     }
     Ok(report)
 }
@@ -139,12 +134,31 @@ async fn check_bucket(step: &mut Step) -> Result<CheckReport, Fault> {
     Ok(report)
 }
 
+/// Anybody may revoke the check's lease, and its server then claims another.
+async fn check_box(
+    host: &(dyn Host + 'static),
+    server: &Server,
+    box_id: BoxId,
+    address: &str,
+) -> CheckReport {
+    for _ in 0..LEASES_TRIED_MAX {
+        if let Some(lease) = server.lease(box_id)
+            && let Ok(report) = check_space(host, &lease, address).await
+        {
+            return report;
+        }
+        host.sleep(PATIENCE / 10).await;
+    }
+    let problems = vec![format!("{address} does not serve")];
+    CheckReport { unreachable_boxes: 1, problems, ..Default::default() }
+}
+
 /// Each byte must be live, on the shelf, or held by a server. Garbage is given a whole sweep to get there.
 async fn check_space(
     host: &(dyn Host + 'static),
     lease: &Lease,
     address: &str,
-) -> Result<CheckReport, Error> {
+) -> Result<CheckReport, Broken> {
     let (link, plan, began) = (&lease.link, &lease.plan, host.now());
     let (mut report, mut found, mut first) = (CheckReport::default(), Vec::new(), 0);
     while first < plan.segments {
@@ -162,7 +176,14 @@ async fn check_space(
     let (scratch, patience) = (Scratch::of(link.greeting()), PATIENCE * 4 + (host.now() - began) * 8);
     let sweeps = || link.read(scratch.sweeps, 8, Flush::No).word();
     let (sweeps_before, began) = (sweeps().await?, host.now());
-    while !found.is_empty() && sweeps().await? < sweeps_before + 2 {
+    loop {
+        let swept = sweeps().await? >= sweeps_before + 2;
+        // Looked at all along, for a segment that is freed and filled alike gets its old word back.
+        let table = sweep::segment_table(link, plan).await?;
+        found.retain(|&(segment, word, _)| table[segment as usize] == word);
+        if found.is_empty() || swept {
+            break;
+        }
         if host.now() - began > patience {
             report
                 .problems
@@ -171,12 +192,9 @@ async fn check_space(
             break;
         }
         link.write(scratch.sweep_wanted, &1u64.to_le_bytes(), Flush::No);
-        host.sleep(PATIENCE / 100).await;
+        host.sleep(PATIENCE / 100 + Duration::from_micros(plan.segments.into())).await;
     }
-    let table = sweep::segment_table(link, plan).await?;
-    for (segment, _, unshelved) in
-        found.into_iter().filter(|&(segment, word, _)| table[segment as usize] == word)
-    {
+    for (segment, _, unshelved) in found {
         report.leaked_bytes += unshelved.max(0) as u64;
         report.damaged += u64::from(unshelved < 0);
         report.problems.push(format!(

@@ -100,13 +100,17 @@ impl Request {
 
 /// Claims a lease for one look at a region, and gives it back.
 async fn visit<T>(
-    host: &dyn Host,
+    host: &(dyn Host + 'static),
     link: &Link,
     look: impl Future<Output = Result<T, Broken>>,
 ) -> Result<T, Error> {
-    let pass = board::claim(host, link)
-        .await?
-        .ok_or_else(|| Error::Refused("a box has no free lease slot; try again".into()))?;
+    let mut pass = board::claim(host, link).await?;
+    if pass.is_none() {
+        // The dead keep their slots until somebody runs grace.
+        board::grace(host, link, PATIENCE / 4).await?;
+        pass = board::claim(host, link).await?;
+    }
+    let pass = pass.ok_or_else(|| Error::Refused("a box has no free lease slot; try again".into()))?;
     let seen = look.await?;
     // The box may hang up on a connection that revokes itself.
     let _ = board::revoke(link, pass).await;
@@ -114,7 +118,7 @@ async fn visit<T>(
 }
 
 /// Refuses a box that has been formatted.
-pub async fn require_empty(host: &dyn Host, address: &str) -> Result<fabric::Greeting, Error> {
+pub async fn require_empty(host: &(dyn Host + 'static), address: &str) -> Result<fabric::Greeting, Error> {
     let link = host.connect(address).await?;
     match visit(host, &link, read_label(&link)).await? {
         (Err(LabelError::Empty), _) => Ok(link.greeting()),

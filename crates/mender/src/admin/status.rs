@@ -39,7 +39,7 @@ pub struct BoxStatus {
     pub replicas: u32,
     pub replicas_active: u32,
     pub capacity_bytes: u64,
-    /// Found by a sweep, and not taken by a server since.
+    /// Found by a sweep, and not taken by a server since. Zero if no lease could be had.
     pub free_bytes: u64,
     /// The part of that which puts may use.
     pub shelf_bytes: u64,
@@ -124,7 +124,12 @@ async fn box_status(host: &(dyn Host + 'static), map: &Map, box_id: BoxId, membe
             return Some(None);
         };
         let holders = board::holders(&link).await.ok()?;
-        Some(Some((holders, visit(host, &link, segment_table(&link, &plan)).await.ok()?)))
+        let table = match visit(host, &link, segment_table(&link, &plan)).await {
+            // Living servers have every lease slot. The box is up, but its space cannot be read.
+            Err(Error::Refused(_)) => Vec::new(),
+            table => table.ok()?,
+        };
+        Some(Some((holders, table)))
     };
     match host
         .timeout(PATIENCE, async { look(host.connect(&member.address).await.ok()?).await })
