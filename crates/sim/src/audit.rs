@@ -9,7 +9,9 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use fabric::wire::Verb;
-use layout::{Bucket, Head, Header, Label, Map, Notice, Plan, Scratch, Segment};
+use layout::{
+    BOXES_MAX, Bucket, Head, Header, Label, Map, Notice, Plan, Scratch, Segment, Slot, Status, Summary,
+};
 
 use crate::anatomy::{Anatomy, Place, span};
 use crate::machine::{Access, ModelBox, Observer, World};
@@ -47,11 +49,26 @@ impl Auditor {
             label.is_some_and(|label| label.map.version >= map.version)
         };
         let labels = self.boxes.iter().filter(holds).count() + usize::from(self.one_lost.get());
-        if labels <= map.members().count() / 2 && self.damaged.borrow().is_empty() {
+        if labels <= map.members().count().max(map.former.len()) / 2 && self.damaged.borrow().is_empty() {
             return Err(format!("shows map {}, which no majority holds", map.version));
+        }
+        // An election asks only the newest map's members, who must include a witness of every later map.
+        let changed = |&box_id: &usize| map.member(box_id).is_some() != map.former.contains(&box_id);
+        if (0..BOXES_MAX).filter(changed).count() > 1 {
+            return Err(format!("shows map {}, which adds or removes several boxes", map.version));
         }
         let same = *self.shown.borrow_mut().entry(map.version).or_insert_with(|| map.clone()) == map;
         same.then_some(()).ok_or_else(|| format!("shows a second map of version {}", map.version))
+    }
+
+    /// Whether an array votes in the newest map that was shown, along with another replica.
+    fn votes(&self, target: &ModelBox, bucket: Bucket, array: u32) -> bool {
+        let shown = self.shown.borrow();
+        let Some((_, map)) = shown.last_key_value() else { return false };
+        let replicas = map.partitions[bucket.partition as usize].iter();
+        let mut active = replicas.filter(|replica| replica.status == Status::Active);
+        let is_here = |box_id| map.member(box_id).is_some_and(|it| it.admits(target.greeting().boot));
+        active.clone().count() >= 2 && active.any(|it| it.array == array && is_here(it.box_id))
     }
 
     /// Whatever a caller is told would survive a power loss on all boxes at this moment, on two of them.
@@ -98,7 +115,9 @@ impl Observer for Auditor {
             (Verb::Cas { expected, new, .. }, Place::Head { array, index }) => {
                 let check = |bucket| {
                     let published = is_whole(anatomy, bucket, new)?;
-                    if by_server {
+                    has_no_false_hint(anatomy, (bucket, address), new, &published)?;
+                    // Levelling overrides what a replica promised, and so is only for one that does not vote.
+                    if by_server || self.votes(target, bucket, array) {
                         moves_forward(anatomy.header(bucket, expected), &published)
                     } else {
                         Ok(())
@@ -160,10 +179,29 @@ fn is_whole(anatomy: Anatomy, bucket: Bucket, head: u64) -> Result<Header, Strin
     Ok(header)
 }
 
+/// Whichever words of the hint a power loss leaves beside a new head, they tell the truth or nothing.
+fn has_no_false_hint(
+    anatomy: Anatomy,
+    (bucket, slot): (Bucket, u64),
+    head: u64,
+    header: &Header,
+) -> Result<(), String> {
+    let medium = anatomy.model.medium.borrow();
+    let words = |index: u64| medium.earlier_words(slot + index * 8).chain([medium.word(slot + index * 8)]);
+    let hints = words(1)
+        .flat_map(|fields| words(2).flat_map(move |subject| words(3).map(move |sum| [fields, subject, sum])));
+    let mut told = hints.filter_map(|hint| Slot { head, hint }.summary(&anatomy.plan.geometry, bucket));
+    let truthful = Head::is_folded(head) || told.all(|summary| summary == Summary::of(header));
+    truthful.then_some(()).ok_or("publishes a head that an old hint vouches for".into())
+}
+
 fn moves_forward(old: Option<Header>, new: &Header) -> Result<(), String> {
     match old {
         Some(old) if new.promised < old.promised => Err("lowers a promise".into()),
         Some(old) if new.state.rank < old.state.rank => Err("replaces a state with an older one".into()),
+        Some(old) if new.state.rank > old.state.rank && new.state.rank.view < old.promised => {
+            Err("breaks a promise".into())
+        }
         _ => Ok(()),
     }
 }

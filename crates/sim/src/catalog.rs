@@ -49,9 +49,12 @@ impl SharedCatalog {
 
     /// Comes back with an old memo, or with none.
     pub fn forget(&self) {
-        let (dice, mut memos) = (&self.world.dice, self.memos.borrow_mut());
-        let kept = if dice.one_in(2) { 0 } else { dice.below(memos.len()) };
-        memos.truncate(kept);
+        let (dice, stored) = (&self.world.dice, self.memos.borrow().len());
+        self.keep_memos(if dice.one_in(2) { 0 } else { dice.below(stored) });
+    }
+
+    pub fn keep_memos(&self, count: usize) {
+        self.memos.borrow_mut().truncate(count);
     }
 }
 

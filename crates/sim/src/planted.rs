@@ -35,8 +35,7 @@ struct Bug {
     rule: String,
     /// The test in `scenarios` that fails, for a bug that is too rare for the random search.
     scenario: Option<String>,
-    /// Why nothing finds it. Such a bug is planted only when it is named.
-    unfound: Option<String>,
+
     edit: Vec<Edit>,
 }
 
@@ -82,6 +81,12 @@ impl Edit {
 fn mirror(from: &Path, to: &Path) -> Result<()> {
     if from.is_dir() {
         fs::create_dir_all(to)?;
+        for entry in fs::read_dir(to)? {
+            let entry = entry?;
+            if !from.join(entry.file_name()).exists() {
+                fs::remove_file(entry.path()).or_else(|_| fs::remove_dir_all(entry.path()))?;
+            }
+        }
         for entry in fs::read_dir(from)? {
             let name = entry?.file_name();
             mirror(&from.join(&name), &to.join(&name))?;
@@ -140,13 +145,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
         mirror(&root().join(part), &args.directory.join(part))?;
     }
     for bug in &bugs {
-        let line = match &bug.unfound {
-            Some(reason) if args.names.is_empty() => format!("not tried: {reason}"),
-            _ => hunt(bug, &args).and_then(|found| found.context(bug.rule.clone())).unwrap_or_else(|error| {
+        let line =
+            hunt(bug, &args).and_then(|found| found.context(bug.rule.clone())).unwrap_or_else(|error| {
                 missed += 1;
                 format!("MISSED: {error}")
-            }),
-        };
+            });
         println!("{:<32} {line:.120}", bug.name);
     }
     Ok(u8::from(missed > 0).into())

@@ -128,15 +128,16 @@ impl Pool {
     }
 
     pub fn start(self: &Rc<Self>, role: Role) -> Rc<Node> {
-        self.launch(role, self.recipe.meta.clone())
+        self.launch(role, &self.recipe)
     }
 
-    pub fn start_meta(self: &Rc<Self>, config: meta::Config) {
-        self.launch(Role::Meta, config);
+    pub fn start_meta(self: &Rc<Self>, meta: meta::Config) -> Rc<Node> {
+        self.launch(Role::Meta, &Recipe { meta, ..self.recipe.clone() })
     }
 
-    fn launch(self: &Rc<Self>, role: Role, meta: meta::Config) -> Rc<Node> {
-        let (dice, recipe, id) = (&self.world.dice, &self.recipe, self.nodes_started.get());
+    /// Starts a meta or a mender with settings of its own.
+    pub fn launch(self: &Rc<Self>, role: Role, recipe: &Recipe) -> Rc<Node> {
+        let (dice, id) = (&self.world.dice, self.nodes_started.get());
         self.nodes_started.set(id + 1);
         let clock = Clock {
             rate: if recipe.drift { dice.within(48..=96) as u64 } else { Clock::TRUE.rate },
@@ -146,7 +147,7 @@ impl Pool {
         let (host, addresses) = (self.network.host(&process), self.addresses());
         let software = match role {
             Role::Server => Software::Connecting,
-            Role::Meta => Software::Meta(Meta::new(host.clone(), &addresses, meta)),
+            Role::Meta => Software::Meta(Meta::new(host.clone(), &addresses, recipe.meta.clone())),
             Role::Mender => {
                 let catalog = self.catalog.open(&process);
                 Software::Mender(Rc::new(Mender::new(

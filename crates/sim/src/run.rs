@@ -61,6 +61,7 @@ fn judge(pool: &Pool, finished: bool) -> Result<(), String> {
     pool.count("reads done", report.reads_done);
     pool.count("writes done", report.writes_done);
     pool.count("unknown outcomes", report.unknown);
+    pool.count("calls abandoned", pool.workload.abandoned.get());
     let refused =
         |reason| history.calls.iter().filter(|call| call.outcome == Outcome::NotDone(reason)).count() as u64;
     for reason in [Refusal::Unavailable, Refusal::Full, Refusal::Corrupt, Refusal::Invalid] {

@@ -14,7 +14,8 @@ use crate::machine::{Clock, Dice, Process, World};
 /// A write of unknown outcome may take effect at any later time, and unless it is a plain put, each doubles
 /// the checker's search. So a key that has this many, open calls included, gets only gets and plain puts.
 const UNSETTLED_MAX: usize = 8;
-const ABANDONED_MAX: usize = 4;
+/// Of those, a caller may abandon two at once, and one more for each such span of the run, up to six.
+const ABANDON_ANOTHER_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Operation {
@@ -51,11 +52,12 @@ pub struct Workload {
     auditor: Rc<Auditor>,
     pub mix: Mix,
     pub history: RefCell<History>,
+    pub abandoned: Cell<u64>,
     /// The last version that anybody saw of each key.
     versions: Vec<Cell<u64>>,
     unsettled: Vec<Cell<usize>>,
     tokens: Cell<u64>,
-    abandoned: Cell<usize>,
+    began: Duration,
     timeout: Duration,
 }
 
@@ -70,16 +72,17 @@ pub struct Caller {
 impl Workload {
     pub fn new(auditor: Rc<Auditor>, mix: Mix, timeout: Duration) -> Workload {
         let (versions, unsettled) = (vec![Cell::new(0); mix.keys], vec![Cell::new(0); mix.keys]);
-        let (history, tokens, abandoned) = Default::default();
+        let ((history, abandoned, tokens), began) = (Default::default(), auditor.world.now());
         Workload {
             world: auditor.world.clone(),
             auditor,
             mix,
             history,
+            abandoned,
             versions,
             unsettled,
             tokens,
-            abandoned,
+            began,
             timeout,
         }
     }
@@ -116,6 +119,11 @@ impl Workload {
             .next()
             .filter(|_| !request.is_read() && !matches!(request, Request::Put { .. }))?;
         self.unsettled.get(key as usize / self.mix.keys_per_tag)
+    }
+
+    fn may_abandon(&self, request: &Request) -> bool {
+        let spans = (self.world.now() - self.began).div_duration_f32(ABANDON_ANOTHER_EVERY) as usize;
+        self.unsettled(request).is_none_or(|count| count.get() < 2 + spans.min(4))
     }
 
     fn draw(&self) -> Request {
@@ -170,13 +178,16 @@ impl Workload {
     /// Calls at random until `stop`.
     pub async fn keep_calling(&self, caller: &Caller, stop: impl Fn() -> bool) {
         while !stop() {
-            let call = self.call(caller, self.draw());
-            if self.abandoned.get() < ABANDONED_MAX && self.dice().one_in(self.mix.abandoned_one_in) {
-                self.abandoned.update(|abandoned| abandoned + 1);
+            let request = self.draw();
+            let abandons = self.may_abandon(&request) && self.dice().one_in(self.mix.abandoned_one_in);
+            let call = self.call(caller, request);
+            if abandons {
                 let first = self.history.borrow().calls.len();
                 let patience = self.world.sleep(self.dice().any_scale(Duration::from_millis(10)));
                 futures::future::select(Box::pin(call), Box::pin(patience)).await;
-                self.history.borrow_mut().calls[first].deadline_ns = None;
+                let call = &mut self.history.borrow_mut().calls[first];
+                call.deadline_ns = None;
+                self.abandoned.update(|count| count + u64::from(call.returned_ns.is_none()));
             } else if !matches!(call.await, Outcome::Done(_)) {
                 self.world.sleep(self.dice().up_to(self.timeout / 8)).await;
             }

@@ -1,0 +1,139 @@
+//! What writers that died leave in a bucket.
+
+use history::{Condition, Refusal};
+use layout::View;
+
+use super::*;
+
+/// The arbiter has an uncommitted state, one follower has promised to refuse it, and the other is down.
+#[test]
+fn a_get_finishes_an_abandoned_view_change() {
+    for down in [0, 1] {
+        play(async move |pool, caller| {
+            let (bucket, arbiter, followers) = lone_key(pool, &caller).await;
+            tamper(&caller, bucket, arbiter, |header| header.state.rank.seq += 1).await;
+            tamper(&caller, bucket, followers[1 - down], |header| header.promised.0 += 1).await;
+            let replicas = caller.server.map().partitions[bucket.partition as usize];
+            pool.network.boxes[replicas[followers[down]].box_id].lose_power(&pool.world);
+            pool.world.sleep(ms(100)).await;
+            match pool.workload.call(&caller, Request::Get { key: 0 }).await {
+                Outcome::Done(_) => Ok(()),
+                outcome => Err(format!("the get ended as {outcome:?}")),
+            }
+        });
+    }
+}
+
+/// The arbiter has a delete whose writer died, and one follower never had the key.
+#[test]
+fn a_scan_misses_no_key_that_a_get_finds() {
+    for lagging in [0, 1] {
+        play(async move |pool, caller| {
+            let (writer, map) = (pool.start(Role::Server), caller.server.map());
+            let (bucket, _) = map.geometry.locate(&pool.workload.name(0));
+            let follower = quorum::followers(bucket, View(0))[lagging];
+            let deaf = &pool.network.boxes[map.partitions[bucket.partition as usize][follower].box_id];
+            pool.world.sleep(ms(200)).await;
+            pool.network.cut(Some(writer.process.clone()), Some(deaf.process()), pool.world.now() + ms(5000));
+            let (_, arbiter, _) = lone_key(pool, &writer.caller().ok_or("no writer")?).await;
+            let delete = |header: &mut Header| {
+                header.state.entries.clear();
+                header.state.rank.seq += 1;
+            };
+            tamper(&caller, bucket, arbiter, delete).await;
+            let (_, listed) = caller.server.scan(bucket.to_word(), 1).await.unwrap();
+            let found = caller.server.get(&pool.workload.name(0)).await.unwrap();
+            (found.is_none() || !listed.is_empty()).then_some(()).ok_or("the scan missed the key".into())
+        });
+    }
+}
+
+/// A power loss kept a delete's head and not its hint, and the next record returns to the old address.
+#[test]
+fn an_old_hint_never_comes_true() {
+    play_on(
+        |recipe| recipe.mix.value_bytes_max = 0,
+        async |pool, caller| {
+            let (bucket, arbiter, _) = lone_key(pool, &caller).await;
+            let model = box_of(pool, bucket, arbiter);
+            let hint = slot_on(pool, &model, bucket) + 8;
+            let old = model.peek(hint, 24, <[u8]>::to_vec);
+            done(
+                pool.workload.call(&caller, Request::Delete { key: 0, condition: Condition::Present }).await,
+            )?;
+            pool.world.sleep(ms(500)).await;
+            model.store(hint, &old);
+            done(put(pool, &caller, 0).await)
+        },
+    );
+}
+
+/// Leaves key 0 with a state that a get must copy to the one follower that is up, which it returns.
+async fn uncommitted_key(pool: &Pool, caller: &Caller) -> Rc<ModelBox> {
+    let (bucket, arbiter, followers) = lone_key(pool, caller).await;
+    kill_all(pool, Role::Meta);
+    tamper(caller, bucket, arbiter, |header| header.state.rank.seq += 1).await;
+    box_of(pool, bucket, followers[0]).lose_power(&pool.world);
+    pool.world.sleep(ms(100)).await;
+    box_of(pool, bucket, followers[1])
+}
+
+#[test]
+fn a_get_can_copy_when_deletes_have_no_room() {
+    play(async |pool, caller| {
+        let follower = uncommitted_key(pool, &caller).await;
+        hog(pool, &caller, &follower, |tier| tier == Tier::Settle);
+        done(pool.workload.call(&caller, Request::Get { key: 0 }).await)
+    });
+}
+
+/// Its lease ends just before its deadline, so the pulse does not wake it.
+#[test]
+fn a_get_that_waits_for_space_keeps_its_deadline() {
+    play_on(
+        |recipe| recipe.client.space_patience = ms(5000),
+        async |pool, caller| {
+            let follower = uncommitted_key(pool, &caller).await;
+            hog(pool, &caller, &follower, |_| false);
+            let hang_up = async {
+                pool.world.sleep(pool.recipe.client.timeout - ms(8)).await;
+                pool.network.reset(ms(0), |_, _| true);
+            };
+            match futures::join!(pool.workload.call(&caller, Request::Get { key: 0 }), hang_up).0 {
+                Outcome::NotDone(Refusal::Full | Refusal::Unavailable) => Ok(()),
+                outcome => Err(format!("the get ended as {outcome:?}")),
+            }
+        },
+    );
+}
+
+#[test]
+fn a_horizon_covers_what_is_committed_and_nothing_else() {
+    play(async |pool, caller| {
+        let (server, name) = (&caller.server, pool.workload.name(0));
+        let (bucket, ..) = lone_key(pool, &caller).await;
+        let witness = async || server.find(&name).await.unwrap().witness();
+        let (delete, mut covered) = (Request::Delete { key: 0, condition: Condition::Present }, 0);
+        // The second time round, the key is absent before and after.
+        for _ in 0..2 {
+            let Some(horizon) = server.glance(&name).await else { continue };
+            covered += usize::from(horizon.covers(witness().await));
+            put(pool, &caller, 0).await;
+            assert!(!horizon.covers(witness().await));
+            pool.workload.call(&caller, delete.clone()).await;
+            assert!(!horizon.covers(witness().await));
+            pool.world.sleep(ms(100)).await;
+        }
+        // Whichever replica is asked, it is the arbiter of one of these views, and alone in having its state.
+        let uncommitted = 1000;
+        for view in [3, 4, 5].map(View) {
+            let swap = |header: &mut Header| {
+                (header.promised, header.state.rank) = (view, layout::Rank { view, seq: uncommitted });
+            };
+            tamper(&caller, bucket, quorum::arbiter(bucket, view), swap).await;
+            let horizon = server.glance(&name).await;
+            assert!(!horizon.is_some_and(|it| it.covers(client::Version::first_of(uncommitted))));
+        }
+        (covered == 2).then_some(()).ok_or("a glance did not cover a key at rest".into())
+    });
+}

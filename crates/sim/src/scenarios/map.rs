@@ -1,0 +1,225 @@
+//! Elections, stamps, and disks that come back old.
+
+use mender::admin::{self, Request as Wish};
+
+use super::*;
+use crate::machine::Medium;
+use crate::run::recovers;
+
+/// Only the box that is away has the last writes: one missed them, and one has an old disk with a good stamp.
+fn third_box_is_late(boxes: usize) {
+    let adjust = |recipe: &mut Recipe| (recipe.boxes, recipe.mender.rebuild_after) = (boxes, ms(60_000));
+    play_on(adjust, async |pool, caller| {
+        let (world, (bucket, _)) = (&pool.world, pool.plan.geometry.locate(&pool.workload.name(0)));
+        let [old, away, lagging] = &[0, 1, 2].map(|replica| box_of(pool, bucket, replica));
+        kill_all(pool, Role::Mender);
+        world.sleep(ms(20)).await;
+        let image = old.medium.borrow().image();
+        lagging.lose_power(world);
+        for key in 0..KEYS {
+            done(put(pool, &caller, key).await)?;
+        }
+        [old, away].iter().for_each(|model| model.lose_power(world));
+        old.medium.replace(Medium::new(image));
+        pool.auditor.one_lost.set(true);
+        [old, lagging].iter().for_each(|model| model.boot(world));
+        pool.start(Role::Mender);
+        read_across_return(pool, &caller, away).await;
+        recovers(pool).await
+    });
+}
+
+#[test]
+fn recovery_can_wait_for_the_third_box() {
+    third_box_is_late(3);
+}
+
+/// Four boxes have not restarted, so the election waits for nobody.
+#[test]
+fn a_pair_waits_for_the_third_box_under_a_leader() {
+    third_box_is_late(7);
+}
+
+/// What is left to tell that a disk is from before the last term.
+#[derive(Clone, Copy, PartialEq)]
+enum Witness {
+    Catalog,
+    ThirdBox,
+    /// Nothing, but recovery is set to wait for every box.
+    None,
+}
+
+/// A leader dies as it shows its first map. Two boxes take writes; then one is away, and the other is
+/// rolled back to before that leader's term.
+fn rolled_back_a_term(witness: Witness) {
+    let adjust = |recipe: &mut Recipe| {
+        recipe.mender.wait_for_third = (witness != Witness::None).then_some(ms(10));
+        recipe.mender.rebuild_after = ms(60_000);
+    };
+    play_on(adjust, async move |pool, caller| {
+        let (world, [old, away, third]) = (&pool.world, &pool.network.boxes[..]) else { unreachable!() };
+        kill_all(pool, Role::Mender);
+        world.sleep(ms(20)).await;
+        let (image, leader, until) =
+            (old.medium.borrow().image(), pool.start(Role::Mender), world.now() + ms(1000));
+        pool.network.cut(Some(caller.process.clone()), Some(third.process()), until);
+        if witness != Witness::ThirdBox {
+            pool.network.cut(Some(leader.process.clone()), Some(third.process()), until);
+        }
+        upon(pool, |pool, access, place| {
+            let shows = is_from(access, Role::Mender) && is_cas(access) && place == Place::Notice;
+            shows.then(|| kill_all(pool, Role::Mender)).is_some()
+        })
+        .await?;
+        for key in 0..KEYS {
+            done(put(pool, &caller, key).await)?;
+        }
+        pool.network.reset(ms(0), |_, _| true);
+        [old, away].iter().for_each(|model| model.lose_power(world));
+        world.sleep(until.saturating_sub(world.now())).await;
+        old.medium.replace(Medium::new(image));
+        pool.auditor.one_lost.set(true);
+        old.boot(world);
+        if witness != Witness::Catalog {
+            pool.catalog.keep_memos(0);
+        }
+        pool.start(Role::Mender);
+        read_across_return(pool, &caller, away).await;
+        recovers(pool).await
+    });
+}
+
+#[test]
+fn the_catalog_knows_of_a_term_before_its_map_is_shown() {
+    rolled_back_a_term(Witness::Catalog);
+}
+
+#[test]
+fn the_boxes_know_of_a_term_before_its_map_is_shown() {
+    rolled_back_a_term(Witness::ThirdBox);
+}
+
+#[test]
+fn an_election_can_wait_for_the_third_box() {
+    rolled_back_a_term(Witness::None);
+}
+
+/// The catalog comes back old, and only the mender remembers the stamp that exposes a disk.
+#[test]
+fn a_mender_forgets_no_stamp_to_an_older_catalog() {
+    let adjust = |recipe: &mut Recipe| {
+        (recipe.mender.wait_for_third, recipe.mender.rebuild_after) = (Some(ms(10)), ms(60_000));
+    };
+    play_on(adjust, async |pool, caller| {
+        let (world, [old, away, lagging]) = (&pool.world, &pool.network.boxes[..]) else { unreachable!() };
+        lagging.lose_power(world);
+        world.sleep(ms(100)).await;
+        let image = old.medium.borrow().image();
+        for key in 0..KEYS {
+            done(put(pool, &caller, key).await)?;
+        }
+        world.sleep(ms(100)).await;
+        [old, away].iter().for_each(|model| model.lose_power(world));
+        world.sleep(ms(300)).await;
+        pool.catalog.keep_memos(1);
+        pool.catalog.depose(world.now());
+        world.sleep(ms(300)).await;
+        old.medium.replace(Medium::new(image));
+        pool.auditor.one_lost.set(true);
+        [old, lagging].iter().for_each(|model| model.boot(world));
+        read_across_return(pool, &caller, away).await;
+        recovers(pool).await
+    });
+}
+
+async fn ask(pool: &Pool, wish: Wish) -> Result<(), String> {
+    admin::request(pool.operator(), &pool.addresses(), wish).await.map_err(|error| error.to_string())
+}
+
+async fn drain(pool: &Pool, model: &ModelBox) -> Result<(), String> {
+    ask(pool, Wish::Drain { address: model.address.clone() }).await?;
+    let left = || pool.map().is_some_and(|map| map.find(&model.address).is_none());
+    pool.eventually(ms(5000), async || left().then_some(()).ok_or("a drained box stays".into())).await
+}
+
+/// A box is added twice, in different places, and then comes back with an image from the first time:
+/// from just before the map named it, or from after.
+#[test]
+fn an_image_from_another_place_in_the_map_is_an_empty_disk() {
+    for named in [false, true] {
+        play_on(
+            |recipe| (recipe.boxes, recipe.spares) = (4, 1),
+            async move |pool, _| {
+                let (spare, early) = (&pool.network.boxes[4], Rc::new(Cell::new(Vec::new())));
+                let add = || ask(pool, Wish::Add { address: spare.address.clone(), rack: String::new() });
+                let swap_disk = |image| {
+                    spare.lose_power(&pool.world);
+                    spare.medium.replace(Medium::new(image));
+                    spare.boot(&pool.world);
+                };
+                let taken = early.clone();
+                let stamped = upon(pool, move |pool, access, place| {
+                    let labelled =
+                        Rc::ptr_eq(access.target, &pool.network.boxes[4]) && access.target.word(0) != 0;
+                    let strikes = labelled && matches!(place, Place::Stamp { .. });
+                    strikes.then(|| taken.set(access.target.medium.borrow().image())).is_some()
+                });
+                add().await.and(stamped.await)?;
+                let image = if named { spare.medium.borrow().image() } else { early.take() };
+                drain(pool, spare).await?;
+                drain(pool, &pool.network.boxes[0]).await?;
+                swap_disk(vec![0; image.len()]);
+                add().await?;
+                assert_eq!(pool.map().and_then(|map| map.find(&spare.address)), Some(0));
+                pool.auditor.one_lost.set(true);
+                swap_disk(image);
+                recovers(pool).await
+            },
+        );
+    }
+}
+
+/// Two boxes that hold nothing are drained in the same round.
+#[test]
+fn boxes_leave_one_at_a_time() {
+    let adjust = |recipe: &mut Recipe| {
+        (recipe.boxes, recipe.geometry.partitions, recipe.mender.round_every) = (5, 1, ms(300));
+    };
+    play_on(adjust, async |pool, caller| {
+        let (map, boxes) = (caller.server.map(), &pool.network.boxes);
+        let idle: Vec<_> = (0..5).filter(|&box_id| map.replicas_on(box_id).next().is_none()).collect();
+        for &box_id in &idle {
+            let wish = layout::seal(&Wish::Drain { address: boxes[box_id].address.clone() });
+            boxes[box_id].store(layout::Scratch::of(boxes[box_id].greeting()).request, &wish);
+        }
+        pool.world.sleep(ms(1000)).await;
+        assert_eq!(pool.map().map(|map| map.members().count()), Some(3));
+        recovers(pool).await
+    });
+}
+
+/// Of four boxes, the one that is leaving is down, and another fails just before the map that removes it.
+/// The two that are left are a majority of the new members alone. The audit demands one of both lists.
+#[test]
+fn a_box_leaves_only_with_a_majority_of_those_before() {
+    play_on(
+        |recipe| (recipe.boxes, recipe.geometry.partitions) = (4, 1),
+        async |pool, caller| {
+            let map = caller.server.map();
+            let idle =
+                (0..4).find(|&box_id| map.replicas_on(box_id).next().is_none()).ok_or("no idle box")?;
+            let (leaving, process) =
+                (&pool.network.boxes[idle], pool.network.boxes[(idle + 1) % 4].process());
+            leaving.lose_power(&pool.world);
+            let removing = upon(pool, move |pool, access, place| {
+                let Verb::Write { bytes, .. } = access.verb else { return false };
+                let label = layout::unseal::<layout::Label>(bytes).filter(|_| place == Place::Label);
+                let removes = label.is_some_and(|label| label.map.member(idle).is_none());
+                removes.then(|| process.pause_until(pool.world.now() + ms(1500))).is_some()
+            });
+            ask(pool, Wish::Drain { address: leaving.address.clone() }).await.and(removing.await)?;
+            pool.world.sleep(ms(1500)).await;
+            recovers(pool).await
+        },
+    );
+}

@@ -1,0 +1,176 @@
+//! Levelling, repair and the scrub, against writers and against each other.
+
+use bytes::Bytes;
+use fabric::wire::lease_address;
+use layout::{SERVER_SLOTS_START, View};
+
+use super::*;
+use crate::pool::Node;
+use crate::run::recovers;
+
+/// Starts a mender that scrubs once, and that tries a job for five seconds.
+fn start_dogged_mender(pool: &Rc<Pool>, adjust: impl FnOnce(&mut mender::Config)) -> Rc<Node> {
+    let mut recipe = pool.recipe.clone();
+    let config = &mut recipe.mender;
+    (config.scrub_rest, config.scrub_bytes_per_s, config.rebuild_after) = (ms(60_000), 1 << 30, ms(60_000));
+    config.client = client::Config { timeout: ms(5000), release_after: ms(5000), ..recipe.client.clone() };
+    adjust(config);
+    pool.launch(Role::Mender, &recipe)
+}
+
+fn flip_head(pool: &Pool, model: &ModelBox, bucket: Bucket) {
+    pool.auditor.damaged.borrow_mut().push(model.address.clone());
+    let slot = slot_on(pool, model, bucket);
+    model.medium.borrow_mut().flip(slot, 0);
+}
+
+/// A leader is cut off from the box that it is levelling, and deposed. Its successor lets that box vote,
+/// and the box promises a view. The audit sees to it that the old leader does not override that promise.
+fn deposed_while_levelling(successor_sees_all: bool) {
+    play_on(
+        |recipe| (recipe.geometry.partitions, recipe.mender.wait_for_third) = (1, Some(ms(10))),
+        async move |pool, caller| {
+            let (world, (bucket, arbiter, [_, follower])) = (&pool.world, lone_key(pool, &caller).await);
+            let target = box_of(pool, bucket, follower);
+            kill_all(pool, Role::Meta);
+            target.lose_power(world);
+            done(put(pool, &caller, 0).await)?;
+            target.boot(world);
+            start_dogged_mender(pool, |config| config.round_every = ms(5000));
+            let cut_off = target.clone();
+            upon(pool, move |pool, access, place| {
+                let ours = is_from(access, Role::Mender) && Rc::ptr_eq(access.target, &cut_off);
+                let cut = || {
+                    pool.network.cut(
+                        Some(access.sender.clone()),
+                        Some(cut_off.process()),
+                        pool.world.now() + ms(500),
+                    )
+                };
+                // It has just got space there, and its next step begins.
+                (ours && is_cas(access) && matches!(place, Place::SegmentWord { .. })).then(cut).is_some()
+            })
+            .await?;
+            pool.catalog.depose(world.now() + ms(5000));
+            let successor = start_dogged_mender(pool, |config| config.patience = ms(40));
+            if !successor_sees_all {
+                let hidden = box_of(pool, bucket, arbiter).process();
+                pool.network.cut(Some(successor.process.clone()), Some(hidden), world.now() + ms(1000));
+            }
+            all_active(pool).await?;
+            pool.kill(&successor);
+            world.sleep(ms(50)).await;
+            tamper(&caller, bucket, arbiter, |header| header.state.rank.seq += 1).await;
+            tamper(&caller, bucket, follower, |header| header.promised.0 += 1).await;
+            world.sleep(ms(1500)).await;
+            kill_all(pool, Role::Mender);
+            pool.start(Role::Mender);
+            recovers(pool).await
+        },
+    );
+}
+
+#[test]
+fn a_deposed_leader_levels_no_more() {
+    deposed_while_levelling(true);
+}
+
+#[test]
+fn a_pair_resumes_only_when_levelling_has_ended() {
+    deposed_while_levelling(false);
+}
+
+/// An increment is on the arbiter alone when that head is damaged, and its copies are held up. The repaired
+/// arbiter gives the same rank to a second increment.
+#[test]
+fn a_repair_outlasts_the_writes_that_the_damage_took() {
+    play(async |pool, caller| {
+        let (world, other) = (&pool.world, pool.start(Role::Server));
+        let increment = || Request::Increment { key: 0, by: 1, min: 0, max: 100 };
+        kill_all(pool, Role::Meta);
+        done(pool.workload.call(&caller, increment()).await)?;
+        let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(0));
+        let arbiter = box_of(pool, bucket, quorum::arbiter(bucket, View(0)));
+        let first = async {
+            world.sleep(ms(50)).await;
+            pool.workload.call(&caller, increment()).await
+        };
+        let second = async {
+            world.sleep(ms(40)).await;
+            kill_all(pool, Role::Mender);
+            upon(pool, |pool, access, place| {
+                let cut = || pool.network.cut(Some(access.sender.clone()), None, pool.world.now() + ms(500));
+                (is_cas(access) && matches!(place, Place::Head { .. })).then(cut).is_some()
+            })
+            .await?;
+            flip_head(pool, &arbiter, bucket);
+            pool.start(Role::Mender);
+            let repaired = async || header_on(pool, &arbiter, bucket).ok_or("the head stays damaged".into());
+            pool.eventually(ms(3000), repaired).await?;
+            done(pool.workload.call(&other.caller().ok_or("no second server")?, increment()).await)
+        };
+        futures::join!(first, second).1?;
+        recovers(pool).await
+    });
+}
+
+/// A repair's swap wins and its answer is lost. Before it is tried again, that replica promises a view.
+#[test]
+fn a_repair_leaves_alone_a_replica_that_votes_again() {
+    play(async |pool, caller| {
+        let (world, (bucket, arbiter, [_, follower])) = (&pool.world, lone_key(pool, &caller).await);
+        let target = box_of(pool, bucket, follower);
+        kill_all(pool, Role::Meta);
+        start_dogged_mender(pool, |config| config.patience = ms(500));
+        world.sleep(ms(200)).await;
+        flip_head(pool, &target, bucket);
+        let repaired = upon(pool, |pool, access, place| {
+            let strikes = matches!((access.verb, place), (Verb::Cas { expected: 0, .. }, Place::Head { .. }));
+            if strikes {
+                let slots = SERVER_SLOTS_START..access.target.greeting().lease_slots;
+                slots.for_each(|slot| access.target.store(lease_address(slot), &[0; 8]));
+                access.sender.pause_until(pool.world.now() + ms(300));
+            }
+            strikes
+        });
+        done(pool.workload.call(&caller, Request::Get { key: 0 }).await)?;
+        repaired.await?;
+        world.sleep(ms(100)).await;
+        tamper(&caller, bucket, arbiter, |header| header.state.rank.seq += 1).await;
+        tamper(&caller, bucket, follower, |header| header.promised.0 += 1).await;
+        // The head is sound again, so the audit can watch over its promise.
+        let flipped = pool.auditor.damaged.take();
+        world.sleep(ms(600)).await;
+        pool.auditor.damaged.replace(flipped);
+        recovers(pool).await
+    });
+}
+
+/// The abandoned view's arbiter lacks a large value, and the two boxes that have it are nearly full.
+#[test]
+fn a_view_change_needs_room_only_for_what_a_replica_lacks() {
+    play(async |pool, caller| {
+        let (bucket, arbiter, [lagging, promiser]) = lone_key(pool, &caller).await;
+        let (world, deaf) = (&pool.world, box_of(pool, bucket, lagging));
+        kill_all(pool, Role::Meta);
+        let writer = pool.start(Role::Server);
+        pool.network.cut(Some(writer.process.clone()), Some(deaf.process()), world.now() + ms(60_000));
+        world.sleep(ms(1000)).await;
+        let value = Bytes::from(vec![7; 8 * pool.plan.geometry.part_bytes()]);
+        let writer = writer.caller().ok_or("no writer")?;
+        assert_eq!(writer.server.put(pool.workload.name(0), value, None).await, Ok(()));
+        tamper(&caller, bucket, promiser, |header| header.promised.0 += 1).await;
+        world.sleep(ms(100)).await;
+        for replica in [arbiter, promiser] {
+            let mut spared = false;
+            hog(pool, &caller, &box_of(pool, bucket, replica), |tier| {
+                tier == Tier::Settle && !std::mem::replace(&mut spared, true)
+            });
+        }
+        pool.start(Role::Mender);
+        let rank = |replica| header_on(pool, &box_of(pool, bucket, replica), bucket).map(|it| it.state.rank);
+        let level = || rank(lagging) == rank(arbiter) && rank(lagging) == rank(promiser);
+        pool.eventually(ms(5000), async || level().then_some(()).ok_or("a replica lags for good".into()))
+            .await
+    });
+}

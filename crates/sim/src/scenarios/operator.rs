@@ -1,0 +1,72 @@
+//! What `status` and `check` say of a pool that is sound.
+
+use fabric::wire::lease_address;
+use layout::SERVER_SLOTS_START;
+use mender::admin;
+
+use super::space::{make_garbage, put_and_release, spare_one_segment};
+use super::*;
+
+async fn is_sound(pool: &Pool) -> Result<(), String> {
+    let report = admin::check(pool.operator(), &pool.addresses()).await.map_err(|error| error.to_string())?;
+    report.is_sound().then_some(()).ok_or(format!("{report:?}"))
+}
+
+#[test]
+fn status_sees_past_the_leases_of_the_dead() {
+    play(async |pool, _| {
+        let model = &pool.network.boxes[0];
+        kill_all(pool, Role::Meta);
+        pool.world.sleep(ms(600)).await;
+        let keys = (SERVER_SLOTS_START..model.greeting().lease_slots).map(lease_address);
+        keys.filter(|&key| model.word(key) == 0).for_each(|key| model.store(key, &[1; 1]));
+        let status = admin::status(pool.operator(), &pool.addresses()).await.map_err(|it| it.to_string())?;
+        (status.healthy && status.boxes[0].free_bytes > 0).then_some(()).ok_or(format!("{status:?}"))
+    });
+}
+
+#[test]
+fn check_goes_on_when_its_lease_is_revoked() {
+    play(async |pool, _| {
+        let revoked = upon(pool, |_, access, place| {
+            let strikes = access.sender.name == "operator" && matches!(place, Place::SegmentWord { .. });
+            let slots = (SERVER_SLOTS_START..access.target.greeting().lease_slots).filter(|_| strikes);
+            slots.for_each(|slot| access.target.store(lease_address(slot), &[0; 8]));
+            strikes
+        });
+        is_sound(pool).await.and(revoked.await)
+    });
+}
+
+/// Between the check's two sweeps, a segment with garbage in it is freed, and filled as it was before.
+#[test]
+fn check_takes_no_segment_that_was_reused_for_a_leak() {
+    let adjust = |recipe: &mut Recipe| {
+        (recipe.mix.value_bytes_max, recipe.meta.marks_max, recipe.meta.take_over_after) = (0, 1000, ms(80));
+    };
+    play_on(adjust, async |pool, caller| {
+        let (world, model) = (&pool.world, &pool.network.boxes[0]);
+        let table = || pool.anatomy(model).segments().collect::<Vec<_>>();
+        spare_one_segment(pool, &caller);
+        make_garbage(pool, &caller).await?;
+        let before = table();
+        let reuse = async {
+            world.sleep(ms(100)).await;
+            pool.start(Role::Meta);
+            upon(pool, |pool, access, place| {
+                let ours = Rc::ptr_eq(access.target, &pool.network.boxes[0]) && is_cas(access);
+                (ours && matches!(place, Place::SegmentWord { .. }))
+                    .then(|| kill_all(pool, Role::Meta))
+                    .is_some()
+            })
+            .await?;
+            world.sleep(ms(100)).await;
+            put_and_release(pool, &caller, 2).await?;
+            assert_eq!(table(), before, "the segment's word was to come back");
+            pool.start(Role::Meta);
+            Ok(())
+        };
+        let (verdict, reused) = futures::join!(is_sound(pool), reuse);
+        verdict.and(reused)
+    });
+}

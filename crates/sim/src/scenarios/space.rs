@@ -1,0 +1,201 @@
+//! Leases, the shelf and the sweep.
+
+use std::time::Duration;
+
+use history::{Condition, Refusal};
+
+use super::*;
+use crate::run::recovers;
+
+#[test]
+fn a_full_pool_still_deletes() {
+    play(async |pool, caller| {
+        kill_all(pool, Role::Meta);
+        for key in (0..KEYS).cycle().take(100_000) {
+            if put(pool, &caller, key).await == Outcome::NotDone(Refusal::Full) {
+                break;
+            }
+        }
+        // Each has a neighbour, so what is left of its bucket needs a new record.
+        for key in (0..KEYS).step_by(2) {
+            let outcome =
+                pool.workload.call(&caller, Request::Delete { key, condition: Condition::Present }).await;
+            matches!(outcome, Outcome::Done(_))
+                .then_some(())
+                .ok_or(format!("a delete ended as {outcome:?}"))?;
+        }
+        recovers(pool).await
+    });
+}
+
+/// The gets have read their slots on one box and wait for another, while the keys are overwritten and swept.
+fn slow_reader(grace_patience: Duration) {
+    play_on(
+        |recipe| recipe.meta.grace_patience = grace_patience,
+        async |pool, reader| {
+            let (world, writer) = (&pool.world, pool.start(Role::Server));
+            for key in 0..KEYS {
+                put(pool, &reader, key).await;
+            }
+            pool.network.boxes[2].lose_power(world);
+            world.sleep(ms(200)).await;
+            let slow = pool.network.boxes[1].process();
+            pool.network.cut(Some(slow), Some(reader.process.clone()), world.now() + ms(400));
+            let (writer, gets) =
+                (writer.caller().ok_or("no writer")?, (0..KEYS).map(|key| Request::Get { key }));
+            let overwrite = async {
+                world.sleep(ms(5)).await;
+                futures::future::join_all((0..KEYS).map(|key| put(pool, &writer, key))).await
+            };
+            futures::join!(
+                futures::future::join_all(gets.map(|get| pool.workload.call(&reader, get))),
+                overwrite
+            );
+            pool.network.boxes[2].boot(world);
+            recovers(pool).await
+        },
+    );
+}
+
+#[test]
+fn a_slow_reader_holds_up_the_sweep() {
+    slow_reader(ms(500));
+}
+
+#[test]
+fn a_slower_reader_loses_its_lease_and_what_it_has_read() {
+    slow_reader(ms(30));
+}
+
+#[test]
+fn a_sweep_spares_what_a_power_loss_could_bring_back() {
+    play(async |pool, caller| {
+        put(pool, &caller, 0).await;
+        pool.world.sleep(ms(100)).await;
+        // The scrub would flush the head too.
+        kill_all(pool, Role::Mender);
+        // The writer dies at its first swap, and the flush that follows is held up.
+        let swapped = upon(pool, |pool, access, place| {
+            let strikes = is_cas(access) && matches!(place, Place::Head { .. });
+            if strikes {
+                pool.network.stall(access.sender.clone(), pool.world.now() + ms(2000));
+                kill_all(pool, Role::Server);
+            }
+            strikes
+        });
+        let (host, pool_there) = (pool.network.host(&caller.process), pool.clone());
+        host.spawn(Box::pin(async move { drop(put(&pool_there, &caller, 0).await) }));
+        pool.world.sleep(ms(1500)).await;
+        swapped.await
+    });
+}
+
+#[test]
+fn a_put_that_waits_for_space_lets_the_sweep_end() {
+    play_on(
+        |recipe| (recipe.client.space_patience, recipe.meta.take_over_after) = (ms(5000), ms(80)),
+        async |pool, caller| {
+            kill_all(pool, Role::Meta);
+            pool.world.sleep(ms(20)).await;
+            for model in &pool.network.boxes {
+                let closed = Segment::Closed { nonce: 1 }.to_word().to_le_bytes();
+                (0..pool.plan.segments).for_each(|index| model.store(pool.plan.segment_word(index), &closed));
+            }
+            pool.start_meta(meta::Config { grace_patience: ms(5000), ..pool.recipe.meta.clone() });
+            done(put(pool, &caller, 0).await)
+        },
+    );
+}
+
+/// Puts a key, and lets the server give back what is left of its segment.
+pub async fn put_and_release(pool: &Pool, caller: &Caller, key: Key) -> Result<(), String> {
+    done(put(pool, caller, key).await)?;
+    pool.world.sleep(ms(100)).await;
+    Ok(())
+}
+
+/// Leaves puts a single segment on the first box.
+pub fn spare_one_segment(pool: &Pool, caller: &Caller) {
+    let mut spared = false;
+    hog(pool, caller, &pool.network.boxes[0], |tier| {
+        tier != Tier::Put || !std::mem::replace(&mut spared, true)
+    });
+}
+
+/// Leaves one dead record on each box, with no meta or mender about.
+pub async fn make_garbage(pool: &Pool, caller: &Caller) -> Result<(), String> {
+    [Role::Meta, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
+    put_and_release(pool, caller, 0).await?;
+    done(pool.workload.call(caller, Request::Delete { key: 0, condition: Condition::Present }).await)?;
+    pool.world.sleep(ms(100)).await;
+    Ok(())
+}
+
+/// Starts a meta, and holds up what it sends to the first box once it is about to shelve there.
+async fn meta_stuck_before_shelving(pool: &Rc<Pool>, delay: Duration) -> Result<(), String> {
+    let graced = Cell::new(false);
+    pool.start_meta(meta::Config { take_over_after: ms(1000), marks_max: 1000, ..pool.recipe.meta.clone() });
+    let hold_up = move |pool: &Rc<Pool>, access: &Access, place| {
+        let ours = is_from(access, Role::Meta) && Rc::ptr_eq(access.target, &pool.network.boxes[0]);
+        graced.update(|graced| graced || (ours && is_cas(access) && place == Place::Notice));
+        let strikes = ours && graced.get() && matches!(place, Place::SegmentWord { .. });
+        if strikes {
+            pool.network.cut(
+                Some(access.sender.clone()),
+                Some(access.target.process()),
+                pool.world.now() + delay,
+            );
+        }
+        strikes
+    };
+    upon(pool, hold_up).await
+}
+
+/// Meta's list of holes arrives after a server has used some of them, and given back a list of its own.
+#[test]
+fn a_late_list_of_holes_is_not_believed() {
+    play_on(
+        |recipe| (recipe.mix.value_bytes_max, recipe.client.space_patience) = (0, ms(30)),
+        async |pool, caller| {
+            spare_one_segment(pool, &caller);
+            put_and_release(pool, &caller, 2).await?;
+            make_garbage(pool, &caller).await?;
+            meta_stuck_before_shelving(pool, ms(800)).await?;
+            put_and_release(pool, &caller, 4).await?;
+            upon(pool, |pool, access, place| {
+                let ours = is_from(access, Role::Meta) && Rc::ptr_eq(access.target, &pool.network.boxes[0]);
+                let strikes = ours && matches!(place, Place::Holes { .. });
+                strikes.then(|| kill_all(pool, Role::Meta)).is_some()
+            })
+            .await?;
+            for _ in 0..4 {
+                put(pool, &caller, 0).await;
+            }
+            pool.start(Role::Meta);
+            pool.eventually(ms(3000), async || done(put(pool, &caller, 0).await)).await
+        },
+    );
+}
+
+/// While one meta's shelving is held up, another frees the segment, and a server fills it as it was before.
+#[test]
+fn a_meta_that_was_replaced_shelves_nothing() {
+    play_on(
+        |recipe| (recipe.mix.value_bytes_max, recipe.meta.marks_max) = (0, 1000),
+        async |pool, caller| {
+            let model = &pool.network.boxes[0];
+            let table = || pool.anatomy(model).segments().collect::<Vec<_>>();
+            spare_one_segment(pool, &caller);
+            make_garbage(pool, &caller).await?;
+            let before = table();
+            meta_stuck_before_shelving(pool, ms(1500)).await?;
+            let successor = pool.start(Role::Meta);
+            pool.world.sleep(ms(1000)).await;
+            pool.kill(&successor);
+            put_and_release(pool, &caller, 2).await?;
+            assert_eq!(table(), before, "the segment's word was to come back");
+            pool.world.sleep(ms(1000)).await;
+            done(pool.workload.call(&caller, Request::Get { key: 2 }).await)
+        },
+    );
+}
