@@ -33,6 +33,8 @@ use tokio::sync::mpsc;
 
 use crate::meters::Meters;
 pub use crate::pipeline::Order;
+#[cfg(fuzzing)]
+pub use crate::request::rig::parse_garbage;
 use crate::worker::Worker;
 
 const PASSWORD_VARIABLE: &str = "PPOOL_PASSWORD";

@@ -204,22 +204,24 @@ fn inline_word(line: &mut &[u8]) -> Option<Vec<u8>> {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use proptest::collection::vec;
-    use proptest::prelude::*;
-    use proptest::sample::select;
-
+/// For the tests, and for the fuzzer in `fuzz/`.
+#[cfg(any(test, fuzzing))]
+pub mod rig {
     use super::*;
+    use crate::commands::Request;
 
     /// Feeds `stream` in pieces as a connection would, checking that memory follows the bytes received.
-    fn parse(stream: &[u8], piece_bytes: usize) -> (Vec<Parsed>, Option<Malformed>) {
+    pub(super) fn parse_as(
+        stream: &[u8],
+        piece_bytes: usize,
+        authenticated: bool,
+    ) -> (Vec<Parsed>, Option<Malformed>) {
         let (mut parser, mut buffer, mut requests) = (Parser::default(), Vec::new(), Vec::new());
         for piece in stream.chunks(piece_bytes) {
             buffer.extend_from_slice(piece);
             let mut input = &buffer[..];
             loop {
-                match parser.next(&mut input, true) {
+                match parser.next(&mut input, authenticated) {
                     Ok(Some(request)) => requests.push(request),
                     Ok(None) => break,
                     Err(malformed) => return (requests, Some(malformed)),
@@ -231,6 +233,30 @@ mod tests {
             buffer.drain(..buffer.len() - input.len());
         }
         (requests, None)
+    }
+
+    /// Any bytes parse alike however they are cut, and what comes out can be looked up as a command.
+    pub fn parse_garbage(stream: &[u8], piece_bytes: usize, authenticated: bool) {
+        let whole = parse_as(stream, usize::MAX, authenticated);
+        assert_eq!(parse_as(stream, piece_bytes, authenticated), whole);
+        for request in whole.0 {
+            let Parsed::Words(words) = request else { continue };
+            assert!(!words.is_empty() && words.iter().map(Bytes::len).sum::<usize>() <= stream.len());
+            let _ = Request::new(words).map(|request| request.keys().count());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::sample::select;
+
+    use super::*;
+
+    fn parse(stream: &[u8], piece_bytes: usize) -> (Vec<Parsed>, Option<Malformed>) {
+        rig::parse_as(stream, piece_bytes, true)
     }
 
     fn encode(words: &[Vec<u8>]) -> Vec<u8> {
@@ -259,10 +285,7 @@ mod tests {
 
         #[test]
         fn garbage_parses_alike_however_it_is_cut(fragments in vec(fragment(), 1..24), cut in 1..9usize) {
-            let stream = fragments.concat();
-            let whole = parse(&stream, usize::MAX);
-            prop_assert!(!whole.0.contains(&Parsed::Words(Vec::new())));
-            prop_assert_eq!(parse(&stream, cut), whole);
+            rig::parse_garbage(&fragments.concat(), cut, true);
         }
 
         #[test]

@@ -9,6 +9,8 @@ mod mapping;
 mod memory;
 mod network;
 mod overlay;
+#[cfg(any(test, fuzzing))]
+pub mod rig;
 mod syncer;
 #[cfg(test)]
 mod tests;

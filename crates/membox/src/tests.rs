@@ -1,12 +1,10 @@
-//! Frames against [`Memory`] without a socket: a model, garbage, and a disk whose syncs the test controls.
+//! Frames against a box without a socket: a model, garbage, and a disk whose syncs the test controls.
 
-use std::future::Future;
-use std::os::unix::fs::FileExt;
+use std::io;
 use std::pin::{Pin, pin};
 use std::sync::mpsc;
-use std::task::{Context, Poll, Waker};
+use std::task::Poll;
 use std::time::Duration;
-use std::{fs, io};
 
 use fabric::wire::{self, PREFIX_BYTES, Refusal, SCRATCH, Verb};
 use fabric::{Flush, tcp};
@@ -14,82 +12,8 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 
 use crate::Error;
-use crate::file::HEADER_BYTES;
-use crate::mapping::Mapping;
-use crate::memory::Memory;
+use crate::rig::*;
 use crate::syncer::Syncer;
-
-const REGION_BYTES: usize = 1 << 20;
-const SLOT: u32 = 100;
-const KEY: u64 = 77;
-
-type Answer = Result<Vec<u8>, Refusal>;
-
-fn request(slot: u32, key: u64, verbs: &[u8]) -> Vec<u8> {
-    let mut frame = [&[0; PREFIX_BYTES][..], &slot.to_le_bytes(), &key.to_le_bytes(), verbs].concat();
-    wire::seal(&mut frame);
-    frame
-}
-
-fn encode(verbs: &[Verb]) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    verbs.iter().for_each(|verb| verb.encode(&mut bytes));
-    bytes
-}
-
-fn poll<T>(future: Pin<&mut impl Future<Output = T>>) -> Poll<T> {
-    future.poll(&mut Context::from_waker(Waker::noop()))
-}
-
-fn at_once<T>(future: impl Future<Output = T>) -> T {
-    let Poll::Ready(output) = poll(pin!(future)) else { panic!("it waits for the disk") };
-    output
-}
-
-struct Rig {
-    memory: Memory,
-    file: fs::File,
-}
-
-impl Rig {
-    fn new(syncer: Option<Syncer>) -> Rig {
-        let (file, size_bytes) =
-            (tempfile::tempfile_in("/dev/shm").unwrap(), HEADER_BYTES + REGION_BYTES as u64);
-        file.set_len(size_bytes).unwrap();
-        let rig =
-            Rig { memory: Memory::new(Mapping::new(&file, size_bytes as usize).unwrap(), syncer), file };
-        rig.set_key(KEY);
-        rig
-    }
-
-    fn set_key(&self, key: u64) {
-        let write =
-            Verb::Write { address: wire::lease_address(SLOT), bytes: &key.to_le_bytes(), flush: Flush::No };
-        at_once(self.serve(request(u32::MAX, 0, &encode(&[write])))).unwrap();
-    }
-
-    async fn serve(&self, frame: Vec<u8>) -> Answer {
-        let mut out = Vec::new();
-        let served = self.memory.serve(&frame, &mut out).await;
-        assert!(out.capacity() <= PREFIX_BYTES + wire::FRAME_BYTES_MAX && served.is_ok() != out.is_empty());
-        served.map(|()| wire::unseal(&out).unwrap().to_vec())
-    }
-
-    fn run(&self, verbs: &[Verb]) -> impl Future<Output = Answer> + use<'_> {
-        self.serve(request(SLOT, KEY, &encode(verbs)))
-    }
-
-    fn visible(&self, address: u64, length: usize) -> Vec<u8> {
-        at_once(self.run(&[Verb::Read { address, length: length as u32, flush: Flush::No }])).unwrap()
-    }
-
-    /// What a kill would leave.
-    fn in_file(&self, address: u64, length: usize) -> Vec<u8> {
-        let mut bytes = vec![0; length];
-        self.file.read_exact_at(&mut bytes, HEADER_BYTES + address).unwrap();
-        bytes
-    }
-}
 
 fn flush_if(flushes: bool) -> Flush {
     if flushes { Flush::Yes } else { Flush::No }
@@ -152,15 +76,8 @@ proptest! {
         verbs in vec(dubious_verb(), 0..8),
         cut in prop_oneof![4 => Just(0usize), 1 => 0..24usize],
     ) {
-        let rig = Rig::new(None);
-        let state = || [0, REGION_BYTES as u64 - 512, SCRATCH].map(|address| rig.visible(address, 512));
-        let mut frame = request(pass.0, pass.1, &verbs.concat());
-        frame.truncate(PREFIX_BYTES.max(frame.len().saturating_sub(cut)));
-        wire::seal(&mut frame);
-        let before = state();
-        if let Err(Refusal::Malformed | Refusal::OutOfRange) = at_once(rig.serve(frame)) {
-            prop_assert_eq!(state(), before);
-        }
+        let body = &request(pass.0, pass.1, &verbs.concat())[PREFIX_BYTES..];
+        serve_garbage(&[&body[..body.len().saturating_sub(cut)]]);
     }
 }
 

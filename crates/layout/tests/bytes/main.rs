@@ -2,6 +2,7 @@
 
 extern crate ppool_layout as layout;
 
+mod decoders;
 mod flips;
 mod fuzz;
 mod round_trips;

@@ -1,0 +1,96 @@
+//! What must hold of each decoder for any input. `fuzz.rs` draws the inputs, and so does the fuzzer in `fuzz/`.
+//! Most are given the right checksum, which neither could find.
+
+use layout::{
+    Head, Header, Label, Map, Notice, Order, Parsed, Post, Receipt, SLOT_BYTES, Segment, Slot, Stamp, Summary,
+};
+use twox_hash::XxHash3_64;
+
+use crate::samples::{self, BUCKET, GEOMETRY};
+
+fn checksum(seed: u64, bytes: &[u8]) -> u64 {
+    XxHash3_64::oneshot_with_seed(seed, bytes)
+}
+
+/// Does with a record what a reader does.
+pub fn read_record(head: u64, bytes: &[u8]) -> Option<Header> {
+    let header = match Header::parse(&GEOMETRY, BUCKET, head, bytes) {
+        Parsed::Sound(header) => header,
+        Parsed::Longer(length) => {
+            assert!(bytes.len() < length && length < GEOMETRY.segment_bytes as usize);
+            return None;
+        }
+        Parsed::Damaged => return None,
+    };
+    assert!(header.state.header_bytes() <= bytes.len());
+    Slot::hint_for(&GEOMETRY, BUCKET, head, &Summary::of(&header));
+    for entry in &header.state.entries {
+        GEOMETRY.plan(1 << 30).unwrap().segment_of(entry.extent());
+        entry.open(&GEOMETRY, bytes[..entry.blob_bytes().min(bytes.len())].to_vec().into(), None);
+    }
+    Some(header)
+}
+
+/// Bytes with no right checksum are never believed, and any word decodes to something harmless.
+pub fn noise(word: u64, bytes: &[u8]) {
+    assert_eq!(read_record(word, bytes), None);
+    assert_eq!(layout::unseal::<Label>(bytes), None);
+    assert_eq!(Order::decode(Post(word), bytes), None);
+    assert_eq!(Receipt::decode(Post(word), bytes), None);
+    for word in layout::words(bytes) {
+        let segment = Segment::from_word(word);
+        segment.holes(&GEOMETRY, 7, bytes);
+        segment.to_word();
+        let _ = (Label::copy_named(word), Stamp::from_word(word), layout::array_owner(word));
+        assert_eq!(Notice::from_word(word).to_word(), word);
+        assert!(Head::from_word(word, &GEOMETRY).is_none_or(|head| head.to_word(&GEOMETRY) == word));
+    }
+}
+
+pub fn slot(head: u64, fields: u64, subject: u64) {
+    let sum = checksum(
+        GEOMETRY.seed,
+        [BUCKET.to_word(), head, fields, subject].map(u64::to_le_bytes).as_flattened(),
+    );
+    let slot = Slot { head, hint: [fields, subject, sum] };
+    assert_eq!(Slot::from_bytes(&slot.to_bytes()[..SLOT_BYTES]), slot);
+    let Some(summary) = slot.summary(&GEOMETRY, BUCKET) else { return assert!(Head::is_folded(head)) };
+    let hint = Slot::hint_for(&GEOMETRY, BUCKET, head, &summary).expect("it came from a slot");
+    assert_eq!(Slot { head, hint }.summary(&GEOMETRY, BUCKET), Some(summary));
+}
+
+pub fn record(entries: u16, marks: u8, bytes: &[u8]) {
+    let (head, mut record, entries) = (1, bytes.to_vec(), entries % (GEOMETRY.entries_max() as u16 + 1));
+    let length = 40 + usize::from(entries) * 40 + usize::from(marks) * 24;
+    record.resize(record.len().max(length), 0xff);
+    record[32..34].copy_from_slice(&entries.to_le_bytes());
+    record[34] = marks;
+    let seed = checksum(GEOMETRY.seed, [BUCKET.to_word(), head].map(u64::to_le_bytes).as_flattened());
+    let sum = checksum(seed, &record[8..length]);
+    record[..8].copy_from_slice(&sum.to_le_bytes());
+
+    let header = read_record(head, &record).expect("the checksum is right");
+    assert_eq!(header.state.header_bytes(), length);
+    assert_eq!(samples::parse(head, &samples::encode(&header, head)), Some(header));
+}
+
+pub fn holes(free_bytes: u32, room: &[u8]) {
+    let count = layout::words(room).take_while(|&word| word != 0).count();
+    let checksum = checksum(GEOMETRY.seed + 7, &room[..room.len().min(count * 8 + 8)]) as u32 >> 2;
+    let free_bytes = free_bytes % GEOMETRY.segment_bytes;
+    let ready = Segment::Ready { tier: layout::Tier::Put, free_bytes, largest_bytes: 8, checksum };
+    assert_eq!(ready.holes(&GEOMETRY, 7, room).map(|holes| holes.len()), Some(count));
+}
+
+/// Writes `patch` over a good label. A length in it may be anything, so it must not decide how much is allocated.
+pub fn label(at: usize, patch: &[u8]) {
+    let good = layout::seal(&samples::label());
+    let (mut body, at) = (good[16..].to_vec(), at % (good.len() - 16));
+    body.splice(at..body.len().min(at + patch.len()), patch.iter().copied());
+    let front = [16 + body.len() as u64, checksum(layout::FORMAT_VERSION.into(), &body)];
+    let sealed = [front.map(u64::to_le_bytes).as_flattened(), &body].concat();
+    assert!(
+        layout::unseal::<Label>(&sealed).map_or(sealed != good, |it| layout::seal(&it).len() <= sealed.len())
+    );
+    assert!(layout::unseal::<Map>(&sealed).is_none_or(|map| layout::seal(&map).len() <= sealed.len()));
+}
