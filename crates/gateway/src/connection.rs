@@ -18,7 +18,7 @@ const READ_BYTES: usize = 16 << 10;
 const IDLE_BUFFER_BYTES_MAX: usize = 32 << 10;
 /// Replies are sent once there are this many, or the pipeline is empty, or they have waited this long.
 const WRITE_BYTES: usize = 128 << 10;
-const WRITE_DELAY_MAX: Duration = Duration::from_millis(2);
+const WRITE_DELAY_MAX: Duration = Duration::from_millis(10);
 /// With this much unsent, no more commands run.
 const OUTPUT_BYTES_MAX: usize = 4 << 20;
 /// Reading goes on meanwhile, up to this much, as many clients send a whole pipeline before they read.

@@ -1,10 +1,10 @@
 //! Anything that speaks Redis's protocol: a gateway, or Valkey. Commands are pipelined, and all that a
 //! server has for a shard travels in one write.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::io::{self, Write};
+use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -20,6 +20,8 @@ use super::{Failure, Found, Store, TIMEOUT};
 use crate::check::mix;
 
 const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
+/// Calls beyond this many go to another connection, if there is a less busy one.
+const BATCH_MAX: usize = 16;
 const READ_BYTES: usize = 64 << 10;
 const REPLY_BYTES_MAX: usize = 2 * client::VALUE_BYTES_MAX;
 
@@ -49,8 +51,13 @@ fn parse(input: &mut BytesMut) -> io::Result<Option<Reply>> {
         (b'$', Some(-1)) => Reply::Nil,
         (b'$', Some(length)) if length as usize <= REPLY_BYTES_MAX => {
             let value = end + 2..end + 2 + length as usize;
-            let whole = (input.len() >= value.end + 2).then(|| input.split_to(value.end + 2));
-            return Ok(whole.map(|whole| Reply::Bulk(whole.freeze().slice(value))));
+            if input.len() < value.end + 2 {
+                return Ok(None);
+            }
+            // A copy, so that the next read can use the same buffer.
+            let bulk = Bytes::copy_from_slice(&input[value.clone()]);
+            input.advance(value.end + 2);
+            return Ok(Some(Reply::Bulk(bulk)));
         }
         _ => return Err(malformed()),
     };
@@ -63,9 +70,14 @@ fn malformed() -> io::Error {
 }
 
 fn encode(out: &mut Vec<u8>, words: &[&[u8]]) {
-    let _ = write!(out, "*{}\r\n", words.len());
+    let header = |out: &mut Vec<u8>, marker, count: usize| {
+        out.push(marker);
+        out.extend_from_slice(itoa::Buffer::new().format(count).as_bytes());
+        out.extend_from_slice(b"\r\n");
+    };
+    header(out, b'*', words.len());
     for word in words {
-        let _ = write!(out, "${}\r\n", word.len());
+        header(out, b'$', word.len());
         out.extend_from_slice(word);
         out.extend_from_slice(b"\r\n");
     }
@@ -220,39 +232,61 @@ impl Connection {
     }
 }
 
+/// Connections to one address. Calls that are made together share one, up to a point.
+struct Connections {
+    all: Vec<Rc<Connection>>,
+    last_used: Cell<usize>,
+}
+
+impl Connections {
+    async fn open(address: &str, count: u16, durable: bool) -> Result<Rc<Connections>> {
+        let mut all = Vec::new();
+        for _ in 0..count {
+            all.push(Connection::open(address, durable).await?);
+        }
+        Ok(Rc::new(Connections { all, last_used: Cell::new(0) }))
+    }
+
+    fn choose(&self) -> &Connection {
+        let waiting = |index: &usize| self.all[*index].callers.borrow().len();
+        let last = self.last_used.get();
+        if self.all[last].unsent.borrow().is_empty() || waiting(&last) >= BATCH_MAX {
+            let others = (last + 1..self.all.len()).chain(0..=last);
+            let idle = others.clone().find(|index| waiting(index) == 0);
+            self.last_used.set(idle.or_else(|| others.min_by_key(waiting)).expect("there is one"));
+        }
+        &self.all[self.last_used.get()]
+    }
+}
+
 struct Shard {
-    reads: Rc<Connection>,
-    writes: Rc<Connection>,
+    reads: Rc<Connections>,
+    writes: Rc<Connections>,
 }
 
 pub struct Redis {
-    /// The connections to each shard, of which a call takes the least busy.
-    shards: Vec<Vec<Shard>>,
+    shards: Vec<Shard>,
 }
 
 impl Redis {
     pub async fn connect(addresses: &[String], connections: u16, durable: bool) -> Result<Redis> {
         let mut shards = Vec::new();
         for address in addresses {
-            let shard = shards.push_mut(Vec::new());
-            for _ in 0..connections {
-                let reads = Connection::open(address, false).await?;
-                let writes = if durable { Connection::open(address, true).await? } else { reads.clone() };
-                shard.push(Shard { reads, writes });
-            }
+            let reads = Connections::open(address, connections, false).await?;
+            let writes =
+                if durable { Connections::open(address, connections, true).await? } else { reads.clone() };
+            shards.push(Shard { reads, writes });
         }
         Ok(Redis { shards })
     }
 
     fn shard(&self, key: &[u8]) -> &Shard {
         let hash = key.iter().take(16).fold(0, |hash: u64, &byte| hash.rotate_left(7) ^ u64::from(byte));
-        let shard = &self.shards[mix(hash) as usize % self.shards.len()];
-        let load = |pair: &&Shard| pair.reads.callers.borrow().len() + pair.writes.callers.borrow().len();
-        shard.iter().min_by_key(load).expect("a shard has a connection")
+        &self.shards[mix(hash) as usize % self.shards.len()]
     }
 
     async fn set(&self, words: &[&[u8]], expires_at_ms: Option<u64>) -> Result<bool, Failure> {
-        let connection = &self.shard(words[1]).writes;
+        let connection = self.shard(words[1]).writes.choose();
         let reply = match expires_at_ms.map(|at_ms| at_ms.to_string()) {
             Some(at_ms) => connection.call(&[words, &[b"PXAT", at_ms.as_bytes()]].concat()).await,
             None => connection.call(words).await,
@@ -267,7 +301,7 @@ impl Redis {
 
 impl Store for Redis {
     async fn get(&self, key: &[u8]) -> Result<Option<Found>, Failure> {
-        match self.shard(key).reads.call(&[b"GET", key]).await? {
+        match self.shard(key).reads.choose().call(&[b"GET", key]).await? {
             Reply::Bulk(value) => Ok(Some(Found { value, version: None })),
             Reply::Nil => Ok(None),
             _ => Err(Failure::Other),
@@ -292,11 +326,11 @@ impl Store for Redis {
     }
 
     async fn delete(&self, key: Bytes) -> Result<(), Failure> {
-        self.shard(&key).writes.call(&[b"DEL", &key]).await.map(drop)
+        self.shard(&key).writes.choose().call(&[b"DEL", &key]).await.map(drop)
     }
 
     async fn increment(&self, key: Bytes) -> Result<Option<u64>, Failure> {
-        match self.shard(&key).writes.call(&[b"INCR", &key]).await? {
+        match self.shard(&key).writes.choose().call(&[b"INCR", &key]).await? {
             Reply::Integer(count) => Ok(count.try_into().ok()),
             _ => Err(Failure::Other),
         }
