@@ -172,7 +172,7 @@ fn connect(
             config.cache_bytes = cache_bytes.map_or(config.cache_bytes, |bytes| bytes as usize);
             let connect = async |server| {
                 let store = Server::connect(host.clone(), &addresses, config.clone()).await?;
-                Ok(Checked::new(store, checker.clone(), server))
+                Ok(Checked::new(store.sharing_replies(), checker.clone(), server))
             };
             each(servers, connect).await
         });

@@ -53,8 +53,8 @@ pub struct Cache {
     /// A digest of the last state seen of each bucket, by hash. A state is cached only when it is met for
     /// the second time: most are met once, and caching those cost more than all the hits saved.
     met: Box<[Cell<u16>]>,
-    /// The views of buckets on which a get has run into the arbiter's uncommitted state.
-    views: [Cell<(Bucket, View)>; 32],
+    /// The views of buckets on which a get has run into a write.
+    views: [Cell<Option<(Bucket, View)>>; 32],
     /// Out of 65,536: how often a sampled bucket has lately been as it was last met.
     unchanged: Cell<u32>,
     /// Out of 256: how often a write has lately found its bucket as this server last saw it.
@@ -126,6 +126,11 @@ impl Cache {
         Some((cached.entry, cached.value.clone()))
     }
 
+    /// Whether a get is likely to need only the slots.
+    pub fn holds(&self, bucket: Bucket) -> bool {
+        self.unchanged.get() > 1 << 15 && self.entries.borrow().peek(&bucket).is_some()
+    }
+
     #[inline]
     pub fn remember(&self, key: Key, (entry, value): (Entry, Bytes), own: Option<OwnSlot>) {
         self.entries.borrow_mut().insert(key.bucket, Cached { key, entry, value, own });
@@ -140,13 +145,13 @@ impl Cache {
 
     /// A guess, so that a get can ask the followers.
     #[inline]
-    pub fn view(&self, bucket: Bucket) -> View {
-        let (known, view) = self.views[bucket.index as usize % self.views.len()].get();
-        if known == bucket { view } else { View::default() }
+    pub fn view(&self, bucket: Bucket) -> Option<View> {
+        let (known, view) = self.views[bucket.index as usize % self.views.len()].get()?;
+        (known == bucket).then_some(view)
     }
 
     pub fn note_view(&self, bucket: Bucket, view: View) {
-        self.views[bucket.index as usize % self.views.len()].set((bucket, view));
+        self.views[bucket.index as usize % self.views.len()].set(Some((bucket, view)));
     }
 
     /// Whether swapping without looking first has lately been likely to win.

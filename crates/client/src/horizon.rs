@@ -46,7 +46,7 @@ impl Server {
         let (geometry, era) = (&self.node.geometry, self.node.era());
         let (bucket, _) = geometry.locate(key);
         // The second follower of a view is also one of the next.
-        let [first, second] = quorum::followers(bucket, self.node.cache.view(bucket));
+        let [first, second] = quorum::followers(bucket, self.node.cache.view(bucket).unwrap_or_default());
         let mut asked = [second, first].into_iter().find_map(|index| {
             let replica = &era.map.partitions[bucket.partition as usize][index];
             let lease = era.lease(replica.box_id)?;

@@ -6,10 +6,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::{Host, Time};
-use layout::{BoxId, Epoch, Geometry, Map};
+use layout::{BoxId, Bucket, Epoch, Geometry, Map, Rank};
 
-use crate::bucket::{HotBuckets, Lanes};
-use crate::cache::Cache;
+use crate::bucket::{HotBuckets, Lanes, Overtaking};
+use crate::cache::{self, Cache};
 use crate::call::Call;
 use crate::lease::{self, Lease, Reach};
 use crate::signal::Signal;
@@ -31,6 +31,12 @@ impl Era {
         let (lease, _) = self.leases.get(box_id)?.as_ref()?;
         self.map.member(box_id)?.admits(lease.link.greeting().boot).then_some(lease)
     }
+
+    #[inline]
+    pub fn cache_key(&self, bucket: Bucket, rank: Rank) -> cache::Key {
+        let replicas = &self.map.partitions[bucket.partition as usize];
+        cache::Key { bucket, rank, since: replicas.iter().map(|it| it.since).max().unwrap_or(0) }
+    }
 }
 
 pub struct Node {
@@ -44,6 +50,7 @@ pub struct Node {
     pub fetching_map: Cell<bool>,
     pub lanes: Lanes,
     pub hot: HotBuckets,
+    pub overtaking: Overtaking,
     pub cache: Cache,
     /// Writes whose deadline the pulse enforces.
     pub calls: RefCell<Vec<Rc<Call>>>,
@@ -80,6 +87,7 @@ impl Node {
             fetching_map: Cell::new(false),
             lanes: Lanes::default(),
             hot: HotBuckets::default(),
+            overtaking: Overtaking::default(),
             cache: Cache::new(config.cache_bytes),
             calls: RefCell::default(),
             calls_in_flight: Cell::new(0),
@@ -145,6 +153,13 @@ impl Node {
         if !self.busy.replace(true) {
             self.rouse.raise();
         }
+    }
+
+    /// Returns when a step that begins now, for a call with this deadline, must end.
+    #[inline]
+    pub fn begin_step(&self, deadline: Time) -> Time {
+        self.note_busy();
+        deadline.min(self.pulse_at.get() + self.config.step_limit.max(self.round_trip.get() * 32))
     }
 
     /// The silence that makes a box suspect.

@@ -7,14 +7,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use fabric::{ConnectError, Host, Time};
 use futures::{StreamExt, TryFutureExt};
-use layout::{Bucket, Map, Order, Rank, Version, tag};
+use layout::{Bucket, Entry, Map, Order, Rank, Version, tag};
 
 use crate::bucket::{self, Fault, Retry, Step};
 use crate::call::{Call, Keys, Needs, Origin};
 use crate::lease::{Lease, Reach, board};
 use crate::node::Node;
 use crate::submit::{check_key, returning};
-use crate::{Config, Error, Stats, Update, relay};
+use crate::{Config, Error, Stats, Update, horizon, relay};
 
 pub const KEY_BYTES_MAX: usize = 1024;
 pub const VALUE_BYTES_MAX: usize = 1 << 20;
@@ -38,6 +38,14 @@ pub enum Found {
 }
 
 impl Found {
+    pub(crate) fn present(entry: &Entry, value: Bytes) -> Found {
+        Found::Present(Item { value, version: entry.version, expires_at_ms: entry.expires_at_ms })
+    }
+
+    pub(crate) fn absent_at(rank: Rank) -> Found {
+        Found::Absent(horizon::absent_after(horizon::last_version_of(rank.seq)))
+    }
+
     pub fn witness(&self) -> Version {
         match *self {
             Found::Present(Item { version, .. }) | Found::Absent(version) => version,
@@ -92,6 +100,7 @@ impl Drop for Owner {
 pub struct Server {
     pub(crate) node: Rc<Node>,
     timeout: Duration,
+    shares_replies: bool,
     _owner: Rc<Owner>,
 }
 
@@ -105,7 +114,7 @@ impl Server {
         let map = board::discover(&*host, addresses, config.timeout).await?;
         let (timeout, began) = (config.timeout, host.now());
         let node = Node::start(host, config, map);
-        let server = Server { timeout, _owner: Rc::new(Owner(node.clone())), node };
+        let server = Server { timeout, shares_replies: false, _owner: Rc::new(Owner(node.clone())), node };
         // A write that began now would skip the boxes that are merely slower to connect to.
         let untried = || server.node.reach.borrow().values().any(|&reach| reach == Reach::Untried);
         while untried() && server.node.host.now() - began < timeout {
@@ -138,6 +147,12 @@ impl Server {
         Server { timeout, ..self.clone() }
     }
 
+    /// The same server, but its gets save a copy: a value may be a slice of the buffer that the reply came in,
+    /// and keep all 512 KiB of that alive. For callers that drop each value at once.
+    pub fn sharing_replies(&self) -> Server {
+        Server { shares_replies: true, ..self.clone() }
+    }
+
     pub fn unix_ms(&self) -> u64 {
         self.node.host.unix_ms()
     }
@@ -157,7 +172,7 @@ impl Server {
         check_key(key)?;
         let (admission, deadline) = (self.node.admit()?, self.deadline());
         self.node.stats().gets += 1;
-        if let Some(answer) = bucket::get(&self.node, key, deadline).await? {
+        if let Some(answer) = bucket::get(&self.node, key, deadline, self.shares_replies).await? {
             return Ok(answer);
         }
         drop(admission);

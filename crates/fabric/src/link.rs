@@ -207,6 +207,13 @@ impl Link {
         Ticket { exchange, range: start as u32..(start + verb.reply_bytes()) as u32 }
     }
 
+    /// Whether a verb that is queued now leaves with others.
+    #[inline]
+    pub fn has_open_frame(&self) -> bool {
+        self.state.borrow().open.is_some()
+    }
+
+    #[inline]
     pub fn broken(&self) -> Option<Broken> {
         self.state.borrow().broken
     }
@@ -261,6 +268,13 @@ impl Ticket {
             Ok(reply) => Ok(&reply[self.range.start as usize..self.range.end as usize]),
             Err(reason) => Err(*reason),
         })
+    }
+
+    /// A part of the answer, which must have come. It keeps the buffer of the whole reply alive.
+    #[inline]
+    pub fn share(&self, part: Range<usize>) -> Bytes {
+        let Some(Ok(reply)) = self.exchange.reply.get() else { panic!("there is no answer to share") };
+        reply.slice(self.range.start as usize + part.start..self.range.start as usize + part.end)
     }
 
     /// Wakes `waker` when the answer comes, or the link is nudged.

@@ -94,6 +94,11 @@ impl Geometry {
         u64::from(self.buckets_per_partition) * SLOT_BYTES as u64
     }
 
+    /// A replica has the [`Signpost`](crate::Signpost) of every third bucket.
+    fn signposts(&self) -> u64 {
+        self.buckets_per_partition.div_ceil(3).into()
+    }
+
     /// The room for one segment's list of holes.
     pub fn holes_bytes(&self) -> usize {
         (self.segment_bytes as usize / 128).clamp(128, 16 << 10)
@@ -104,13 +109,14 @@ impl Geometry {
         let aligned = |address: u64| address.next_multiple_of(4096);
         let array_table = Label::end(region_bytes);
         let arrays = aligned(array_table + u64::from(self.arrays) * 8);
-        let segment_table = aligned(arrays + u64::from(self.arrays) * self.array_bytes());
+        let signposts = arrays + u64::from(self.arrays) * self.array_bytes();
+        let segment_table = aligned(signposts + u64::from(self.arrays) * self.signposts() * 8);
         let room = region_bytes.min(crate::slot::ADDRESS_LIMIT).checked_sub(segment_table + 4096)?;
         let segments = room / (u64::from(self.segment_bytes) + 8 + self.holes_bytes() as u64);
         let holes = segment_table + segments * 8;
         let heap = aligned(holes + segments * self.holes_bytes() as u64);
         let segments = u32::try_from(segments).ok().filter(|&segments| segments >= 16)?;
-        Some(Plan { geometry: *self, array_table, arrays, segment_table, holes, heap, segments })
+        Some(Plan { geometry: *self, array_table, arrays, signposts, segment_table, holes, heap, segments })
     }
 }
 
@@ -131,6 +137,7 @@ pub struct Plan {
     /// An [`array_word`] for each array.
     pub array_table: u64,
     arrays: u64,
+    signposts: u64,
     /// A [`Segment`](crate::Segment) word for each segment.
     pub segment_table: u64,
     holes: u64,
@@ -142,6 +149,11 @@ impl Plan {
     #[inline]
     pub fn slot(&self, array: u32, index: u32) -> u64 {
         self.arrays + u64::from(array) * self.geometry.array_bytes() + u64::from(index) * SLOT_BYTES as u64
+    }
+
+    #[inline]
+    pub fn signpost(&self, array: u32, index: u32) -> u64 {
+        self.signposts + (u64::from(array) * self.geometry.signposts() + u64::from(index / 3)) * 8
     }
 
     pub fn array_word(&self, array: u32) -> u64 {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{BoxId, Map, Term, bits, checksum, checksum_words};
 
-pub const FORMAT_VERSION: u8 = 1;
+pub const FORMAT_VERSION: u8 = 2;
 /// The address of the stamps.
 pub const STAMPS: u64 = 1024;
 

@@ -18,7 +18,7 @@ pub use record::{Blob, Crowd, Entry, Header, Mark, PARTS_MAX, Parsed, Rank, Stat
 pub use relay::{Order, Post, Receipt};
 pub use scratch::{Epoch, MENDER_SLOT, META_SLOT, Notice, SERVER_SLOTS_START, Scratch};
 pub use segment::{Hole, SEGMENT_KEY_BITS, Segment, Tier};
-pub use slot::{Extent, Head, SLOT_BYTES, Slot, Summary};
+pub use slot::{Extent, Head, SLOT_BYTES, Signpost, Slot, Summary};
 
 /// The little-endian words of `bytes`.
 pub fn words(bytes: &[u8]) -> impl ExactSizeIterator<Item = u64> {

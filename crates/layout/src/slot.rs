@@ -192,6 +192,32 @@ impl Slot {
     }
 }
 
+/// Where one replica has its record of a state, written on another: `address / 8: 39 | size class 8 | seq 17`.
+/// Nothing keeps it true. What is read there counts only if that replica's head, read first, names it.
+#[derive(Clone, Copy, Debug)]
+pub struct Signpost(pub u64);
+
+impl Signpost {
+    /// The replica that has a bucket's signpost, and the one that it points into: the followers of view 0.
+    #[inline]
+    pub fn replicas(bucket: Bucket) -> [usize; 2] {
+        [1, 2].map(|place| (bucket.index as usize + place) % 3)
+    }
+
+    /// For the record that the word `head` names.
+    #[inline]
+    pub fn to(head: u64, rank: Rank) -> Signpost {
+        Signpost(if Head::is_folded(head) { 0 } else { bits(head, 16, 47) << 17 | bits(rank.seq, 0, 17) })
+    }
+
+    /// `None` if it was made for another state.
+    #[inline]
+    pub fn extent(self, rank: Rank) -> Option<Extent> {
+        (self.0 != 0 && bits(self.0, 0, 17) == bits(rank.seq, 0, 17))
+            .then(|| Extent { address: bits(self.0, 25, 39) * 8, bytes: class_bytes(bits(self.0, 17, 8)) })
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -18,6 +18,7 @@ pub enum Place {
     ArrayWord { array: u32 },
     Head { array: u32, index: u32 },
     Hint { array: u32, index: u32 },
+    Signpost,
     SegmentWord { segment: u32 },
     Holes { segment: u32 },
     Heap { segment: u32, offset: u32 },
@@ -57,6 +58,8 @@ impl Anatomy<'_> {
             Place::Holes { segment: divide(plan.holes(0), geometry.holes_bytes() as u64).0 }
         } else if address >= plan.segment_table {
             Place::SegmentWord { segment: divide(plan.segment_table, 8).0 }
+        } else if address >= plan.signpost(0, 0) {
+            Place::Signpost
         } else if address >= plan.slot(0, 0) {
             let (array, offset) = divide(plan.slot(0, 0), geometry.array_bytes());
             let index = offset / SLOT_BYTES as u32;

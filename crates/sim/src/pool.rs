@@ -79,7 +79,15 @@ impl Pool {
             network.add_observer(Rc::new(Tracer { world: world.clone(), plan }));
         }
         let ((damaged, one_lost, shown), boxes) = (Default::default(), network.boxes.clone());
-        let auditor = Rc::new(Auditor { world: world.clone(), plan, damaged, one_lost, boxes, shown });
+        let auditor = Rc::new(Auditor {
+            world: world.clone(),
+            plan,
+            damaged,
+            one_lost,
+            boxes,
+            shown,
+            signposted: RefCell::default(),
+        });
         Rc::new(Pool {
             catalog: SharedCatalog::new(world.clone()),
             workload: Workload::new(auditor.clone(), recipe.mix.clone(), recipe.client.timeout),

@@ -2,10 +2,10 @@
 
 use std::cell::Cell;
 
-use layout::{Rank, State, Tier};
+use layout::{Rank, Signpost, State, Tier};
 
 use super::quorum;
-use super::step::{Fault, Step};
+use super::step::{Fault, Seat, Step};
 
 impl Step {
     #[inline]
@@ -55,10 +55,25 @@ impl Step {
             self.prepare(follower, state, source).await?;
             if self.slot(follower).head == head {
                 let mut swap = self.swap(follower, (state.rank.view, state), Tier::Settle, |_| false)?;
+                self.point_to(follower, swap.head, state.rank);
                 if self.conclude(&mut swap).await? {
                     return Ok(());
                 }
             }
+        }
+    }
+
+    /// Leaves a signpost to one follower's new record on the other, to which a copy is going as well.
+    fn point_to(&self, follower: usize, head: u64, rank: Rank) {
+        let replicas @ [keeper, target] = Signpost::replicas(self.bucket);
+        if follower == target
+            && replicas == quorum::followers(self.bucket, rank.view)
+            && self.is_willing(keeper)
+            && let Ok(Seat { lease, .. }) = self.seat(keeper)
+        {
+            let array = self.map().partitions[self.bucket.partition as usize][keeper].array;
+            let word = Signpost::to(head, rank).0.to_le_bytes();
+            lease.link.stage(lease.plan.signpost(array, self.bucket.index), 8, |out| out.extend(word));
         }
     }
 

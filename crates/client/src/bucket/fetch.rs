@@ -1,6 +1,5 @@
 //! Reading what a head names: its record and its blobs. This is where damage is found and reported.
 
-use std::future::poll_fn;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -40,28 +39,6 @@ impl Step {
             sight.record_asked = Some(seat.lease.link.read(extent.address, length, Flush::No));
         }
         Some(extent.address)
-    }
-
-    /// The commonest read, without the bookkeeping: a value that is whole in the record that a replica's head
-    /// names. `None` leaves everything else, damage included, to [`Step::record`], which reads no second time.
-    pub(super) async fn inline_value(&self, replica: usize, key: &[u8]) -> Option<(Entry, Bytes)> {
-        let head = self.slot(replica).head;
-        let address = self.ask_record(replica, true)?;
-        let ticket = self.sights.borrow()[replica].record_asked.clone()?;
-        poll_fn(|context| self.poll_answer(replica, &ticket, context)).await.ok()?;
-        let bytes = ticket.peek()?.ok()?;
-        let Parsed::Sound(header) = Header::parse(self.geometry(), self.bucket, head, bytes) else {
-            return None;
-        };
-        let entry = *header
-            .state
-            .entries
-            .first()
-            .filter(|first| header.state.parts(first.fingerprint).count() == 1)?;
-        let blob = bytes.get(entry.address.checked_sub(address)? as usize..)?.get(..entry.blob_bytes())?;
-        let value = blob.strip_prefix(key).filter(|value| entry.vouches_for(self.geometry(), value))?;
-        // A copy, so that the caller does not keep a whole reply alive.
-        Some((entry, Bytes::copy_from_slice(value)))
     }
 
     /// The record that a replica's head named when it was last seen.

@@ -123,7 +123,7 @@ impl Step {
 
     /// Hears two replicas, asking `count` at first and by preference the followers.
     pub async fn hear_quorum(&self, count: usize) -> Result<(), Fault> {
-        let arbiter = quorum::arbiter(self.bucket, self.node.cache.view(self.bucket));
+        let arbiter = quorum::arbiter(self.bucket, self.node.cache.view(self.bucket).unwrap_or_default());
         let order = [(arbiter + 1) % 3, (arbiter + 2) % 3, arbiter];
         let mut count = count;
         loop {

@@ -11,7 +11,7 @@
 //!
 //! - [`quorum`]: those rules, as pure functions.
 //! - `step`: one attempt. `hear` reads its slots, `fetch` its records, and `swap` changes a replica.
-//! - `read`: a get. `write`: a batch of writes, which goes through `absorb`, `view`, `propose` and `commit`,
+//! - `quick`, `read`: a get. `write`: a batch of writes, which goes through `absorb`, `view`, `propose` and `commit`,
 //!   and through `doubt` if its fate is not known.
 //! - `lane`, `retry`, `crowd`: who takes the next step, and when.
 
@@ -23,6 +23,7 @@ mod fetch;
 mod hear;
 mod lane;
 mod propose;
+mod quick;
 pub mod quorum;
 mod read;
 mod retry;
@@ -31,6 +32,7 @@ mod swap;
 mod view;
 mod write;
 
+pub(crate) use absorb::Overtaking;
 pub(crate) use crowd::HotBuckets;
 pub use fetch::Record;
 pub(crate) use lane::Lanes;

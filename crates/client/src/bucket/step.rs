@@ -79,13 +79,11 @@ impl Step {
     /// A step on the replicas that vote: those that are active, under the boot that the map names.
     #[inline]
     pub(crate) fn begin(node: &Rc<Node>, bucket: Bucket, deadline: Time, left_out: [bool; 3]) -> Step {
-        node.note_busy();
-        let limit = node.config.step_limit.max(node.round_trip.get() * 32);
         let mut step = Step {
             node: node.clone(),
             era: node.era(),
             bucket,
-            deadline: deadline.min(node.pulse_at.get() + limit),
+            deadline: node.begin_step(deadline),
             seats: [None, None, None],
             patient: false,
             lost: Default::default(),

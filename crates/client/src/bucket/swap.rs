@@ -14,7 +14,7 @@ use crate::lease::Demand;
 pub struct Swap {
     replica: usize,
     expected: u64,
-    head: u64,
+    pub(super) head: u64,
     header: Header,
     cas: Ticket,
     slot: Ticket,

@@ -58,6 +58,7 @@ pub async fn drive(node: Rc<Node>, bucket: Bucket, mut batch: Batch) {
     };
     // The next batch may build on the arbiter's state before it is copied.
     node.lanes.pass_turn(&node, bucket);
+    node.overtaking.note(bucket, false);
     if step.crowd() != Crowd::default() && !is_urgent(&batch) {
         node.hot.note(&node, bucket, step.crowd(), false, batch.len() == 1);
     }
@@ -82,13 +83,20 @@ impl Step {
         goal: Rank,
         retry: &Retry,
     ) -> Result<Attempt, Fault> {
+        if retry.races == 0
+            && !batch.is_empty()
+            && self.should_watch(batch)
+            && let Some(holder) = Box::pin(self.watch(batch)).await?
+        {
+            return Ok(Attempt::Settled(holder));
+        }
         let guessed = retry.races == 0 && self.guess(batch);
         if !guessed {
             self.look().await?;
         }
         let (holder, top) = self.top().ok_or(Fault::Silent)?;
         if !guessed {
-            self.node.cache.note_guess(self.node.cache.has_met(self.cache_key(top.rank)));
+            self.node.cache.note_guess(self.node.cache.has_met(self.era.cache_key(self.bucket, top.rank)));
             if self.absorb(batch, holder, top).await? {
                 return Ok(Attempt::Settled(holder));
             }
@@ -182,7 +190,7 @@ impl Step {
                 });
                 return Ok(base);
             }
-            let cached = self.node.cache.value(self.cache_key(top.rank), subject);
+            let cached = self.node.cache.value(self.era.cache_key(self.bucket, top.rank), subject);
             let named =
                 batch.iter().flat_map(|call| &call.keys).find(|&&(_, fingerprint)| fingerprint == subject);
             if let (Some((entry, value)), Some((key, _))) = (cached, named)
@@ -247,7 +255,7 @@ impl Step {
     }
 
     fn remember(&self, state: &State) {
-        self.node.cache.meet(self.cache_key(state.rank));
+        self.node.cache.meet(self.era.cache_key(self.bucket, state.rank));
         if !self.node.cache.guessing_pays() {
             return;
         }
@@ -263,6 +271,6 @@ impl Step {
         };
         // A copy, because the caller's bytes may be a slice of something much larger.
         let value = bytes::Bytes::copy_from_slice(&blob.value);
-        self.node.cache.remember(self.cache_key(state.rank), (*entry, value), Some(own));
+        self.node.cache.remember(self.era.cache_key(self.bucket, state.rank), (*entry, value), Some(own));
     }
 }

@@ -101,7 +101,8 @@ proptest! {
         let bounds = [
             [Label::address(region_bytes, true) + Label::room_bytes(region_bytes), plan.array_word(0)],
             [plan.array_word(GEOMETRY.arrays), plan.slot(0, 0)],
-            [last_slot + SLOT_BYTES as u64, plan.segment_word(0)],
+            [last_slot + SLOT_BYTES as u64, plan.signpost(0, 0)],
+            [plan.signpost(GEOMETRY.arrays - 1, GEOMETRY.buckets_per_partition - 1) + 8, plan.segment_word(0)],
             [plan.segment_word(plan.segments), plan.holes(0)],
             [plan.holes(plan.segments), plan.segment_start(0)],
             [plan.segment_start(plan.segments), region_bytes],
