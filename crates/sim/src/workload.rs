@@ -14,7 +14,8 @@ use crate::machine::{Clock, Dice, Process, World};
 /// A write of unknown outcome may take effect at any later time, and unless it is a plain put, each doubles
 /// the checker's search. So a key that has this many, open calls included, gets only gets and plain puts.
 const UNSETTLED_MAX: usize = 8;
-/// Of those, a caller may abandon two at once, and one more for each such span of the run, up to six.
+/// Any read may be abandoned, and a write while its key has fewer than two unsettled. Each such span of the
+/// run allows one more, up to six, so that not all are spent at the start.
 const ABANDON_ANOTHER_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -113,17 +114,18 @@ impl Workload {
     }
 
     /// Keys that share a tag are judged together, so they share a count.
-    fn unsettled(&self, request: &Request) -> Option<&Cell<usize>> {
-        let key = request
-            .keys()
-            .next()
-            .filter(|_| !request.is_read() && !matches!(request, Request::Put { .. }))?;
+    fn unsettled_writes(&self, request: &Request) -> Option<&Cell<usize>> {
+        let key = request.keys().next().filter(|_| !request.is_read())?;
         self.unsettled.get(key as usize / self.mix.keys_per_tag)
+    }
+
+    fn unsettled(&self, request: &Request) -> Option<&Cell<usize>> {
+        self.unsettled_writes(request).filter(|_| !matches!(request, Request::Put { .. }))
     }
 
     fn may_abandon(&self, request: &Request) -> bool {
         let spans = (self.world.now() - self.began).div_duration_f32(ABANDON_ANOTHER_EVERY) as usize;
-        self.unsettled(request).is_none_or(|count| count.get() < 2 + spans.min(4))
+        self.unsettled_writes(request).is_none_or(|count| count.get() < 2 + spans.min(4))
     }
 
     fn draw(&self) -> Request {
@@ -180,6 +182,10 @@ impl Workload {
         while !stop() {
             let request = self.draw();
             let abandons = self.may_abandon(&request) && self.dice().one_in(self.mix.abandoned_one_in);
+            // Where keys expire, even plain puts of unknown outcome widen the search.
+            let put =
+                self.unsettled_writes(&request).filter(|_| abandons && self.unsettled(&request).is_none());
+            put.inspect(|count| count.update(|count| count + 1));
             let call = self.call(caller, request);
             if abandons {
                 let first = self.history.borrow().calls.len();
@@ -188,6 +194,7 @@ impl Workload {
                 let call = &mut self.history.borrow_mut().calls[first];
                 call.deadline_ns = None;
                 self.abandoned.update(|count| count + u64::from(call.returned_ns.is_none()));
+                put.filter(|_| call.returned_ns.is_some()).inspect(|count| count.update(|count| count - 1));
             } else if !matches!(call.await, Outcome::Done(_)) {
                 self.world.sleep(self.dice().up_to(self.timeout / 8)).await;
             }
