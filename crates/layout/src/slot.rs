@@ -3,11 +3,12 @@
 //! ```text
 //! head, folded    1 | view 8 | seq 20 | check 35                        an empty bucket needs no record
 //! head, pointer   0 | address / 8: 39 | size class 8 | external | expires | check 14
-//! hint            view 16 | seq 43 | flags 5,   subject 64,   checksum of the bucket, the head and the hint
+//! hint            view 16 | seq 43 | flags 5,   subject 64,   checksum of all this and the bucket 50 | head's check 14
 //! ```
 //!
 //! A hint is believed only if its checksum matches the head beside it. Head words repeat when space is
-//! reused, so a swap never publishes a head that the hint it found would vouch for.
+//! reused, and a power loss may keep any mix of old and new words. So a swap never publishes a head that the
+//! checksum it found could be for, whatever the other two words are.
 
 use crate::{Bucket, Fingerprint, Geometry, Header, Rank, Version, View, bits, checksum_words};
 
@@ -139,6 +140,11 @@ pub struct Slot {
     pub hint: [u64; 3],
 }
 
+#[inline]
+fn hint_sum(geometry: &Geometry, bucket: Bucket, [head, fields, subject]: [u64; 3]) -> u64 {
+    checksum_words(geometry.seed, [bucket.to_word(), head, fields, subject]) << 14 | bits(head, 0, 14)
+}
+
 impl Slot {
     /// What every slot of a new array holds.
     pub fn initial(geometry: &Geometry) -> Slot {
@@ -166,7 +172,13 @@ impl Slot {
         let flags = flags.into_iter().fold(0, |flags, flag| flags << 1 | u64::from(flag));
         let (fields, subject) =
             (u64::from(view.0) << 48 | seq << 5 | flags, summary.subject.unwrap_or_default().0);
-        Some([fields, subject, checksum_words(geometry.seed, [bucket.to_word(), head, fields, subject])])
+        Some([fields, subject, hint_sum(geometry, bucket, [head, fields, subject])])
+    }
+
+    /// False if no hint with this slot's checksum can count beside `head`.
+    #[inline]
+    pub fn may_vouch_for(&self, head: u64) -> bool {
+        bits(self.hint[2] ^ head, 0, 14) == 0
     }
 
     /// What the slot alone tells. `None` means that the record must be read, or that the head is damaged.
@@ -178,16 +190,14 @@ impl Slot {
         }
         let [fields, subject, sum] = self.hint;
         let view = View(bits(fields, 48, 16) as u32);
-        (sum == checksum_words(geometry.seed, [bucket.to_word(), self.head, fields, subject])).then(|| {
-            Summary {
-                rank: Rank { view, seq: bits(fields, 5, 43) },
-                promised: view,
-                subject: (bits(fields, 3, 1) == 1).then_some(Fingerprint(subject)),
-                neighbours: bits(fields, 2, 1) == 1,
-                blind: bits(fields, 1, 1) == 1,
-                has_trail: bits(fields, 0, 1) == 1,
-                plain: bits(fields, 4, 1) == 1,
-            }
+        (sum == hint_sum(geometry, bucket, [self.head, fields, subject])).then(|| Summary {
+            rank: Rank { view, seq: bits(fields, 5, 43) },
+            promised: view,
+            subject: (bits(fields, 3, 1) == 1).then_some(Fingerprint(subject)),
+            neighbours: bits(fields, 2, 1) == 1,
+            blind: bits(fields, 1, 1) == 1,
+            has_trail: bits(fields, 0, 1) == 1,
+            plain: bits(fields, 4, 1) == 1,
         })
     }
 }

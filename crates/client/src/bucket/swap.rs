@@ -149,7 +149,7 @@ impl Step {
             let extent = allocate(room)?;
             let head = Head::Record { extent, external, expires }.to_word(geometry);
             // A hint left over from an earlier record at this address must not come true again.
-            if (Slot { head, ..self.slot(replica) }).summary(geometry, self.bucket).is_none() {
+            if !self.slot(replica).may_vouch_for(head) {
                 break (extent.address, head);
             }
         };

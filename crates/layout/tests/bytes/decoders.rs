@@ -52,7 +52,7 @@ pub fn slot(head: u64, fields: u64, subject: u64) {
         GEOMETRY.seed,
         [BUCKET.to_word(), head, fields, subject].map(u64::to_le_bytes).as_flattened(),
     );
-    let slot = Slot { head, hint: [fields, subject, sum] };
+    let slot = Slot { head, hint: [fields, subject, sum << 14 | head & 0x3fff] };
     assert_eq!(Slot::from_bytes(&slot.to_bytes()[..SLOT_BYTES]), slot);
     let Some(summary) = slot.summary(&GEOMETRY, BUCKET) else { return assert!(Head::is_folded(head)) };
     let hint = Slot::hint_for(&GEOMETRY, BUCKET, head, &summary).expect("it came from a slot");

@@ -3,6 +3,7 @@
 use history::{Condition, Refusal};
 use layout::View;
 
+use super::space::{put_and_release, spare_one_segment};
 use super::*;
 
 /// The arbiter has an uncommitted state, one follower has promised to refuse it, and the other is down.
@@ -48,24 +49,29 @@ fn a_scan_misses_no_key_that_a_get_finds() {
     }
 }
 
-/// A power loss kept a delete's head and not its hint, and the next record returns to the old address.
+/// A power loss left the hint of a record that is gone, whole or without its subject, and the next record
+/// returns to that address.
 #[test]
 fn an_old_hint_never_comes_true() {
-    play_on(
-        |recipe| recipe.mix.value_bytes_max = 0,
-        async |pool, caller| {
-            let (bucket, arbiter, _) = lone_key(pool, &caller).await;
-            let model = box_of(pool, bucket, arbiter);
-            let hint = slot_on(pool, &model, bucket) + 8;
-            let old = model.peek(hint, 24, <[u8]>::to_vec);
-            done(
-                pool.workload.call(&caller, Request::Delete { key: 0, condition: Condition::Present }).await,
-            )?;
-            pool.world.sleep(ms(500)).await;
-            model.store(hint, &old);
-            done(put(pool, &caller, 0).await)
-        },
-    );
+    for torn in [false, true] {
+        play_on(
+            |recipe| recipe.mix.value_bytes_max = 0,
+            async move |pool, caller| {
+                let (model, delete) =
+                    (&pool.network.boxes[0], Request::Delete { key: 0, condition: Condition::Present });
+                spare_one_segment(pool, &caller);
+                let whole = pool.anatomy(model).segments().collect::<Vec<_>>();
+                let hint = slot_on(pool, model, lone_key(pool, &caller).await.0) + 8;
+                let old =
+                    [0, 1, 2].map(|word| if torn && word == 1 { 0 } else { model.word(hint + word * 8) });
+                done(pool.workload.call(&caller, delete).await)?;
+                let swept = || pool.anatomy(model).segments().eq(whole.iter().copied());
+                pool.eventually(ms(5000), async || swept().then_some(()).ok_or("no sweep".into())).await?;
+                model.store(hint, old.map(u64::to_le_bytes).as_flattened());
+                put_and_release(pool, &caller, 0).await
+            },
+        );
+    }
 }
 
 /// Leaves key 0 with a state that a get must copy to the one follower that is up, which it returns.
