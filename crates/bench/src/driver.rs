@@ -15,7 +15,7 @@ use fabric::tcp::sleep_until;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand_distr::Exp1;
-use tokio::task::{JoinHandle, spawn_local};
+use tokio::sync::Notify;
 
 use crate::check::{IN_FLIGHT_MAX, Wrong};
 use crate::crew::Setup;
@@ -102,7 +102,8 @@ struct Driver<A> {
     stages: Vec<Stage>,
     desks: Vec<Desk<A>>,
     random: RefCell<SmallRng>,
-    lanes: RefCell<Vec<JoinHandle<()>>>,
+    lanes: Cell<usize>,
+    lane_ended: Notify,
     ended: Cell<bool>,
 }
 
@@ -140,8 +141,17 @@ pub async fn drive<A: Actor>(
         let (backlog, parked, awake, in_flight, stalled_since_ns) = Default::default();
         Desk { actor: actor.clone(), backlog, parked, awake, in_flight, stalled_since_ns }
     };
-    let (desks, lanes, ended) = (actors.iter().map(desk).collect(), RefCell::default(), Cell::new(false));
-    let driver = Rc::new(Driver { setup, plan, stages, desks, random: RefCell::new(random), lanes, ended });
+    let (desks, (lanes, lane_ended, ended)) = (actors.iter().map(desk).collect(), Default::default());
+    let driver = Rc::new(Driver {
+        setup,
+        plan,
+        stages,
+        desks,
+        random: RefCell::new(random),
+        lanes,
+        lane_ended,
+        ended,
+    });
     driver.pace().await;
     driver.stages.iter().map(|stage| stage.tally.take()).collect()
 }
@@ -186,8 +196,8 @@ impl<A: Actor> Driver<A> {
             parked.set(false);
             waker.wake();
         }
-        for lane in self.lanes.take() {
-            lane.await.expect("a lane panicked");
+        while self.lanes.get() > 0 {
+            self.lane_ended.notified().await;
         }
     }
 
@@ -245,7 +255,8 @@ impl<A: Actor> Driver<A> {
             parked.set(false);
             waker.wake();
         } else {
-            self.lanes.borrow_mut().push(spawn_local(self.clone().lane(index)));
+            self.lanes.update(|lanes| lanes + 1);
+            fabric::tcp::spawn(Box::pin(self.clone().lane(index)));
         }
         true
     }
@@ -258,7 +269,8 @@ impl<A: Actor> Driver<A> {
                 now_ns = self.perform(index, due_ns).await;
                 self.release(self.stage(now_ns), now_ns);
             } else if self.ended.get() {
-                return;
+                self.lanes.update(|lanes| lanes - 1);
+                return self.lane_ended.notify_one();
             } else {
                 park(desk, &parked).await;
                 now_ns = self.now_ns();

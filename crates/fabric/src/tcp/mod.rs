@@ -3,6 +3,7 @@
 mod driver;
 mod handshake;
 mod inbox;
+mod tasks;
 mod timer;
 
 use std::future::Future;
@@ -17,6 +18,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 pub use self::handshake::Acceptor;
 use self::handshake::{Connector, Failure};
 pub use self::inbox::{Frames, Inbox};
+pub use self::tasks::spawn;
 use self::timer::Timers;
 pub use self::timer::{sleep_until, stay_awake};
 use crate::tls::TlsError;
@@ -45,7 +47,12 @@ pub fn block_on<T>(future: impl Future<Output = T>) -> T {
     let _entered = runtime.enter();
     tokio::task::LocalSet::new().block_on(&runtime, async {
         Timers::start().expect("cannot create a timer; raise the limit on open files");
-        future.await
+        // The runner is a task of its own, so that `future` is not polled with every call.
+        let runner = tokio::task::spawn_local(tasks::Runner::new().run());
+        tokio::select! {
+            output = future => output,
+            Err(failure) = runner => std::panic::resume_unwind(failure.into_panic()),
+        }
     })
 }
 
@@ -88,7 +95,7 @@ impl Host for TcpHost {
     }
 
     fn spawn(&self, task: LocalFuture<()>) {
-        tokio::task::spawn_local(task);
+        spawn(task);
     }
 
     fn wake_at(&self, time: Time, waker: Waker) {
