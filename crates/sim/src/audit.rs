@@ -10,11 +10,11 @@ use std::rc::Rc;
 use bytes::Bytes;
 use fabric::wire::Verb;
 use layout::{
-    BOXES_MAX, Bucket, Head, Header, Label, Map, Notice, Plan, Rank, Scratch, Segment, Signpost, Slot,
-    Status, Summary,
+    BOXES_MAX, Bucket, Head, Header, Label, Map, Notice, Plan, Scratch, Segment, Slot, Status, Summary,
 };
 
 use crate::anatomy::{Anatomy, Place, span};
+use crate::chances::Chances;
 use crate::machine::{Access, ModelBox, Observer, World};
 
 /// A version is the seq of the state that made it, and then this many bits.
@@ -30,31 +30,10 @@ pub struct Auditor {
     pub boxes: Vec<Rc<ModelBox>>,
     /// Every map that servers have been shown, by version.
     pub shown: RefCell<BTreeMap<u32, Map>>,
-    /// For each server, the bytes that signposts have sent it to and that it has not read yet.
-    pub signposted: RefCell<BTreeMap<String, Vec<Range<u64>>>>,
+    pub chances: Chances,
 }
 
 impl Auditor {
-    /// A signpost is followed on chance, so it excuses one read of what it names, and nothing more.
-    fn is_signposted(&self, &Access { sender, target, verb }: &Access) -> bool {
-        let Verb::Read { address, length, .. } = verb else { return false };
-        let (bytes, mut all) = (address..address + u64::from(length), self.signposted.borrow_mut());
-        if (Anatomy { model: target, plan: &self.plan }).place(address) == Place::Signpost {
-            let word = target.word(address);
-            let extent = Signpost(word).extent(Rank { seq: word, ..Rank::default() });
-            all.entry(sender.name.clone()).or_default().extend(extent.map(span));
-        }
-        let Some(spans) = all.get_mut(&sender.name) else { return false };
-        let covers = |it: &Range<u64>| it.start <= bytes.start && bytes.end <= it.end;
-        let Some(whole) = spans.iter().rposition(covers).map(|index| spans.remove(index)) else {
-            return false;
-        };
-        // A torn read comes in pieces.
-        spans
-            .extend([whole.start..bytes.start, bytes.end..whole.end].into_iter().filter(|it| !it.is_empty()));
-        true
-    }
-
     /// A map that is shown is on a majority of labels, and no other map has its version.
     fn is_agreed(&self, target: &ModelBox, notice: Notice) -> Result<(), String> {
         let scratch = Scratch::of(target.greeting());
@@ -114,14 +93,15 @@ impl Auditor {
 impl Observer for Auditor {
     fn before(&self, access @ &Access { sender, target, verb }: &Access) -> bool {
         let (anatomy, (address, length)) = (Anatomy { model: target, plan: &self.plan }, verb.span());
-        let signposted = self.is_signposted(access);
+        let by_server = sender.name.starts_with("server");
+        let excused = by_server && self.chances.excuses(access, anatomy);
         if self.damaged.borrow().contains(&target.address) || length == 0 {
             return false;
         }
-        let (bytes, by_server) = (address..address + length as u64, sender.name.starts_with("server"));
+        let bytes = address..address + length as u64;
         let word_of = |segment| Segment::from_word(target.word(self.plan.segment_word(segment)));
         let verdict = match (verb, anatomy.place(address)) {
-            (Verb::Read { .. }, Place::Heap { segment, .. }) if by_server && !signposted => {
+            (Verb::Read { .. }, Place::Heap { segment, .. }) if by_server && !excused => {
                 let freed = anatomy.holes(segment, word_of(segment)).iter().any(|hole| overlap(hole, &bytes));
                 if freed { Err("reads bytes that have been freed".into()) } else { Ok(()) }
             }

@@ -6,6 +6,7 @@
 mod anatomy;
 mod audit;
 mod catalog;
+mod chances;
 mod faults;
 mod machine;
 mod pool;

@@ -78,16 +78,9 @@ impl Pool {
         if world.is_traced() {
             network.add_observer(Rc::new(Tracer { world: world.clone(), plan }));
         }
-        let ((damaged, one_lost, shown), boxes) = (Default::default(), network.boxes.clone());
-        let auditor = Rc::new(Auditor {
-            world: world.clone(),
-            plan,
-            damaged,
-            one_lost,
-            boxes,
-            shown,
-            signposted: RefCell::default(),
-        });
+        let ((damaged, one_lost, shown, chances), boxes) = (Default::default(), network.boxes.clone());
+        let auditor =
+            Rc::new(Auditor { world: world.clone(), plan, damaged, one_lost, boxes, shown, chances });
         Rc::new(Pool {
             catalog: SharedCatalog::new(world.clone()),
             workload: Workload::new(auditor.clone(), recipe.mix.clone(), recipe.client.timeout),

@@ -1,0 +1,57 @@
+//! The one read of freed bytes that the audit allows a server: it follows a signpost on chance, right behind
+//! its read of the slot whose head shows that the signpost was wrong.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+
+use fabric::wire::Verb;
+use layout::{Extent, Head, Rank, Signpost};
+
+use crate::anatomy::{Anatomy, Place, span};
+use crate::machine::Access;
+
+#[derive(Default)]
+struct Reader {
+    /// The start and end of what each signpost that it has read names.
+    signposted: BTreeSet<(u64, u64)>,
+    /// By boot id: the head that it read last on a box, until it does something else there.
+    last_heads: BTreeMap<u64, u64>,
+}
+
+#[derive(Default)]
+pub struct Chances(RefCell<BTreeMap<String, Reader>>);
+
+impl Chances {
+    /// Must be shown every verb of a server.
+    pub fn excuses(&self, &Access { sender, target, verb }: &Access, anatomy: Anatomy) -> bool {
+        let ((address, length), mut readers) = (verb.span(), self.0.borrow_mut());
+        let (reader, boot) = (readers.entry(sender.name.clone()).or_default(), target.greeting().boot.0);
+        let last_head = reader.last_heads.remove(&boot);
+        match (verb, anatomy.place(address), last_head) {
+            (Verb::Read { .. }, Place::Head { .. }, _) => {
+                _ = reader.last_heads.insert(boot, target.word(address))
+            }
+            (Verb::Read { .. }, Place::Signpost, _) => {
+                let word = target.word(address);
+                let extent = Signpost(word).extent(Rank { seq: word, ..Rank::default() });
+                reader.signposted.extend(extent.map(span).map(|span| (span.start, span.end)));
+            }
+            // A torn read comes in pieces. An old connection may still be reaching the scratch space.
+            (Verb::Read { .. }, Place::Hint { .. }, Some(head)) => _ = reader.last_heads.insert(boot, head),
+            (_, Place::LeaseKey { .. } | Place::Notice, Some(head)) => {
+                _ = reader.last_heads.insert(boot, head)
+            }
+            (Verb::Read { .. }, Place::Heap { .. }, Some(head)) => {
+                let end = address + length as u64;
+                if reader.signposted.range(..=(address, u64::MAX)).any(|signposted| end <= signposted.1) {
+                    reader.last_heads.insert(boot, head);
+                    let covers = |extent: Extent| extent.address <= address && end <= span(extent).end;
+                    let named = Head::from_word(head, &anatomy.plan.geometry);
+                    return !matches!(named, Some(Head::Record { extent, .. }) if covers(extent));
+                }
+            }
+            _ => {}
+        }
+        false
+    }
+}
