@@ -5,6 +5,8 @@ use std::cell::Cell;
 
 use client::lease::board;
 use fabric::{Broken, Flush, Host, Link, Pass};
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use layout::{
     BOXES_MAX, BoxId, Label, LabelError, MENDER_SLOT, Map, Notice, Plan, SLOT_BYTES, STAMPS, Scratch,
 };
@@ -13,6 +15,8 @@ use layout::{Hole, Segment, Slot, Stamp, Term, Tier};
 use crate::Setback;
 
 const WRITE_BYTES_MAX: usize = 256 << 10;
+/// Few enough that the stamps, which share the link, are not late.
+const WRITES_IN_FLIGHT_MAX: usize = 4;
 
 pub struct Chair {
     pub address: String,
@@ -119,16 +123,25 @@ impl Chair {
         Ok(self.write_long(plan.segment_table, &words.collect::<Vec<u8>>()).await?)
     }
 
-    /// Fills an array with empty buckets, and only then tells the sweep of it.
-    pub async fn create_array(&self, plan: &Plan, array: u32, partition: u32) -> Result<(), Setback> {
+    /// Fills arrays with empty buckets, and only then tells the sweep which partition each is for.
+    pub async fn create_arrays(
+        &self,
+        plan: &Plan,
+        arrays: impl Iterator<Item = (u32, u32)> + Clone,
+    ) -> Result<(), Setback> {
         let (buckets, per_write) =
             (plan.geometry.buckets_per_partition, (WRITE_BYTES_MAX / SLOT_BYTES) as u32);
         let slots = Slot::initial(&plan.geometry).to_bytes().repeat(buckets.min(per_write) as usize);
-        for index in (0..buckets).step_by(per_write as usize) {
+        let write = |array: u32, index: u32| {
             let count = per_write.min(buckets - index) as usize;
-            self.link.write(plan.slot(array, index), &slots[..count * SLOT_BYTES], Flush::Yes).await?;
-        }
-        self.assign_array(plan, array, Some(partition)).await
+            self.link.write(plan.slot(array, index), &slots[..count * SLOT_BYTES], Flush::Yes)
+        };
+        let writes = arrays.clone().flat_map(|(array, _)| {
+            (0..buckets).step_by(per_write as usize).map(move |index| write(array, index))
+        });
+        stream::iter(writes).buffered(WRITES_IN_FLIGHT_MAX).try_for_each(async |_| Ok(())).await?;
+        let assignments = arrays.map(|(array, partition)| self.assign_array(plan, array, Some(partition)));
+        try_join_all(assignments).await.map(drop)
     }
 
     pub async fn assign_array(&self, plan: &Plan, array: u32, partition: Option<u32>) -> Result<(), Setback> {

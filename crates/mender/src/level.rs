@@ -9,13 +9,12 @@
 use client::bucket::{Fault, Step};
 use client::{Error, Server};
 use fabric::Flush;
-use futures::{StreamExt, TryStreamExt, stream};
-use layout::{Bucket, Partition, Slot, Status, Term, Tier};
+use layout::{Bucket, Geometry, Head, Partition, Slot, Status, Term, Tier};
 
 use crate::Setback;
 
-const SLOTS_PER_READ: u32 = 1024;
-const BUCKETS_IN_FLIGHT_MAX: usize = 64;
+/// Room for the values that lie outside a record, until the record tells their size.
+const EXTERNAL_BYTES_GUESS: u64 = 8 << 10;
 
 /// What to do with a bucket whose sources are too damaged to tell its state.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,21 +38,35 @@ pub struct Levelling {
     pub tier: Tier,
 }
 
+/// A bucket in which a target may be behind, and the bytes that raising it may read.
+#[derive(Clone, Copy)]
+pub struct Lag {
+    pub bucket: Bucket,
+    pub bytes: u64,
+}
+
 /// The slots of `count` buckets from `first` on, on each replica that `seat` leaves the step with.
-/// Buckets that have never been written are left out.
+async fn read_arrays(
+    server: &Server,
+    first: Bucket,
+    count: u32,
+    seat: impl Fn(&mut Step) -> Result<(), Fault>,
+) -> Result<Vec<Vec<Slot>>, Error> {
+    let read = async |step: &mut Step| {
+        seat(step)?;
+        futures::future::try_join_all((0..3).filter_map(|replica| step.ask_slots(replica, count).ok())).await
+    };
+    server.in_steps(first, read).await
+}
+
+/// The same, bucket by bucket. Buckets that have never been written are left out.
 pub async fn read_slots(
     server: &Server,
     first: Bucket,
     count: u32,
     seat: impl Fn(&mut Step) -> Result<(), Fault>,
 ) -> Result<Vec<(Bucket, Vec<Slot>)>, Error> {
-    let arrays = server
-        .in_steps(first, async |step| {
-            seat(step)?;
-            futures::future::try_join_all((0..3).filter_map(|replica| step.ask_slots(replica, count).ok()))
-                .await
-        })
-        .await?;
+    let arrays = read_arrays(server, first, count, seat).await?;
     let row = |offset: u32| {
         (
             Bucket { index: first.index + offset, ..first },
@@ -88,51 +101,56 @@ impl Levelling {
         if seated { Ok(()) } else { Err(Fault::Silent) }
     }
 
-    pub async fn run(&self, server: &Server) -> Result<(), Setback> {
-        let geometry = server.map().geometry;
-        for index in (0..geometry.buckets_per_partition).step_by(SLOTS_PER_READ as usize) {
-            let (first, count) =
-                (Bucket { partition: self.partition, index }, geometry.buckets_per_partition - index);
-            let mut rows =
-                read_slots(server, first, count.min(SLOTS_PER_READ), |step| self.seat(step)).await?;
-            // Hints tell most buckets apart without reading a record.
-            rows.retain(|(bucket, slots)| {
-                let ranks: Option<Vec<_>> =
-                    slots.iter().map(|slot| Some(slot.summary(&geometry, *bucket)?.rank)).collect();
-                let behind = |ranks: Vec<_>| {
-                    (0..3).any(|it| self.is_target(it) && Some(&ranks[it]) < ranks.iter().max())
-                };
-                ranks.is_none_or(behind)
-            });
-            let buckets = stream::iter(rows).map(|(bucket, _)| self.bucket(server, bucket));
-            buckets.buffer_unordered(BUCKETS_IN_FLIGHT_MAX).try_collect::<()>().await?;
-        }
-        Ok(())
+    /// Those of `count` buckets from `index` on that need more than a look at their slots.
+    pub async fn survey(&self, server: &Server, index: u32, count: u32) -> Result<Vec<Lag>, Setback> {
+        let (geometry, first) = (server.map().geometry, Bucket { partition: self.partition, index });
+        let arrays = read_arrays(server, first, count, |step| self.seat(step)).await?;
+        let initial = Slot::initial(&geometry).head;
+        let arrays: [_; 3] = arrays.try_into().expect("all three are seated");
+        let lag = |offset: u32| {
+            let slots = arrays.each_ref().map(|array| array[offset as usize]);
+            let bucket = Bucket { index: index + offset, ..first };
+            (slots.iter().any(|slot| slot.head != initial) && self.may_lag(&geometry, bucket, &slots))
+                .then(|| Lag { bucket, bytes: likely_bytes(&geometry, &slots) })
+        };
+        Ok((0..count).filter_map(lag).collect())
+    }
+
+    /// Hints tell most buckets apart without reading a record.
+    fn may_lag(&self, geometry: &Geometry, bucket: Bucket, slots: &[Slot; 3]) -> bool {
+        let ranks = slots.map(|slot| Some(slot.summary(geometry, bucket)?.rank));
+        let behind = |it: usize| self.is_target(it) && Some(&ranks[it]) < ranks.iter().max();
+        ranks.contains(&None) || (0..3).any(behind)
     }
 
     pub async fn bucket(&self, server: &Server, bucket: Bucket) -> Result<(), Setback> {
-        let attempt = async |step: &mut Step| {
-            self.seat(step)?;
-            match (self.raise(step).await, self.unreadable, self.target) {
-                (Err(Fault::Damaged), Unreadable::GiveUp, _) => Ok(false),
-                (Err(Fault::Damaged), Unreadable::MarkDamaged, Some(target)) => {
-                    tracing::error!(?bucket, "a bucket is damaged on one replica and lost on another");
-                    step.disregard(target);
-                    zero_head(step, target).await.map(|()| true)
-                }
-                (Err(Fault::Damaged), ..) => Ok(true),
-                (raised, ..) => raised.map(|()| true),
-            }
-        };
-        if server.in_steps(bucket, attempt).await? { Ok(()) } else { Err(Error::Corrupt.into()) }
+        self.catch_up(server, Lag { bucket, bytes: u64::MAX }).await.map(drop)
     }
 
-    async fn raise(&self, step: &Step) -> Result<(), Fault> {
+    /// Levels one bucket. If its values are larger than `lag` allows, returns it with their size instead.
+    pub async fn catch_up(&self, server: &Server, lag: Lag) -> Result<Option<Lag>, Setback> {
+        let attempt = async |step: &mut Step| {
+            self.seat(step)?;
+            match (self.raise(step, lag).await, self.unreadable, self.target) {
+                (Err(Fault::Damaged), Unreadable::GiveUp, _) => Ok(Err(Error::Corrupt)),
+                (Err(Fault::Damaged), Unreadable::MarkDamaged, Some(target)) => {
+                    tracing::error!(?lag.bucket, "a bucket is damaged on one replica and lost on another");
+                    step.disregard(target);
+                    zero_head(step, target).await.map(|()| Ok(None))
+                }
+                (Err(Fault::Damaged), ..) => Ok(Ok(None)),
+                (raised, ..) => raised.map(Ok),
+            }
+        };
+        Ok(server.in_steps(lag.bucket, attempt).await??)
+    }
+
+    async fn raise(&self, step: &Step, lag: Lag) -> Result<Option<Lag>, Fault> {
         hear_all(step).await?;
         let heard = step.heard();
         // A repaired bucket votes as soon as its swap lands, answered or not, and may have promised since.
         if self.target.is_some_and(|it| self.replicas[it].status == Status::Active && heard[it].is_some()) {
-            return Ok(());
+            return Ok(None);
         }
         let mut sources: Vec<_> =
             (0..3).filter(|&it| self.is_source(it)).filter_map(|it| Some((heard[it]?.rank, it))).collect();
@@ -140,6 +158,8 @@ impl Levelling {
             (std::cmp::Reverse(rank), (replica + step.bucket.index as usize) % 3)
         });
         let &[(top, _), _, ..] = &sources[..] else { return Err(Fault::Damaged) };
+        let behind = |&it: &usize| self.is_target(it) && heard[it].is_none_or(|held| held.rank < top);
+        (0..3).filter(behind).for_each(|target| _ = step.ask_record(target, false));
         let mut best = Err(Fault::Damaged);
         for &(_, holder) in sources.iter().filter(|&&(rank, _)| rank == top) {
             if let Err(Fault::Damaged) = best {
@@ -148,8 +168,11 @@ impl Levelling {
         }
         let (holder, record) = best?;
         let state = &record.header.state;
-        for target in (0..3).filter(|&it| self.is_target(it) && heard[it].is_none_or(|held| held.rank < top))
-        {
+        let bytes = state.entries.iter().map(|entry| entry.blob_bytes() as u64).sum();
+        if bytes > lag.bytes {
+            return Ok(Some(Lag { bytes, ..lag }));
+        }
+        for target in (0..3).filter(behind) {
             if !step.is_damaged(target) {
                 step.record(target, false)
                     .await
@@ -165,8 +188,19 @@ impl Levelling {
                 return Err(Fault::Raced);
             }
         }
-        Ok(())
+        Ok(None)
     }
+}
+
+/// What a bucket's values take, as far as its heads tell.
+fn likely_bytes(geometry: &Geometry, slots: &[Slot; 3]) -> u64 {
+    let bytes = |slot: &Slot| match Head::from_word(slot.head, geometry) {
+        Some(Head::Record { extent, external, .. }) => {
+            u64::from(extent.bytes) + if external { EXTERNAL_BYTES_GUESS } else { 0 }
+        }
+        _ => 0,
+    };
+    slots.iter().map(bytes).fold(0, u64::max)
 }
 
 /// Afterwards every replica that the step has a seat on is either heard or known to be damaged.

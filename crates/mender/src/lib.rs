@@ -2,7 +2,7 @@
 //!
 //! One mender leads, in a succession of **reigns**. A reign begins with an election on the boxes' labels
 //! (`council`), lets in the boxes that have restarted (`admit`), and then stamps them, brings replicas
-//! level and moves them (`work`, `level`, `placement`), and scrubs (`scrub`, `compact`). It ends whenever a
+//! level and moves them (`work`, `level`, `conveyor`, `placement`), and scrubs (`scrub`, `compact`). It ends whenever a
 //! box connects anew, so that no job has to ask whether a box restarted under it.
 
 pub mod admin;
@@ -10,6 +10,7 @@ mod admit;
 pub mod catalog;
 mod chair;
 mod compact;
+mod conveyor;
 mod council;
 mod level;
 mod placement;
@@ -28,7 +29,7 @@ use std::time::Duration;
 
 use client::Server;
 use fabric::{BootId, Broken, Host, LocalFuture, Time};
-use layout::{Bucket, Stamp, Status};
+use layout::{BoxId, Bucket, Stamp, Status};
 
 use crate::council::Council;
 
@@ -140,6 +141,8 @@ struct Reign<'a> {
     server: Server,
     /// Buckets that have a damaged head or header on some replica.
     damaged: RefCell<BTreeSet<Bucket>>,
+    /// When a replica last did not fit on each box.
+    overflowed: RefCell<BTreeMap<BoxId, Time>>,
 }
 
 impl Mender {
@@ -192,7 +195,13 @@ impl Mender {
                     .clone()
             }
         };
-        let reign = Reign { mender: self, council, server, damaged: RefCell::default() };
+        let reign = Reign {
+            mender: self,
+            council,
+            server,
+            damaged: RefCell::default(),
+            overflowed: RefCell::default(),
+        };
         let duties: [Pin<Box<dyn Future<Output = Setback>>>; 6] = [
             Box::pin(reign.keep_stamping()),
             Box::pin(reign.keep_memo()),

@@ -1,31 +1,38 @@
 //! Rebuilding and moving replicas, and freeing the arrays that they leave behind.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use layout::{BOXES_MAX, BoxId, Map, Replica, Segment, Status, Tier};
+use futures::future::{join_all, try_join_all};
+use layout::{BOXES_MAX, BoxId, Map, Replica, SLOT_BYTES, Segment, Status, Tier};
 use meta::sweep::{array_table, segment_table};
 
 use crate::level::{Levelling, Unreadable};
 use crate::placement::{self, Move, Presence};
 use crate::{Reign, Setback};
 
-const MOVES_AT_ONCE_MAX: usize = 16;
+/// Moves share their two maps and their grace, but other jobs wait until all of them are done.
+const MOVES_AT_ONCE_MAX: u64 = 128;
+const MOVES_AT_ONCE_BYTES: u64 = 512 << 20;
 
 impl Reign<'_> {
-    async fn presence(&self, map: &Map, room: bool) -> Result<Vec<Presence>, Setback> {
-        let (now, mut spaces) = (self.mender.host.now(), vec![None; BOXES_MAX]);
-        for (box_id, _) in map.members().filter(|_| room) {
-            let Some(chair) = self.council.chair(box_id) else { continue };
+    /// Which boxes can take a replica, and what an average replica takes. Without `room`, all have room.
+    async fn presence(&self, map: &Map, room: bool) -> Result<(Vec<Presence>, u64), Setback> {
+        let space = async |box_id: BoxId| -> Result<_, Setback> {
+            let Some(chair) = self.council.chair(box_id).filter(|_| room) else { return Ok(None) };
             let (plan, replicas) = (chair.plan(map)?, map.replicas_on(box_id).count() as u64);
             let table = segment_table(&chair.link, &plan).await?;
             let free_bytes: u64 = table.into_iter().map(|word| Segment::from_word(word).free_bytes()).sum();
-            spaces[box_id] = Some((free_bytes, plan.capacity_bytes(), replicas));
-        }
+            Ok(Some((free_bytes, plan.capacity_bytes(), replicas)))
+        };
+        let (now, spaces) = (self.mender.host.now(), try_join_all((0..BOXES_MAX).map(space)).await?);
         let (used_bytes, replicas) =
             spaces.iter().flatten().fold((0, 0), |(used, all), &(free, capacity, replicas)| {
                 (used + capacity.saturating_sub(free), all + replicas)
             });
         let replica_bytes = used_bytes / replicas.max(1);
+        let rest = self.mender.config.patience * 8;
+        let overflowed = |box_id| self.overflowed.borrow().get(&box_id).is_some_and(|&at| now < at + rest);
         let presence = |box_id: BoxId| {
             let absent_since =
                 map.member(box_id).and_then(|it| self.mender.absent.borrow().get(&it.address).copied());
@@ -33,6 +40,7 @@ impl Reign<'_> {
                 (Some(_), Some((free, capacity, _))) if free < replica_bytes + capacity / 8 => {
                     Presence::Crowded
                 }
+                (Some(_), _) if overflowed(box_id) => Presence::Crowded,
                 (Some(_), _) => Presence::Here,
                 _ if absent_since
                     .is_some_and(|since| now.saturating_sub(since) >= self.mender.config.rebuild_after) =>
@@ -42,61 +50,48 @@ impl Reign<'_> {
                 _ => Presence::Away,
             }
         };
-        Ok((0..BOXES_MAX).map(presence).collect())
+        Ok(((0..BOXES_MAX).map(presence).collect(), replica_bytes))
+    }
+
+    /// A replica may be far larger than the average. Trying its box again at once would keep that box full.
+    pub fn note_setback(&self, job: &Levelling, setback: &Setback) {
+        if let (Setback::Pool(client::Error::Full), Some(target)) = (setback, job.target) {
+            self.overflowed.borrow_mut().insert(job.replicas[target].box_id, self.mender.host.now());
+        }
     }
 
     /// Builds some replicas anew, each in an array that the map does not name until it is level.
     /// Returns whether there were any.
     pub async fn relocate(&self) -> Result<bool, Setback> {
-        let (map, mut moves, mut presence) = (self.council.map(), Vec::new(), Vec::new());
+        let (map, mut moves, mut presence, mut replica_bytes) =
+            (self.council.map(), Vec::new(), Vec::new(), 0);
         // How full the boxes are is read only if there is something to move.
         for room in [false, true] {
-            presence = self.presence(&map, room).await?;
+            (presence, replica_bytes) = self.presence(&map, room).await?;
             moves = placement::moves(&map, |box_id| presence[box_id]);
             if moves.is_empty() {
                 return Ok(false);
             }
         }
+        let array_bytes = u64::from(map.geometry.buckets_per_partition) * SLOT_BYTES as u64;
         moves.sort_by_cached_key(|_| self.mender.host.random());
-        moves.truncate(MOVES_AT_ONCE_MAX);
-        let (began, mut copying, mut jobs) = (self.mender.host.now(), Vec::new(), Vec::new());
-        for &Move { partition, position, to } in &moves {
-            let (chair, mut replicas) = (self.council.chair_of(to)?, map.partitions[partition as usize]);
-            let plan = chair.plan(&map)?;
-            let Some(array) = array_table(&chair.link, &plan).await?.iter().position(Option::is_none) else {
-                continue;
-            };
-            chair.create_array(&plan, array as u32, partition).await?;
-            let old = std::mem::replace(
-                &mut replicas[position],
-                Replica { box_id: to, array: array as u32, status: Status::Blank, since: 0 },
-            );
-            // A box that is merely away may yet bring back what a damaged bucket needs. Draining it says
-            // that it will not, once it has been gone for long: a pause in a planned drain says nothing.
-            let written_off = old.status == Status::Blank
-                || (presence[old.box_id] == Presence::Gone
-                    && map.member(old.box_id).is_some_and(|it| it.draining));
-            let unreadable = if written_off { Unreadable::MarkDamaged } else { Unreadable::GiveUp };
-            let tier = if old.box_id == to { Tier::Delete } else { Tier::Put };
-            let job = Levelling { unreadable, tier, ..self.levelling(partition, replicas, Some(position)) };
-            // The bulk is copied while the old replica still votes.
-            copying.push(job);
-            if copying.len() < self.breadth() {
-                continue;
-            }
-            let (copied, outcome) = self.level(&std::mem::take(&mut copying), false).await;
-            jobs.extend(copied);
-            match outcome {
-                Ok(()) => {}
-                Err(setback) if jobs.is_empty() => return Err(setback),
-                Err(_) => break,
-            }
-            if self.mender.host.now() - began > self.mender.config.patience * 2 {
-                break;
+        moves.truncate(
+            (MOVES_AT_ONCE_BYTES / (replica_bytes + array_bytes)).clamp(1, MOVES_AT_ONCE_MAX) as usize
+        );
+        moves.sort_by_key(|it| it.to);
+        let arrays =
+            moves.chunk_by(|one, other| one.to == other.to).map(|moves| self.create_arrays(&map, moves));
+        let (mut copying, mut outcome) = (Vec::new(), Ok(()));
+        for created in join_all(arrays).await {
+            match created {
+                Ok(created) => copying.extend(created.into_iter().map(|it| self.moving(&map, &presence, it))),
+                Err(setback) => outcome = Err(setback),
             }
         }
-        let (copied, outcome) = self.level(&copying, false).await;
-        jobs.extend(copied);
+        // Spreads the writing over the boxes.
+        copying.sort_by_cached_key(|_| self.mender.host.random());
+        // The bulk is copied while the old replica still votes.
+        let (jobs, copied) = self.level(&copying, self.mender.config.patience * 8).await;
         let retire = |map: &mut Map| {
             for job in &jobs {
                 let old =
@@ -105,35 +100,56 @@ impl Reign<'_> {
             }
         };
         if jobs.is_empty() {
-            return outcome.and(Err(Setback::Changed("no box has a free array")));
+            return outcome.and(copied).and(Err(Setback::Changed("no box has a free array")));
         }
         self.council.publish(retire).await?;
-        self.level_and_activate(&jobs, false).await.map(|()| true)
+        self.level_and_activate(&jobs, Duration::MAX).await.map(|()| true)
+    }
+
+    /// Gives an empty array to each of some moves to one box, as far as it has them.
+    async fn create_arrays(&self, map: &Map, moves: &[Move]) -> Result<Vec<(Move, u32)>, Setback> {
+        let chair = self.council.chair_of(moves[0].to)?;
+        let plan = chair.plan(map)?;
+        let free = (0..).zip(array_table(&chair.link, &plan).await?).filter(|(_, owner)| owner.is_none());
+        let arrays: Vec<_> = moves.iter().copied().zip(free.map(|(array, _)| array)).collect();
+        chair.create_arrays(&plan, arrays.iter().map(|&(it, array)| (array, it.partition))).await?;
+        Ok(arrays)
+    }
+
+    /// The levelling that fills the new array of a move.
+    fn moving(&self, map: &Map, presence: &[Presence], (it, array): (Move, u32)) -> Levelling {
+        let mut replicas = map.partitions[it.partition as usize];
+        let new = Replica { box_id: it.to, array, status: Status::Blank, since: 0 };
+        let old = std::mem::replace(&mut replicas[it.position], new);
+        // A box that is merely away may yet bring back what a damaged bucket needs. Draining it says
+        // that it will not, once it has been gone for long: a pause in a planned drain says nothing.
+        let written_off = old.status == Status::Blank
+            || (presence[old.box_id] == Presence::Gone
+                && map.member(old.box_id).is_some_and(|it| it.draining));
+        let unreadable = if written_off { Unreadable::MarkDamaged } else { Unreadable::GiveUp };
+        let tier = if old.box_id == it.to { Tier::Delete } else { Tier::Put };
+        Levelling { unreadable, tier, ..self.levelling(it.partition, replicas, Some(it.position)) }
     }
 
     /// Frees the arrays of replicas that have moved, and of jobs that came to nothing.
     pub async fn drop_unnamed_arrays(&self) -> Result<(), Setback> {
-        let (map, mut unnamed) = (self.council.map(), Vec::new());
-        for (box_id, chair) in
-            map.members().filter_map(|(box_id, _)| Some((box_id, self.council.chair(box_id)?)))
-        {
+        let map = self.council.map();
+        let tidy = async |box_id: BoxId| {
+            let Some(chair) = self.council.chair(box_id) else { return Ok(()) };
             let kept = map.replicas_on(box_id).filter(|(_, it)| it.status != Status::Blank);
             let named: BTreeMap<u32, u32> = kept.map(|(partition, it)| (it.array, partition)).collect();
-            let plan = chair.plan(&map)?;
+            let (plan, mut unnamed) = (chair.plan(&map)?, Vec::new());
             for (array, owner) in (0..).zip(array_table(&chair.link, &plan).await?) {
                 match named.get(&array).copied() {
                     partition if partition == owner => {}
-                    None => unnamed.push((box_id, array)),
+                    None => unnamed.push(array),
                     partition => chair.assign_array(&plan, array, partition).await?,
                 }
             }
-        }
-        // Until grace has passed on its own box, a step with an older map may still be using an array.
-        self.council.grace(unnamed.iter().map(|&(box_id, _)| box_id)).await?;
-        for (box_id, array) in unnamed {
-            let chair = self.council.chair_of(box_id)?;
-            chair.assign_array(&chair.plan(&map)?, array, None).await?;
-        }
-        Ok(())
+            // Until grace has passed on its own box, a step with an older map may still be using an array.
+            self.council.grace((!unnamed.is_empty()).then_some(box_id)).await?;
+            try_join_all(unnamed.iter().map(|&array| chair.assign_array(&plan, array, None))).await.map(drop)
+        };
+        join_all(map.members().map(|(box_id, _)| tidy(box_id))).await.into_iter().collect()
     }
 }

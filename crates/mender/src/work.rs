@@ -1,13 +1,12 @@
 //! Every change of the map after a term's first, one after another, the most urgent first.
 //! The jobs that let replicas back in are here; the others are in `repair`, `relocate` and `requests`.
 
-use futures::{StreamExt, stream};
+use std::time::Duration;
+
 use layout::{BoxId, Map, Partition, Replica, Status, Tier};
 
 use crate::level::{Levelling, Unreadable};
 use crate::{Reign, Setback};
-
-const JOBS_AT_ONCE_MAX: usize = 16;
 
 /// The array tables are looked over this often even if nothing has moved, because they can be damaged too.
 const TIDY_EVERY_ROUNDS: u64 = 32;
@@ -111,44 +110,17 @@ impl Reign<'_> {
         };
         let mut jobs: Vec<_> = (0..).zip(&map.partitions).filter_map(job).collect();
         jobs.sort_by_cached_key(|job| (job.target.is_some(), self.mender.host.random()));
-        self.level_and_activate(&jobs, true).await
+        self.level_and_activate(&jobs, self.mender.config.patience * 2).await
     }
 
-    /// With `pausing`, stops after a while, so that what has changed meanwhile gets a look.
-    pub async fn level_and_activate(&self, jobs: &[Levelling], pausing: bool) -> Result<(), Setback> {
+    pub async fn level_and_activate(&self, jobs: &[Levelling], slice: Duration) -> Result<(), Setback> {
         self.council.grace(boxes_of(jobs)).await?;
-        let (done, outcome) = self.level(jobs, pausing).await;
+        let (done, outcome) = self.level(jobs, slice).await;
         let joining = |job: &Levelling| {
             let replicas = job.replicas.into_iter().enumerate().filter(|(_, it)| it.status != Status::Active);
             replicas.map(|(position, replica)| (job.partition, position, replica)).collect::<Vec<_>>()
         };
         let level = done.iter().flat_map(joining).collect();
         self.activate_all(level).await.and(outcome)
-    }
-
-    /// How many partitions to level side by side. One keeps a nearby box busy; over a network, waiting is
-    /// most of the work.
-    pub fn breadth(&self) -> usize {
-        (self.server.round_trip().as_micros() as usize / 250).clamp(1, JOBS_AT_ONCE_MAX)
-    }
-
-    /// Runs jobs until one fails, and returns those that are done.
-    pub async fn level(&self, jobs: &[Levelling], pausing: bool) -> (Vec<Levelling>, Result<(), Setback>) {
-        let (host, mut done) = (&self.mender.host, Vec::new());
-        let pause_at = host.now() + self.mender.config.patience * 2;
-        // Partitions that do not serve have nobody to disturb, and everybody waiting.
-        let breadth =
-            if jobs.iter().any(|job| job.target.is_none()) { JOBS_AT_ONCE_MAX } else { self.breadth() };
-        let due = jobs.iter().take_while(|_| !pausing || host.now() <= pause_at);
-        let mut runs = stream::iter(due)
-            .map(async |job| job.run(&self.server).await.map(|()| *job))
-            .buffer_unordered(breadth);
-        while let Some(run) = runs.next().await {
-            match run {
-                Ok(job) => done.push(job),
-                Err(setback) => return (done, Err(setback)),
-            }
-        }
-        (done, Ok(()))
     }
 }

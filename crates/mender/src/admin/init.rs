@@ -78,9 +78,8 @@ pub async fn init_with(host: Rc<dyn Host>, boxes: &[BoxEntry], geometry: Geometr
     let format = async |(box_id, chair): (usize, &Chair)| {
         let plan = chair.plan(&map)?;
         chair.format(&plan).await?;
-        for (partition, replica) in map.replicas_on(box_id) {
-            chair.create_array(&plan, replica.array, partition).await?;
-        }
+        let arrays: Vec<_> = map.replicas_on(box_id).map(|(partition, it)| (it.array, partition)).collect();
+        chair.create_arrays(&plan, arrays.into_iter()).await?;
         chair.write_stamps(&vec![Stamp { term: map.term, round: 1 }; boxes.len()]).await
     };
     // Labels come last, so that an init that is cut short can nearly always be run again.
