@@ -39,6 +39,16 @@ impl Era {
     }
 }
 
+/// How many frames may be unanswered on each link. The more boxes a server's verbs are spread over, the
+/// emptier its frames are unless they wait, and a network runs out of packets before bytes.
+fn window(boxes: usize) -> usize {
+    match boxes {
+        ..6 => usize::MAX,
+        6..12 => 2,
+        _ => 1,
+    }
+}
+
 pub struct Node {
     pub host: Rc<dyn Host>,
     pub config: Config,
@@ -116,6 +126,8 @@ impl Node {
         let mut era = Era::clone(&self.era());
         era.number += 1;
         change(&mut era);
+        let window = window(era.map.members().count());
+        era.leases.iter().flatten().for_each(|(lease, _)| lease.link.set_window(window));
         self.eras.borrow_mut().push_back(Rc::new(era));
     }
 

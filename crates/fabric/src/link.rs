@@ -69,6 +69,7 @@ struct State {
     open: Option<Rc<Exchange>>,
     sealed: VecDeque<(Frame, Rc<Exchange>)>,
     in_flight: VecDeque<(Time, Rc<Exchange>)>,
+    window: Option<usize>,
     spare: Vec<u8>,
     watch: Option<u64>,
     watched: u64,
@@ -159,6 +160,11 @@ impl Link {
         let mut state = self.state.borrow_mut();
         state.seal();
         state.watch = Some(address);
+    }
+
+    /// With this many frames unanswered, verbs gather in the open frame until it is full.
+    pub fn set_window(&self, frames: usize) {
+        self.state.borrow_mut().window = Some(frames);
     }
 
     pub fn watched(&self) -> u64 {
@@ -341,9 +347,10 @@ impl Port {
         self.0.borrow_mut().spare = frame;
     }
 
-    /// How many frames await their reply.
-    pub fn in_flight(&self) -> usize {
-        self.0.borrow().in_flight.len()
+    /// Whether the next frame should wait for a reply, under the link's window or the box's.
+    pub fn is_gathering(&self, box_window: usize) -> bool {
+        let state = self.0.borrow();
+        state.sealed.is_empty() && state.in_flight.len() >= box_window.min(state.window.unwrap_or(usize::MAX))
     }
 
     /// Takes the box's next frame, prefix included. A refusal or a bad frame breaks the link.

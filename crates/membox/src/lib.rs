@@ -19,7 +19,6 @@ mod words;
 
 use std::io;
 use std::net::SocketAddr;
-use std::num::NonZeroU16;
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 
@@ -48,8 +47,6 @@ pub struct Config {
     pub busy_poll: bool,
     /// Give each thread a core of its own, from this one on.
     pub pin_from: Option<usize>,
-    /// How many frames a server may leave unanswered before its verbs gather. `None` suits the medium.
-    pub window: Option<NonZeroU16>,
 }
 
 impl Config {
@@ -64,7 +61,6 @@ impl Config {
             populate: false,
             busy_poll: true,
             pin_from: None,
-            window: None,
         }
     }
 }

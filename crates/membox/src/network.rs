@@ -77,8 +77,7 @@ impl Network {
         let acceptor = Arc::new(acceptor);
         let (stop, stopped) = oneshot::channel();
         let mut network = Network { stop: Some(stop), threads: Vec::new() };
-        let usual = if memory.is_on_disk() { WINDOW_ON_DISK } else { WINDOW_IN_MEMORY };
-        let window = config.window.map_or(usual, u16::from);
+        let window = if memory.is_on_disk() { WINDOW_ON_DISK } else { WINDOW_IN_MEMORY };
         let mut doors = Vec::new();
         for index in 0..config.threads.max(1) {
             let (sockets, arrivals) = mpsc::channel(HANDSHAKES_MAX);

@@ -38,10 +38,6 @@ pub struct BoxArgs {
     /// Give each thread a core of its own, from this one on
     #[arg(long, value_name = "CORE")]
     pin_from: Option<usize>,
-    /// How many frames a server may leave unanswered. Few make full frames, which suits a network that
-    /// runs out of packets before bytes [default: 256, or 2 on a disk]
-    #[arg(long, value_name = "FRAMES")]
-    window: Option<std::num::NonZeroU16>,
 }
 
 #[derive(clap::Args)]
@@ -98,7 +94,6 @@ pub fn run_box(args: BoxArgs) -> Result<()> {
         populate: args.populate,
         busy_poll: !args.no_busy_poll,
         pin_from: args.pin_from,
-        window: args.window,
         ..defaults
     })?;
     Err(running.wait().into())

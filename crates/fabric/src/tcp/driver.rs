@@ -20,7 +20,7 @@ const RECYCLE_BYTES_MAX: usize = 128 << 10;
 struct Driver {
     port: Port,
     stream: Box<dyn Stream>,
-    /// With this many frames unanswered, verbs gather in the open frame.
+    /// The most frames that the box wants unanswered.
     window: usize,
     inbox: Inbox,
     outbox: VecDeque<Frame>,
@@ -46,7 +46,7 @@ impl Driver {
         loop {
             let has_frame = self.port.poll_ready(context).map_err(io::Error::other)?.is_ready();
             ready!(self.poll_send(context))?;
-            if !has_frame || self.port.in_flight() >= self.window {
+            if !has_frame || self.port.is_gathering(self.window) {
                 return Poll::Pending;
             }
             if self.deferrals < DEFERRALS {
