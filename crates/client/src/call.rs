@@ -26,6 +26,8 @@ pub enum Needs {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Origin {
     Write,
+    /// An increment that would rather go to the relay than race in a crowd. It is sent there as `Busy`.
+    Counter,
     Get,
     /// Another server's increment.
     Relay,

@@ -3,16 +3,19 @@
 //! Racing servers get one increment through every two round trips at best, however well they back off. So
 //! when a counter is crowded, they post their increments in a box's scratch space instead. One of them, the
 //! **combiner**, claims the posts, runs them as its own calls, which share one swap, and leaves receipts.
+//! A lease has one post, so the increments that wait for it go as their sum.
 //!
 //! The bucket protocol knows nothing of this, and who combines is only a hint. An increment is applied at
 //! most once because its post is claimed by one CAS or withdrawn by another, never both. The price: if a
 //! combiner or the box dies with a post claimed, that increment's outcome is unknown.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use fabric::{Broken, Flush, Time};
+use futures::channel::oneshot;
 use futures::future::join_all;
 use layout::{Bucket, Fingerprint, Order, Post, Receipt, Scratch, Status};
 
@@ -48,12 +51,54 @@ fn outcome(receipt: Receipt) -> Outcome {
     }
 }
 
-/// Clears a flag when dropped.
-struct Using<'a>(&'a Cell<bool>);
+/// The increments that wait for a lease's post, and whether a task is posting them.
+#[derive(Default)]
+pub struct Outbox {
+    waiting: RefCell<VecDeque<Waiting>>,
+    posting: Cell<bool>,
+}
 
-impl Drop for Using<'_> {
-    fn drop(&mut self) {
-        self.0.set(false);
+struct Waiting {
+    key: Bytes,
+    order: Order,
+    deadline: Time,
+    outcome: oneshot::Sender<Outcome>,
+}
+
+/// The order that does `first` and then `next`, if both are within bounds whenever it is.
+fn sum(first: Order, next: Order) -> Option<Order> {
+    let counter = |order: Order| (order.bucket, order.fingerprint);
+    // The value between the two is the result less `next.by`.
+    let (least, most) = if next.by >= 0 {
+        (first.least.checked_add(next.by)?, first.most.saturating_add(next.by))
+    } else {
+        (first.least.saturating_add(next.by), first.most.checked_add(next.by)?)
+    };
+    (counter(first) == counter(next)).then_some(Order {
+        by: first.by.checked_add(next.by)?,
+        least: least.max(next.least),
+        most: most.min(next.most),
+        deadline_ms: first.deadline_ms.max(next.deadline_ms),
+        ..first
+    })
+}
+
+impl Outbox {
+    /// The first increment that waits with all that can be added to it, and their sum.
+    fn take(&self) -> Option<(Vec<Waiting>, Order)> {
+        let mut waiting = self.waiting.borrow_mut();
+        let mut group = vec![waiting.pop_front()?];
+        let mut order = group[0].order;
+        for next in std::mem::take(&mut *waiting) {
+            match sum(order, next.order) {
+                Some(both) => {
+                    order = both;
+                    group.push(next);
+                }
+                None => waiting.push_back(next),
+            }
+        }
+        Some((group, order))
     }
 }
 
@@ -70,33 +115,58 @@ struct Relay {
 
 /// Has a combiner carry out `order`. `None` if none did, and none will.
 pub async fn increment(node: &Rc<Node>, key: &Bytes, order: Order, deadline: Time) -> Outcome {
-    let Order { bucket, fingerprint, .. } = order;
     let lease = {
         let era = node.era();
-        let active =
-            era.map.partitions[bucket.partition as usize].iter().filter(|it| it.status == Status::Active);
+        let active = era.map.partitions[order.bucket.partition as usize]
+            .iter()
+            .filter(|it| it.status == Status::Active);
         active
             .filter_map(|replica| era.lease(replica.box_id))
             .find(|lease| lease.lateness().is_none() && lease.link.broken().is_none())?
             .clone()
     };
-    // A lease has one post. A server with more increments than that folds them in its own lane.
-    if lease.posting.replace(true) {
-        node.hot.relay(bucket, false, node.host.now());
-        return None;
+    let (_admission, (outcome, mut answer)) = (node.admit().ok()?, oneshot::channel());
+    lease.outbox.waiting.borrow_mut().push_back(Waiting { key: key.clone(), order, deadline, outcome });
+    if !lease.outbox.posting.replace(true) {
+        node.host.spawn(Box::pin(post_all(node.clone(), lease.clone())));
     }
-    let _using = Using(&lease.posting);
-    let scratch = Scratch::of(lease.link.greeting());
-    let relay =
-        Relay { node: node.clone(), lease: lease.clone(), scratch, key: key.clone(), bucket, fingerprint };
-    let limit =
-        deadline.saturating_sub(node.host.now()).min(node.config.step_limit.max(node.suspect_after() * 32));
     node.note_busy();
-    node.host
-        .timeout(limit, relay.post(order))
-        .await
-        .and_then(Result::ok)
-        .unwrap_or(Some(Err(Error::Unknown)))
+    if let Some(Ok(outcome)) = node.host.timeout(deadline.saturating_sub(node.host.now()), &mut answer).await
+    {
+        return outcome;
+    }
+    let mut waiting = lease.outbox.waiting.borrow_mut();
+    let unposted = waiting.iter().position(|it| it.outcome.is_connected_to(&answer));
+    Some(Err(unposted.and_then(|index| waiting.remove(index)).map_or(Error::Unknown, |_| Error::Unavailable)))
+}
+
+/// Empties a lease's outbox, one sum after another.
+async fn post_all(node: Rc<Node>, lease: Rc<Lease>) {
+    let scratch = Scratch::of(lease.link.greeting());
+    while let Some((group, order)) = lease.outbox.take() {
+        let (Order { bucket, fingerprint, .. }, now) = (order, node.host.now());
+        let left = group.iter().map(|it| it.deadline.saturating_sub(now)).max().unwrap_or_default();
+        let mut outcome = None;
+        if !left.is_zero() && lease.lateness().is_none() && lease.link.broken().is_none() {
+            let key = group[0].key.clone();
+            let relay = Relay { node: node.clone(), lease: lease.clone(), scratch, key, bucket, fingerprint };
+            let limit = left.min(node.config.step_limit.max(node.suspect_after() * 32));
+            let posted = node.host.timeout(limit, relay.post(order)).await;
+            outcome = posted.and_then(Result::ok).unwrap_or(Some(Err(Error::Unknown)));
+        }
+        // A sum that is out of bounds says nothing of its parts.
+        if group.len() > 1 && matches!(outcome, Some(Ok(Increment::OutOfBounds(_)))) {
+            outcome = None;
+        }
+        for waiting in group.into_iter().rev() {
+            let _ = waiting.outcome.send(outcome);
+            node.stats().relayed += u64::from(matches!(outcome, Some(Ok(_))));
+            if let Some(Ok(Increment::Done(value))) = &mut outcome {
+                *value = value.wrapping_sub(waiting.order.by);
+            }
+        }
+    }
+    lease.outbox.posting.set(false);
 }
 
 impl Relay {
@@ -115,7 +185,6 @@ impl Relay {
             let answer = link.read(self.scratch.receipt(slot), Receipt::BYTES, Flush::No);
             let (role, now) = (link.read(self.role(), 8, Flush::No).word().await?, node.host.now());
             if let Some(receipt) = Receipt::decode(post, &answer.await?) {
-                node.stats().relayed += 1;
                 node.hot.relay(
                     self.bucket,
                     receipt.outcome != 0 && (receipt.company > 1 || node.host.random() % 4 > 0),
@@ -199,5 +268,32 @@ impl Relay {
         };
         join_all(posts.into_iter().map(serve_one)).await;
         node.serving.set(node.serving.get() - 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn apply(value: i64, order: Order) -> Option<i64> {
+        value.checked_add(order.by).filter(|sum| (order.least..=order.most).contains(sum))
+    }
+
+    #[test]
+    fn a_sum_is_done_exactly_when_its_parts_would_be() {
+        let numbers = [i64::MIN, i64::MIN + 1, -2, -1, 0, 1, 3, i64::MAX - 1, i64::MAX];
+        let (bucket, fingerprint) = Default::default();
+        let mut orders = Vec::new();
+        for (by, least) in numbers.into_iter().flat_map(|by| numbers.map(|least| (by, least))) {
+            orders.extend(numbers.map(|most| Order { bucket, fingerprint, by, least, most, deadline_ms: 0 }));
+        }
+        for (&first, &next) in orders.iter().flat_map(|first| orders.iter().map(move |next| (first, next))) {
+            let Some(both) = sum(first, next) else { continue };
+            for value in numbers {
+                assert_eq!(apply(value, both), apply(value, first).and_then(|value| apply(value, next)));
+            }
+        }
+        let one = Order { bucket, fingerprint, by: 1, least: i64::MIN, most: i64::MAX, deadline_ms: 0 };
+        assert_eq!(sum(one, one).map(|both| both.by), Some(2));
     }
 }

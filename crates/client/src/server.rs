@@ -246,12 +246,16 @@ impl Server {
         let deadline_ms = self.unix_ms() + self.timeout.as_millis() as u64;
         let order =
             Order { bucket, fingerprint, by, least: *bounds.start(), most: *bounds.end(), deadline_ms };
-        if node.hot.relays(bucket, node.pulse_at.get())
-            && let Some(outcome) = Box::pin(relay::increment(node, &key, order, deadline)).await
-        {
-            return outcome;
+        if !node.hot.relays(bucket, node.pulse_at.get()) {
+            match node.increment(key.clone(), order, deadline, Origin::Counter).await {
+                Err(Error::Busy) => {}
+                outcome => return outcome,
+            }
         }
-        node.increment(key, order, deadline, Origin::Write).await
+        match Box::pin(relay::increment(node, &key, order, deadline)).await {
+            Some(outcome) => outcome,
+            None => Box::pin(node.increment(key, order, deadline, Origin::Write)).await,
+        }
     }
 
     /// Sets or clears a key's deadline. Returns whether the key was present.

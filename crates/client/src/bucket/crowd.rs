@@ -41,9 +41,11 @@ pub struct HotBuckets(RefCell<Vec<Hot>>);
 
 impl HotBuckets {
     /// Notes the crowd that a step met. Its increments go through a [relay](crate::relay) from now on if the
-    /// crowd is large, unless the server has enough calls of its own to fold: it was not `alone`.
-    pub fn note(&self, node: &Node, bucket: Bucket, crowd: Crowd, lost: bool, alone: bool) {
+    /// crowd is large.
+    pub fn note(&self, node: &Node, bucket: Bucket, crowd: Crowd, lost: bool) {
         let (now, large) = (node.host.now(), node.round_trip.get() * node.config.relay_from_round_trips);
+        // On a slow network the window never gets that long.
+        let large = large.min(window(Crowd { level: LEVEL_MAX as u8, relayed: false }) / 2);
         let mut all = self.0.borrow_mut();
         if all.len() < HOT_BUCKETS_MAX && all.iter().all(|hot| hot.bucket != bucket) {
             all.push(Hot { bucket, ..Hot::default() });
@@ -54,7 +56,7 @@ impl HotBuckets {
         }
         hot.losses += u64::from(lost);
         hot.courteous_until = now + window(crowd);
-        if alone && (crowd.relayed || window(crowd) > large) {
+        if crowd.relayed || window(crowd) > large {
             hot.relay_until = now + RELAY_MEMORY;
         }
     }

@@ -9,7 +9,7 @@ use foldhash::fast::FixedState;
 use layout::Bucket;
 
 use super::write;
-use crate::call::Call;
+use crate::call::{Call, Needs};
 use crate::node::Node;
 use crate::update::CALLS_PER_STEP_MAX;
 
@@ -35,7 +35,10 @@ impl Lanes {
         batch.retain(|call| call.is_open());
         let mut waiting = self.waiting.borrow_mut();
         let lane = waiting.get_mut(&bucket).expect("the caller has the turn");
-        while let Some(call) = lane.pop_front_if(|_| batch.len() < CALLS_PER_STEP_MAX) {
+        // A failed condition needs no swap once the puts beside it are absorbed, which a new put never is.
+        let retried = batch.iter().any(|call| call.needs != Needs::Nothing && call.ceiling.get().is_some());
+        let joins = |call: &Call| !retried || call.needs != Needs::Nothing;
+        while let Some(call) = lane.pop_front_if(|call| batch.len() < CALLS_PER_STEP_MAX && joins(call)) {
             batch.extend(call.is_open().then_some(call));
         }
     }

@@ -22,8 +22,7 @@ pub struct Retry {
     /// A box has no room for new values.
     pub(super) full: bool,
     pub(super) races: u32,
-    /// The step is for a single call, and for one that does not make way for a crowd.
-    pub(super) alone: bool,
+    /// The step is for a call that does not make way for a crowd.
     pub(super) urgent: bool,
     failures: u32,
     hopeless_since: Option<Time>,
@@ -42,7 +41,6 @@ impl Retry {
             cause,
             full: false,
             races: 0,
-            alone: false,
             urgent: false,
             failures: 0,
             hopeless_since: None,
@@ -65,7 +63,7 @@ impl Retry {
         let pause = match fault {
             Fault::Raced => {
                 self.races += 1;
-                node.hot.note(&node, self.bucket, crowd, true, self.alone);
+                node.hot.note(&node, self.bucket, crowd, true);
                 // Plain puts read no record, and duels over a view write none, so neither learns of a crowd.
                 let blindly = node.round_trip.get() * self.races.saturating_sub(4).min(16);
                 node.host.jitter(if self.urgent {

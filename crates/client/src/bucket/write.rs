@@ -26,7 +26,7 @@ pub(super) enum Attempt {
 }
 
 fn is_urgent(batch: &Batch) -> bool {
-    batch.iter().any(|call| call.origin.get() != Origin::Write)
+    batch.iter().any(|call| matches!(call.origin.get(), Origin::Get | Origin::Relay))
 }
 
 /// Has the bucket's turn until one batch is settled or swapped in, and then sees that batch to its end.
@@ -37,11 +37,15 @@ pub async fn drive(node: Rc<Node>, bucket: Bucket, mut batch: Batch) {
         Box::pin(node.host.sleep(node.host.jitter(window))).await;
     }
     let (step, mut proposal) = loop {
+        if retry.races > 0 && node.hot.relays(bucket, node.pulse_at.get()) {
+            let counters = batch.iter().filter(|call| call.origin.get() == Origin::Counter);
+            counters.for_each(|call| call.fail(crate::Error::Busy));
+        }
         node.lanes.top_up(bucket, &mut batch);
         let Some(deadline) = batch.iter().map(|call| call.deadline).max() else {
             return node.lanes.pass_turn(&node, bucket);
         };
-        (retry.deadline, retry.alone, retry.urgent) = (deadline, batch.len() == 1, is_urgent(&batch));
+        (retry.deadline, retry.urgent) = (deadline, is_urgent(&batch));
         let (step, goal) = (retry.step(), batch.iter().map(|call| call.goal).max().unwrap_or_default());
         match step.attempt(&mut batch, goal, &retry).await {
             Ok(Attempt::Sent(proposal)) => break (step, proposal),
@@ -60,7 +64,7 @@ pub async fn drive(node: Rc<Node>, bucket: Bucket, mut batch: Batch) {
     node.lanes.pass_turn(&node, bucket);
     node.overtaking.note(bucket, false);
     if step.crowd() != Crowd::default() && !is_urgent(&batch) {
-        node.hot.note(&node, bucket, step.crowd(), false, batch.len() == 1);
+        node.hot.note(&node, bucket, step.crowd(), false);
     }
     let committed = || {
         step.remember(&proposal.state);

@@ -30,8 +30,7 @@ pub struct Lease {
     pub(crate) acknowledged: Cell<Epoch>,
     pub(crate) slow_round_trip: Cell<Duration>,
     pub(crate) judged_at: Cell<Time>,
-    /// The lease's one post in the box's relay is in use.
-    pub(crate) posting: Cell<bool>,
+    pub(crate) outbox: crate::relay::Outbox,
     lateness: Cell<Option<Duration>>,
     nudge_at: Cell<Time>,
 }
@@ -178,7 +177,7 @@ async fn claim(
         ended: Signal::default(),
         acknowledged: Cell::default(),
         judged_at: Cell::default(),
-        posting: Cell::new(false),
+        outbox: Default::default(),
         lateness: Cell::new(None),
         nudge_at: Cell::new(Time::MAX),
     });
