@@ -27,7 +27,7 @@ pub use config::{Config, Stats};
 pub use error::Error;
 pub use fabric::ConnectError;
 pub use handle::{Client, StartError};
-pub use horizon::Horizon;
+pub use horizon::{Glance, Horizon};
 pub use layout::{Version, tag};
 pub use server::{Condition, Found, Increment, Item, KEY_BYTES_MAX, Server, TAG_KEYS_MAX, VALUE_BYTES_MAX};
 pub use update::Update;

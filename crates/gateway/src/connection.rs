@@ -19,6 +19,7 @@ const IDLE_BUFFER_BYTES_MAX: usize = 32 << 10;
 /// Replies are sent once there are this many, or the pipeline is empty, or they have waited this long.
 const WRITE_BYTES: usize = 128 << 10;
 const WRITE_DELAY_MAX: Duration = Duration::from_millis(10);
+const ROUNDS_PER_YIELD: usize = 128;
 /// With this much unsent, no more commands run.
 const OUTPUT_BYTES_MAX: usize = 4 << 20;
 /// Reading goes on meanwhile, up to this much, as many clients send a whole pipeline before they read.
@@ -115,7 +116,14 @@ pub async fn serve(stream: impl AsyncRead + AsyncWrite, session: Session) -> io:
 
 impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
     async fn run(&mut self) -> io::Result<()> {
-        while !self.session.quitting {
+        for round in 1usize.. {
+            if self.session.quitting {
+                break;
+            }
+            // Commands that need no pool never wait, and must not keep the thread for themselves.
+            if round % ROUNDS_PER_YIELD == 0 {
+                tokio::task::yield_now().await;
+            }
             self.parse()?;
             if self.pipeline.is_empty() && self.input_ended {
                 break;
@@ -184,8 +192,6 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         {
             self.output.write().now_or_never().transpose()?;
         }
-        // Commands that need no pool never wait, and must not keep the thread for themselves.
-        tokio::task::coop::consume_budget().await;
         Ok(())
     }
 
@@ -206,6 +212,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             written = async { timeout(STALL_MAX, self.output.write()).await }, if writing => written??,
             count = self.reader.read_buf(&mut self.input.bytes), if reading => self.input_ended = count? == 0,
         }
+        fabric::tcp::expect_more();
         if !stranger {
             // RESET makes a stranger of a client again.
             self.greeting_deadline = Instant::now() + GREETING_TIME_MAX;

@@ -11,6 +11,7 @@ use futures::{StreamExt, stream};
 use crate::budget::Account;
 use crate::commands::{Action, Keys, Merge, Request, strings};
 use crate::reply::{Answer, REPLY_BYTES_MAX, Reply};
+use crate::session::Session;
 
 /// How many tags of one MGET, MSET or DEL are in flight at a time.
 const TAGS_AT_ONCE: usize = 64;
@@ -60,7 +61,9 @@ pub async fn alone(server: &Server, request: Request) -> Answer {
 
 /// Runs commands on one tag in their order, if possible as a single update.
 pub async fn folded(server: &Server, mut requests: Vec<Request>) -> Vec<Reply> {
-    if requests.len() > 1 {
+    if requests.len() > 1 && are_plain(&requests) {
+        return Box::pin(gets_and_sets(server, requests)).await;
+    } else if requests.len() > 1 {
         let keys = distinct(requests.iter().flat_map(Request::keys));
         let shared: Rc<[Request]> = requests.into();
         let all = shared.clone();
@@ -80,23 +83,67 @@ pub async fn folded(server: &Server, mut requests: Vec<Request>) -> Vec<Reply> {
     replies
 }
 
+fn are_plain(requests: &[Request]) -> bool {
+    requests.iter().all(|Request { command, words }| {
+        matches!((command.name, words.len()), ("get", 2) | ("set", 3)) && words[1] == requests[0].words[1]
+    })
+}
+
+/// GETs and bare SETs of one key need no update, which on a hot key would race with every other server. The
+/// GETs before the first SET share a get, and the rest take effect together with a put of the last value.
+async fn gets_and_sets(server: &Server, requests: Vec<Request>) -> Vec<Reply> {
+    let (key, value) = (&requests[0].words[1], |request: &Request| request.words.get(2).cloned());
+    let (gets, rest) = requests.split_at(requests.iter().take_while(|it| value(it).is_none()).count());
+    let mut replies = Vec::with_capacity(requests.len());
+    if !gets.is_empty() {
+        replies.resize(gets.len(), server.get(key).await.map_or_else(Reply::from, Reply::from));
+    }
+    let Some(last) = rest.iter().rev().find_map(value) else { return replies };
+    match server.put(key.clone(), last, None).await {
+        Ok(()) => {
+            let mut held = Reply::Nil;
+            replies.extend(rest.iter().map(|request| match value(request) {
+                Some(value) => {
+                    held = Reply::Bulk(value);
+                    Reply::OK
+                }
+                None => held.clone(),
+            }));
+        }
+        Err(error @ (Error::Unknown | Error::Unavailable | Error::Busy)) => {
+            replies.resize(requests.len(), error.into());
+        }
+        // Nothing was applied, and a full pool still serves reads.
+        Err(_) => {
+            for request in rest {
+                replies.push(Reply::of(alone(server, request.clone()).await));
+            }
+        }
+    }
+    replies
+}
+
 /// What a read of one key would answer, and the key's witness at that instant.
 pub struct Look {
     pub reply: Reply,
     pub witness: Version,
 }
 
-pub async fn look(server: &Server, request: &Request) -> Result<Look, Error> {
-    if request.command.name == "get" {
+pub async fn look(session: &Session, request: &Request) -> Result<Look, Error> {
+    let server = &session.worker.server;
+    let look = if request.command.name == "get" {
         let found = server.find(&request.words[1]).await?;
-        return Ok(Look { witness: found.witness(), reply: found.item().into() });
-    }
-    let (keys, request) = (vec![request.words[1].clone()], request.clone());
-    let read = move |update: &mut Update| Look {
-        reply: request.apply(update),
-        witness: update.witness(&request.words[1]),
+        Look { witness: found.witness(), reply: found.item().into() }
+    } else {
+        let (keys, request) = (vec![request.words[1].clone()], request.clone());
+        let read = move |update: &mut Update| Look {
+            reply: request.apply(update),
+            witness: update.witness(&request.words[1]),
+        };
+        Box::pin(server.update(keys, read)).await?
     };
-    Box::pin(server.update(keys, read)).await
+    session.account.charge(look.reply.footprint_bytes());
+    Ok(look)
 }
 
 /// Runs any command on keys. One that may span tags is atomic for each tag, and has no order among them.

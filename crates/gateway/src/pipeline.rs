@@ -5,10 +5,7 @@
 //! the last has ended, and is one of these:
 //!
 //! - A **fold**: neighbouring commands on one tag run in order inside one update.
-//! - A **pass**: neighbouring reads are all looked up at once. The turn before has glanced at their keys, and
-//!   a read that finds nothing beyond that [`Horizon`] had its value at the instant when this turn began. So
-//!   the leading reads that are covered take effect at that instant, and one more takes effect at its own
-//!   look, which is later. The rest wait for the next pass.
+//! - A **pass**: neighbouring reads run at once, and [`pass`] proves that they took effect in order.
 //! - Any other command, by itself.
 //!
 //! Writes on different tags never overlap: a write may be seen as soon as it is sent.
@@ -16,23 +13,21 @@
 
 use std::cell::Cell;
 use std::collections::VecDeque;
-use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Instant;
 
 use bytes::Bytes;
 use client::Horizon;
-use futures::FutureExt;
 use futures::future::join_all;
 use smallvec::SmallVec;
 
 use crate::commands::Request;
 use crate::execute;
+use crate::pass::{self, Read};
 use crate::reply::Reply;
 use crate::request::footprint_bytes;
 use crate::session::Session;
-use crate::worker::Worker;
 
 const COMMANDS_MAX: usize = 256;
 const HELD_BYTES_MAX: usize = 1 << 20;
@@ -61,7 +56,6 @@ pub struct Done {
 
 struct Waiting {
     request: Result<Request, Reply>,
-    /// As it was known before this turn began.
     horizon: Cell<Option<Horizon>>,
 }
 
@@ -70,9 +64,10 @@ impl Waiting {
         self.request.as_ref().ok()?.only_key()
     }
 
-    fn as_read(&self) -> Option<&Request> {
+    fn as_read(&self) -> Option<Read<'_>> {
         let request = self.request.as_ref().ok()?;
-        (request.writes() == Some(false) && request.only_key().is_some()).then_some(request)
+        (request.writes() == Some(false) && request.only_key().is_some())
+            .then_some(Read { request, horizon: &self.horizon })
     }
 }
 
@@ -116,16 +111,18 @@ impl Pipeline {
         self.window = self.window.min(THREAD_WINDOW / (Rc::strong_count(&busy) - 1)).max(WINDOW_MIN);
         let replies = if !session.is_ordinary() || self.waiting[0].only_key().is_none() {
             let first = self.waiting.pop_front().expect("a command is waiting");
-            vec![Reply::of(session.execute(first.request).await)]
+            vec![Reply::of(Box::pin(session.execute(first.request)).await)]
         } else if session.worker.gateway.args.order == Order::Key {
-            self.by_tag(session).await
+            Box::pin(self.by_tag(session)).await
         } else {
             let tag = self.waiting[0].only_key().map(|key| client::tag(key));
             let on_tag = |waiting: &&Waiting| waiting.only_key().map(|key| client::tag(key)) == tag;
             let foldable = self.waiting.iter().take(FOLD_MAX).take_while(on_tag).count();
-            let reads = self.leading_reads();
-            if reads > foldable {
-                self.pass(session, reads).await
+            // Is the run of reads longer than that?
+            if self.waiting.iter().take(self.window.min(foldable + 1)).map_while(Waiting::as_read).count()
+                > foldable
+            {
+                self.pass(session).await
             } else {
                 self.fold(session, foldable).await
             }
@@ -137,8 +134,8 @@ impl Pipeline {
         })
     }
 
-    fn leading_reads(&self) -> usize {
-        self.waiting.iter().take(self.window).map_while(Waiting::as_read).count()
+    fn leading_reads(&self) -> SmallVec<[Read<'_>; WINDOW_START]> {
+        self.waiting.iter().take(self.window).map_while(Waiting::as_read).collect()
     }
 
     fn take(&mut self, count: usize) -> impl Iterator<Item = Request> {
@@ -146,62 +143,23 @@ impl Pipeline {
     }
 
     async fn fold(&mut self, session: &Session, count: usize) -> Vec<Reply> {
-        let fold = execute::folded(&session.worker.server, self.take(count).collect());
-        self.glancing(session, 0, fold).await
+        let fold = pin!(execute::folded(&session.worker.server, self.take(count).collect()));
+        pass::prepare(&session.worker, &self.leading_reads(), fold).await
     }
 
-    async fn pass(&mut self, session: &Session, reads: usize) -> Vec<Reply> {
-        let Worker { server, restless, .. } = &*session.worker;
-        // No read after one without a horizon could be answered.
-        let count =
-            1 + self.waiting.range(..reads - 1).take_while(|read| read.horizon.get().is_some()).count();
-        let look = async |waiting: &Waiting| {
-            let look = execute::look(server, waiting.as_read().expect("a read")).await;
-            look.inspect(|look| session.account.charge(look.reply.footprint_bytes()))
-        };
-        let looks = join_all(self.waiting.range(..count).map(look));
-        let mut looks = self.glancing(session, count, looks).await.into_iter();
-        let mut replies = Vec::with_capacity(count);
-        for look in looks.by_ref() {
-            let read = self.waiting.pop_front().expect("a look has a read");
-            // A read that failed saw nothing, so it fits in anywhere.
-            let changed =
-                look.as_ref().is_ok_and(|look| read.horizon.get().is_some_and(|it| !it.covers(look.witness)));
-            replies.push(look.map_or_else(Reply::from, |look| look.reply));
-            if changed {
-                restless.note(read.only_key().expect("a read has a key"));
-                break;
-            }
-        }
+    async fn pass(&mut self, session: &Session) -> Vec<Reply> {
+        let reads = self.leading_reads();
+        let (count, replies) = (reads.len(), pass::run(session, &reads).await);
+        // The horizons of the reads that must run again are stale by now.
+        reads.into_iter().for_each(|read| read.horizon.set(None));
+        self.waiting.drain(..replies.len());
         if replies.len() < count {
             // Among keys that change, looks far ahead would be repeated many times.
             self.window = self.window.min(2 * replies.len()).max(WINDOW_MIN);
         } else if count == self.window {
             self.widen(&replies);
         }
-        for (read, look) in self.waiting.iter().zip(looks) {
-            read.horizon.update(|old| old.and(look.ok()).map(|look| Horizon::of(look.witness)));
-        }
         replies
-    }
-
-    /// While `work` lasts, learns the horizons for a pass that would begin at `first`.
-    async fn glancing<T>(&self, session: &Session, first: usize, work: impl Future<Output = T>) -> T {
-        let Worker { server, restless, .. } = &*session.worker;
-        let reads = || self.waiting.range(first..).take(self.window).take_while(|it| it.as_read().is_some());
-        // The last read of a pass needs none, and a key that would be found changed may as well be the last.
-        let mut glances: SmallVec<[_; WINDOW_START]> = (reads().zip(reads().skip(1)))
-            .map_while(|(read, _)| Some((read, read.only_key().filter(|key| !restless.expects(key))?)))
-            .map(|(read, key)| (read, server.glance(key)))
-            .collect();
-        let mut work = pin!(work);
-        poll_fn(|context| {
-            glances.retain(|(read, glance)| {
-                glance.poll_unpin(context).map(|it| read.horizon.set(it)).is_pending()
-            });
-            work.poll_unpin(context)
-        })
-        .await
     }
 
     /// A turn under [`Order::Key`]: one fold for each tag, all at once.

@@ -14,7 +14,7 @@ use tokio::sync::{Semaphore, mpsc};
 use crate::budget::{Account, Budget};
 use crate::connection::{self, GREETING_TIME_MAX};
 use crate::meters::{self, ThreadMeters};
-use crate::restless::Restless;
+use crate::pass::Restless;
 use crate::session::Session;
 use crate::{Admitted, Gateway};
 
@@ -75,7 +75,7 @@ impl Worker {
         let worker = Rc::new(self);
         let accept = async {
             while let Some(client) = clients.recv().await {
-                tokio::task::spawn_local(worker.clone().attend(client));
+                fabric::tcp::spawn(Box::pin(worker.clone().attend(client)));
             }
         };
         tokio::select! {

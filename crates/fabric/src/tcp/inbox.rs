@@ -18,7 +18,6 @@ use crate::wire::{self, PREFIX_BYTES};
 
 const BUFFER_BYTES: usize = 512 << 10;
 const ROOM_BYTES_MIN: usize = 128 << 10;
-const AWAKE_FOR: std::time::Duration = std::time::Duration::from_millis(1);
 const RETIRED_MAX: usize = 8;
 
 thread_local! {
@@ -96,9 +95,7 @@ impl Inbox {
     }
 
     fn cut(&mut self, mut received: BytesMut) -> Frames {
-        if super::OWNS_CORE.get() {
-            super::stay_awake(AWAKE_FOR);
-        }
+        super::expect_more();
         let mut rest = &received[..];
         while let Some(after) = rest.get(front_frame_bytes(rest)..) {
             rest = after;

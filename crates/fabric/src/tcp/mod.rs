@@ -71,6 +71,13 @@ pub fn pin_thread(nth: usize, heap_bytes: usize) {
     }
 }
 
+/// Says that input has come. A thread that has a core to itself then stays awake for a while.
+pub fn expect_more() {
+    if OWNS_CORE.get() {
+        stay_awake(Duration::from_millis(1));
+    }
+}
+
 /// This thread's host. Call it inside [`block_on`].
 pub fn host(pool: &PoolFile) -> Result<Rc<dyn Host>, TlsError> {
     Ok(Rc::new(TcpHost { timers: Timers::current(), connector: Rc::new(Connector::new(pool)?) }))

@@ -122,7 +122,7 @@ fn a_horizon_covers_what_is_committed_and_nothing_else() {
         let (delete, mut covered) = (Request::Delete { key: 0, condition: Condition::Present }, 0);
         // The second time round, the key is absent before and after.
         for _ in 0..2 {
-            let Some(horizon) = server.glance(&name).await else { continue };
+            let Some(horizon) = server.glance(&name, 1).await else { continue };
             covered += usize::from(horizon.covers(witness().await));
             put(pool, &caller, 0).await;
             assert!(!horizon.covers(witness().await));
@@ -137,7 +137,7 @@ fn a_horizon_covers_what_is_committed_and_nothing_else() {
                 (header.promised, header.state.rank) = (view, layout::Rank { view, seq: uncommitted });
             };
             tamper(&caller, bucket, quorum::arbiter(bucket, view), swap).await;
-            let horizon = server.glance(&name).await;
+            let horizon = server.glance(&name, 2).await;
             assert!(!horizon.is_some_and(|it| it.covers(client::Version::first_of(uncommitted))));
         }
         (covered == 2).then_some(()).ok_or("a glance did not cover a key at rest".into())
