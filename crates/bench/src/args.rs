@@ -95,9 +95,12 @@ pub struct Args {
     /// The most that a server has in flight in an open loop [default: its share of 512 a thread, or the depth]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..), help_heading = LOAD)]
     pub in_flight: Option<u32>,
-    /// Each server's connections to a gateway or shard
+    /// Each server's connections to a gateway or shard: this many for reads, and as many for writes
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..), help_heading = LOAD)]
     pub connections: u16,
+    /// Send writes on the connections of the reads
+    #[arg(long, conflicts_with = "wait_aof", help_heading = LOAD)]
+    pub mixed_pipelines: bool,
     /// Release arrivals at most this often. The wait counts as latency
     #[arg(long, value_name = "US", default_value_t = 50, help_heading = LOAD)]
     pub tick_us: u32,

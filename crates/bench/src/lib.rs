@@ -40,7 +40,7 @@ use report::Report;
 use rig::Rig;
 use rustix::process::Signal;
 use session::{LEAD, Session, progress};
-use store::{Etcd, Redis};
+use store::{Etcd, Redis, Writes};
 use workload::Workload;
 
 const PART_CAVEAT: &str = "one part of a run: it sees a stale value only among its own writes, a false absence only \
@@ -186,13 +186,18 @@ fn connect(
             each(servers, connect).await
         });
     }
+    let writes = match (wait_aof, args.mixed_pipelines) {
+        (true, _) => Writes::WaitAof,
+        (_, true) => Writes::AmongReads,
+        _ => Writes::Apart,
+    };
     *target = if gateways.is_empty() { "redis" } else { "a pool's gateways" };
     Crew::start(setup, async move |servers| {
         let connect = async |server: usize| {
             // Any gateway serves any key.
             let shards =
                 if gateways.is_empty() { &redis[..] } else { &gateways[server % gateways.len()..][..1] };
-            Ok(Checked::new(Redis::connect(shards, connections, wait_aof).await?, checker.clone(), server))
+            Ok(Checked::new(Redis::connect(shards, connections, writes).await?, checker.clone(), server))
         };
         each(servers, connect).await
     })

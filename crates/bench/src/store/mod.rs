@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub use etcd::Etcd;
-pub use redis::Redis;
+pub use redis::{Redis, Writes};
 use serde::Serialize;
 
 /// How long a call to a peer or a gateway may take.

@@ -21,7 +21,8 @@ use crate::check::mix;
 
 const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
 /// Calls beyond this many go to another connection, if there is a less busy one.
-const BATCH_MAX: usize = 16;
+const READ_BATCH_MAX: usize = 16;
+const WRITE_BATCH_MAX: usize = 4;
 const READ_BYTES: usize = 64 << 10;
 const REPLY_BYTES_MAX: usize = 2 * client::VALUE_BYTES_MAX;
 
@@ -98,6 +99,7 @@ impl Replies {
             if timeout(TIMEOUT, self.socket.read_buf(&mut self.input)).await?? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
+            fabric::tcp::expect_more();
         }
     }
 }
@@ -198,7 +200,6 @@ impl Connection {
     }
 
     /// Answers each batch once the primary and one replica have synced it: two of three, as in a pool.
-    /// WAITAOF blocks its connection, so reads have another.
     async fn serve_durably(
         &self,
         mut replies: Replies,
@@ -235,22 +236,23 @@ impl Connection {
 /// Connections to one address. Calls that are made together share one, up to a point.
 struct Connections {
     all: Vec<Rc<Connection>>,
+    batch_max: usize,
     last_used: Cell<usize>,
 }
 
 impl Connections {
-    async fn open(address: &str, count: u16, durable: bool) -> Result<Rc<Connections>> {
+    async fn open(address: &str, count: u16, batch_max: usize, durable: bool) -> Result<Rc<Connections>> {
         let mut all = Vec::new();
         for _ in 0..count {
             all.push(Connection::open(address, durable).await?);
         }
-        Ok(Rc::new(Connections { all, last_used: Cell::new(0) }))
+        Ok(Rc::new(Connections { all, batch_max, last_used: Cell::new(0) }))
     }
 
     fn choose(&self) -> &Connection {
         let waiting = |index: &usize| self.all[*index].callers.borrow().len();
         let last = self.last_used.get();
-        if self.all[last].unsent.borrow().is_empty() || waiting(&last) >= BATCH_MAX {
+        if self.all[last].unsent.borrow().is_empty() || waiting(&last) >= self.batch_max {
             let others = (last + 1..self.all.len()).chain(0..=last);
             let idle = others.clone().find(|index| waiting(index) == 0);
             self.last_used.set(idle.or_else(|| others.min_by_key(waiting)).expect("there is one"));
@@ -264,17 +266,30 @@ struct Shard {
     writes: Rc<Connections>,
 }
 
+/// A write holds up what follows it on its connection: in a gateway always, and in Valkey if it is waited for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Writes {
+    Apart,
+    WaitAof,
+    AmongReads,
+}
+
 pub struct Redis {
     shards: Vec<Shard>,
 }
 
 impl Redis {
-    pub async fn connect(addresses: &[String], connections: u16, durable: bool) -> Result<Redis> {
+    pub async fn connect(addresses: &[String], connections: u16, writes: Writes) -> Result<Redis> {
         let mut shards = Vec::new();
         for address in addresses {
-            let reads = Connections::open(address, connections, false).await?;
-            let writes =
-                if durable { Connections::open(address, connections, true).await? } else { reads.clone() };
+            let reads = Connections::open(address, connections, READ_BATCH_MAX, false).await?;
+            let writes = match writes {
+                Writes::AmongReads => reads.clone(),
+                _ => {
+                    Connections::open(address, connections, WRITE_BATCH_MAX, writes == Writes::WaitAof)
+                        .await?
+                }
+            };
             shards.push(Shard { reads, writes });
         }
         Ok(Redis { shards })
