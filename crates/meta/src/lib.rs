@@ -205,11 +205,13 @@ impl Shared {
             capacity_bytes: plan.capacity_bytes(),
             ..Default::default()
         };
-        let mut resume = 0;
+        let (mut resume, mut scanned_before) = (0, Duration::MAX);
         loop {
             let began = host.now();
             link.write(scratch.sweep_wanted, &[0; 8], Flush::No);
             let (marks, scanning) = self.scan(link, plan, &mut resume).await?;
+            // One scan that a paused box drew out must not lengthen the rests that are measured by it.
+            let scanning = scanning.min(std::mem::replace(&mut scanned_before, scanning));
             progress.in_grace_since.set(Some(host.now()));
             board::grace(host, link, self.config.grace_patience).await?;
             progress.in_grace_since.set(None);
