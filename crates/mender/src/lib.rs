@@ -29,6 +29,7 @@ use std::time::Duration;
 
 use client::Server;
 use fabric::{BootId, Broken, Host, LocalFuture, Time};
+use futures::stream::{FuturesUnordered, StreamExt};
 use layout::{BoxId, Bucket, Stamp, Status};
 
 use crate::council::Council;
@@ -39,6 +40,8 @@ pub trait Catalog {
     fn campaign(&self) -> LocalFuture<()>;
     /// False once another mender may have taken over.
     fn leads(&self) -> bool;
+    /// Lets the lead lapse, until the next campaign.
+    fn resign(&self) {}
     /// `None` if there is no memo, or it cannot be read.
     fn load(&self) -> LocalFuture<Option<Vec<u8>>>;
     /// Best effort, several times a second.
@@ -174,11 +177,33 @@ impl Mender {
                 if std::mem::replace(&mut said, setback.to_string()) != said {
                     tracing::info!(%setback, "holding a new election");
                 }
+                if matches!(setback, Setback::NoMajority(_)) {
+                    self.stand_aside().await;
+                }
                 self.host.sleep(self.host.jitter(self.config.round_every)).await;
             }
             if let Some(server) = server.take() {
                 server.close().await;
             }
+        }
+    }
+
+    /// A leader that reaches its catalog but not its boxes would keep every standby out. It resigns, and stays
+    /// out until it reaches most boxes again, or for a while: its list of them may be old.
+    async fn stand_aside(&self) {
+        let (host, patience, known) =
+            (&self.host, self.config.patience, self.memo.borrow().addresses.clone());
+        let (addresses, until) =
+            (if known.is_empty() { &self.seeds } else { &known }, host.now() + patience * 10);
+        while host.now() < until {
+            let links: FuturesUnordered<_> = addresses.iter().map(|address| host.connect(address)).collect();
+            let mut majority =
+                links.filter(|link| std::future::ready(link.is_ok())).skip(addresses.len() / 2);
+            if host.timeout(patience, majority.next()).await.flatten().is_some() {
+                return;
+            }
+            self.catalog.resign();
+            host.sleep(self.config.round_every).await;
         }
     }
 

@@ -79,6 +79,10 @@ impl Catalog for Worker {
         lock(&self.desk).leads()
     }
 
+    fn resign(&self) {
+        lock(&self.desk).leads_until = None;
+    }
+
     fn load(&self) -> LocalFuture<Option<Vec<u8>>> {
         let (sender, memo) = oneshot::channel();
         self.leave(|desk| desk.loads.push(sender));
