@@ -47,20 +47,31 @@ pub enum Fault {
     BlackoutAndLoss,
     /// A box with an old or empty disk meets one that missed writes, while the only good one is frozen
     Ambush,
+    /// A box is added and then drained, each time amid other faults
+    Members,
+    /// With --etcd: each mender in turn is killed, frozen or cut off while a box waits to be let back in
+    TakeOver,
 }
 
 pub fn shape(settings: &Settings) -> Shape {
-    Shape { boxes: settings.boxes, box_mib: 64, gateways: 2, proxies: true, rebuild_after_s: 3 }
+    Shape {
+        boxes: settings.boxes,
+        box_mib: 64,
+        gateways: 2,
+        proxies: true,
+        rebuild_after_s: 3,
+        etcd: settings.etcd.clone(),
+    }
 }
 
-struct Chaos<'a> {
-    run: &'a mut Run,
+pub struct Chaos<'a> {
+    pub run: &'a mut Run,
     geometry: layout::Geometry,
     workers: Vec<u32>,
     worker_flags: String,
     /// The boxes' numbers in this round's order.
-    boxes: Vec<usize>,
-    label: String,
+    pub boxes: Vec<usize>,
+    pub label: String,
     flipped: u64,
     damaged: u64,
 }
@@ -81,6 +92,7 @@ pub fn chaos(run: &mut Run, settings: &Settings) -> Result<()> {
     for _ in 0..settings.rounds.unwrap_or(24) {
         if deck.is_empty() {
             deck = menu.to_vec();
+            deck.retain(|&fault| fault != Fault::TakeOver || settings.etcd.is_some());
             deck.shuffle(&mut chaos.run.random);
         }
         let from_ns = now_ns();
@@ -119,12 +131,15 @@ impl Chaos<'_> {
             Fault::Blackout => return self.outage(|chaos| chaos.blackout(None)),
             Fault::BlackoutAndLoss => return self.outage(|chaos| chaos.blackout(Some(&first))),
             Fault::Ambush => return self.ambush(&first, &second, &third),
+            Fault::Members => return self.change_members(&first),
+            Fault::TakeOver => self.take_over(&first)?,
         }
-        self.endure()
+        self.endure(false)
     }
 
     /// With at most one box out, hurts other nodes too, demands service meanwhile, and heals.
-    fn endure(&mut self) -> Result<()> {
+    /// If the pool `needs_mender` to get there, those are spared.
+    pub fn endure(&mut self, needs_mender: bool) -> Result<()> {
         let from_ns = now_ns();
         let metas_down = self.run.random.random_bool(0.4);
         let watch = metas_down.then(|| self.run.pool.watch_shelves(self.geometry));
@@ -133,10 +148,13 @@ impl Chaos<'_> {
         {
             self.hurt(name)?;
         }
-        let mender_killed = self.run.random.random() && self.hurt("mender0")?;
-        if mender_killed && self.run.random.random() {
-            self.run.say("  and its catalog is lost");
-            self.run.pool.wipe("mender0")?;
+        let menders = self.run.pool.names("mender");
+        for name in menders.iter().filter(|_| !needs_mender) {
+            let killed = self.run.random.random() && self.hurt(name)?;
+            if killed && menders.len() == 1 && self.run.random.random() {
+                self.run.say("  and its catalog is lost");
+                self.run.pool.wipe(name)?;
+            }
         }
         if self.run.random.random() {
             self.hurt("gateway0")?;
@@ -167,12 +185,16 @@ impl Chaos<'_> {
     /// Heals, and returns when every replica is active and every worker is served.
     fn recover(&mut self) -> Result<()> {
         self.run.pool.heal()?;
+        self.recover_without_healing()
+    }
+
+    pub fn recover_without_healing(&mut self) -> Result<()> {
         self.run.pool.wait_until_healthy()?;
         self.workers.iter().try_for_each(|&id| self.run.wait_for_calls(id, 100))
     }
 
     /// Kills, freezes or cuts off a node that is not a box, and says whether it killed it.
-    fn hurt(&mut self, name: &str) -> Result<bool> {
+    pub fn hurt(&mut self, name: &str) -> Result<bool> {
         let how = self.run.random.random_range(0..3);
         self.run.say(&format!("  and {name} is {}", ["killed", "frozen", "cut off"][how]));
         match how {
@@ -207,7 +229,7 @@ impl Chaos<'_> {
         self.run.pool.network.cut(Cut { box_index, pid, direction });
     }
 
-    fn wait(&mut self, min_ms: u64, max_ms: u64) {
+    pub fn wait(&mut self, min_ms: u64, max_ms: u64) {
         sleep(Duration::from_millis(self.run.random.random_range(min_ms..=max_ms)));
     }
 
@@ -238,11 +260,12 @@ impl Chaos<'_> {
     fn flip(&mut self, name: &str) -> Result<()> {
         let from_ns = now_ns();
         // The scrub must not get there before the gets do, nor before the damage has been counted.
-        self.run.pool.signal("mender0", Signal::STOP)?;
+        let menders = self.run.pool.names("mender");
+        menders.iter().try_for_each(|name| self.run.pool.signal(name, Signal::STOP))?;
         self.flipped += self.run.pool.flip_bytes(name, BYTES_FLIPPED, self.run.random.random())?;
         self.damaged += self.run.pool.damaged()?;
         self.run.probe()?;
-        self.run.pool.revive("mender0")?;
+        menders.iter().try_for_each(|name| self.run.pool.revive(name))?;
         self.run.window(&self.label, from_ns, Rule::Serve)?;
         until("the damage has been repaired", || Ok((self.run.pool.damaged()? == 0).then_some(())))?;
         self.recover()?;
@@ -291,7 +314,7 @@ impl Chaos<'_> {
         let mut victims = returning.clone();
         if self.run.random.random() {
             self.run.say("  and so do the metas, the mender and a worker");
-            victims.extend(["meta0", "meta1", "mender0"].map(String::from));
+            victims.extend(["meta", "mender"].into_iter().flat_map(|role| self.run.pool.names(role)));
             self.run.kill(&[self.workers[0]])?;
             self.workers[0] = self.run.start(&self.worker_flags)?;
         }

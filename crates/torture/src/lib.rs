@@ -7,6 +7,7 @@
 mod chaos;
 mod gateway;
 mod load;
+mod members;
 mod order;
 mod pool;
 mod proxy;
@@ -63,6 +64,9 @@ struct Settings {
     /// Limit `chaos` to these faults
     #[arg(long, value_delimiter = ',')]
     faults: Vec<chaos::Fault>,
+    /// In `chaos`, run two menders on this etcd, in place of one with its own catalog
+    #[arg(long, value_name = "URL", required_if_eq("faults", "take-over"))]
+    etcd: Option<String>,
     /// Boxes in `chaos`
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(3..=24))]
     boxes: u16,

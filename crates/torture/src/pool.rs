@@ -23,6 +23,8 @@ use crate::worker::{self, PATIENCE};
 /// A region file starts with the box's own header, without which the box refuses to start.
 pub const REGION_HEADER_BYTES: u64 = 4096;
 
+const SPARE: &str = "spare";
+
 static INTERRUPTED: AtomicBool = AtomicBool::new(false);
 
 /// Makes Ctrl-C and SIGTERM fail the next wait, so that the regions are removed and the record is judged.
@@ -101,7 +103,7 @@ impl Drop for Process {
     }
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 struct Node {
     name: String,
     role: String,
@@ -131,6 +133,7 @@ pub struct Shape {
     pub gateways: u16,
     pub proxies: bool,
     pub rebuild_after_s: u64,
+    pub etcd: Option<String>,
 }
 
 /// Nodes go by their names in `nodes.json`: `box0`, `meta1`, `mender0`, `gateway0`.
@@ -142,6 +145,19 @@ pub struct Pool {
     logs: PathBuf,
     claims: Vec<UdpSocket>,
     directory: TempDir,
+}
+
+impl Node {
+    /// Replaces a flag and its value.
+    fn replace(&mut self, flag: &str, with: &[&str]) -> Result<()> {
+        let at = self
+            .argv
+            .iter()
+            .position(|word| word == flag)
+            .with_context(|| format!("no {flag} in nodes.json"))?;
+        self.argv.splice(at..at + 2, with.iter().map(|&word| word.into()));
+        Ok(())
+    }
 }
 
 impl Pool {
@@ -171,7 +187,15 @@ impl Pool {
         let (running, network, logs) = (BTreeMap::new(), Network::new(), logs.to_owned());
         let mut pool = Pool { running, nodes, network, box_bytes: box_mib << 20, logs, claims, directory };
         for index in (0..usize::from(*boxes)).filter(|_| shape.proxies) {
-            pool.hide_behind_proxy(index)?;
+            pool.hide_behind_proxy(&format!("box{index}"), index)?;
+        }
+        if let Some(url) = &shape.etcd {
+            let mut mender = pool.nodes["mender0"].clone();
+            mender.replace("--catalog", &["--etcd", url])?;
+            mender.replace("--metrics", &[])?;
+            for name in ["mender0", "mender1"].map(String::from) {
+                pool.nodes.insert(name.clone(), Node { name, ..mender.clone() });
+            }
         }
         for role in ["box", "meta", "mender"] {
             pool.names(role).iter().try_for_each(|name| pool.revive(name))?;
@@ -181,12 +205,48 @@ impl Pool {
         Ok(pool)
     }
 
-    fn hide_behind_proxy(&mut self, index: usize) -> Result<()> {
+    fn hide_behind_proxy(&mut self, name: &str, index: usize) -> Result<()> {
         let (private, claim) = claim_address()?;
-        let node = self.nodes.get_mut(&format!("box{index}")).context("nodes.json lacks a box")?;
+        let node = self.nodes.get_mut(name).context("nodes.json lacks a box")?;
         node.argv.iter_mut().filter(|word| **word == node.addr).for_each(|word| word.clone_from(&private));
         self.claims.push(claim);
         self.network.forward(index, &node.addr, private)
+    }
+
+    /// Starts an empty box that is not in the map, and returns its address.
+    pub fn start_spare(&mut self) -> Result<String> {
+        let ((addr, claim), file) = (claim_address()?, self.directory.path().join("spare.region"));
+        let mut node = Node {
+            name: SPARE.into(),
+            addr: addr.clone(),
+            file: Some(file.clone()),
+            ..self.nodes["box0"].clone()
+        };
+        node.replace("--file", &["--file", &file.display().to_string()])?;
+        node.replace("--listen", &["--listen", &addr])?;
+        self.claims.push(claim);
+        self.nodes.insert(SPARE.into(), node);
+        self.hide_behind_proxy(SPARE, self.names("box").len() - 1)?;
+        self.revive(SPARE).map(|()| addr)
+    }
+
+    pub fn discard_spare(&mut self) -> Result<()> {
+        self.kill(&[SPARE])?;
+        self.wipe(SPARE)?;
+        self.nodes.remove(SPARE);
+        Ok(())
+    }
+
+    /// Starts one of an operator's commands.
+    pub fn command(&self, words: &[&str]) -> Result<Process> {
+        let pool = ["--pool".into(), self.file().display().to_string()];
+        let args: Vec<String> = words.iter().map(|&word| word.into()).chain(pool).collect();
+        Process::spawn(&args, &self.logs.join("operator.log"))
+    }
+
+    /// Whether the pool file names a box.
+    pub fn lists(&self, address: &str) -> Result<bool> {
+        Ok(fabric::PoolFile::load(&self.file())?.addresses().iter().any(|listed| listed == address))
     }
 
     pub fn file(&self) -> PathBuf {

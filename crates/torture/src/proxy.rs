@@ -39,6 +39,7 @@ struct Cuts {
     list: Vec<Cut>,
     /// The connections that the processes on the list have been seen to have.
     connections: HashSet<(u32, Ports)>,
+    look_ups: u64,
 }
 
 /// The proxies end when this is dropped.
@@ -51,8 +52,7 @@ impl Network {
     pub fn new() -> Network {
         let cuts = Arc::<watch::Sender<Cuts>>::default();
         let weak = Arc::downgrade(&cuts);
-        // A look-up can take long, and must not hold up other processes' links. So a process that is cut off
-        // gets through on a new connection until the next one.
+        // A look-up can take long, so all new connections share one, and established ones never wait for it.
         std::thread::spawn(move || {
             while let Some(cuts) = weak.upgrade() {
                 look_up_connections(&cuts);
@@ -90,7 +90,7 @@ impl Network {
     }
 
     pub fn heal(&self) {
-        self.cuts.send_replace(Cuts::default());
+        self.cuts.send_modify(|cuts| *cuts = Cuts { look_ups: cuts.look_ups, ..Cuts::default() });
     }
 
     /// Breaks every connection, and loses what was on its way.
@@ -112,6 +112,10 @@ impl Link {
         private: String,
         mut resets: watch::Receiver<()>,
     ) -> Result<()> {
+        // Or a process that is cut off would get through by connecting anew. The next look-up may have begun.
+        let due = self.cuts.borrow().look_ups + 2;
+        let is_known = |cuts: &Cuts| cuts.look_ups >= due || cuts.list.iter().all(|cut| cut.pid.is_none());
+        self.cuts.clone().wait_for(is_known).await?;
         let mut upstream = TcpStream::connect(private).await?;
         client.set_nodelay(true)?;
         upstream.set_nodelay(true)?;
@@ -167,7 +171,10 @@ fn look_up_connections(cuts: &watch::Sender<Cuts>) {
     };
     let table = fs::read_to_string("/proc/net/tcp").unwrap_or_default();
     let found: Vec<_> = table.lines().filter_map(connection).collect();
-    cuts.send_modify(|cuts| cuts.connections.extend(found));
+    cuts.send_modify(|cuts| {
+        cuts.connections.extend(found);
+        cuts.look_ups += 1;
+    });
 }
 
 #[cfg(test)]
@@ -189,13 +196,16 @@ mod tests {
         let (network, listener) = (Network::new(), TcpListener::bind("127.0.0.1:0").unwrap());
         let (public, _claim) = crate::pool::claim_address().unwrap();
         network.forward(0, &public, listener.local_addr().unwrap().to_string()).unwrap();
-        let mut client = TcpStream::connect(public).unwrap();
+        let mut client = TcpStream::connect(&public).unwrap();
         let mut the_box = listener.accept().unwrap().0;
 
         network.cut(Cut { box_index: None, pid: Some(u32::MAX), direction: Direction::Both });
         network.cut(Cut { box_index: Some(0), pid: Some(std::process::id()), direction: Direction::ToBox });
         assert!(arrives(&mut the_box, &mut client, long));
         assert!(!arrives(&mut client, &mut the_box, short));
+        let mut another = TcpStream::connect(&public).unwrap();
+        another.write_all(b"x").unwrap();
+        assert!(!arrives(&mut another, &mut listener.accept().unwrap().0, short));
         network.heal();
         the_box.set_read_timeout(Some(long)).unwrap();
         the_box.read_exact(&mut [0]).unwrap();

@@ -35,7 +35,8 @@ pub fn scenario(scenario: Scenario, seed: u64, settings: &Settings) -> Result<bo
     let directory = tempfile::Builder::new().prefix(&prefix).tempdir_in(&settings.out)?.keep();
     println!("{}, seed {seed}, recorded in {}", word(scenario), directory.display());
 
-    let plain = Shape { boxes: 3, box_mib: 32, gateways: 0, proxies: false, rebuild_after_s: 3600 };
+    let plain =
+        Shape { boxes: 3, box_mib: 32, gateways: 0, proxies: false, rebuild_after_s: 3600, etcd: None };
     let (shape, script): (_, fn(&mut Run, &Settings) -> Result<()>) = match scenario {
         Scenario::Chaos => (chaos::shape(settings), chaos::chaos),
         Scenario::Sleepers => (Shape { proxies: true, ..plain }, scenarios::sleepers),
