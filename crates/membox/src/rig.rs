@@ -87,18 +87,20 @@ impl Rig {
     }
 }
 
-/// Gives each body a valid checksum. One box must serve each, or refuse it and change nothing.
-pub fn serve_garbage(bodies: &[&[u8]]) {
-    let rig = Rig::new(None);
-    let state = || [0, REGION_BYTES as u64 - 512, SCRATCH].map(|address| rig.visible(address, 512));
-    for body in bodies {
-        let mut frame = [&[0; PREFIX_BYTES], *body].concat();
+/// Gives `body` a valid checksum. A box must serve it, or refuse it and change nothing.
+pub fn serve_garbage(body: &[u8]) {
+    thread_local! {
+        // Making a box takes a hundred times as long as a frame, and what must hold does so whatever is in it.
+        static RIG: Rig = Rig::new(None);
+    }
+    RIG.with(|rig| {
+        // The frame before may have revoked the lease.
+        rig.set_key(KEY);
+        let state = || [0, REGION_BYTES as u64 - 512, SCRATCH].map(|address| rig.visible(address, 512));
+        let (mut frame, before) = ([&[0; PREFIX_BYTES], body].concat(), state());
         wire::seal(&mut frame);
-        let before = state();
         if let Err(Refusal::Malformed | Refusal::OutOfRange) = at_once(rig.serve(frame)) {
             assert_eq!(state(), before);
         }
-        // A frame may revoke the lease under which the state is read.
-        rig.set_key(KEY);
-    }
+    });
 }

@@ -77,7 +77,7 @@ proptest! {
         cut in prop_oneof![4 => Just(0usize), 1 => 0..24usize],
     ) {
         let body = &request(pass.0, pass.1, &verbs.concat())[PREFIX_BYTES..];
-        serve_garbage(&[&body[..body.len().saturating_sub(cut)]]);
+        serve_garbage(&body[..body.len().saturating_sub(cut)]);
     }
 }
 
