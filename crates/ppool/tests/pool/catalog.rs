@@ -35,7 +35,7 @@ fn an_old_empty_or_damaged_catalog_is_recovered_from_the_boxes() {
     pool.assert_sound();
 }
 
-fn has_etcd() -> bool {
+pub fn has_etcd() -> bool {
     let found = Command::new("etcd").arg("--version").output().is_ok_and(|output| output.status.success());
     if !found {
         assert!(std::env::var("CI").as_deref() != Ok("true"), "CI must install etcd");
@@ -48,20 +48,26 @@ fn has_etcd() -> bool {
     found
 }
 
+pub fn etcd_command(directory: &str, url: &str) -> Command {
+    let (mut etcd, peers) = (Command::new("etcd"), format!("http://{}", free_address()));
+    etcd.args(["--data-dir", directory, "--initial-cluster", &format!("default={peers}")]);
+    etcd.args(["--listen-client-urls", url, "--advertise-client-urls", url]);
+    etcd.args(["--listen-peer-urls", &peers, "--initial-advertise-peer-urls", &peers]);
+    // PyPI's `etcd` is a script with the server as its child.
+    etcd.process_group(0);
+    etcd
+}
+
 /// Starts an etcd that demands client certificates, and returns the flags with which a mender uses it.
 fn start_etcd(pool: &mut Pool) -> Vec<String> {
-    let (clients, peers) = (free_address(), format!("http://{}", free_address()));
+    let clients = free_address();
     let tls = fabric::TlsFiles::generate(pool.path("etcd-tls").as_ref(), &[]).unwrap();
     let [authority, certificate, key] =
         [tls.authority, tls.certificate, tls.key].map(|path| path.display().to_string());
     let url = format!("https://{clients}");
-    let mut etcd = Command::new("etcd");
-    etcd.args(["--data-dir", &pool.path("etcd"), "--initial-cluster", &format!("default={peers}")]);
-    etcd.args(["--listen-client-urls", &url, "--advertise-client-urls", &url]);
-    etcd.args(["--listen-peer-urls", &peers, "--initial-advertise-peer-urls", &peers]);
+    let mut etcd = etcd_command(&pool.path("etcd"), &url);
     etcd.args(["--cert-file", &certificate, "--key-file", &key, "--trusted-ca-file", &authority]);
-    // PyPI's `etcd` is a script with the server as its child.
-    pool.spawn("etcd", etcd.arg("--client-cert-auth").process_group(0));
+    pool.spawn("etcd", etcd.arg("--client-cert-auth"));
     eventually("etcd listens", || TcpStream::connect(&clients).is_ok());
     // The first endpoint is dead, so that a mender has to move on to the next.
     let urls = format!("https://{},{url}", free_address());

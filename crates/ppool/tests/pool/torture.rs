@@ -1,9 +1,10 @@
 //! Short runs of `ppool torture`, and proof that it notices a pool that breaks its promises.
 
 use std::fs;
-use std::process::Output;
+use std::process::{Output, Stdio};
 
-use crate::common::{Pool, finish, ppool, scratch};
+use crate::catalog::{etcd_command, has_etcd};
+use crate::common::{Pool, Process, finish, free_address, ppool, scratch};
 
 /// The run must end well, with a verdict on each of `promises`. It bounds its own waits.
 #[track_caller]
@@ -34,6 +35,22 @@ fn disks_come_back_empty_old_and_damaged() {
 #[test]
 fn majorities_are_lost() {
     torture("chaos --rounds 3 --faults two-out,blackout,blackout-and-loss", &["5 without a majority"]);
+}
+
+#[test]
+fn a_box_is_added_and_drained_amid_other_faults() {
+    torture("chaos --rounds 1 --faults members", &["6 no needless refusal"]);
+}
+
+/// With this seed each mender in turn is cut off from the boxes, and not from etcd.
+#[test]
+fn a_standby_takes_over_from_a_mender_that_is_cut_off() {
+    if has_etcd() {
+        let (directory, url) = (scratch(), format!("http://{}", free_address()));
+        let mut etcd = etcd_command(directory.path().to_str().unwrap(), &url);
+        let _etcd = Process(etcd.stderr(Stdio::null()).spawn().unwrap());
+        torture(&format!("chaos --rounds 1 --faults take-over --etcd {url}"), &["6 no needless refusal"]);
+    }
 }
 
 #[test]
