@@ -64,10 +64,10 @@ impl Rig {
             pinned: false,
         };
 
-        // Half of the cores go to the servers, wherever they run, and most of the rest to the boxes.
-        let box_threads = options.box_threads.unwrap_or((cores * 3 / 8 / usize::from(options.boxes)).max(1));
-        let gateway_threads =
-            options.gateway_threads.unwrap_or((cores * 3 / 8 / options.gateways.max(1)).max(1));
+        // Half of the cores go to the servers, wherever they run. The boxes get most of what the load leaves.
+        let box_cores = cores * 3 / if options.gateways > 0 { 16 } else { 8 };
+        let box_threads = options.box_threads.unwrap_or((box_cores / usize::from(options.boxes)).max(1));
+        let gateway_threads = options.gateway_threads.unwrap_or((cores / 2 / options.gateways.max(1)).max(1));
         let mut up = Command::new(std::env::current_exe()?);
         up.args(["up", "--no-restart", "--port=0", "--dir"]).arg(&rig.dir).stdout(Stdio::piped());
         up.args([

@@ -26,9 +26,9 @@ pub(crate) fn last_version_of(seq: u64) -> Version {
     Version(Version::first_of(seq + 1).0 - 1)
 }
 
-/// How far the writes of one key are known to have been committed.
+/// The version up to which the writes of one key are known to have been committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Horizon(Version);
+pub struct Horizon(pub Version);
 
 impl Horizon {
     /// Whether what a read found with this [witness](crate::Update::witness) had been committed by the time

@@ -144,14 +144,13 @@ impl Pipeline {
 
     async fn fold(&mut self, session: &Session, count: usize) -> Vec<Reply> {
         let fold = pin!(execute::folded(&session.worker.server, self.take(count).collect()));
-        pass::prepare(&session.worker, &self.leading_reads(), fold).await
+        pass::prepare(session, &self.leading_reads(), fold).await
     }
 
     async fn pass(&mut self, session: &Session) -> Vec<Reply> {
         let reads = self.leading_reads();
         let (count, replies) = (reads.len(), pass::run(session, &reads).await);
-        // The horizons of the reads that must run again are stale by now.
-        reads.into_iter().for_each(|read| read.horizon.set(None));
+        drop(reads);
         self.waiting.drain(..replies.len());
         if replies.len() < count {
             // Among keys that change, looks far ahead would be repeated many times.

@@ -61,6 +61,15 @@ fn what_spans_tags_is_refused_whole_or_done_key_by_key() {
 }
 
 #[test]
+fn gets_and_sets_of_one_key_see_each_other() {
+    let pool = Pool::start(&[]);
+    let mut wire = connect(&pool);
+    let replies = wire.pipeline(&["GET k", "GET k", "SET k a", "GET k", "SET k b", "SET k c", "GET k"]);
+    assert_eq!(replies, ["$-1", "$-1", "+OK", "$1 a", "+OK", "+OK", "$1 c"]);
+    assert_eq!(wire.pipeline(&["GET k", "GET k"]), ["$1 c", "$1 c"]);
+}
+
+#[test]
 fn watch_notices_a_key_that_came_and_went() {
     let pool = Pool::start(&[]);
     let (mut watcher, mut other) = (connect(&pool), connect(&pool));
