@@ -125,6 +125,9 @@ pub struct OwnPool {
     /// Size the boxes so that they end about this full, such as 0.7
     #[arg(long, value_name = "SHARE", conflicts_with = "box_size")]
     pub fill: Option<f64>,
+    /// Size the index for this many times the workload's keys. Fewer save space, and more save round trips
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
+    pub index_factor: f64,
     /// Threads of each box [default: to suit the cores]
     #[arg(long, value_name = "N")]
     pub box_threads: Option<usize>,

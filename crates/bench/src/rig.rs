@@ -39,7 +39,8 @@ impl Rig {
             options.dir.clone().unwrap_or(if in_memory { TMPFS.into() } else { std::env::temp_dir() });
         std::fs::create_dir_all(&parent).with_context(|| format!("cannot make {}", parent.display()))?;
         let space = rustix::fs::statvfs(&parent)?;
-        let needs = Needs::of(workload, cores);
+        let mut needs = Needs::of(workload, cores);
+        needs.keys *= options.index_factor;
         let box_bytes =
             needs.box_bytes(options, workload.servers, (space.f_bavail * space.f_frsize) as f64)?;
 

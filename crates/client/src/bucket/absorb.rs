@@ -9,9 +9,6 @@ use super::step::{Fault, Step};
 use super::write::Batch;
 use crate::call::{Call, Needs};
 
-static TRIAL: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var("PPOOL_TRIAL").as_deref() != Ok("always-race"));
-
 /// From this score on, each point halves the share of puts that try to swap without watching first.
 const WATCH_FROM: u8 = 3;
 const SCORE_MAX: u8 = 8;
@@ -43,7 +40,6 @@ impl Step {
     pub(super) fn should_watch(&self, batch: &Batch) -> bool {
         let odds = self.node.overtaking.place(self.bucket).1.saturating_sub(WATCH_FROM - 1);
         odds > 0
-            && *TRIAL
             && batch.iter().all(|call| call.needs == Needs::Nothing)
             && !self.seats.iter().flatten().any(|seat| seat.lease.link.has_open_frame())
             && !self.node.host.random().is_multiple_of(1 << odds)

@@ -16,9 +16,6 @@ use crate::Found;
 use crate::lease::Lease;
 use crate::node::{Era, Node};
 
-static TRIAL: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var("PPOOL_TRIAL").as_deref() != Ok("slots-at-once"));
-
 pub(super) struct Quick<'a> {
     pub node: &'a Node,
     pub era: &'a Era,
@@ -52,8 +49,7 @@ impl<'a> Quick<'a> {
 
         // A slot costs nothing to ask for in a frame that leaves anyway. Otherwise the second slot waits for
         // the first, and then travels with the record: two exchanges instead of three, in the same time.
-        let in_turn = *TRIAL
-            && !second.lease.link.has_open_frame()
+        let in_turn = !second.lease.link.has_open_frame()
             && [first.replica, second.replica] == Signpost::replicas(self.bucket)
             && view.is_none()
             && !node.cache.holds(self.bucket);
