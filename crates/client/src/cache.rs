@@ -94,6 +94,7 @@ impl Cache {
         bucket.index.is_multiple_of(SAMPLE_ONE_IN) || self.unchanged.get() > 1 << 15
     }
 
+    /// Each look at a sampled bucket also counts toward the estimate of how often states are unchanged.
     #[inline]
     pub fn has_met(&self, key: Key) -> bool {
         if !self.serves(key.bucket) {

@@ -159,9 +159,18 @@ impl Step {
         Poll::Ready(Err(Fault::Silent))
     }
 
+    pub(super) async fn await_answer<'t>(
+        &self,
+        replica: usize,
+        ticket: &'t Ticket,
+    ) -> Result<&'t [u8], Fault> {
+        poll_fn(|context| self.poll_answer(replica, ticket, context)).await?;
+        ticket.peek().and_then(Result::ok).ok_or(Fault::Silent)
+    }
+
     pub async fn answer(&self, replica: usize, ticket: Ticket) -> Result<Bytes, Fault> {
-        poll_fn(|context| self.poll_answer(replica, &ticket, context)).await?;
-        ticket.await.map_err(|_| Fault::Silent)
+        let length = self.await_answer(replica, &ticket).await?.len();
+        Ok(ticket.share(0..length))
     }
 
     /// The crowd in the highest record at hand.

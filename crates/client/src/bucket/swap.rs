@@ -63,9 +63,11 @@ impl Step {
             Some(_) => self.record(replica, false).await?,
             None => Rc::default(),
         };
-        let lacks = |entry: &&Entry| !own.header.state.entries.iter().any(|own| own.same_blob(entry));
+        let lacks = |entry: &&Entry| {
+            !self.has_blob(entry) && !own.header.state.entries.iter().any(|own| own.same_blob(entry))
+        };
         let lacking: Vec<Entry> = state.entries.iter().filter(lacks).copied().collect();
-        Box::pin(self.fetch(source, &lacking, None)).await
+        if lacking.is_empty() { Ok(()) } else { Box::pin(self.fetch(source, &lacking, None)).await }
     }
 
     /// Sends a swap of the head last seen on `replica`, which must be [prepared](Step::prepare). Blobs that
@@ -109,9 +111,10 @@ impl Step {
         let (lease, geometry) = (&self.seat(replica)?.lease, self.geometry());
         let own = self.sights.borrow()[replica].record.clone();
         let own = own.as_ref().map_or(&[][..], |record| &record.header.state.entries);
-        let mut fresh = SmallVec::<[(usize, Blob); 1]>::new();
+        let (blobs, mut fresh) = (self.blobs.borrow(), SmallVec::<[(usize, &Blob); 1]>::new());
         for (index, entry) in header.state.entries.iter_mut().enumerate() {
-            match (own.iter().find(|own| own.same_blob(entry)), self.blob(entry)) {
+            let blob = blobs.iter().find(|(held, _)| held.same_blob(entry)).map(|(_, blob)| blob);
+            match (own.iter().find(|own| own.same_blob(entry)), blob) {
                 (Some(own), Some(blob)) if renew(own) => fresh.push((index, blob)),
                 (Some(own), _) => entry.address = own.address,
                 (None, Some(blob)) => fresh.push((index, blob)),
@@ -165,7 +168,7 @@ impl Step {
 
     /// Whether a swap won. If it did, the step now sees the new record; if not, it has asked what is there.
     pub async fn conclude(&self, swap: &mut Swap) -> Result<bool, Fault> {
-        let slot = Slot::from_bytes(&self.answer(swap.replica, swap.slot.clone()).await?);
+        let slot = Slot::from_bytes(self.await_answer(swap.replica, &swap.slot).await?);
         let won = swap.won().ok_or(Fault::Silent)?;
         let sight = &mut self.sights.borrow_mut()[swap.replica];
         if won {

@@ -32,9 +32,11 @@ fn is_urgent(batch: &Batch) -> bool {
 /// Has the bucket's turn until one batch is settled or swapped in, and then sees that batch to its end.
 pub async fn drive(node: Rc<Node>, bucket: Bucket, mut batch: Batch) {
     let mut retry = Retry::new(&node, bucket, Default::default());
-    node.lanes.top_up(bucket, &mut batch);
-    if let Some(window) = node.hot.courtesy(bucket, || node.host.now()).filter(|_| !is_urgent(&batch)) {
-        Box::pin(node.host.sleep(node.host.jitter(window))).await;
+    if let Some(window) = node.hot.courtesy(bucket, || node.host.now()) {
+        node.lanes.top_up(bucket, &mut batch);
+        if !is_urgent(&batch) {
+            Box::pin(node.host.sleep(node.host.jitter(window))).await;
+        }
     }
     let (step, mut proposal) = loop {
         if retry.races > 0 && node.hot.relays(bucket, node.pulse_at.get()) {
@@ -124,11 +126,12 @@ impl Step {
             self.settle(holder, top.rank).await?;
             return Ok(Attempt::Settled(holder));
         }
-        if view_holds && arbiter.is_some_and(|arbiter| arbiter.rank != top.rank) && retry.races < 8 {
+        let arbiter_behind = arbiter.is_some_and(|arbiter| arbiter.rank != top.rank);
+        if view_holds && arbiter_behind && retry.races < 8 {
             // It was read before the follower was, and has moved on since.
             return Err(Fault::Raced);
         }
-        if !view_holds || arbiter.is_some_and(|arbiter| arbiter.rank != top.rank) {
+        if !view_holds || arbiter_behind {
             Box::pin(self.change_view(&mut state, holder, top, goal.view)).await?;
         }
         let proposal = self.propose(batch, state, holder, tier).await;
