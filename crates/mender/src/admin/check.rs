@@ -19,7 +19,8 @@ use crate::scrub::{Depth, deserves_visit, read_run, seat_active};
 
 const PROBLEMS_LISTED_MAX: usize = 20;
 const LOST_LISTED_MAX: usize = 10_000;
-const BUCKETS_IN_FLIGHT_MAX: usize = 256;
+const PARTITIONS_IN_FLIGHT_MAX: usize = 16;
+const BUCKETS_IN_FLIGHT_MAX: usize = 128;
 const MARKS_MAX: usize = 32 << 20;
 const LEASES_TRIED_MAX: usize = 5;
 
@@ -73,20 +74,11 @@ pub async fn check(host: Rc<dyn Host>, addresses: &[String]) -> Result<CheckRepo
 }
 
 async fn walk(host: &(dyn Host + 'static), server: &Server) -> Result<CheckReport, Error> {
-    let (map, mut report, mut cursor) = (server.map(), CheckReport::default(), Bucket::default());
-    loop {
-        let (rows, next) = read_run(server, cursor).await;
-        let occupied = rows?.into_iter().filter(|row| deserves_visit(&map.geometry, row, Depth::Deep, false));
-        let mut visits = stream::iter(occupied)
-            .map(|(bucket, _)| server.in_steps(bucket, check_bucket))
-            .buffered(BUCKETS_IN_FLIGHT_MAX);
-        while let Some(found) = visits.next().await {
-            report.add(found?);
-        }
-        cursor = next;
-        if cursor == Bucket::default() {
-            break;
-        }
+    let (map, mut report) = (server.map(), CheckReport::default());
+    let partitions = (0..map.geometry.partitions).map(|partition| check_partition(server, partition));
+    let mut partitions = stream::iter(partitions).buffered(PARTITIONS_IN_FLIGHT_MAX);
+    while let Some(found) = partitions.next().await {
+        report.add(found?);
     }
     let spaces = map.members().map(|(box_id, member)| check_box(host, server, box_id, &member.address));
     let mut spaces = stream::iter(spaces).buffered(8);
@@ -94,6 +86,25 @@ async fn walk(host: &(dyn Host + 'static), server: &Server) -> Result<CheckRepor
         report.add(found);
     }
     Ok(report)
+}
+
+async fn check_partition(server: &Server, partition: u32) -> Result<CheckReport, Error> {
+    let (geometry, mut report) = (server.map().geometry, CheckReport::default());
+    let mut cursor = Bucket { partition, index: 0 };
+    loop {
+        let (rows, next) = read_run(server, cursor).await;
+        let occupied = rows?.into_iter().filter(|row| deserves_visit(&geometry, row, Depth::Deep, false));
+        let mut visits = stream::iter(occupied)
+            .map(|(bucket, _)| server.in_steps(bucket, check_bucket))
+            .buffered(BUCKETS_IN_FLIGHT_MAX);
+        while let Some(found) = visits.next().await {
+            report.add(found?);
+        }
+        if next.index == 0 {
+            return Ok(report);
+        }
+        cursor = next;
+    }
 }
 
 async fn check_bucket(step: &mut Step) -> Result<CheckReport, Fault> {
