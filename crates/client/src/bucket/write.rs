@@ -29,6 +29,17 @@ fn is_urgent(batch: &Batch) -> bool {
     batch.iter().any(|call| matches!(call.origin.get(), Origin::Get | Origin::Relay))
 }
 
+/// Returns whether there were any.
+fn send_counters_to_relay(batch: &mut Batch) -> bool {
+    let before = batch.len();
+    batch
+        .iter()
+        .filter(|call| call.origin.get() == Origin::Counter)
+        .for_each(|call| call.fail(crate::Error::Busy));
+    batch.retain(|call| call.origin.get() != Origin::Counter);
+    batch.len() < before
+}
+
 /// Has the bucket's turn until one batch is settled or swapped in, and then sees that batch to its end.
 pub async fn drive(node: Rc<Node>, bucket: Bucket, mut batch: Batch) {
     let mut retry = Retry::new(&node, bucket, Default::default());
@@ -40,8 +51,7 @@ pub async fn drive(node: Rc<Node>, bucket: Bucket, mut batch: Batch) {
     }
     let (step, mut proposal) = loop {
         if retry.races > 0 && node.hot.relays(bucket, node.pulse_at.get()) {
-            let counters = batch.iter().filter(|call| call.origin.get() == Origin::Counter);
-            counters.for_each(|call| call.fail(crate::Error::Busy));
+            send_counters_to_relay(&mut batch);
         }
         node.lanes.top_up(bucket, &mut batch);
         let Some(deadline) = batch.iter().map(|call| call.deadline).max() else {
@@ -115,6 +125,13 @@ impl Step {
         let view_holds =
             !outbid && usable && arbiter.is_some_and(|arbiter| arbiter.rank.view == top.rank.view);
         let base = self.base(batch, holder, top, view_holds).await?;
+        // Winning this race would cost the combiner a turn for all who wait on it.
+        if base.crowd.relayed && send_counters_to_relay(batch) {
+            self.node.hot.note(&self.node, self.bucket, base.crowd, false);
+            if batch.is_empty() {
+                return Ok(Attempt::Settled(holder));
+            }
+        }
         let (mut state, tier) = self.apply(batch, &base, retry);
 
         // A call that changes nothing is answered like a get: never from the arbiter alone, which may be deposed.
@@ -245,7 +262,9 @@ impl Step {
         let trail = if self.is_stale(&base.trail) { Trail::default() } else { base.trail.clone() };
         // Plain puts are absorbed, so they need not keep out of each other's way.
         let level = if blind { 0 } else { crowd::next_level(base.crowd, retry.races) };
-        let crowd = Crowd { level, relayed: batch.iter().any(|call| call.origin.get() == Origin::Relay) };
+        // A combiner that has one post and no rival lets the others go their own way again.
+        let posts = batch.iter().filter(|call| call.origin.get() == Origin::Relay).count();
+        let crowd = Crowd { level, relayed: posts > usize::from(retry.races == 0) };
         let rank = Rank { seq: base.rank.seq + 1, ..base.rank };
         // The author is new for each attempt, so that a writer in doubt cannot take one attempt for another.
         (
