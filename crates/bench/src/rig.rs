@@ -29,6 +29,8 @@ pub struct Rig {
     pub nodes: Vec<Node>,
     pub box_bytes: u64,
     pub pinned: bool,
+    /// The cores that no pinned thread has. Anything else would hold up a thread that cannot move away.
+    pub spare: CpuSet,
 }
 
 impl Rig {
@@ -63,6 +65,7 @@ impl Rig {
             nodes: Vec::new(),
             box_bytes,
             pinned: false,
+            spare: sched_getaffinity(None)?,
         };
 
         // Half of the cores go to the servers, wherever they run. The boxes get most of what the load leaves.
@@ -94,9 +97,12 @@ impl Rig {
         std::thread::spawn(move || io::copy(&mut output, &mut io::sink()));
         rig.nodes = nodes::load(&rig.dir.join("nodes.json"))?;
         if let Some(first) = pin_from {
+            let allowed = rig.spare;
+            let taken = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).take(first + threads);
+            taken.for_each(|core| rig.spare.unset(core));
             rig.with_role("meta")
                 .chain(rig.with_role("mender"))
-                .try_for_each(|node| confine(node, first + threads))?;
+                .try_for_each(|node| confine(node, &rig.spare))?;
         }
         Ok(rig)
     }
@@ -123,13 +129,10 @@ impl Rig {
     }
 }
 
-/// Keeps a node off the first `taken` cores, where it would hold up a thread that cannot move away.
-fn confine(node: &Node, taken: usize) -> Result<()> {
-    let (allowed, mut rest) = (sched_getaffinity(None)?, CpuSet::new());
-    (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).skip(taken).for_each(|core| rest.set(core));
+fn confine(node: &Node, cores: &CpuSet) -> Result<()> {
     for thread in std::fs::read_dir(format!("/proc/{}/task", node.pid))? {
         // A thread may have ended meanwhile.
-        let _ = sched_setaffinity(Pid::from_raw(thread?.file_name().to_string_lossy().parse()?), &rest);
+        let _ = sched_setaffinity(Pid::from_raw(thread?.file_name().to_string_lossy().parse()?), cores);
     }
     Ok(())
 }

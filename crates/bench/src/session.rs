@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use rustix::process::Signal;
+use rustix::thread::{CpuSet, sched_setaffinity};
 
 use crate::args::Fault;
 use crate::check::unix_ms;
@@ -47,9 +48,10 @@ impl Session {
     pub fn run(&mut self, phases: &[Phase], start: Instant) -> Result<Vec<PhaseReport>> {
         let start_unix_ms = unix_ms() + start.saturating_duration_since(Instant::now()).as_millis() as u64;
         let pending = self.crew.run(Plan { start, start_unix_ms, phases: phases.to_vec() });
-        let sampled = self.sampled.clone();
+        let (sampled, spare) = (self.sampled.clone(), self.rig.as_ref().map(|rig| rig.spare));
         let (readings, states) = std::thread::scope(|scope| {
-            let sampler = sampled.as_ref().map(|pool| scope.spawn(|| sample(pool, phases, start)));
+            let sampler =
+                sampled.as_ref().map(|pool| scope.spawn(move || sample(pool, phases, start, spare)));
             let readings = self.watch(phases, start);
             (readings, sampler.map(|sampler| sampler.join().expect("the sampler panicked")))
         });
@@ -115,7 +117,14 @@ fn sleep_until(at: Instant) {
 }
 
 /// The pool's state in the middle of each second. One that cannot be had in time is left out.
-fn sample(pool: &Path, phases: &[Phase], mut begin: Instant) -> Vec<Option<PoolState>> {
+fn sample(
+    pool: &Path,
+    phases: &[Phase],
+    mut begin: Instant,
+    cores: Option<CpuSet>,
+) -> Vec<Option<PoolState>> {
+    // The processes that this thread starts inherit its cores.
+    let _ = cores.map(|cores| sched_setaffinity(None, &cores));
     let status = || {
         let mut command = Command::new(std::env::current_exe().ok()?);
         let output = command.args(["status", "--json", "--pool"]).arg(pool).stderr(Stdio::null()).output();
