@@ -113,7 +113,10 @@ pub fn moves(map: &Map, presence: impl Fn(BoxId) -> Presence) -> Vec<Move> {
                 let has_room =
                     |to| presence(to) == Presence::Here && loads.replicas[to] < map.geometry.arrays;
                 let to = match loads.best(&others.map(|other| other.box_id), partition.into(), has_room) {
-                    _ if blank && !leaves => presence(from).is_here().then_some(from)?,
+                    // Three replicas come before a drain, which can go on once there is room.
+                    best if blank && (!leaves || best.is_none()) => {
+                        presence(from).is_here().then_some(from)?
+                    }
                     best => best.filter(|&to| leaves || loads.fill(to, 1) < loads.fill(from, 0))?,
                 };
                 Some(Move { partition, position, to })

@@ -63,10 +63,10 @@ impl Reign<'_> {
     /// Builds some replicas anew, each in an array that the map does not name until it is level.
     /// Returns whether there were any.
     pub async fn relocate(&self) -> Result<bool, Setback> {
-        let (map, mut moves, mut presence, mut replica_bytes) =
-            (self.council.map(), Vec::new(), Vec::new(), 0);
+        let (map, mut moves, mut replica_bytes) = (self.council.map(), Vec::new(), 0);
         // How full the boxes are is read only if there is something to move.
         for room in [false, true] {
+            let presence;
             (presence, replica_bytes) = self.presence(&map, room).await?;
             moves = placement::moves(&map, |box_id| presence[box_id]);
             if moves.is_empty() {
@@ -84,7 +84,7 @@ impl Reign<'_> {
         let (mut copying, mut outcome) = (Vec::new(), Ok(()));
         for created in join_all(arrays).await {
             match created {
-                Ok(created) => copying.extend(created.into_iter().map(|it| self.moving(&map, &presence, it))),
+                Ok(created) => copying.extend(created.into_iter().map(|it| self.moving(&map, it))),
                 Err(setback) => outcome = Err(setback),
             }
         }
@@ -117,16 +117,13 @@ impl Reign<'_> {
     }
 
     /// The levelling that fills the new array of a move.
-    fn moving(&self, map: &Map, presence: &[Presence], (it, array): (Move, u32)) -> Levelling {
+    fn moving(&self, map: &Map, (it, array): (Move, u32)) -> Levelling {
         let mut replicas = map.partitions[it.partition as usize];
         let new = Replica { box_id: it.to, array, status: Status::Blank, since: 0 };
         let old = std::mem::replace(&mut replicas[it.position], new);
-        // A box that is merely away may yet bring back what a damaged bucket needs. Draining it says
-        // that it will not, once it has been gone for long: a pause in a planned drain says nothing.
-        let written_off = old.status == Status::Blank
-            || (presence[old.box_id] == Presence::Gone
-                && map.member(old.box_id).is_some_and(|it| it.draining));
-        let unreadable = if written_off { Unreadable::MarkDamaged } else { Unreadable::GiveUp };
+        // A box that is away may yet bring back what a damaged bucket needs, until an operator writes it off.
+        let unreadable =
+            if old.status == Status::Blank { Unreadable::MarkDamaged } else { Unreadable::GiveUp };
         let tier = if old.box_id == it.to { Tier::Delete } else { Tier::Put };
         Levelling { unreadable, tier, ..self.levelling(it.partition, replicas, Some(it.position)) }
     }

@@ -2,7 +2,7 @@
 
 use client::lease::board;
 use fabric::Flush;
-use layout::{Bucket, Map, Member, Scratch};
+use layout::{Bucket, Map, Member, Scratch, Status};
 
 use crate::admin::Request;
 use crate::chair::Chair;
@@ -36,6 +36,16 @@ impl Reign<'_> {
         match request {
             Request::Salvage { buckets } => {
                 self.salvage(buckets.into_iter().map(Bucket::from_word).collect()).await
+            }
+            Request::WriteOff { address } => {
+                let Some(lost) = map.find(&address).filter(|&it| self.council.chair(it).is_none()) else {
+                    return Ok(());
+                };
+                let write_off = |map: &mut Map| {
+                    let replicas = map.partitions.iter_mut().flatten();
+                    replicas.filter(|it| it.box_id == lost).for_each(|it| it.status = Status::Blank);
+                };
+                self.council.publish(write_off).await
             }
             Request::Drain { address } => {
                 let drain = |map: &mut Map| {

@@ -56,6 +56,9 @@ pub struct DrainArgs {
     /// The box, as `status` names it
     #[arg(value_name = "HOST:PORT")]
     old: String,
+    /// The box is down, and its disk is gone for good. A damaged bucket that needed it is then lost
+    #[arg(long)]
+    lost: bool,
 }
 
 #[derive(clap::Args)]
@@ -145,11 +148,11 @@ pub async fn wait_for_boxes(host: &Rc<dyn Host>, addresses: &[String], limit: Du
 }
 
 pub fn add(args: AddArgs) -> Result<()> {
-    change(&args.pool, Some(args.new), None)
+    change(&args.pool, Some(args.new), None, false)
 }
 
 pub fn drain(args: DrainArgs) -> Result<()> {
-    change(&args.pool, None, Some(args.old))
+    change(&args.pool, None, Some(args.old), args.lost)
 }
 
 pub fn replace(args: ReplaceArgs) -> Result<()> {
@@ -157,11 +160,11 @@ pub fn replace(args: ReplaceArgs) -> Result<()> {
         args.drain.old != args.new.address,
         "a box that keeps its address needs no command: start it on its new disk, and the mender refills it"
     );
-    change(&args.drain.pool, Some(args.new), Some(args.drain.old))
+    change(&args.drain.pool, Some(args.new), Some(args.drain.old), args.drain.lost)
 }
 
 /// The mender does the work, so this may be interrupted, and run again to watch the rest.
-fn change(file: &PoolPath, new: Option<BoxEntry>, old: Option<String>) -> Result<()> {
+fn change(file: &PoolPath, new: Option<BoxEntry>, old: Option<String>, lost: bool) -> Result<()> {
     file.with_host(async |host, addresses| {
         let before = admin::status(host.clone(), addresses).await?;
         if let Some(old) = &old {
@@ -169,6 +172,9 @@ fn change(file: &PoolPath, new: Option<BoxEntry>, old: Option<String>) -> Result
                 has_box(&before, old) || addresses.contains(old),
                 "{old} is not in this pool; `ppool status` lists its boxes"
             );
+            let is_down =
+                |it: &admin::BoxStatus| it.address != *old || it.state == admin::BoxState::Unreachable;
+            ensure!(!lost || before.boxes.iter().all(is_down), "{old} is running; leave out --lost");
         }
         if let Some(new) = &new {
             if !has_box(&before, &new.address) {
@@ -180,7 +186,10 @@ fn change(file: &PoolPath, new: Option<BoxEntry>, old: Option<String>) -> Result
             }
         }
         if let Some(old) = old.clone().filter(|old| has_box(&before, old)) {
-            admin::request(host.clone(), addresses, Request::Drain { address: old }).await?;
+            admin::request(host.clone(), addresses, Request::Drain { address: old.clone() }).await?;
+            if lost {
+                admin::request(host.clone(), addresses, Request::WriteOff { address: old }).await?;
+            }
         }
         follow_moves(host, &file.load()?.addresses(), old.as_deref()).await;
         if let Some(new) = new {

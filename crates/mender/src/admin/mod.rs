@@ -56,12 +56,19 @@ pub enum Request {
     Salvage {
         buckets: Vec<u64>,
     },
+    /// Says that a box which is down will not come back with its disk, so that no damaged bucket waits for it.
+    WriteOff {
+        address: String,
+    },
 }
 
 impl Request {
     pub(crate) fn is_granted(&self, map: &Map) -> bool {
         match self {
             Request::Salvage { .. } => false,
+            Request::WriteOff { address } => map.find(address).is_none_or(|box_id| {
+                map.replicas_on(box_id).all(|(_, it)| it.status == layout::Status::Blank)
+            }),
             Request::Add { address, .. } => map.find(address).is_some(),
             Request::Drain { address } => {
                 map.members().all(|(_, member)| member.address != *address || member.draining)
@@ -72,6 +79,16 @@ impl Request {
     pub(crate) fn objection(&self, map: &Map) -> Option<String> {
         match self {
             Request::Salvage { .. } => None,
+            Request::WriteOff { address } => {
+                let lost = map.find(address)?;
+                let is_spare = |(partition, _)| {
+                    let replicas: &layout::Partition = &map.partitions[partition as usize];
+                    replicas.iter().all(|it| it.box_id == lost || it.status == layout::Status::Active)
+                };
+                (!map.replicas_on(lost).all(is_spare)).then(|| {
+                    "some of its partitions lack another replica too; wait until that one is active".into()
+                })
+            }
             Request::Add { .. } => {
                 (map.members().count() >= BOXES_MAX).then(|| format!("a pool has at most {BOXES_MAX} boxes"))
             }

@@ -63,6 +63,19 @@ fn a_dead_box_of_three_is_replaced() {
 }
 
 #[test]
+fn only_a_box_that_is_down_can_be_written_off() {
+    let mut pool = Pool::start(&[]);
+    pool.redis().write(0..100, 0, 500);
+    let (old, new) = (pool.node("box0").addr.clone(), free_address());
+    pool.spawn_box("new", &new);
+    refuses(&mut pool.command(&["replace-box", "--lost", &old, &new]), "is running");
+    pool.kill("box0");
+    pool.run(&["replace-box", "--lost", &old, &new]);
+    pool.kill("box1");
+    pool.redis().verify(0..100, 0, 500);
+}
+
+#[test]
 fn impossible_changes_are_refused() {
     let pool = Pool::start(&[]);
     let (before, nobody) = (fs::read(pool.path("pool.toml")).unwrap(), free_address());

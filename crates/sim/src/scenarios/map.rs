@@ -223,3 +223,55 @@ fn a_box_leaves_only_with_a_majority_of_those_before() {
         },
     );
 }
+
+/// A head is damaged on one box while another, which is being drained, is down for long.
+#[test]
+fn only_an_operator_gives_up_a_box_that_a_damaged_bucket_needs() {
+    for comes_back in [true, false] {
+        play_on(
+            |recipe| (recipe.boxes, recipe.geometry.partitions, recipe.mender.rebuild_after) = (4, 1, ms(30)),
+            async move |pool, caller| {
+                let (world, (bucket, ..)) = (&pool.world, lone_key(pool, &caller).await);
+                let leaving = box_of(pool, bucket, 0);
+                leaving.lose_power(world);
+                flip_head(pool, &box_of(pool, bucket, 1), bucket);
+                pool.start(Role::Mender);
+                ask(pool, Wish::Drain { address: leaving.address.clone() }).await?;
+                world.sleep(ms(2000)).await;
+                if comes_back {
+                    leaving.boot(world);
+                    return recovers(pool).await;
+                }
+                ask(pool, Wish::WriteOff { address: leaving.address.clone() }).await?;
+                drain(pool, &leaving).await?;
+                match pool.workload.call(&caller, Request::Get { key: 0 }).await {
+                    Outcome::NotDone(history::Refusal::Corrupt) => Ok(()),
+                    outcome => Err(format!("a get of a lost bucket ended as {outcome:?}")),
+                }
+            },
+        );
+    }
+}
+
+/// The box loses its disk, and the one box that could take its replica is full.
+#[test]
+fn a_draining_box_is_refilled_if_no_other_has_room() {
+    play_on(
+        |recipe| (recipe.boxes, recipe.geometry.partitions) = (4, 1),
+        async |pool, caller| {
+            let (world, map) = (&pool.world, caller.server.map());
+            let idle =
+                (0..4).find(|&box_id| map.replicas_on(box_id).next().is_none()).ok_or("no idle box")?;
+            let leaving = &pool.network.boxes[(idle + 1) % 4];
+            done(put(pool, &caller, 0).await)?;
+            hog(pool, &caller, &pool.network.boxes[idle], |_| false);
+            ask(pool, Wish::Drain { address: leaving.address.clone() }).await?;
+            leaving.lose_power(world);
+            leaving.medium.replace(Medium::new(vec![0; pool.recipe.region_bytes as usize]));
+            pool.auditor.one_lost.set(true);
+            leaving.boot(world);
+            world.sleep(ms(500)).await;
+            all_active(pool).await
+        },
+    );
+}

@@ -18,12 +18,6 @@ fn start_dogged_mender(pool: &Rc<Pool>, adjust: impl FnOnce(&mut mender::Config)
     pool.launch(Role::Mender, &recipe)
 }
 
-fn flip_head(pool: &Pool, model: &ModelBox, bucket: Bucket) {
-    pool.auditor.damaged.borrow_mut().push(model.address.clone());
-    let slot = slot_on(pool, model, bucket);
-    model.medium.borrow_mut().flip(slot, 0);
-}
-
 /// A leader is cut off from the box that it is levelling, and deposed. Its successor lets that box vote,
 /// and the box promises a view. The audit sees to it that the old leader does not override that promise.
 fn deposed_while_levelling(successor_sees_all: bool) {

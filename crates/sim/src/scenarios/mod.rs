@@ -117,6 +117,12 @@ fn header_on(pool: &Pool, model: &ModelBox, bucket: Bucket) -> Option<Header> {
     pool.anatomy(model).header(bucket, model.word(slot_on(pool, model, bucket)))
 }
 
+fn flip_head(pool: &Pool, model: &ModelBox, bucket: Bucket) {
+    pool.auditor.damaged.borrow_mut().push(model.address.clone());
+    let slot = slot_on(pool, model, bucket);
+    model.medium.borrow_mut().flip(slot, 0);
+}
+
 /// Takes a box's segments off the shelf, as `holder` might, but for those that `spare` accepts.
 fn hog(pool: &Pool, holder: &Caller, model: &ModelBox, mut spare: impl FnMut(Tier) -> bool) {
     let lease = holder.server.map().find(&model.address).and_then(|box_id| holder.server.lease(box_id));
