@@ -18,6 +18,8 @@ use fabric::{Broken, Flush, Host, Link, Time};
 use futures::future::select;
 use layout::{META_SLOT, Map, Plan, Scratch, Segment, Tier};
 
+use crate::sweep::Pace;
+
 #[derive(Clone, Debug)]
 pub struct Config {
     /// How often the shelf is looked at.
@@ -205,11 +207,11 @@ impl Shared {
             capacity_bytes: plan.capacity_bytes(),
             ..Default::default()
         };
-        let (mut resume, mut scanned_before) = (0, Duration::MAX);
+        let (mut resume, mut scanned_before, mut pace) = (0, Duration::MAX, Pace::Gentle);
         loop {
             let began = host.now();
             link.write(scratch.sweep_wanted, &[0; 8], Flush::No);
-            let (marks, scanning) = self.scan(link, plan, &mut resume).await?;
+            let (marks, scanning) = self.scan(link, plan, &mut resume, pace).await?;
             // One scan that a paused box drew out must not lengthen the rests that are measured by it.
             let scanning = scanning.min(std::mem::replace(&mut scanned_before, scanning));
             progress.in_grace_since.set(Some(host.now()));
@@ -221,7 +223,7 @@ impl Shared {
             progress.hole_bytes.set(harvest.hole_bytes);
             report.reclaimed_bytes += gained;
             (report.sweeps, report.last_sweep) = (report.sweeps + 1, host.now() - began);
-            tracing::debug!(address, gained, report.live_bytes, ?scanning, ?report.last_sweep, "swept");
+            tracing::debug!(address, gained, report.live_bytes, ?pace, ?scanning, ?report.last_sweep, "swept");
             if resume == 0 {
                 let rounds = link.read(scratch.sweeps, 8, Flush::No).word().await?;
                 link.write(scratch.sweeps, &(rounds + 1).to_le_bytes(), Flush::No);
@@ -253,6 +255,7 @@ impl Shared {
                     _ => self.config.idle_sweep_every.max(scanning * 50),
                 };
                 if rested >= rest {
+                    pace = if wanted || (spent && (runs_out || low)) { Pace::Hurried } else { Pace::Gentle };
                     break;
                 }
                 let calm = if taken < left / 8 && !low { 4 } else { 1 };
@@ -279,6 +282,7 @@ impl Shared {
         link: &Link,
         plan: &Plan,
         resume: &mut u32,
+        pace: Pace,
     ) -> Result<(sweep::Marks, Duration), Broken> {
         struct Turn<'a>(&'a Cell<usize>);
         impl Drop for Turn<'_> {
@@ -291,7 +295,7 @@ impl Shared {
         }
         self.scans.set(self.scans.get() + 1);
         let (_turn, began) = (Turn(&self.scans), self.host.now());
-        let marks = sweep::mark(link, plan, *resume, self.config.marks_max).await?;
+        let marks = sweep::mark(link, plan, *resume, self.config.marks_max, pace).await?;
         *resume = marks.end() % plan.segments;
         Ok((marks, self.host.now() - began))
     }

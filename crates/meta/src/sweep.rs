@@ -12,7 +12,14 @@ use layout::{Bucket, Extent, Head, Header, Hole, Parsed, Plan, SLOT_BYTES, Segme
 
 /// Short enough not to hold up the servers that share the box's thread.
 const SLOTS_PER_READ: u32 = 1024;
-const READS_IN_FLIGHT_MAX: usize = 3;
+
+/// How many reads a scan keeps in flight. On a busy box it spends its time waiting behind the servers' frames.
+#[derive(Clone, Copy, Debug)]
+pub enum Pace {
+    Gentle = 3,
+    /// The shelf may not outlast the sweep, and waiting for it is worse for writes than sharing the box.
+    Hurried = 16,
+}
 
 /// A segment that was set aside: its word at that moment, and what is live in it.
 pub struct Aside {
@@ -80,7 +87,13 @@ pub async fn array_table(link: &Link, plan: &Plan) -> Result<Vec<Option<u32>>, B
 }
 
 /// Sets aside the segments from `first` on that nobody holds, and marks what is live in them.
-pub async fn mark(link: &Link, plan: &Plan, first: u32, marks_max: usize) -> Result<Marks, Broken> {
+pub async fn mark(
+    link: &Link,
+    plan: &Plan,
+    first: u32,
+    marks_max: usize,
+    pace: Pace,
+) -> Result<Marks, Broken> {
     let table = segment_table(link, plan).await?;
     // Read second: a lease that was claimed after this could not be in the table.
     let holders = board::holders(link).await?;
@@ -106,7 +119,7 @@ pub async fn mark(link: &Link, plan: &Plan, first: u32, marks_max: usize) -> Res
     };
     let reads =
         stream::iter(arrays.flat_map(starts)).map(|(array, bucket)| reachable(link, plan, array, bucket));
-    let mut reads = reads.buffered(READS_IN_FLIGHT_MAX);
+    let mut reads = reads.buffered(pace as usize);
     while let Some(extents) = reads.try_next().await? {
         extents.into_iter().for_each(|extent| marks.mark(plan, extent, marks_max));
     }
