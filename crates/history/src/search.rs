@@ -27,6 +27,10 @@ type State = SmallVec<[(Cell, u64); 1]>;
 /// How many moves back rule 6 looks.
 const UNFORCED_RUN_MAX: usize = 4;
 
+/// Most calls of unknown outcome never happened, yet each doubles the work of undoing a wrong move. So short
+/// searches that may use only this many come first. Any order that they find will do; only the last can say no.
+const GUESSES_TRIED_FIRST: [usize; 6] = [0, 1, 2, 4, 8, 16];
+
 #[derive(Clone, Copy)]
 enum Move {
     Apply(usize),
@@ -138,12 +142,31 @@ pub fn linearize(
     order.sort_by_key(|&index| operations[index].end_ns);
     let (by_end, placed, is_placed) = (Chain::new(&order), Vec::with_capacity(count), vec![false; count]);
     let operations = &operations;
-    Search { operations, options, lives, follows, class, by_start, by_end, placed, is_placed, placed_hash: 0 }
-        .run(smallvec![Default::default(); slots])
+    let mut search = Search {
+        operations,
+        options,
+        lives,
+        follows,
+        class,
+        by_start,
+        by_end,
+        placed,
+        is_placed,
+        placed_hash: 0,
+    };
+    let unknown = operations.iter().filter(|operation| operation.end_ns == NEVER_NS).count();
+    let mut short_tries = GUESSES_TRIED_FIRST.into_iter().filter(|&guesses| guesses < unknown);
+    if short_tries.any(|guesses| search.run(slots, guesses, options.search_steps / 64).is_ok()) {
+        return Ok(());
+    }
+    search.run(slots, unknown, options.search_steps)
 }
 
 impl Search<'_> {
-    fn run(mut self, state: State) -> Result<(), Finding> {
+    /// Places at most `guesses_max` operations of unknown outcome.
+    fn run(&mut self, slots: usize, guesses_max: usize, steps: u64) -> Result<(), Finding> {
+        let state: State = smallvec![Default::default(); slots];
+        self.take_back(0);
         self.place_reads(&state);
         let mut stack =
             vec![Frame { state, placed: self.placed.len(), moves_tried: 0, unforced: false, guesses: None }];
@@ -151,11 +174,14 @@ impl Search<'_> {
         let mut guessed: Vec<(usize, Guesses)> = Vec::new();
         let mut furthest = (0, Vec::new());
         let mut moves = Vec::new();
-        for _ in 0..self.options.search_steps + 50 * self.operations.len() as u64 {
+        for _ in 0..steps + 50 * self.operations.len() as u64 {
             let Some(frame) = stack.last() else { return Err((Kind::NotLinearizable, furthest.1)) };
             self.take_back(frame.placed);
             let Some(due) = self.due() else { return Ok(()) };
             self.list_moves(&stack, due, &mut moves);
+            if std::iter::successors(frame.guesses, |&at| guessed[at].1).count() >= guesses_max {
+                moves.retain(|&(_, it, _)| !matches!(it, Move::Apply(index) if self.operations[index].end_ns == NEVER_NS));
+            }
             if frame.moves_tried >= moves.len() {
                 let due_ns = self.operations[due].end_ns;
                 if due_ns > furthest.0 || furthest.1.is_empty() {
