@@ -35,9 +35,24 @@ read-modify-writes, whose code cannot be posted. So both designs stay.
 **A trap.** Once combining works, the record looks uncontended, the pause shrinks, and newcomers race the combiner. Its
 states therefore carry a flag that sends them to the relay.
 
-## Hot puts: standing by, which failed
+## Hot puts: watching, which failed the first time
 
-With 300 servers putting one key, a put costs 9.7 exchanges: look at three boxes, lose, look again, and be absorbed. We
+With 300 servers putting one key, a put costs ten exchanges: look at three boxes, lose, look again, and be absorbed. We
 let a server whose puts kept being absorbed just watch a follower instead (6054469, removed in 05614ea). Swaps a put
-fell from 0.85 to 0.44, but exchanges stayed at 9.8 and the rate at about 210,000 a second. A write takes three round trips and
-we watched for two, so many of the watchers saw nothing and then paid the full price as well.
+fell from 0.85 to 0.44, but exchanges stayed at 9.8. A race is won about every second round trip and we watched for two, so
+many of the watchers saw nothing and then paid the full price as well.
+
+We had given up on the idea when only its patience was wrong. Watching for up to four round trips, one exchange each, and
+leaving it to chance who races (down to one put in 64) works. Three runs each, alternating, at ffef652, where
+`PPOOL_TRIAL=always-race` is the loser (removed in a9b2e51):
+
+| one key, 300 servers | watch | always race |
+|---|---|---|
+| puts alone, thousand a second | 173, 200, 226 | 90, 91, 119 |
+| exchanges a put | 3.3 to 3.6 | 9.1 to 10.5 |
+| swaps a put | 0.03 | 0.66 to 0.79 |
+| their p99, ms | 3.7, 2.8, 2.5 | 6.8, 8.8, 5.7 |
+| 85% gets, thousand a second | 197, 208, 233 | 187, 175, 219 |
+
+On `onsale` it gained nothing, and the write p99 seemed to rise from 1.8 to 2.2 ms (two runs). There an exchange is shared
+by many calls and only round trips count. So a server that has a frame open anyway still races.

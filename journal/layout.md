@@ -35,5 +35,8 @@ once the new swap had put its subject back. So the checksum word now ends in the
   price is `Unknown` for an unanswered CAS that others have built on.
 - *Values over 32 KiB are stored in parts*, so segments can be 128 KiB, and 400 servers can each hold one on every box.
 
-**Not built.** A hint could name the other follower's record, which would make a cold get two exchanges instead of three
-and bring `onsale-wide` under 3.5. There is no room for it in 32 bytes without weakening a checksum.
+**How many buckets.** Two for each key. On half of the machine in closed loop, single runs twice over: one bucket a key did
+2.49 and 2.39 million a second, two did 2.58 and 2.50, and sixteen 2.78 and 2.67. A key that shares its bucket costs a get
+and a put one more round trip. So the index is a dial between space and speed, and `init --keys` turns it.
+
+A cold get's third exchange went later: see [signposts.md](signposts.md).

@@ -24,8 +24,29 @@ machine that others were using; BENCHMARKS.md has the careful ones.
 6. **A round trip of conditional writes.** They read the record only for a version that is nearly always the first of
    its step. One bit of the hint now says so.
 
-**What is left.** The 16 server threads are the limit, at 4 to 5 µs an operation with load generation and checks, of
-which the kernel has a fifth. The profile is flat. The write p99 reaches 2 ms at well under the peak, because a write is
-three turns of a busy event loop and a contended one is six or more.
+7. **Huge pages, in the heap.** A frozen box cost 30 to 60 ms where suspicion explained 6, and we had guessed at sleeping
+   cores. Logging every turn of an event loop that took over 0.7 ms, with its faults and its wait for a core, showed one
+   page fault in each. The allocator asks for 2 MB pages, a backlog makes the heap grow, and a virtual machine takes 25 to
+   30 ms to back such a page. Item 3 had only made that rarer. With small pages the longest stall of the same run went from
+   32 ms to under 4, and throughput did not fall. The regions keep their huge pages, which are faulted in at the start.
+8. **Atomics in a program with one thread.** A call is woken three or four times, and tokio's tasks took a tenth of the
+   profile. A waker is now just a number (`fabric/src/tcp/tasks.rs`, the second `unsafe` in the project): 2.82, 3.13 and 3.33
+   million against 2.73, 2.82 and 2.97.
+9. **BBR.** The profile showed `bbr_main`: the machines' default congestion control, which paces packets with timers.
+   Links now ask for cubic or reno instead. On half of the machine, 2.65, 2.69 and 2.45 million against 2.32, 2.43 and 2.46.
+10. **Our own probe.** `bench` ran `ppool status` each second, wherever the scheduler liked, which was now and then on a
+    pinned core for 25 ms. It never did so in a search for goodput, but it did in the fault runs.
 
-**Tried, and no better:** two threads a box instead of four, and releasing arrivals every 150 µs instead of 50.
+**What is left.** The 16 server threads are the limit, at 3 to 5 µs an operation, of which the kernel has a quarter and load
+generation and checks a fifth. The profile is flat. We expected the slowest 1% of writes to be the contended ones, and
+they are not: sorted by key, the twenty hottest have their share of the tail and no more. The tail is whichever thread
+is slowest just then, since these cores differ and vary by a quarter, and a write feels that through three to seven turns
+where a get has two. So goodput is half to two thirds of the peak, and only less work for each operation raises it.
+
+**Tried, and no better:**
+- Two threads a box instead of four, and releasing arrivals every 150 µs instead of 50.
+- A path of its own for the usual get (`quick.rs`), with the value lent instead of copied. Its share of the profile fell
+  from 12.5% to 9%, but we could not see that in the throughput. It stays because [signposts](signposts.md) live there.
+- Fewer calls in flight, so that a call queues once and not at every turn. With 80 or 128 instead of 512 the batches are
+  smaller, the slowest thread falls behind sooner, and the p99 at 75% of the peak was 3 to 80 ms instead of 1.5 to 8.
+- One code unit for the hot crates: no gain. Link-time optimisation of everything: perhaps 8%, for a build of four minutes.
