@@ -30,17 +30,17 @@ machine that others were using; BENCHMARKS.md has the careful ones.
    30 ms to back such a page. Item 3 had only made that rarer. With small pages the longest stall of the same run went from
    32 ms to under 4, and throughput did not fall. The regions keep their huge pages, which are faulted in at the start.
 8. **Atomics in a program with one thread.** A call is woken three or four times, and tokio's tasks took a tenth of the
-   profile. A waker is now just a number (`fabric/src/tcp/tasks.rs`, the second `unsafe` in the project): 2.82, 3.13 and 3.33
+   profile. A waker is now just a number (`fabric/src/tcp/tasks.rs`, at the price of one `unsafe` line): 2.82, 3.13 and 3.33
    million against 2.73, 2.82 and 2.97.
 9. **BBR.** The profile showed `bbr_main`: the machines' default congestion control, which paces packets with timers.
    Links now ask for cubic or reno instead. On half of the machine, 2.65, 2.69 and 2.45 million against 2.32, 2.43 and 2.46.
-10. **Our own probe.** `bench` ran `ppool status` each second, wherever the scheduler liked, which was now and then on a
-    pinned core for 25 ms. It never did so in a search for goodput, but it did in the fault runs.
+10. **Our own probe.** `bench` ran `ppool status` each second, wherever the scheduler liked, and stalls of 25 ms came and
+    went with it. It now keeps off the pinned cores. It never ran in a search for goodput, but it did in the fault runs.
 
 **What is left.** The 16 server threads are the limit, at 3 to 5 µs an operation, of which the kernel has a quarter and load
 generation and checks a fifth. The profile is flat. We expected the slowest 1% of writes to be the contended ones, and
-they are not: sorted by key, the twenty hottest have their share of the tail and no more. The tail is whichever thread
-is slowest just then, since these cores differ and vary by a quarter, and a write feels that through three to seven turns
+mostly they are not: the twenty hottest keys had a quarter of the writes, and 29% of the tail in a run that held the limit
+(54% in one that did not). The tail is whichever thread is slowest just then, since these cores differ and vary by a quarter, and a write feels that through three to seven turns
 where a get has two. So goodput is half to two thirds of the peak, and only less work for each operation raises it.
 
 **Tried, and no better:**
@@ -48,5 +48,6 @@ where a get has two. So goodput is half to two thirds of the peak, and only less
 - A path of its own for the usual get (`quick.rs`), with the value lent instead of copied. Its share of the profile fell
   from 12.5% to 9%, but we could not see that in the throughput. It stays because [signposts](signposts.md) live there.
 - Fewer calls in flight, so that a call queues once and not at every turn. With 80 or 128 instead of 512 the batches are
-  smaller, the slowest thread falls behind sooner, and the p99 at 75% of the peak was 3 to 80 ms instead of 1.5 to 8.
+  smaller, the slowest thread falls behind sooner, and at 75% of the peak the median second had a write p99 of
+  39 and 9 ms instead of 6.
 - One code unit for the hot crates: no gain. Link-time optimisation of everything: perhaps 8%, for a build of four minutes.
