@@ -21,8 +21,7 @@ use crate::check::mix;
 
 const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
 /// Calls beyond this many go to another connection, if there is a less busy one.
-const READ_BATCH_MAX: usize = 16;
-const WRITE_BATCH_MAX: usize = 4;
+const BATCH_MAX: usize = 8;
 const READ_BYTES: usize = 64 << 10;
 const REPLY_BYTES_MAX: usize = 2 * client::VALUE_BYTES_MAX;
 
@@ -236,23 +235,22 @@ impl Connection {
 /// Connections to one address. Calls that are made together share one, up to a point.
 struct Connections {
     all: Vec<Rc<Connection>>,
-    batch_max: usize,
     last_used: Cell<usize>,
 }
 
 impl Connections {
-    async fn open(address: &str, count: u16, batch_max: usize, durable: bool) -> Result<Rc<Connections>> {
+    async fn open(address: &str, count: u16, durable: bool) -> Result<Rc<Connections>> {
         let mut all = Vec::new();
         for _ in 0..count {
             all.push(Connection::open(address, durable).await?);
         }
-        Ok(Rc::new(Connections { all, batch_max, last_used: Cell::new(0) }))
+        Ok(Rc::new(Connections { all, last_used: Cell::new(0) }))
     }
 
     fn choose(&self) -> &Connection {
         let waiting = |index: &usize| self.all[*index].callers.borrow().len();
         let last = self.last_used.get();
-        if self.all[last].unsent.borrow().is_empty() || waiting(&last) >= self.batch_max {
+        if self.all[last].unsent.borrow().is_empty() || waiting(&last) >= BATCH_MAX {
             let others = (last + 1..self.all.len()).chain(0..=last);
             let idle = others.clone().find(|index| waiting(index) == 0);
             self.last_used.set(idle.or_else(|| others.min_by_key(waiting)).expect("there is one"));
@@ -282,13 +280,10 @@ impl Redis {
     pub async fn connect(addresses: &[String], connections: u16, writes: Writes) -> Result<Redis> {
         let mut shards = Vec::new();
         for address in addresses {
-            let reads = Connections::open(address, connections, READ_BATCH_MAX, false).await?;
+            let reads = Connections::open(address, connections, false).await?;
             let writes = match writes {
                 Writes::AmongReads => reads.clone(),
-                _ => {
-                    Connections::open(address, connections, WRITE_BATCH_MAX, writes == Writes::WaitAof)
-                        .await?
-                }
+                _ => Connections::open(address, connections, writes == Writes::WaitAof).await?,
             };
             shards.push(Shard { reads, writes });
         }
