@@ -27,8 +27,8 @@ type State = SmallVec<[(Cell, u64); 1]>;
 /// How many moves back rule 6 looks.
 const UNFORCED_RUN_MAX: usize = 4;
 
-/// Most calls of unknown outcome never happened, yet each doubles the work of undoing a wrong move. So short
-/// searches that may use only this many come first. Any order that they find will do; only the last can say no.
+/// Most calls of unknown outcome never happened, yet each doubles the work of undoing a wrong move. So a
+/// search that gets stuck is tried with only this many. Any order found so will do, but a no counts for nothing.
 const GUESSES_TRIED_FIRST: [usize; 6] = [0, 1, 2, 4, 8, 16];
 
 #[derive(Clone, Copy)]
@@ -155,6 +155,10 @@ pub fn linearize(
         placed_hash: 0,
     };
     let unknown = operations.iter().filter(|operation| operation.end_ns == NEVER_NS).count();
+    match search.run(slots, unknown, options.search_steps / 1024) {
+        Err((Kind::Undecided, _)) => {}
+        verdict => return verdict,
+    }
     let mut short_tries = GUESSES_TRIED_FIRST.into_iter().filter(|&guesses| guesses < unknown);
     if short_tries.any(|guesses| search.run(slots, guesses, options.search_steps / 64).is_ok()) {
         return Ok(());
