@@ -64,8 +64,18 @@ pub async fn require_empty(pool: &PoolFile) -> Result<()> {
     Ok(())
 }
 
-/// The time that one small read takes on an idle pool.
-pub async fn round_trip(pool: &PoolFile) -> Result<Percentiles> {
+/// The time that one small read takes on an idle pool, from a thread that polls if the servers' threads do.
+pub fn round_trip(pool: &PoolFile, pin: bool) -> Result<Percentiles> {
+    let measure = || {
+        if pin {
+            fabric::tcp::pin_thread(0, 0);
+        }
+        fabric::tcp::block_on(time_reads(pool))
+    };
+    std::thread::scope(|scope| scope.spawn(measure).join().expect("the measuring thread panicked"))
+}
+
+async fn time_reads(pool: &PoolFile) -> Result<Percentiles> {
     let link = claim(&*fabric::tcp::host(pool)?, &pool.boxes[0].address).await?;
     let (mut latencies, began) = (Latencies::default(), Instant::now());
     for _ in (0..ROUND_TRIPS).take_while(|_| began.elapsed() < ROUND_TRIPS_LAST_MAX) {

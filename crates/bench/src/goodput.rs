@@ -1,10 +1,13 @@
 //! The search for the highest rate that holds the latency limit.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use serde::Serialize;
 
 use crate::args::Limit;
 use crate::report::PhaseReport;
+use crate::store::Failure;
 use crate::tally::Percentiles;
 use crate::workload::Phase;
 
@@ -28,6 +31,7 @@ pub struct Probe {
     pub read: Percentiles,
     pub write: Percentiles,
     pub errors: u64,
+    pub error_kinds: BTreeMap<Failure, u64>,
     pub held: bool,
 }
 
@@ -52,7 +56,8 @@ pub fn search(
             run(Phase { rate: rate.round(), seconds, depth: phase.depth.max(1), ..phase.clone() })?;
         let PhaseReport { rate, ops_per_s, read, write, errors, .. } = report;
         let held = read.p99_us <= limit.read_us && write.p99_us <= limit.write_us;
-        search.probes.push(Probe { rate, seconds, ops_per_s, read, write, errors, held });
+        let error_kinds = report.error_kinds.clone();
+        search.probes.push(Probe { rate, seconds, ops_per_s, read, write, errors, error_kinds, held });
         if let Some(earlier) = &last {
             report.add_findings(&earlier.findings);
         }

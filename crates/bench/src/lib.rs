@@ -135,7 +135,7 @@ fn prepare(args: &Args, workload: &Workload, report: &mut Report) -> Result<Sess
                 fabric::tcp::block_on(ceiling::require_empty(&pool))?;
             }
             report.target = "the bare ceiling";
-            report.round_trip = Some(fabric::tcp::block_on(ceiling::round_trip(&pool))?);
+            report.round_trip = Some(ceiling::round_trip(&pool, setup.pin)?);
             let workload = workload.clone();
             Crew::start(setup, async move |servers| {
                 let host = fabric::tcp::host(&pool)?;
