@@ -104,13 +104,14 @@ fn an_election_can_wait_for_the_third_box() {
     rolled_back_a_term(Witness::None);
 }
 
+fn hasty_recovery(recipe: &mut Recipe) {
+    (recipe.mender.wait_for_third, recipe.mender.rebuild_after) = (Some(ms(10)), ms(60_000));
+}
+
 /// The catalog comes back old, and only the mender remembers the stamp that exposes a disk.
 #[test]
 fn a_mender_forgets_no_stamp_to_an_older_catalog() {
-    let adjust = |recipe: &mut Recipe| {
-        (recipe.mender.wait_for_third, recipe.mender.rebuild_after) = (Some(ms(10)), ms(60_000));
-    };
-    play_on(adjust, async |pool, caller| {
+    play_on(hasty_recovery, async |pool, caller| {
         let (world, [old, away, lagging]) = (&pool.world, &pool.network.boxes[..]) else { unreachable!() };
         lagging.lose_power(world);
         world.sleep(ms(100)).await;
@@ -128,6 +129,38 @@ fn a_mender_forgets_no_stamp_to_an_older_catalog() {
         pool.auditor.one_lost.set(true);
         [old, lagging].iter().for_each(|model| model.boot(world));
         read_across_return(pool, &caller, away).await;
+        recovers(pool).await
+    });
+}
+
+/// A leader dies as it first writes to an old disk's stamps. Its successor must still know the disk for old.
+#[test]
+fn an_old_disk_is_marked_before_it_is_stamped() {
+    play_on(hasty_recovery, async |pool, caller| {
+        let (world, [old, away, lagging]) = (&pool.world, &pool.network.boxes[..]) else { unreachable!() };
+        let image = old.medium.borrow().image();
+        world.sleep(ms(200)).await;
+        kill_all(pool, Role::Mender);
+        pool.network.cut(Some(caller.process.clone()), Some(lagging.process()), world.now() + ms(5000));
+        for key in 0..KEYS {
+            done(put(pool, &caller, key).await)?;
+        }
+        old.lose_power(world);
+        old.medium.replace(Medium::new(image));
+        pool.auditor.one_lost.set(true);
+        old.boot(world);
+        pool.start(Role::Mender);
+        upon(pool, |pool, access, place| {
+            let writes = Rc::ptr_eq(access.target, &pool.network.boxes[0])
+                && matches!(access.verb, Verb::Write { .. });
+            (writes && matches!(place, Place::Stamp { .. })).then(|| kill_all(pool, Role::Mender)).is_some()
+        })
+        .await?;
+        away.lose_power(world);
+        kill_all(pool, Role::Server);
+        let (reader, _) = (pool.start(Role::Server), pool.start(Role::Mender));
+        world.sleep(ms(500)).await;
+        read_across_return(pool, &reader.caller().ok_or("no reader")?, away).await;
         recovers(pool).await
     });
 }
