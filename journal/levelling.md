@@ -40,6 +40,16 @@ term's first stamp had been noted anywhere else, while the only other holder of 
 noted on the other boxes and in the catalog before the map is shown. And one partition at a time was far too slow over a
 network (two minutes after a power loss), so up to 16 are levelled side by side.
 
+**What overriding promises costs.** It is safe only for a replica that does not vote, and twice the code let one vote
+too soon: a repair was tried again after its swap had landed, and a pair resumed under a deposed leader's last step. A
+million seeds hit neither. Both turned up when we wrote scripts for rules that no test could break, and the audit now
+checks the rule itself at every swap.
+
+**Who gives a box up.** A damaged bucket may need the copy on a box that is away. We first gave that copy up after the
+rebuild delay, then only if the box was also being drained. The second still lost a bucket in 17 of a million seeds, each
+time to a box that came back. Now only an operator does, with `--lost`. The price: until then, one damaged bucket keeps its
+whole partition at two replicas.
+
 **A wrong guess.** We first made the election one round: read the labels, write the new map. Holding the slot makes
 that atomic on each box, but not across them: a leader that loses one box between its read and its write can leave a
 stale map with a high term on the other. The term must be raised on a majority first.
