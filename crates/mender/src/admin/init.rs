@@ -2,13 +2,14 @@
 
 use std::rc::Rc;
 
-use fabric::{BoxEntry, Host};
+use fabric::wire::Refusal;
+use fabric::{BoxEntry, Broken, Host};
 use futures::future::try_join_all;
 use layout::{BOXES_MAX, Geometry, Map, Member, Stamp, Term};
 
 use super::{Error, require_empty};
 use crate::chair::Chair;
-use crate::placement;
+use crate::{Setback, placement};
 
 /// The index is sized for a key in every so many bytes of usable space, unless the operator knows better.
 const BYTES_PER_KEY: u64 = 2048;
@@ -74,9 +75,18 @@ pub async fn init_with(host: Rc<dyn Host>, boxes: &[BoxEntry], geometry: Geometr
         ));
     }
 
-    let chairs = try_join_all(boxes.iter().map(|entry| Chair::take(&*host, &entry.address))).await?;
+    match write_pool(&*host, boxes, &map).await {
+        Err(Setback::Box(Broken::Refused(Refusal::Revoked))) => {
+            Err(refuse("a mender took the boxes over; stop the menders, run `init` again, then start them"))
+        }
+        written => Ok(written?),
+    }
+}
+
+async fn write_pool(host: &dyn Host, boxes: &[BoxEntry], map: &Map) -> Result<(), Setback> {
+    let chairs = try_join_all(boxes.iter().map(|entry| Chair::take(host, &entry.address))).await?;
     let format = async |(box_id, chair): (usize, &Chair)| {
-        let plan = chair.plan(&map)?;
+        let plan = chair.plan(map)?;
         chair.format(&plan).await?;
         let arrays: Vec<_> = map.replicas_on(box_id).map(|(partition, it)| (it.array, partition)).collect();
         chair.create_arrays(&plan, arrays.into_iter()).await?;
@@ -84,8 +94,8 @@ pub async fn init_with(host: Rc<dyn Host>, boxes: &[BoxEntry], geometry: Geometr
     };
     // Labels come last, so that an init that is cut short can nearly always be run again.
     try_join_all(chairs.iter().enumerate().map(format)).await?;
-    try_join_all(chairs.iter().enumerate().map(|(box_id, chair)| chair.write_label(box_id, map.term, &map)))
+    try_join_all(chairs.iter().enumerate().map(|(box_id, chair)| chair.write_label(box_id, map.term, map)))
         .await?;
-    try_join_all(chairs.iter().map(|chair| chair.show(&map))).await?;
+    try_join_all(chairs.iter().map(|chair| chair.show(map))).await?;
     Ok(())
 }
