@@ -58,6 +58,7 @@ impl Retry {
             (self.left_out[replica], self.cause) = (true, Error::Corrupt);
         }
         let (crowd, obstacle) = (step.crowd(), fault.obstacle());
+        let needs_no_votes = step.is_reseated_on_all();
         drop(step);
         let node = self.node.clone();
         let pause = match fault {
@@ -91,7 +92,7 @@ impl Retry {
         // Halving what is left leaves time for another attempt, but would never reach the deadline.
         let left = self.deadline.saturating_sub(now);
         let pause = pause.min((left / 2).max(node.config.tick)).min(left);
-        if now >= self.deadline || node.closed.get() || self.is_hopeless(now) {
+        if now >= self.deadline || node.closed.get() || (!needs_no_votes && self.is_hopeless(now)) {
             return Err(if obstacle == Error::Full && now >= self.deadline {
                 Error::Full
             } else {

@@ -111,6 +111,13 @@ impl Step {
         self.seats = replicas.each_ref().map(|replica| self.seat_of(replica));
     }
 
+    /// Whether the mender has all three replicas at hand, however few of them vote.
+    pub(super) fn is_reseated_on_all(&self) -> bool {
+        let connected =
+            |seat: &Option<Seat>| seat.as_ref().is_some_and(|it| it.lease.link.broken().is_none());
+        self.patient && self.seats.iter().all(connected) && !self.damaged.iter().any(Cell::get)
+    }
+
     pub fn map(&self) -> &Map {
         &self.era.map
     }
