@@ -42,26 +42,11 @@ impl Era {
 /// How many frames may be unanswered on each link. The more boxes a server's verbs are spread over, the
 /// emptier its frames are unless they wait, and a network runs out of packets before bytes.
 fn window(boxes: usize) -> usize {
-    if knob(4) > 0 {
-        return knob(4) as usize;
-    }
     match boxes {
         ..6 => usize::MAX,
         6..12 => 2,
         _ => 1,
     }
-}
-
-/// Trial settings from the environment: silence factor, slow factor, hold, probe, window.
-pub fn knob(index: usize) -> u32 {
-    static KNOBS: std::sync::LazyLock<Vec<u32>> = std::sync::LazyLock::new(|| {
-        std::env::var("KNOBS")
-            .unwrap_or("4,0,0,0,0".into())
-            .split(',')
-            .map(|it| it.parse().unwrap())
-            .collect()
-    });
-    KNOBS[index]
 }
 
 pub struct Node {
@@ -191,7 +176,7 @@ impl Node {
 
     /// The silence that makes a box suspect.
     pub fn suspect_after(&self) -> Duration {
-        self.config.suspect_after.max(self.round_trip.get() * knob(0))
+        self.config.suspect_after.max(self.round_trip.get() * 4)
     }
 
     pub fn close(&self) {

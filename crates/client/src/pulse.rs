@@ -9,7 +9,7 @@ use layout::Notice;
 use smallvec::SmallVec;
 
 use crate::lease::{Lease, board};
-use crate::node::{Node, knob};
+use crate::node::Node;
 
 pub async fn run(node: Rc<Node>) {
     let (host, tick) = (node.host.clone(), node.config.tick);
@@ -89,17 +89,7 @@ fn acknowledge(node: &Node) {
 fn judge(node: &Node, lease: &Lease, now: Time) {
     let (heard_at, round_trip) = lease.link.last_reply();
     let silence = lease.link.waiting_since().map_or(Duration::ZERO, |since| now.saturating_sub(since));
-    let slow_from = if knob(1) == 0 {
-        node.suspect_after()
-    } else {
-        node.config.suspect_after.max(node.round_trip.get() * knob(1))
-    };
     if lease.judged_at.replace(heard_at) != heard_at {
-        lease.slow_replies.set(if round_trip > slow_from {
-            lease.slow_replies.get().saturating_add(1)
-        } else {
-            0
-        });
         // Follows the slow round trips, and is not carried away by one.
         let slow = lease.slow_round_trip.get();
         let capped = round_trip.min(slow * 4 + node.config.tick);
@@ -110,15 +100,11 @@ fn judge(node: &Node, lease: &Lease, now: Time) {
         });
     }
     let (limit, lateness) = (node.suspect_after(), silence.max(round_trip));
-    if (silence > limit || (knob(1) > 0 && lease.slow_replies.get() >= 4)) && lease.lateness().is_none() {
-        lease.late_at.set(now);
+    if silence > limit && lease.lateness().is_none() {
         node.stats().suspicions += 1;
         lease.set_lateness(Some(lateness));
     } else if lease.lateness().is_some() {
-        if lateness > slow_from * 3 / 4 {
-            lease.late_at.set(now);
-        }
-        lease.set_lateness(Some(lateness).filter(|_| now - lease.late_at.get() <= limit * knob(2)));
+        lease.set_lateness(Some(lateness).filter(|&lateness| lateness > limit * 3 / 4));
     }
     if silence.min(now.saturating_sub(heard_at)) > node.config.hang_up_after {
         lease.link.close();
@@ -132,11 +118,7 @@ fn tend(node: &Node, lease: &Rc<Lease>, now: Time) {
     if lease.link.broken().is_some() {
         lease.ended.raise();
     } else if lease.link.waiting_since().is_none() {
-        let every = if lease.lateness().is_some() {
-            (node.config.tick * 2).max(node.round_trip.get() * knob(3))
-        } else {
-            node.config.poll_every
-        };
+        let every = if lease.lateness().is_some() { node.config.tick * 2 } else { node.config.poll_every };
         if now.saturating_sub(lease.link.last_reply().0) >= every {
             // Every frame brings the notice back, so an empty read is enough.
             lease.link.read(fabric::wire::SCRATCH, 0, Flush::No);
