@@ -153,13 +153,16 @@ impl<'a> Quick<'a> {
         }
     }
 
-    /// Reads all of a record if the value is likely to be whole in it, and otherwise enough for most headers.
+    /// Reads all of the subject's record, or for a neighbour enough for most headers.
     #[inline]
     fn read(&self, source: Source<'a>, extent: Extent, summary: &Summary) -> Option<Reading<'a>> {
         source.lease.plan.segment_of(extent)?;
         let (room, is_subject) = (extent.bytes as usize, summary.subject == Some(self.fingerprint));
-        let whole = is_subject && room < self.node.geometry.part_bytes();
-        let length = if whole { room } else { room.min(Header::GUESS_BYTES) };
+        let length = if is_subject { room } else { room.min(Header::GUESS_BYTES) };
+        if length >= self.node.geometry.part_bytes() {
+            // The value is probably in parts.
+            return None;
+        }
         Some(Reading { source, extent, ticket: source.lease.link.read(extent.address, length, Flush::No) })
     }
 
