@@ -65,9 +65,9 @@ impl CheckReport {
 }
 
 pub async fn check(host: Rc<dyn Host>, addresses: &[String]) -> Result<CheckReport, Error> {
-    let server =
-        Server::connect(host.clone(), addresses, client::Config { cache_bytes: 0, ..Default::default() })
-            .await?;
+    // It idles while it waits for sweeps, and each of those waits for it to acknowledge an epoch.
+    let config = client::Config { cache_bytes: 0, poll_every: PATIENCE / 100, ..Default::default() };
+    let server = Server::connect(host.clone(), addresses, config).await?;
     let report = walk(&*host, &server).await;
     server.close().await;
     report

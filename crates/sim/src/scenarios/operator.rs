@@ -38,6 +38,24 @@ fn check_goes_on_when_its_lease_is_revoked() {
     });
 }
 
+/// While the check waits for a sweep, somebody runs grace over and over, with little patience.
+#[test]
+fn check_keeps_up_with_epochs() {
+    play(async |pool, caller| {
+        make_garbage(pool, &caller).await?;
+        let host = pool.operator();
+        let link = host.connect("box0").await.map_err(|error| error.to_string())?;
+        let graces = async {
+            let end = pool.world.now() + ms(2000);
+            while pool.world.now() < end {
+                client::lease::board::grace(&*host, &link, ms(40)).await.expect("the box is up");
+            }
+            pool.start(Role::Meta);
+        };
+        futures::join!(is_sound(pool), graces).0
+    });
+}
+
 /// Between the check's two sweeps, a segment with garbage in it is freed, and filled as it was before.
 #[test]
 fn check_takes_no_segment_that_was_reused_for_a_leak() {
