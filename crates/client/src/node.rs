@@ -34,8 +34,13 @@ impl Era {
 
     #[inline]
     pub fn cache_key(&self, bucket: Bucket, rank: Rank) -> cache::Key {
-        let replicas = &self.map.partitions[bucket.partition as usize];
-        cache::Key { bucket, rank, since: replicas.iter().map(|it| it.since).max().unwrap_or(0) }
+        cache::Key { bucket, rank, since: self.since(bucket) }
+    }
+
+    /// The latest [`since`](layout::Replica::since) of a bucket's replicas.
+    #[inline]
+    pub fn since(&self, bucket: Bucket) -> u32 {
+        self.map.partitions[bucket.partition as usize].iter().map(|it| it.since).max().unwrap_or(0)
     }
 }
 

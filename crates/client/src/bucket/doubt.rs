@@ -5,7 +5,7 @@
 
 use std::rc::Rc;
 
-use layout::{Bucket, Mark, State};
+use layout::{Bucket, Mark, State, Status};
 
 use super::propose::Proposal;
 use super::quorum;
@@ -55,30 +55,34 @@ impl Doubt {
     }
 
     async fn find_out(&self, mut retry: Retry) -> Result<Option<bool>, Error> {
-        let Proposal { state, swap, since, .. } = &self.proposal;
-        let (committed, arbiter_since) = loop {
+        let Proposal { state, swap, .. } = &self.proposal;
+        let (committed, remembers) = loop {
             if swap.won() == Some(false) {
                 return Ok(Some(false));
             }
             let step = retry.step();
             match self.commit_past(&step, &retry).await {
-                Ok(committed) => {
-                    let replicas = step.map().partitions[self.bucket.partition as usize];
-                    break (committed, replicas[quorum::arbiter(self.bucket, state.rank.view)].since);
-                }
+                Ok(committed) => break (committed, self.arbiter_remembers(&step)),
                 Err(fault) => retry.after(step, fault).await?,
             }
         };
-        // An arbiter that has lost its memory since may have given the same rank to another state.
         let verdict = || match swap.won() {
             Some(false) => Some(false),
-            won => is_ancestor(state.mark(), won.is_some() && arbiter_since == *since, &committed),
+            won => is_ancestor(state.mark(), won.is_some() && remembers, &committed),
         };
         if verdict().is_none() {
             // A box that was only slow will yet say whether the swap won.
             self.node.host.timeout(self.node.config.step_limit, swap.ticket()).await;
         }
         Ok(verdict())
+    }
+
+    /// An arbiter that has lost its memory may have given the same rank to another state. One that does not vote
+    /// in this step's map may already do so in the next, and one that does may have been levelled with the others.
+    fn arbiter_remembers(&self, step: &Step) -> bool {
+        let arbiter = quorum::arbiter(self.bucket, self.proposal.state.rank.view);
+        step.map().partitions[self.bucket.partition as usize][arbiter].status == Status::Active
+            && step.era.since(self.bucket) == self.proposal.since
     }
 
     async fn commit_past(&self, step: &Step, retry: &Retry) -> Result<State, Fault> {

@@ -12,7 +12,7 @@ use crate::lease::Earmark;
 pub(super) struct Proposal {
     pub state: State,
     pub swap: Swap,
-    /// The arbiter's [`since`](layout::Replica::since) when the swap was sent.
+    /// The bucket's [`since`](crate::node::Era::since) when the swap was sent.
     pub since: u32,
     pub earmarks: SmallVec<[Earmark; 3]>,
 }
@@ -55,8 +55,7 @@ impl Step {
             self.node.stats().lost_races += 1;
             return Err(Fault::Raced);
         }
-        let since = self.map().partitions[self.bucket.partition as usize][arbiter].since;
-        Ok(Proposal { state, swap, since, earmarks })
+        Ok(Proposal { state, swap, since: self.era.since(self.bucket), earmarks })
     }
 
     /// A state that could not be copied for lack of space would block every reader of its bucket.

@@ -5,6 +5,7 @@ use fabric::wire::lease_address;
 use layout::{SERVER_SLOTS_START, View};
 
 use super::*;
+use crate::machine::Medium;
 use crate::pool::Node;
 use crate::run::recovers;
 
@@ -104,6 +105,89 @@ fn a_repair_outlasts_the_writes_that_the_damage_took() {
             done(pool.workload.call(&other.caller().ok_or("no second server")?, increment()).await)
         };
         futures::join!(first, second).1?;
+        recovers(pool).await
+    });
+}
+
+/// Of a key in the lone key's bucket.
+const INCREMENT: Request = Request::Increment { key: 1, by: 1, min: 0, max: 100 };
+
+/// The next writer sleeps between its swap on the arbiter and its copies.
+fn pause_next_swapper(pool: &Rc<Pool>) -> impl Future<Output = Result<(), String>> + use<> {
+    upon(pool, |pool, access, place| {
+        let strikes = is_cas(access) && matches!(place, Place::Head { .. });
+        strikes.then(|| access.sender.pause_until(pool.world.now() + ms(1500))).is_some()
+    })
+}
+
+async fn increment_twice_when_active(pool: &Pool, server: &Node) -> Result<(), String> {
+    all_active(pool).await?;
+    pool.world.sleep(ms(100)).await;
+    let caller = server.caller().ok_or("no second server")?;
+    done(pool.workload.call(&caller, INCREMENT).await)?;
+    done(pool.workload.call(&caller, INCREMENT).await)
+}
+
+/// An increment is on the arbiter alone when that disk is lost. The rebuilt arbiter gives its rank to another,
+/// and the first writer sees what follows under the map from just before that arbiter voted again.
+#[test]
+fn a_writer_in_doubt_distrusts_an_arbiter_that_is_being_rebuilt() {
+    let adjust = |recipe: &mut Recipe| (recipe.geometry.partitions, recipe.client.timeout) = (1, ms(5000));
+    play_on(adjust, async |pool, caller| {
+        let (world, other) = (&pool.world, pool.start(Role::Server));
+        let (bucket, arbiter, followers) = lone_key(pool, &caller).await;
+        let (lost, map) = (box_of(pool, bucket, arbiter), caller.server.map());
+        let followers = followers.map(|replica| map.partitions[0][replica].box_id);
+        let passes = || followers.map(|box_id| caller.server.lease(box_id).map(|lease| lease.pass));
+        let (revoked, version) = (passes(), map.version);
+        kill_all(pool, Role::Meta);
+        let swapped = pause_next_swapper(pool);
+        let rebuild = async {
+            swapped.await?;
+            world.sleep(ms(50)).await;
+            lost.lose_power(world);
+            lost.medium.replace(Medium::new(vec![0; pool.recipe.region_bytes as usize]));
+            pool.auditor.one_lost.set(true);
+            lost.boot(world);
+            start_dogged_mender(pool, |config| config.patience = ms(1000));
+            upon(pool, move |pool, access, place| {
+                // One map has let the box in, and one has retired the old replica. This one activates the new.
+                let strikes = place == Place::Label && pool.map().is_some_and(|it| it.version == version + 2);
+                strikes.then(|| access.sender.pause_until(pool.world.now() + ms(800))).is_some()
+            })
+            .await?;
+            while passes().iter().zip(revoked).any(|(&pass, old)| pass.is_none() || pass == old) {
+                world.sleep(ms(1) / 100).await;
+            }
+            caller.process.pause_until(world.now() + ms(1500));
+            increment_twice_when_active(pool, &other).await
+        };
+        futures::join!(pool.workload.call(&caller, INCREMENT), rebuild).1?;
+        recovers(pool).await
+    });
+}
+
+/// The same, but the arbiter's head is damaged, and is levelled along with two followers that have restarted.
+#[test]
+fn a_writer_in_doubt_distrusts_an_arbiter_that_was_levelled_while_active() {
+    let adjust = |recipe: &mut Recipe| recipe.client.timeout = ms(5000);
+    play_on(adjust, async |pool, caller| {
+        let (world, other) = (&pool.world, pool.start(Role::Server));
+        let (bucket, arbiter, followers) = lone_key(pool, &caller).await;
+        kill_all(pool, Role::Meta);
+        let swapped = pause_next_swapper(pool);
+        let level = async {
+            swapped.await?;
+            flip_head(pool, &box_of(pool, bucket, arbiter), bucket);
+            for model in followers.map(|replica| box_of(pool, bucket, replica)) {
+                model.lose_power(world);
+                model.boot(world);
+            }
+            start_dogged_mender(pool, |_| ());
+            world.sleep(ms(500)).await;
+            increment_twice_when_active(pool, &other).await
+        };
+        futures::join!(pool.workload.call(&caller, INCREMENT), level).1?;
         recovers(pool).await
     });
 }
