@@ -79,6 +79,14 @@ struct Progress {
     in_grace_since: Cell<Option<Time>>,
 }
 
+/// What a sweep has shown about when the next is worth making.
+struct Swept {
+    gained_bytes: u64,
+    scanning: Duration,
+    /// It had too many marks to reach the last segment.
+    partial: bool,
+}
+
 impl Meta {
     pub fn new(host: Rc<dyn Host>, addresses: &[String], config: Config) -> Meta {
         let (map, boxes, scans) = Default::default();
@@ -193,7 +201,7 @@ impl Shared {
         }
     }
 
-    /// Sweeps as late as is safe, because the later a sweep is, the more it finds.
+    /// Sweeps one box, again and again.
     async fn collect(
         &self,
         address: &str,
@@ -219,49 +227,59 @@ impl Shared {
             progress.in_grace_since.set(None);
             report.live_bytes = marks.live_bytes;
             let harvest = shelve::shelve(link, plan, marks).await?;
-            let gained = harvest.gained_bytes;
+            let gained_bytes = harvest.gained_bytes;
             progress.hole_bytes.set(harvest.hole_bytes);
-            report.reclaimed_bytes += gained;
+            report.reclaimed_bytes += gained_bytes;
             (report.sweeps, report.last_sweep) = (report.sweeps + 1, host.now() - began);
-            tracing::debug!(address, gained, report.live_bytes, ?pace, ?scanning, ?report.last_sweep, "swept");
+            tracing::debug!(address, gained_bytes, report.live_bytes, ?pace, ?scanning, ?report.last_sweep, "swept");
             if resume == 0 {
                 let rounds = link.read(scratch.sweeps, 8, Flush::No).word().await?;
                 link.write(scratch.sweeps, &(rounds + 1).to_le_bytes(), Flush::No);
             }
+            let swept = Swept { gained_bytes, scanning, partial: resume != 0 };
+            pace = self.rest(link, plan, &mut report, swept).await?;
+        }
+    }
 
-            let (swept_at, mut stocked) = (host.now(), None);
-            loop {
-                let segments: Vec<_> =
-                    sweep::segment_table(link, plan).await?.into_iter().map(Segment::from_word).collect();
-                let wanted = link.read(scratch.sweep_wanted, 8, Flush::No).word().await? != 0;
-                report.shelf_bytes = segments.iter().map(|segment| segment.free_bytes()).sum();
-                self.boxes.borrow_mut().insert(address.into(), Some(report.clone()));
+    /// Watches the shelf until the next sweep is due. That is as late as is safe, because the later a sweep is,
+    /// the more it finds. Returns the pace at which to make it.
+    async fn rest(
+        &self,
+        link: &Link,
+        plan: &Plan,
+        report: &mut BoxReport,
+        Swept { gained_bytes, scanning, partial }: Swept,
+    ) -> Result<Pace, Broken> {
+        let (host, scratch) = (&*self.host, Scratch::of(link.greeting()));
+        let (swept_at, mut stocked) = (host.now(), None);
+        loop {
+            let segments: Vec<_> =
+                sweep::segment_table(link, plan).await?.into_iter().map(Segment::from_word).collect();
+            let wanted = link.read(scratch.sweep_wanted, 8, Flush::No).word().await? != 0;
+            report.shelf_bytes = segments.iter().map(|segment| segment.free_bytes()).sum();
+            self.boxes.borrow_mut().insert(report.address.clone(), Some(report.clone()));
 
-                let open = segments
-                    .iter()
-                    .filter(|segment| matches!(segment, Segment::Ready { tier: Tier::Put, .. }));
-                let left: u64 = open.map(|segment| segment.free_bytes()).sum();
-                let (taken, rested) =
-                    (stocked.get_or_insert(left).saturating_sub(left), host.now() - swept_at);
-                let runs_out =
-                    taken as f64 * report.last_sweep.as_secs_f64() * 2.0 > left as f64 * rested.as_secs_f64();
-                // On a box this full, much of the shelf is holes too small to use, and what was gained is all there is.
-                let low = left < report.capacity_bytes / 8;
-                let spent = taken > left || (runs_out && taken > left / 8) || (low && taken > gained / 4);
-                let rest = match () {
-                    _ if (spent || wanted) && gained > report.capacity_bytes / 256 => Duration::ZERO,
-                    _ if spent || wanted => scanning,
-                    _ if low || resume != 0 => scanning * 4 + self.config.poll_every * 5,
-                    _ => self.config.idle_sweep_every.max(scanning * 50),
-                };
-                if rested >= rest {
-                    pace = if wanted || (spent && (runs_out || low)) { Pace::Hurried } else { Pace::Gentle };
-                    break;
-                }
-                let calm = if taken < left / 8 && !low { 4 } else { 1 };
-                host.sleep((self.config.poll_every + Duration::from_micros(plan.segments.into())) * calm)
-                    .await;
+            let open =
+                segments.iter().filter(|segment| matches!(segment, Segment::Ready { tier: Tier::Put, .. }));
+            let left: u64 = open.map(|segment| segment.free_bytes()).sum();
+            let (taken, rested) = (stocked.get_or_insert(left).saturating_sub(left), host.now() - swept_at);
+            let runs_out =
+                taken as f64 * report.last_sweep.as_secs_f64() * 2.0 > left as f64 * rested.as_secs_f64();
+            // On a box this full, much of the shelf is holes too small to use: the gain is all there is.
+            let low = left < report.capacity_bytes / 8;
+            let spent = taken > left || (runs_out && taken > left / 8) || (low && taken > gained_bytes / 4);
+            let rest = match () {
+                _ if (spent || wanted) && gained_bytes > report.capacity_bytes / 256 => Duration::ZERO,
+                _ if spent || wanted => scanning,
+                _ if low || partial => scanning * 4 + self.config.poll_every * 5,
+                _ => self.config.idle_sweep_every.max(scanning * 50),
+            };
+            if rested >= rest {
+                let pressed = wanted || (spent && (runs_out || low));
+                return Ok(if pressed { Pace::Hurried } else { Pace::Gentle });
             }
+            let calm = if taken < left / 8 && !low { 4 } else { 1 };
+            host.sleep((self.config.poll_every + Duration::from_micros(plan.segments.into())) * calm).await;
         }
     }
 
