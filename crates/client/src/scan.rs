@@ -30,13 +30,8 @@ impl Server {
         let unix_ms = self.unix_ms();
         let pages = occupied.iter().map(|&bucket| self.keys(bucket, deadline, unix_ms));
         let keys = futures::future::try_join_all(pages).await?.concat();
-        let next = match Bucket::from_word(cursor) {
-            Bucket { partition, .. } if end < geometry.buckets_per_partition => {
-                Bucket { partition, index: end }
-            }
-            Bucket { partition, .. } => Bucket { partition: (partition + 1) % geometry.partitions, index: 0 },
-        };
-        Ok((next.to_word(), keys))
+
+        Ok((geometry.wrap(Bucket { index: end, ..first }).to_word(), keys))
     }
 
     async fn keys(&self, bucket: Bucket, deadline: fabric::Time, unix_ms: u64) -> Result<Vec<Bytes>, Error> {

@@ -76,6 +76,15 @@ impl Geometry {
         bucket.partition < self.partitions && bucket.index < self.buckets_per_partition
     }
 
+    /// For walks: the end of a partition is the start of the next, and the end of the last is bucket 0.
+    pub fn wrap(&self, bucket: Bucket) -> Bucket {
+        if bucket.index < self.buckets_per_partition {
+            bucket
+        } else {
+            Bucket { partition: (bucket.partition + 1) % self.partitions, index: 0 }
+        }
+    }
+
     /// Longer values are stored in parts, so that no allocation needs a large hole.
     pub fn part_bytes(&self) -> usize {
         (self.segment_bytes as usize / 4).min(32 << 10)

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use client::lease::Lease;
+use client::lease::{Lease, board};
 use fabric::Flush;
 use layout::{BoxId, Bucket, Extent, Head, Map, Plan, Segment, Slot, Tier};
 use meta::sweep::segment_table;
@@ -40,7 +40,7 @@ impl OnBox {
                     Flush::Yes,
                 );
             }
-            link.write(chair.scratch().sweep_wanted, &1u64.to_le_bytes(), Flush::No);
+            board::ask_for_sweep(link);
         }
         let table = segment_table(link, &plan).await?;
         let (segment_bytes, large_bytes) =

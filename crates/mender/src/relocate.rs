@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use layout::{BOXES_MAX, BoxId, Map, Replica, SLOT_BYTES, Segment, Status, Tier};
+use layout::{BOXES_MAX, BoxId, Map, Replica, Segment, Status, Tier};
 use meta::sweep::{array_table, segment_table};
 
 use crate::level::{Levelling, Unreadable};
@@ -73,7 +73,7 @@ impl Reign<'_> {
                 return Ok(false);
             }
         }
-        let array_bytes = u64::from(map.geometry.buckets_per_partition) * SLOT_BYTES as u64;
+        let array_bytes = map.geometry.array_bytes();
         moves.sort_by_cached_key(|_| self.mender.host.random());
         moves.truncate(
             (MOVES_AT_ONCE_BYTES / (replica_bytes + array_bytes)).clamp(1, MOVES_AT_ONCE_MAX) as usize

@@ -57,35 +57,37 @@ impl Reign<'_> {
                 };
                 self.council.publish(drain).await
             }
-            Request::Add { address, rack } => {
-                let host = &*self.mender.host;
-                let taken = host.timeout(self.mender.config.patience, Chair::take(host, &address)).await;
-                let chair = taken.ok_or(Setback::Changed("the new box does not answer"))??;
-                if chair.open || chair.label.as_ref().is_ok_and(|label| label.map.geometry != map.geometry) {
-                    return Err(Setback::Changed("the new box holds data"));
-                }
-                let (greeting, box_id) =
-                    (chair.link.greeting(), map.boxes.iter().take_while(|it| it.is_some()).count());
-                self.council.patiently(&chair, chair.format(&chair.plan(&map)?)).await?;
-                // It counts in the majorities of the next map, so it must be able to vote after a power loss.
-                self.council.patiently(&chair, chair.write_label(box_id, self.council.term, &map)).await?;
-                self.council.seat(box_id, Some(chair));
-                self.council.stamp().await?;
-                self.council.chair_of(box_id)?;
-                let member = Member {
-                    address,
-                    rack,
-                    region_bytes: greeting.region_bytes,
-                    boot: greeting.boot.0,
-                    draining: false,
-                };
-                let add = |map: &mut Map| {
-                    map.boxes.resize(map.boxes.len().max(box_id + 1), None);
-                    map.boxes[box_id] = Some(member);
-                };
-                self.council.publish(add).await
-            }
+            Request::Add { address, rack } => self.add_box(address, rack).await,
         }
+    }
+
+    async fn add_box(&self, address: String, rack: String) -> Result<(), Setback> {
+        let (host, map) = (&*self.mender.host, self.council.map());
+        let taken = host.timeout(self.mender.config.patience, Chair::take(host, &address)).await;
+        let chair = taken.ok_or(Setback::Changed("the new box does not answer"))??;
+        if chair.open || chair.label.as_ref().is_ok_and(|label| label.map.geometry != map.geometry) {
+            return Err(Setback::Changed("the new box holds data"));
+        }
+        let (greeting, box_id) =
+            (chair.link.greeting(), map.boxes.iter().take_while(|it| it.is_some()).count());
+        self.council.patiently(&chair, chair.format(&chair.plan(&map)?)).await?;
+        // It counts in the majorities of the next map, so it must be able to vote after a power loss.
+        self.council.patiently(&chair, chair.write_label(box_id, self.council.term, &map)).await?;
+        self.council.seat(box_id, Some(chair));
+        self.council.stamp().await?;
+        self.council.chair_of(box_id)?;
+        let member = Member {
+            address,
+            rack,
+            region_bytes: greeting.region_bytes,
+            boot: greeting.boot.0,
+            draining: false,
+        };
+        let add = |map: &mut Map| {
+            map.boxes.resize(map.boxes.len().max(box_id + 1), None);
+            map.boxes[box_id] = Some(member);
+        };
+        self.council.publish(add).await
     }
 
     /// Takes one box that has been drained out of the map.

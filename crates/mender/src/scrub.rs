@@ -46,10 +46,7 @@ pub fn seat_active(step: &mut Step) -> Result<(), Fault> {
 pub async fn read_run(server: &Server, first: Bucket) -> (Result<Vec<(Bucket, Vec<Slot>)>, Error>, Bucket) {
     let geometry = server.map().geometry;
     let count = SLOTS_PER_READ.min(geometry.buckets_per_partition - first.index);
-    let next = match first.index + count {
-        index if index < geometry.buckets_per_partition => Bucket { index, ..first },
-        _ => Bucket { partition: (first.partition + 1) % geometry.partitions, index: 0 },
-    };
+    let next = geometry.wrap(Bucket { index: first.index + count, ..first });
     (read_slots(server, first, count, seat_active).await, next)
 }
 

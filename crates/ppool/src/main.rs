@@ -14,7 +14,6 @@ use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
 
 use crate::options::PoolPath;
@@ -122,9 +121,6 @@ fn main() -> ExitCode {
     let cli = Cli::parse();
     start_logging(cli.log_json);
     up::end_with_supervisor();
-    // A box has a connection from every server, which is more than the usual soft limit allows.
-    let files = getrlimit(Resource::Nofile);
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
 
     cli.command.run().unwrap_or_else(|error| {
         // As in `ppool status | head -1`: the reader has what it wanted.

@@ -138,6 +138,11 @@ pub fn revoke(link: &Link, pass: Pass) -> Ticket {
     link.cas(lease_address(pass.slot), pass.key, 0, Flush::No)
 }
 
+/// Asks the box's meta to sweep soon.
+pub fn ask_for_sweep(link: &Link) {
+    link.write(Scratch::of(link.greeting()).sweep_wanted, &1u64.to_le_bytes(), Flush::No);
+}
+
 /// Raises the epoch along with whatever `change` does to the notice, and returns the new epoch.
 pub async fn raise(link: &Link, change: impl Fn(Notice) -> Notice) -> Result<Epoch, Broken> {
     let address = Scratch::of(link.greeting()).notice;

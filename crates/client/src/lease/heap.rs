@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use fabric::wire::lease_address;
 use fabric::{Broken, Flush, Ticket, Time};
-use layout::{Extent, Hole, META_SLOT, Scratch, Segment, Tier};
+use layout::{Extent, Hole, META_SLOT, Segment, Tier};
 
-use super::Lease;
+use super::{Lease, board};
 use crate::node::Node;
 
 /// A refill aims to last about this long, which bounds both the refills a second and the space held idle.
@@ -248,7 +248,7 @@ impl Lease {
     }
 
     async fn note_drought(&self, node: &Node, demand: Demand) -> Result<(), Broken> {
-        self.link.write(Scratch::of(self.link.greeting()).sweep_wanted, &1u64.to_le_bytes(), Flush::No);
+        board::ask_for_sweep(&self.link);
         let outlook = Outlook::from_word(self.link.read(Outlook::ADDRESS, 8, Flush::No).word().await?);
         let (mut heap, now) = (self.heap.borrow_mut(), node.host.now());
         let drought = &mut heap.piles[demand.tier as usize].drought;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use client::Server;
 use client::bucket::{Fault, Step};
-use client::lease::Lease;
+use client::lease::{Lease, board};
 use fabric::{Broken, Flush, Host};
 use futures::{StreamExt, stream};
 use layout::{BoxId, Bucket, Entry, Scratch, Segment};
@@ -202,7 +202,7 @@ async fn check_space(
             found.retain(|&(.., unshelved)| unshelved < 0);
             break;
         }
-        link.write(scratch.sweep_wanted, &1u64.to_le_bytes(), Flush::No);
+        board::ask_for_sweep(link);
         host.sleep(PATIENCE / 100 + Duration::from_micros(plan.segments.into())).await;
     }
     for (segment, _, unshelved) in found {
