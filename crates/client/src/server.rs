@@ -299,8 +299,8 @@ impl Server {
         *self.node.stats()
     }
 
-    /// The buckets on which this server has lost most races, each with about how many.
-    pub fn hottest_buckets(&self) -> Vec<(u64, u64)> {
+    /// The buckets on which this server has lost most races, each with about how many, the worst first.
+    pub fn hottest_buckets(&self) -> Vec<(Bucket, u64)> {
         self.node.hot.losses()
     }
 }

@@ -1,5 +1,7 @@
 //! Where things are: which bucket a key belongs to, and how a region is divided.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 use siphasher::sip128::SipHasher13;
 
@@ -37,6 +39,13 @@ impl Bucket {
 
     pub fn from_word(word: u64) -> Bucket {
         Bucket { partition: (word >> 32) as u32, index: word as u32 }
+    }
+}
+
+/// As `ppool salvage` takes it.
+impl fmt::Display for Bucket {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{}:{}", self.partition, self.index)
     }
 }
 

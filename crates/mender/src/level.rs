@@ -134,7 +134,7 @@ impl Levelling {
             match (self.raise(step, lag).await, self.unreadable, self.target) {
                 (Err(Fault::Damaged), Unreadable::GiveUp, _) => Ok(Err(Error::Corrupt)),
                 (Err(Fault::Damaged), Unreadable::MarkDamaged, Some(target)) => {
-                    tracing::error!(?lag.bucket, "a bucket is damaged on one replica and lost on another");
+                    tracing::error!(%lag.bucket, "a bucket is damaged on one replica and lost on another");
                     step.disregard(target);
                     zero_head(step, target).await.map(|()| Ok(None))
                 }

@@ -53,7 +53,7 @@ impl Reign<'_> {
         for (job, bucket) in jobs.iter().zip(buckets) {
             job.bucket(&self.server, bucket).await?;
             self.mender.report.borrow_mut().repaired += 1;
-            tracing::warn!(?bucket, "repaired a damaged head or header");
+            tracing::warn!(%bucket, "repaired a damaged head or header");
         }
         Ok(())
     }

@@ -56,7 +56,7 @@ impl fmt::Display for LostBucket {
             Survivor::Stale => "a state survives, but later writes are gone",
             Survivor::None => "nothing survives, not even the names of its keys",
         };
-        write!(out, "bucket {}:{}: {survivor}", self.partition, self.index)?;
+        write!(out, "bucket {}: {survivor}", self.bucket())?;
         for (what, keys) in [("readable", &self.readable_keys), ("unreadable", &self.unreadable_keys)] {
             if !keys.is_empty() {
                 write!(out, "; {what}: {}", keys.join(" "))?;
@@ -189,7 +189,7 @@ impl Reign<'_> {
             };
             self.server.in_steps(bucket, attempt).await?;
             self.note_damage(bucket);
-            tracing::warn!(?bucket, "salvaged a lost bucket, as an operator asked");
+            tracing::warn!(%bucket, "salvaged a lost bucket, as an operator asked");
         }
         Ok(())
     }

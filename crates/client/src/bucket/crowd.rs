@@ -79,7 +79,9 @@ impl HotBuckets {
         self.with(bucket, |hot| hot.relay_until = if worthwhile { now + RELAY_MEMORY } else { now });
     }
 
-    pub fn losses(&self) -> Vec<(u64, u64)> {
-        self.0.borrow().iter().map(|hot| (hot.bucket.to_word(), hot.losses)).collect()
+    pub fn losses(&self) -> Vec<(Bucket, u64)> {
+        let mut all: Vec<_> = self.0.borrow().iter().map(|hot| (hot.bucket, hot.losses)).collect();
+        all.sort_by_key(|&(_, losses)| std::cmp::Reverse(losses));
+        all
     }
 }

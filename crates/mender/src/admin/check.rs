@@ -126,9 +126,9 @@ async fn check_bucket(step: &mut Step) -> Result<CheckReport, Fault> {
             Err(fault) => return Err(fault),
         };
         report.damaged += damaged.len() as u64;
-        report
-            .problems
-            .extend(damaged.iter().map(|what| format!("{bucket:?}: {what} is damaged on replica {replica}")));
+        report.problems.extend(
+            damaged.iter().map(|what| format!("bucket {bucket}: {what} is damaged on replica {replica}")),
+        );
     }
     if report.damaged > 0 {
         report.lost_buckets.extend(survey(step).await?);
@@ -137,7 +137,7 @@ async fn check_bucket(step: &mut Step) -> Result<CheckReport, Fault> {
     states.sort_by_key(|&(rank, _)| rank);
     if states.windows(2).any(|pair| pair[0].0 == pair[1].0 && pair[0].1 != pair[1].1) {
         report.disagreements = 1;
-        report.problems.push(format!("{bucket:?}: two replicas hold different states of one rank"));
+        report.problems.push(format!("bucket {bucket}: two replicas hold different states of one rank"));
     }
     report.lagging = states.windows(2).any(|pair| pair[0].0 != pair[1].0).into();
     report.keys =

@@ -25,10 +25,8 @@ pub async fn salvage(
     let config = client::Config { cache_bytes: 0, ..Default::default() };
     let server = Server::connect(host.clone(), addresses, config).await?;
     let work = async {
-        if let Some(Bucket { partition, index }) =
-            buckets.iter().find(|&&it| !server.map().geometry.contains(it))
-        {
-            return Err(Error::Refused(format!("there is no bucket {partition}:{index}; see `ppool check`")));
+        if let Some(bucket) = buckets.iter().find(|&&it| !server.map().geometry.contains(it)) {
+            return Err(Error::Refused(format!("there is no bucket {bucket}; see `ppool check`")));
         }
         for batch in buckets.chunks(BUCKETS_A_REQUEST_MAX) {
             let lost = still_lost(&server, batch).await?;
