@@ -11,7 +11,7 @@ pub enum Error {
     Unknown,
     #[error("too few sound replicas of the key can be reached; run `ppool check`")]
     Corrupt,
-    #[error("the keys do not share a {{tag}}")]
+    #[error("the keys do not share a {{tag}}; put the same one in all keys that are used together")]
     CrossTag,
     #[error("{0}")]
     Invalid(&'static str),

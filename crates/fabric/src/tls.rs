@@ -14,7 +14,7 @@ pub use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::pool_file::write_private;
 
 #[derive(Debug, thiserror::Error)]
-#[error("cannot use {path} for TLS: {reason}; check the PEM files that the pool file names")]
+#[error("cannot use {path} for TLS: {reason}; check the PEM files that the pool file or the flags name")]
 pub struct TlsError {
     path: PathBuf,
     reason: String,

@@ -30,7 +30,7 @@ const SERVER_COUNTERS: [(&str, &str, Field); 14] = [
     ("absorbed", "Puts absorbed by a concurrent put", |stats| stats.absorbed),
     ("view_changes", "Changes of a bucket's arbiter", |stats| stats.view_changes),
     ("doubts", "Writes whose fate had to be looked up", |stats| stats.doubts),
-    ("cache_hits", "Cached heads that were still right", |stats| stats.cache_hits),
+    ("cache_hits", "Gets answered from the cache", |stats| stats.cache_hits),
     ("suspicions", "Times that a box was found slow or gone", |stats| stats.suspicions),
     ("damage_found", "Checksums that did not match", |stats| stats.damage_found),
     ("leases_lost", "Leases that were revoked or cut off", |stats| stats.leases_lost),

@@ -72,9 +72,12 @@ async fn gather(mender: &Mender) -> Vec<Chair> {
 impl Council {
     pub async fn elect(mender: &Mender) -> Result<Council, Setback> {
         let found = gather(mender).await;
-        let map = newest(&found)
-            .ok_or(Setback::NoMajority("no formatted box answers; is this a new pool?"))?
-            .clone();
+        let why = if found.iter().any(|chair| matches!(chair.label, Err(LabelError::Format(_)))) {
+            "they are in another release's format; run that release, or export with it and import into a new pool"
+        } else {
+            "no formatted box answers; start the boxes, or run `ppool init` for a new pool"
+        };
+        let map = newest(&found).ok_or(Setback::NoMajority(why))?.clone();
         let memo = Some(mender.memo.borrow().clone()).filter(|memo| memo.pool == map.geometry.seed);
         let mut stamps = memo.map_or_else(Vec::new, |memo| memo.stamps);
         stamps.resize(BOXES_MAX, Stamp::default());
@@ -96,7 +99,8 @@ impl Council {
                 Err(error) => !matches!(error, LabelError::Format(_)),
             };
             if !belongs || chair.plan(&map).is_err() {
-                let advice = "its region is another box's, too small, or in another release's format; restart it on the right file";
+                let advice = "its region is another box's, too small, or in another release's format; \
+                              restart it on the right file";
                 tracing::error!(address = chair.address, "leaving a box out: {advice}");
                 strangers.push(chair.link.greeting().boot);
                 continue;

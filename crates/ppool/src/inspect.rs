@@ -77,7 +77,7 @@ fn write_status(output: &mut impl Write, status: &Status) -> io::Result<()> {
     let (replicas, map) = (3 * partitions, status.map_version);
     writeln!(output, "replicas  {replicas_active} of {replicas} active, {moves_left} moves left, map {map}")?;
     let (free, capacity) = (HumanBytes(status.free_bytes), HumanBytes(status.capacity_bytes));
-    writeln!(output, "space     {free} free of {capacity}, before three-way replication\n")?;
+    writeln!(output, "space     {free} free of {capacity}, in which each value is stored three times\n")?;
 
     let mut rows =
         vec![["box", "rack", "state", "active", "capacity", "free", "shelf", "leases"].map(String::from)];

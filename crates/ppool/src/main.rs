@@ -56,7 +56,7 @@ enum Command {
     Init(membership::InitArgs),
     /// Run a box: a region file behind read, write, compare-and-swap and flush
     Box(nodes::BoxArgs),
-    /// Run the service that allocates and collects space
+    /// Run the worker that finds free space and offers it to the servers
     Meta(nodes::MetaArgs),
     /// Run the worker that keeps the map, lets boxes back in, rebuilds, expires and scrubs
     Mender(nodes::MenderArgs),

@@ -20,10 +20,13 @@ pub struct BoxArgs {
     /// The region. It is created if it does not exist
     #[arg(long)]
     file: PathBuf,
+    /// The size of a new region. One that exists keeps its size
     #[arg(long, default_value = "1G", value_parser = parse_size)]
     size: u64,
+    /// Where to listen. The pool file must lead here
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7100")]
     listen: SocketAddr,
+    /// Threads that serve connections [default: 2]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     threads: Option<u16>,
     /// Fault the region in at the start rather than at first use
@@ -80,7 +83,7 @@ pub struct MenderArgs {
     /// Never serve such a partition without its third box
     #[arg(long, conflicts_with = "wait_for_third")]
     require_third: bool,
-    /// How much the scrub reads each second
+    /// How much the scrub reads each second [default: 32M]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     scrub_rate: Option<u64>,
 }

@@ -65,7 +65,7 @@ pub async fn discover(
                     Ok(Some(map)) => return Some(map),
                     _ => unreachable(
                         address,
-                        "it is not open yet; run `ppool init` for a new pool, or start a mender",
+                        "it is not open; run `ppool init` for a new pool, or start a mender and read its log",
                     ),
                 },
                 Err(error) => error,
