@@ -45,7 +45,7 @@ pub struct Bare {
 
 async fn claim(host: &dyn Host, address: &str) -> Result<Link> {
     let link = host.connect(address).await?;
-    // The first slot is meta's.
+    // The first slot is left to meta.
     let (slots, start) = (u64::from(link.greeting().lease_slots) - 1, host.random() >> 1);
     for slot in (0..slots).map(|step| 1 + ((start + step) % slots) as u32) {
         let key = host.random() | 1;

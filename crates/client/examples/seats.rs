@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use ppool_client::{Client, Config, Error, Update};
+use ppool_client::{Client, Config, Error, PoolFile, Update};
 
 const BUYERS: usize = 20;
 const SEATS_IN_ROW: usize = 12;
@@ -24,7 +24,7 @@ const ATTEMPTS_MAX: u32 = 8;
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> anyhow::Result<()> {
     let path = std::env::args_os().nth(1).context("give the path of the pool file")?;
-    sell(Client::connect(&fabric::PoolFile::load(path.as_ref())?, Config::default()).await?).await
+    sell(Client::connect(&PoolFile::load(path.as_ref())?, Config::default()).await?).await
 }
 
 pub async fn sell(client: Client) -> anyhow::Result<()> {

@@ -1,3 +1,5 @@
+//! A server's settings, and what it counts.
+
 use std::ops::AddAssign;
 use std::time::Duration;
 

@@ -1,3 +1,5 @@
+//! The few ways in which a call fails, named for what the caller does next.
+
 /// Why a call did not end as done. All but [`Error::Unknown`] mean that it certainly was not applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {

@@ -25,7 +25,7 @@ mod update;
 
 pub use config::{Config, Stats};
 pub use error::Error;
-pub use fabric::ConnectError;
+pub use fabric::{ConnectError, PoolFile};
 pub use handle::{Client, StartError};
 pub use horizon::{Glance, Horizon};
 pub use layout::{Version, tag};

@@ -180,7 +180,7 @@ impl Relay {
         let (post, began) = (Post::new(self.fingerprint, node.host.random()), node.host.now());
         link.write(self.scratch.order(slot), &order.encode(post), Flush::No);
         link.write(self.scratch.post(slot), &post.0.to_le_bytes(), Flush::No);
-        let mut pulse = (0, began);
+        let (mut last_role, mut changed_at) = (0, began);
         loop {
             let answer = link.read(self.scratch.receipt(slot), Receipt::BYTES, Flush::No);
             let (role, now) = (link.read(self.role(), 8, Flush::No).word().await?, node.host.now());
@@ -192,10 +192,10 @@ impl Relay {
                 );
                 return Ok(outcome(receipt));
             }
-            if role != pulse.0 {
-                pulse = (role, now);
+            if role != last_role {
+                (last_role, changed_at) = (role, now);
             }
-            if role == 0 || now - pulse.1 > node.suspect_after() * 2 {
+            if role == 0 || now - changed_at > node.suspect_after() * 2 {
                 node.host.spawn(Box::pin(self.clone().combine(role)));
             }
             // Nobody comes for it, perhaps because the role is busy with another counter.
@@ -214,15 +214,15 @@ impl Relay {
         let posts_bytes = link.greeting().lease_slots as usize * 8;
         let mut elected = false;
         while idle_rounds < IDLE_ROUNDS_MAX && !node.closing.get() {
-            let pulse = node.host.random().max(1);
-            let role = link.cas(self.role(), std::mem::replace(&mut incumbent, pulse), pulse, Flush::No);
+            let number = node.host.random().max(1);
+            let role = link.cas(self.role(), std::mem::replace(&mut incumbent, number), number, Flush::No);
             // The losers of an election, who may be hundreds, do not read the posts.
             let posts = link.read(self.scratch.post(0), if elected { posts_bytes } else { 0 }, Flush::No);
             let confirmed = link.read(self.role(), 8, Flush::No);
             let (Ok(_), Ok(posts), Ok(holder)) = (role.await, posts.await, confirmed.word().await) else {
                 return;
             };
-            if holder != pulse {
+            if holder != number {
                 return;
             }
             elected = true;

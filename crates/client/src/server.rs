@@ -153,6 +153,7 @@ impl Server {
         Server { shares_replies: true, ..self.clone() }
     }
 
+    /// The wall clock by which this server judges deadlines, in milliseconds since 1970.
     pub fn unix_ms(&self) -> u64 {
         self.node.host.unix_ms()
     }
@@ -163,6 +164,7 @@ impl Server {
         self.node.host.now() + self.timeout - (self.node.config.tick * 2).min(self.timeout / 2)
     }
 
+    /// The latest value, or `None` if the key is absent or has expired. It never ends as [`Error::Unknown`].
     pub fn get(&self, key: &[u8]) -> impl Future<Output = Result<Option<Item>, Error>> {
         self.find(key).map_ok(Found::item)
     }

@@ -14,6 +14,7 @@ use mender::admin::{self, Request, Status};
 use crate::options::{PoolPath, parse_seconds, progress};
 
 pub const BOXES_MIN: usize = 3;
+/// The largest pool that has been tried. A map has room for a few more, so that a box can still be replaced.
 pub const BOXES_MAX: usize = 96;
 pub const CERTIFICATES: &str = "tls";
 const POLL: Duration = Duration::from_millis(200);

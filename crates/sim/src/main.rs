@@ -1,3 +1,5 @@
+//! The simulator's command line. TESTING.md is the guide.
+
 mod planted;
 
 use std::io::Write;

@@ -179,8 +179,8 @@ pub fn two_out(run: &mut Run, _: &Settings) -> Result<()> {
     for how in ["frozen", "cut off", "killed"] {
         run.say(&format!("{} and {} are {how}", out[0], out[1]));
         // A box that did not restart must count again with nobody's help.
-        let helpers = if how == "killed" { &[][..] } else { &["meta0", "meta1", "mender0"] };
-        run.pool.kill(helpers)?;
+        let keepers = if how == "killed" { &[][..] } else { &["meta0", "meta1", "mender0"] };
+        run.pool.kill(keepers)?;
         for (name, index) in out.iter().zip([one, other]) {
             match how {
                 "frozen" => run.pool.signal(name, Signal::STOP)?,

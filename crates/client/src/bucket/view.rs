@@ -41,8 +41,7 @@ impl Step {
         let heard = self.heard();
         let followers =
             quorum::followers(self.bucket, view).into_iter().filter_map(|it| Some((it, heard[it]?)));
-        let merit =
-            |&(follower, summary): &(usize, layout::Summary)| (summary.promised, self.is_willing(follower));
+        let merit = |&(follower, summary): &(usize, Summary)| (summary.promised, self.is_willing(follower));
         let (follower, summary) = followers.max_by_key(merit).ok_or(Fault::Silent)?;
         if summary.promised == view {
             return Ok(());

@@ -6,7 +6,7 @@ use client::Update;
 use super::{integer, lowercase};
 use crate::reply::{Answer, Reply, quoted};
 
-/// The pool keeps 47 bits of a deadline, which last until the year 6429.
+/// In the year 6429, and well within the 48 bits that the pool keeps of a deadline.
 const DEADLINE_MS_MAX: i64 = (1 << 47) - 1;
 
 #[derive(Clone, Copy, PartialEq)]
