@@ -56,3 +56,18 @@ leaving it to chance who races (down to one put in 64) works. Three runs each, a
 
 On `onsale` it gained nothing, and the write p99 seemed to rise from 1.8 to 2.2 ms (two runs). There an exchange is shared
 by many calls and only round trips count. So a server that has a frame open anyway still races.
+
+## Busy servers on a slow network
+
+**Problem.** On 24 machines, 1.2% of writes failed at their deadline at the Zipf peak. With 96 servers behind 20 ms of
+added round trip, running each mix alone for 8 s showed which: no plain put, 591 conditional puts, and 1,639 increments.
+
+- A conditional put of the hottest key has long been false, and needs no swap. But its batch took in new plain puts before
+  each retry, so it waited until its server won one. A retried batch now takes in none: 591 became 0.
+- A bucket takes one swap in two or three round trips, so 96 servers need 5 s for a turn each. The relay was off exactly
+  then, for a server with several increments "could fold its own", and for a round trip over 11 ms the crowd's window
+  could never reach the threshold. A server now posts the sum of its waiting increments.
+
+**What failed.** That alone barely helped (1,138 still failed). Servers forget the relay between two increments, and each
+first attempt of theirs cost the combiner a turn: its median increment took 300 ms. Now an increment that sees a combiner's mark in
+the state goes to the relay before it races. Of 14,400 increments 66 failed, against 448 just before.

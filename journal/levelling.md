@@ -37,8 +37,7 @@ checked by reading three arrays in bulk, and only buckets that changed while it 
 
 **What a million seeds added.** Twice, two different maps got the same version. A box was rolled back to just before a
 term's first stamp had been noted anywhere else, while the only other holder of that term's map was out. Now that stamp is
-noted on the other boxes and in the catalog before the map is shown. And one partition at a time was far too slow over a
-network (two minutes after a power loss), so up to 16 are levelled side by side.
+noted on the other boxes and in the catalog before the map is shown.
 
 **What overriding promises costs.** It is safe only for a replica that does not vote, and twice the code let one vote
 too soon: a repair was tried again after its swap had landed, and a pair resumed under a deposed leader's last step. A
@@ -53,3 +52,33 @@ whole partition at two replicas.
 **A wrong guess.** We first made the election one round: read the labels, write the new map. Holding the slot makes
 that atomic on each box, but not across them: a leader that loses one box between its read and its write can leave a
 stale map with a high term on the other. The term must be raised on a majority first.
+
+## Its pace
+
+**Problem.** On 24 machines a rebuild did 540 keys a second, and the last keys served 119 s after a power loss. A
+partition was read 1,024 slots at a time, 64 buckets were raised at a time, and each stage waited for the one before.
+
+**Tried.** Seconds to rebuild a lost box on three others, over loopback, one run each on a busy machine:
+
+| | 225,000 keys of 1.5 KB, 10 ms of round trip added | 450,000, none added | 2.25 million of 32 B, none added |
+|---|---|---|---|
+| up to 16 partitions side by side, by the round trip (6701f4a) | 14.2 | 6.1 | 18.2 |
+| one window of 0.5 to 8 MiB for all surveys and buckets (7c4e59b, chosen) | 6.4 | 4.7 | 15.9 |
+
+Counting partitions and buckets bounded neither memory nor the queue at a box, since a bucket may hold 32 bytes or
+megabytes. The window counts bytes: a head tells its record's size, and a bucket whose values turn out larger goes back
+in the queue with its true size. The window follows the round trip that the chairs saw *before* the levelling began, or it
+would grow on its own queueing. Each bucket is still one step that hears all three replicas anew, so the argument above
+is untouched. On six machines under load, 8 MiB rebuilt 33,000 keys a second and 32 MiB 55,000, with the same p99 for the
+servers, so the limit is now 16 MiB.
+
+**Wrong guesses.**
+
+- Refilling one box on those machines stayed at 21,000 keys a second whatever the window. We blamed the mender's supply
+  of space. A bare TCP stream between that pair of machines carried 46 MB/s. So partitions now take turns in the window,
+  which spreads a rebuild over many paths. A refill has only one.
+- After a power loss, 2 million keys still took 27 s. Every round ended in an error: a step that had to wait for space
+  was given up by the rule that refuses calls early when their partition has no votes (fixed in b52cd2b).
+
+**Not solved.** Without a network's delay the mender's one thread is the limit, at 4 to 8 µs a key, nearly half of it in
+the kernel. Only more threads or more menders would change that.

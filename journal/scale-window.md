@@ -24,8 +24,15 @@ keys, one run each:
 The first column is from a slightly older build, and at 24 boxes and depth 512 or more it lacks 10 of the 96 servers,
 which started late. The read p99 at 96 x 512 went from 236 ms to 52 ms.
 
-**Decided.** `ppool box --window`. Use 1 or 2 from about six boxes on. It costs 14% on three, where a verb waits for the
-reply before it and there were packets to spare.
+**Decided.** At first this was a flag on the box, with 256 as its default, so an operator who had not read this page
+lost two thirds. Now a server takes the window from the map, as the table suggests: none below 6 boxes, 2 below 12, and
+then 1 (`client/src/node.rs`). A frame that is full is never held back, since it has nothing more to gather.
+
+A smooth rule, 24 frames shared among the boxes, was tried first. On loopback with three boxes, 18 runs each, the median
+was 695,000 a second with its window of 8, 710,000 with 1 and 771,000 with 256, all within a spread of 510,000 to
+1,050,000. That is no clear loss, but leaving small pools alone costs nothing. A window that follows the round trip was not
+built: on loopback, too, a busy round trip is many times an idle one, so it cannot tell the two cases apart. Checked
+again on 24 boxes at 96 x 512: 3.56 million with a window of 1, and 2.93 with 2.
 
 **Not solved.** A server with two calls in flight has nothing to gather. Only fewer and busier servers (gateways between
 the applications and the boxes) or cheaper exchanges (RDMA) help there.
@@ -33,3 +40,20 @@ the applications and the boxes) or cheaper exchanges (RDMA) help there.
 **Also learned: every period must follow the round trip.** A refill of a server's space was sized to last 20 ms. Under
 load one refill took longer than that, so writers starved and were told that a pool with 90% free was full. A refill
 now lasts at least 16 round trips: on three boxes, 264,000 a second became 368,000, and the write p99 fell from 365 to 55 ms.
+
+## Suspicion did not need a new rule
+
+Servers suspect a box that is silent for four slow round trips of the median box. On 24 machines that flapped, and 5% of
+writes changed their bucket's view. Allowing each box its own pace (eca12d8) halved this, but let a box with 50 ms of added
+delay into the p99, and was reverted. Three more rules were built (1596db5) and run on one pool, once each, at depth 512:
+
+| rule | million ops/s | writes that changed view | read / write p99, ms | the same with the delayed box |
+|---|---|---|---|---|
+| as it is (kept) | 3.56 | 0.06% | 24 / 43 | 23 / 43 |
+| a suspect must stay prompt for 8 limits | 3.47 | 0.8% | 24 / 43 | 24 / 44 |
+| that, with silence of 8 round trips, or four replies in a row of over 2 | 3.51 | 0.5% | 24 / 43 | 24 / 43 |
+| silence of 4 or those four replies, and 2 limits of probation | 3.39 | 0.04% | 23 / 43 | 23 / 43 |
+
+The guess was that suspicion ended too readily. But a view changes for every write while its arbiter is suspect, so
+probation only adds to them. The flapping had already gone. The likely cause is that links had stopped using BBR, whose
+pacing had made healthy pairs of machines differ; that was not tested by itself.

@@ -20,7 +20,7 @@ const BUCKET_BYTES: u64 = 1024;
 /// The window is what this rate would keep in flight for a round trip, within limits.
 const WINDOW_BYTES_PER_US: u64 = 2048;
 const WINDOW_BYTES_MIN: u64 = 1 << 20;
-const WINDOW_BYTES_MAX: u64 = 8 << 20;
+const WINDOW_BYTES_MAX: u64 = 16 << 20;
 
 #[derive(Clone, Copy)]
 enum Task {
