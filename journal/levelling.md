@@ -63,7 +63,7 @@ partition was read 1,024 slots at a time, 64 buckets were raised at a time, and 
 | | 225,000 keys of 1.5 KB, 10 ms of round trip added | 450,000, none added | 2.25 million of 32 B, none added |
 |---|---|---|---|
 | up to 16 partitions side by side, by the round trip (6701f4a) | 14.2 | 6.1 | 18.2 |
-| one window of 0.5 to 8 MiB for all surveys and buckets (7c4e59b, chosen) | 6.4 | 4.7 | 15.9 |
+| one window of 0.5 to 8 MiB for all surveys and buckets (chosen; a draft of 7c4e59b) | 6.4 | 4.7 | 15.9 |
 
 Counting partitions and buckets bounded neither memory nor the queue at a box, since a bucket may hold 32 bytes or
 megabytes. The window counts bytes: a head tells its record's size, and a bucket whose values turn out larger goes back
