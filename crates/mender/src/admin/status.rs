@@ -6,7 +6,7 @@ use std::rc::Rc;
 use client::lease::board;
 use fabric::{Host, Link};
 use futures::future::join_all;
-use layout::{BoxId, Map, Member, SERVER_SLOTS_START, Segment};
+use layout::{BOXES_MAX, BoxId, Map, Member, SERVER_SLOTS_START, Segment};
 use meta::sweep::segment_table;
 use serde::Serialize;
 
@@ -76,8 +76,13 @@ pub async fn status(host: Rc<dyn Host>, addresses: &[String]) -> Result<Status, 
     let with = |counts: &[usize]| {
         map.partitions.iter().filter(|it| counts.contains(&it.iter().filter(serves).count())).count() as u32
     };
-    let moves =
-        placement::moves(&map, |box_id| if up.contains(&box_id) { Presence::Here } else { Presence::Away });
+    // A box that waits to be let in will get its share, so the pool is not at rest.
+    let answers = |box_id| {
+        map.members().zip(&boxes).any(|((id, _), it)| id == box_id && it.state != BoxState::Unreachable)
+    };
+    let presence: Vec<_> =
+        (0..BOXES_MAX).map(|it| if answers(it) { Presence::Here } else { Presence::Away }).collect();
+    let moves = placement::moves(&map, |box_id| presence[box_id]);
     let leaving: u32 = boxes.iter().filter(|it| it.draining).map(|it| it.replicas + 1).sum();
     let joining = map.partitions.iter().flatten().filter(|it| it.status != layout::Status::Active).count();
     Ok(Status {

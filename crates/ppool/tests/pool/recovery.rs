@@ -91,6 +91,16 @@ fn a_box_that_stays_away_is_rebuilt_on_the_others() {
 }
 
 #[test]
+fn status_counts_the_moves_back_to_a_box_that_has_yet_to_be_let_in() {
+    let mut pool = Pool::start(&["--boxes", "4", "--rebuild-after", "1"]);
+    pool.kill("box3");
+    pool.wait_until_healthy();
+    pool.kill("mender0");
+    pool.revive("box3");
+    assert!(pool.status()["moves_left"].as_u64() > Some(0));
+}
+
+#[test]
 fn damage_in_a_region_is_found_by_check_and_repaired() {
     let mut pool = Pool::start(&[]);
     let mut redis = pool.redis();
