@@ -252,9 +252,20 @@ impl FromStr for Fault {
     }
 }
 
-fn parse_size(text: &str) -> Result<u64> {
-    let unit_at = text.find(|letter: char| letter.is_ascii_alphabetic()).unwrap_or(text.len());
-    let (number, unit) = (text[..unit_at].parse::<f64>()?, text[unit_at..].to_ascii_uppercase());
-    let power = ["", "K", "M", "G", "T"].iter().position(|&known| known == unit.trim_end_matches(['I', 'B']));
-    Ok((number * 1024f64.powi(power.context("write it as 512M or 4G")? as i32)) as u64)
+/// Parses `4096`, `64M`, `1.5T` or `2GiB`. Every unit is a power of 1024.
+pub fn parse_size(text: &str) -> Result<u64, String> {
+    let (number, unit) = text.split_at(text.find(|c: char| c.is_ascii_alphabetic()).unwrap_or(text.len()));
+    let shift = match unit.to_ascii_uppercase().as_str() {
+        "" | "B" => Some(0),
+        "K" | "KB" | "KIB" => Some(10),
+        "M" | "MB" | "MIB" => Some(20),
+        "G" | "GB" | "GIB" => Some(30),
+        "T" | "TB" | "TIB" => Some(40),
+        _ => None,
+    };
+    let bytes = number.parse::<f64>().ok().zip(shift).map(|(number, shift)| number * (1u64 << shift) as f64);
+    bytes
+        .filter(|bytes| (1.0..=(1u64 << 50) as f64).contains(bytes))
+        .map(|bytes| bytes as u64)
+        .ok_or_else(|| "give a size like 64M, 1G or 1.5T".into())
 }

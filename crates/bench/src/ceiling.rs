@@ -135,10 +135,14 @@ impl Bare {
 
     async fn get(&self, hash: u64, length: usize) -> Result<(), Broken> {
         let [_, first, second] = self.replicas(hash);
-        for head in [self.read_head(first, hash), self.read_head(second, hash)] {
-            head.await?;
+        // Like a server, it lets the second head travel with the record unless a frame is leaving anyway.
+        let at_once = second.link.has_open_frame().then(|| self.read_head(second, hash));
+        self.read_head(first, hash).await?;
+        match at_once {
+            Some(head) => drop(head.await?),
+            None => drop(self.read_head(second, hash)),
         }
-        self.read_record(first, hash, length).await.map(drop)
+        self.read_record(second, hash, length).await.map(drop)
     }
 
     async fn put(&self, hash: u64, length: usize, reads_record: bool) -> Result<(), Broken> {

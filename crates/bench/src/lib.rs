@@ -28,8 +28,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-pub use args::Args;
 use args::Part;
+pub use args::{Args, parse_size};
 use ceiling::Bare;
 use check::{Checked, Checker, unix_ms};
 use client::Server;

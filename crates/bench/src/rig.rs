@@ -161,7 +161,7 @@ struct Needs {
 }
 
 impl Needs {
-    const INDEX_BYTES_PER_KEY: f64 = 128.0;
+    const INDEX_BYTES_PER_KEY: f64 = 70.0;
     const GARBAGE_S: f64 = 4.0;
 
     fn of(workload: &Workload, cores: usize) -> Needs {

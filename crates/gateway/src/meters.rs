@@ -19,7 +19,7 @@ const HOT_BUCKETS_MAX: usize = 8;
 type Labels<const N: usize> = [(&'static str, String); N];
 type Field = fn(&Stats) -> u64;
 
-const SERVER_COUNTERS: [(&str, &str, Field); 14] = [
+const SERVER_COUNTERS: [(&str, &str, Field); 15] = [
     ("gets", "Reads asked of the pool", |stats| stats.gets),
     ("writes", "Writes asked of the pool", |stats| stats.writes),
     ("exchanges", "Frames sent to boxes", |stats| stats.exchanges),
@@ -28,6 +28,7 @@ const SERVER_COUNTERS: [(&str, &str, Field); 14] = [
     ("arbiter_swaps", "Swaps tried on arbiters", |stats| stats.arbiter_swaps),
     ("lost_races", "Swaps that lost to another server's and were retried", |stats| stats.lost_races),
     ("absorbed", "Puts absorbed by a concurrent put", |stats| stats.absorbed),
+    ("relayed", "Increments that a combiner made", |stats| stats.relayed),
     ("view_changes", "Changes of a bucket's arbiter", |stats| stats.view_changes),
     ("doubts", "Writes whose fate had to be looked up", |stats| stats.doubts),
     ("cache_hits", "Gets answered from the cache", |stats| stats.cache_hits),

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+pub use bench::parse_size;
 use client::Server;
 use fabric::{Host, PoolFile, tcp};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -50,24 +51,6 @@ pub async fn as_server<T>(
     let outcome = work(server.clone()).await;
     server.close().await;
     outcome
-}
-
-/// Parses `4096`, `64M`, `1.5T` or `2GiB`. Every unit is a power of 1024.
-pub fn parse_size(text: &str) -> Result<u64, String> {
-    let (number, unit) = text.split_at(text.find(|c: char| c.is_ascii_alphabetic()).unwrap_or(text.len()));
-    let shift = match unit.to_ascii_uppercase().as_str() {
-        "" | "B" => Some(0),
-        "K" | "KB" | "KIB" => Some(10),
-        "M" | "MB" | "MIB" => Some(20),
-        "G" | "GB" | "GIB" => Some(30),
-        "T" | "TB" | "TIB" => Some(40),
-        _ => None,
-    };
-    let bytes = number.parse::<f64>().ok().zip(shift).map(|(number, shift)| number * (1u64 << shift) as f64);
-    bytes
-        .filter(|bytes| (1.0..=(1u64 << 50) as f64).contains(bytes))
-        .map(|bytes| bytes as u64)
-        .ok_or_else(|| "give a size like 64M, 1G or 1.5T".into())
 }
 
 pub fn parse_seconds(text: &str) -> Result<Duration, String> {
