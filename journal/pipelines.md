@@ -2,46 +2,86 @@
 
 **Problem.** Redis runs a connection's commands one after another, and applications lean on that: after `SET data`,
 `SET ready`, nobody sees `ready` and then misses `data`. Here each command takes round trips, and different keys
-live in buckets that know nothing of each other. One at a time is correct, and slow.
+live in buckets that know nothing of each other. One at a time is correct, and slow. The first gateway did a third of
+Valkey's peak, and even without any order across keys (`--order key`) not much more.
 
-**What can overlap unseen.**
+## What can overlap unseen
 
-- Neighbouring commands on one tag become one atomic update.
-- Neighbouring reads are all looked up, and then all again. Keys whose versions did not change held those values at
-  one instant between the two looks, so the reads take effect there. The first look runs during the write before them.
+- Neighbouring commands on one tag become one atomic update. Bare GETs and SETs of one key become one get and one put.
 - Writes to different tags cannot overlap. The second may be read as soon as it is sent, and nothing ties it to the
-  first. Nor can a write overlap the second look before it, which may fail and have to be repeated.
+  first. Nor can a write overlap the reads before it, which may have to be repeated.
+- Neighbouring reads can, given proof that no later one found an older instant. Three proofs were built:
 
-Keeping order only within a key or tag, as `--order key` does, lets everything else run at once. Both were built.
-The test in `crates/ppool/tests/pool/gateway/order.rs` fails at once under `--order key`, and also without the
-second look.
-
-**Figures**, in thousand commands a second. One gateway of 4 threads, 3 boxes of 2 threads on tmpfs, 100,000 keys.
-The 32-core machine had a load average of 35 to 55 from other work, so trust the ratios and not the rates.
-
-`ppool bench workloads/onsale.toml --phase 2 --seconds 2 --keys 100000 --value-bytes 1024 --gets-and-puts --redis ...`
-(85% gets, Zipf 0.99), three alternating runs. Valkey 9 has 4 I/O threads, two replicas, `appendfsync always` and WAITAOF.
-
-| connections x depth | strict | key | Valkey |
-|---|---|---|---|
-| 8 x 256 | 84, 59, 71 | 391, 325, 358 | 183, 310, 323 |
-| 256 x 16 | 170, 226, 223 | 338, 497, 367 | 208, 314, 366 |
-
-redis-benchmark, 256 bytes, uniform keys, one run:
-
-| connections x depth | strict | key |
+| proof | work for each read | a key that changed meanwhile costs |
 |---|---|---|
-| GET, 64 x 32 | 571 | 888 |
-| GET of absent keys, 64 x 32 | 363 | 1,332 |
-| SET, 64 x 32 | 114 | 266 |
-| INCR of one key, 64 x 32 | 665 | 664 |
-| GET, 1 x 64 | 64 | 126 |
-| SET, 1 x 64 | 3.6 | 63 |
+| Two looks (b603aca): get all, get all again, compare versions. | two gets; for an absent key, an update too | two round trips, and all later reads again |
+| Glance, then get (662b1e0): one slot of one follower shows what is committed, and the get must find no more. | a get and one verb | the same, but a key known to be restless ends its pass beforehand |
+| The same, staggered (174ffb5, kept): a read waits for the glances before it, not for their values. | a get and one or two verbs | one round trip, if it is known to be restless |
 
-**Choice.** Strict order is the default, because a client cannot know that it was given less. It costs up to half
-the throughput with many connections, four fifths with a few deep ones, and nearly all on one connection that only
-writes. On the mixed load that leaves it behind Valkey. `--order key` is level with Valkey or ahead, and is for
-applications whose pipelines merely carry unrelated requests.
+Under Zipf 0.99 the hottest key changes, by our estimate, several times in a loaded round trip, so the last column matters most.
 
-**Not tried.** The second look is a whole get, and for an absent key a read-only update. Comparing only the bucket's
-committed `(view, seq)` would skip the cache and the value, and serve absent keys alike.
+`pass.rs` has the argument, and a test against a model with any delays, which fails if a horizon is not waited for or
+not checked. `gateway::order`, on real processes, passes without that check: loopback is too even for it.
+
+## Where the time went
+
+`onsale --gets-and-puts`, 200,000 keys, 4,096 calls in flight, closed loop, thousands a second. One run of 2 to 4 s each,
+on 32-core EPYC guests. They differ by a fifth, also from minute to minute, so small steps prove nothing. From the third
+row on, the library was getting faster as well.
+
+| change | | what we saw |
+|---|---|---|
+| as it was | 431 | 8 + 12 + 12 threads left no core over, so **nothing was pinned**. The boxes used 4 of their 12. |
+| 8 threads of load, 6 of boxes and 16 of the gateway, pinned | 721 | The load dealt its calls round the connections, so batches fell apart. |
+| glances; each call to the least busy connection | 962 | With 4 threads of load it was they that ran out, at 339 to 801. |
+| calls made together share a connection, up to 16 | 772 | Worse. Such a batch is some 20 round trips in a row, so frames were nearly empty: 0.8 sends a call. |
+| up to 8, with one frame in flight to each box | 1,010 | Up to 4: 1,083. Up to 16: 836. |
+| writes on connections of their own, as Valkey's always were | 1,179 | |
+| staggered reads; the library's quick get and its executor | 1,503 | Reads and writes on the same connections: 1,355. |
+
+What is left is system calls, 40 to 50% of the gateway's CPU when last profiled. A deep batch is many round trips with
+little in each, and a shallow one is a send and a receive for few commands.
+
+**Wrong guesses.** That the second look was the main cost: glances alone changed little until the batches were mended.
+That a window of one frame would help: it gave 4 to 11% against two at first, and nothing once batches were short, so it
+was dropped (the last three rows have it). That BBR on the clients' sockets held up replies: cubic made no difference to the gateway. That the gateway's
+allocations and copies were worth a hunt: none of them passed 6% of a profile.
+
+## Against Valkey
+
+e05fddf against Valkey 9 with shards of three, `appendfsync always` and `WAITAOF`; the same client, and cubic, for both.
+Three rounds in turn, thousands a second. **In the first two, the host's other tenants took 7% of the processor's time.**
+
+| | busy host | busy host | quiet host |
+|---|---|---|---|
+| Valkey, 8 shards and 10 | 600, 938 | 885, 819 | 1,434, 1,473 |
+| the gateway, twice | 969, 1,044 | 1,129, 917 | 1,277, 1,465 |
+| with reads and writes on the same connections | 912 | 870 | 1,173 |
+| the same with `--order key` | 1,364 | 1,313 | 1,602 |
+| the gateway and the client at b603aca | 121 | 223 | 510 |
+| goodput of Valkey | 10 | 8 | 155 |
+| goodput of the gateway | none | none | 388 |
+
+So the gateway's peak is level with Valkey's, and not clearly ahead. Its goodput was 2.5 times Valkey's in the one round
+that could measure it. Its threads poll, on 22 cores; Valkey's use about 12.
+
+redis-benchmark, 256 bytes, 100,000 uniform keys, 16 gateway threads, pinned in both. One run each in the first round,
+when the host took 20% from b603aca: the rates are low, and the gains overstated.
+
+| connections x depth | b603aca | e05fddf |
+|---|---|---|
+| GET, 64 x 32 | 467 | 1,329 |
+| GET of absent keys, 64 x 32 | 507 | 2,174 |
+| SET, 64 x 32 | 79 | 140 |
+| GET, 1 x 64 | 35 | 117 |
+| SET, 1 x 64 | 7.0 | 9.2 |
+| GET, 64 x 1 | 60 | 117 |
+| GET, 900 x 1 | 249 | 309 |
+| SET, 900 x 1 | 198 | 331 |
+
+**Choice.** Strict order is the default, because a client cannot know that it was given less. With short batches on many
+connections it costs about a third of the throughput. On one connection that only writes it costs nearly all: an earlier
+build did 3,600 SETs a second there, and 63,000 with `--order key`, which is for pipelines of unrelated requests.
+
+**Not tried.** A write could take its look while the command before it runs, and hold back only its swap: two round trips
+instead of three. It would keep its bucket's turn while it waits for another bucket, which invites deadlock.

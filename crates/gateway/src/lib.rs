@@ -2,7 +2,8 @@
 //!
 //! The main thread accepts connections and hands each to a `worker` thread for good. Threads share no
 //! data, only the pool. There a `connection` parses each `request`, its `pipeline` decides which may run
-//! together, and `execute` turns the `commands` into calls of the client library.
+//! together, a `pass` keeps concurrent reads in order, and `execute` turns the `commands` into calls of the
+//! client library.
 
 mod budget;
 mod commands;
