@@ -243,6 +243,13 @@ impl Council {
         self.require_quorum(&self.map())
     }
 
+    /// For when a replica has been made to forget: a disk from before may hold a state whose rank will be given
+    /// again, which levelling cannot tell from the true one. The second round notes the first on the other boxes.
+    pub async fn outdate_disks(&self) -> Result<(), Setback> {
+        self.stamp().await?;
+        self.stamp().await
+    }
+
     /// Afterwards, no step that began under an earlier map can reach these boxes.
     pub async fn grace(&self, boxes: impl IntoIterator<Item = BoxId>) -> Result<(), Setback> {
         let grace = async |box_id| -> Result<(), Setback> {

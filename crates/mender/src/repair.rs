@@ -49,6 +49,7 @@ impl Reign<'_> {
             }
         };
         self.council.publish(forget).await?;
+        self.council.outdate_disks().await?;
         self.council.grace(boxes_of(&jobs)).await?;
         for (job, bucket) in jobs.iter().zip(buckets) {
             job.bucket(&self.server, bucket).await?;

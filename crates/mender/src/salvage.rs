@@ -181,6 +181,7 @@ impl Reign<'_> {
             }
         };
         self.council.publish(forget).await?;
+        self.council.outdate_disks().await?;
         self.council.grace(fenced.iter().flat_map(|&bucket| replicas(bucket)).map(|it| it.box_id)).await?;
         for bucket in fenced {
             let attempt = async |step: &mut Step| {

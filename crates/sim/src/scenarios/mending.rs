@@ -192,6 +192,42 @@ fn a_writer_in_doubt_distrusts_an_arbiter_that_was_levelled_while_active() {
     });
 }
 
+/// A repair makes an arbiter forget a state that only it had, and its rank goes to an increment. Before the next
+/// round of stamps that box comes back with a disk from just before the damage.
+#[test]
+fn a_disk_from_before_a_repair_is_old() {
+    play(async |pool, caller| {
+        let (world, (bucket, arbiter, _)) = (&pool.world, lone_key(pool, &caller).await);
+        let (target, image) = (box_of(pool, bucket, arbiter), Rc::new(Cell::new(Vec::new())));
+        kill_all(pool, Role::Meta);
+        tamper(&caller, bucket, arbiter, |header| header.state.rank.seq += 1).await;
+        let slot = slot_on(pool, &target, bucket);
+        flip_head(pool, &target, bucket);
+        // Reports the damage.
+        assert_eq!(caller.server.settle(bucket, Default::default()).await, Ok(()));
+        start_dogged_mender(pool, |config| config.round_every = ms(5000));
+        let taken = image.clone();
+        upon(pool, move |_, access, place| {
+            let zeroes = matches!((access.verb, place), (Verb::Cas { new: 0, .. }, Place::Head { .. }));
+            zeroes.then(|| taken.set(access.target.medium.borrow().image())).is_some()
+        })
+        .await?;
+        world.sleep(ms(500)).await;
+        done(pool.workload.call(&caller, INCREMENT).await)?;
+        kill_all(pool, Role::Mender);
+        target.lose_power(world);
+        target.medium.replace(Medium::new(image.take()));
+        target.medium.borrow_mut().flip(slot, 0);
+        pool.auditor.one_lost.set(true);
+        target.boot(world);
+        pool.start(Role::Mender);
+        world.sleep(ms(1000)).await;
+        all_active(pool).await?;
+        done(pool.workload.call(&caller, INCREMENT).await)?;
+        recovers(pool).await
+    });
+}
+
 /// A repair's swap wins and its answer is lost. Before it is tried again, that replica promises a view.
 #[test]
 fn a_repair_leaves_alone_a_replica_that_votes_again() {
