@@ -61,6 +61,8 @@ impl Node {
         let _admission = self.admit()?;
         self.stats().writes += 1;
         self.calls.borrow_mut().push(call.clone());
+        // Its lane may pause before it begins a step, and only the pulse ends a call at its deadline.
+        self.note_busy();
         self.lanes.submit(self, bucket, call.clone());
         call.outcome().await
     }

@@ -143,3 +143,25 @@ fn a_horizon_covers_what_is_committed_and_nothing_else() {
         (covered == 2).then_some(()).ok_or("a glance did not cover a key at rest".into())
     });
 }
+
+/// The server is idle, and its write first makes way for a crowd, so no step wakes the pulse.
+#[test]
+fn a_write_that_makes_way_keeps_its_deadline() {
+    let adjust = |recipe: &mut Recipe| recipe.client.poll_every = ms(400);
+    play_on(adjust, async |pool, caller| {
+        let (world, (bucket, ..), key) = (&pool.world, lone_key(pool, &caller).await, pool.workload.name(0));
+        kill_all(pool, Role::Meta);
+        for _ in 0..8 {
+            for replica in 0..3 {
+                tamper(&caller, bucket, replica, |header| header.state.crowd.level = 56).await;
+            }
+            assert_eq!(caller.server.expire(key.clone(), None).await, Ok(true));
+            world.sleep(ms(30)).await;
+            let began = world.now();
+            let _ = caller.server.with_timeout(ms(10)).expire(key.clone(), None).await;
+            assert!(world.now() - began <= ms(10), "it took {:?}", world.now() - began);
+            world.sleep(ms(300)).await;
+        }
+        Ok(())
+    });
+}
