@@ -1,10 +1,12 @@
 //! [`Client`]: a [`Server`] for programs with more than one thread.
 
 use std::ops::RangeInclusive;
+use std::panic::AssertUnwindSafe;
 use std::time::Duration;
 
 use bytes::Bytes;
 use fabric::{LocalFuture, PoolFile};
+use futures::FutureExt;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{Condition, Config, Error, Increment, Item, Server, Stats, Update, Version};
@@ -69,7 +71,9 @@ impl Client {
     ) -> Result<T, Error> {
         let ((answer, answered), timeout) = (oneshot::channel(), self.timeout);
         let job: Job = Box::new(move |server| {
-            Box::pin(async move { drop(answer.send(work(server.with_timeout(timeout)).await)) })
+            let call = async move { drop(answer.send(work(server.with_timeout(timeout)).await)) };
+            // A panic would otherwise end the thread, which all clones share.
+            Box::pin(AssertUnwindSafe(call).catch_unwind().map(drop))
         });
         self.jobs.try_send(job).map_err(|_| Error::Busy)?;
         // Only a panic drops the answer, and it may have come after the write.

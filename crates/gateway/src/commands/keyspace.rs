@@ -12,6 +12,7 @@ const PAGE_KEYS_MAX: usize = 1024;
 const DELETES_AT_ONCE: usize = 128;
 /// Matching takes up to the pattern's length times the key's, on a thread that others share.
 const PATTERN_BYTES_MAX: usize = 256;
+const MATCHES_PER_YIELD: usize = 32;
 
 #[derive(Clone, Copy)]
 pub enum Walk {
@@ -108,12 +109,14 @@ fn pattern(word: &[u8]) -> Result<&[u8], Reply> {
 
 async fn matching(keys: Vec<Bytes>, pattern: &[u8]) -> Vec<Reply> {
     let mut found = Vec::new();
-    for key in keys {
+    for (count, key) in (1usize..).zip(keys) {
         if glob(pattern, &key) {
             // A copy, so that a key does not pin the whole frame that it came in.
             found.push(Reply::Bulk(Bytes::copy_from_slice(&key)));
         }
-        tokio::task::coop::consume_budget().await;
+        if count.is_multiple_of(MATCHES_PER_YIELD) {
+            tokio::task::yield_now().await;
+        }
     }
     found
 }
@@ -163,4 +166,18 @@ fn a_pattern_of_many_stars_ends() {
     let pattern = "a*".repeat(100) + "b";
     assert!(!glob(pattern.as_bytes(), &[b'a'; 1024]));
     assert!(glob(pattern.as_bytes(), ("a".repeat(1023) + "b").as_bytes()));
+}
+
+#[test]
+fn matching_lets_the_threads_other_tasks_run() {
+    fabric::tcp::block_on(async {
+        let (order, mut ended) = tokio::sync::mpsc::unbounded_channel();
+        let other = order.clone();
+        fabric::tcp::spawn(Box::pin(async move {
+            matching(vec![Bytes::new(); 1000], b"*").await;
+            order.send("matching").unwrap();
+        }));
+        fabric::tcp::spawn(Box::pin(async move { other.send("other").unwrap() }));
+        assert_eq!(ended.recv().await, Some("other"));
+    });
 }

@@ -40,3 +40,12 @@ fn threads_share_a_client() {
     let winners = Vec::from_iter(results.iter().filter_map(|&(won, _)| won));
     assert_eq!(winners, [block_on(client.get(&seat)).unwrap().unwrap().version]);
 }
+
+#[test]
+fn a_panic_in_one_call_leaves_the_client_working() {
+    let pool = Pool::start(&[]);
+    let client = connect(&pool);
+    let panicked = client.run::<()>(async |_| panic!("the caller's own bug"));
+    assert_eq!(block_on(panicked), Err(client::Error::Unknown));
+    assert_eq!(block_on(client.get(b"absent")), Ok(None));
+}
