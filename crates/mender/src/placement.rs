@@ -113,10 +113,11 @@ pub fn moves(map: &Map, presence: impl Fn(BoxId) -> Presence) -> Vec<Move> {
                 let has_room =
                     |to| presence(to) == Presence::Here && loads.replicas[to] < map.geometry.arrays;
                 let to = match loads.best(&others.map(|other| other.box_id), partition.into(), has_room) {
-                    // Three replicas come before a drain, which can go on once there is room.
-                    best if blank && (!leaves || best.is_none()) => {
-                        presence(from).is_here().then_some(from)?
+                    // Three replicas come first: a drain can wait for room, and a full box can be left.
+                    best if blank && presence(from).is_here() => {
+                        best.filter(|_| leaves || presence(from) == Presence::Crowded).unwrap_or(from)
                     }
+                    _ if blank && !leaves => return None,
                     best => best.filter(|&to| leaves || loads.fill(to, 1) < loads.fill(from, 0))?,
                 };
                 Some(Move { partition, position, to })

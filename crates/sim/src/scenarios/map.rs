@@ -308,3 +308,30 @@ fn a_draining_box_is_refilled_if_no_other_has_room() {
         },
     );
 }
+
+/// The box loses its disk, and others take all its space before its replica is rebuilt.
+#[test]
+fn a_blank_replica_leaves_a_box_that_is_full() {
+    play_on(
+        |recipe| (recipe.boxes, recipe.geometry.partitions) = (4, 1),
+        async |pool, caller| {
+            let (world, (bucket, ..)) = (&pool.world, lone_key(pool, &caller).await);
+            let full = box_of(pool, bucket, 0);
+            full.lose_power(world);
+            full.medium.replace(Medium::new(vec![0; pool.recipe.region_bytes as usize]));
+            pool.auditor.one_lost.set(true);
+            full.boot(world);
+            pool.start(Role::Mender);
+            let opened = full.clone();
+            upon(pool, move |pool, access, place| {
+                let opens = Rc::ptr_eq(access.target, &opened) && is_cas(access) && place == Place::Notice;
+                opens.then(|| kill_all(pool, Role::Mender)).is_some()
+            })
+            .await?;
+            world.sleep(ms(200)).await;
+            hog(pool, &caller, &full, |_| false);
+            pool.start(Role::Mender);
+            all_active(pool).await
+        },
+    );
+}
