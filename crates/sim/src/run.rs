@@ -99,10 +99,14 @@ async fn storm_and_calm(pool: Rc<Pool>) -> Result<(), String> {
                 (0..pool.recipe.mix.keys as Key).map(|key| pool.workload.call(&caller, Request::Get { key }));
             futures::future::join_all(gets).await;
         }
-        let idle = async || pool.workload.is_idle().then_some(()).ok_or("a call never ends".into());
-        return pool.eventually(RECOVERY_LIMIT, idle).await;
+        return calls_end(&pool).await;
     }
     recovers(&pool).await
+}
+
+async fn calls_end(pool: &Pool) -> Result<(), String> {
+    let idle = async || pool.workload.is_idle().then_some(()).ok_or("a call never ends".into());
+    pool.eventually(RECOVERY_LIMIT, idle).await
 }
 
 /// The pool heals, every key answers, nothing is left damaged, and all space comes back.
@@ -133,6 +137,8 @@ pub async fn recovers(pool: &Rc<Pool>) -> Result<(), String> {
     };
     pool.eventually(RECOVERY_LIMIT, sound).await?;
 
+    // A put of the storm that came after the deletes could fill the bucket that the last put needs.
+    calls_end(pool).await?;
     insist(pool, keys.map(|key| move || Request::Delete { key, condition: Condition::Present })).await?;
     let put = || Request::Put { key: 0, value: pool.workload.fresh_value(), expires_at_ms: None };
     insist(pool, [put]).await?;
