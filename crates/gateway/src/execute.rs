@@ -15,6 +15,8 @@ use crate::session::Session;
 
 /// How many tags of one MGET, MSET or DEL are in flight at a time.
 const TAGS_AT_ONCE: usize = 64;
+/// Each command copies its value, and one step may run the updates of 255 connections before any is charged.
+const UPDATE_BYTES: usize = 512 << 10;
 
 pub fn distinct<'a>(keys: impl Iterator<Item = &'a Bytes>) -> Vec<Bytes> {
     let mut keys: Vec<Bytes> = keys.cloned().collect();
@@ -60,25 +62,49 @@ pub async fn alone(server: &Server, request: Request) -> Answer {
 }
 
 /// Runs commands on one tag in their order, if possible as a single update.
-pub async fn folded(server: &Server, mut requests: Vec<Request>) -> Vec<Reply> {
+pub async fn folded(session: &Session, mut requests: Vec<Request>) -> Vec<Reply> {
+    let server = &session.worker.server;
     if requests.len() > 1 && are_plain(&requests) {
         return Box::pin(gets_and_sets(server, requests)).await;
-    } else if requests.len() > 1 {
+    }
+    let (count, mut replies) = (requests.len(), Vec::with_capacity(requests.len()));
+    while requests.len() > 1 {
         let keys = distinct(requests.iter().flat_map(Request::keys));
         let shared: Rc<[Request]> = requests.into();
         let all = shared.clone();
-        match server.update(keys, move |update| all.iter().map(|one| one.apply(update)).collect()).await {
-            Ok(replies) => return replies,
+        match server.update(keys, move |update| apply_leading(&all, update)).await {
+            Ok(leading) => {
+                session.account.charge(leading.iter().map(Reply::footprint_bytes).sum());
+                requests = shared[leading.len()..].to_vec();
+                replies.extend(leading);
+            }
             Err(error @ (Error::Unknown | Error::Unavailable | Error::Busy)) => {
-                return vec![error.into(); shared.len()];
+                replies.resize(count, error.into());
+                return replies;
             }
             // Nothing was applied, and perhaps only one command is to blame: a full pool still takes a DEL.
-            Err(_) => requests = shared.to_vec(),
+            Err(_) => {
+                requests = shared.to_vec();
+                break;
+            }
         }
     }
-    let mut replies = Vec::with_capacity(requests.len());
     for request in requests {
         replies.push(Reply::of(alone(server, request).await));
+    }
+    replies
+}
+
+/// Applies the first command, and more until they have handled `UPDATE_BYTES` of values.
+fn apply_leading(requests: &[Request], update: &mut Update) -> Vec<Reply> {
+    let (mut replies, mut handled_bytes) = (Vec::with_capacity(requests.len()), 0);
+    for request in requests {
+        let before = update.value_bytes(&request.words[1]);
+        replies.push(request.apply(update));
+        handled_bytes += before.max(update.value_bytes(&request.words[1]));
+        if handled_bytes >= UPDATE_BYTES {
+            break;
+        }
     }
     replies
 }

@@ -143,7 +143,7 @@ impl Pipeline {
     }
 
     async fn fold(&mut self, session: &Session, count: usize) -> Vec<Reply> {
-        let fold = pin!(execute::folded(&session.worker.server, self.take(count).collect()));
+        let fold = pin!(execute::folded(session, self.take(count).collect()));
         pass::prepare(session, &self.leading_reads(), fold).await
     }
 
@@ -168,7 +168,7 @@ impl Pipeline {
         let count = groups.iter().map(Vec::len).sum();
         let mut requests: Vec<_> = self.take(count).map(Some).collect();
         let fold = async |requests| {
-            let replies = execute::folded(&session.worker.server, requests).await;
+            let replies = execute::folded(session, requests).await;
             session.account.charge(replies.iter().map(Reply::footprint_bytes).sum());
             replies
         };

@@ -2,7 +2,7 @@
 
 use std::net::Shutdown;
 
-use super::{Wire, encode, spawn_gateway};
+use super::{Wire, encode, port, spawn_gateway};
 use crate::common::{Pool, eventually, free_address, metric};
 
 #[test]
@@ -57,6 +57,25 @@ fn hoarders_are_closed_and_others_served() {
     // Each holds at least 4 MiB.
     eventually("most are closed", || metric(&metrics, "ppool_gateway_evictions_total") >= Some(40.0));
     modest.expect("PING => +PONG");
+}
+
+/// Made all at once, these replies would take 2 GiB before any connection was charged for them.
+#[test]
+fn folds_of_large_values_are_charged_as_they_go() {
+    let (mut pool, metrics) = (Pool::start(&["--gateways", "0"]), free_address());
+    let address = spawn_gateway(&mut pool, &["--memory-mib", "16", "--metrics", &metrics]);
+    let (mut modest, length) = (Wire::connect(&address), 500_000);
+    modest.expect(&format!("SETRANGE big {} v => :{length}", length - 1));
+    let lengths = Vec::from_iter((1..=9).map(|count| format!(":{}", length + count)));
+    assert_eq!(modest.pipeline(&vec!["APPEND big v".to_string(); 9]), lengths);
+
+    let mut hoarders = Vec::from_iter((0..64).map(|_| Wire::connect(&address)));
+    hoarders.iter_mut().for_each(|hoarder| hoarder.send(&"GETRANGE big 0 -1\r\n".repeat(64)).unwrap());
+    eventually("most are closed", || metric(&metrics, "ppool_gateway_evictions_total") >= Some(48.0));
+    let pid = pool.pid(&format!("gateway-{}", port(&address)));
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let peak_kib = status.split_whitespace().skip_while(|&word| word != "VmHWM:").nth(1).unwrap();
+    assert!(peak_kib.parse::<u64>().unwrap() < 768 << 10, "{peak_kib} KiB");
 }
 
 #[test]
