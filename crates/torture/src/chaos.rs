@@ -134,12 +134,11 @@ impl Chaos<'_> {
             Fault::Members => return self.change_members(&first),
             Fault::TakeOver => self.take_over(&first)?,
         }
-        self.endure(false)
+        self.endure()
     }
 
     /// With at most one box out, hurts other nodes too, demands service meanwhile, and heals.
-    /// If the pool `needs_mender` to get there, those are spared.
-    pub fn endure(&mut self, needs_mender: bool) -> Result<()> {
+    pub fn endure(&mut self) -> Result<()> {
         let from_ns = now_ns();
         let metas_down = self.run.random.random_bool(0.4);
         let watch = metas_down.then(|| self.run.pool.watch_shelves(self.geometry));
@@ -149,7 +148,7 @@ impl Chaos<'_> {
             self.hurt(name)?;
         }
         let menders = self.run.pool.names("mender");
-        for name in menders.iter().filter(|_| !needs_mender) {
+        for name in &menders {
             let killed = self.run.random.random() && self.hurt(name)?;
             if killed && menders.len() == 1 && self.run.random.random() {
                 self.run.say("  and its catalog is lost");

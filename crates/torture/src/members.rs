@@ -1,5 +1,7 @@
 //! The rounds of `chaos` in which the pool's own membership or leadership changes.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Result, ensure};
 use history::Refusal;
 use rand::prelude::*;
@@ -8,12 +10,15 @@ use crate::chaos::Chaos;
 use crate::pool::until;
 use crate::record::{Rule, now_ns};
 
+/// The mender's wait for a third box, a call's deadline, and room for a busy machine.
+const MOVE_GAP_MAX: Duration = Duration::from_secs(15);
+
 impl Chaos<'_> {
     /// Adds a box and drains it again. Each change runs into the faults of an ordinary round.
     pub fn change_members(&mut self, first: &str) -> Result<()> {
         let spare = self.run.pool.start_spare()?;
         for command in ["add-box", "drain-box"] {
-            let (from_ns, box_dies) = (now_ns(), self.run.random.random_bool(0.5));
+            let box_dies = self.run.random.random_bool(0.5);
             self.run.say(&format!(
                 "  {command}{}",
                 if box_dies { format!(", and {first} is killed") } else { "".into() }
@@ -21,16 +26,9 @@ impl Chaos<'_> {
             let operator = self.run.pool.command(&[command, &spare])?;
             self.wait(0, 600);
             if box_dies {
-                // A replica that is being moved does not vote for a moment, so this may be its partition's second.
-                self.run.pool.kill(&[first])?;
-                self.wait(0, 2000);
-                self.run.pool.revive(first)?;
+                self.lose_amid_moves(first)?;
             }
-            self.endure(box_dies)?;
-            if box_dies {
-                let refusal = Some(Refusal::Unavailable);
-                self.run.window(&self.label, from_ns, Rule::Excuse { worker: None, refusal })?;
-            }
+            self.endure()?;
             // The command may be interrupted, and run again until it says that all is done.
             drop(operator);
             if command == "add-box" || self.run.pool.lists(&spare)? {
@@ -47,6 +45,24 @@ impl Chaos<'_> {
             );
         }
         self.run.pool.discard_spare()
+    }
+
+    /// A replica does not vote at the end of its move, so this box may be its partition's second. The mender must
+    /// end that without the box, which stays out, and from then on nothing is excused.
+    fn lose_amid_moves(&mut self, name: &str) -> Result<()> {
+        let (from_ns, began) = (now_ns(), Instant::now());
+        self.run.pool.kill(&[name])?;
+        if self.run.random.random() {
+            self.run.say("  and its disk is lost");
+            self.run.pool.wipe(name)?;
+        }
+        self.run.pool.status_when("every key has two replicas again", |it| it.partitions_down == 0)?;
+        self.run.probe()?;
+        let took = began.elapsed();
+        self.run.say(&format!("  served again after {took:.1?}"));
+        ensure!(took < MOVE_GAP_MAX, "keys were refused for {took:.1?} with one box out");
+        let refusal = Some(Refusal::Unavailable);
+        self.run.window(&self.label, from_ns, Rule::Excuse { worker: None, refusal }).map(drop)
     }
 
     /// Each mender in turn is out while a box restarts, which only the other can let back in. So at least once

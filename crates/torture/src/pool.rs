@@ -117,6 +117,7 @@ pub struct Status {
     pub healthy: bool,
     pub capacity_bytes: u64,
     pub free_bytes: u64,
+    pub partitions_down: u32,
     pub moves_left: u32,
     pub boxes: Vec<BoxStatus>,
 }
