@@ -3,6 +3,7 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use fabric::wire::Verb;
 use layout::{Extent, Head, Rank, Signpost};
@@ -10,12 +11,16 @@ use layout::{Extent, Head, Rank, Signpost};
 use crate::anatomy::{Anatomy, Place, span};
 use crate::machine::Access;
 
+/// A box tears one read into at most so many.
+const PIECES_MAX: usize = 3;
+
 #[derive(Default)]
 struct Reader {
     /// The start and end of what each signpost that it has read names.
     signposted: BTreeSet<(u64, u64)>,
-    /// By boot id: the head that it read last on a box, until it does something else there.
-    last_heads: BTreeMap<u64, u64>,
+    /// By boot id: the head that it read last on a box, and the pieces of heap that it has read there since.
+    /// Anything else that it does there ends the chance.
+    last_heads: BTreeMap<u64, (u64, Vec<Range<u64>>)>,
 }
 
 #[derive(Default)]
@@ -29,7 +34,7 @@ impl Chances {
         let last_head = reader.last_heads.remove(&boot);
         match (verb, anatomy.place(address), last_head) {
             (Verb::Read { .. }, Place::Head { .. }, _) => {
-                _ = reader.last_heads.insert(boot, target.word(address))
+                _ = reader.last_heads.insert(boot, (target.word(address), Vec::new()))
             }
             (Verb::Read { .. }, Place::Signpost, _) => {
                 let word = target.word(address);
@@ -41,10 +46,16 @@ impl Chances {
             (_, Place::LeaseKey { .. } | Place::Notice, Some(head)) => {
                 _ = reader.last_heads.insert(boot, head)
             }
-            (Verb::Read { .. }, Place::Heap { .. }, Some(head)) => {
+            (Verb::Read { .. }, Place::Heap { .. }, Some((head, mut pieces))) => {
                 let end = address + length as u64;
-                if reader.signposted.range(..=(address, u64::MAX)).any(|signposted| end <= signposted.1) {
-                    reader.last_heads.insert(boot, head);
+                let is_new = pieces.iter().all(|piece| piece.end <= address || end <= piece.start);
+                let whole = pieces.iter().fold(address..end, |whole, piece| {
+                    whole.start.min(piece.start)..whole.end.max(piece.end)
+                });
+                let mut around = reader.signposted.range(..=(whole.start, u64::MAX));
+                if is_new && pieces.len() < PIECES_MAX && around.any(|signposted| whole.end <= signposted.1) {
+                    pieces.push(address..end);
+                    reader.last_heads.insert(boot, (head, pieces));
                     let covers = |extent: Extent| extent.address <= address && end <= span(extent).end;
                     let named = Head::from_word(head, &anatomy.plan.geometry);
                     return !matches!(named, Some(Head::Record { extent, .. }) if covers(extent));
