@@ -146,9 +146,10 @@ impl Council {
         if !map.is_quorum(counts) {
             return Err(Setback::NoMajority("too many boxes are away, or have an old or empty disk"));
         }
-        self.on_each(async |box_id, chair| match &chair.label {
-            Ok(label) if counts(box_id) => chair.write_label(box_id, self.term, &label.map).await,
-            _ => Ok(()),
+        // This makes a restarted box's label count, so it must not keep a map that a rollback has left there.
+        let newest = self.map();
+        self.on_each(async |box_id, chair| {
+            if counts(box_id) { chair.write_label(box_id, self.term, &newest).await } else { Ok(()) }
         })
         .await;
         let promised = |box_id| counts(box_id) && self.chair(box_id).is_some();
@@ -243,7 +244,7 @@ impl Council {
         self.require_quorum(&self.map())
     }
 
-    /// For when a replica has been made to forget: a disk from before may hold a state whose rank will be given
+    /// For when a replica may have been made to forget: a disk from before may hold a state whose rank will be given
     /// again, which levelling cannot tell from the true one. The second round notes the first on the other boxes.
     pub async fn outdate_disks(&self) -> Result<(), Setback> {
         self.stamp().await?;

@@ -312,12 +312,20 @@ impl Reign<'_> {
                 let since = |address| known.get(address).copied().unwrap_or(mender.host.now());
                 absent.iter().map(|(_, member)| (member.address.clone(), since(&member.address))).collect()
             });
-            let attempts = absent.iter().map(|(_, member)| mender.host.connect(&member.address));
-            let links = futures::future::join_all(attempts).await;
-            if links.iter().flatten().any(|link| !council.strangers.contains(&link.greeting().boot)) {
-                return Setback::Changed("a box is back");
+            if let Err(setback) = self.confirm_absent(absent.iter().map(|&(box_id, _)| box_id)).await {
+                return setback;
             }
             mender.host.sleep(mender.config.round_every).await;
         }
+    }
+
+    /// Fails if one of these boxes answers. A chair is also lost to a broken connection, or to a rival.
+    async fn confirm_absent(&self, boxes: impl Iterator<Item = BoxId>) -> Result<(), Setback> {
+        let (host, map) = (&self.mender.host, self.council.map());
+        let members = boxes.collect::<BTreeSet<_>>().into_iter().filter_map(|box_id| map.member(box_id));
+        let attempts = members.map(|it| host.timeout(self.mender.config.patience, host.connect(&it.address)));
+        let mut links = futures::future::join_all(attempts).await.into_iter().flatten().flatten();
+        let is_back = links.any(|link| !self.council.strangers.contains(&link.greeting().boot));
+        if is_back { Err(Setback::Changed("a box is back")) } else { Ok(()) }
     }
 }

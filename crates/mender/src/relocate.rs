@@ -91,7 +91,16 @@ impl Reign<'_> {
         // Spreads the writing over the boxes.
         copying.sort_by_cached_key(|_| self.mender.host.random());
         // The bulk is copied while the old replica still votes.
-        let (jobs, copied) = self.level(&copying, self.mender.config.patience * 8).await;
+        let (mut jobs, copied) = self.level(&copying, self.mender.config.patience * 8).await;
+        if jobs.is_empty() {
+            return outcome.and(copied).and(Err(Setback::Changed("no box has a free array")));
+        }
+        // A partition that has lost a box meanwhile needs its old replica's vote. A stamp finds the silent ones.
+        self.council.stamp().await?;
+        jobs.retain(|job| job.replicas.iter().all(|it| self.council.chair(it.box_id).is_some()));
+        if jobs.is_empty() {
+            return Err(Setback::Changed("a box has gone"));
+        }
         let retire = |map: &mut Map| {
             for job in &jobs {
                 let old =
@@ -99,9 +108,6 @@ impl Reign<'_> {
                 old.status = if old.status == Status::Blank { Status::Blank } else { Status::Inactive };
             }
         };
-        if jobs.is_empty() {
-            return outcome.and(copied).and(Err(Setback::Changed("no box has a free array")));
-        }
         self.council.publish(retire).await?;
         self.level_and_activate(&jobs, Duration::MAX).await.map(|()| true)
     }

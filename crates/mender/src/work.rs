@@ -81,14 +81,19 @@ impl Reign<'_> {
                 resumed.extend(inactive().map(|position| (partition, position, replicas[position])));
             }
         }
-        // A deposed leader that reaches the third box may still be levelling these two.
         let pairs = resumed.iter().flat_map(|&(partition, ..)| map.partitions[partition as usize]);
+        // One of the two may have an old disk with a good stamp, which only the third can put right.
+        let thirds = pairs.clone().filter(|it| it.status != Status::Blank && !self.is_present(it));
+        self.confirm_absent(thirds.map(|it| it.box_id)).await?;
+        // A deposed leader that reaches the third box may still be levelling these two.
         self.council.grace(pairs.filter(|it| self.is_present(it)).map(|it| it.box_id)).await?;
         self.activate_all(resumed).await
     }
 
     async fn activate_all(&self, replicas: Vec<(u32, usize, Replica)>) -> Result<(), Setback> {
         if !replicas.is_empty() {
+            // Levelling may have replaced a damaged head.
+            self.council.outdate_disks().await?;
             let change = |map: &mut Map| {
                 replicas.iter().for_each(|&(index, position, it)| activate(map, index, position, it))
             };

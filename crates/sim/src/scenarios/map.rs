@@ -165,7 +165,7 @@ fn an_old_disk_is_marked_before_it_is_stamped() {
     });
 }
 
-async fn ask(pool: &Pool, wish: Wish) -> Result<(), String> {
+pub async fn ask(pool: &Pool, wish: Wish) -> Result<(), String> {
     admin::request(pool.operator(), &pool.addresses(), wish).await.map_err(|error| error.to_string())
 }
 
@@ -332,6 +332,38 @@ fn a_blank_replica_leaves_a_box_that_is_full() {
             hog(pool, &caller, &full, |_| false);
             pool.start(Role::Mender);
             all_active(pool).await
+        },
+    );
+}
+
+/// A source of a move dies just as the bulk has been copied.
+#[test]
+fn a_move_retires_no_replica_that_its_partition_needs() {
+    play_on(
+        |recipe| (recipe.boxes, recipe.geometry.partitions, recipe.mender.rebuild_after) = (4, 1, ms(60_000)),
+        async |pool, caller| {
+            let (world, (bucket, ..)) = (&pool.world, lone_key(pool, &caller).await);
+            let (leaving, source) = (box_of(pool, bucket, 0), box_of(pool, bucket, 1));
+            let (map, dying) = (caller.server.map(), source.clone());
+            let copied = upon(pool, move |pool, access, place| {
+                let is_new = |box_id| map.replicas_on(box_id).next().is_none();
+                let strikes = is_cas(access)
+                    && matches!(place, Place::Head { .. })
+                    && map.find(&access.target.address).is_some_and(is_new);
+                if strikes {
+                    dying.lose_power(&pool.world);
+                    access.sender.pause_until(pool.world.now() + ms(20));
+                }
+                strikes
+            });
+            pool.start(Role::Mender);
+            ask(pool, Wish::Drain { address: leaving.address.clone() }).await.and(copied.await)?;
+            world.sleep(ms(500)).await;
+            if pool.auditor.shown.borrow().values().any(|map| map.partitions[0][0].status != Status::Active) {
+                return Err("a partition was left with one voter".into());
+            }
+            source.boot(world);
+            recovers(pool).await
         },
     );
 }

@@ -10,7 +10,7 @@ use crate::pool::Node;
 use crate::run::recovers;
 
 /// Starts a mender that scrubs once, and that tries a job for five seconds.
-fn start_dogged_mender(pool: &Rc<Pool>, adjust: impl FnOnce(&mut mender::Config)) -> Rc<Node> {
+pub fn start_dogged_mender(pool: &Rc<Pool>, adjust: impl FnOnce(&mut mender::Config)) -> Rc<Node> {
     let mut recipe = pool.recipe.clone();
     let config = &mut recipe.mender;
     (config.scrub_rest, config.scrub_bytes_per_s, config.rebuild_after) = (ms(60_000), 1 << 30, ms(60_000));
@@ -110,7 +110,7 @@ fn a_repair_outlasts_the_writes_that_the_damage_took() {
 }
 
 /// Of a key in the lone key's bucket.
-const INCREMENT: Request = Request::Increment { key: 1, by: 1, min: 0, max: 100 };
+pub const INCREMENT: Request = Request::Increment { key: 1, by: 1, min: 0, max: 100 };
 
 /// The next writer sleeps between its swap on the arbiter and its copies.
 fn pause_next_swapper(pool: &Rc<Pool>) -> impl Future<Output = Result<(), String>> + use<> {

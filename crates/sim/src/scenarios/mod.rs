@@ -3,6 +3,7 @@
 //! With `TRACE` set, a script prints every call and verb.
 
 mod bucket;
+mod disks;
 mod map;
 mod mending;
 mod operator;
