@@ -300,7 +300,7 @@ impl Shared {
         link: &Link,
         plan: &Plan,
         resume: &mut u32,
-        pace: Pace,
+        mut pace: Pace,
     ) -> Result<(sweep::Marks, Duration), Broken> {
         struct Turn<'a>(&'a Cell<usize>);
         impl Drop for Turn<'_> {
@@ -309,6 +309,8 @@ impl Shared {
             }
         }
         while self.scans.get() >= self.config.scans_at_once_max {
+            // Boxes are queueing, as after a take-over, and the last in line may be the one that runs out.
+            pace = Pace::Hurried;
             self.host.sleep(self.config.poll_every).await;
         }
         self.scans.set(self.scans.get() + 1);
