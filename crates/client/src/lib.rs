@@ -29,5 +29,7 @@ pub use fabric::{ConnectError, PoolFile};
 pub use handle::{Client, StartError};
 pub use horizon::{Glance, Horizon};
 pub use layout::{Version, tag};
+#[doc(hidden)]
+pub use node::window;
 pub use server::{Condition, Found, Increment, Item, KEY_BYTES_MAX, Server, TAG_KEYS_MAX, VALUE_BYTES_MAX};
 pub use update::Update;

@@ -46,7 +46,7 @@ impl Era {
 
 /// How many frames may be unanswered on each link. The more boxes a server's verbs are spread over, the
 /// emptier its frames are unless they wait, and a network runs out of packets before bytes.
-fn window(boxes: usize) -> usize {
+pub fn window(boxes: usize) -> usize {
     match boxes {
         ..6 => usize::MAX,
         6..12 => 2,
