@@ -44,7 +44,8 @@ impl Step {
     pub(super) fn demand(&self, replica: usize, state: &State, tier: Tier) -> Demand {
         let sight = &self.sights.borrow()[replica];
         let own = sight.record.as_ref().map_or(&[][..], |record| &record.header.state.entries);
-        let lacks = |entry: &Entry| self.has_blob(entry) && !own.iter().any(|own| own.same_blob(entry));
+        let shares = |entry: &Entry| own.iter().any(|own| own.same_blob(entry) && !self.was_put_again(own));
+        let lacks = |entry: &Entry| self.has_blob(entry) && !shares(entry);
         let fresh = |entry: &Entry| if lacks(entry) { entry.extent().bytes } else { 0 };
         let record = Head::round_up(state.header_bytes() + state.entries.first().map_or(0, fresh) as usize);
         Demand::of(state.entries.iter().skip(1).map(fresh).chain([record]), tier)
@@ -52,6 +53,12 @@ impl Step {
 
     pub(super) fn has_blob(&self, entry: &Entry) -> bool {
         self.blobs.borrow().iter().any(|(held, _)| held.same_blob(entry))
+    }
+
+    /// Whether the step has the same bytes from a later write. Nobody has checked the old copy, which may be the
+    /// very damage that this put is to mend.
+    fn was_put_again(&self, own: &Entry) -> bool {
+        self.blobs.borrow().iter().any(|(held, _)| held.same_blob(own) && held.version > own.version)
     }
 
     /// Learns where `replica` keeps the blobs of `state`, and fetches from `source` those that it lacks.
@@ -115,7 +122,7 @@ impl Step {
         for (index, entry) in header.state.entries.iter_mut().enumerate() {
             let blob = blobs.iter().find(|(held, _)| held.same_blob(entry)).map(|(_, blob)| blob);
             match (own.iter().find(|own| own.same_blob(entry)), blob) {
-                (Some(own), Some(blob)) if renew(own) => fresh.push((index, blob)),
+                (Some(own), Some(blob)) if renew(own) || self.was_put_again(own) => fresh.push((index, blob)),
                 (Some(own), _) => entry.address = own.address,
                 (None, Some(blob)) => fresh.push((index, blob)),
                 // The replica has moved on since it was prepared.

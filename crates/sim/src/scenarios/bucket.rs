@@ -165,3 +165,22 @@ fn a_write_that_makes_way_keeps_its_deadline() {
         Ok(())
     });
 }
+
+/// A value is damaged on every replica, and its owner puts it again, as a restore from a backup would.
+#[test]
+fn a_put_shares_no_blob_with_an_earlier_put() {
+    play(async |pool, caller| {
+        let (bucket, ..) = lone_key(pool, &caller).await;
+        let (server, key, value) = (&caller.server, pool.workload.name(1), bytes::Bytes::from("the same"));
+        assert_eq!(server.put(key.clone(), value.clone(), None).await, Ok(()));
+        pool.world.sleep(ms(100)).await;
+        for model in &pool.network.boxes {
+            let entry = header_on(pool, model, bucket).ok_or("no record")?.state.entries[0];
+            pool.auditor.damaged.borrow_mut().push(model.address.clone());
+            model.medium.borrow_mut().flip(entry.address + u64::from(entry.key_bytes), 0);
+        }
+        assert_eq!(server.put(key.clone(), value.clone(), None).await, Ok(()));
+        assert_eq!(server.get(&key).await.map(|item| item.map(|it| it.value)), Ok(Some(value)));
+        Ok(())
+    });
+}
