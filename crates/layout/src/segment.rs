@@ -126,12 +126,14 @@ impl Segment {
                 largest_bytes: class_bytes(bits(word, 30, 9)),
                 checksum: bits(word, 0, 30) as u32,
             },
-            (1, _) => {
-                let (slot, key) = (bits(word, SEGMENT_KEY_BITS, 14) as u32, bits(word, 0, SEGMENT_KEY_BITS));
-                Segment::Held(Pass { slot, key })
-            }
+            (1, _) => Segment::Held(Segment::pass_in(word)),
             _ => Segment::Closed { nonce: word as u32 },
         }
+    }
+
+    /// The pass that `word` names, if it is or was a held word.
+    pub fn pass_in(word: u64) -> Pass {
+        Pass { slot: bits(word, SEGMENT_KEY_BITS, 14) as u32, key: bits(word, 0, SEGMENT_KEY_BITS) }
     }
 }
 

@@ -5,13 +5,17 @@
 //! is scanned stays unreachable, and after grace nobody remembers it either. Overwritten versions, lost
 //! races and the half-finished writes of dead servers are all alike here: there are no lists to lose.
 
+use std::collections::BTreeMap;
+
 use client::lease::board;
-use fabric::{Broken, Flush, Link};
+use fabric::{Broken, Flush, Link, Pass};
 use futures::{StreamExt, TryStreamExt, stream};
 use layout::{Bucket, Extent, Head, Header, Hole, Parsed, Plan, SLOT_BYTES, Segment};
 
 /// Short enough not to hold up the servers that share the box's thread.
 const SLOTS_PER_READ: u32 = 1024;
+/// How far a held word may be from its holder's. Two random keys are this close 4 times in a billion.
+const DAMAGED_BYTES_MAX: usize = 2;
 
 /// How many reads a scan keeps in flight. On a busy box it spends its time waiting behind the servers' frames.
 #[derive(Clone, Copy, Debug)]
@@ -86,6 +90,12 @@ pub async fn array_table(link: &Link, plan: &Plan) -> Result<Vec<Option<u32>>, B
     Ok(layout::words(&table).map(layout::array_owner).collect())
 }
 
+/// Whether `word` says that `pass` holds its segment, or did before it was damaged.
+fn resembles(word: u64, pass: Pass) -> bool {
+    let difference = (Segment::Held(pass).to_word() ^ word).to_le_bytes();
+    pass.key != 0 && difference.iter().filter(|&&byte| byte != 0).count() <= DAMAGED_BYTES_MAX
+}
+
 /// Sets aside the segments from `first` on that nobody holds, and marks what is live in them.
 pub async fn mark(
     link: &Link,
@@ -97,11 +107,18 @@ pub async fn mark(
     let table = segment_table(link, plan).await?;
     // Read second: a lease that was claimed after this could not be in the table.
     let holders = board::holders(link).await?;
-    let set_aside = |&word: &u64| match Segment::from_word(word) {
-        Segment::Held(pass) if holders.get(pass.slot as usize).is_some_and(|holder| holder.pass == pass) => {
-            None
+    let by_key: BTreeMap<u64, Pass> = holders.iter().map(|holder| (holder.pass.key, holder.pass)).collect();
+    let set_aside = |&word: &u64| {
+        let named = Segment::pass_in(word);
+        // A damaged byte leaves either the key whole, or the slot and most of the key.
+        let suspects = [holders.get(named.slot as usize).map(|it| it.pass), by_key.get(&named.key).copied()];
+        match suspects.into_iter().flatten().find(|&pass| resembles(word, pass)) {
+            Some(pass) if word == Segment::Held(pass).to_word() => return None,
+            // It would go on writing here beside the next taker, and one's record would pass for the other's.
+            Some(pass) => drop(board::revoke(link, pass)),
+            None => {}
         }
-        _ => Some(Aside { word, live: Vec::new() }),
+        Some(Aside { word, live: Vec::new() })
     };
     let mut marks = Marks {
         first,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use history::{Condition, Refusal};
+use history::{Change, Condition, Refusal};
 
 use super::*;
 use crate::run::recovers;
@@ -198,4 +198,49 @@ fn a_meta_that_was_replaced_shelves_nothing() {
             done(pool.workload.call(&caller, Request::Get { key: 2 }).await)
         },
     );
+}
+
+/// One bit flips in the word of a segment that a server is using. If that were shelved while its lease lives, two
+/// rivals would write their records at one address, and the loser's would pass for the winner's.
+#[test]
+fn a_flipped_bit_shelves_no_segment_that_is_held() {
+    for bit in [0, 50, 62, 63] {
+        play_on(
+            |recipe| (recipe.mix.value_bytes_max, recipe.client.release_after) = (0, ms(5000)),
+            async move |pool, caller| {
+                let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(0));
+                let model = box_of(pool, bucket, quorum::arbiter(bucket, layout::View(0)));
+                let (rival, mut spared) = (pool.start(Role::Server), false);
+                hog(pool, &caller, &model, |tier| tier != Tier::Put || !std::mem::replace(&mut spared, true));
+                lone_key(pool, &caller).await;
+                let mut reach = pool.anatomy(&model).reach(bucket, model.word(slot_on(pool, &model, bucket)));
+                let (segment, _) = reach.next().and_then(|it| pool.plan.segment_of(it)).ok_or("no record")?;
+                let word = pool.plan.segment_word(segment);
+                pool.auditor.damaged.borrow_mut().push(model.address.clone());
+                model.store(word, &(model.word(word) ^ 1 << bit).to_le_bytes());
+                pool.world.sleep(ms(1500)).await;
+
+                let claim = async |caller: Caller| {
+                    let (value, condition) = (pool.workload.fresh_value(), Condition::Absent);
+                    let request = Request::PutIf { key: 1, value, expires_at_ms: None, condition };
+                    pool.workload.call(&caller, request).await
+                };
+                // The holder pauses between its look and its swap.
+                let (late, target) = (caller.process.clone(), model.clone());
+                let looked = upon(pool, move |pool, access, place| {
+                    let ours = Rc::ptr_eq(access.sender, &late) && Rc::ptr_eq(access.target, &target);
+                    let strikes = ours && matches!(place, Place::Head { .. });
+                    strikes.then(|| late.pause_until(pool.world.now() + ms(200))).is_some()
+                });
+                let rival = rival.caller().ok_or("no rival")?;
+                let overtake = async {
+                    looked.await?;
+                    claim(rival.clone()).await;
+                    Ok::<_, String>(())
+                };
+                futures::join!(claim(caller.clone()), overtake).1?;
+                done(pool.workload.call(&rival, Request::Update { changes: vec![(1, Change::Keep)] }).await)
+            },
+        );
+    }
 }
