@@ -58,7 +58,7 @@ struct Settings {
     /// Chooses the faults and the calls, but not their timing [default: random]
     #[arg(long)]
     seed: Option<u64>,
-    /// Rounds of faults in `chaos`, of killing in `massacre`, and of seats in `race` [default: 24, 10, 20]
+    /// Rounds of faults in `chaos` and `relay`, of killing in `massacre`, and of seats in `race` [default: 24, 10, 20]
     #[arg(long)]
     rounds: Option<u32>,
     /// Limit `chaos` to these faults
@@ -97,6 +97,8 @@ enum Scenario {
     TwoOut,
     /// 300 servers race for one seat, one value and one counter
     Race,
+    /// 150 servers combine their increments of one counter, while they and the boxes are killed and frozen
+    Relay,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {

@@ -44,6 +44,7 @@ pub fn scenario(scenario: Scenario, seed: u64, settings: &Settings) -> Result<bo
         Scenario::MetaDown => (plain, scenarios::meta_down),
         Scenario::TwoOut => (Shape { boxes: 5, proxies: true, ..plain }, scenarios::two_out),
         Scenario::Race => (Shape { box_mib: 256, ..plain }, scenarios::race),
+        Scenario::Relay => (Shape { box_mib: 256, ..plain }, scenarios::relay),
     };
     let roomy = rustix::fs::statvfs("/dev/shm").is_ok_and(|shm| shm.f_bavail * shm.f_frsize > 4 << 30);
     let regions =

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use history::{Call, Key, Outcome, Refusal, Reply};
+use rand::prelude::*;
 use rustix::process::Signal;
 
 use crate::Settings;
@@ -285,5 +286,45 @@ pub fn race(run: &mut Run, settings: &Settings) -> Result<()> {
     );
     let kept = swaps.iter().all(|&swaps| swaps <= SWAPS_A_WRITE_MAX) && hot <= GET_COST_GROWTH_MAX * calm;
     run.verdicts.push(Verdict::new("hot keys", kept, figures));
+    Ok(())
+}
+
+/// Each server has several increments in flight, so that it posts sums. Any of them may be the combiner.
+pub fn relay(run: &mut Run, settings: &Settings) -> Result<()> {
+    let flags = format!("--load hot-count --servers 30 --depth 4 --pause-us 5000 {PATIENT}");
+    let (mut workers, began_ns) = (run.start_many(5, &flags, 1000)?, now_ns());
+    // Among its other calls, this one reads the counter.
+    run.start_many(1, &format!("--pause-us 1000 {PATIENT}"), 500)?;
+    let rounds = settings.rounds.unwrap_or(24);
+    for round in 0..rounds {
+        let (place, pause) = (run.random.random_range(0..workers.len()), run.random.random_range(50..500));
+        let (id, name) = (workers[place], format!("box{}", run.random.random_range(0..3)));
+        let (kills, hurts_box) = (round % 2 == 0, round % 4 >= 2);
+        let victim = if hurts_box { name.clone() } else { format!("worker {id}") };
+        run.say(&format!("{victim} is {}", if kills { "killed" } else { "frozen" }));
+        match (hurts_box, kills) {
+            (true, true) => run.pool.kill(&[name])?,
+            (true, false) => run.pool.signal(&name, Signal::STOP)?,
+            (false, true) => {
+                run.kill(&[id])?;
+                workers[place] = run.start(&flags)?;
+            }
+            (false, false) => run.signal(&[id], Signal::STOP)?,
+        }
+        sleep(Duration::from_millis(pause));
+        run.signal(&workers, Signal::CONT)?;
+        run.pool.heal()?;
+        run.pool.wait_until_healthy()?;
+        workers.iter().try_for_each(|&id| run.wait_for_calls(id, 500))?;
+    }
+    run.stop(&workers)?;
+    run.window("relay", began_ns, Rule::Steady)?;
+
+    // Killed workers leave no counters.
+    let record = run.record()?;
+    let (relayed, done) =
+        (record.counter("relayed", Some(&workers)), Tally::of(record.calls_of(&workers)).done());
+    let figures = format!("{rounds} faults; {relayed} of the last workers' {done} increments were relayed");
+    run.verdicts.push(Verdict::new("8 relayed increments", relayed > 0, figures));
     Ok(())
 }

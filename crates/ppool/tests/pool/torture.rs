@@ -78,6 +78,11 @@ fn one_of_300_servers_gets_the_seat() {
     torture("race --rounds 4", &["8 one seat", "hot keys"]);
 }
 
+#[test]
+fn relayed_increments_count_once() {
+    torture("relay --rounds 4", &["8 relayed", "6 no needless refusal"]);
+}
+
 /// Putting the whole pool back in time is beyond every promise, and loses acknowledged writes for certain.
 #[test]
 fn the_judge_notices_a_pool_that_lost_writes() {
