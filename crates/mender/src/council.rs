@@ -33,12 +33,11 @@ pub struct Council {
     round: Cell<u32>,
 }
 
+/// Of the pool that most labels belong to. Another pool's terms say nothing of this one's.
 fn newest(chairs: &[Chair]) -> Option<&Map> {
-    chairs
-        .iter()
-        .flat_map(|chair| &chair.label)
-        .map(|label| &label.map)
-        .max_by_key(|map| (map.term, map.version))
+    let maps = || chairs.iter().flat_map(|chair| &chair.label).map(|label| &label.map);
+    let pool = maps().max_by_key(|map| maps().filter(|other| other.geometry == map.geometry).count())?;
+    maps().filter(|map| map.geometry == pool.geometry).max_by_key(|map| (map.term, map.version))
 }
 
 /// Takes the chair on every box that answers, following the maps that it finds there.

@@ -15,6 +15,12 @@ use crate::{Reign, Setback};
 const MOVES_AT_ONCE_MAX: u64 = 128;
 const MOVES_AT_ONCE_BYTES: u64 = 512 << 20;
 
+/// The partition in each of a box's arrays, according to the map.
+fn named_arrays(map: &Map, box_id: BoxId) -> BTreeMap<u32, u32> {
+    let kept = map.replicas_on(box_id).filter(|(_, it)| it.status != Status::Blank);
+    kept.map(|(partition, it)| (it.array, partition)).collect()
+}
+
 impl Reign<'_> {
     /// Which boxes can take a replica, and what an average replica takes. Without `room`, all have room.
     async fn presence(&self, map: &Map, room: bool) -> Result<(Vec<Presence>, u64), Setback> {
@@ -116,7 +122,10 @@ impl Reign<'_> {
     async fn create_arrays(&self, map: &Map, moves: &[Move]) -> Result<Vec<(Move, u32)>, Setback> {
         let chair = self.council.chair_of(moves[0].to)?;
         let plan = chair.plan(map)?;
-        let free = (0..).zip(array_table(&chair.link, &plan).await?).filter(|(_, owner)| owner.is_none());
+        // Damage to the table must not get a replica wiped.
+        let named = named_arrays(map, moves[0].to);
+        let table = (0..).zip(array_table(&chair.link, &plan).await?);
+        let free = table.filter(|(array, owner)| owner.is_none() && !named.contains_key(array));
         let arrays: Vec<_> = moves.iter().copied().zip(free.map(|(array, _)| array)).collect();
         chair.create_arrays(&plan, arrays.iter().map(|&(it, array)| (array, it.partition))).await?;
         Ok(arrays)
@@ -139,9 +148,7 @@ impl Reign<'_> {
         let map = self.council.map();
         let tidy = async |box_id: BoxId| {
             let Some(chair) = self.council.chair(box_id) else { return Ok(()) };
-            let kept = map.replicas_on(box_id).filter(|(_, it)| it.status != Status::Blank);
-            let named: BTreeMap<u32, u32> = kept.map(|(partition, it)| (it.array, partition)).collect();
-            let (plan, mut unnamed) = (chair.plan(&map)?, Vec::new());
+            let (plan, named, mut unnamed) = (chair.plan(&map)?, named_arrays(&map, box_id), Vec::new());
             for (array, owner) in (0..).zip(array_table(&chair.link, &plan).await?) {
                 match named.get(&array).copied() {
                     partition if partition == owner => {}

@@ -1,6 +1,6 @@
-//! Disks that come back with an image from after their last stamp, which only the other boxes can put right.
+//! Wrong disks that no stamp exposes: an image from after the last one, or another pool's.
 
-use layout::{Label, Map, Scratch};
+use layout::{Label, Map, Scratch, Term};
 use mender::admin::Request as Wish;
 
 use super::map::ask;
@@ -128,5 +128,26 @@ fn an_election_by_stamps_passes_on_the_map_that_it_found() {
         boxes[1..3].iter().for_each(|model| model.boot(world));
         let kept = |map: Map| drains(&map) || map.member(4).is_none();
         pool.map().is_some_and(kept).then_some(()).ok_or("a map that was shown has been forgotten".into())
+    });
+}
+
+/// One box comes back on a disk of an earlier pool, which had seen more terms.
+#[test]
+fn another_pools_disk_does_not_stop_elections() {
+    play(async |pool, caller| {
+        let (world, stranger, map) = (&pool.world, &pool.network.boxes[0], caller.server.map());
+        kill_all(pool, Role::Mender);
+        stranger.lose_power(world);
+        let mut foreign = Map { term: Term(1000), ..Map::clone(&map) };
+        foreign.geometry.seed ^= 1;
+        let label = layout::seal(&Label { box_id: 0, boot: 0, promised: foreign.term, map: foreign });
+        for copy in [false, true] {
+            stranger.store(Label::address(pool.recipe.region_bytes, copy), &label);
+        }
+        stranger.boot(world);
+        let term = pool.map().ok_or("no map")?.term;
+        pool.start(Role::Mender);
+        let elected = || pool.map().is_some_and(|map| map.term > term);
+        pool.eventually(ms(3000), async || elected().then_some(()).ok_or("no mender is elected".into())).await
     });
 }

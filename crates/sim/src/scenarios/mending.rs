@@ -288,3 +288,37 @@ fn a_view_change_needs_room_only_for_what_a_replica_lacks() {
             .await
     });
 }
+
+/// Two flipped bits make an array that votes look free, just before a replica moves to its box.
+#[test]
+fn a_move_takes_no_array_that_the_map_names() {
+    let adjust = |recipe: &mut Recipe| {
+        (recipe.boxes, recipe.geometry.partitions, recipe.geometry.arrays) = (4, 2, 4);
+    };
+    play_on(adjust, async |pool, caller| {
+        let (map, boxes) = (caller.server.map(), &pool.network.boxes);
+        kill_all(pool, Role::Meta);
+        for key in 0..KEYS {
+            done(put(pool, &caller, key).await)?;
+        }
+        let load = |&box_id: &usize| map.replicas_on(box_id).count();
+        let (leaving, target) = ((0..4).max_by_key(load).unwrap(), (0..4).min_by_key(load).unwrap());
+        let (model, word) = (boxes[target].clone(), pool.plan.array_word(0));
+        let flipped = upon(pool, move |pool, _, _| {
+            let drains = pool.map().is_some_and(|map| map.members().any(|(_, member)| member.draining));
+            if drains {
+                pool.auditor.damaged.borrow_mut().push(model.address.clone());
+                model.store(word, &(model.word(word) >> 40 << 40).to_le_bytes());
+            }
+            drains
+        });
+        let wish = mender::admin::Request::Drain { address: boxes[leaving].address.clone() };
+        super::map::ask(pool, wish).await.and(flipped.await)?;
+        pool.world.sleep(ms(1000)).await;
+        let shares = |map: &layout::Map| map.replicas_on(target).filter(|(_, it)| it.array == 0).count() > 1;
+        if pool.auditor.shown.borrow().values().any(shares) {
+            return Err("two partitions share an array".into());
+        }
+        recovers(pool).await
+    });
+}
