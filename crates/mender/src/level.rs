@@ -19,7 +19,8 @@ const EXTERNAL_BYTES_GUESS: u64 = 8 << 10;
 /// What to do with a bucket whose sources are too damaged to tell its state.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Unreadable {
-    /// The target has its own memory of the bucket.
+    /// The target has its own memory of the bucket. That is wrong only for an old disk with a good stamp, and
+    /// distrusting it would lose the bucket to any restart that meets one flipped bit.
     Skip,
     /// The replica that the target replaces may still be needed for the repair.
     GiveUp,
