@@ -9,7 +9,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::time::Duration;
 
-use rustix::fs::FallocateFlags;
+use rustix::fs::{Advice, FallocateFlags};
 use rustix::io::Errno;
 
 use crate::mapping::Mapping;
@@ -50,6 +50,14 @@ impl RegionFile {
         };
         Ok(RegionFile { file: opening.file, mapping, on_disk })
     }
+}
+
+/// For after a failed sync, once `file` is no longer mapped. The kernel keeps the pages that it could not write
+/// and calls them clean, so the next run would vouch for bytes that vanish when they leave the cache.
+pub fn forget_cached_pages(file: &File) {
+    // Dirty pages would stay.
+    let _ = file.sync_data();
+    let _ = rustix::fs::fadvise(file, 0, None, Advice::DontNeed);
 }
 
 struct Opening<'a> {
@@ -149,7 +157,11 @@ impl Opening<'_> {
             mapping.populate();
         }
         // The last run may have died between a change and its sync, and this one takes every byte for clean.
-        self.file.sync_all().map_err(|error| self.failed(error))?;
+        if let Err(error) = self.file.sync_all() {
+            drop(mapping);
+            forget_cached_pages(&self.file);
+            return Err(Error::Sync(error));
+        }
         Ok((mapping, on_disk))
     }
 }

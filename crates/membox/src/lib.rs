@@ -17,6 +17,7 @@ mod tests;
 mod vigil;
 mod words;
 
+use std::fs::File;
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -98,7 +99,8 @@ pub enum Error {
 pub struct Running {
     address: SocketAddr,
     fatal: mpsc::Receiver<Error>,
-    _network: Network,
+    network: Network,
+    file: Arc<File>,
     /// Keeps `fatal` open on a medium that has nothing to report.
     _report: mpsc::Sender<Error>,
 }
@@ -111,7 +113,10 @@ impl Running {
 
     /// Blocks for as long as the box can serve, and returns why it no longer can.
     pub fn wait(self) -> Error {
-        self.fatal.recv().expect("we hold a sender")
+        let error = self.fatal.recv().expect("we hold a sender");
+        drop(self.network);
+        file::forget_cached_pages(&self.file);
+        error
     }
 }
 
@@ -124,9 +129,11 @@ pub fn start(config: Config) -> Result<Running, Error> {
     let RegionFile { file, mapping, on_disk } = RegionFile::open(&config)?;
 
     let (report, fatal) = mpsc::channel();
-    let syncer = on_disk.then(|| Syncer::start(move || file.sync_data(), report.clone()));
+    let file = Arc::new(file);
+    let synced = file.clone();
+    let syncer = on_disk.then(|| Syncer::start(move || synced.sync_data(), report.clone()));
     let memory = Arc::new(Memory::new(mapping, syncer.transpose().map_err(Error::Thread)?));
     let network = Network::start(listener, acceptor, memory, &config).map_err(Error::Thread)?;
     tracing::info!(%address, file = %config.file.display(), on_disk, "the box is serving");
-    Ok(Running { address, fatal, _network: network, _report: report })
+    Ok(Running { address, fatal, network, file, _report: report })
 }

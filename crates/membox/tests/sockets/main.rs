@@ -1,6 +1,7 @@
 //! A real box behind real sockets.
 
 mod connections;
+mod failing_disk;
 mod files;
 mod verbs;
 
