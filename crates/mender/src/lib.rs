@@ -211,6 +211,8 @@ impl Mender {
         let council = Council::elect(self).await?;
         admit::admit(self, &council).await?;
         tracing::info!(term = council.term.0, map = council.map().version, "leading");
+        // A server is bound to one pool, and the boxes may have been emptied and formatted anew.
+        server.take_if(|server| server.map().geometry != council.map().geometry);
         let server = match server {
             Some(server) => server.clone(),
             None => {

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use fabric::wire::Refusal;
 use fabric::{BoxEntry, Broken, Host};
 use futures::future::try_join_all;
-use layout::{BOXES_MAX, Geometry, Map, Member, Stamp, Term};
+use layout::{BOXES_MAX, Geometry, LabelError, Map, Member, Stamp, Term};
 
 use super::{Error, require_empty};
 use crate::chair::Chair;
@@ -85,6 +85,10 @@ pub async fn init_with(host: Rc<dyn Host>, boxes: &[BoxEntry], geometry: Geometr
 
 async fn write_pool(host: &dyn Host, boxes: &[BoxEntry], map: &Map) -> Result<(), Setback> {
     let chairs = try_join_all(boxes.iter().map(|entry| Chair::take(host, &entry.address))).await?;
+    // Another init may have ended since the boxes were found empty. Now the chairs keep others out.
+    if chairs.iter().any(|chair| !matches!(chair.label, Err(LabelError::Empty))) {
+        return Err(Setback::Changed("a box already holds data, from another `init`; see `ppool status`"));
+    }
     let format = async |(box_id, chair): (usize, &Chair)| {
         let plan = chair.plan(map)?;
         chair.format(&plan).await?;

@@ -10,6 +10,7 @@ mod bad_input;
 mod bench;
 mod catalog;
 mod gateway;
+mod init;
 mod library;
 mod membership;
 mod outages;

@@ -1,0 +1,93 @@
+//! Formatting boxes more than once.
+
+use std::cell::Cell;
+use std::fs;
+use std::rc::Rc;
+use std::task::Waker;
+
+use fabric::{ConnectError, Host, Link, LocalFuture, PoolFile, Time, tcp};
+
+use crate::common::*;
+
+/// A machine that stands still before one of its connections, while something else happens.
+struct Pausing {
+    host: Rc<dyn Host>,
+    connections_left: Cell<i32>,
+    meanwhile: Box<dyn Fn()>,
+}
+
+impl Host for Pausing {
+    fn now(&self) -> Time {
+        self.host.now()
+    }
+
+    fn unix_ms(&self) -> u64 {
+        self.host.unix_ms()
+    }
+
+    fn random(&self) -> u64 {
+        self.host.random()
+    }
+
+    fn spawn(&self, task: LocalFuture<()>) {
+        self.host.spawn(task);
+    }
+
+    fn wake_at(&self, time: Time, waker: Waker) {
+        self.host.wake_at(time, waker);
+    }
+
+    fn connect(&self, address: &str) -> LocalFuture<Result<Link, ConnectError>> {
+        if self.connections_left.replace(self.connections_left.get() - 1) == 0 {
+            (self.meanwhile)();
+        }
+        self.host.connect(address)
+    }
+}
+
+#[test]
+fn the_slower_of_two_inits_leaves_the_pool_alone() {
+    let mut pool = Pool::unstarted(scratch());
+    let addresses = [free_address(), free_address(), free_address()];
+    pool.run(&["init", "--write-only", &addresses[0], &addresses[1], &addresses[2]]);
+    for (index, address) in addresses.iter().enumerate() {
+        pool.spawn_box(&format!("box{index}"), address);
+    }
+    let (file, pool) = (PoolFile::load(pool.path("pool.toml").as_ref()).unwrap(), Rc::new(pool));
+    let other = pool.clone();
+    let meanwhile = Box::new(move || {
+        other.run(&["init"]);
+        other.run(&["put", "seat", "held"]);
+    });
+    let slower = tcp::block_on(async {
+        // By then it has found each box empty, twice.
+        let host = Pausing { host: tcp::host(&file).unwrap(), connections_left: 6.into(), meanwhile };
+        mender::admin::init(Rc::new(host), &file.boxes, None).await
+    });
+    assert_eq!(pool.run(&["get", "seat"]), "held");
+    assert!(slower.unwrap_err().to_string().contains("already holds data"));
+}
+
+#[test]
+fn a_mender_that_outlives_its_pool_mends_the_next() {
+    let mut pool = Pool::start(&[]);
+    pool.kill("box0");
+    pool.revive("box0");
+    pool.wait_until_healthy();
+    pool.freeze("mender0");
+    for name in ["box0", "box1", "box2"] {
+        pool.kill(name);
+        fs::remove_file(pool.node(name).file.unwrap()).unwrap();
+    }
+    for name in ["box0", "box1", "box2"] {
+        pool.revive(name);
+    }
+    pool.run(&["init"]);
+    pool.thaw("mender0");
+    pool.kill("box0");
+    pool.run(&["put", "seat", "held"]);
+    pool.revive("box0");
+    eventually("box0 has caught up", || pool.status()["healthy"] == true && pool.check()["lagging"] == 0);
+    pool.kill("box1");
+    assert_eq!(pool.run(&["get", "seat"]), "held");
+}
