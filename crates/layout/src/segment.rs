@@ -3,7 +3,7 @@
 //! ```text
 //! ready    2 | tier 2 | free bytes / 8: 21 | size class of the largest hole 9 | checksum of the list of holes 30
 //! held     1 | slot 14 | key 48
-//! closed   0 | anything
+//! closed   0 | check 30 | nonce 32
 //! ```
 //!
 //! A ready word vouches for one list of holes. So a list that is torn, not yet durable or meant for a later
@@ -12,7 +12,7 @@
 use fabric::Pass;
 
 use crate::slot::{class_bytes, size_class};
-use crate::{Geometry, bits, checksum, words};
+use crate::{Geometry, bits, checksum, checksum_words, words};
 
 /// A lease's key must fit in a held word.
 pub const SEGMENT_KEY_BITS: u32 = 48;
@@ -113,7 +113,9 @@ impl Segment {
                 2 << 62 | (tier as u64) << 60 | sizes << 30 | u64::from(checksum)
             }
             Segment::Held(pass) => 1 << 62 | u64::from(pass.slot) << SEGMENT_KEY_BITS | pass.key,
-            Segment::Closed { nonce } => nonce.into(),
+            Segment::Closed { nonce } => {
+                (checksum_words(0, [nonce.into()]) >> 34 | 1) << 32 | u64::from(nonce)
+            }
         }
     }
 
@@ -128,6 +130,17 @@ impl Segment {
             },
             (1, _) => Segment::Held(Segment::pass_in(word)),
             _ => Segment::Closed { nonce: word as u32 },
+        }
+    }
+
+    /// False for a word that nobody can have written, such as all zeros, all ones, or most of a sector of noise.
+    pub fn is_plausible(word: u64, geometry: &Geometry, lease_slots: u32) -> bool {
+        match Segment::from_word(word) {
+            Segment::Ready { free_bytes, largest_bytes, .. } => {
+                largest_bytes <= free_bytes && free_bytes <= geometry.segment_bytes
+            }
+            Segment::Held(pass) => pass.slot < lease_slots,
+            closed => closed.to_word() == word,
         }
     }
 

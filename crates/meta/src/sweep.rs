@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use client::lease::board;
 use fabric::{Broken, Flush, Link, Pass};
 use futures::{StreamExt, TryStreamExt, stream};
-use layout::{Bucket, Extent, Head, Header, Hole, Parsed, Plan, SLOT_BYTES, Segment};
+use layout::{Bucket, Extent, Head, Header, Hole, Parsed, Plan, SERVER_SLOTS_START, SLOT_BYTES, Segment};
 
 /// Short enough not to hold up the servers that share the box's thread.
 const SLOTS_PER_READ: u32 = 1024;
@@ -107,6 +107,12 @@ pub async fn mark(
     let table = segment_table(link, plan).await?;
     // Read second: a lease that was claimed after this could not be in the table.
     let holders = board::holders(link).await?;
+    let plausible = |&word: &u64| Segment::is_plausible(word, &plan.geometry, link.greeting().lease_slots);
+    if !table[first as usize..].iter().all(plausible) {
+        tracing::warn!("the segment table is damaged, so any server may hold a segment: revoking all");
+        let servers = holders[SERVER_SLOTS_START as usize..].iter().filter(|holder| holder.pass.key != 0);
+        servers.for_each(|holder| drop(board::revoke(link, holder.pass)));
+    }
     let by_key: BTreeMap<u64, Pass> = holders.iter().map(|holder| (holder.pass.key, holder.pass)).collect();
     let set_aside = |&word: &u64| {
         let named = Segment::pass_in(word);

@@ -301,7 +301,7 @@ impl Lease {
             let count = window.min(unseen).min(segments - first);
             let table = self.link.read(self.plan.segment_word(first), count as usize * 8, Flush::No).await?;
             let mut offers: Vec<_> =
-                (first..).zip(layout::words(&table)).filter(|&(_, word)| suits(word, demand)).collect();
+                (first..).zip(layout::words(&table)).filter(|&(_, word)| self.suits(word, demand)).collect();
             offers.sort_by_key(|&(_, word)| Segment::from_word(word).free_bytes());
             while !offers.is_empty() && lacking() > 0 {
                 let (mut lacking, mut takings) = (lacking(), Vec::new());
@@ -408,9 +408,11 @@ impl Lease {
     pub(crate) fn release(&self) {
         Tier::ALL.into_iter().for_each(|tier| self.give_back(tier, |_| true));
     }
-}
 
-fn suits(word: u64, demand: Demand) -> bool {
-    matches!(Segment::from_word(word), Segment::Ready { tier, largest_bytes, .. }
-        if tier == demand.tier && largest_bytes >= demand.largest_bytes)
+    /// A damaged word is left for the sweep to see.
+    fn suits(&self, word: u64, demand: Demand) -> bool {
+        matches!(Segment::from_word(word), Segment::Ready { tier, largest_bytes, .. }
+            if tier == demand.tier && largest_bytes >= demand.largest_bytes)
+            && Segment::is_plausible(word, &self.plan.geometry, self.link.greeting().lease_slots)
+    }
 }

@@ -204,7 +204,9 @@ fn a_meta_that_was_replaced_shelves_nothing() {
 /// rivals would write their records at one address, and the loser's would pass for the winner's.
 #[test]
 fn a_flipped_bit_shelves_no_segment_that_is_held() {
-    for bit in [0, 50, 62, 63] {
+    let flips = [0, 50, 62, 63].map(|bit| (u64::MAX, 1 << bit));
+    // Or the word is wiped, to zeros or to ones.
+    for (kept, flipped) in flips.into_iter().chain([(0, 0), (0, u64::MAX)]) {
         play_on(
             |recipe| (recipe.mix.value_bytes_max, recipe.client.release_after) = (0, ms(5000)),
             async move |pool, caller| {
@@ -217,7 +219,7 @@ fn a_flipped_bit_shelves_no_segment_that_is_held() {
                 let (segment, _) = reach.next().and_then(|it| pool.plan.segment_of(it)).ok_or("no record")?;
                 let word = pool.plan.segment_word(segment);
                 pool.auditor.damaged.borrow_mut().push(model.address.clone());
-                model.store(word, &(model.word(word) ^ 1 << bit).to_le_bytes());
+                model.store(word, &(model.word(word) & kept ^ flipped).to_le_bytes());
                 pool.world.sleep(ms(1500)).await;
 
                 let claim = async |caller: Caller| {
