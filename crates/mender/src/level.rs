@@ -31,6 +31,8 @@ pub enum Unreadable {
 #[derive(Clone, Copy)]
 pub struct Levelling {
     pub term: Term,
+    /// Of the map that `replicas` are from. In an older one, a box id may still mean a box that has left.
+    pub version: u32,
     pub partition: u32,
     pub replicas: Partition,
     /// `None` when no two replicas vote: then all three are both sources and targets.
@@ -98,7 +100,9 @@ impl Levelling {
     /// A deposed leader's steps stop here, and those that got past are ended by its successor's grace.
     fn seat(&self, step: &mut Step) -> Result<(), Fault> {
         step.reseat(&self.replicas);
-        let seated = step.map().term == self.term && (0..3).all(|replica| step.seat(replica).is_ok());
+        let seated = step.map().term == self.term
+            && step.map().version >= self.version
+            && (0..3).all(|replica| step.seat(replica).is_ok());
         if seated { Ok(()) } else { Err(Fault::Silent) }
     }
 

@@ -56,6 +56,7 @@ impl Reign<'_> {
     pub fn levelling(&self, partition: u32, replicas: Partition, target: Option<usize>) -> Levelling {
         Levelling {
             term: self.council.term,
+            version: self.council.map().version,
             partition,
             replicas,
             target,

@@ -147,7 +147,7 @@ pub async fn require_empty(host: &(dyn Host + 'static), address: &str) -> Result
 
 /// Leaves a request for the leading mender, and returns once the map shows it.
 pub async fn request(host: Rc<dyn Host>, addresses: &[String], request: Request) -> Result<(), Error> {
-    let mut map = board::discover(&*host, addresses, PATIENCE).await?;
+    let mut map = status::newest_map(&*host, board::discover(&*host, addresses, PATIENCE).await?).await;
     let sealed = layout::seal(&request);
     if let Some(objection) = request.objection(&map) {
         return Err(Error::Refused(objection));

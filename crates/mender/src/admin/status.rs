@@ -100,7 +100,7 @@ pub async fn status(host: Rc<dyn Host>, addresses: &[String]) -> Result<Status, 
 }
 
 /// The box that answered first may be one that the mender cannot reach, or one that has left the pool.
-async fn newest_map(host: &(dyn Host + 'static), first: Map) -> Map {
+pub async fn newest_map(host: &(dyn Host + 'static), first: Map) -> Map {
     let newer = async |(_, member): (BoxId, &Member)| {
         let link = host.connect(&member.address).await.ok()?;
         let is_newer = board::notice(&link).await.ok()?.map_version > first.version;

@@ -367,3 +367,32 @@ fn a_move_retires_no_replica_that_its_partition_needs() {
         },
     );
 }
+
+/// A new box takes the id of one that has left, and gets a replica, while the mender's own server is maps behind.
+#[test]
+fn a_move_never_goes_to_the_box_that_had_its_id_before() {
+    play_on(
+        |recipe| (recipe.boxes, recipe.spares, recipe.geometry.partitions) = (4, 1, 1),
+        async |pool, caller| {
+            let (boxes, map) = (&pool.network.boxes, caller.server.map());
+            let idle =
+                (0..4).find(|&box_id| map.replicas_on(box_id).next().is_none()).ok_or("no idle box")?;
+            lone_key(pool, &caller).await;
+            kill_all(pool, Role::Meta);
+            let mut drowsy = pool.recipe.clone();
+            let client = &mut drowsy.mender.client;
+            (client.tick, client.hang_up_after, client.timeout) = (ms(3000), ms(60_000), ms(60_000));
+            pool.launch(Role::Mender, &drowsy);
+            // Until just after one of its beats.
+            pool.world.sleep(ms(6100) - pool.world.now()).await;
+            drain(pool, &boxes[idle]).await?;
+            ask(pool, Wish::Add { address: boxes[4].address.clone(), rack: String::new() }).await?;
+            let left = boxes[idle].medium.borrow().image();
+            ask(pool, Wish::Drain { address: boxes[(idle + 1) % 4].address.clone() }).await?;
+            pool.world.sleep(ms(1000)).await;
+            (left == boxes[idle].medium.borrow().image())
+                .then_some(())
+                .ok_or("a box that left was written".into())
+        },
+    );
+}
