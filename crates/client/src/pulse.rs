@@ -115,6 +115,7 @@ fn tend(node: &Node, lease: &Rc<Lease>, now: Time) {
     node.count_traffic(lease);
     lease.nudge_if_due(now);
     lease.release_if_idle(node, now);
+    lease.end_if_damaged();
     if lease.link.broken().is_some() {
         lease.ended.raise();
     } else if lease.link.waiting_since().is_none() {

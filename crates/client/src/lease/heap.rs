@@ -112,6 +112,8 @@ pub(super) struct Heap {
     refilled_at: Time,
     refilling: bool,
     used_at: Time,
+    /// The CASes that give segments back, until the pulse has seen their answers.
+    returns: Vec<Ticket>,
 }
 
 impl Heap {
@@ -377,12 +379,19 @@ impl Lease {
             } else {
                 self.link.write(plan.holes(segment), &list, Flush::Yes);
             }
-            self.link.cas(
-                plan.segment_word(segment),
-                Segment::Held(self.pass).to_word(),
-                word.to_word(),
-                Flush::Yes,
-            );
+            let held = Segment::Held(self.pass).to_word();
+            heap.returns.push(self.link.cas(plan.segment_word(segment), held, word.to_word(), Flush::Yes));
+        }
+    }
+
+    /// A segment that could not be given back has a damaged word. Only the end of the lease surely frees it.
+    pub(crate) fn end_if_damaged(&self) {
+        let (held, returns) =
+            (Segment::Held(self.pass).to_word().to_le_bytes(), &mut self.heap.borrow_mut().returns);
+        for answered in returns.extract_if(.., |ticket| ticket.peek().is_some()) {
+            if answered.peek().is_some_and(|found| found.is_ok_and(|found| found != held)) {
+                self.link.close();
+            }
         }
     }
 

@@ -246,3 +246,20 @@ fn a_flipped_bit_shelves_no_segment_that_is_held() {
         );
     }
 }
+
+/// A bit of a held word flips, the server fails to give that segment back, and the bit flips again.
+#[test]
+fn a_segment_that_could_not_be_given_back_is_not_lost() {
+    play(async |pool, caller| {
+        let model = &pool.network.boxes[0];
+        kill_all(pool, Role::Meta);
+        done(put(pool, &caller, 0).await)?;
+        let held = pool.anatomy(model).segments().position(|it| matches!(it, Segment::Held(_)));
+        let word = pool.plan.segment_word(held.ok_or("no segment is held")? as u32);
+        pool.auditor.damaged.borrow_mut().push(model.address.clone());
+        model.medium.borrow_mut().flip(word, 1);
+        pool.world.sleep(ms(200)).await;
+        model.medium.borrow_mut().flip(word, 1);
+        recovers(pool).await
+    });
+}
