@@ -46,7 +46,9 @@ impl OnBox {
         let (segment_bytes, large_bytes) =
             (plan.geometry.segment_bytes, plan.geometry.part_bytes() as u32 * 3 / 2);
         let (mut roomy_bytes, mut perforated) = (0, Vec::new());
-        for (segment, &word) in (0..).zip(&table) {
+        // A damaged word may be a server's, and is left for the sweep to see.
+        let sound = |word| Segment::is_plausible(word, &plan.geometry, link.greeting().lease_slots);
+        for (segment, &word) in (0..).zip(&table).filter(|&(_, &word)| sound(word)) {
             let Segment::Ready { tier: Tier::Put, free_bytes, largest_bytes, .. } = Segment::from_word(word)
             else {
                 continue;

@@ -30,8 +30,9 @@ use std::time::Duration;
 use client::Server;
 use fabric::{BootId, Broken, Host, LocalFuture, Time};
 use futures::stream::{FuturesUnordered, StreamExt};
-use layout::{BoxId, Bucket, Stamp, Status};
+use layout::{BoxId, Bucket, Member, Stamp, Status};
 
+use crate::chair::Chair;
 use crate::council::Council;
 
 /// Who leads, and a memo. Safety never rests on it: the boxes fence a deposed leader.
@@ -146,6 +147,8 @@ struct Reign<'a> {
     damaged: RefCell<BTreeSet<Bucket>>,
     /// When a replica last did not fit on each box.
     overflowed: RefCell<BTreeMap<BoxId, Time>>,
+    /// Two tries of one box would take its chair from each other.
+    probing: futures::lock::Mutex<()>,
 }
 
 impl Mender {
@@ -228,6 +231,7 @@ impl Mender {
             server,
             damaged: RefCell::default(),
             overflowed: RefCell::default(),
+            probing: Default::default(),
         };
         let duties: [Pin<Box<dyn Future<Output = Setback>>>; 6] = [
             Box::pin(reign.keep_stamping()),
@@ -323,11 +327,30 @@ impl Reign<'_> {
 
     /// Fails if one of these boxes answers. A chair is also lost to a broken connection, or to a rival.
     async fn confirm_absent(&self, boxes: impl Iterator<Item = BoxId>) -> Result<(), Setback> {
-        let (host, map) = (&self.mender.host, self.council.map());
+        let map = self.council.map();
         let members = boxes.collect::<BTreeSet<_>>().into_iter().filter_map(|box_id| map.member(box_id));
-        let attempts = members.map(|it| host.timeout(self.mender.config.patience, host.connect(&it.address)));
-        let mut links = futures::future::join_all(attempts).await.into_iter().flatten().flatten();
-        let is_back = links.any(|link| !self.council.strangers.contains(&link.greeting().boot));
-        if is_back { Err(Setback::Changed("a box is back")) } else { Ok(()) }
+        let answers = futures::future::join_all(members.map(|member| self.is_back(member))).await;
+        if answers.contains(&true) { Err(Setback::Changed("a box is back")) } else { Ok(()) }
+    }
+
+    async fn is_back(&self, member: &Member) -> bool {
+        let (host, patience) = (&*self.mender.host, self.mender.config.patience);
+        let Some(Ok(link)) = host.timeout(patience, host.connect(&member.address)).await else {
+            return false;
+        };
+        let boot = link.greeting().boot;
+        if self.council.strangers.contains(&boot) {
+            return false;
+        }
+        // A box whose disk hangs still greets, and would end every reign before any job is done.
+        let flush = async {
+            let chair = Chair::take(host, &member.address).await?;
+            if chair.link.greeting().boot == boot { chair.write_stamps(&chair.stamps).await } else { Ok(()) }
+        };
+        // A leader that has been deposed must leave its successor's chairs alone.
+        !self.mender.catalog.leads() || !member.admits(boot) || {
+            let _turn = self.probing.lock().await;
+            host.timeout(patience, flush).await.is_some()
+        }
     }
 }

@@ -91,10 +91,12 @@ impl Reign<'_> {
         self.activate_all(resumed).await
     }
 
-    async fn activate_all(&self, replicas: Vec<(u32, usize, Replica)>) -> Result<(), Setback> {
+    async fn activate_all(&self, mut replicas: Vec<(u32, usize, Replica)>) -> Result<(), Setback> {
         if !replicas.is_empty() {
             // Levelling may have replaced a damaged head.
             self.council.outdate_disks().await?;
+            // A box that has lost its chair has missed those stamps.
+            replicas.retain(|(.., it)| self.council.chair(it.box_id).is_some());
             let change = |map: &mut Map| {
                 replicas.iter().for_each(|&(index, position, it)| activate(map, index, position, it))
             };

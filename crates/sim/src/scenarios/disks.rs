@@ -56,9 +56,8 @@ fn a_pair_does_not_resume_without_a_third_box_that_is_up() {
 }
 
 /// As in a repair, but the head is damaged just after its box is let back in, and the rejoin replaces it.
-#[test]
-fn a_disk_from_before_a_rejoin_is_old() {
-    play(async |pool, caller| {
+fn disk_from_before_a_rejoin(stamp_is_lost: bool) {
+    play(async move |pool, caller| {
         let (world, (bucket, arbiter, followers)) = (&pool.world, lone_key(pool, &caller).await);
         let (target, image) = (box_of(pool, bucket, arbiter), Rc::new(Cell::new(Vec::new())));
         kill_all(pool, Role::Meta);
@@ -69,6 +68,7 @@ fn a_disk_from_before_a_rejoin_is_old() {
             model.boot(world);
         }
         start_dogged_mender(pool, |config| config.round_every = ms(5000));
+        let unseated = stamp_is_lost.then(|| unseat_while_levelling(pool, target.clone()));
         let (taken, flipped) = (image.clone(), target.clone());
         upon(pool, move |pool, access, place| {
             let surveys = is_from(access, Role::Mender) && matches!(place, Place::Head { .. });
@@ -79,6 +79,9 @@ fn a_disk_from_before_a_rejoin_is_old() {
             surveys
         })
         .await?;
+        if let Some(unseated) = unseated {
+            unseated.await?;
+        }
         world.sleep(ms(1000)).await;
         done(pool.workload.call(&caller, INCREMENT).await)?;
         kill_all(pool, Role::Mender);
@@ -89,6 +92,53 @@ fn a_disk_from_before_a_rejoin_is_old() {
         all_active(pool).await?;
         done(pool.workload.call(&caller, INCREMENT).await)?;
         recovers(pool).await
+    });
+}
+
+/// The mender loses its chair on `target` as it levels a bucket there, as if that connection had broken.
+fn unseat_while_levelling(pool: &Rc<Pool>, target: Rc<ModelBox>) -> impl Future<Output = Result<(), String>> {
+    let chair = fabric::wire::lease_address(layout::MENDER_SLOT);
+    upon(pool, move |_, access, place| {
+        let ours = is_from(access, Role::Mender) && Rc::ptr_eq(access.target, &target);
+        let levels = ours && is_cas(access) && matches!(place, Place::Head { .. });
+        levels.then(|| target.store(chair, &[0; 8])).is_some()
+    })
+}
+
+#[test]
+fn a_disk_from_before_a_rejoin_is_old() {
+    disk_from_before_a_rejoin(false);
+}
+
+#[test]
+fn a_replica_that_missed_its_stamp_is_not_activated() {
+    disk_from_before_a_rejoin(true);
+}
+
+/// One box greets everybody but finishes no flush, and another restarts.
+#[test]
+fn a_box_whose_disk_hangs_does_not_stop_the_mender() {
+    let adjust = |recipe: &mut Recipe| recipe.mender.wait_for_third = Some(ms(10));
+    play_on(adjust, async |pool, caller| {
+        let (world, boxes) = (&pool.world, &pool.network.boxes);
+        done(put(pool, &caller, 0).await)?;
+        drop(upon(pool, |pool, access, place| {
+            let ours = Rc::ptr_eq(access.target, &pool.network.boxes[0]);
+            let hangs = ours && matches!(place, Place::Stamp { .. });
+            if hangs {
+                let until = pool.world.now() + ms(400);
+                pool.network.stall(access.sender.clone(), until);
+            }
+            false
+        }));
+        world.sleep(ms(500)).await;
+        boxes[1].lose_power(world);
+        boxes[1].boot(world);
+        world.sleep(ms(3000)).await;
+        let map = pool.map().ok_or("no map")?;
+        let rejoined = map.replicas_on(1).all(|(_, it)| it.status == Status::Active);
+        let admitted = map.member(1).is_some_and(|it| it.admits(boxes[1].greeting().boot));
+        (admitted && rejoined).then_some(()).ok_or("the restarted box stays out".into())
     });
 }
 

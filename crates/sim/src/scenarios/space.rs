@@ -5,6 +5,7 @@ use std::time::Duration;
 use history::{Change, Condition, Refusal};
 
 use super::*;
+use crate::pool::Node;
 use crate::run::recovers;
 
 #[test]
@@ -222,29 +223,82 @@ fn a_flipped_bit_shelves_no_segment_that_is_held() {
                 model.store(word, &(model.word(word) & kept ^ flipped).to_le_bytes());
                 pool.world.sleep(ms(1500)).await;
 
-                let claim = async |caller: Caller| {
-                    let (value, condition) = (pool.workload.fresh_value(), Condition::Absent);
-                    let request = Request::PutIf { key: 1, value, expires_at_ms: None, condition };
-                    pool.workload.call(&caller, request).await
-                };
-                // The holder pauses between its look and its swap.
-                let (late, target) = (caller.process.clone(), model.clone());
-                let looked = upon(pool, move |pool, access, place| {
-                    let ours = Rc::ptr_eq(access.sender, &late) && Rc::ptr_eq(access.target, &target);
-                    let strikes = ours && matches!(place, Place::Head { .. });
-                    strikes.then(|| late.pause_until(pool.world.now() + ms(200))).is_some()
-                });
-                let rival = rival.caller().ok_or("no rival")?;
-                let overtake = async {
-                    looked.await?;
-                    claim(rival.clone()).await;
-                    Ok::<_, String>(())
-                };
-                futures::join!(claim(caller.clone()), overtake).1?;
-                done(pool.workload.call(&rival, Request::Update { changes: vec![(1, Change::Keep)] }).await)
+                race_for_key(pool, &caller, &rival, &model).await
             },
         );
     }
+}
+
+/// Two servers want key 1, and `caller` is overtaken on the arbiter, `model`.
+async fn race_for_key(
+    pool: &Rc<Pool>,
+    caller: &Caller,
+    rival: &Node,
+    model: &Rc<ModelBox>,
+) -> Result<(), String> {
+    let claim = async |caller: Caller| {
+        let (value, condition) = (pool.workload.fresh_value(), Condition::Absent);
+        let request = Request::PutIf { key: 1, value, expires_at_ms: None, condition };
+        pool.workload.call(&caller, request).await
+    };
+    // The holder pauses between its look and its swap.
+    let (late, target) = (caller.process.clone(), model.clone());
+    let looked = upon(pool, move |pool, access, place| {
+        let ours = Rc::ptr_eq(access.sender, &late) && Rc::ptr_eq(access.target, &target);
+        let strikes = ours && matches!(place, Place::Head { .. });
+        strikes.then(|| late.pause_until(pool.world.now() + ms(200))).is_some()
+    });
+    let rival = rival.caller().ok_or("no rival")?;
+    let overtake = async {
+        looked.await?;
+        claim(rival.clone()).await;
+        Ok::<_, String>(())
+    };
+    futures::join!(claim(caller.clone()), overtake).1?;
+    done(pool.workload.call(&rival, Request::Update { changes: vec![(1, Change::Keep)] }).await)
+}
+
+/// As above, but noise makes the word look like a perforated segment's, and the mender sees it before meta does.
+#[test]
+fn compaction_takes_no_segment_whose_word_is_damaged() {
+    play_on(
+        |recipe| (recipe.mix.value_bytes_max, recipe.client.release_after) = (0, ms(5000)),
+        async |pool, caller| {
+            let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(0));
+            let model = box_of(pool, bucket, quorum::arbiter(bucket, layout::View(0)));
+            let (rival, mut spared) = (pool.start(Role::Server), false);
+            hog(pool, &caller, &model, |tier| tier != Tier::Put || !std::mem::replace(&mut spared, true));
+            lone_key(pool, &caller).await;
+            kill_all(pool, Role::Meta);
+            let mut reach = pool.anatomy(&model).reach(bucket, model.word(slot_on(pool, &model, bucket)));
+            let (segment, _) = reach.next().and_then(|it| pool.plan.segment_of(it)).ok_or("no record")?;
+            let mut segments = (0..).zip(pool.anatomy(&model).segments());
+            let (other, _) = segments
+                .find(|&(index, it)| index != segment && matches!(it, Segment::Held(_)))
+                .ok_or("no hog")?;
+            let hogged = model.word(pool.plan.segment_word(other));
+            pool.auditor.damaged.borrow_mut().push(model.address.clone());
+            // Compaction takes the emptier half of what it finds, so it must find two.
+            for (index, free_bytes) in [(segment, 8 << 20), (other, 4 << 20)] {
+                let noise = Segment::Ready { tier: Tier::Put, free_bytes, largest_bytes: 64, checksum: 1 };
+                model.store(pool.plan.segment_word(index), &noise.to_word().to_le_bytes());
+            }
+            pool.start(Role::Mender);
+            // If it does take one, it dies before it has moved anything.
+            let takes = |_: &Rc<Pool>, access: &Access, place| {
+                is_from(access, Role::Mender) && is_cas(access) && matches!(place, Place::SegmentWord { .. })
+            };
+            let _ = upon(pool, takes).await;
+            kill_all(pool, Role::Mender);
+            pool.start(Role::Mender);
+            pool.world.sleep(ms(25)).await;
+            kill_all(pool, Role::Mender);
+            model.store(pool.plan.segment_word(other), &hogged.to_le_bytes());
+            pool.start(Role::Meta);
+            pool.world.sleep(ms(1500)).await;
+            race_for_key(pool, &caller, &rival, &model).await
+        },
+    );
 }
 
 /// A bit of a held word flips, the server fails to give that segment back, and the bit flips again.
