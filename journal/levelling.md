@@ -22,6 +22,14 @@ What is left is that an arbiter which lost its disk can give one rank to two sta
 only its writer can be fooled, into thinking "my CAS won rank r, and r is committed". Each replica in the map says
 `since` which map it has forgotten nothing, and a writer in doubt trusts its own CAS only if that has not changed.
 
+**That was too simple, four times.** Millions of seeds passed, and then readers who were asked only to lose a write found
+four ways, each in minutes, and each from a rank given twice. `since` rises when a replica is activated, which a writer
+one map behind has not seen. A damaged head makes an active arbiter forget too. And "no replica holds the first" is false
+if a disk from just before a repair, or a rejoin, comes back with a stamp that is still good. Now a writer trusts its rank
+only if the arbiter is active and no `since` of the partition has risen, and the mender stamps before a replica that
+forgot votes again. Option 2 would have made all four impossible. We dropped it for a cost that we could count, against
+a risk that we could not; if a fifth turns up, build it.
+
 **What else went.**
 
 - The epoch and the map that servers see are in the box's volatile memory. A restarted box is therefore closed until

@@ -34,6 +34,7 @@ machine that others were using; BENCHMARKS.md has the careful ones.
    million against 2.73, 2.82 and 2.97.
 9. **BBR.** The profile showed `bbr_main`: the machines' default congestion control, which paces packets with timers.
    Links now ask for cubic or reno instead. On half of the machine, 2.65, 2.69 and 2.45 million against 2.32, 2.43 and 2.46.
+   On a quiet EPYC it made no difference to the peak (four runs each), and the median write p99 went from 1.85 to 1.70 ms.
 10. **Our own probe.** `bench` ran `ppool status` each second, wherever the scheduler liked, and stalls of 25 ms came and
     went with it. It now keeps off the pinned cores. It never ran in a search for goodput, but it did in the fault runs.
 

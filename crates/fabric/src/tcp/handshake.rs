@@ -58,7 +58,7 @@ impl Identity {
     /// Returns our hello and the peer's.
     async fn exchange_hellos(&self, socket: &mut TcpStream) -> Result<(Vec<u8>, Vec<u8>), Failure> {
         socket.set_nodelay(true)?;
-        // BBR paces its packets with timers, which costs a tenth of the throughput and holds up small frames.
+        // BBR paces its packets with timers, which holds up small frames and costs up to a tenth of the throughput.
         if sockopt::tcp_congestion(&*socket).is_ok_and(|name| name == "bbr") {
             let _ = ["cubic", "reno"].iter().find(|name| sockopt::set_tcp_congestion(&*socket, name).is_ok());
         }
