@@ -322,9 +322,12 @@ pub fn relay(run: &mut Run, settings: &Settings) -> Result<()> {
 
     // Killed workers leave no counters.
     let record = run.record()?;
-    let (relayed, done) =
-        (record.counter("relayed", Some(&workers)), Tally::of(record.calls_of(&workers)).done());
-    let figures = format!("{rounds} faults; {relayed} of the last workers' {done} increments were relayed");
-    run.verdicts.push(Verdict::new("8 relayed increments", relayed > 0, figures));
+    let (relayed, tally) = (record.counter("relayed", Some(&workers)), Tally::of(record.calls_of(&workers)));
+    let (done, unknown) = (tally.done(), tally.unknown);
+    let figures = format!(
+        "{rounds} faults; {relayed} of the last workers' {done} increments were relayed; {unknown} ended unknown"
+    );
+    // An unknown outcome fits any history, and a fault explains only those that were in flight.
+    run.verdicts.push(Verdict::new("8 relayed increments", relayed > 0 && unknown < done / 4, figures));
     Ok(())
 }
