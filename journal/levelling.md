@@ -27,8 +27,9 @@ four ways, each in minutes, and each from a rank given twice. `since` rises when
 one map behind has not seen. A damaged head makes an active arbiter forget too. And "no replica holds the first" is false
 if a disk from just before a repair, or a rejoin, comes back with a stamp that is still good. Now a writer trusts its rank
 only if the arbiter is active and no `since` of the partition has risen, and the mender stamps before a replica that
-forgot votes again. Option 2 would have made all four impossible. We dropped it for a cost that we could count, against
-a risk that we could not; if a fifth turns up, build it.
+forgot votes again. (The next reader found that fix incomplete: a box could miss those stamps and vote all the same.)
+Option 2 would have made all of these impossible. We dropped it for a cost that we could count, against a risk that we
+could not, and it is the first thing that we would now build.
 
 **What else went.**
 
