@@ -42,9 +42,8 @@ pub async fn admit(mender: &Mender, council: &Council) -> Result<(), Setback> {
     // An old image may have been copied while the box ran, so nothing on it is believed, not even its shelf.
     let formats = arrivals.iter().filter(|(_, chair, .., intact)| !intact && !chair.open);
     join_all(formats.map(|(_, chair, plan, ..)| council.patiently(chair, chair.format(plan)))).await;
-    // The second round notes the first on the other boxes. Only then is a disk from before this term exposed.
-    council.stamp().await?;
-    council.stamp().await?;
+    // A disk from before this term must be exposed before its map is shown.
+    council.outdate_disks().await?;
     council.host.timeout(mender.config.round_every, mender.note_down(council)).await;
     council.on_each(async |_, chair| chair.show(&map).await).await;
     Ok(())

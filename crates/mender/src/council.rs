@@ -243,8 +243,9 @@ impl Council {
         self.require_quorum(&self.map())
     }
 
-    /// For when a replica may have been made to forget: a disk from before may hold a state whose rank will be given
-    /// again, which levelling cannot tell from the true one. The second round notes the first on the other boxes.
+    /// Afterwards a disk from before has an old stamp: the second round notes the first on the other boxes.
+    /// Needed whenever a replica may have been made to forget, because such a disk may hold a state whose rank will
+    /// be given again, which levelling cannot tell from the true one.
     pub async fn outdate_disks(&self) -> Result<(), Setback> {
         self.stamp().await?;
         self.stamp().await

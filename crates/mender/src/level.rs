@@ -164,7 +164,7 @@ impl Levelling {
         });
         let &[(top, _), _, ..] = &sources[..] else { return Err(Fault::Damaged) };
         let behind = |&it: &usize| self.is_target(it) && heard[it].is_none_or(|held| held.rank < top);
-        (0..3).filter(behind).for_each(|target| _ = step.ask_record(target, false));
+        (0..3).filter(behind).for_each(|target| step.ask_record(target, false));
         let mut best = Err(Fault::Damaged);
         for &(_, holder) in sources.iter().filter(|&&(rank, _)| rank == top) {
             if let Err(Fault::Damaged) = best {

@@ -132,7 +132,7 @@ impl Reign<'_> {
         hear_all(step).await?;
         let mut sequel = Sequel::default();
         let heard: Vec<usize> = (0..3).filter(|&replica| step.heard()[replica].is_some()).collect();
-        heard.iter().for_each(|&replica| _ = step.ask_record(replica, depth == Depth::Deep));
+        heard.iter().for_each(|&replica| step.ask_record(replica, depth == Depth::Deep));
         for &replica in &heard {
             match self.rewrite(step, replica, depth, victims).await {
                 Err(Fault::Damaged) => {}

@@ -24,10 +24,9 @@ impl Step {
     }
 
     /// Starts reading the record that a replica's head names: all of it, or enough for most headers.
-    /// Returns its address.
-    pub fn ask_record(&self, replica: usize, whole: bool) -> Option<u64> {
-        let (Head::Record { extent, .. }, seat) = (self.head(replica)?, self.seat(replica).ok()?) else {
-            return None;
+    pub fn ask_record(&self, replica: usize, whole: bool) {
+        let (Some(Head::Record { extent, .. }), Ok(seat)) = (self.head(replica), self.seat(replica)) else {
+            return;
         };
         let sight = &mut self.sights.borrow_mut()[replica];
         if sight.record.is_none()
@@ -38,7 +37,6 @@ impl Step {
                 if whole { extent.bytes as usize } else { Header::GUESS_BYTES.min(extent.bytes as usize) };
             sight.record_asked = Some(seat.lease.link.read(extent.address, length, Flush::No));
         }
-        Some(extent.address)
     }
 
     /// The record that a replica's head named when it was last seen.
@@ -133,7 +131,7 @@ impl Step {
         let mut fault = Fault::Damaged;
         for replica in [source, (source + 1) % 3, (source + 2) % 3] {
             let lacking: SmallVec<[Entry; 1]> =
-                entries.iter().filter(|entry| self.blob(entry).is_none()).copied().collect();
+                entries.iter().filter(|entry| !self.has_blob(entry)).copied().collect();
             if lacking.is_empty() {
                 return Ok(());
             }
@@ -152,7 +150,7 @@ impl Step {
                 Err(failed) => fault = failed,
             }
         }
-        if entries.iter().all(|entry| self.blob(entry).is_some()) { Ok(()) } else { Err(fault) }
+        if entries.iter().all(|entry| self.has_blob(entry)) { Ok(()) } else { Err(fault) }
     }
 }
 

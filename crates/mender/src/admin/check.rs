@@ -111,7 +111,7 @@ async fn check_bucket(step: &mut Step) -> Result<CheckReport, Fault> {
     seat_active(step)?;
     hear_all(step).await?;
     let (bucket, mut report, mut states) = (step.bucket, CheckReport::default(), Vec::new());
-    (0..3).for_each(|replica| _ = step.ask_record(replica, true));
+    (0..3).for_each(|replica| step.ask_record(replica, true));
     for replica in (0..3).filter(|&replica| step.heard()[replica].is_some() || step.is_damaged(replica)) {
         let damaged = match step.record(replica, true).await {
             Ok(record) => {

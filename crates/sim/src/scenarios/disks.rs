@@ -9,10 +9,20 @@ use super::*;
 use crate::machine::Medium;
 use crate::run::recovers;
 
-fn roll_back(pool: &Pool, model: &ModelBox, image: Vec<u8>) {
+pub fn roll_back(pool: &Pool, model: &ModelBox, image: Vec<u8>) {
     model.lose_power(&pool.world);
     model.medium.replace(Medium::new(image));
     pool.auditor.one_lost.set(true);
+}
+
+/// Starts a box and a mender. Once the box votes again, an increment must build on those before it.
+pub async fn rejoins_and_counts_on(pool: &Rc<Pool>, model: &ModelBox, caller: &Caller) -> Result<(), String> {
+    model.boot(&pool.world);
+    pool.start(Role::Mender);
+    pool.world.sleep(ms(1000)).await;
+    all_active(pool).await?;
+    done(pool.workload.call(caller, INCREMENT).await)?;
+    recovers(pool).await
 }
 
 /// The map in the label that a verb writes.
@@ -86,12 +96,7 @@ fn disk_from_before_a_rejoin(stamp_is_lost: bool) {
         done(pool.workload.call(&caller, INCREMENT).await)?;
         kill_all(pool, Role::Mender);
         roll_back(pool, &target, image.take());
-        target.boot(world);
-        pool.start(Role::Mender);
-        world.sleep(ms(1000)).await;
-        all_active(pool).await?;
-        done(pool.workload.call(&caller, INCREMENT).await)?;
-        recovers(pool).await
+        rejoins_and_counts_on(pool, &target, &caller).await
     });
 }
 

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use fabric::wire::lease_address;
 use layout::{SERVER_SLOTS_START, View};
 
+use super::disks::{rejoins_and_counts_on, roll_back};
 use super::*;
 use crate::machine::Medium;
 use crate::pool::Node;
@@ -215,16 +216,9 @@ fn a_disk_from_before_a_repair_is_old() {
         world.sleep(ms(500)).await;
         done(pool.workload.call(&caller, INCREMENT).await)?;
         kill_all(pool, Role::Mender);
-        target.lose_power(world);
-        target.medium.replace(Medium::new(image.take()));
+        roll_back(pool, &target, image.take());
         target.medium.borrow_mut().flip(slot, 0);
-        pool.auditor.one_lost.set(true);
-        target.boot(world);
-        pool.start(Role::Mender);
-        world.sleep(ms(1000)).await;
-        all_active(pool).await?;
-        done(pool.workload.call(&caller, INCREMENT).await)?;
-        recovers(pool).await
+        rejoins_and_counts_on(pool, &target, &caller).await
     });
 }
 
