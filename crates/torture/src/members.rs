@@ -33,7 +33,7 @@ impl Chaos<'_> {
             drop(operator);
             if command == "add-box" || self.run.pool.lists(&spare)? {
                 let mut operator = self.run.pool.command(&[command, &spare])?;
-                let status = until(&format!("`ppool {command}` has ended"), || operator.ended())?;
+                let status = until(&format!("`ppool {command}` has ended"), || Ok(operator.ended()?))?;
                 ensure!(status.success(), "`ppool {command}` failed; see operator.log");
             }
             let expected = self.boxes.len() + usize::from(command == "add-box");

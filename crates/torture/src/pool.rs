@@ -3,18 +3,19 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::net::{TcpStream, UdpSocket};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use serde::Deserialize;
 use tempfile::TempDir;
+use testkit::{Node, Process, claim_address};
 
 use crate::proxy::Network;
 use crate::shelf::Watch;
@@ -23,6 +24,8 @@ use crate::worker::{self, PATIENCE};
 /// A region file starts with the box's own header, without which the box refuses to start.
 pub const REGION_HEADER_BYTES: u64 = 4096;
 
+/// In a child's environment, as `ppool up` sets it for its own.
+const SUPERVISOR_PID: &str = "PPOOL_SUPERVISOR_PID";
 const SPARE: &str = "spare";
 
 static INTERRUPTED: AtomicBool = AtomicBool::new(false);
@@ -52,64 +55,19 @@ pub fn until<T>(what: &str, mut attempt: impl FnMut() -> Result<Option<T>>) -> R
     }
 }
 
-/// A free port. Its UDP twin keeps other pools off it while nothing listens, as in `up`.
-pub fn claim_address() -> Result<(String, UdpSocket)> {
-    let addresses = std::iter::repeat_with(|| format!("127.0.0.1:{}", rand::random_range(10_000..32_000)));
-    let mut claimed =
-        addresses.take(1000).filter_map(|address| Some((address.clone(), UdpSocket::bind(address).ok()?)));
-    claimed.find(|(address, _)| TcpListener::bind(address).is_ok()).context("found no free port on loopback")
+/// Makes a run of `ppool` or of this program end when we do, even by SIGKILL.
+pub fn supervised(command: &mut Command) -> &mut Command {
+    command.env(SUPERVISOR_PID, std::process::id().to_string())
 }
 
-/// A run of our own binary, which is killed when this is dropped, or when we are.
-pub struct Process(Child);
-
-impl Process {
-    pub fn spawn(args: &[String], log: &Path) -> Result<Process> {
-        let log = File::options().create(true).append(true).open(log)?;
-        let mut command = Command::new(std::env::current_exe()?);
-        command.args(args).env("PPOOL_SUPERVISOR_PID", std::process::id().to_string());
-        Ok(Process(command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()?))
-    }
-
-    pub fn pid(&self) -> u32 {
-        self.0.id()
-    }
-
-    pub fn ended(&mut self) -> Result<Option<ExitStatus>> {
-        Ok(self.0.try_wait()?)
-    }
-
-    /// Fails if the process has ended by itself. After a SIGSTOP, returns once all its threads stand still.
-    pub fn signal(&mut self, signal: Signal) -> Result<()> {
-        if let Some(status) = self.ended()? {
-            bail!("it has ended by itself ({status}); see its log");
+/// A worker's half of [`supervised`].
+pub fn end_with_supervisor() {
+    if let Ok(supervisor) = std::env::var(SUPERVISOR_PID) {
+        let _ = rustix::process::set_parent_process_death_signal(Some(Signal::KILL));
+        if supervisor != std::os::unix::process::parent_id().to_string() {
+            std::process::exit(1);
         }
-        kill_process(Pid::from_child(&self.0), signal)?;
-        let runs = |thread: fs::DirEntry| {
-            fs::read_to_string(thread.path().join("stat")).is_ok_and(|it| !it.contains(") T "))
-        };
-        until("a process has stopped", || {
-            Ok((signal != Signal::STOP
-                || !fs::read_dir(format!("/proc/{}/task", self.pid()))?.flatten().any(runs))
-            .then_some(()))
-        })
     }
-}
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
-    }
-}
-
-#[derive(Clone, Deserialize)]
-struct Node {
-    name: String,
-    role: String,
-    argv: Vec<String>,
-    addr: String,
-    file: Option<PathBuf>,
 }
 
 #[derive(Deserialize)]
@@ -148,17 +106,12 @@ pub struct Pool {
     directory: TempDir,
 }
 
-impl Node {
-    /// Replaces a flag and its value.
-    fn replace(&mut self, flag: &str, with: &[&str]) -> Result<()> {
-        let at = self
-            .argv
-            .iter()
-            .position(|word| word == flag)
-            .with_context(|| format!("no {flag} in nodes.json"))?;
-        self.argv.splice(at..at + 2, with.iter().map(|&word| word.into()));
-        Ok(())
-    }
+/// Replaces one of a node's flags and its value.
+fn replace_flag(node: &mut Node, flag: &str, with: &[&str]) -> Result<()> {
+    let at = node.argv.iter().position(|word| word == flag);
+    let at = at.with_context(|| format!("no {flag} in nodes.json"))?;
+    node.argv.splice(at..at + 2, with.iter().map(|&word| word.into()));
+    Ok(())
 }
 
 impl Pool {
@@ -170,18 +123,11 @@ impl Pool {
             "up --no-restart --boxes {boxes} --box-size {box_mib}M --keys 2000 --metas 2 --gateways {gateways} \
              --port 0 --box-threads 2 --gateway-threads 2 --rebuild-after {rebuild_after_s} --dir"
         );
-        let args: Vec<_> =
-            flags.split(' ').map(String::from).chain([directory.path().display().to_string()]).collect();
-        let log = logs.join("up.log");
-        let mut up = Process::spawn(&args, &log)?;
-        until("the pool is ready", || {
-            let said = fs::read_to_string(&log)?;
-            ensure!(up.ended()?.is_none(), "the pool did not start:\n{said}");
-            Ok(said.lines().any(|line| line.starts_with("ready")).then_some(()))
-        })?;
-        let nodes: Vec<Node> = serde_json::from_slice(&fs::read(directory.path().join("nodes.json"))?)?;
+        let mut command = testkit::ppool(&Vec::from_iter(flags.split(' ')));
+        let mut up = testkit::start_up(supervised(command.arg(directory.path())), &logs.join("up.log"))?;
+        let nodes = Node::list(directory.path())?;
         up.signal(Signal::TERM)?;
-        until("`up` has ended", || up.ended())?;
+        until("`up` has ended", || Ok(up.ended()?))?;
 
         let claims = nodes.iter().filter_map(|node| UdpSocket::bind(&node.addr).ok()).collect();
         let nodes = nodes.into_iter().map(|node| (node.name.clone(), node)).collect();
@@ -192,8 +138,8 @@ impl Pool {
         }
         if let Some(url) = &shape.etcd {
             let mut mender = pool.nodes["mender0"].clone();
-            mender.replace("--catalog", &["--etcd", url])?;
-            mender.replace("--metrics", &[])?;
+            replace_flag(&mut mender, "--catalog", &["--etcd", url])?;
+            replace_flag(&mut mender, "--metrics", &[])?;
             for name in ["mender0", "mender1"].map(String::from) {
                 pool.nodes.insert(name.clone(), Node { name, ..mender.clone() });
             }
@@ -223,8 +169,8 @@ impl Pool {
             file: Some(file.clone()),
             ..self.nodes["box0"].clone()
         };
-        node.replace("--file", &["--file", &file.display().to_string()])?;
-        node.replace("--listen", &["--listen", &addr])?;
+        replace_flag(&mut node, "--file", &["--file", &file.display().to_string()])?;
+        replace_flag(&mut node, "--listen", &["--listen", &addr])?;
         self.claims.push(claim);
         self.nodes.insert(SPARE.into(), node);
         self.hide_behind_proxy(SPARE, self.names("box").len() - 1)?;
@@ -240,9 +186,12 @@ impl Pool {
 
     /// Starts one of an operator's commands.
     pub fn command(&self, words: &[&str]) -> Result<Process> {
-        let pool = ["--pool".into(), self.file().display().to_string()];
-        let args: Vec<String> = words.iter().map(|&word| word.into()).chain(pool).collect();
-        Process::spawn(&args, &self.logs.join("operator.log"))
+        self.spawn_command(words, &self.logs.join("operator.log"))
+    }
+
+    fn spawn_command(&self, words: &[&str], log: &Path) -> Result<Process> {
+        let mut command = testkit::ppool(words);
+        Ok(Process::spawn_logged(supervised(command.arg("--pool").arg(self.file())), log)?)
     }
 
     /// Whether the pool file names a box.
@@ -270,7 +219,7 @@ impl Pool {
         self.running
             .get_mut(name)
             .context("it is not running")
-            .and_then(|it| it.signal(signal))
+            .and_then(|it| Ok(it.signal(signal)?))
             .context(name.to_owned())
     }
 
@@ -287,10 +236,9 @@ impl Pool {
             return self.signal(name, Signal::CONT);
         }
         let node = &self.nodes[name];
-        let mut process = Process::spawn(&node.argv[1..], &self.logs.join(format!("{name}.log")))?;
-        if let Some(listen) =
-            node.argv.iter().skip_while(|word| *word != "--listen").nth(1).filter(|_| node.role == "box")
-        {
+        let log = self.logs.join(format!("{name}.log"));
+        let mut process = Process::spawn_logged(supervised(&mut node.command()), &log)?;
+        if let Some(listen) = node.flag("--listen").filter(|_| node.role == "box") {
             until("a box listens", || {
                 ensure!(process.ended()?.is_none(), "{name} did not start; see its log");
                 Ok(TcpStream::connect(listen).ok())
@@ -326,7 +274,7 @@ impl Pool {
 
     /// A box's disk, or the mender's catalog.
     fn disk(&self, name: &str) -> Result<&Path> {
-        let catalog = self.nodes[name].argv.iter().skip_while(|word| *word != "--catalog").nth(1);
+        let catalog = self.nodes[name].flag("--catalog");
         catalog.map_or_else(|| self.region(name), |path| Ok(Path::new(path)))
     }
 
@@ -368,9 +316,8 @@ impl Pool {
     fn ask<T: serde::de::DeserializeOwned>(&self, command: &str) -> Result<Option<T>> {
         let output = self.directory.path().join("answer.json");
         fs::write(&output, "")?;
-        let args = [command.into(), "--json".into(), "--pool".into(), self.file().display().to_string()];
-        let mut process = Process::spawn(&args, &output)?;
-        until(&format!("`ppool {command}` has ended"), || process.ended())?;
+        let mut process = self.spawn_command(&[command, "--json"], &output)?;
+        until(&format!("`ppool {command}` has ended"), || Ok(process.ended()?))?;
         Ok(fs::read_to_string(output)?.lines().find_map(|line| serde_json::from_str(line).ok()))
     }
 

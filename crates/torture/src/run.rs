@@ -3,14 +3,16 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{Read, Seek, SeekFrom};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+use std::process::Command;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
 use rustix::process::Signal;
+use testkit::Process;
 
-use crate::pool::{Pool, Process, Shape, until};
+use crate::pool::{Pool, Shape, supervised, until};
 use crate::record::{Event, Record, Recorder, Rule, Window, now_ns};
 use crate::shelf::Watch;
 use crate::verdict::{self, Verdict};
@@ -46,9 +48,7 @@ pub fn scenario(scenario: Scenario, seed: u64, settings: &Settings) -> Result<bo
         Scenario::Race => (Shape { box_mib: 256, ..plain }, scenarios::race),
         Scenario::Relay => (Shape { box_mib: 256, ..plain }, scenarios::relay),
     };
-    let roomy = rustix::fs::statvfs("/dev/shm").is_ok_and(|shm| shm.f_bavail * shm.f_frsize > 4 << 30);
-    let regions =
-        settings.regions.as_deref().unwrap_or(if roomy { Path::new("/dev/shm") } else { &settings.out });
+    let regions = settings.regions.as_deref().or(testkit::roomy_tmpfs()).unwrap_or(&settings.out);
     let mut run = Run {
         workers: BTreeMap::new(),
         workers_started: 0,
@@ -80,16 +80,18 @@ impl Run {
 
     fn spawn(&mut self, half: &str, rest: impl Iterator<Item = String>) -> Result<u32> {
         let id = self.workers_started;
-        let [pool, record] = [self.pool.file(), self.record_of(id)].map(|path| path.display().to_string());
-        let fixed = ["torture", half, "--id", &id.to_string(), "--pool", &pool, "--record", &record]
-            .map(String::from);
-        let args: Vec<String> = fixed.into_iter().chain(rest).collect();
-        self.workers.insert(id, Process::spawn(&args, &self.directory.join("workers.log"))?);
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args([half, "--id", &id.to_string()]);
+        command.arg("--pool").arg(self.pool.file()).arg("--record").arg(self.record_of(id)).args(rest);
+        // As in `ppool`: faulting freed memory in again would stall a worker.
+        command.env("MIMALLOC_PURGE_DELAY", "-1");
+        let log = self.directory.join("workers.log");
+        self.workers.insert(id, Process::spawn_logged(supervised(&mut command), &log)?);
         self.workers_started += 1;
         Ok(id)
     }
 
-    /// Starts `ppool torture work` with these flags, and returns the worker's number.
+    /// Starts `ppool-torture work` with these flags, and returns the worker's number.
     pub fn start(&mut self, flags: &str) -> Result<u32> {
         let flags = format!("{flags} --seed {}", self.random.random::<u32>());
         self.spawn("work", flags.split(' ').map(String::from))
@@ -136,7 +138,7 @@ impl Run {
     }
 
     fn join(&mut self, id: u32, what: &str) -> Result<()> {
-        let status = until(what, || self.worker(id)?.ended())?;
+        let status = until(what, || Ok(self.worker(id)?.ended()?))?;
         self.workers.remove(&id);
         let log = fs::read_to_string(self.directory.join("workers.log"))?;
         ensure!(

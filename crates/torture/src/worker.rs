@@ -14,10 +14,11 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use history::{Key, Outcome, Refusal, Request};
 use rand::prelude::*;
+use testkit::redis::Connection;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 
-use crate::gateway::{self, Connection};
+use crate::gateway;
 use crate::load::{Caller, Load, Names, SEAT_EVERY_MS, Tokens, bytes_of, now_ms};
 use crate::order;
 use crate::record::{CLIENT_BITS, Event, Record, Recorder, Rule, Window, now_ns};
@@ -287,7 +288,7 @@ impl Worker<'_> {
             for ((request, call), commands) in requests.iter().zip(calls).zip(commands) {
                 let mut answer = None;
                 for _ in 0..if alive { commands.len() } else { 0 } {
-                    answer = match timeout(GATEWAY_SILENCE_MAX, connection.answer()).await {
+                    answer = match timeout(GATEWAY_SILENCE_MAX, connection.reply()).await {
                         Ok(Err(error)) if error.kind() == ErrorKind::InvalidData => return Err(error.into()),
                         answer => answer.ok().and_then(Result::ok),
                     };

@@ -3,7 +3,7 @@
 // The name by which the library's example knows it.
 extern crate client as ppool_client;
 
-mod common;
+use testkit as common;
 
 mod backup;
 mod bad_input;
@@ -17,5 +17,4 @@ mod outages;
 mod recovery;
 mod salvage;
 mod space;
-mod torture;
 mod up;

@@ -1,17 +1,41 @@
-//! Short runs of `ppool torture`, and proof that it notices a pool that breaks its promises.
+//! Short runs of `ppool-torture`, and proof that it notices a pool that breaks its promises.
 
 use std::fs;
-use std::process::{Output, Stdio};
+use std::process::{Command, Output, Stdio};
+use std::sync::Once;
 
-use crate::catalog::{etcd_command, has_etcd};
-use crate::common::{Pool, Process, finish, free_address, ppool, scratch};
+use testkit::{Pool, Process, etcd_command, finish, free_address, has_etcd, scratch, succeeds};
+
+/// Cargo builds only this package's binary for these tests, so `ppool` might be missing or out of date.
+fn build_ppool() {
+    static BUILT: Once = Once::new();
+    BUILT.call_once(|| {
+        let mut cargo = Command::new(env!("CARGO"));
+        // Naming a test turns on the same features as a plain `cargo test`, after which there is nothing to do.
+        cargo.args(["build", "--quiet", "--workspace", "--bin", "ppool", "--test", "runs"]);
+        cargo.args((!cfg!(debug_assertions)).then_some("--release"));
+        // Build scripts watch these, and would run again.
+        let is_ours = |name: &String| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_");
+        for name in std::env::vars().map(|(name, _)| name).filter(is_ours) {
+            cargo.env_remove(name);
+        }
+        assert!(cargo.status().unwrap().success(), "ppool does not build");
+    });
+}
+
+fn ppool_torture(args: &[&str]) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_ppool-torture"));
+    command.args(args).stdin(Stdio::null());
+    command
+}
 
 /// The run must end well, with a verdict on each of `promises`. It bounds its own waits.
 #[track_caller]
 fn torture(args: &str, promises: &[&str]) {
+    build_ppool();
     let out = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let regions = scratch();
-    let mut command = ppool(&["torture", "--seed", "1", "--pause-us", "10000"]);
+    let mut command = ppool_torture(&["--seed", "1", "--pause-us", "10000"]);
     command.args(args.split(' ')).arg("--out").arg(out.path()).arg("--regions").arg(regions.path());
     let Output { status, stdout, stderr } = command.output().unwrap();
     let (stdout, stderr) = (String::from_utf8_lossy(&stdout), String::from_utf8_lossy(&stderr));
@@ -48,7 +72,7 @@ fn a_standby_takes_over_from_a_mender_that_is_cut_off() {
     if has_etcd() {
         let (directory, url) = (scratch(), format!("http://{}", free_address()));
         let mut etcd = etcd_command(directory.path().to_str().unwrap(), &url);
-        let _etcd = Process(etcd.stderr(Stdio::null()).spawn().unwrap());
+        let _etcd = Process::spawn(etcd.stderr(Stdio::null())).unwrap();
         torture(&format!("chaos --rounds 1 --faults take-over --etcd {url}"), &["6 no needless refusal"]);
     }
 }
@@ -86,29 +110,31 @@ fn relayed_increments_count_once() {
 /// Putting the whole pool back in time is beyond every promise, and loses acknowledged writes for certain.
 #[test]
 fn the_judge_notices_a_pool_that_lost_writes() {
+    build_ppool();
     let mut pool = Pool::start(&[]);
     let records = ["first", "second", "audit"].map(|name| pool.path(&format!("{name}.jsonl")));
     let disks = ["box0.region", "box1.region", "box2.region", "catalog.redb"].map(|name| pool.path(name));
-    let work = |pool: &Pool, id: usize| {
-        pool.run(&["torture", "work", "--calls", "5000", "--id", &id.to_string(), "--record", &records[id]])
-    };
+    let pool_file = pool.path("pool.toml");
+    let on_pool = |args: &[&str]| succeeds(ppool_torture(args).args(["--pool", &pool_file]));
+    let work =
+        |id: usize| on_pool(&["work", "--calls", "5000", "--id", &id.to_string(), "--record", &records[id]]);
     let judge = |records: &[String]| {
-        let Output { status, stdout, .. } = finish(ppool(&["torture", "judge"]).args(records));
+        let Output { status, stdout, .. } = finish(ppool_torture(&["judge"]).args(records));
         (status.code(), String::from_utf8(stdout).unwrap())
     };
 
-    work(&pool, 0);
+    work(0);
     pool.kill_everything();
     disks.iter().for_each(|disk| _ = fs::copy(disk, format!("{disk}.old")).unwrap());
     pool.open(&["--no-restart"]);
-    work(&pool, 1);
+    work(1);
     let (code, verdicts) = judge(&records[..2]);
     assert_eq!(code, Some(0), "{verdicts}");
 
     pool.kill_everything();
     disks.iter().for_each(|disk| fs::rename(format!("{disk}.old"), disk).unwrap());
     pool.open(&["--no-restart"]);
-    pool.run(&["torture", "audit", "--id", "2", "--record", &records[2], &records[0], &records[1]]);
+    on_pool(&["audit", "--id", "2", "--record", &records[2], &records[0], &records[1]]);
     let (code, verdicts) = judge(&records);
     assert!(
         code == Some(1) && verdicts.contains("BROKEN 1, 2") && verdicts.contains("BROKEN 8"),

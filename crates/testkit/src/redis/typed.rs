@@ -1,37 +1,16 @@
-//! Just enough of a Redis client, and numbered keys whose values can be checked.
+//! A blocking connection with typed replies, and numbered keys whose values can be checked.
 
-use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpStream;
+use std::io::Write;
 use std::ops::Range;
 
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 
-use super::{PATIENCE, eventually};
+use super::frame::{Reply, write_command};
+use super::wire::Wire;
+use crate::eventually;
 
 const PIPELINE_DEPTH: usize = 64;
-
-#[derive(Clone, Debug, PartialEq)]
-pub enum Reply {
-    Nil,
-    Integer(i64),
-    Text(Vec<u8>),
-    Error(String),
-}
-
-impl Reply {
-    pub fn text(text: &str) -> Reply {
-        Reply::Text(text.into())
-    }
-
-    pub fn is_ok(&self) -> bool {
-        *self == Reply::text("OK")
-    }
-
-    pub fn is_error(&self, word: &str) -> bool {
-        matches!(self, Reply::Error(message) if message.starts_with(word))
-    }
-}
 
 pub fn key(index: u32) -> Vec<u8> {
     format!("key:{index}").into()
@@ -44,14 +23,11 @@ pub fn value(index: u32, round: u32, length: usize) -> Vec<u8> {
     value
 }
 
-pub struct Redis(BufReader<TcpStream>);
+pub struct Redis(Wire);
 
 impl Redis {
     pub fn connect(address: &str) -> Redis {
-        let stream = TcpStream::connect(address).unwrap();
-        stream.set_read_timeout(Some(PATIENCE)).unwrap();
-        stream.set_nodelay(true).unwrap();
-        Redis(BufReader::new(stream))
+        Redis(Wire::connect(address))
     }
 
     pub fn call(&mut self, words: &[&str]) -> Reply {
@@ -62,14 +38,8 @@ impl Redis {
         let mut replies = Vec::new();
         for batch in Vec::from_iter(commands).chunks(PIPELINE_DEPTH) {
             let mut request = Vec::new();
-            for words in batch {
-                write!(request, "*{}\r\n", words.len()).unwrap();
-                for word in words {
-                    write!(request, "${}\r\n", word.len()).unwrap();
-                    request.extend([word, &b"\r\n"[..]].concat());
-                }
-            }
-            self.0.get_mut().write_all(&request).unwrap();
+            batch.iter().for_each(|words| write_command(&mut request, words));
+            self.0.0.get_mut().write_all(&request).unwrap();
             replies.extend(batch.iter().map(|_| self.reply()));
         }
         replies
@@ -122,20 +92,6 @@ impl Redis {
     }
 
     fn reply(&mut self) -> Reply {
-        let mut line = String::new();
-        assert_ne!(self.0.read_line(&mut line).unwrap(), 0, "the gateway hung up");
-        match line.trim_end().split_at(1) {
-            ("+", text) => Reply::text(text),
-            ("-", message) => Reply::Error(message.into()),
-            (":", number) => Reply::Integer(number.parse().unwrap()),
-            ("$", "-1") => Reply::Nil,
-            ("$", length) => {
-                let mut bytes = vec![0; length.parse::<usize>().unwrap() + 2];
-                self.0.read_exact(&mut bytes).unwrap();
-                bytes.truncate(bytes.len() - 2);
-                Reply::Text(bytes)
-            }
-            _ => panic!("unexpected reply {line:?}"),
-        }
+        self.0.frame().try_into().unwrap()
     }
 }

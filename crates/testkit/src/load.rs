@@ -5,7 +5,8 @@ use std::sync::mpsc::{self, TryRecvError};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use super::{Pool, Reply};
+use crate::pool::Pool;
+use crate::redis::{Reply, key};
 
 /// Apart from the keys that tests write themselves.
 const KEYS: Range<u32> = 1_000_000..1_000_128;
@@ -17,7 +18,7 @@ pub struct Load {
 
 impl Load {
     pub fn keys() -> impl Iterator<Item = Vec<u8>> {
-        KEYS.map(super::key).chain(["rounds".into()])
+        KEYS.map(key).chain(["rounds".into()])
     }
 
     pub fn start(pool: &Pool) -> Load {
