@@ -1,0 +1,47 @@
+//! The rules of agreement and of recovery. There is no I/O here, no clock and no optimisation. The client, the
+//! mender and the model checker all decide through this crate.
+//!
+//! A **bucket** is a small set of keys with three **replicas**. A replica holds one state of the bucket, and
+//! changes only by a compare-and-swap (CAS). Whoever wants to read or write runs a **step**: it hears some
+//! replicas, asks [`Heard`] what to do, and does it. A step runs under one map from start to end.
+//!
+//! Read the modules in this order:
+//!
+//! 1. [`rank`]: how states are ordered.
+//! 2. [`membership`]: what the map says of a partition's replicas, and how that may change.
+//! 3. [`group`]: which sets of replicas are a quorum, and who is the primary.
+//! 4. [`agreement`]: reads, writes and view changes.
+//! 5. [`doubt`]: what became of a write whose answer was lost.
+//! 6. [`recovery`]: catching up, activation and repair.
+//!
+//! # Why no acknowledged write is lost
+//!
+//! **A rank is given once.** Only the primary of a view makes its states, each by one CAS. A replica that may
+//! have forgotten what it did is never again the primary of a view that it may have known. After a restart or a
+//! move, a new generation ends all old views. After damage to one bucket, the repair ends that bucket's view.
+//!
+//! **Every state descends from every committed state of a lower rank.** Within a view, each state is made from
+//! the one before. The first state of a view is made from the highest state on a quorum, and that quorum has
+//! promised to take nothing older. A committed state is on two replicas, and a quorum has one that remembers it.
+//!
+//! **Every answer comes from the highest state on a quorum, once that state is committed.**
+//!
+//! All this assumes that at most one replica of a bucket has forgotten something and not yet caught up.
+
+#![warn(missing_docs)]
+
+pub mod agreement;
+pub mod doubt;
+pub mod group;
+pub mod membership;
+pub mod rank;
+pub mod recovery;
+mod replica;
+
+pub use agreement::{Answer, Copying, Heard, Read, Remains, Stuck, Vote, Write};
+pub use doubt::Fate;
+pub use group::Group;
+pub use membership::{Membership, Move, Status};
+pub use rank::{Generation, Mark, Rank, View};
+pub use recovery::{CatchUp, CaughtUp, Fenced, Need, Outvoted, Passed, Repair, Stamps};
+pub use replica::{PerReplica, Replica, ReplicaSet};

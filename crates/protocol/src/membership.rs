@@ -1,0 +1,158 @@
+//! What the map says of one partition's replicas, and every way in which that may change.
+//!
+//! Servers learn of a new map at different times, so steps of several maps run at once. Each change here is safe
+//! beside the steps of older maps, unless it says that it needs a **fence**. To fence a replica is to make sure
+//! that no step of an older generation can reach it any more. The mender does that by grace on the replica's box.
+
+use serde::{Deserialize, Serialize};
+
+use crate::rank::Generation;
+use crate::replica::{PerReplica, Replica, ReplicaSet};
+
+/// How far a replica can be believed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Status {
+    /// It has every state that was committed with its help.
+    Active,
+    /// It has forgotten nothing since this generation began. Of earlier ones it may lack anything, because its
+    /// box has restarted, perhaps on an old disk, or because it is new. It takes writes like any other.
+    CatchingUp {
+        /// The generation that began when it was let in.
+        since: Generation,
+    },
+    /// It does not exist, or has been given up.
+    #[default]
+    Lost,
+}
+
+/// [`Replica::Incoming`] is being built to take over a position. Until it has, the two count as one replica,
+/// which answers only if both do and is never the primary. So no step of a move costs a vote.
+///
+/// Switching at once would not be safe: {old, A} and {new, B} have no replica in common.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Move {
+    /// The position that it takes over.
+    pub position: Replica,
+}
+
+/// The replicas of one partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Membership {
+    generation: Generation,
+    status: PerReplica<Status>,
+    /// No step of a generation below this can reach the replica.
+    fenced: PerReplica<Generation>,
+    moving: Option<Move>,
+}
+
+impl Membership {
+    /// Three active replicas that no step has used yet.
+    pub fn new(generation: Generation) -> Membership {
+        let status = PerReplica([Status::Active, Status::Active, Status::Active, Status::Lost]);
+        Membership { generation, status, fenced: PerReplica([generation; 4]), moving: None }
+    }
+
+    /// The only generation in which a step under this map makes or commits states.
+    #[inline]
+    pub fn generation(&self) -> Generation {
+        self.generation
+    }
+
+    /// How far a replica can be believed.
+    #[inline]
+    pub fn status(&self, replica: Replica) -> Status {
+        self.status[replica]
+    }
+
+    /// The move that is under way.
+    #[inline]
+    pub fn moving(&self) -> Option<Move> {
+        self.moving
+    }
+
+    /// The replicas that exist.
+    #[inline]
+    pub fn members(&self) -> ReplicaSet {
+        ReplicaSet::of(|replica| self.status[replica] != Status::Lost)
+    }
+
+    /// The replicas that have caught up.
+    #[inline]
+    pub fn active(&self) -> ReplicaSet {
+        ReplicaSet::of(|replica| self.status[replica] == Status::Active)
+    }
+
+    /// The members that no step of a generation below `generation` can reach.
+    #[inline]
+    pub fn fenced_at(&self, generation: Generation) -> ReplicaSet {
+        self.members() & ReplicaSet::of(|replica| self.fenced[replica] >= generation)
+    }
+
+    /// Ends every view of every bucket.
+    pub fn begin_generation(&mut self) {
+        self.generation = Generation(self.generation.0 + 1);
+    }
+
+    /// Lets a replica back in after its box has restarted.
+    pub fn restart(&mut self, replica: Replica) {
+        assert!(self.members().contains(replica), "a lost replica comes back only through a move");
+        self.let_in(replica);
+    }
+
+    /// Starts to build a replica that will take over `position`.
+    pub fn begin_move(&mut self, position: Replica) {
+        assert!(self.moving.is_none() && position != Replica::Incoming);
+        self.moving = Some(Move { position });
+        self.let_in(Replica::Incoming);
+    }
+
+    fn let_in(&mut self, replica: Replica) {
+        self.begin_generation();
+        self.status[replica] = Status::CatchingUp { since: self.generation };
+        // Older maps name neither this boot of a box nor this incoming replica, so their steps cannot reach it.
+        self.fenced[replica] = self.generation;
+    }
+
+    /// Records that no step of a generation below `generation` can reach `replica` any more.
+    pub fn fence(&mut self, replica: Replica, generation: Generation) {
+        assert!(generation <= self.generation);
+        self.fenced[replica] = self.fenced[replica].max(generation);
+    }
+
+    /// Whether nothing is lost by giving `replica` up, as far as the map can tell: the two others are active,
+    /// and among the replicas that are `reachable`. An incoming replica can always be given up.
+    pub fn can_spare(&self, replica: Replica, reachable: ReplicaSet) -> bool {
+        replica == Replica::Incoming || (self.active() & reachable).without(replica).len() >= 2
+    }
+
+    /// Gives a replica up. Giving up the incoming one abandons the move.
+    pub fn give_up(&mut self, replica: Replica) {
+        assert!(self.can_spare(replica, ReplicaSet::ALL), "two replicas are never given up");
+        self.status[replica] = Status::Lost;
+        if replica == Replica::Incoming {
+            self.moving = None;
+        }
+    }
+
+    /// Takes a restarted replica at its word, without catching up, because the third replica is out and so
+    /// cannot be heard. This is the one change that rests on the stamp of the replica's disk. It loses writes
+    /// if that disk is an image from after its last stamp.
+    pub fn believe_stamp(&mut self, replica: Replica) {
+        assert!(replica != Replica::Incoming && self.members().contains(replica));
+        self.status[replica] = Status::Active;
+    }
+
+    /// Only for [`CaughtUp::activate`](crate::CaughtUp::activate).
+    pub(crate) fn activate(&mut self, replica: Replica) {
+        let position = match self.moving {
+            Some(Move { position }) if replica == Replica::Incoming => {
+                self.fenced[position] = self.fenced[Replica::Incoming];
+                self.status[Replica::Incoming] = Status::Lost;
+                self.moving = None;
+                position
+            }
+            _ => replica,
+        };
+        self.status[position] = Status::Active;
+    }
+}

@@ -1,0 +1,219 @@
+//! Bringing a replica back: catching up after a restart or in a move, and the repair of one damaged bucket.
+//!
+//! Each stage returns a proof that the next one takes, so they cannot be run in another order:
+//!
+//! ```text
+//! a whole replica    Fenced -> CatchUp -> (Passed, for each bucket) -> CaughtUp -> activate
+//! one bucket         Repair -> (an ordinary write) -> Outvoted -> replace the damaged state
+//! ```
+//!
+//! Catching up copies only committed states, and never lowers a rank or a promise. So it is harmless at any
+//! time, also from a leader that has been deposed.
+
+use crate::agreement::{Answer, Heard, Remains, Stuck, Vote, Write};
+use crate::group::Group;
+use crate::membership::{Membership, Status};
+use crate::rank::{Generation, Rank};
+use crate::replica::{Replica, ReplicaSet};
+
+/// Proof that no step from before a replica was let in can commit anything unseen: a quorum is fenced.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Fenced {
+    target: Replica,
+    since: Generation,
+}
+
+impl Fenced {
+    /// `None` if `target` is not catching up, or the map does not show enough fences yet.
+    pub fn shown_by(membership: &Membership, target: Replica) -> Option<Fenced> {
+        let Status::CatchingUp { since } = membership.status(target) else { return None };
+        Group::new(membership, 0).is_quorum(membership.fenced_at(since)).then_some(Fenced { target, since })
+    }
+
+    /// False once the target has restarted again, has been given up, or has been activated.
+    fn holds_in(&self, membership: &Membership) -> bool {
+        membership.status(self.target) == Status::CatchingUp { since: self.since }
+    }
+}
+
+/// Whether a restarted replica is taken at its word when a third replica cannot be heard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Stamps {
+    /// It is, since the stamp of its disk was good.
+    Believed,
+    /// It is not. The operator has set recovery to wait for the third box.
+    NotEnough,
+}
+
+/// What the target of a catch-up needs in one bucket. After anything but `Nothing`, hear the bucket again.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Need {
+    /// The bucket is done.
+    Nothing(Passed),
+    /// Swap in the committed state at this vote's rank, with this vote's promise.
+    Raise(Vote),
+    /// The latest state must first be committed, as a read would do it.
+    Commit,
+    /// Damage hides what the target should hold. Make it count as damaged too, and keep what it holds readable.
+    Quarantine,
+}
+
+/// Proof that the target has every state that was committed with its help in one bucket, or is quarantined there.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Passed {
+    fenced: Fenced,
+    bucket: u32,
+}
+
+/// One replica's way through the buckets of its partition.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct CatchUp {
+    fenced: Fenced,
+    stamps: Stamps,
+    next: u32,
+    buckets: u32,
+}
+
+impl CatchUp {
+    /// Starts at the first of a partition's `buckets`.
+    pub fn begin(fenced: Fenced, stamps: Stamps, buckets: u32) -> CatchUp {
+        CatchUp { fenced, stamps, next: 0, buckets }
+    }
+
+    /// The replica that catches up.
+    pub fn target(&self) -> Replica {
+        self.fenced.target
+    }
+
+    /// The first bucket that has not been passed.
+    pub fn next(&self) -> u32 {
+        self.next
+    }
+
+    /// Whether there is any point in going on under this map.
+    pub fn holds_in(&self, membership: &Membership) -> bool {
+        self.fenced.holds_in(membership)
+    }
+
+    /// What the target needs, given what a step under `membership` has heard.
+    ///
+    /// `quarantined` says that the target's damage is that of [`Need::Quarantine`], which cannot heal by itself.
+    pub fn need(&self, membership: &Membership, heard: &Heard, quarantined: bool) -> Result<Need, Stuck> {
+        assert!(heard.group == Group::new(membership, heard.group.bucket()));
+        if !self.holds_in(membership) || heard.lowest_open_view().generation > membership.generation() {
+            return Err(Stuck::OldMap);
+        }
+        let passed = || Need::Nothing(Passed { fenced: self.fenced.clone(), bucket: heard.group.bucket() });
+        let own = match heard.answers[self.target()] {
+            Answer::Silent => return Err(Stuck::NoQuorum),
+            Answer::Damaged(_) if quarantined => return Ok(passed()),
+            Answer::Damaged(_) => return Ok(Need::Quarantine),
+            Answer::Sound(vote) => vote,
+        };
+        let top = heard.top().expect("the target is sound");
+        let fenced = membership.fenced_at(self.fenced.since);
+        let is_quorum = |set: ReplicaSet| heard.group.is_quorum(set & fenced);
+        if !is_quorum(heard.sound() | heard.damaged()) {
+            return Err(Stuck::NoQuorum);
+        }
+
+        // A damaged replica is still a witness if its rank is known, and a sound one has as much.
+        let witnesses =
+            heard.sound() | damaged_with(heard, |remains| is_exactly(remains, |rank| rank <= top));
+        if is_quorum(witnesses) {
+            let holders = heard.holding(|vote| vote.rank == top)
+                | damaged_with(heard, |remains| is_exactly(remains, |rank| rank == top));
+            if own.rank == top {
+                return Ok(passed());
+            } else if heard.is_committed_by(holders, top) {
+                return Ok(Need::Raise(Vote { rank: top, promised: own.promised.max(top.view) }));
+            } else if is_quorum(heard.sound()) {
+                return Ok(Need::Commit);
+            }
+        }
+
+        // A damaged bucket counts as its box being out, unless what is left of it shows a later state.
+        let shows_more =
+            |remains| matches!(remains, Remains::Trace(rank) | Remains::Exactly(rank) if rank > top);
+        let has_stamp = self.stamps == Stamps::Believed && self.target() != Replica::Incoming;
+        Ok(if has_stamp && damaged_with(heard, shows_more).is_empty() { passed() } else { Need::Quarantine })
+    }
+
+    /// Counts the next bucket as done.
+    pub fn pass(&mut self, passed: Passed) {
+        assert!(passed.fenced == self.fenced && passed.bucket == self.next, "buckets are passed in order");
+        self.next += 1;
+    }
+
+    /// `None` until every bucket has been passed.
+    pub fn finished(&self) -> Option<CaughtUp> {
+        (self.next == self.buckets).then(|| CaughtUp(self.fenced.clone()))
+    }
+}
+
+fn damaged_with(heard: &Heard, wanted: impl Fn(Remains) -> bool) -> ReplicaSet {
+    ReplicaSet::of(|replica| matches!(heard.answers[replica], Answer::Damaged(remains) if wanted(remains)))
+}
+
+fn is_exactly(remains: Remains, wanted: impl Fn(Rank) -> bool) -> bool {
+    matches!(remains, Remains::Exactly(rank) if wanted(rank))
+}
+
+/// Proof that a replica has passed every bucket.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct CaughtUp(Fenced);
+
+impl CaughtUp {
+    /// Makes the replica active. An incoming replica takes over its position.
+    /// Returns false, and changes nothing, if the replica has restarted or gone since it began to catch up.
+    pub fn activate(self, membership: &mut Membership) -> bool {
+        let holds = self.0.holds_in(membership);
+        if holds {
+            membership.activate(self.0.target);
+        }
+        holds
+    }
+}
+
+/// The repair of a replica whose state is damaged in one bucket. All of it must happen within one step.
+///
+/// The replica has forgotten what it held and promised. So the others first commit a write without it, which
+/// makes all that worthless. The write shows that neither has promised a view above its own, so the damaged one
+/// has been the primary of no such view. And it moves both, so a view change that counted on a forgotten promise
+/// loses its CAS.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Repair {
+    write: Write,
+}
+
+impl Repair {
+    /// Plans the write that comes first. It uses no damaged replica, because those are not sound.
+    pub fn begin(heard: &Heard, usable: ReplicaSet) -> Result<Repair, Stuck> {
+        assert!(!heard.damaged().is_empty());
+        Ok(Repair { write: heard.write(usable, heard.lowest_open_view())? })
+    }
+
+    /// The write to make and to commit. It need not change any key.
+    pub fn write(&self) -> Write {
+        self.write
+    }
+
+    /// `None` unless the write has won its swap, and a quorum of sound replicas now has it or a later state of
+    /// its view. The answers of the damaged replicas must still be those that the repair began with.
+    pub fn outvoted(self, won: bool, heard: &Heard) -> Option<Outvoted> {
+        let rank = self.write.rank;
+        let moved = heard.holding(|vote| vote.rank.view == rank.view && vote.rank >= rank);
+        (won && heard.group.is_quorum(moved)).then_some(Outvoted(rank))
+    }
+}
+
+/// Proof that a damaged state may be replaced, by a swap that expects the damage that the repair began with.
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub struct Outvoted(Rank);
+
+impl Outvoted {
+    /// The vote to replace it with: the state of the repair's own write.
+    pub fn replacement(&self) -> Vote {
+        Vote { rank: self.0, promised: self.0.view }
+    }
+}
