@@ -18,11 +18,8 @@ use tempfile::TempDir;
 use testkit::{Node, Process, claim_address};
 
 use crate::proxy::Network;
-use crate::shelf::Watch;
+use crate::shelf::{REGION_HEADER_BYTES, Watch};
 use crate::worker::{self, PATIENCE};
-
-/// A region file starts with the box's own header, without which the box refuses to start.
-pub const REGION_HEADER_BYTES: u64 = 4096;
 
 /// In a child's environment, as `ppool up` sets it for its own.
 const SUPERVISOR_PID: &str = "PPOOL_SUPERVISOR_PID";

@@ -1,4 +1,4 @@
-//! One run of one scenario: its pool, its workers and its record, from the start to the verdicts.
+//! One run of one scenario: its pool, its workers and its record.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -12,11 +12,10 @@ use rand::prelude::*;
 use rustix::process::Signal;
 use testkit::Process;
 
-use crate::pool::{Pool, Shape, supervised, until};
+use crate::pool::{Pool, supervised, until};
 use crate::record::{Event, Record, Recorder, Rule, Window, now_ns};
 use crate::shelf::Watch;
-use crate::verdict::{self, Verdict};
-use crate::{Scenario, Settings, chaos, scenarios, word};
+use crate::verdict::Verdict;
 
 pub struct Run {
     workers: BTreeMap<u32, Process>,
@@ -30,50 +29,24 @@ pub struct Run {
     began: Instant,
 }
 
-/// Runs a scenario, prints its verdicts, and says whether every promise was kept.
-pub fn scenario(scenario: Scenario, seed: u64, settings: &Settings) -> Result<bool> {
-    fs::create_dir_all(&settings.out).with_context(|| format!("cannot create {}", settings.out.display()))?;
-    let prefix = format!("{}-{seed}-", word(scenario));
-    let directory = tempfile::Builder::new().prefix(&prefix).tempdir_in(&settings.out)?.keep();
-    println!("{}, seed {seed}, recorded in {}", word(scenario), directory.display());
-
-    let plain =
-        Shape { boxes: 3, box_mib: 32, gateways: 0, proxies: false, rebuild_after_s: 3600, etcd: None };
-    let (shape, script): (_, fn(&mut Run, &Settings) -> Result<()>) = match scenario {
-        Scenario::Chaos => (chaos::shape(settings), chaos::chaos),
-        Scenario::Sleepers => (Shape { proxies: true, ..plain }, scenarios::sleepers),
-        Scenario::Massacre => (Shape { box_mib: 128, ..plain }, scenarios::massacre),
-        Scenario::MetaDown => (plain, scenarios::meta_down),
-        Scenario::TwoOut => (Shape { boxes: 5, proxies: true, ..plain }, scenarios::two_out),
-        Scenario::Race => (Shape { box_mib: 256, ..plain }, scenarios::race),
-        Scenario::Relay => (Shape { box_mib: 256, ..plain }, scenarios::relay),
-    };
-    let regions = settings.regions.as_deref().or(testkit::roomy_tmpfs()).unwrap_or(&settings.out);
-    let mut run = Run {
-        workers: BTreeMap::new(),
-        workers_started: 0,
-        pool: Pool::start(&shape, regions, &directory)?,
-        random: StdRng::seed_from_u64(seed),
-        verdicts: Vec::new(),
-        faults: Recorder::create(&directory.join("faults.jsonl"))?,
-        directory,
-        began: Instant::now(),
-    };
-    // A run that breaks off is still judged: its record may show why.
-    let ending = script(&mut run, settings).and_then(|()| run.conclude());
-    run.workers.clear();
-    let mut verdicts = verdict::judge(&run.record()?, &settings.allowance);
-    verdicts.append(&mut run.verdicts);
-    verdicts.push(Verdict::new(
-        "healed",
-        ending.is_ok(),
-        ending.unwrap_or_else(|error| format!("{error:#}")),
-    ));
-    verdict::print(&verdicts, &mut File::create(run.directory.join("verdicts.txt"))?)?;
-    Ok(verdict::print(&verdicts, &mut std::io::stdout())?)
-}
-
 impl Run {
+    pub fn new(pool: Pool, seed: u64, directory: PathBuf) -> Result<Run> {
+        Ok(Run {
+            workers: BTreeMap::new(),
+            workers_started: 0,
+            pool,
+            random: StdRng::seed_from_u64(seed),
+            verdicts: Vec::new(),
+            faults: Recorder::create(&directory.join("faults.jsonl"))?,
+            directory,
+            began: Instant::now(),
+        })
+    }
+
+    pub fn kill_workers(&mut self) {
+        self.workers.clear();
+    }
+
     pub fn say(&self, what: &str) {
         println!("  {:6.1} s  {what}", self.began.elapsed().as_secs_f64());
     }
@@ -193,7 +166,7 @@ impl Run {
     }
 
     /// Heals the pool, reads everything, and has the pool walked.
-    fn conclude(&mut self) -> Result<String> {
+    pub fn conclude(&mut self) -> Result<String> {
         self.pool.heal()?;
         self.stop(&self.workers.keys().copied().collect::<Vec<_>>())?;
         self.pool.wait_until_healthy()?;

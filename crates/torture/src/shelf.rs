@@ -13,8 +13,10 @@ use history::{Change, Request};
 use layout::{Geometry, Segment, Tier};
 
 use crate::load::bytes_of;
-use crate::pool::REGION_HEADER_BYTES;
 use crate::record::{Rule, Window, now_ns};
+
+/// A region file starts with the box's own header, without which the box refuses to start.
+pub const REGION_HEADER_BYTES: u64 = 4096;
 
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// A server that has found a shelf empty does not look again for each call.

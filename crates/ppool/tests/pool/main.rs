@@ -3,6 +3,7 @@
 // The name by which the library's example knows it.
 extern crate client as ppool_client;
 
+// An older name for testkit, which some of these modules still use.
 use testkit as common;
 
 mod backup;
