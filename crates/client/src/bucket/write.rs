@@ -106,13 +106,17 @@ impl Step {
         {
             return Ok(Attempt::Settled(holder));
         }
-        let guessed = retry.races == 0 && self.guess(batch);
+        let guessed = !fabric::TRIAL.no_guess && retry.races == 0 && self.guess(batch);
         if !guessed {
             self.look().await?;
         }
         let (holder, top) = self.top().ok_or(Fault::Silent)?;
         if !guessed {
-            self.node.cache.note_guess(self.node.cache.has_met(self.era.cache_key(self.bucket, top.rank)));
+            if !fabric::TRIAL.no_guess {
+                self.node
+                    .cache
+                    .note_guess(self.node.cache.has_met(self.era.cache_key(self.bucket, top.rank)));
+            }
             if self.absorb(batch, holder, top).await? {
                 return Ok(Attempt::Settled(holder));
             }
@@ -281,6 +285,9 @@ impl Step {
     }
 
     fn remember(&self, state: &State) {
+        if fabric::TRIAL.no_guess {
+            return;
+        }
         self.node.cache.meet(self.era.cache_key(self.bucket, state.rank));
         if !self.node.cache.guessing_pays() {
             return;
