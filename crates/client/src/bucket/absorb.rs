@@ -26,9 +26,6 @@ impl Overtaking {
     }
 
     pub(super) fn note(&self, bucket: Bucket, absorbed: bool) {
-        if fabric::TRIAL.no_watch {
-            return;
-        }
         match self.place(bucket) {
             (place, score) if absorbed => place.set((bucket, SCORE_MAX.min(score + 1))),
             (_, 0) => {}
@@ -41,9 +38,6 @@ impl Step {
     /// Whether these calls are so likely to be overtaken that they should wait for it. Some server must
     /// still write, so each leaves that to chance. A server whose frames leave anyway races, which is quicker.
     pub(super) fn should_watch(&self, batch: &Batch) -> bool {
-        if fabric::TRIAL.no_watch {
-            return false;
-        }
         let odds = self.node.overtaking.place(self.bucket).1.saturating_sub(WATCH_FROM - 1);
         odds > 0
             && batch.iter().all(|call| call.needs == Needs::Nothing)

@@ -66,8 +66,7 @@ impl Step {
     /// Leaves a signpost to one follower's new record on the other, to which a copy is going as well.
     fn point_to(&self, follower: usize, head: u64, rank: Rank) {
         let replicas @ [keeper, target] = Signpost::replicas(self.bucket);
-        if !fabric::TRIAL.no_location_hints
-            && follower == target
+        if follower == target
             && replicas == quorum::followers(self.bucket, rank.view)
             && self.is_willing(keeper)
             && let Ok(Seat { lease, .. }) = self.seat(keeper)

@@ -49,8 +49,7 @@ impl<'a> Quick<'a> {
 
         // A slot costs nothing to ask for in a frame that leaves anyway. Otherwise the second slot waits for
         // the first, and then travels with the record: two exchanges instead of three, in the same time.
-        let in_turn = !fabric::TRIAL.no_location_hints
-            && !second.lease.link.has_open_frame()
+        let in_turn = !second.lease.link.has_open_frame()
             && [first.replica, second.replica] == Signpost::replicas(self.bucket)
             && view.is_none()
             && !node.cache.holds(self.bucket);

@@ -20,25 +20,14 @@ use crate::{Error, Found, Item};
 /// `Ok(None)` if the answer must first be written: the view must change, or the key is past its deadline.
 pub async fn get(node: &Rc<Node>, key: &[u8], deadline: Time, share: bool) -> Result<Option<Found>, Error> {
     let ((bucket, fingerprint), era) = (node.geometry.locate(key), node.era());
-    let found = if fabric::TRIAL.no_quick_get {
-        // Boxed, or the quick get would pay for the larger future too.
-        Box::pin(get_in_steps(node, key, (bucket, fingerprint), deadline, (era, [None; 3]))).await?
-    } else {
-        let mut quick = Quick {
-            node,
-            era: &era,
-            bucket,
-            fingerprint,
-            deadline: node.begin_step(deadline),
-            slots: [None; 3],
-        };
-        match quick.get(key, share).await {
-            None => {
-                let slots = quick.slots;
-                Box::pin(get_in_steps(node, key, (bucket, fingerprint), deadline, (era, slots))).await?
-            }
-            found => found,
+    let mut quick =
+        Quick { node, era: &era, bucket, fingerprint, deadline: node.begin_step(deadline), slots: [None; 3] };
+    let found = match quick.get(key, share).await {
+        None => {
+            let slots = quick.slots;
+            Box::pin(get_in_steps(node, key, (bucket, fingerprint), deadline, (era, slots))).await?
         }
+        found => found,
     };
     // Expiry is a write, or a server with a slower clock would see the key come back.
     let expired = |item: &Item| item.expires_at_ms.is_some_and(|at_ms| at_ms <= node.host.unix_ms());

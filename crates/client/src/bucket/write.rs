@@ -106,17 +106,13 @@ impl Step {
         {
             return Ok(Attempt::Settled(holder));
         }
-        let guessed = !fabric::TRIAL.no_guess && retry.races == 0 && self.guess(batch);
+        let guessed = retry.races == 0 && self.guess(batch);
         if !guessed {
             self.look().await?;
         }
         let (holder, top) = self.top().ok_or(Fault::Silent)?;
         if !guessed {
-            if !fabric::TRIAL.no_guess {
-                self.node
-                    .cache
-                    .note_guess(self.node.cache.has_met(self.era.cache_key(self.bucket, top.rank)));
-            }
+            self.node.cache.note_guess(self.node.cache.has_met(self.era.cache_key(self.bucket, top.rank)));
             if self.absorb(batch, holder, top).await? {
                 return Ok(Attempt::Settled(holder));
             }
@@ -285,9 +281,6 @@ impl Step {
     }
 
     fn remember(&self, state: &State) {
-        if fabric::TRIAL.no_guess {
-            return;
-        }
         self.node.cache.meet(self.era.cache_key(self.bucket, state.rank));
         if !self.node.cache.guessing_pays() {
             return;
