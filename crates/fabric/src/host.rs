@@ -5,20 +5,21 @@ use std::pin::{Pin, pin};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use crate::Link;
+use crate::link::Link;
+use crate::time::Time;
 
-/// A reading of the host's monotonic clock.
-pub type Time = Duration;
-
+/// A future that stays on its thread.
 pub type LocalFuture<T> = Pin<Box<dyn Future<Output = T>>>;
 
+/// Why there is no link to a box.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum ConnectError {
     /// Trying again later may work.
     #[error("cannot reach the box at {address}: {reason}")]
     Unreachable { address: String, reason: String },
-    /// Another pool, another secret or another version: trying again will not help.
-    #[error("the box at {address} is not one of this pool's: {reason}")]
+    /// Something answered, but with another secret, pool or version, or as another box. This lasts until an
+    /// operator acts, and `reason` says how. Show it: do not report such a box as merely unreachable.
+    #[error("cannot use the box at {address}: {reason}")]
     Rejected { address: String, reason: String },
 }
 
@@ -29,6 +30,7 @@ pub trait Host {
     fn unix_ms(&self) -> u64;
     fn random(&self) -> u64;
     fn spawn(&self, task: LocalFuture<()>);
+    /// Wakes `waker` at `time` or soon after, never before.
     fn wake_at(&self, time: Time, waker: Waker);
     /// Connects to a box. Ends in bounded time.
     fn connect(&self, address: &str) -> LocalFuture<Result<Link, ConnectError>>;

@@ -1,15 +1,15 @@
 //! The pool file: where the boxes are, and what it takes to be let in.
 
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::{fmt, fs};
+use std::{fmt, fs, io};
 
+use aws_lc_rs::digest;
 use serde::{Deserialize, Serialize};
 
+use crate::private_file::write_private;
 use crate::tls::TlsFiles;
 
-/// Whoever overhears a handshake can test guesses at leisure, so a password will not do.
+/// An overheard handshake lets an attacker test guesses offline, so the secret must be too long to guess.
 const SECRET_BYTES_MIN: usize = 32;
 
 #[derive(Debug, thiserror::Error)]
@@ -103,17 +103,9 @@ impl PoolFile {
 
     /// The id in a fixed size, for handshakes and headers.
     pub fn id_digest(&self) -> [u8; 16] {
-        let digest = ring::digest::digest(&ring::digest::SHA256, self.id.as_bytes());
+        let digest = digest::digest(&digest::SHA256, self.id.as_bytes());
         *digest.as_ref().first_chunk().expect("SHA-256 has 32 bytes")
     }
-}
-
-pub(crate) fn write_private(path: &Path, text: &str) -> io::Result<()> {
-    let draft = path.with_extension(format!("{:08x}.new", rand::random::<u32>()));
-    let mut file = fs::File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
-    let written = file.write_all(text.as_bytes()).and_then(|()| file.sync_all());
-    written.and_then(|()| fs::rename(&draft, path)).inspect_err(|_| drop(fs::remove_file(&draft)))?;
-    fs::File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
 }
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio_rustls::rustls;
 pub use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::pool_file::write_private;
+use crate::private_file::write_private;
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot use {path} for TLS: {reason}; check the PEM files that the pool file or the flags name")]
@@ -86,9 +86,8 @@ impl TlsFiles {
 }
 
 /// The cryptography behind every TLS link of the pool.
-#[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds without cmake")]
 pub fn provider() -> Arc<rustls::crypto::CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    Arc::new(rustls::crypto::aws_lc_rs::default_provider())
 }
 
 fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Box<dyn Error>> {

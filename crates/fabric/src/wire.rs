@@ -24,11 +24,14 @@
 //! reply    length u32 | crc32c u32 | for each read its bytes, for each CAS the word that it found
 //! refusal  (1 << 31 | reason) u32 | 0 u32
 //! ```
+//!
+//! The checksum finds damage, not forgery. Over TCP each of these is followed by a tag that proves who sent
+//! it (`tcp/mac.rs`).
 
 use bytes::{Buf, BufMut};
 
 /// The version of this format. Peers that differ refuse each other when they connect.
-pub const VERSION: u16 = 1;
+pub const VERSION: u16 = 2;
 /// The first address of the scratch space.
 pub const SCRATCH: u64 = 1 << 55;
 /// A slot of the lease table: the key, then one word that the box does not interpret.
@@ -39,6 +42,7 @@ pub const PREFIX_BYTES: usize = 8;
 pub const FRAME_BYTES_MAX: usize = 4 << 20;
 
 pub(crate) const REQUEST_HEADER_BYTES: usize = PREFIX_BYTES + 12;
+const ADDRESS_BITS: u32 = 56;
 const REFUSED: u32 = 1 << 31;
 const NO_SLOT: u32 = u32::MAX;
 const READ: u8 = 1;
@@ -140,9 +144,9 @@ impl Verb<'_> {
 
 #[inline]
 fn opcode_word(opcode: u8, flush: Flush, address: u64) -> u64 {
-    assert!(address >> 56 == 0);
+    assert!(address >> ADDRESS_BITS == 0);
     let opcode = if flush == Flush::Yes { opcode | THEN_FLUSH } else { opcode };
-    u64::from(opcode) << 56 | address
+    u64::from(opcode) << ADDRESS_BITS | address
 }
 
 #[inline]
@@ -164,7 +168,8 @@ impl<'a> Verbs<'a> {
     #[inline]
     fn decode(&mut self) -> Option<Verb<'a>> {
         let word = self.0.try_get_u64_le().ok()?;
-        let (opcode, address) = ((word >> 56) as u8, word << 8 >> 8);
+        let opcode = (word >> ADDRESS_BITS) as u8;
+        let address = word & ((1 << ADDRESS_BITS) - 1);
         let flush = if opcode & THEN_FLUSH == 0 { Flush::No } else { Flush::Yes };
         match opcode & !THEN_FLUSH {
             READ => Some(Verb::Read { address, length: self.0.try_get_u32_le().ok()?, flush }),
@@ -174,7 +179,8 @@ impl<'a> Verbs<'a> {
                 Some(Verb::Write { address, bytes: self.0.split_off(..length)?, flush })
             }
             CAS => {
-                let (expected, new) = (self.0.try_get_u64_le().ok()?, self.0.try_get_u64_le().ok()?);
+                let expected = self.0.try_get_u64_le().ok()?;
+                let new = self.0.try_get_u64_le().ok()?;
                 Some(Verb::Cas { address, expected, new, flush })
             }
             _ => None,
@@ -233,7 +239,7 @@ pub(crate) fn seal_request(frame: &mut [u8], pass: Option<Pass>) {
     seal(frame);
 }
 
-/// Opens a whole request.
+/// Checks a whole request, and returns its pass and its verbs.
 pub fn open_request(frame: &[u8]) -> Result<(Option<Pass>, Verbs<'_>), Refusal> {
     let mut body = unseal(frame).map_err(|_| Refusal::Malformed)?;
     match (body.try_get_u32_le(), body.try_get_u64_le()) {

@@ -3,7 +3,7 @@
 use std::future::poll_fn;
 use std::time::Duration;
 
-use ppool_fabric::tcp::{self, Inbox};
+use ppool_fabric::tcp::{self, Inbox, TAG_BYTES};
 use ppool_fabric::wire::{self, PREFIX_BYTES};
 use ppool_fabric::{BootId, Flush, Greeting, Link};
 use proptest::collection::vec;
@@ -41,13 +41,14 @@ proptest! {
         piece_bytes in prop_oneof![1..30usize, 1..1_000_000usize],
     ) {
         let frame = |length: &usize| sealed(&vec![*length as u8; *length.min(&(piece_bytes * 50))]);
-        let frames: Vec<_> = lengths.iter().map(frame).collect();
+        let with_tag = |frame: Vec<u8>| [frame, vec![0xee; TAG_BYTES]].concat();
+        let frames: Vec<_> = lengths.iter().map(frame).map(with_tag).collect();
         prop_assert!(receive(&frames.concat(), piece_bytes) == frames);
     }
 
     #[test]
     fn an_impossible_length_is_not_waited_for(length in wire::FRAME_BYTES_MAX as u32 + 1.., checksum: u32) {
-        let frames = receive(&[length.to_le_bytes(), checksum.to_le_bytes()].concat(), 3);
+        let frames = receive(&[&length.to_le_bytes()[..], &checksum.to_le_bytes(), &[0; TAG_BYTES]].concat(), 3);
         prop_assert!(frames.len() == 1 && wire::unseal(&frames[0]).is_err());
     }
 

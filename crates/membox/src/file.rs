@@ -1,8 +1,4 @@
-//! The region file: a header, then the region.
-//!
-//! ```text
-//! header  "PPOOLREG" | format u64 | pool id [16] | size of the file u64 | zeros up to 4 KiB
-//! ```
+//! Opens or creates the region file: a [header](crate::header), then the region.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -12,12 +8,11 @@ use std::time::Duration;
 use rustix::fs::{Advice, FallocateFlags};
 use rustix::io::Errno;
 
+use crate::config::Config;
+use crate::error::Error;
+use crate::header::{self, HEADER_BYTES, Header, Unreadable};
 use crate::mapping::Mapping;
-use crate::{Config, Error};
 
-pub const FORMAT: u64 = 1;
-pub const HEADER_BYTES: u64 = 4096;
-const MAGIC: &[u8; 8] = b"PPOOLREG";
 const SIZE_BYTES_MAX: u64 = 1 << 46;
 const LOCK_TRIES: u32 = 100;
 const LOCK_PAUSE: Duration = Duration::from_millis(10);
@@ -28,6 +23,7 @@ pub struct RegionFile {
     pub mapping: Mapping,
     /// Whether a flush has to sync. On tmpfs the mapping is the medium.
     pub on_disk: bool,
+    pub learned_address: Option<String>,
 }
 
 impl RegionFile {
@@ -42,22 +38,15 @@ impl RegionFile {
         if !metadata.is_file() {
             return Err(Error::NotARegion(path.clone()));
         }
-        let (mapping, on_disk) = match metadata.len() {
-            0 => opening.create().inspect_err(|_| {
-                let _ = if existed { opening.file.set_len(0) } else { fs::remove_file(path) };
-            })?,
-            length_bytes => opening.map(opening.read_header(length_bytes)?)?,
-        };
-        Ok(RegionFile { file: opening.file, mapping, on_disk })
+        if metadata.len() > 0 {
+            return opening.reopen(metadata.len());
+        }
+        let created = opening.create().inspect_err(|_| {
+            let _ = if existed { opening.file.set_len(0) } else { fs::remove_file(path) };
+        });
+        let (mapping, on_disk) = created?;
+        Ok(RegionFile { file: opening.file, mapping, on_disk, learned_address: None })
     }
-}
-
-/// For after a failed sync, once `file` is no longer mapped. The kernel keeps the pages that it could not write
-/// and calls them clean, so the next run would vouch for bytes that vanish when they leave the cache.
-pub fn forget_cached_pages(file: &File) {
-    // Dirty pages would stay.
-    let _ = file.sync_data();
-    let _ = rustix::fs::fadvise(file, 0, None, Advice::DontNeed);
 }
 
 struct Opening<'a> {
@@ -91,12 +80,10 @@ impl Opening<'_> {
         if !is_valid_size(size_bytes) {
             return Err(Error::Size(self.config.size_bytes));
         }
-        let pool = self.config.pool.id_digest();
-        let mut header = [&MAGIC[..], &FORMAT.to_le_bytes(), &pool, &size_bytes.to_le_bytes()].concat();
-        header.resize(HEADER_BYTES as usize, 0);
+        let header = Header { pool: self.config.pool.id_digest(), size_bytes, learned_address: None };
         // The header is durable before the file grows, so a crash leaves nothing that we cannot finish.
         let write = || {
-            self.file.write_all_at(&header, 0)?;
+            self.file.write_all_at(&header.encode(), 0)?;
             self.file.sync_all()?;
             File::open(self.config.file.canonicalize()?.with_file_name(""))?.sync_all()
         };
@@ -104,29 +91,52 @@ impl Opening<'_> {
         self.map(size_bytes)
     }
 
-    /// The size that the header gives, if it is one of ours.
-    fn read_header(&self, length_bytes: u64) -> Result<u64, Error> {
+    fn reopen(self, length_bytes: u64) -> Result<RegionFile, Error> {
         let path = self.config.file.clone();
         if length_bytes < HEADER_BYTES {
             return Err(Error::NotARegion(path));
         }
-        let mut fields = [[0; 8]; 5];
-        self.file.read_exact_at(fields.as_flattened_mut(), 0).map_err(|error| self.failed(error))?;
-        let [magic, format, pool @ .., size] = fields;
-        let (format, size_bytes) = (u64::from_le_bytes(format), u64::from_le_bytes(size));
-        if magic == *MAGIC && format != FORMAT {
-            return Err(Error::OtherFormat(path, format));
-        }
-        let whole = length_bytes == size_bytes || length_bytes == HEADER_BYTES;
-        if magic != *MAGIC || !is_valid_size(size_bytes) || !whole {
+        self.drop_cached_pages()?;
+        let mut page = [0; HEADER_BYTES as usize];
+        self.file.read_exact_at(&mut page, 0).map_err(|error| self.failed(error))?;
+        let header = Header::decode(&page).map_err(|reason| match reason {
+            Unreadable::NotAHeader => Error::NotARegion(path.clone()),
+            Unreadable::Damaged => Error::DamagedHeader(path.clone()),
+            Unreadable::OtherFormat(format) => Error::OtherFormat(path.clone(), format),
+        })?;
+        // A file that is only a header was being created when its box died.
+        let whole = length_bytes == header.size_bytes || length_bytes == HEADER_BYTES;
+        if !is_valid_size(header.size_bytes) || !whole {
             return Err(Error::NotARegion(path));
         }
-        if pool.as_flattened() != self.config.pool.id_digest() {
+        if header.pool != self.config.pool.id_digest() {
             return Err(Error::OtherPool(path));
         }
-        Ok(size_bytes)
+        if header.encode() != page {
+            tracing::warn!(
+                file = %path.display(),
+                "the header of the region file was damaged, and is repaired from its copy; check the disk"
+            );
+            header::repair(&self.file, &page, &header).map_err(|error| self.failed(error))?;
+        }
+        let (mapping, on_disk) = self.map(header.size_bytes)?;
+        Ok(RegionFile { file: self.file, mapping, on_disk, learned_address: header.learned_address })
     }
 
+    /// Makes this run see what the disk holds, however the last run ended.
+    ///
+    /// After a failed sync the kernel keeps the pages that it could not write, and marks them clean. A box that
+    /// trusted them would serve and "flush" bytes that vanish when they leave the cache. No record of such a
+    /// failure is sure to survive, so every start drops the cache. On tmpfs this does nothing.
+    ///
+    /// The kernel keeps pages that another process has mapped, so nothing else may map a region file.
+    fn drop_cached_pages(&self) -> Result<(), Error> {
+        // The last run may have died between a change and its sync, and dirty pages are not dropped.
+        self.file.sync_all().map_err(Error::Sync)?;
+        rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed).map_err(|error| self.failed(error))
+    }
+
+    /// Gives the file its size and its space, and maps it. Also returns whether it is on a disk.
     fn map(&self, size_bytes: u64) -> Result<(Mapping, bool), Error> {
         let system = rustix::fs::fstatfs(&self.file).map_err(|error| self.failed(error))?;
         let on_disk = system.f_type != libc::TMPFS_MAGIC;
@@ -156,12 +166,7 @@ impl Opening<'_> {
         if self.config.populate {
             mapping.populate();
         }
-        // The last run may have died between a change and its sync, and this one takes every byte for clean.
-        if let Err(error) = self.file.sync_all() {
-            drop(mapping);
-            forget_cached_pages(&self.file);
-            return Err(Error::Sync(error));
-        }
+        self.file.sync_all().map_err(Error::Sync)?;
         Ok((mapping, on_disk))
     }
 }

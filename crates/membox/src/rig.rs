@@ -10,7 +10,7 @@ use std::task::{Context, Poll, Waker};
 use fabric::Flush;
 use fabric::wire::{self, PREFIX_BYTES, Refusal, SCRATCH, Verb};
 
-use crate::file::HEADER_BYTES;
+use crate::header::HEADER_BYTES;
 use crate::mapping::Mapping;
 use crate::memory::Memory;
 use crate::syncer::Syncer;
@@ -49,8 +49,8 @@ pub(crate) struct Rig {
 
 impl Rig {
     pub fn new(syncer: Option<Syncer>) -> Rig {
-        let (file, size_bytes) =
-            (tempfile::tempfile_in("/dev/shm").unwrap(), HEADER_BYTES + REGION_BYTES as u64);
+        let file = tempfile::tempfile_in("/dev/shm").unwrap();
+        let size_bytes = HEADER_BYTES + REGION_BYTES as u64;
         file.set_len(size_bytes).unwrap();
         let rig =
             Rig { memory: Memory::new(Mapping::new(&file, size_bytes as usize).unwrap(), syncer), file };
@@ -90,14 +90,15 @@ impl Rig {
 /// Gives `body` a valid checksum. A box must serve it, or refuse it and change nothing.
 pub fn serve_garbage(body: &[u8]) {
     thread_local! {
-        // Making a box takes a hundred times as long as a frame, and what must hold does so whatever is in it.
+        // Making a box takes a hundred times as long as a frame, and the property holds whatever the box contains.
         static RIG: Rig = Rig::new(None);
     }
     RIG.with(|rig| {
         // The frame before may have revoked the lease.
         rig.set_key(KEY);
         let state = || [0, REGION_BYTES as u64 - 512, SCRATCH].map(|address| rig.visible(address, 512));
-        let (mut frame, before) = ([&[0; PREFIX_BYTES], body].concat(), state());
+        let before = state();
+        let mut frame = [&[0; PREFIX_BYTES], body].concat();
         wire::seal(&mut frame);
         if let Err(Refusal::Malformed | Refusal::OutOfRange) = at_once(rig.serve(frame)) {
             assert_eq!(state(), before);

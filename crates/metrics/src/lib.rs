@@ -1,18 +1,21 @@
-//! Serves `GET /metrics` from threads of its own, so that a scrape never runs on a node's event loop.
+//! Serves `GET /metrics` from a thread of its own, so that a scrape never runs on a node's event loop.
+//!
+//! The port has no password, so every peer is a stranger. They share that one thread and a small budget.
 
-use std::io::{self, Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::sync::Arc;
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::rc::Rc;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use fabric::tcp::{StrangerBudget, accept_strangers};
 pub use prometheus_client;
 pub use prometheus_client::registry::Registry;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 const REQUEST_BYTES_MAX: usize = 8 << 10;
-const REQUEST_TIME_MAX: Duration = Duration::from_secs(2);
-/// Further scrapers wait in the listen queue.
-const REQUESTS_AT_ONCE: usize = 4;
+const SCRAPERS: StrangerBudget = StrangerBudget { connections: 32, time: Duration::from_secs(2) };
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 #[derive(Debug, thiserror::Error)]
@@ -38,35 +41,32 @@ pub fn serve(listen: SocketAddr, registry: Registry) -> Result<SocketAddr, Error
     let start = || {
         let listener = TcpListener::bind(listen)?;
         let address = listener.local_addr()?;
-        let shared = Arc::new((listener, registry));
-        for _ in 0..REQUESTS_AT_ONCE {
-            let shared = shared.clone();
-            thread::Builder::new().name("metrics".into()).spawn(move || accept(&shared.0, &shared.1))?;
-        }
+        listener.set_nonblocking(true)?;
+        let run = || fabric::tcp::block_on(accept(listener, registry));
+        thread::Builder::new().name("metrics".into()).spawn(run)?;
         tracing::info!(%address, "serving metrics");
         Ok(address)
     };
     start().map_err(|cause| Error { listen, cause })
 }
 
-fn accept(listener: &TcpListener, registry: &Registry) {
-    loop {
-        match listener.accept() {
-            Ok((stream, peer)) => {
-                if let Err(error) = answer(stream, registry) {
-                    tracing::debug!(%peer, %error, "dropped a metrics request");
-                }
+async fn accept(listener: TcpListener, registry: Registry) {
+    let listener = tokio::net::TcpListener::from_std(listener).expect("a listener can be polled");
+    let registry = Rc::new(registry);
+    let attend = |stream, peer: SocketAddr| {
+        let registry = registry.clone();
+        async move {
+            if let Err(error) = answer(stream, &registry).await {
+                tracing::debug!(%peer, %error, "dropped a metrics request");
             }
-            // Probably out of descriptors, which spinning will not cure.
-            Err(_) => thread::sleep(Duration::from_millis(100)),
         }
-    }
+    };
+    accept_strangers(listener, SCRAPERS, attend).await;
 }
 
-fn answer(mut stream: TcpStream, registry: &Registry) -> io::Result<()> {
-    let deadline = Instant::now() + REQUEST_TIME_MAX;
+async fn answer(mut stream: TcpStream, registry: &Registry) -> io::Result<()> {
     let mut body = String::new();
-    let (status, kind) = if asks_for_metrics(&mut stream, deadline)? {
+    let (status, kind) = if asks_for_metrics(&mut stream).await? {
         prometheus_client::encoding::text::encode(&mut body, registry).map_err(io::Error::other)?;
         ("200 OK", OPEN_METRICS)
     } else {
@@ -77,20 +77,14 @@ fn answer(mut stream: TcpStream, registry: &Registry) -> io::Result<()> {
     let reply = format!(
         "HTTP/1.1 {status}\r\ncontent-type: {kind}\r\ncontent-length: {length}\r\nconnection: close\r\n\r\n{body}"
     );
-    let mut unsent = reply.as_bytes();
-    while !unsent.is_empty() {
-        stream.set_write_timeout(Some(time_left(deadline)?))?;
-        unsent = &unsent[stream.write(unsent)?..];
-    }
-    Ok(())
+    stream.write_all(reply.as_bytes()).await
 }
 
-fn asks_for_metrics(stream: &mut TcpStream, deadline: Instant) -> io::Result<bool> {
+async fn asks_for_metrics(stream: &mut TcpStream) -> io::Result<bool> {
     let mut buffer = [0; REQUEST_BYTES_MAX];
     let mut filled = 0;
     loop {
-        stream.set_read_timeout(Some(time_left(deadline)?))?;
-        match stream.read(&mut buffer[filled..])? {
+        match stream.read(&mut buffer[filled..]).await? {
             0 => return Err(io::Error::other("the request is cut short or too long")),
             count => filled += count,
         }
@@ -103,12 +97,11 @@ fn asks_for_metrics(stream: &mut TcpStream, deadline: Instant) -> io::Result<boo
     }
 }
 
-fn time_left(deadline: Instant) -> io::Result<Duration> {
-    deadline.checked_duration_since(Instant::now()).ok_or(io::ErrorKind::TimedOut.into())
-}
-
 #[cfg(test)]
 mod tests {
+    use std::io::{Read, Write};
+    use std::net::TcpStream;
+
     use prometheus_client::metrics::counter::Counter;
 
     use super::*;
@@ -123,16 +116,31 @@ mod tests {
 
     #[test]
     fn serves_a_scrape_after_silent_oversized_and_malformed_requests() {
-        let (mut registry, gets) = (registry(), Counter::<u64>::default());
+        let mut registry = registry();
+        let gets = Counter::<u64>::default();
         registry.register("gets", "Gets", gets.clone());
         gets.inc_by(7);
         let address = serve(parse_address("0").unwrap(), registry).unwrap();
         assert!(address.ip().is_loopback());
 
-        let _silent: Vec<_> = (0..REQUESTS_AT_ONCE).map(|_| TcpStream::connect(address).unwrap()).collect();
+        let _silent: Vec<_> =
+            (0..SCRAPERS.connections).map(|_| TcpStream::connect(address).unwrap()).collect();
         assert_eq!(ask(address, &[b'A'; 2 * REQUEST_BYTES_MAX]), "");
         assert_eq!(ask(address, b"\0\x01\r\n\r\n"), "");
         assert!(ask(address, b"GET / HTTP/1.1\r\n\r\n").starts_with("HTTP/1.1 404"));
         assert!(ask(address, b"GET /metrics HTTP/1.1\r\n\r\n").contains("ppool_gets_total 7\n"));
+    }
+
+    #[test]
+    fn silent_connections_do_not_keep_a_scrape_waiting() {
+        let address = serve(parse_address("0").unwrap(), registry()).unwrap();
+        // Waiting for each of these to time out would take longer than a scraper waits.
+        let _silent: Vec<_> = (0..120).map(|_| TcpStream::connect(address).unwrap()).collect();
+        let mut scrape = TcpStream::connect(address).unwrap();
+        scrape.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
+        scrape.write_all(b"GET /metrics HTTP/1.1\r\n\r\n").unwrap();
+        let mut reply = String::new();
+        scrape.read_to_string(&mut reply).unwrap();
+        assert!(reply.starts_with("HTTP/1.1 200"));
     }
 }

@@ -26,6 +26,10 @@ pub struct BoxArgs {
     /// Where to listen. The pool file must lead here
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7100")]
     listen: SocketAddr,
+    /// The address by which servers dial this box, as in the pool file. It refuses servers that dialled
+    /// another [default: --listen if the pool file lists that, or else the first address that it is dialled by]
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    advertise: Vec<String>,
     /// Threads that serve connections [default: 2]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     threads: Option<u16>,
@@ -92,6 +96,7 @@ pub fn run_box(args: BoxArgs) -> Result<()> {
     let defaults = membox::Config::new(args.file, args.size, args.listen, args.pool.load()?);
     let threads = args.threads.map_or(defaults.threads, usize::from);
     let running = membox::start(membox::Config {
+        advertise: args.advertise,
         threads,
         sparse: args.sparse,
         populate: args.populate,

@@ -1,40 +1,86 @@
-//! How a connection begins: each side proves that it knows the pool's secret, without sending it.
+//! How a connection begins: each end proves that it knows the pool's secret, without sending it, and the
+//! box confirms that it is the one that the server dialled.
 //!
 //! ```text
 //! both    hello: "PPOOLBOX" | version u16 | tls u8 | pool id [16] | nonce [16]    the same in every version
 //! both    the TLS handshake, if the pool uses TLS
-//! server  HMAC-SHA256(secret, "server" | transcript)
-//! box     boot id u64 | region bytes u64 | scratch bytes u64 | lease slots u32 | window u16
-//!         HMAC-SHA256(secret, "box" | transcript | the line above)           all zeros: wrong secret
+//! server  length u8 | the address that it dialled | proof("server")
+//! box     verdict u8 | boot id u64 | region bytes u64 | scratch bytes u64 | lease slots u32 | window u16
+//!         | proof("box")                                                          all zeros: wrong secret
 //! ```
 //!
-//! The transcript is the server's hello, the box's hello, and a key exported from the TLS session, so a
-//! proof is good for one connection only. Without TLS, the frames that follow are open to whoever is on
-//! the path. The window is how many frames a server should leave unanswered before it holds verbs back.
+//! A proof is `HMAC-SHA256(secret, label | transcript)`. The transcript is all that came before the proof:
+//! the server's hello, the box's hello, a key exported from the TLS session, and the fields above. The keys
+//! that sign the connection's frames are made in the same way, under labels of their own.
+//!
+//! Anybody can pass these messages on between a server and a box. Two rules make that useless:
+//!
+//! - The frame keys are never sent, so a relay can neither send a frame of its own nor forge a reply.
+//! - The address is covered by the proofs, so a relay cannot pass one box off as another.
 
 use std::io;
 
+use aws_lc_rs::hmac;
 use bytes::{Buf, BufMut};
-use ring::hmac;
-use rustix::net::sockopt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
-use tokio_rustls::rustls::ConnectionCommon;
-use tokio_rustls::rustls::pki_types::ServerName;
 
-use super::Stream;
-use crate::tls::{TlsAcceptor, TlsConnector, TlsError, TlsFiles};
-use crate::{BootId, Greeting, PoolFile, wire};
+use super::mac::{Key, Signer, Verifier};
+use super::stream::Stream;
+use crate::pool_file::PoolFile;
+use crate::wire::{self, BootId, Greeting};
 
 const MAGIC: &[u8; 8] = b"PPOOLBOX";
 const HELLO_BYTES: usize = 43;
-const GREETING_BYTES: usize = 30;
+const WELCOME_BYTES: usize = 30;
 const PROOF_BYTES: usize = 32;
+/// The verdict, the welcome and the proof.
+const ANSWER_BYTES: usize = 1 + WELCOME_BYTES + PROOF_BYTES;
+
+const VERDICT_WELCOME: u8 = 1;
+const VERDICT_OTHER_BOX: u8 = 2;
+
+// No label is the start of another, so no proof or key can stand in for another.
+const SERVER_PROOF: &[u8] = b"server";
+const BOX_PROOF: &[u8] = b"box";
+const REQUEST_KEY: &[u8] = b"requests";
+const REPLY_KEY: &[u8] = b"replies";
+
+const OTHER_SECRET: &str = "it has another secret; give both ends the same pool file, and restart the one \
+                            that had the wrong file";
+
+/// What a box tells a server that it lets in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Welcome {
+    pub greeting: Greeting,
+    /// How many frames the server should leave unanswered before it holds verbs back.
+    pub window: u16,
+}
+
+impl Welcome {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.put_u64_le(self.greeting.boot.0);
+        out.put_u64_le(self.greeting.region_bytes);
+        out.put_u64_le(self.greeting.scratch_bytes);
+        out.put_u32_le(self.greeting.lease_slots);
+        out.put_u16_le(self.window);
+    }
+
+    fn decode(mut fields: &[u8]) -> Welcome {
+        let greeting = Greeting {
+            boot: BootId(fields.get_u64_le()),
+            region_bytes: fields.get_u64_le(),
+            scratch_bytes: fields.get_u64_le(),
+            lease_slots: fields.get_u32_le(),
+        };
+        Welcome { greeting, window: fields.get_u16_le() }
+    }
+}
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum Failure {
     #[error(transparent)]
     Io(#[from] io::Error),
+    /// What is wrong with the peer, and what an operator should do about it.
     #[error("{0}")]
     Rejected(String),
 }
@@ -43,154 +89,154 @@ fn require(condition: bool, reason: impl Into<String>) -> Result<(), Failure> {
     if condition { Ok(()) } else { Err(Failure::Rejected(reason.into())) }
 }
 
-struct Identity {
+#[derive(Clone, Copy)]
+pub(super) enum Role {
+    Server,
+    Box,
+}
+
+/// What both ends take from the pool file.
+pub(super) struct Credentials {
     pool: [u8; 16],
-    key: hmac::Key,
+    secret: hmac::Key,
     tls: bool,
 }
 
-impl Identity {
-    fn new(pool: &PoolFile) -> Identity {
-        let key = hmac::Key::new(hmac::HMAC_SHA256, pool.secret.as_bytes());
-        Identity { pool: pool.id_digest(), key, tls: pool.tls.is_some() }
+impl Credentials {
+    pub fn new(pool: &PoolFile) -> Credentials {
+        let secret = hmac::Key::new(hmac::HMAC_SHA256, pool.secret.as_bytes());
+        Credentials { pool: pool.id_digest(), secret, tls: pool.tls.is_some() }
     }
 
-    /// Returns our hello and the peer's.
-    async fn exchange_hellos(&self, socket: &mut TcpStream) -> Result<(Vec<u8>, Vec<u8>), Failure> {
-        socket.set_nodelay(true)?;
-        // BBR paces its packets with timers, which holds up small frames and costs up to a tenth of the throughput.
-        if sockopt::tcp_congestion(&*socket).is_ok_and(|name| name == "bbr") {
-            let _ = ["cubic", "reno"].iter().find(|name| sockopt::set_tcp_congestion(&*socket, name).is_ok());
-        }
-        let (version, nonce) = (wire::VERSION.to_le_bytes(), rand::random::<[u8; 16]>());
-        let ours = [&MAGIC[..], &version, &[self.tls.into()], &self.pool, &nonce].concat();
-        socket.write_all(&ours).await?;
-        let mut theirs = vec![0; HELLO_BYTES];
-        socket.read_exact(&mut theirs).await?;
+    pub async fn exchange_hellos(
+        &self,
+        stream: &mut dyn Stream,
+        role: Role,
+    ) -> Result<Handshake<'_>, Failure> {
+        let nonce = rand::random::<[u8; 16]>();
+        let ours =
+            [&MAGIC[..], &wire::VERSION.to_le_bytes(), &[self.tls.into()], &self.pool, &nonce].concat();
+        send(stream, &ours).await?;
+        let theirs = receive(stream, HELLO_BYTES).await?;
+        self.check_hello(&theirs)?;
+        let transcript = match role {
+            Role::Server => [ours, theirs].concat(),
+            Role::Box => [theirs, ours].concat(),
+        };
+        Ok(Handshake { secret: &self.secret, transcript })
+    }
 
-        require(theirs.starts_with(MAGIC), "it speaks another protocol; check the address")?;
-        let mut fields = &theirs[MAGIC.len()..];
-        let (version, tls) = (fields.get_u16_le(), fields.get_u8() != 0);
+    /// This only makes for good error messages. Nothing in a hello is proved yet.
+    fn check_hello(&self, hello: &[u8]) -> Result<(), Failure> {
+        require(hello.starts_with(MAGIC), "it speaks another protocol; check the address")?;
+        let mut fields = &hello[MAGIC.len()..];
+        let version = fields.get_u16_le();
+        let tls = fields.get_u8() != 0;
         require(
             version == wire::VERSION,
             format!("it speaks wire version {version}, not {}; run one release everywhere", wire::VERSION),
         )?;
-        require(fields.starts_with(&self.pool), "it has another pool id; check the address and pool file")?;
-        require(tls == self.tls, "only one end is set up for TLS; give both the same pool file")?;
-        Ok((ours, theirs))
+        require(
+            fields.starts_with(&self.pool),
+            "it is not one of this pool's, as it has another pool id; check the address and the pool file",
+        )?;
+        require(tls == self.tls, "only one end is set up for TLS; give both the same pool file")
     }
 }
 
-fn session_key<Side>(session: &ConnectionCommon<Side>) -> io::Result<[u8; 32]> {
-    session.export_keying_material([0; 32], b"EXPORTER-ppool", None).map_err(io::Error::other)
+/// A handshake whose hellos have been exchanged.
+pub(super) struct Handshake<'a> {
+    secret: &'a hmac::Key,
+    transcript: Vec<u8>,
 }
 
-async fn send(stream: &mut Box<dyn Stream>, bytes: &[u8]) -> io::Result<()> {
+impl Handshake<'_> {
+    /// Makes the proofs good for one TLS session only.
+    pub fn bind_to_tls(&mut self, exported_key: [u8; 32]) {
+        self.transcript.extend(exported_key);
+    }
+
+    /// The server's part. `address` is the box's name as the pool knows it, before any look-up in DNS.
+    pub async fn finish_as_server(
+        mut self,
+        stream: &mut dyn Stream,
+        address: &str,
+    ) -> Result<(Welcome, Signer, Verifier), Failure> {
+        let length = u8::try_from(address.len()).map_err(|_| {
+            Failure::Rejected("its address is over 255 bytes long; use a shorter name".into())
+        })?;
+        send(stream, &self.with_proof(SERVER_PROOF, &[&[length], address.as_bytes()].concat())).await?;
+
+        let answer = receive(stream, ANSWER_BYTES).await?;
+        let fields = self.check_proof(BOX_PROOF, &answer)?;
+        require(
+            fields[0] == VERDICT_WELCOME,
+            format!(
+                "the box that answered goes by another address; find out what listens at or forwards \
+                 {address}, and if it is the right box, start it with `--advertise {address}`"
+            ),
+        )?;
+        let welcome = Welcome::decode(&fields[1..]);
+        Ok((welcome, Signer::new(&self.key(REQUEST_KEY)), Verifier::new(&self.key(REPLY_KEY))))
+    }
+
+    /// The box's part. `answers_to` is asked about the address that the server dialled, and only once the
+    /// server has proved that it knows the secret.
+    pub async fn finish_as_box(
+        mut self,
+        stream: &mut dyn Stream,
+        welcome: Welcome,
+        answers_to: impl FnOnce(&str) -> bool,
+    ) -> Result<(Signer, Verifier), Failure> {
+        let mut request = receive(stream, 1).await?;
+        request.extend(receive(stream, usize::from(request[0]) + PROOF_BYTES).await?);
+        let address = match self.check_proof(SERVER_PROOF, &request) {
+            Ok(fields) => String::from_utf8_lossy(&fields[1..]),
+            Err(failure) => {
+                // Without an answer the server would take a wrong secret for an outage.
+                send(stream, &[0; ANSWER_BYTES]).await?;
+                return Err(failure);
+            }
+        };
+
+        let is_ours = answers_to(&address);
+        let mut fields = vec![if is_ours { VERDICT_WELCOME } else { VERDICT_OTHER_BOX }];
+        welcome.encode(&mut fields);
+        send(stream, &self.with_proof(BOX_PROOF, &fields)).await?;
+        require(is_ours, format!("it dialled {address}, which is not this box"))?;
+        Ok((Signer::new(&self.key(REPLY_KEY)), Verifier::new(&self.key(REQUEST_KEY))))
+    }
+
+    /// Adds `fields` to the transcript, and returns them followed by their proof.
+    fn with_proof(&mut self, label: &[u8], fields: &[u8]) -> Vec<u8> {
+        self.transcript.extend(fields);
+        [fields, hmac::sign(self.secret, &self.labelled(label)).as_ref()].concat()
+    }
+
+    /// The reverse of [`Self::with_proof`]: returns the fields of `message`, if its proof is right.
+    fn check_proof<'m>(&mut self, label: &[u8], message: &'m [u8]) -> Result<&'m [u8], Failure> {
+        let (fields, proof) = message.split_at(message.len() - PROOF_BYTES);
+        self.transcript.extend(fields);
+        require(hmac::verify(self.secret, &self.labelled(label), proof).is_ok(), OTHER_SECRET)?;
+        Ok(fields)
+    }
+
+    fn key(&self, label: &[u8]) -> Key {
+        *hmac::sign(self.secret, &self.labelled(label)).as_ref().first_chunk().expect("SHA-256 has 32 bytes")
+    }
+
+    fn labelled(&self, label: &[u8]) -> Vec<u8> {
+        [label, &self.transcript].concat()
+    }
+}
+
+async fn send(stream: &mut dyn Stream, bytes: &[u8]) -> io::Result<()> {
     stream.write_all(bytes).await?;
     stream.flush().await
 }
 
-/// A server's side of the handshake.
-pub(super) struct Connector {
-    identity: Identity,
-    tls: Option<TlsConnector>,
-}
-
-impl Connector {
-    pub fn new(pool: &PoolFile) -> Result<Connector, TlsError> {
-        let tls = pool.tls.as_ref().map(TlsFiles::connector).transpose()?;
-        Ok(Connector { identity: Identity::new(pool), tls })
-    }
-
-    pub async fn connect(&self, address: &str) -> Result<(Box<dyn Stream>, Greeting, u16), Failure> {
-        let mut socket = TcpStream::connect(address).await?;
-        // While a box on this machine is down, the kernel may pick its port for our end.
-        if socket.local_addr()? == socket.peer_addr()? {
-            socket.set_zero_linger()?;
-            return Err(io::Error::from(io::ErrorKind::ConnectionRefused).into());
-        }
-        let (ours, theirs) = self.identity.exchange_hellos(&mut socket).await?;
-        let mut transcript = [ours, theirs].concat();
-        let mut stream: Box<dyn Stream> = match &self.tls {
-            None => Box::new(socket),
-            Some(tls) => {
-                let host =
-                    address.rsplit_once(':').map_or(address, |(host, _)| host.trim_matches(['[', ']']));
-                let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-                let stream =
-                    Box::pin(tls.connect(name, socket)).await.map_err(|error| match error.kind() {
-                        io::ErrorKind::InvalidData => {
-                            Failure::Rejected(format!("{error}; check the TLS files"))
-                        }
-                        _ => error.into(),
-                    })?;
-                transcript.extend(session_key(stream.get_ref().1)?);
-                Box::new(stream)
-            }
-        };
-
-        let key = &self.identity.key;
-        send(&mut stream, hmac::sign(key, &[b"server", &transcript[..]].concat()).as_ref()).await?;
-        let mut answer = [0; GREETING_BYTES + PROOF_BYTES];
-        stream.read_exact(&mut answer).await?;
-        let (mut fields, proof) = answer.split_at(GREETING_BYTES);
-        let proven = hmac::verify(key, &[b"box", &transcript[..], fields].concat(), proof).is_ok();
-        require(proven, "it has another secret; give both ends the same pool file")?;
-        let greeting = Greeting {
-            boot: BootId(fields.get_u64_le()),
-            region_bytes: fields.get_u64_le(),
-            scratch_bytes: fields.get_u64_le(),
-            lease_slots: fields.get_u32_le(),
-        };
-        Ok((stream, greeting, fields.get_u16_le()))
-    }
-}
-
-/// A box's side of the handshake.
-pub struct Acceptor {
-    identity: Identity,
-    tls: Option<TlsAcceptor>,
-}
-
-impl Acceptor {
-    pub fn new(pool: &PoolFile) -> Result<Acceptor, TlsError> {
-        let tls = pool.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
-        Ok(Acceptor { identity: Identity::new(pool), tls })
-    }
-
-    /// Succeeds only for a peer that knows the secret. The caller sets the time limit.
-    pub async fn accept(
-        &self,
-        mut socket: TcpStream,
-        greeting: Greeting,
-        window: u16,
-    ) -> io::Result<Box<dyn Stream>> {
-        let (ours, theirs) = self.identity.exchange_hellos(&mut socket).await.map_err(io::Error::other)?;
-        let mut transcript = [theirs, ours].concat();
-        let mut stream: Box<dyn Stream> = match &self.tls {
-            None => Box::new(socket),
-            Some(tls) => {
-                let stream = Box::pin(tls.accept(socket)).await?;
-                transcript.extend(session_key(stream.get_ref().1)?);
-                Box::new(stream)
-            }
-        };
-
-        let key = &self.identity.key;
-        let mut proof = [0; PROOF_BYTES];
-        stream.read_exact(&mut proof).await?;
-        if hmac::verify(key, &[b"server", &transcript[..]].concat(), &proof).is_err() {
-            send(&mut stream, &[0; GREETING_BYTES + PROOF_BYTES]).await?;
-            return Err(io::Error::new(io::ErrorKind::PermissionDenied, "it has another secret"));
-        }
-        let mut answer = Vec::new();
-        answer.put_u64_le(greeting.boot.0);
-        answer.put_u64_le(greeting.region_bytes);
-        answer.put_u64_le(greeting.scratch_bytes);
-        answer.put_u32_le(greeting.lease_slots);
-        answer.put_u16_le(window);
-        answer.put_slice(hmac::sign(key, &[b"box", &transcript[..], &answer].concat()).as_ref());
-        send(&mut stream, &answer).await?;
-        Ok(stream)
-    }
+async fn receive(stream: &mut dyn Stream, length: usize) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; length];
+    stream.read_exact(&mut bytes).await?;
+    Ok(bytes)
 }

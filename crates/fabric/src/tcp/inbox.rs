@@ -13,7 +13,9 @@ use std::task::{Context, Poll, ready};
 use bytes::{Bytes, BytesMut};
 use tokio::io::AsyncReadExt;
 
-use super::Stream;
+use super::cores::expect_more;
+use super::mac::TAG_BYTES;
+use super::stream::Stream;
 use crate::wire::{self, PREFIX_BYTES};
 
 const BUFFER_BYTES: usize = 512 << 10;
@@ -45,13 +47,14 @@ impl Buffers {
     }
 }
 
-/// The size of the frame at the front. A refusal or an impossible length counts as a frame of its own,
-/// for whoever opens it to reject.
+/// The size of the frame at the front, with its tag. A refusal or an impossible length counts as a frame
+/// with no body, and is rejected when it is opened.
 fn front_frame_bytes(bytes: &[u8]) -> usize {
-    bytes.first_chunk().and_then(|prefix| wire::frame_bytes(prefix).ok()).unwrap_or(PREFIX_BYTES)
+    let announced = bytes.first_chunk().and_then(|prefix| wire::frame_bytes(prefix).ok());
+    announced.unwrap_or(PREFIX_BYTES) + TAG_BYTES
 }
 
-/// Whole frames, prefix included and not yet checked.
+/// Whole frames, each with its prefix and its tag. They have yet to pass a [`Verifier`](super::Verifier).
 pub struct Frames(Bytes);
 
 impl Iterator for Frames {
@@ -65,7 +68,7 @@ impl Iterator for Frames {
 /// The receiving side of one connection.
 #[derive(Default)]
 pub struct Inbox {
-    /// The start of a frame.
+    /// The start of a frame whose rest has not come yet.
     partial: BytesMut,
 }
 
@@ -94,8 +97,9 @@ impl Inbox {
         Poll::Ready(Ok(self.cut(received)))
     }
 
+    /// Returns the whole frames in `received`, and keeps the rest for the next read.
     fn cut(&mut self, mut received: BytesMut) -> Frames {
-        super::expect_more();
+        expect_more();
         let mut rest = &received[..];
         while let Some(after) = rest.get(front_frame_bytes(rest)..) {
             rest = after;

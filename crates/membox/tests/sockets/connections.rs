@@ -54,11 +54,29 @@ fn a_stranger_who_skips_the_proof_changes_nothing() {
 
         let mut socket = TcpStream::connect(&target.address).unwrap();
         let hello = hello(&mut socket);
-        socket.write_all(&[&hello[..], &[0; 32], &revocation].concat()).unwrap();
+        socket.write_all(&[&hello[..], &[0; 33], &revocation, &[0; tcp::TAG_BYTES]].concat()).unwrap();
         let mut answer = Vec::new();
         let _ = socket.read_to_end(&mut answer);
         assert!(answer.iter().all(|&byte| byte == 0), "not even the greeting is told");
         assert_eq!(victim.read(0, 8, Flush::No).word().await, Ok(0));
+    });
+}
+
+#[test]
+fn a_flood_of_strangers_neither_disconnects_servers_nor_keeps_them_out() {
+    let (_directory, config) = config(IN_MEMORY);
+    let (_running, target) = start(&config);
+    tcp::block_on(async {
+        let before = target.lease(0).await;
+        let arrive = |_| {
+            let mut stranger = TcpStream::connect(&target.address).unwrap();
+            hello(&mut stranger);
+            stranger
+        };
+        let _strangers: Vec<_> = (0..700).map(arrive).collect();
+        for link in [before, target.lease(1).await] {
+            assert_eq!(link.read(0, 8, Flush::No).word().await, Ok(0));
+        }
     });
 }
 

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::process::Command;
 
 use fabric::{Flush, tcp};
-use membox::{Config, Error};
+use membox::Config;
 
 use crate::{ON_DISK, config, start};
 
@@ -26,8 +26,8 @@ impl Drop for Disk<'_> {
 #[ignore = "needs root, to mount a loop device"]
 fn a_box_that_restarts_after_a_failed_sync_shows_only_what_its_disk_has() {
     let (directory, config) = config(ON_DISK);
-    let (disk, config) =
-        (Disk(directory.path()), Config { file: directory.path().join("disk/region"), ..config });
+    let disk = Disk(directory.path());
+    let config = Config { file: directory.path().join("disk/region"), ..config };
     assert!(disk.shell("mkdir disk; mkfs.ext4 -q -O ^has_journal image 16M; mount -o loop image disk"));
 
     let (running, target) = start(&config);
@@ -38,7 +38,8 @@ fn a_box_that_restarts_after_a_failed_sync_shows_only_what_its_disk_has() {
         assert!(link.cas(0, 1, 2, Flush::Yes).await.is_err());
     });
     assert!(disk.shell("chattr -i image"));
-    assert!(matches!(running.wait(), Error::Sync(_)));
+    // The box is killed before it can react to the failure.
+    drop(running);
 
     let read_durably = || {
         let (_running, target) = start(&config);

@@ -1,7 +1,9 @@
 use std::fs;
+use std::io::IoSliceMut;
 
 use fabric::{Flush, PoolFile, tcp};
 use membox::{Config, Error};
+use rustix::io::{ReadWriteFlags, preadv2};
 
 use crate::{IN_MEMORY, ON_DISK, config, start};
 
@@ -31,10 +33,53 @@ fn a_box_that_cannot_start_changes_nothing() {
             fs::write(&config.file, not_a_region).unwrap();
             assert!(matches!(refusal(&config), Error::NotARegion(_)));
         }
-        bytes[8] = 9;
-        fs::write(&config.file, bytes).unwrap();
-        assert!(matches!(refusal(&config), Error::OtherFormat(_, 9)));
+        // The format's number, in both copies of the header.
+        bytes[8] ^= 1;
+        bytes[2048 + 8] ^= 1;
+        fs::write(&config.file, &bytes).unwrap();
+        assert!(matches!(refusal(&config), Error::DamagedHeader(_)));
+        // Format 1 had no checksum and no copy.
+        bytes[8] = 1;
+        bytes[40..4096].fill(0);
+        fs::write(&config.file, &bytes).unwrap();
+        assert!(matches!(refusal(&config), Error::OtherFormat(_, 1)));
     }
+}
+
+#[test]
+fn a_flipped_bit_in_the_header_is_repaired() {
+    let (_directory, config) = config(IN_MEMORY);
+    drop(start(&config));
+    let sound = fs::read(&config.file).unwrap();
+    // The magic, the format, the pool id and the size, and then a field of the second copy.
+    for offset in [0, 8, 16, 34, 2048 + 16] {
+        let mut damaged = sound.clone();
+        damaged[offset] ^= 2;
+        fs::write(&config.file, damaged).unwrap();
+        drop(start(&config));
+        assert!(fs::read(&config.file).unwrap() == sound);
+    }
+}
+
+/// `failing_disk` shows why, but needs root.
+#[test]
+fn a_box_starts_without_the_pages_that_the_last_run_left_in_the_cache() {
+    let (_directory, config) = config(ON_DISK);
+    let (running, target) = start(&config);
+    // Far from the header, so that reading that does not bring this page back.
+    let address = 3 << 20;
+    tcp::block_on(async { target.lease(0).await.write(address, b"a record", Flush::Yes).await.unwrap() });
+    drop(running);
+
+    let _running = start(&config);
+    let file = fs::File::open(&config.file).unwrap();
+    if rustix::fs::fstatfs(&file).unwrap().f_type == libc::TMPFS_MAGIC {
+        return eprintln!("skipped: cargo's directory is not on a disk");
+    }
+    let mut buffer = [0; 8];
+    let only_if_cached = ReadWriteFlags::NOWAIT;
+    let read = preadv2(&file, &mut [IoSliceMut::new(&mut buffer)], 4096 + address, only_if_cached);
+    assert!(read.is_err(), "the page is still cached");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod connections;
 mod failing_disk;
 mod files;
+mod relays;
 mod verbs;
 
 use std::rc::Rc;
@@ -18,7 +19,8 @@ const ON_DISK: &str = env!("CARGO_TARGET_TMPDIR");
 
 fn config(medium: &str) -> (TempDir, Config) {
     let directory = tempfile::tempdir_in(medium).unwrap();
-    let (file, listen) = (directory.path().join("region"), "127.0.0.1:0".parse().unwrap());
+    let file = directory.path().join("region");
+    let listen = "127.0.0.1:0".parse().unwrap();
     let config = Config::new(file, 4 << 20, listen, PoolFile::generate(Vec::new()));
     (directory, Config { threads: 4, ..config })
 }
@@ -45,7 +47,8 @@ impl Target {
     }
 
     async fn lease(&self, slot: u32) -> Link {
-        let (link, key) = (self.connect().await, rand::random::<u64>() | 1);
+        let link = self.connect().await;
+        let key = rand::random::<u64>() | 1;
         link.write(lease_address(slot), &key.to_le_bytes(), Flush::No).await.unwrap();
         link.present(Pass { slot, key });
         link

@@ -1,0 +1,94 @@
+//! The [`Host`] of a real machine.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::sync::Mutex;
+use std::task::Waker;
+use std::time::{Duration, SystemTime};
+
+use super::connection::Connector;
+use super::driver::drive;
+use super::handshake::Failure;
+use super::tasks::spawn;
+use super::timer::{self, Timers};
+use crate::host::{ConnectError, Host, LocalFuture};
+use crate::link::Link;
+use crate::pool_file::PoolFile;
+use crate::time::Time;
+use crate::tls::TlsError;
+
+const CONNECT_LIMIT: Duration = Duration::from_secs(1);
+
+/// The addresses whose rejection this process has logged, and that it has not reached since.
+static REJECTIONS_LOGGED: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+
+/// This thread's host. Call it inside [`block_on`](super::block_on).
+pub fn host(pool: &PoolFile) -> Result<Rc<dyn Host>, TlsError> {
+    Ok(Rc::new(TcpHost { timers: Timers::current(), connector: Rc::new(Connector::new(pool)?) }))
+}
+
+struct TcpHost {
+    timers: Rc<Timers>,
+    connector: Rc<Connector>,
+}
+
+impl Host for TcpHost {
+    fn now(&self) -> Time {
+        timer::now()
+    }
+
+    fn unix_ms(&self) -> u64 {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn spawn(&self, task: LocalFuture<()>) {
+        spawn(task);
+    }
+
+    fn wake_at(&self, time: Time, waker: Waker) {
+        self.timers.wake_at(time, waker);
+    }
+
+    fn connect(&self, address: &str) -> LocalFuture<Result<Link, ConnectError>> {
+        let connector = self.connector.clone();
+        let address = address.to_owned();
+        Box::pin(async move {
+            let outcome = connect(&connector, address.clone()).await;
+            log_rejection_once(address, &outcome);
+            outcome
+        })
+    }
+}
+
+async fn connect(connector: &Connector, address: String) -> Result<Link, ConnectError> {
+    let reason = match tokio::time::timeout(CONNECT_LIMIT, connector.connect(&address)).await {
+        Ok(Ok((connection, welcome))) => {
+            let (link, port) = Link::new(welcome.greeting);
+            tokio::task::spawn_local(drive(port, connection, welcome.window.into()));
+            return Ok(link);
+        }
+        Ok(Err(Failure::Rejected(reason))) => return Err(ConnectError::Rejected { address, reason }),
+        Ok(Err(Failure::Io(error))) => error.to_string(),
+        Err(_) => format!("no answer within {CONNECT_LIMIT:?}"),
+    };
+    Err(ConnectError::Unreachable { address, reason })
+}
+
+/// Most callers carry on without a box that they cannot connect to, and try again. A rejection lasts until
+/// an operator acts, so it is logged here, where no caller can mistake it for an outage.
+fn log_rejection_once(address: String, outcome: &Result<Link, ConnectError>) {
+    let mut logged = REJECTIONS_LOGGED.lock().expect("not poisoned");
+    match outcome {
+        Ok(_) => _ = logged.remove(&address),
+        Err(error @ ConnectError::Rejected { .. }) => {
+            if logged.insert(address) {
+                tracing::warn!("{error}");
+            }
+        }
+        Err(ConnectError::Unreachable { .. }) => {}
+    }
+}

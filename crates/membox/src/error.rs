@@ -1,0 +1,41 @@
+//! Why a box cannot start, or cannot go on. Each message says what to do.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use crate::header;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot listen on {0}: {1}; stop what uses that address, or choose another")]
+    Listen(SocketAddr, io::Error),
+    #[error("cannot use the region file {0}: {1}; check its path and permissions")]
+    File(PathBuf, io::Error),
+    #[error("another process is using the region file {0}; stop it, or give this box a file of its own")]
+    InUse(PathBuf),
+    #[error("{0} is not a region file, or is damaged; name another file, or delete it to start empty")]
+    NotARegion(PathBuf),
+    #[error(
+        "both copies of the header of the region file {0} are damaged; check the disk, then delete the file, \
+         and the pool refills the box"
+    )]
+    DamagedHeader(PathBuf),
+    #[error("the region file {0} belongs to another pool; use that pool's file, or another region file")]
+    OtherPool(PathBuf),
+    #[error("the region file {0} has format {1}, not {FORMAT}; run the release that wrote it", FORMAT = header::FORMAT)]
+    OtherFormat(PathBuf, u64),
+    #[error("a box cannot have {0} bytes; choose a size between 8 KiB and 64 TiB")]
+    Size(u64),
+    #[error(
+        "the region file {path} needs {needed_bytes} bytes of disk space and only {free_bytes} are free; \
+         make room, or choose a smaller box"
+    )]
+    NoSpace { path: PathBuf, needed_bytes: u64, free_bytes: u64 },
+    #[error("cannot sync the region file: {0}; check the disk, then restart the box with a new file")]
+    Sync(io::Error),
+    #[error("cannot start a thread: {0}; ask for fewer threads, or raise the limit on processes")]
+    Thread(io::Error),
+    #[error(transparent)]
+    Tls(#[from] fabric::tls::TlsError),
+}
