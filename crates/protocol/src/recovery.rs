@@ -56,6 +56,9 @@ pub enum Need {
     Commit,
     /// Damage hides what the target should hold. Make it count as damaged too, and keep what it holds readable.
     Quarantine,
+    /// The same, but the target is to replace a replica that may hold what is hidden. That one is not given up
+    /// until the bucket has been repaired, or an operator has written it off.
+    Wait,
 }
 
 /// Proof that the target has every state that was committed with its help in one bucket, or is quarantined there.
@@ -104,10 +107,13 @@ impl CatchUp {
             return Err(Stuck::OldMap);
         }
         let passed = || Need::Nothing(Passed { fenced: self.fenced.clone(), bucket: heard.group.bucket() });
+        let replaces_one = self.target() == Replica::Incoming
+            && membership.moving().is_some_and(|moving| membership.members().contains(moving.position));
+        let give_in = if replaces_one { Need::Wait } else { Need::Quarantine };
         let own = match heard.answers[self.target()] {
             Answer::Silent => return Err(Stuck::NoQuorum),
-            Answer::Damaged(_) if quarantined => return Ok(passed()),
-            Answer::Damaged(_) => return Ok(Need::Quarantine),
+            Answer::Damaged(_) if quarantined && !replaces_one => return Ok(passed()),
+            Answer::Damaged(_) => return Ok(give_in),
             Answer::Sound(vote) => vote,
         };
         let top = heard.top().expect("the target is sound");
@@ -126,7 +132,7 @@ impl CatchUp {
             if own.rank == top {
                 return Ok(passed());
             } else if heard.is_committed_by(holders, top) {
-                return Ok(Need::Raise(Vote { rank: top, promised: own.promised.max(top.view) }));
+                return Ok(Need::Raise(own.raised_to(top)));
             } else if is_quorum(heard.sound()) {
                 return Ok(Need::Commit);
             }
@@ -136,7 +142,7 @@ impl CatchUp {
         let shows_more =
             |remains| matches!(remains, Remains::Trace(rank) | Remains::Exactly(rank) if rank > top);
         let has_stamp = self.stamps == Stamps::Believed && self.target() != Replica::Incoming;
-        Ok(if has_stamp && damaged_with(heard, shows_more).is_empty() { passed() } else { Need::Quarantine })
+        Ok(if has_stamp && damaged_with(heard, shows_more).is_empty() { passed() } else { give_in })
     }
 
     /// Counts the next bucket as done.
