@@ -4,11 +4,11 @@
 //!
 //! ```text
 //! a whole replica    Fenced -> CatchUp -> (Passed, for each bucket) -> CaughtUp -> activate
-//! one bucket         Repair -> (an ordinary write) -> Outvoted -> replace the damaged state
+//! one bucket         (quarantine) -> Repair -> (an ordinary write) -> Outvoted -> replace the damaged state
 //! ```
 //!
-//! Catching up copies only committed states, and never lowers a rank or a promise. So it is harmless at any
-//! time, also from a leader that has been deposed.
+//! Catching up copies only committed states, and never lowers a rank or a promise. So it can lose no write at
+//! any time, not even in the hands of a leader that has been deposed.
 
 use crate::agreement::{Answer, Heard, Remains, Stuck, Vote, Write};
 use crate::group::Group;
@@ -54,9 +54,9 @@ pub enum Need {
     Raise(Vote),
     /// The latest state must first be committed, as a read would do it.
     Commit,
-    /// Damage hides what the target should hold. Make it count as damaged too, and keep what it holds readable.
-    Quarantine,
-    /// The same, but the target is to replace a replica that may hold what is hidden. That one is not given up
+    /// Damage hides what the target should hold. Quarantine this replica, and keep what it holds readable.
+    Quarantine(Replica),
+    /// Damage hides it, and the target is to replace a replica that may hold what is hidden. That one is not given up
     /// until the bucket has been repaired, or an operator has written it off.
     Wait,
 }
@@ -99,21 +99,20 @@ impl CatchUp {
     }
 
     /// What the target needs, given what a step under `membership` has heard.
-    ///
-    /// `quarantined` says that the target's damage is that of [`Need::Quarantine`], which cannot heal by itself.
-    pub fn need(&self, membership: &Membership, heard: &Heard, quarantined: bool) -> Result<Need, Stuck> {
+    pub fn need(&self, membership: &Membership, heard: &Heard) -> Result<Need, Stuck> {
         assert!(heard.group == Group::new(membership, heard.group.bucket()));
         if !self.holds_in(membership) || heard.lowest_open_view().generation > membership.generation() {
             return Err(Stuck::OldMap);
         }
+        let target = self.target();
         let passed = || Need::Nothing(Passed { fenced: self.fenced.clone(), bucket: heard.group.bucket() });
-        let replaces_one = self.target() == Replica::Incoming
+        let replaces_one = target == Replica::Incoming
             && membership.moving().is_some_and(|moving| membership.members().contains(moving.position));
-        let give_in = if replaces_one { Need::Wait } else { Need::Quarantine };
-        let own = match heard.answers[self.target()] {
+        let give_in = if replaces_one { Need::Wait } else { Need::Quarantine(target) };
+        let own = match heard.answers[target] {
             Answer::Silent => return Err(Stuck::NoQuorum),
-            Answer::Damaged(_) if quarantined && !replaces_one => return Ok(passed()),
-            Answer::Damaged(_) => return Ok(give_in),
+            Answer::Quarantined(_) if !replaces_one => return Ok(passed()),
+            Answer::Quarantined(_) | Answer::Damaged(_) => return Ok(give_in),
             Answer::Sound(vote) => vote,
         };
         let top = heard.top().expect("the target is sound");
@@ -124,14 +123,16 @@ impl CatchUp {
         }
 
         // A damaged replica is still a witness if its rank is known, and a sound one has as much.
-        let witnesses =
-            heard.sound() | damaged_with(heard, |remains| is_exactly(remains, |rank| rank <= top));
-        if is_quorum(witnesses) {
-            let holders = heard.holding(|vote| vote.rank == top)
-                | damaged_with(heard, |remains| is_exactly(remains, |rank| rank == top));
+        let known = |wanted: &dyn Fn(Rank) -> bool| {
+            let is_wanted =
+                |answer| matches!(answer, Answer::Damaged(Remains::Exactly(rank)) if wanted(rank));
+            heard.holding(|vote| wanted(vote.rank))
+                | ReplicaSet::of(|replica| is_wanted(heard.answers[replica]))
+        };
+        if is_quorum(known(&|rank| rank <= top)) {
             if own.rank == top {
                 return Ok(passed());
-            } else if heard.is_committed_by(holders, top) {
+            } else if heard.is_committed_by(known(&|rank| rank == top), top) {
                 return Ok(Need::Raise(own.raised_to(top)));
             } else if is_quorum(heard.sound()) {
                 return Ok(Need::Commit);
@@ -139,10 +140,12 @@ impl CatchUp {
         }
 
         // A damaged bucket counts as its box being out, unless what is left of it shows a later state.
-        let shows_more =
-            |remains| matches!(remains, Remains::Trace(rank) | Remains::Exactly(rank) if rank > top);
-        let has_stamp = self.stamps == Stamps::Believed && self.target() != Replica::Incoming;
-        Ok(if has_stamp && damaged_with(heard, shows_more).is_empty() { passed() } else { give_in })
+        let has_stamp = self.stamps == Stamps::Believed && target != Replica::Incoming;
+        if !has_stamp || heard.answers.0.iter().any(|answer| shown_rank(answer) > Some(top)) {
+            return Ok(give_in);
+        }
+        // It must then stay out. If it healed, it and the target could be a quorum that lacks the top state.
+        Ok(heard.damaged().minus(heard.quarantined()).iter().next().map_or_else(passed, Need::Quarantine))
     }
 
     /// Counts the next bucket as done.
@@ -157,12 +160,15 @@ impl CatchUp {
     }
 }
 
-fn damaged_with(heard: &Heard, wanted: impl Fn(Remains) -> bool) -> ReplicaSet {
-    ReplicaSet::of(|replica| matches!(heard.answers[replica], Answer::Damaged(remains) if wanted(remains)))
-}
-
-fn is_exactly(remains: Remains, wanted: impl Fn(Rank) -> bool) -> bool {
-    matches!(remains, Remains::Exactly(rank) if wanted(rank))
+/// The rank that a replica shows, whether or not it can be believed.
+fn shown_rank(answer: &Answer) -> Option<Rank> {
+    match *answer {
+        Answer::Sound(Vote { rank, .. }) | Answer::Damaged(Remains::Trace(rank) | Remains::Exactly(rank)) => {
+            Some(rank)
+        }
+        Answer::Quarantined(rank) => rank,
+        Answer::Silent | Answer::Damaged(Remains::Nothing) => None,
+    }
 }
 
 /// Proof that a replica has passed every bucket.
@@ -193,9 +199,10 @@ pub struct Repair {
 }
 
 impl Repair {
-    /// Plans the write that comes first. It uses no damaged replica, because those are not sound.
+    /// Plans the write that comes first. Every damaged replica must be quarantined: then it cannot heal and vote
+    /// meanwhile, and its head is one that never comes again.
     pub fn begin(heard: &Heard, usable: ReplicaSet) -> Result<Repair, Stuck> {
-        assert!(!heard.damaged().is_empty());
+        assert!(!heard.quarantined().is_empty() && heard.quarantined() == heard.damaged());
         Ok(Repair { write: heard.write(usable, heard.lowest_open_view())? })
     }
 
@@ -213,7 +220,7 @@ impl Repair {
     }
 }
 
-/// Proof that a damaged state may be replaced, by a swap that expects the damage that the repair began with.
+/// Proof that a quarantined replica may be overwritten, by a swap that expects the head that the repair began with.
 #[derive(Debug, PartialEq, Eq, Hash)]
 pub struct Outvoted(Rank);
 
