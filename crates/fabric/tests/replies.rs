@@ -23,7 +23,8 @@ fn receive(bytes: &[u8], piece_bytes: usize) -> Vec<bytes::Bytes> {
     let (mut near, mut far) = tokio::io::duplex(piece_bytes);
     let send = async move { far.write_all(bytes).await.unwrap() };
     let receive = async {
-        let (mut inbox, mut received) = (Inbox::default(), Vec::new());
+        let mut inbox = Inbox::default();
+        let mut received = Vec::new();
         while let Ok(frames) = poll_fn(|context| inbox.poll_receive(&mut near, context)).await {
             received.extend(frames);
         }

@@ -52,11 +52,13 @@ async fn client(pool: &PoolFile, address: &str, slot: u32, settings: &HashMap<&s
     link.cas(wire::lease_address(slot), 0, 1, Flush::No).await.unwrap();
     link.present(Pass { slot, key: 1 });
     let end = Instant::now() + Duration::from_secs(settings["seconds"]);
-    let (put_percent, fused) = (settings["put_percent"] as u32, settings["fused"] != 0);
+    let put_percent = settings["put_percent"] as u32;
+    let fused = settings["fused"] != 0;
     let loops = (0..settings["depth"]).map(|_| {
         let link = link.clone();
         tokio::task::spawn_local(async move {
-            let (mut latencies, mut began) = (Vec::new(), Instant::now());
+            let mut latencies = Vec::new();
+            let mut began = Instant::now();
             while began < end {
                 operate(&link, rand::random_ratio(put_percent, 100), fused).await;
                 let now = Instant::now();
@@ -70,7 +72,8 @@ async fn client(pool: &PoolFile, address: &str, slot: u32, settings: &HashMap<&s
 
 fn main() {
     let directory = tempfile::tempdir_in("/dev/shm").unwrap();
-    let (mut settings, mut file) = (HashMap::from(SETTINGS), directory.path().join("region"));
+    let mut settings = HashMap::from(SETTINGS);
+    let mut file = directory.path().join("region");
     for argument in std::env::args().skip(1) {
         match argument.split_once('=').expect("name=value") {
             ("file", path) => file = path.into(),
@@ -85,10 +88,13 @@ fn main() {
     config.busy_poll = settings["busy_poll"] != 0;
     let began = Instant::now();
     let running = membox::start(config).unwrap();
-    let (start_up, address) = (began.elapsed(), running.address().to_string());
+    let start_up = began.elapsed();
+    let address = running.address().to_string();
 
     let mut latencies: Vec<_> = std::thread::scope(|scope| {
-        let (pool, address, settings) = (&pool, &address, &settings);
+        let pool = &pool;
+        let address = &address;
+        let settings = &settings;
         let spawn = |slot| scope.spawn(move || tcp::block_on(client(pool, address, slot, settings)));
         let clients: Vec<_> = (0..settings["clients"] as u32).map(spawn).collect();
         clients.into_iter().flat_map(|client| client.join().unwrap()).collect()

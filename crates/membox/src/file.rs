@@ -1,4 +1,4 @@
-//! Opens or creates the region file: a [header](crate::header), then the region.
+//! Opens or creates the region file: a [`header`], then the region.
 
 use std::fs::{self, File, TryLockError};
 use std::io;

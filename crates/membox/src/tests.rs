@@ -44,17 +44,22 @@ proptest! {
         steps in vec((0..4, 0..48usize, vec(any::<u8>(), 0..24), any::<bool>(), any::<bool>()), 1..40),
     ) {
         let rig = Rig::new(None);
-        let (mut visible, mut durable) = ([0; 72], [0; 72]);
+        let mut visible = [0; 72];
+        let mut durable = [0; 72];
         for (kind, start, bytes, flushes, hits) in steps {
-            let (address, length, flush) = (start as u64, bytes.len() as u32, flush_if(flushes));
-            let (aligned, word) = (address / 8 * 8, u64::from_le_bytes(visible.as_chunks().0[start / 8]));
+            let address = start as u64;
+            let length = bytes.len() as u32;
+            let flush = flush_if(flushes);
+            let aligned = address / 8 * 8;
+            let word = u64::from_le_bytes(visible.as_chunks().0[start / 8]);
             let verb = match kind {
                 0 => Verb::Read { address, length, flush },
                 1 => Verb::Write { address, bytes: &bytes, flush },
                 2 => Verb::Cas { address: aligned, expected: word ^ u64::from(!hits), new: !word, flush },
                 _ => Verb::Flush { address, length },
             };
-            let (start, end) = (verb.span().0 as usize, verb.span().0 as usize + verb.span().1);
+            let start = verb.span().0 as usize;
+            let end = verb.span().0 as usize + verb.span().1;
             prop_assert_eq!(&at_once(rig.run(&[verb])).unwrap(), &visible[start..][..verb.reply_bytes()]);
             match verb {
                 Verb::Write { .. } => visible[start..end].copy_from_slice(&bytes),
@@ -98,8 +103,9 @@ struct Disk {
 
 impl Disk {
     fn new() -> (Rig, Disk) {
-        let ((begin, began), (end, ended), (report, fatal)) =
-            (mpsc::channel(), mpsc::channel(), mpsc::channel());
+        let (begin, began) = mpsc::channel();
+        let (end, ended) = mpsc::channel();
+        let (report, fatal) = mpsc::channel();
         let sync = move || {
             let _ = begin.send(());
             ended.recv().map_err(io::Error::other)?
@@ -159,7 +165,8 @@ fn a_flush_waits_for_the_changes_of_others_and_for_nothing_else() {
     at_once(rig.run(&[failing, flushed_read(4096)])).unwrap();
     let mut reader = pin!(rig.run(&[flushed_read(0)]));
     // These two come too late for the sync that has begun, and share the next.
-    let (mut second, mut third) = (pin!(rig.run(&[swap(8192)])), pin!(rig.run(&[swap(16384)])));
+    let mut second = pin!(rig.run(&[swap(8192)]));
+    let mut third = pin!(rig.run(&[swap(16384)]));
     assert!([reader.as_mut(), second.as_mut(), third.as_mut()].map(poll).iter().all(Poll::is_pending));
 
     disk.end_sync();

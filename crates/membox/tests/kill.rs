@@ -44,7 +44,8 @@ fn a_killed_box_keeps_what_was_flushed_and_nothing_else() {
         return be_the_box(directory.as_ref());
     }
     for medium in ["/dev/shm", env!("CARGO_TARGET_TMPDIR")] {
-        let (directory, pool) = (tempfile::tempdir_in(medium).unwrap(), PoolFile::generate(Vec::new()));
+        let directory = tempfile::tempdir_in(medium).unwrap();
+        let pool = PoolFile::generate(Vec::new());
         pool.save(&directory.path().join("pool.toml")).unwrap();
         tcp::block_on(async {
             let (child, link) = start(directory.path(), &pool).await;

@@ -190,7 +190,8 @@ fn a_stalled_thread_sees_replies_before_timeouts() {
     // With one worker, a later connection's answer proves that ours has been sent.
     let (_running, target) = start(&membox::Config { threads: 1, ..config });
     tcp::block_on(async {
-        let (host, link) = (target.host(), target.lease(0).await);
+        let host = target.host();
+        let link = target.lease(0).await;
         let write = link.write(0, b"answered", Flush::Yes);
         while link.waiting_since().is_none() && write.peek().is_none() {
             tokio::task::yield_now().await;

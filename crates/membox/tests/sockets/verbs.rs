@@ -124,7 +124,8 @@ fn cas_is_atomic_with_and_without_a_flush() {
     const TOTAL: u64 = 200_000;
     let won = race(&target, 4, async |slot, link| {
         let flush = if slot == 0 { Flush::No } else { Flush::Yes };
-        let (mut count, mut won) = (0, 0);
+        let mut count = 0;
+        let mut won = 0;
         while count < TOTAL {
             let tries = (count..TOTAL).take(500).map(|old| (old, link.cas(64, old, old + 1, flush)));
             for (old, ticket) in tries.collect::<Vec<_>>() {
