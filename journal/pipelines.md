@@ -15,13 +15,14 @@ Valkey's peak, and even without any order across keys (`--order key`) not much m
 | proof | work for each read | a key that changed meanwhile costs |
 |---|---|---|
 | Two looks (b603aca): get all, get all again, compare versions. | two gets; for an absent key, an update too | two round trips, and all later reads again |
-| Glance, then get (662b1e0): one slot of one follower shows what is committed, and the get must find no more. | a get and one verb | the same, but a key known to be restless ends its pass beforehand |
+| Glance, then get (662b1e0): one slot of one follower shows what is committed, and the get must find no more. | a get and one verb | the same, but a key known to be restless ends its batch beforehand |
 | The same, staggered (174ffb5, kept): a read waits for the glances before it, not for their values. | a get and one or two verbs | one round trip, if it is known to be restless |
 
 Under Zipf 0.99 the hottest key changes, by our estimate, several times in a loaded round trip, so the last column matters most.
 
-`pass.rs` has the argument, and a test against a model with any delays, which fails if a horizon is not waited for or
-not checked. `gateway::order`, on real processes, passes without that check: loopback is too even for it.
+`read_batch.rs` has the argument, and a test against a model with any delays, which fails if a horizon is not waited for or
+not checked. `gateway::order`, on real processes, passes without that check: loopback is too even for it. The simulator's
+`gateway` test does not.
 
 ## Where the time went
 

@@ -1,21 +1,39 @@
-//! Bounds the memory that one thread's connections hold together. When they exceed it, the connection
-//! that holds most is closed, so the cost of hoarding falls on the hoarder.
+//! Bounds the memory that one thread's clients hold together.
+//!
+//! When they exceed the limit, the client that holds most is closed, so the cost of hoarding falls on the
+//! hoarder. Its memory counts until it is really gone, and until then nobody reads, parses or starts a command.
+//! So the limit is exceeded only by one step of one connection, and by what the boxes were already sending.
 
 use std::cell::{Cell, RefCell};
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use futures::future::{AbortHandle, AbortRegistration};
+use tokio::sync::Notify;
+
+use crate::task::{Closed, Task};
 
 pub struct Budget {
     limit_bytes: usize,
     held_bytes: Cell<usize>,
-    holders: RefCell<HashMap<u64, Rc<Holder>>>,
+    /// The part of that which evicted clients are about to give back.
+    evicted_bytes: Cell<usize>,
+    /// The clients that have not been evicted.
+    holders: RefCell<BTreeMap<u64, Rc<Holder>>>,
+    back_within_limit: Notify,
 }
 
 struct Holder {
     held_bytes: Cell<usize>,
-    eviction: AbortHandle,
+    standing: Cell<Standing>,
+    task: Rc<Task>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    /// Has small fixed limits of its own, and no part in the budget.
+    Stranger,
+    Client,
+    Evicted,
 }
 
 /// One connection's part of a [`Budget`].
@@ -27,68 +45,128 @@ pub struct Account {
 
 impl Budget {
     pub fn new(limit_bytes: usize) -> Rc<Budget> {
-        Rc::new(Budget { limit_bytes, held_bytes: Cell::new(0), holders: RefCell::default() })
+        Rc::new(Budget {
+            limit_bytes,
+            held_bytes: Cell::new(0),
+            evicted_bytes: Cell::new(0),
+            holders: RefCell::default(),
+            back_within_limit: Notify::new(),
+        })
     }
 
-    /// An account, and the means to end its connection's task when it is evicted.
-    pub fn open(self: &Rc<Self>, id: u64) -> (Account, AbortRegistration) {
-        let (eviction, registration) = AbortHandle::new_pair();
-        let holder = Rc::new(Holder { held_bytes: Cell::new(0), eviction });
-        self.holders.borrow_mut().insert(id, holder.clone());
-        (Account { id, holder, budget: self.clone() }, registration)
+    /// An account that counts nothing until [`Account::admit`].
+    pub fn open(self: &Rc<Self>, id: u64, task: Rc<Task>) -> Account {
+        let holder = Holder { held_bytes: Cell::new(0), standing: Cell::new(Standing::Stranger), task };
+        Account { id, holder: Rc::new(holder), budget: self.clone() }
     }
 
     pub fn held_bytes(&self) -> usize {
         self.held_bytes.get()
     }
 
+    fn is_exceeded(&self) -> bool {
+        self.held_bytes.get() > self.limit_bytes
+    }
+
     fn record(&self, holder: &Holder, bytes: usize) {
-        self.held_bytes.set(self.held_bytes.get() - holder.held_bytes.replace(bytes) + bytes);
+        let was_exceeded = self.is_exceeded();
+        let bytes_before = holder.held_bytes.replace(bytes);
+        self.held_bytes.update(|total| total - bytes_before + bytes);
+        if was_exceeded && !self.is_exceeded() {
+            self.back_within_limit.notify_waiters();
+        }
+    }
+
+    fn evict_largest(&self) {
+        let mut holders = self.holders.borrow_mut();
+        let largest = holders.iter().max_by_key(|(_, holder)| holder.held_bytes.get());
+        let id = *largest.expect("somebody holds the excess").0;
+        let holder = holders.remove(&id).expect("it was just found");
+        holder.standing.set(Standing::Evicted);
+        holder.task.close(Closed::Memory);
+        self.evicted_bytes.update(|total| total + holder.held_bytes.get());
     }
 }
 
 impl Account {
-    /// Declares all that the connection holds now.
-    pub fn settle(&self, bytes: usize) {
-        if self.is_evicted() {
+    pub fn admit(&self) {
+        self.holder.standing.set(Standing::Client);
+        self.budget.holders.borrow_mut().insert(self.id, self.holder.clone());
+    }
+
+    /// Declares all that the connection holds now, or is about to.
+    pub fn set(&self, bytes: usize) {
+        if self.holder.standing.get() != Standing::Client {
             return;
         }
         let budget = &self.budget;
         budget.record(&self.holder, bytes);
-        while budget.held_bytes.get() > budget.limit_bytes {
-            let holders = budget.holders.borrow();
-            let largest = holders.values().max_by_key(|holder| holder.held_bytes.get()).expect("this one");
-            budget.record(largest, 0);
-            largest.eviction.abort();
+        while budget.held_bytes.get() - budget.evicted_bytes.get() > budget.limit_bytes {
+            budget.evict_largest();
         }
     }
 
-    /// Declares memory taken since the last [`Account::settle`].
-    pub fn charge(&self, bytes: usize) {
-        self.settle(self.holder.held_bytes.get() + bytes);
+    /// Declares more, until the next [`Account::set`]. After an error the memory must not be made or kept.
+    pub fn charge(&self, bytes: usize) -> Result<(), Closed> {
+        self.set(self.holder.held_bytes.get() + bytes);
+        if self.holder.standing.get() == Standing::Evicted { Err(Closed::Memory) } else { Ok(()) }
     }
 
-    pub fn is_evicted(&self) -> bool {
-        self.holder.eviction.is_aborted()
+    pub fn refund(&self, bytes: usize) {
+        self.set(self.holder.held_bytes.get().saturating_sub(bytes));
+    }
+
+    /// Waits until evicted clients have given back enough.
+    pub async fn wait_for_room(&self) {
+        while self.holder.standing.get() != Standing::Stranger && self.budget.is_exceeded() {
+            self.budget.back_within_limit.notified().await;
+        }
     }
 }
 
 impl Drop for Account {
     fn drop(&mut self) {
+        if self.holder.standing.get() == Standing::Evicted {
+            self.budget.evicted_bytes.update(|total| total - self.holder.held_bytes.get());
+        }
         self.budget.record(&self.holder, 0);
         self.budget.holders.borrow_mut().remove(&self.id);
     }
 }
 
-#[test]
-fn the_hoarder_is_evicted_and_not_the_one_who_crosses_the_limit() {
-    let budget = Budget::new(100);
-    let ((hoarder, _), (modest, _)) = (budget.open(1), budget.open(2));
-    hoarder.settle(95);
-    modest.charge(10);
-    assert!(hoarder.is_evicted() && !modest.is_evicted());
-    hoarder.charge(50);
-    assert_eq!(budget.held_bytes(), 10);
-    drop((hoarder, modest));
-    assert_eq!(budget.held_bytes(), 0);
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    fn client(budget: &Rc<Budget>, id: u64) -> Account {
+        let account = budget.open(id, Rc::default());
+        account.admit();
+        account
+    }
+
+    #[test]
+    fn the_hoarder_is_evicted_and_others_wait_until_it_is_gone() {
+        let budget = Budget::new(100);
+        let hoarder = client(&budget, 1);
+        let modest = client(&budget, 2);
+        hoarder.set(95);
+        assert_eq!(modest.charge(10), Ok(()));
+        assert_eq!(hoarder.charge(50), Err(Closed::Memory));
+        assert_eq!(modest.wait_for_room().now_or_never(), None);
+        drop(hoarder);
+        assert_eq!(modest.wait_for_room().now_or_never(), Some(()));
+        assert_eq!(budget.held_bytes(), 10);
+    }
+
+    #[test]
+    fn strangers_have_no_part_in_the_budget() {
+        let budget = Budget::new(100);
+        let client = client(&budget, 1);
+        let stranger = budget.open(2, Rc::default());
+        client.set(60);
+        stranger.set(50);
+        assert_eq!(client.charge(40), Ok(()));
+    }
 }

@@ -1,29 +1,22 @@
-//! Turns commands on keys into calls of the [`Server`].
+//! Turns commands on keys into calls of the [`Store`].
 
-use std::cell::Cell;
 use std::collections::HashMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use client::{Error, Increment, Server, Update, Version};
-use futures::{StreamExt, stream};
+use client::{Increment, Version};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 
-use crate::budget::Account;
 use crate::commands::{Action, Keys, Merge, Request, strings};
+use crate::draft::Draft;
 use crate::reply::{Answer, REPLY_BYTES_MAX, Reply};
-use crate::session::Session;
+use crate::store::{Access, Footprint, Store};
 
-/// How many tags of one MGET, MSET or DEL are in flight at a time.
-const TAGS_AT_ONCE: usize = 64;
-/// Each command copies its value, and one step may run the updates of 255 connections before any is charged.
-const UPDATE_BYTES: usize = 512 << 10;
-
-pub fn distinct<'a>(keys: impl Iterator<Item = &'a Bytes>) -> Vec<Bytes> {
-    let mut keys: Vec<Bytes> = keys.cloned().collect();
-    keys.sort_unstable();
-    keys.dedup();
-    keys
-}
+/// One MGET, MSET or DEL starts no further tag while this many of its keys are in flight.
+const KEYS_AT_ONCE: usize = 64;
+/// A fold takes no further command into an update that has used this much.
+const FOLD_BYTES: usize = 512 << 10;
 
 /// The positions of `keys`, grouped by tag. Both the groups and their members keep their order.
 pub fn group_by_tag<'a>(keys: impl Iterator<Item = &'a Bytes>) -> Vec<Vec<usize>> {
@@ -37,20 +30,25 @@ pub fn group_by_tag<'a>(keys: impl Iterator<Item = &'a Bytes>) -> Vec<Vec<usize>
     groups
 }
 
+pub fn access_of(requests: &[Request]) -> Access {
+    let writes = requests.iter().any(|request| request.writes() == Some(true));
+    if writes { Access::Write } else { Access::Read }
+}
+
 /// Runs a command whose keys share a tag. The commonest have a call of their own, which is cheaper than
 /// an update, and which the server can combine with other clients' calls on a hot key.
-pub async fn alone(server: &Server, request: Request) -> Answer {
+async fn alone(store: &Store, request: &Request) -> Answer {
     match (request.command.name, &request.words[..]) {
-        ("get", [_, key]) => return Ok(server.get(key).await?.into()),
-        ("del" | "unlink", [_, key]) => return Ok(server.delete(key.clone()).await?.into()),
+        ("get", [_, key]) => return Ok(store.find(key).await?.item().into()),
+        ("del" | "unlink", [_, key]) => return Ok(store.delete(key.clone()).await?.into()),
         ("set", words @ [_, key, value, ..]) => {
-            if let Some(deadline_ms) = strings::plain_set(words, server.unix_ms()) {
-                server.put(key.clone(), value.clone(), deadline_ms).await?;
+            if let Some(deadline_ms) = strings::plain_set(words, store.worker.host.unix_ms()) {
+                store.put(key.clone(), value.clone(), deadline_ms).await?;
                 return Ok(Reply::OK);
             }
         }
         ("incr" | "decr" | "incrby" | "decrby", words @ [_, key, ..]) => {
-            return match server.increment(key.clone(), strings::step(words)?, i64::MIN..=i64::MAX).await? {
+            return match store.increment(key.clone(), strings::step(words)?).await? {
                 Increment::Done(sum) => Ok(Reply::Integer(sum)),
                 Increment::OutOfBounds(_) => Err(strings::OVERFLOW),
                 Increment::NotANumber => Err(Reply::NOT_AN_INTEGER),
@@ -58,125 +56,111 @@ pub async fn alone(server: &Server, request: Request) -> Answer {
         }
         _ => {}
     }
-    Ok(server.update(distinct(request.keys()), move |update| request.apply(update)).await?)
+    let access = access_of(std::slice::from_ref(request));
+    let owned = request.clone();
+    Box::pin(store.update(access, request.keys(), move |draft| owned.apply(draft))).await
 }
 
-/// Runs commands on one tag in their order, if possible as a single update.
-pub async fn folded(session: &Session, mut requests: Vec<Request>) -> Vec<Reply> {
-    let server = &session.worker.server;
-    if requests.len() > 1 && are_plain(&requests) {
-        return Box::pin(gets_and_sets(server, requests)).await;
-    }
-    let (count, mut replies) = (requests.len(), Vec::with_capacity(requests.len()));
-    while requests.len() > 1 {
-        let keys = distinct(requests.iter().flat_map(Request::keys));
-        let shared: Rc<[Request]> = requests.into();
-        let all = shared.clone();
-        match server.update(keys, move |update| apply_leading(&all, update)).await {
-            Ok(leading) => {
-                session.account.charge(leading.iter().map(Reply::footprint_bytes).sum());
-                requests = shared[leading.len()..].to_vec();
-                replies.extend(leading);
-            }
-            Err(error @ (Error::Unknown | Error::Unavailable | Error::Busy)) => {
-                replies.resize(count, error.into());
-                return replies;
-            }
+/// Runs commands on one tag in their order, in as few calls as it can.
+pub async fn folded(store: &Store, requests: Vec<Request>) -> Vec<Reply> {
+    let mut replies = Vec::with_capacity(requests.len());
+    while requests.len() - replies.len() > 1 {
+        let rest = &requests[replies.len()..];
+        let leading = if are_gets_and_sets(rest) {
+            Box::pin(gets_and_sets(store, rest)).await
+        } else {
+            Box::pin(in_one_update(store, rest)).await
+        };
+        match leading {
+            Ok(leading) => replies.extend(leading),
+            // The pool did not answer, and would not answer the rest either.
+            Err(error) if error.is_unavailable_or_unknown() => replies.resize(requests.len(), error),
             // Nothing was applied, and perhaps only one command is to blame: a full pool still takes a DEL.
-            Err(_) => {
-                requests = shared.to_vec();
+            Err(_) => break,
+        }
+    }
+    for request in &requests[replies.len()..] {
+        replies.push(Reply::of(alone(store, request).await));
+    }
+    replies
+}
+
+/// Answers one or more of the first commands.
+async fn in_one_update(store: &Store, requests: &[Request]) -> Result<Vec<Reply>, Reply> {
+    let owned: Rc<[Request]> = requests.into();
+    let apply_leading = move |draft: &mut Draft| {
+        let spent_before = draft.spent_bytes();
+        let mut replies = Vec::with_capacity(owned.len());
+        for request in owned.iter() {
+            replies.push(request.apply(draft));
+            if draft.spent_bytes() - spent_before >= FOLD_BYTES {
                 break;
             }
         }
-    }
-    for request in requests {
-        replies.push(Reply::of(alone(server, request).await));
-    }
-    replies
+        replies
+    };
+    store.update(access_of(requests), requests.iter().flat_map(Request::keys), apply_leading).await
 }
 
-/// Applies the first command, and more until they have handled `UPDATE_BYTES` of values.
-fn apply_leading(requests: &[Request], update: &mut Update) -> Vec<Reply> {
-    let (mut replies, mut handled_bytes) = (Vec::with_capacity(requests.len()), 0);
-    for request in requests {
-        let before = update.value_bytes(&request.words[1]);
-        replies.push(request.apply(update));
-        handled_bytes += before.max(update.value_bytes(&request.words[1]));
-        if handled_bytes >= UPDATE_BYTES {
-            break;
-        }
-    }
-    replies
-}
-
-fn are_plain(requests: &[Request]) -> bool {
+fn are_gets_and_sets(requests: &[Request]) -> bool {
     requests.iter().all(|Request { command, words }| {
         matches!((command.name, words.len()), ("get", 2) | ("set", 3)) && words[1] == requests[0].words[1]
     })
 }
 
-/// GETs and bare SETs of one key need no update, which on a hot key would race with every other server. The
-/// GETs before the first SET share a get, and the rest take effect together with a put of the last value.
-async fn gets_and_sets(server: &Server, requests: Vec<Request>) -> Vec<Reply> {
-    let (key, value) = (&requests[0].words[1], |request: &Request| request.words.get(2).cloned());
-    let (gets, rest) = requests.split_at(requests.iter().take_while(|it| value(it).is_none()).count());
-    let mut replies = Vec::with_capacity(requests.len());
-    if !gets.is_empty() {
-        replies.resize(gets.len(), server.get(key).await.map_or_else(Reply::from, Reply::from));
+/// Answers one or more of the first commands, which are GETs and bare SETs of one key. Those need no update,
+/// which on a hot key would race with every other server. The GETs before the first SET share a get. From that
+/// SET on, all take effect together with a put of the last value.
+async fn gets_and_sets(store: &Store, requests: &[Request]) -> Result<Vec<Reply>, Reply> {
+    let key = &requests[0].words[1];
+    let value_set_by = |request: &Request| request.words.get(2).cloned();
+    let leading_gets = requests.iter().take_while(|request| value_set_by(request).is_none()).count();
+    if leading_gets > 0 {
+        return Ok(vec![store.find(key).await?.item().into(); leading_gets]);
     }
-    let Some(last) = rest.iter().rev().find_map(value) else { return replies };
-    match server.put(key.clone(), last, None).await {
-        Ok(()) => {
-            let mut held = Reply::Nil;
-            replies.extend(rest.iter().map(|request| match value(request) {
-                Some(value) => {
-                    held = Reply::Bulk(value);
-                    Reply::OK
-                }
-                None => held.clone(),
-            }));
+    let last_value = requests.iter().rev().find_map(value_set_by).expect("the first is a SET");
+    store.put(key.clone(), last_value, None).await?;
+    let mut current = Reply::Nil;
+    let reply_to = |request| match value_set_by(request) {
+        Some(value) => {
+            current = Reply::Bulk(value);
+            Reply::OK
         }
-        Err(error @ (Error::Unknown | Error::Unavailable | Error::Busy)) => {
-            replies.resize(requests.len(), error.into());
-        }
-        // Nothing was applied, and a full pool still serves reads.
-        Err(_) => {
-            for request in rest {
-                replies.push(Reply::of(alone(server, request.clone()).await));
-            }
-        }
-    }
-    replies
+        None => current.clone(),
+    };
+    Ok(requests.iter().map(reply_to).collect())
 }
 
-/// What a read of one key would answer, and the key's witness at that instant.
-pub struct Look {
+/// The reply to a read of one key, and the key's witness at that instant.
+pub struct Witnessed {
     pub reply: Reply,
     pub witness: Version,
 }
 
-pub async fn look(session: &Session, request: &Request) -> Result<Look, Error> {
-    let server = &session.worker.server;
-    let look = if request.command.name == "get" {
-        let found = server.find(&request.words[1]).await?;
-        Look { witness: found.witness(), reply: found.item().into() }
-    } else {
-        let (keys, request) = (vec![request.words[1].clone()], request.clone());
-        let read = move |update: &mut Update| Look {
-            reply: request.apply(update),
-            witness: update.witness(&request.words[1]),
-        };
-        Box::pin(server.update(keys, read)).await?
+impl Footprint for Witnessed {
+    fn footprint_bytes(&self) -> usize {
+        self.reply.footprint_bytes()
+    }
+}
+
+pub async fn read(store: &Store, request: &Request) -> Result<Witnessed, Reply> {
+    if request.command.name == "get" {
+        let found = store.find(&request.words[1]).await?;
+        return Ok(Witnessed { witness: found.witness(), reply: found.item().into() });
+    }
+    let owned = request.clone();
+    let read = move |draft: &mut Draft| Witnessed {
+        reply: owned.apply(draft),
+        witness: draft.witness(&owned.words[1]),
     };
-    session.account.charge(look.reply.footprint_bytes());
-    Ok(look)
+    Box::pin(store.update(Access::Read, request.keys(), read)).await
 }
 
 /// Runs any command on keys. One that may span tags is atomic for each tag, and has no order among them.
-pub async fn across_tags(server: &Server, account: &Account, request: Request) -> Answer {
+pub async fn across_tags(store: &Store, request: Request) -> Answer {
     let Request { command, words } = &request;
     let Action::Keyed { keys: Keys::Every { step, merge: Some(merge) }, writes, .. } = command.action else {
-        return alone(server, request).await;
+        return alone(store, &request).await;
     };
     if step == 2 {
         strings::pairs(words)?;
@@ -184,35 +168,44 @@ pub async fn across_tags(server: &Server, account: &Account, request: Request) -
     if request.keys().any(|key| key.len() > client::KEY_BYTES_MAX) {
         return Err(Reply::fixed_error("ERR a key may have at most 1024 bytes"));
     }
+    if writes {
+        store.check_writable().await?;
+    }
     let groups = group_by_tag(request.keys());
-    let failed = Cell::new(false);
-    let mut parts = stream::iter(groups.iter().take_while(|_| !failed.get()))
-        .map(async |positions| {
-            let arguments = positions.iter().flat_map(|position| &words[1 + position * step..][..step]);
-            let words = words[..1].iter().chain(arguments).cloned().collect();
-            (positions, Reply::of(alone(server, Request { command, words }).await))
-        })
-        .buffer_unordered(TAGS_AT_ONCE);
+    let run_part = async |group: usize| {
+        let arguments = groups[group].iter().flat_map(|position| &words[1 + position * step..][..step]);
+        let words = words[..1].iter().chain(arguments).cloned().collect();
+        (group, Reply::of(alone(store, &Request { command, words }).await))
+    };
 
     let mut list = vec![Reply::Nil; if merge == Merge::List { words.len() - 1 } else { 0 }];
-    let (mut sum, mut reply_bytes) = (0, 0);
-    while let Some((positions, reply)) = parts.next().await {
+    let mut list_bytes = 0;
+    let mut sum = 0;
+    let mut unstarted = 0..groups.len();
+    let mut in_flight = FuturesUnordered::new();
+    let mut keys_in_flight = 0;
+    loop {
+        while keys_in_flight < KEYS_AT_ONCE
+            && let Some(group) = unstarted.next()
+        {
+            keys_in_flight += groups[group].len();
+            in_flight.push(run_part(group));
+        }
+        let Some((group, reply)) = in_flight.next().await else { break };
+        keys_in_flight -= groups[group].len();
         match reply {
             Reply::Integer(count) => sum += count,
             Reply::Array(values) => {
-                let part_bytes = values.iter().map(Reply::footprint_bytes).sum();
-                reply_bytes += part_bytes;
-                if reply_bytes > REPLY_BYTES_MAX {
+                list_bytes += values.footprint_bytes();
+                if list_bytes > REPLY_BYTES_MAX {
                     return Err(Reply::TOO_LARGE);
                 }
-                account.charge(part_bytes);
-                positions.iter().zip(values).for_each(|(&position, value)| list[position] = value);
+                groups[group].iter().zip(values).for_each(|(&position, value)| list[position] = value);
             }
             Reply::Status(_) => {}
             error if writes && groups.len() > 1 => {
                 // The parts in flight must end before the connection's next command begins.
-                failed.set(true);
-                parts.count().await;
+                in_flight.count().await;
                 return Err(error.partly_applied());
             }
             error => return Err(error),

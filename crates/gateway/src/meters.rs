@@ -1,19 +1,16 @@
 //! What a gateway tells Prometheus.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use client::Stats;
+use client::{Server, Stats};
 use metrics::Registry;
 use metrics::prometheus_client::metrics::counter::Counter;
 use metrics::prometheus_client::metrics::family::Family;
 use metrics::prometheus_client::metrics::gauge::Gauge;
 use metrics::prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 
-use crate::pipeline::Done;
 use crate::reply::Reply;
-use crate::worker::Worker;
 
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 const HOT_BUCKETS_MAX: usize = 8;
 
 type Labels<const N: usize> = [(&'static str, String); N];
@@ -61,7 +58,7 @@ impl Meters {
             server: Default::default(),
         };
         let gateway = registry.sub_registry_with_prefix("gateway");
-        gateway.register("clients", "Open connections", meters.clients.clone());
+        gateway.register("clients", "Connections that are authenticated", meters.clients.clone());
         gateway.register("evictions", "Connections closed for their memory", meters.evictions.clone());
         gateway.register("buffer_bytes", "Memory that connections hold", meters.buffer_bytes.clone());
         gateway.register("command_seconds", "Time from a command to its reply", meters.latency.clone());
@@ -88,7 +85,7 @@ impl Meters {
 }
 
 pub struct ThreadMeters {
-    thread: usize,
+    pub thread: usize,
     read: Histogram,
     write: Histogram,
     other: Histogram,
@@ -96,34 +93,49 @@ pub struct ThreadMeters {
 }
 
 impl ThreadMeters {
-    pub fn record(&self, done: &Done, now: Instant) {
-        let latency = done.writes.map_or(&self.other, |writes| if writes { &self.write } else { &self.read });
-        latency.observe((now - done.arrived_at).as_secs_f64());
-        if let Reply::Error(text) = &done.reply {
+    /// `writes` is `None` for a command that names no keys.
+    pub fn record(&self, writes: Option<bool>, took: Duration, reply: &Reply) {
+        let latency = match writes {
+            Some(true) => &self.write,
+            Some(false) => &self.read,
+            None => &self.other,
+        };
+        latency.observe(took.as_secs_f64());
+        if let Reply::Error(text) = reply {
             self.errors.get_or_create(&[("word", text.split(' ').next().unwrap_or_default().into())]).inc();
         }
     }
 }
 
-/// Keeps copying what only the worker's own thread can read to where a scrape finds it.
-pub async fn sample(worker: &Worker) {
-    let meters = &worker.gateway.meters;
-    let (mut stats, mut buffer_bytes, mut hot_labels) = (Stats::default(), 0, Vec::new());
-    loop {
-        tokio::time::sleep(SAMPLE_INTERVAL).await;
-        let before = std::mem::replace(&mut stats, worker.server.stats());
+/// Copies what only one thread can read to where a scrape finds it. It remembers what it copied last.
+#[derive(Default)]
+pub struct Sampler {
+    thread: usize,
+    stats: Stats,
+    buffer_bytes: i64,
+    hot_labels: Vec<Labels<2>>,
+}
+
+impl Sampler {
+    pub fn new(thread: usize) -> Sampler {
+        Sampler { thread, ..Sampler::default() }
+    }
+
+    pub fn sample(&mut self, meters: &Meters, server: Option<&Server>, buffer_bytes: usize) {
+        let bytes_before = std::mem::replace(&mut self.buffer_bytes, buffer_bytes as i64);
+        meters.buffer_bytes.inc_by(self.buffer_bytes - bytes_before);
+        let Some(server) = server else { return };
+        let stats_before = std::mem::replace(&mut self.stats, server.stats());
         for ((_, _, field), counter) in SERVER_COUNTERS.iter().zip(&meters.server) {
-            counter.inc_by(field(&stats) - field(&before));
+            counter.inc_by(field(&self.stats) - field(&stats_before));
         }
-        let before = std::mem::replace(&mut buffer_bytes, worker.budget.held_bytes() as i64);
-        meters.buffer_bytes.inc_by(buffer_bytes - before);
-        for labels in hot_labels.drain(..) {
+        for labels in self.hot_labels.drain(..) {
             meters.hot_buckets.remove(&labels);
         }
-        for (bucket, lost_races) in worker.server.hottest_buckets().into_iter().take(HOT_BUCKETS_MAX) {
-            let labels = [("bucket", bucket.to_string()), ("thread", worker.meters.thread.to_string())];
+        for (bucket, lost_races) in server.hottest_buckets().into_iter().take(HOT_BUCKETS_MAX) {
+            let labels = [("bucket", bucket.to_string()), ("thread", self.thread.to_string())];
             meters.hot_buckets.get_or_create(&labels).set(lost_races as i64);
-            hot_labels.push(labels);
+            self.hot_labels.push(labels);
         }
     }
 }

@@ -5,6 +5,8 @@ use std::borrow::Cow;
 use bytes::Bytes;
 use client::Error;
 
+use crate::words::parse_integer;
+
 /// The most that MGET, KEYS or EXEC may answer.
 pub const REPLY_BYTES_MAX: usize = 64 << 20;
 
@@ -58,6 +60,10 @@ impl Reply {
 
     pub fn bulk(text: impl Into<Bytes>) -> Reply {
         Reply::Bulk(text.into())
+    }
+
+    pub fn is_unavailable_or_unknown(&self) -> bool {
+        matches!(self, Reply::Error(text) if text.starts_with("UNAVAILABLE") || text.starts_with("UNKNOWN"))
     }
 
     /// The error of a write in several parts. Its own first word would claim that none was applied.
@@ -137,6 +143,11 @@ impl From<Option<client::Item>> for Reply {
     }
 }
 
+/// A word as an integer, or the error for one that is none.
+pub fn integer(word: &[u8]) -> Result<i64, Reply> {
+    parse_integer(word).ok_or(Reply::NOT_AN_INTEGER)
+}
+
 /// The start of a client's word, for an error that names it.
 pub fn quoted(word: &[u8]) -> Cow<'_, str> {
     String::from_utf8_lossy(&word[..word.len().min(128)])
@@ -150,7 +161,7 @@ fn put_line(out: &mut Vec<u8>, marker: &[u8], text: &[u8]) {
 }
 
 #[inline]
-fn put_number(out: &mut Vec<u8>, marker: &[u8], number: impl itoa::Integer) {
+pub fn put_number(out: &mut Vec<u8>, marker: &[u8], number: impl itoa::Integer) {
     put_line(out, marker, itoa::Buffer::new().format(number).as_bytes());
 }
 

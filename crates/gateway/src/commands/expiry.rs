@@ -1,10 +1,10 @@
 //! The EXPIRE and TTL families, and the four ways in which a command can state a time.
 
 use bytes::Bytes;
-use client::Update;
 
-use super::{integer, lowercase};
-use crate::reply::{Answer, Reply, quoted};
+use crate::draft::Draft;
+use crate::reply::{Answer, Reply, integer, quoted};
+use crate::words::lowercase;
 
 /// In the year 6429, and well within the 48 bits that the pool keeps of a deadline.
 const DEADLINE_MS_MAX: i64 = (1 << 47) - 1;
@@ -57,19 +57,19 @@ fn invalid_time(command: &[u8]) -> Reply {
     Reply::error(format!("ERR invalid expire time in '{}' command", quoted(&lowercase(command))))
 }
 
-pub fn has_passed(update: &Update, deadline_ms: Option<u64>) -> bool {
-    deadline_ms.is_some_and(|deadline_ms| deadline_ms <= update.unix_ms())
+pub fn has_passed(draft: &Draft, deadline_ms: Option<u64>) -> bool {
+    deadline_ms.is_some_and(|deadline_ms| deadline_ms <= draft.unix_ms())
 }
 
-pub fn set_deadline(update: &mut Update, key: &[u8], deadline_ms: Option<u64>) {
-    if has_passed(update, deadline_ms) {
-        update.delete(key);
+pub fn set_deadline(draft: &mut Draft, key: &[u8], deadline_ms: Option<u64>) {
+    if has_passed(draft, deadline_ms) {
+        draft.delete(key);
     } else {
-        update.expire(key, deadline_ms);
+        draft.expire(key, deadline_ms);
     }
 }
 
-pub fn expire(update: &mut Update, words: &[Bytes], clock: Clock) -> Answer {
+pub fn expire(draft: &mut Draft, words: &[Bytes], clock: Clock) -> Answer {
     let [mut if_none, mut if_some, mut if_later, mut if_sooner] = [false; 4];
     for option in &words[3..] {
         match &lowercase(option)[..] {
@@ -86,30 +86,30 @@ pub fn expire(update: &mut Update, words: &[Bytes], clock: Clock) -> Answer {
     } else if if_later && if_sooner {
         return Err(clash("GT and LT"));
     }
-    let new_ms = clock.deadline_ms(integer(&words[2])?, update.unix_ms(), &words[0])?;
-    let Some(item) = update.get(&words[1]) else { return Ok(false.into()) };
+    let new_ms = clock.deadline_ms(integer(&words[2])?, draft.unix_ms(), &words[0])?;
+    let Some(item) = draft.get(&words[1]) else { return Ok(false.into()) };
     let refused = match item.expires_at_ms {
         None => if_some || if_later,
         Some(old_ms) => if_none || (if_later && new_ms <= old_ms) || (if_sooner && new_ms >= old_ms),
     };
     if !refused {
-        set_deadline(update, &words[1], Some(new_ms));
+        set_deadline(draft, &words[1], Some(new_ms));
     }
     Ok((!refused).into())
 }
 
-pub fn tell(update: &mut Update, words: &[Bytes], clock: Clock) -> Answer {
-    Ok(Reply::Integer(match update.get(&words[1]).map(|item| item.expires_at_ms) {
+pub fn tell(draft: &mut Draft, words: &[Bytes], clock: Clock) -> Answer {
+    Ok(Reply::Integer(match draft.get(&words[1]).map(|item| item.expires_at_ms) {
         None => -2,
         Some(None) => -1,
         Some(Some(deadline_ms)) => {
-            let time_ms = (deadline_ms as i64 - clock.origin_ms(update.unix_ms())).max(0);
+            let time_ms = (deadline_ms as i64 - clock.origin_ms(draft.unix_ms())).max(0);
             (time_ms + clock.unit_ms / 2) / clock.unit_ms
         }
     }))
 }
 
-pub fn persist(update: &mut Update, words: &[Bytes]) -> Answer {
-    let expiring = update.get(&words[1]).is_some_and(|item| item.expires_at_ms.is_some());
-    Ok((expiring && update.expire(&words[1], None)).into())
+pub fn persist(draft: &mut Draft, words: &[Bytes]) -> Answer {
+    let expiring = draft.get(&words[1]).is_some_and(|item| item.expires_at_ms.is_some());
+    Ok((expiring && draft.expire(&words[1], None)).into())
 }

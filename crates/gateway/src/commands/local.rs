@@ -5,11 +5,10 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use subtle::ConstantTimeEq;
 
-use super::keyspace::glob;
-use super::{Action, COMMANDS, Command, Keys, find, integer, lowercase};
-use crate::reply::{Answer, Protocol, Reply, quoted};
-use crate::request;
+use super::keyspace::{glob, pattern};
+use crate::reply::{Answer, Protocol, Reply, integer, quoted};
 use crate::session::Session;
+use crate::words::{lowercase, parse_integer};
 
 /// The Redis whose behaviour is followed. Clients choose features by it.
 const REDIS_VERSION: &str = "7.2.0";
@@ -52,16 +51,6 @@ pub fn select(_: &mut Session, words: &[Bytes]) -> Answer {
     }
 }
 
-pub fn unwatch(session: &mut Session, _: &[Bytes]) -> Answer {
-    session.transaction.unwatch();
-    Ok(Reply::OK)
-}
-
-pub fn reset(session: &mut Session, _: &[Bytes]) -> Answer {
-    session.reset();
-    Ok(Reply::Status("RESET"))
-}
-
 pub fn quit(session: &mut Session, _: &[Bytes]) -> Answer {
     session.quitting = true;
     Ok(Reply::OK)
@@ -69,7 +58,7 @@ pub fn quit(session: &mut Session, _: &[Bytes]) -> Answer {
 
 pub fn auth(session: &mut Session, words: &[Bytes]) -> Answer {
     match words {
-        [_, _] if session.worker.gateway.password.is_none() => Err(Reply::fixed_error(
+        [_, _] if session.shared().password.is_none() => Err(Reply::fixed_error(
             "ERR AUTH <password> called without any password configured for the default user. \
              Are you sure your configuration is correct?",
         )),
@@ -80,16 +69,16 @@ pub fn auth(session: &mut Session, words: &[Bytes]) -> Answer {
 }
 
 fn log_in(session: &mut Session, user: &[u8], offered: &[u8]) -> Answer {
-    let password = session.worker.gateway.password.as_ref();
+    let password = session.shared().password.as_ref();
     if user != b"default" || password.is_some_and(|password| password.as_bytes().ct_ne(offered).into()) {
         return Err(Reply::fixed_error("WRONGPASS invalid username-password pair or user is disabled."));
     }
-    session.authenticated = true;
+    session.authenticate()?;
     Ok(Reply::OK)
 }
 
 pub fn hello(session: &mut Session, words: &[Bytes]) -> Answer {
-    let protocol = match words.get(1).map(|version| request::integer(version)) {
+    let protocol = match words.get(1).map(|version| parse_integer(version)) {
         None => session.protocol,
         Some(Some(2)) => Protocol::Resp2,
         Some(Some(3)) => Protocol::Resp3,
@@ -98,11 +87,19 @@ pub fn hello(session: &mut Session, words: &[Bytes]) -> Answer {
             return Err(Reply::fixed_error("ERR Protocol version is not an integer or out of range"));
         }
     };
-    let (mut options, mut credentials, mut name) = (words.get(2..).unwrap_or_default(), None, None);
+    let mut options = words.get(2..).unwrap_or_default();
+    let mut credentials = None;
+    let mut name = None;
     while let [option, rest @ ..] = options {
         match (&lowercase(option)[..], rest) {
-            (b"auth", [user, password, rest @ ..]) => (credentials, options) = (Some((user, password)), rest),
-            (b"setname", [wanted, rest @ ..]) => (name, options) = (Some(client_name(wanted)?), rest),
+            (b"auth", [user, password, rest @ ..]) => {
+                credentials = Some((user, password));
+                options = rest;
+            }
+            (b"setname", [wanted, rest @ ..]) => {
+                name = Some(client_name(wanted)?);
+                options = rest;
+            }
             _ => return Err(Reply::error(format!("ERR Syntax error in HELLO option '{}'", quoted(option)))),
         }
     }
@@ -152,52 +149,24 @@ pub fn config(_: &mut Session, words: &[Bytes]) -> Answer {
     let (b"get", patterns @ [_, ..]) = (&lowercase(&words[1])[..], &words[2..]) else {
         return Err(bad_subcommand("config", &words[1], &["get"]));
     };
+    let patterns = patterns.iter().map(|word| pattern(word)).collect::<Result<Vec<_>, _>>()?;
     let wanted = |name: &str| patterns.iter().any(|pattern| glob(pattern, name.as_bytes()));
     let settings = SETTINGS.into_iter().filter(|(name, _)| wanted(name));
     Ok(Reply::Map(settings.map(|(name, value)| (name, Reply::bulk(value))).collect()))
 }
 
-pub fn command(_: &mut Session, words: &[Bytes]) -> Answer {
-    let (subcommand, names) = words[1..].split_first().map_or((&b"info"[..], &[][..]), |(a, b)| (a, b));
-    match (&lowercase(subcommand)[..], names) {
-        (b"count", []) => Ok(Reply::Integer(COMMANDS.len() as i64)),
-        (b"list", []) => Ok(Reply::Array(COMMANDS.iter().map(|command| Reply::bulk(command.name)).collect())),
-        (b"docs", _) => Ok(Reply::Map(Vec::new())),
-        (b"info", []) => Ok(Reply::Array(COMMANDS.iter().map(describe).collect())),
-        (b"info", _) => {
-            Ok(Reply::Array(names.iter().map(|name| find(name).map_or(Reply::Nil, describe)).collect()))
-        }
-        _ => Err(bad_subcommand("command", subcommand, &["count", "list", "docs", "info"])),
-    }
-}
-
-/// Name, arity, flags, and the first key, last key and step. The four later fields of Redis 7 are empty.
-fn describe(command: &Command) -> Reply {
-    let (flag, positions) = match command.action {
-        Action::Keyed { keys, writes, .. } => {
-            let last = if command.arity > 0 { command.arity - 1 } else { -1 };
-            let positions = if let Keys::Every { step, .. } = keys { [1, last, step as i64] } else { [1; 3] };
-            (Some(if writes { "write" } else { "readonly" }), positions)
-        }
-        Action::Watch => (None, [1, -1, 1]),
-        _ => (None, [0; 3]),
-    };
-    let flags = Reply::Array(flag.map(Reply::Status).into_iter().collect());
-    let fields = [Reply::bulk(command.name), Reply::Integer(command.arity), flags].into_iter();
-    let empty = std::iter::repeat_n(Reply::Array(Vec::new()), 4);
-    Reply::Array(fields.chain(positions.map(Reply::Integer)).chain(empty).collect())
-}
-
-fn bad_subcommand(command: &str, subcommand: &[u8], known: &[&str]) -> Reply {
+pub fn bad_subcommand(command: &str, subcommand: &[u8], known: &[&str]) -> Reply {
     if let Some(name) = known.iter().find(|name| subcommand.eq_ignore_ascii_case(name.as_bytes())) {
         return Reply::wrong_arity(&format!("{command}|{name}"));
     }
-    let (subcommand, known) = (quoted(subcommand), known.join(", "));
+    let subcommand = quoted(subcommand);
+    let known = known.join(", ");
     Reply::error(format!("ERR unknown subcommand '{subcommand}'. This gateway's {command} has: {known}."))
 }
 
 pub fn info(session: &mut Session, words: &[Bytes]) -> Answer {
-    let gateway = &session.worker.gateway;
+    let shared = session.shared();
+    let worker = &session.store.worker;
     let server = [
         format!("redis_version:{REDIS_VERSION}"),
         format!("ppool_version:{}", env!("CARGO_PKG_VERSION")),
@@ -205,14 +174,12 @@ pub fn info(session: &mut Session, words: &[Bytes]) -> Answer {
         format!("os:{}", std::env::consts::OS),
         format!("arch_bits:{}", usize::BITS),
         format!("process_id:{}", std::process::id()),
-        format!("tcp_port:{}", gateway.args.listen.port()),
-        format!("uptime_in_seconds:{}", gateway.started_at.elapsed().as_secs()),
+        format!("tcp_port:{}", shared.port),
+        format!("uptime_in_seconds:{}", (worker.now() - worker.started_at).as_secs()),
     ];
-    let meters = &gateway.meters;
-    let clients = [
-        format!("connected_clients:{}", meters.clients.get()),
-        format!("maxclients:{}", gateway.args.clients_max),
-    ];
+    let meters = &shared.meters;
+    let clients =
+        [format!("connected_clients:{}", meters.clients.get()), format!("maxclients:{}", shared.clients_max)];
     let sections: [(&str, &[String]); 8] = [
         ("Server", &server),
         ("Clients", &clients),

@@ -1,6 +1,6 @@
 //! The table of commands. To add one, write its function and give it a line here and in `docs/redis.md`.
 //!
-//! A command on keys is one function over an [`Update`], whether it runs alone, folded with its
+//! A command on keys is one function over a [`Draft`], whether it runs alone, folded with its
 //! neighbours in a pipeline, or inside MULTI. It may run several times, so it touches nothing else.
 
 pub mod expiry;
@@ -12,15 +12,15 @@ use std::collections::HashMap;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use client::Update;
 
 use self::expiry::Clock;
+use crate::draft::Draft;
 use crate::reply::{Answer, Reply, quoted};
-use crate::request;
 use crate::session::Session;
+use crate::words::{WORD_OVERHEAD_BYTES, lowercase};
 
 /// `words[0]` is the command's name, and the number of words suits its arity.
-type OnKeys = fn(update: &mut Update, words: &[Bytes]) -> Answer;
+type OnKeys = fn(draft: &mut Draft, words: &[Bytes]) -> Answer;
 type OnSession = fn(session: &mut Session, words: &[Bytes]) -> Answer;
 
 pub struct Command {
@@ -44,6 +44,8 @@ pub enum Action {
     Exec,
     Discard,
     Watch,
+    Unwatch,
+    Reset,
 }
 
 /// Which arguments are keys.
@@ -89,8 +91,8 @@ pub static COMMANDS: &[Command] = &[
     read("get", 2, strings::get),
     write("set", -3, strings::set),
     write("setnx", 3, strings::set_if_absent),
-    write("setex", 4, |update, words| strings::set_expiring(update, words, Clock::SECONDS)),
-    write("psetex", 4, |update, words| strings::set_expiring(update, words, Clock::MILLISECONDS)),
+    write("setex", 4, |draft, words| strings::set_expiring(draft, words, Clock::SECONDS)),
+    write("psetex", 4, |draft, words| strings::set_expiring(draft, words, Clock::MILLISECONDS)),
     write("getset", 3, strings::get_and_set),
     write("getdel", 2, strings::get_and_delete),
     write("getex", -2, strings::get_and_expire),
@@ -115,14 +117,14 @@ pub static COMMANDS: &[Command] = &[
     read("type", 2, strings::kind),
     write("rename", 3, strings::rename).on_keys(1, None),
     write("renamenx", 3, strings::rename_if_absent).on_keys(1, None),
-    write("expire", -3, |update, words| expiry::expire(update, words, Clock::SECONDS)),
-    write("pexpire", -3, |update, words| expiry::expire(update, words, Clock::MILLISECONDS)),
-    write("expireat", -3, |update, words| expiry::expire(update, words, Clock::UNIX_SECONDS)),
-    write("pexpireat", -3, |update, words| expiry::expire(update, words, Clock::UNIX_MILLISECONDS)),
-    read("ttl", 2, |update, words| expiry::tell(update, words, Clock::SECONDS)),
-    read("pttl", 2, |update, words| expiry::tell(update, words, Clock::MILLISECONDS)),
-    read("expiretime", 2, |update, words| expiry::tell(update, words, Clock::UNIX_SECONDS)),
-    read("pexpiretime", 2, |update, words| expiry::tell(update, words, Clock::UNIX_MILLISECONDS)),
+    write("expire", -3, |draft, words| expiry::expire(draft, words, Clock::SECONDS)),
+    write("pexpire", -3, |draft, words| expiry::expire(draft, words, Clock::MILLISECONDS)),
+    write("expireat", -3, |draft, words| expiry::expire(draft, words, Clock::UNIX_SECONDS)),
+    write("pexpireat", -3, |draft, words| expiry::expire(draft, words, Clock::UNIX_MILLISECONDS)),
+    read("ttl", 2, |draft, words| expiry::tell(draft, words, Clock::SECONDS)),
+    read("pttl", 2, |draft, words| expiry::tell(draft, words, Clock::MILLISECONDS)),
+    read("expiretime", 2, |draft, words| expiry::tell(draft, words, Clock::UNIX_SECONDS)),
+    read("pexpiretime", 2, |draft, words| expiry::tell(draft, words, Clock::UNIX_MILLISECONDS)),
     write("persist", 2, expiry::persist),
     command("scan", -2, Action::Keyspace(keyspace::Walk::Page)),
     command("keys", 2, Action::Keyspace(keyspace::Walk::List)),
@@ -133,7 +135,7 @@ pub static COMMANDS: &[Command] = &[
     command("exec", 1, Action::Exec),
     command("discard", 1, Action::Discard),
     command("watch", -2, Action::Watch),
-    command("unwatch", 1, Action::Local(local::unwatch)),
+    command("unwatch", 1, Action::Unwatch),
     command("ping", -1, Action::Local(local::ping)),
     command("echo", 2, Action::Local(local::echo)),
     command("time", 1, Action::Local(local::time)),
@@ -143,12 +145,13 @@ pub static COMMANDS: &[Command] = &[
     command("select", 2, Action::Local(local::select)),
     command("client", -2, Action::Local(local::client)),
     command("config", -2, Action::Local(local::config)),
-    command("command", -1, Action::Local(local::command)),
-    command("reset", 1, Action::Local(local::reset)),
+    command("command", -1, Action::Local(describe_commands)),
+    command("reset", 1, Action::Reset),
     command("quit", -1, Action::Local(local::quit)),
 ];
 
-const NAME_BYTES_MAX: usize = 16;
+/// No command that is answered without the pool needs more. Each word can cost work and memory in its reply.
+const LOCAL_WORDS_MAX: usize = 128;
 
 pub fn find(name: &[u8]) -> Option<&'static Command> {
     static BY_NAME: LazyLock<HashMap<&[u8], &Command, foldhash::fast::RandomState>> =
@@ -156,14 +159,35 @@ pub fn find(name: &[u8]) -> Option<&'static Command> {
     BY_NAME.get(&lowercase(name)[..]).copied()
 }
 
-/// A name or an option, ready to be matched. A word that is too long to be either comes out empty.
-pub fn lowercase(word: &[u8]) -> smallvec::SmallVec<[u8; NAME_BYTES_MAX]> {
-    let word = if word.len() <= NAME_BYTES_MAX { word } else { &[] };
-    word.iter().map(u8::to_ascii_lowercase).collect()
+fn describe_commands(_: &mut Session, words: &[Bytes]) -> Answer {
+    let (subcommand, names) = words[1..].split_first().map_or((&b"info"[..], &[][..]), |(a, b)| (a, b));
+    match (&lowercase(subcommand)[..], names) {
+        (b"count", []) => Ok(Reply::Integer(COMMANDS.len() as i64)),
+        (b"list", []) => Ok(Reply::Array(COMMANDS.iter().map(|command| Reply::bulk(command.name)).collect())),
+        (b"docs", _) => Ok(Reply::Map(Vec::new())),
+        (b"info", []) => Ok(Reply::Array(COMMANDS.iter().map(describe).collect())),
+        (b"info", _) => {
+            Ok(Reply::Array(names.iter().map(|name| find(name).map_or(Reply::Nil, describe)).collect()))
+        }
+        _ => Err(local::bad_subcommand("command", subcommand, &["count", "list", "docs", "info"])),
+    }
 }
 
-pub fn integer(word: &[u8]) -> Result<i64, Reply> {
-    request::integer(word).ok_or(Reply::NOT_AN_INTEGER)
+/// Name, arity, flags, and the first key, last key and step. The four later fields of Redis 7 are empty.
+fn describe(command: &Command) -> Reply {
+    let (flag, positions) = match command.action {
+        Action::Keyed { keys, writes, .. } => {
+            let last = if command.arity > 0 { command.arity - 1 } else { -1 };
+            let positions = if let Keys::Every { step, .. } = keys { [1, last, step as i64] } else { [1; 3] };
+            (Some(if writes { "write" } else { "readonly" }), positions)
+        }
+        Action::Watch => (None, [1, -1, 1]),
+        _ => (None, [0; 3]),
+    };
+    let flags = Reply::Array(flag.map(Reply::Status).into_iter().collect());
+    let fields = [Reply::bulk(command.name), Reply::Integer(command.arity), flags].into_iter();
+    let empty = std::iter::repeat_n(Reply::Array(Vec::new()), 4);
+    Reply::Array(fields.chain(positions.map(Reply::Integer)).chain(empty).collect())
 }
 
 /// A known command with the right number of words.
@@ -177,7 +201,9 @@ impl Request {
     pub fn new(words: Vec<Bytes>) -> Result<Request, Reply> {
         let command = find(&words[0]).ok_or_else(|| unknown(&words))?;
         let count = words.len() as i64;
-        if count == command.arity || (command.arity < 0 && count >= -command.arity) {
+        if matches!(command.action, Action::Local(_)) && words.len() > LOCAL_WORDS_MAX {
+            Err(Reply::wrong_arity(command.name))
+        } else if count == command.arity || (command.arity < 0 && count >= -command.arity) {
             Ok(Request { command, words })
         } else {
             Err(Reply::wrong_arity(command.name))
@@ -203,10 +229,14 @@ impl Request {
         if let Action::Keyed { writes, .. } = self.command.action { Some(writes) } else { None }
     }
 
-    /// Runs a command on keys, all of which `update` must cover.
-    pub fn apply(&self, update: &mut Update) -> Reply {
+    /// Runs a command on keys, all of which `draft` must cover.
+    pub fn apply(&self, draft: &mut Draft) -> Reply {
         let Action::Keyed { run, .. } = self.command.action else { unreachable!("it names no keys") };
-        Reply::of(run(update, &self.words))
+        // Each word may name a key, which takes a search and a place in the reply.
+        if !draft.spend(self.words.len() * WORD_OVERHEAD_BYTES) {
+            return Reply::Nil;
+        }
+        Reply::of(run(draft, &self.words))
     }
 }
 

@@ -197,7 +197,7 @@ async fn probe_gateway(address: SocketAddr, key: &str) -> Result<()> {
     stream.write_all(format!("*2\r\n$3\r\nGET\r\n${}\r\n{key}\r\n", key.len()).as_bytes()).await?;
     let mut reply = String::new();
     stream.read_line(&mut reply).await?;
-    // A gateway that took a password from the environment listens only once it has reached the pool.
+    // With a password from the environment this shows only that it listens. Its first commands wait for the pool.
     ensure!(reply.starts_with('$') || reply.starts_with("-NOAUTH"), "it answers {:?}", reply.trim_end());
     Ok(())
 }

@@ -2,10 +2,13 @@
 
 mod clients;
 mod commands;
+mod deadlines;
 mod differential;
 mod hostile;
+mod memory;
 mod order;
 mod security;
+mod strangers;
 
 use std::net::TcpStream;
 

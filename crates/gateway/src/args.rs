@@ -1,0 +1,56 @@
+//! A gateway's command line.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Args {
+    /// Where to listen. Any address beyond loopback needs a password
+    #[arg(long, default_value = "127.0.0.1:6379")]
+    pub listen: SocketAddr,
+    /// Threads that serve clients, each a compute server of its own
+    #[arg(long, default_value = "1")]
+    pub threads: NonZeroUsize,
+    /// Give each thread a core of its own, from this one on
+    #[arg(long, value_name = "CORE")]
+    pub pin_from: Option<usize>,
+    /// A file with the password for AUTH. Without it, $PPOOL_PASSWORD is used if it is set
+    #[arg(long, value_name = "FILE")]
+    pub password_file: Option<PathBuf>,
+    /// Serve clients over TLS only, with this certificate chain (PEM)
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    pub tls_cert: Option<PathBuf>,
+    /// The private key of --tls-cert (PEM)
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    pub tls_key: Option<PathBuf>,
+    /// Let FLUSHALL and FLUSHDB delete every key of the pool
+    #[arg(long)]
+    pub allow_flush: bool,
+    /// Which of a connection's pipelined commands keep their order
+    #[arg(long, value_enum, default_value_t = Order::Strict)]
+    pub order: Order,
+    /// Serve Prometheus metrics on this port or address
+    #[arg(long, value_name = "ADDRESS", value_parser = metrics::parse_address)]
+    pub metrics: Option<SocketAddr>,
+    /// Clients beyond this many are refused. Connections count once they have given the password
+    #[arg(long, default_value_t = 10_000)]
+    pub clients_max: usize,
+    /// Memory for all clients' commands and replies. Beyond it, the client that holds most is closed
+    #[arg(long, default_value_t = 1024)]
+    pub memory_mib: usize,
+    /// Memory for the threads' caches of the pool
+    #[arg(long, default_value_t = 512)]
+    pub cache_mib: usize,
+    /// The deadline of one call to the pool
+    #[arg(long, default_value_t = 2000)]
+    pub timeout_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Order {
+    /// A connection's commands take effect in the order sent, as in Redis
+    Strict,
+    /// Only commands on the same key or {tag} keep their order; deep pipelines are faster
+    Key,
+}

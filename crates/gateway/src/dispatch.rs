@@ -1,0 +1,36 @@
+//! Sends one command where it belongs.
+
+use crate::commands::{Action, Request, keyspace};
+use crate::execute;
+use crate::reply::{Answer, Reply};
+use crate::session::Session;
+use crate::transaction::Transaction;
+
+/// Runs one command to its end.
+pub async fn run(
+    session: &mut Session,
+    transaction: &mut Transaction,
+    request: Result<Request, Reply>,
+) -> Answer {
+    let request = request.map_err(|error| transaction.spoil(error))?;
+    let name = request.command.name;
+    if !session.authenticated && !matches!(name, "auth" | "hello" | "quit" | "reset") {
+        return Err(Reply::fixed_error("NOAUTH Authentication required."));
+    }
+    match request.command.action {
+        Action::Multi => transaction.begin(),
+        Action::Exec => transaction.exec(session).await,
+        Action::Discard => transaction.discard(),
+        Action::Watch => transaction.watch(&session.store, &request.words[1..]).await,
+        Action::Reset => {
+            session.reset();
+            *transaction = Transaction::default();
+            Ok(Reply::Status("RESET"))
+        }
+        _ if transaction.is_open() && name != "quit" => transaction.enqueue(request),
+        Action::Unwatch => transaction.unwatch(),
+        Action::Keyed { .. } => execute::across_tags(&session.store, request).await,
+        Action::Local(run) => run(session, &request.words),
+        Action::Keyspace(walk) => keyspace::walk(&session.store, walk, &request.words).await,
+    }
+}

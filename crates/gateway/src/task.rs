@@ -1,0 +1,179 @@
+//! The task that serves a connection: how it shares its thread, and how others end it.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::rc::Rc;
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use fabric::{Host, Time};
+
+/// A task lets the others run once it has worked this long, or taken this many steps, without waiting.
+const TIME_SLICE: Duration = Duration::from_millis(1);
+const STEPS_PER_SLICE: usize = 128;
+/// How long a stranger may take over its TLS handshake and the password.
+pub const GREETING_TIME_MAX: Duration = Duration::from_secs(10);
+/// How long it is safe from being closed to make room for a newer one.
+const GREETING_TIME_MIN: Duration = Duration::from_millis(250);
+const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// Why the gateway closed a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Closed {
+    #[error("it held most memory")]
+    Memory,
+    #[error("it gave no password, or took no replies, in time")]
+    Deadline,
+    #[error("it was the oldest of too many that had given no password")]
+    Displaced,
+}
+
+#[derive(Default)]
+pub struct Task {
+    /// The task is closed if this time passes.
+    pub deadline: Cell<Option<Time>>,
+    closed: Cell<Option<Closed>>,
+    waker: RefCell<Option<Waker>>,
+    writes_in_flight: Cell<usize>,
+    slice_began_at: Cell<Option<Time>>,
+    slice_steps: Cell<usize>,
+}
+
+impl Task {
+    /// Runs `work` until it ends or the task is closed.
+    pub async fn run<T>(&self, work: impl Future<Output = T>) -> Result<T, Closed> {
+        let mut work = pin!(work);
+        let ending = || self.closed.get().filter(|_| self.writes_in_flight.get() == 0);
+        poll_fn(|context| {
+            self.waker.borrow_mut().get_or_insert_with(|| context.waker().clone());
+            self.slice_began_at.set(None);
+            self.slice_steps.set(0);
+            if ending().is_none()
+                && let Poll::Ready(output) = work.as_mut().poll(context)
+            {
+                return Poll::Ready(self.closed.get().map_or(Ok(output), Err));
+            }
+            ending().map_or(Poll::Pending, |reason| Poll::Ready(Err(reason)))
+        })
+        .await
+    }
+
+    pub fn close(&self, reason: Closed) {
+        self.closed.update(|earlier| earlier.or(Some(reason)));
+        self.waker.take().into_iter().for_each(Waker::wake);
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.closed.get().is_some()
+    }
+
+    /// A write cannot be called off, and holds its values until it ends. So a task that is closed lives on,
+    /// and its memory stays counted, until the guards from here have been dropped.
+    pub fn begin_write(&self) -> WriteInFlight<'_> {
+        self.writes_in_flight.update(|count| count + 1);
+        WriteInFlight(self)
+    }
+
+    /// Every loop that may go round without waiting calls this.
+    pub async fn yield_if_due(&self, now: Time) {
+        let began_at = self.slice_began_at.get().unwrap_or(now);
+        self.slice_began_at.set(Some(began_at));
+        self.slice_steps.update(|steps| steps + 1);
+        if now >= began_at + TIME_SLICE || self.slice_steps.get() >= STEPS_PER_SLICE {
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
+pub struct WriteInFlight<'a>(&'a Task);
+
+impl Drop for WriteInFlight<'_> {
+    fn drop(&mut self) {
+        self.0.writes_in_flight.update(|count| count - 1);
+    }
+}
+
+/// The tasks of one thread, by the id of their connection. Ids rise with time.
+///
+/// A **stranger** is a connection that has not given the password yet. Only a few may exist at once, and the
+/// oldest makes way for a new one, so strangers cannot keep out a client that gives the password promptly.
+#[derive(Default)]
+pub struct Tasks {
+    all: RefCell<BTreeMap<u64, Rc<Task>>>,
+    /// When each stranger came.
+    strangers: RefCell<BTreeMap<u64, Time>>,
+}
+
+impl Tasks {
+    /// Waits until there are fewer than `strangers_max` strangers, and adds one.
+    pub async fn add_stranger(&self, host: &Rc<dyn Host>, id: u64, strangers_max: usize) -> Rc<Task> {
+        while self.strangers.borrow().len() >= strangers_max {
+            if !self.displace_oldest_stranger(host.now()) {
+                host.sleep(ROOM_POLL_INTERVAL).await;
+            }
+        }
+        let now = host.now();
+        let task = Rc::new(Task::default());
+        task.deadline.set(Some(now + GREETING_TIME_MAX));
+        self.all.borrow_mut().insert(id, task.clone());
+        self.strangers.borrow_mut().insert(id, now);
+        task
+    }
+
+    fn displace_oldest_stranger(&self, now: Time) -> bool {
+        let mut strangers = self.strangers.borrow_mut();
+        let Some(oldest) = strangers.first_entry().filter(|oldest| now >= *oldest.get() + GREETING_TIME_MIN)
+        else {
+            return false;
+        };
+        let (id, _) = oldest.remove_entry();
+        self.all.borrow()[&id].close(Closed::Displaced);
+        true
+    }
+
+    /// The connection is a stranger no more.
+    pub fn admit(&self, id: u64) {
+        self.strangers.borrow_mut().remove(&id);
+    }
+
+    pub fn remove(&self, id: u64) {
+        self.strangers.borrow_mut().remove(&id);
+        self.all.borrow_mut().remove(&id);
+    }
+
+    pub fn close_those_past_deadline(&self, now: Time) {
+        for task in self.all.borrow().values() {
+            if task.deadline.get().is_some_and(|deadline| deadline <= now) {
+                task.close(Closed::Deadline);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_task_yields_after_a_time_slice_however_few_its_steps() {
+        let task = Task::default();
+        assert!(task.yield_if_due(Time::ZERO).now_or_never().is_some());
+        assert!(task.yield_if_due(TIME_SLICE / 2).now_or_never().is_some());
+        assert!(task.yield_if_due(TIME_SLICE).now_or_never().is_none());
+    }
+
+    #[test]
+    fn a_closed_task_lives_until_its_write_has_ended() {
+        let task = Task::default();
+        let write = task.begin_write();
+        let mut running = pin!(task.run(std::future::pending::<()>()));
+        task.close(Closed::Memory);
+        assert_eq!(running.as_mut().now_or_never(), None);
+        drop(write);
+        assert_eq!(running.now_or_never(), Some(Err(Closed::Memory)));
+    }
+}

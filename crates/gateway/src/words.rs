@@ -1,0 +1,29 @@
+//! Reading the words of a command.
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+
+/// What a word costs beyond its bytes, so that a million empty ones are not free.
+pub const WORD_OVERHEAD_BYTES: usize = 96;
+const NAME_BYTES_MAX: usize = 16;
+/// The length of `i64::MIN`.
+const INTEGER_BYTES_MAX: usize = 20;
+
+pub fn footprint_bytes(words: &[Bytes]) -> usize {
+    words.iter().map(|word| word.len() + WORD_OVERHEAD_BYTES).sum()
+}
+
+/// An integer as Redis reads one: no plus sign, spaces or leading zeros.
+pub fn parse_integer(text: &[u8]) -> Option<i64> {
+    match text {
+        _ if text.len() > INTEGER_BYTES_MAX => None,
+        b"0" | [b'1'..=b'9', ..] | [b'-', b'1'..=b'9', ..] => str::from_utf8(text).ok()?.parse().ok(),
+        _ => None,
+    }
+}
+
+/// A name or an option, ready to be matched. A word that is too long to be either comes out empty.
+pub fn lowercase(word: &[u8]) -> SmallVec<[u8; NAME_BYTES_MAX]> {
+    let word = if word.len() <= NAME_BYTES_MAX { word } else { &[] };
+    word.iter().map(u8::to_ascii_lowercase).collect()
+}

@@ -1,0 +1,76 @@
+//! Every command is answered, and no write starts long after it was sent.
+
+use std::net::Shutdown;
+use std::thread;
+use std::time::Duration;
+
+use testkit::{Pool, Wire, eventually};
+
+use super::{port, spawn_gateway};
+
+const BOXES: [&str; 3] = ["box0", "box1", "box2"];
+
+#[test]
+fn a_gateway_answers_before_it_has_reached_the_pool() {
+    let mut pool = Pool::start(&["--gateways", "0"]);
+    BOXES.iter().for_each(|name| pool.kill(name));
+    let mut wire = Wire::connect(&spawn_gateway(&mut pool, &["--timeout-ms", "500"]));
+    wire.expect("PING => +PONG \n INFO => $... \n HELLO 2 => *14 ...");
+    for command in ["SET k late", "GET k", "MSET a 1 b 2", "WATCH k", "DBSIZE"] {
+        wire.expect(&format!("{command} => -UNAVAILABLE ..."));
+    }
+    BOXES.iter().for_each(|name| pool.revive(name));
+    eventually("the gateway serves", || wire.call("GET k") == "$-1");
+}
+
+#[test]
+fn writes_behind_a_stalled_command_are_not_started_when_the_pool_comes_back() {
+    const EARLY: usize = 50;
+    const LATE: usize = 2000;
+    let pool = Pool::start(&[]);
+    let mut wire = Wire::connect(&pool.node("gateway0").addr);
+    wire.expect("SET k new => +OK");
+    BOXES.iter().for_each(|name| pool.freeze(name));
+    // There are more than the gateway reads at once, so some of them wait in the socket.
+    let early = String::from_iter((0..EARLY).map(|index| format!("SET early{index} v\r\n")));
+    let late = "SET k late\r\nMSET k late other late\r\n".repeat(LATE / 2);
+    wire.send(&format!("{early}{late}PING\r\n")).unwrap();
+    // Those that are tried may fail quickly or slowly. Together they get one timeout, and no more.
+    let tried =
+        (0..EARLY).position(|_| wire.reply().contains("held up")).expect("each gets a try, however late");
+    BOXES.iter().for_each(|name| pool.thaw(name));
+    for _ in tried + 1..EARLY + LATE {
+        let reply = wire.reply();
+        assert!(reply.starts_with("-UNAVAILABLE"), "{reply}");
+    }
+    assert_eq!(wire.reply(), "+PONG");
+    eventually("the pool is back", || wire.call("GET k") == "$3 new");
+    eventually("new writes are taken", || wire.call("SET k newer") == "+OK");
+}
+
+#[test]
+fn a_paused_gateway_does_not_start_the_writes_of_clients_that_have_left() {
+    let mut pool = Pool::start(&[]);
+    let address = spawn_gateway(&mut pool, &["--timeout-ms", "1000"]);
+    let name = format!("gateway-{}", port(&address));
+    let mut patient = Wire::connect(&address);
+    let mut earlier = Wire::connect(&address);
+    eventually("the gateway serves", || earlier.call("GET k") == "$-1");
+
+    pool.freeze(&name);
+    let mut leavers = [earlier, Wire::connect(&address)];
+    for wire in &mut leavers {
+        wire.send("SET k late\r\n").unwrap();
+        // To the gateway this is a close, but the test can still see when the command has had its turn.
+        wire.0.get_ref().shutdown(Shutdown::Write).unwrap();
+    }
+    patient.send("PING\r\n").unwrap();
+    let mut elsewhere = Wire::connect(&pool.node("gateway0").addr);
+    elsewhere.expect("SET k new => +OK");
+    thread::sleep(Duration::from_millis(1500));
+    pool.thaw(&name);
+
+    assert!(leavers.iter_mut().all(|wire| wire.reply().starts_with("-UNAVAILABLE")));
+    assert_eq!(patient.reply(), "+PONG");
+    elsewhere.expect("GET k => $3 new");
+}

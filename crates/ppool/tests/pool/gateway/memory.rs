@@ -1,0 +1,111 @@
+//! No legal command takes a gateway far beyond `--memory-mib`. Each attack here would take gigabytes if its
+//! memory were made before it was charged.
+
+use testkit::{Pool, Wire};
+
+use super::{port, spawn_gateway};
+
+const LIMIT_MIB: u64 = 64;
+/// The program itself, its buffers for the boxes, and what its allocator keeps.
+const OVERHEAD_MIB: u64 = 192;
+const VALUE_BYTES: usize = 1_000_000;
+
+struct Scene {
+    pool: Pool,
+    address: String,
+    bystander: Wire,
+}
+
+impl Scene {
+    /// A gateway with a large value under the key `big`.
+    fn start() -> Scene {
+        let mut pool = Pool::start(&["--gateways", "0", "--box-size", "256M"]);
+        let limit = LIMIT_MIB.to_string();
+        let flags = ["--memory-mib", &limit, "--cache-mib", "8", "--timeout-ms", "60000"];
+        let address = spawn_gateway(&mut pool, &flags);
+        let mut bystander = Wire::connect(&address);
+        bystander.expect(&format!("SETRANGE big {} v => :{VALUE_BYTES}", VALUE_BYTES - 1));
+        Scene { pool, address, bystander }
+    }
+
+    /// Opens connections that each have a transaction ready, and then sends all their EXECs.
+    fn exec_at_once(&self, connections: usize, commands: &[&str]) -> Vec<Wire> {
+        let mut wires = Vec::from_iter((0..connections).map(|_| Wire::connect(&self.address)));
+        for wire in &mut wires {
+            wire.expect("MULTI => +OK");
+            assert!(wire.pipeline(commands).iter().all(|reply| reply == "+QUEUED"));
+        }
+        wires.iter_mut().for_each(|wire| wire.send("EXEC\r\n").unwrap());
+        wires
+    }
+
+    #[track_caller]
+    fn assert_within_limit(&mut self) {
+        self.bystander.expect("SET small 1 => +OK \n STRLEN big => :100...");
+        let pid = self.pool.pid(&format!("gateway-{}", port(&self.address)));
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+        let peak_kib = status.split_whitespace().skip_while(|&word| word != "VmHWM:").nth(1).unwrap();
+        let peak_mib = peak_kib.parse::<u64>().unwrap() >> 10;
+        println!("the peak was {peak_mib} MiB");
+        assert!(peak_mib < LIMIT_MIB + OVERHEAD_MIB, "the gateway took {peak_mib} MiB");
+    }
+}
+
+/// Returns once the gateway has begun to answer, or has closed the connection.
+fn wait_for_any_answer(wire: &Wire) {
+    let _ = wire.0.get_ref().peek(&mut [0]);
+}
+
+#[test]
+fn many_transactions_that_rewrite_a_large_value_take_turns() {
+    let mut scene = Scene::start();
+    for mut wire in scene.exec_at_once(40, &[["APPEND big v"; 32], ["SETRANGE big 7 v"; 32]].concat()) {
+        assert!(wire.reply().starts_with("*64 :"));
+    }
+    scene.bystander.expect(&format!("STRLEN big => :{}", VALUE_BYTES + 40 * 32));
+    scene.assert_within_limit();
+}
+
+#[test]
+fn replies_that_copy_a_large_value_are_charged_before_they_are_made() {
+    let mut scene = Scene::start();
+    for commands in [vec!["GETRANGE big 1 -1"; 16], ["GET big", "SETRANGE big 7 v"].repeat(8)] {
+        scene.exec_at_once(64, &commands).iter().for_each(wait_for_any_answer);
+        scene.assert_within_limit();
+    }
+}
+
+#[test]
+fn a_transaction_that_cannot_fit_is_refused_whole() {
+    let mut scene = Scene::start();
+    let mut wires = scene.exec_at_once(1, &["GET big", "APPEND big v"].repeat(30));
+    assert!(wires[0].reply().starts_with("-ERR too many bytes of values"));
+    scene.bystander.expect(&format!("STRLEN big => :{VALUE_BYTES}"));
+}
+
+#[test]
+fn small_requests_with_large_replies_that_nobody_reads() {
+    let mut scene = Scene::start();
+    let same_key_many_times = format!("MGET{}\r\n", " big".repeat(30));
+    let descriptions = format!("MULTI\r\n{}EXEC\r\n", "COMMAND\r\n".repeat(1024));
+    for attack in [same_key_many_times, descriptions, "GET big\r\n".repeat(1000)] {
+        let mut wires = Vec::from_iter((0..64).map(|_| Wire::connect(&scene.address)));
+        wires.iter_mut().for_each(|wire| wire.send(&attack).unwrap());
+        wires.iter().for_each(wait_for_any_answer);
+        scene.assert_within_limit();
+    }
+}
+
+#[test]
+fn commands_that_need_no_pool_take_bounded_work() {
+    let pool = Pool::start(&[]);
+    Wire::connect(&pool.node("gateway0").addr).expect(&format!(
+        "CONFIG GET *[{}] => -ERR a pattern may have at most 256 bytes
+         COMMAND INFO{} => -ERR wrong number of arguments ...
+         SET long 0.{} => +OK
+         INCRBYFLOAT long 1 => -ERR value is not a valid float",
+        "a".repeat(100_000),
+        " get".repeat(100_000),
+        "1".repeat(100_000)
+    ));
+}

@@ -1,0 +1,255 @@
+//! Pipelined connections through real gateways, under faults: their commands must take effect in order.
+//!
+//! One writer sends numbered writes to a few keys, and readers send pipelines of reads. `order` judges what they
+//! saw. With `SEED` set, only that seed runs, and its trace is printed.
+
+mod order;
+
+use std::cell::{Cell, RefCell};
+use std::io;
+use std::rc::Rc;
+
+use futures::future::join_all;
+use gateway::{Order, Service};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, DuplexStream};
+
+use self::order::{Fate, Log, Sighting};
+use crate::machine::{Clock, Process, World};
+use crate::pool::Pool;
+use crate::recipe::{Recipe, ms};
+use crate::run::{Verdict, run};
+
+const SEEDS: u64 = 100;
+const GATEWAYS: usize = 2;
+const READERS: usize = 3;
+const PIPELINE_DEPTH_MAX: usize = 12;
+
+struct Gateway {
+    process: Rc<Process>,
+    service: Rc<Service>,
+}
+
+struct Scene {
+    pool: Rc<Pool>,
+    keys: Vec<String>,
+    gateways: RefCell<Vec<Gateway>>,
+    connections_made: Cell<u64>,
+    log: RefCell<Log>,
+    ends_at: fabric::Time,
+}
+
+fn start_gateway(pool: &Pool, index: usize) -> Gateway {
+    let process = Process::new(format!("gateway{index}"), Clock::TRUE);
+    let host = pool.network.host(&process);
+    let service = Rc::new(Service::standalone(host.clone(), pool.recipe.client.clone(), Order::Strict));
+    let running = service.clone();
+    let addresses = pool.addresses();
+    host.spawn(Box::pin(async move { panic!("{}", running.run(&addresses).await) }));
+    Gateway { process, service }
+}
+
+/// A client's end of a connection.
+struct Client(BufReader<DuplexStream>);
+
+impl Client {
+    /// Returns as many replies as came before the connection broke. A bulk string is given without its header.
+    async fn pipeline(&mut self, commands: &[String]) -> Vec<String> {
+        let mut replies = Vec::new();
+        if self.0.write_all((commands.join("\r\n") + "\r\n").as_bytes()).await.is_ok() {
+            while replies.len() < commands.len()
+                && let Ok(reply) = self.reply().await
+            {
+                replies.push(reply);
+            }
+        }
+        replies
+    }
+
+    async fn reply(&mut self) -> io::Result<String> {
+        let line = self.line().await?;
+        if line.starts_with('$') && line != "$-1" { self.line().await } else { Ok(line) }
+    }
+
+    async fn line(&mut self) -> io::Result<String> {
+        let mut line = String::new();
+        self.0.read_line(&mut line).await?;
+        line.strip_suffix("\r\n").map(String::from).ok_or(io::ErrorKind::UnexpectedEof.into())
+    }
+}
+
+impl Scene {
+    fn goes_on(&self) -> bool {
+        self.pool.world.now() < self.ends_at
+    }
+
+    async fn connect(&self) -> Client {
+        let dice = &self.pool.world.dice;
+        let service = self.gateways.borrow()[dice.below(GATEWAYS)].service.clone();
+        // A small buffer cuts requests and replies at any byte.
+        let (ours, theirs) = tokio::io::duplex(dice.pick(&[7, 100, 10_000]));
+        self.connections_made.update(|count| count + 1);
+        service.accept(self.connections_made.get(), String::new(), (), async { Ok(theirs) }).await;
+        Client(BufReader::new(ours))
+    }
+
+    /// Sends random pipelines until the storm ends. Only one client may be the `writer`.
+    async fn keep_sending(&self, writer: bool) {
+        let world = &self.pool.world;
+        let mut client = self.connect().await;
+        while self.goes_on() {
+            let depth = world.dice.within(1..=PIPELINE_DEPTH_MAX);
+            let acknowledged = self.log.borrow().last_acknowledged();
+            let steps = Vec::from_iter((0..depth).map(|_| self.draw_step(writer)));
+            let commands = Vec::from_iter(steps.iter().map(|step| self.command(step)));
+            let replies = client.pipeline(&commands).await;
+            world.note(format_args!("{commands:?} -> {replies:?}"));
+            self.record(acknowledged, &steps, &replies);
+            if replies.len() < depth {
+                client = self.connect().await;
+            }
+            world.sleep(world.dice.any_scale(ms(4))).await;
+        }
+    }
+
+    fn draw_step(&self, writer: bool) -> Step {
+        let dice = &self.pool.world.dice;
+        let key = dice.below(self.keys.len());
+        match dice.below(8) {
+            1.. if writer => Step::Write { key, number: self.log.borrow_mut().begin_write(key) },
+            0 if !writer => Step::WriteAside,
+            _ => Step::Read { key },
+        }
+    }
+
+    /// Each kind of command has a plain form, and one that goes the way of an update.
+    fn command(&self, step: &Step) -> String {
+        let plain = !self.pool.world.dice.one_in(4);
+        match *step {
+            Step::Write { key, number } if plain => format!("SET {} {number}", self.keys[key]),
+            Step::Write { key, number } => format!("SET {} {number} KEEPTTL", self.keys[key]),
+            Step::Read { key } if plain => format!("GET {}", self.keys[key]),
+            Step::Read { key } => format!("GETRANGE {} 0 -1", self.keys[key]),
+            Step::WriteAside => "SET aside 0".into(),
+        }
+    }
+
+    fn record(&self, acknowledged: usize, steps: &[Step], replies: &[String]) {
+        let mut log = self.log.borrow_mut();
+        let mut sightings = Vec::new();
+        for (step, reply) in steps.iter().zip(replies) {
+            let failed = reply.starts_with('-');
+            self.pool.count(if failed { "commands failed" } else { "commands done" }, 1);
+            match *step {
+                Step::Write { number, .. } if reply.starts_with("-UNKNOWN") => {
+                    log.end_write(number, Fate::Unknown)
+                }
+                Step::Write { number, .. } if failed => log.end_write(number, Fate::Refused),
+                Step::Write { key, number } => {
+                    log.end_write(number, Fate::Acknowledged);
+                    sightings.push(Sighting { key, number });
+                }
+                Step::Read { key } if reply.is_empty() || reply == "$-1" => {
+                    sightings.push(Sighting { key, number: 0 })
+                }
+                Step::Read { key } if !failed => {
+                    sightings
+                        .push(Sighting { key, number: reply.parse().expect("only numbers are written") });
+                }
+                Step::Read { .. } | Step::WriteAside => {}
+            }
+        }
+        log.add_pipeline(acknowledged, sightings);
+    }
+
+    /// Faults that hold up some commands of a pipeline and not others, or cut one short.
+    async fn keep_striking(&self) {
+        let Pool { world, network, recipe, .. } = &*self.pool;
+        let dice = &world.dice;
+        while self.goes_on() {
+            world.sleep(dice.any_scale(recipe.fault_gap)).await;
+            let index = dice.below(GATEWAYS);
+            let gateway = self.gateways.borrow()[index].process.clone();
+            let model = dice.pick(&network.boxes);
+            let length = dice.any_scale(recipe.fault_length);
+            let until = world.now() + length;
+            match dice.below(16) {
+                0..4 => model.process().pause_until(until),
+                4..7 => network.cut(Some(gateway), Some(model.process()), until),
+                7..10 => network.cut(Some(model.process()), Some(gateway), until),
+                10..12 => network.stall(gateway, until),
+                12 => network.reset(length, |from, _| Rc::ptr_eq(from, &gateway)),
+                13 => gateway.pause_until(until),
+                14 => {
+                    world.kill(&gateway);
+                    self.gateways.borrow_mut()[index] = start_gateway(&self.pool, index);
+                }
+                _ => {
+                    model.lose_power(world);
+                    world.sleep(length).await;
+                    model.boot(world);
+                }
+            }
+        }
+    }
+}
+
+enum Step {
+    Write {
+        key: usize,
+        number: usize,
+    },
+    Read {
+        key: usize,
+    },
+    /// A write of a key that nobody reads. The reads after it ask for their commit watermarks meanwhile.
+    WriteAside,
+}
+
+async fn storm(pool: Rc<Pool>) -> Result<(), String> {
+    pool.init().await?;
+    pool.network.set_weather(pool.recipe.weather);
+    let dice = &pool.world.dice;
+    let keys_per_tag = dice.pick(&[1, 1, 2]);
+    let scene = Scene {
+        keys: (0..dice.within(2..=5)).map(|key| format!("{{{}}}{key}", key / keys_per_tag)).collect(),
+        gateways: RefCell::new((0..GATEWAYS).map(|index| start_gateway(&pool, index)).collect()),
+        connections_made: Cell::new(0),
+        log: RefCell::default(),
+        ends_at: pool.world.now() + pool.recipe.storm,
+        pool: pool.clone(),
+    };
+    let clients = join_all((0..=READERS).map(|client| scene.keep_sending(client == 0)));
+    let everything = futures::future::join(clients, scene.keep_striking());
+    let limit = pool.recipe.storm + ms(30_000);
+    pool.operator().timeout(limit, everything).await.ok_or("a command is never answered")?;
+    scene.log.borrow().judge()
+}
+
+fn run_seed(seed: u64, traced: bool) -> Verdict {
+    let world = World::new(seed, traced);
+    let recipe = Recipe::draw(&world.dice);
+    run(Pool::new(world, recipe), storm)
+}
+
+#[test]
+fn pipelines_take_effect_in_order() {
+    let chosen = std::env::var("SEED").ok().map(|seed| seed.parse().expect("SEED is a number"));
+    let mut done = 0;
+    let mut failed = 0;
+    for seed in chosen.map_or(0..SEEDS, |seed| seed..seed + 1) {
+        let verdict = run_seed(seed, chosen.is_some());
+        verdict.trace.iter().for_each(|line| println!("{line}"));
+        assert_eq!(verdict.failure, None, "seed {seed}");
+        done += verdict.counts.get("commands done").unwrap_or(&0);
+        failed += verdict.counts.get("commands failed").unwrap_or(&0);
+    }
+    println!("{done} commands were done, and {failed} failed");
+    assert!(chosen.is_some() || (done > 100 * SEEDS && failed > 0), "the test has gone blunt");
+}
+
+#[test]
+fn a_seed_with_gateways_replays_exactly() {
+    for seed in 0..4 {
+        assert!(run_seed(seed, true).trace == run_seed(seed, true).trace, "seed {seed}");
+    }
+}

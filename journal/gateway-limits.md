@@ -1,0 +1,40 @@
+# A gateway's limits on memory, strangers and lateness
+
+**Problem.** Three faults were reproduced at cd4b3cd.
+
+- 100 connections each sent `MULTI`, 64 `APPEND`s to one 1 MB value, and `EXEC`: 193 KB in all. The gateway took 6.4 GB under
+  `--memory-mib 1024`, every `EXEC` ended `UNKNOWN`, and a bystander's `PING` took 14 s. Memory was charged after it was made,
+  and one step of the server ran all the updates without a pause.
+- 6,000 connections without the password filled the budget. The largest holder, which was closed, was an authenticated reader.
+- A gateway that started before the boxes answered nothing, and later applied a `SET` whose client had long gone.
+
+## Memory
+
+| option | why not, or what it costs |
+|---|---|
+| Lower the limit on one transaction | A step runs up to 255 of them, and a thread many steps. No limit on one bounds the sum. |
+| Reserve 1 MiB before each read | A thread with 64 MiB could have 64 reads in flight. The main job has hundreds. |
+| Commands work on a draft that asks before it allocates (kept) | An update that finds no room has fetched its values in vain, and runs again after its wait. |
+
+The draft also changes a value in place and writes only its last state, so 64 `APPEND`s are one copy and one put. The same
+attack now peaks at 50 MB, all 100 transactions are done, and the `PING` takes 0.02 s (one run, on a busy machine). Replies are
+encoded only as fast as the client takes them.
+
+Reads are still charged when they arrive. The tests' worst case, 64 clients that each ask for 1,000 values of 1 MB and read none,
+peaked at 156 MiB of resident memory under `--memory-mib 64`. A get that takes a limit on the value's size would close that gap.
+
+## Strangers
+
+Refusing new connections once there are too many strangers would let them keep everybody out. So the oldest makes way. It first
+gets a quarter of a second, or a fleet that reconnects at once would displace itself.
+
+## Lateness
+
+| a command's time runs from | fault |
+|---|---|
+| when it was received | A long pipeline on a healthy pool fails, since writes run one at a time. |
+| when its turn comes | Behind a thousand failing commands, a write starts many minutes after its client gave up. |
+| when its turn comes, unless failures or a pause have held it up for about a timeout (kept) | After a stall, writes to healthy keys on that connection are refused too, once. |
+
+**Wrong guess.** That a call to dead boxes always takes its whole timeout, so that one slow failure would be the sign of a stall.
+It can be refused much sooner, so the time that failures take is added up.
