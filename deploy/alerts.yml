@@ -1,34 +1,54 @@
 # Prometheus rules for one pool, whose gateways, metas and menders are scraped as the job "ppool".
-# docs/operations.md says what to do at each.
+# docs/operations.md says what to do at each. crates/ppool/tests/pool/alerts.rs tries them on real outages.
 groups:
   - name: ppool
     rules:
+      # Every meta and mender looks at the boxes for itself. `min` and `max` keep one that is cut off from paging.
+      # One that has never seen a box serve knows of no partitions, hence the second condition.
+      - record: ppool:outage
+        expr: min(ppool_partitions_down) > 0 or max(ppool_box_up) == 0
+
       - alert: PartitionsDown
-        expr: max(ppool_partitions_down and ppool_mender_leading == 1) > 0
+        expr: ppool:outage
         for: 15s
         labels: {severity: page}
-        annotations: {summary: "{{ $value }} partitions have no majority, and their keys are refused"}
+        annotations: {summary: "Keys are refused. Start the boxes that `ppool status` names, each on its own disk"}
 
       - alert: PartitionsAtRisk
-        expr: max(ppool_partitions_at_risk and ppool_mender_leading == 1) > 0
+        expr: min(ppool_partitions_at_risk + ppool_partitions_down) > 0 unless on () ppool:outage
         for: 10m
         labels: {severity: page}
         annotations: {summary: "{{ $value }} partitions are one box away from refusing"}
 
-      - alert: NoMenderLeads
-        expr: absent(ppool_mender_leading == 1)
+      - alert: BoxDown
+        expr: max by (box) (ppool_box_up) == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.box }} does not serve; `ppool status` says why"}
+
+      - alert: MenderDown
+        expr: absent(ppool_mender_leading)
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "A box that restarts now will not be let back in"}
+        annotations: {summary: "No mender runs. Start one: without it, a box that restarts is not let back in"}
 
+      # A mender cannot lead while most boxes are out, and then it is the boxes that need attention.
+      - alert: NoMenderLeads
+        expr: max(ppool_mender_leading) == 0 unless on () ppool:outage
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "A mender runs but cannot lead; read its log, and stop no box meanwhile"}
+
+      # A meta reports on the boxes that it sweeps, so it is silent also when no box serves.
       - alert: MetaDown
-        expr: absent(ppool_shelf_bytes)
+        expr: absent(ppool_shelf_bytes) unless on () max(ppool_box_up) == 0
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Nothing is collected, and writes stop when the shelf is empty"}
 
+      # Not ppool_shelf_bytes, which counts the reserve that puts cannot use, and is gone when meta is.
       - alert: ShelfLow
-        expr: max by (box) (ppool_shelf_bytes / ppool_capacity_bytes) < 0.05
+        expr: max by (box) (ppool_box_writable_ratio) < 0.05
         for: 5m
         labels: {severity: page}
         annotations: {summary: "Less than 5% of {{ $labels.box }} is ready for writes"}

@@ -6,9 +6,12 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use fabric::PoolFile;
 use metrics::prometheus_client::collector::Collector;
 use metrics::prometheus_client::encoding::DescriptorEncoder;
 use metrics::prometheus_client::metrics::MetricType::{self, Counter, Gauge};
+
+use crate::health::{self, Health};
 
 const REFRESH: Duration = Duration::from_secs(1);
 /// How far back the growth of live data is measured.
@@ -44,9 +47,15 @@ impl Collector for Latest {
     }
 }
 
-/// Serves what `sample` returns. It runs on this thread, because the reports cannot leave it.
-pub fn publish(listen: Option<SocketAddr>, mut sample: impl FnMut() -> Vec<Family> + 'static) -> Result<()> {
+/// Serves the pool's health, and what `of_node` returns. That runs on this thread, because the reports cannot leave it.
+pub fn publish(
+    listen: Option<SocketAddr>,
+    pool: PoolFile,
+    mut of_node: impl FnMut() -> Vec<Family> + 'static,
+) -> Result<()> {
     let Some(listen) = listen else { return Ok(()) };
+    let health = health::watch(pool)?;
+    let mut sample = move || Vec::from_iter(of_node().into_iter().chain(of_pool(health())));
     let (mut registry, latest) = (metrics::registry(), Arc::new(Latest(Mutex::new(sample()))));
     registry.register_collector(Box::new(latest.clone()));
     metrics::serve(listen, registry)?;
@@ -60,13 +69,37 @@ pub fn publish(listen: Option<SocketAddr>, mut sample: impl FnMut() -> Vec<Famil
     Ok(())
 }
 
+fn of_pool(health: Health) -> Vec<Family> {
+    let count = |name, help, value: Option<u32>| Family {
+        name,
+        kind: Gauge,
+        help,
+        samples: value.map(|value| (None, value.into())).into_iter().collect(),
+    };
+    let boxes = health.boxes.into_iter().map(|(address, serves)| (Some(address), serves.into()));
+    vec![
+        Family {
+            name: "box_up",
+            kind: Gauge,
+            help: "1 if the box serves, as seen from this node",
+            samples: boxes.collect(),
+        },
+        Family {
+            name: "box_writable_ratio",
+            kind: Gauge,
+            help: "The share of a box that puts can take without meta, which leaves out the reserve",
+            samples: health.writable.into_iter().map(|(address, share)| (Some(address), share)).collect(),
+        },
+        count("partitions_at_risk", "Partitions short of a replica", health.partitions.map(|it| it.at_risk)),
+        count("partitions_down", "Partitions without a majority", health.partitions.map(|it| it.down)),
+    ]
+}
+
 pub fn of_mender(report: &mender::Report) -> Vec<Family> {
     let one = |name, kind, help, value: u64| Family { name, kind, help, samples: vec![(None, value as f64)] };
     vec![
         one("mender_leading", Gauge, "1 if this mender leads", report.leading.into()),
         one("mender_term", Gauge, "The term that it last led in", report.term.into()),
-        one("partitions_at_risk", Gauge, "Partitions short of a replica", report.partitions_at_risk),
-        one("partitions_down", Gauge, "Partitions without a majority", report.partitions_down),
         one("replicas_joined", Counter, "Replicas caught up, rebuilt or moved", report.replicas_joined),
         one("repairs", Counter, "Damaged buckets repaired", report.repaired),
         one("expired_keys", Counter, "Keys that the mender expired", report.expired),

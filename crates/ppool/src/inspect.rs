@@ -8,6 +8,7 @@ use anyhow::Result;
 use indicatif::HumanBytes;
 use mender::admin::{self, CheckReport, Status};
 
+use crate::diagnosis::{self, Trouble};
 use crate::options::PoolPath;
 
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
@@ -34,16 +35,23 @@ pub struct CheckArgs {
 }
 
 pub fn status(args: StatusArgs) -> Result<()> {
-    args.pool.with_host(async |host, addresses| {
+    args.pool.operate(async |host, addresses| {
         let mut output = io::stdout();
         loop {
             let status = admin::status(host.clone(), addresses).await;
+            let troubles = match &status {
+                Ok(status) => diagnosis::troubles(&host, status).await,
+                Err(_) => Vec::new(),
+            };
             if args.watch && !args.json && output.is_terminal() {
                 write!(output, "{CLEAR_SCREEN}")?;
             }
             match &status {
-                Ok(status) if args.json => writeln!(output, "{}", serde_json::to_string(status)?)?,
-                Ok(status) => write_status(&mut output, status)?,
+                Ok(status) if args.json => writeln!(output, "{}", status_as_json(status, &troubles)?)?,
+                Ok(status) => {
+                    write_status(&mut output, status)?;
+                    troubles.iter().try_for_each(|trouble| writeln!(output, "\n{trouble}"))?;
+                }
                 Err(error) if args.json => {
                     writeln!(
                         output,
@@ -62,6 +70,17 @@ pub fn status(args: StatusArgs) -> Result<()> {
     })
 }
 
+/// Each box that does not serve gains a `problem`.
+fn status_as_json(status: &Status, troubles: &[Trouble]) -> Result<serde_json::Value> {
+    let mut object = serde_json::to_value(status)?;
+    for (index, entry) in status.boxes.iter().enumerate() {
+        if let Some(trouble) = troubles.iter().find(|trouble| trouble.address == entry.address) {
+            object["boxes"][index]["problem"] = trouble.to_string().into();
+        }
+    }
+    Ok(object)
+}
+
 fn write_status(output: &mut impl Write, status: &Status) -> io::Result<()> {
     let Status { partitions, partitions_down, partitions_at_risk, replicas_active, moves_left, .. } = status;
     if status.healthy {
@@ -76,6 +95,13 @@ fn write_status(output: &mut impl Write, status: &Status) -> io::Result<()> {
     }
     let (replicas, map) = (3 * partitions, status.map_version);
     writeln!(output, "replicas  {replicas_active} of {replicas} active, {moves_left} moves left, map {map}")?;
+    for entry in status.boxes.iter().filter(|entry| entry.draining) {
+        let admin::BoxStatus { address, replicas: held, .. } = entry;
+        writeln!(
+            output,
+            "DRAINING  {address} still holds {held} replicas; `ppool drain-box {address}` follows it"
+        )?;
+    }
     let (free, capacity) = (HumanBytes(status.free_bytes), HumanBytes(status.capacity_bytes));
     writeln!(output, "space     {free} free of {capacity}, in which each value is stored three times\n")?;
 
@@ -103,7 +129,15 @@ fn write_status(output: &mut impl Write, status: &Status) -> io::Result<()> {
 }
 
 pub fn check(args: CheckArgs) -> Result<ExitCode> {
-    let report = args.pool.with_host(async |host, addresses| Ok(admin::check(host, addresses).await?))?;
+    let report = args.pool.operate(async |host, addresses| {
+        let mut report = admin::check(host.clone(), addresses).await?;
+        if report.unreachable_boxes > 0
+            && let Ok(status) = admin::status(host.clone(), addresses).await
+        {
+            report.problems.extend(diagnosis::troubles(&host, &status).await.iter().map(Trouble::to_string));
+        }
+        Ok(report)
+    })?;
     if args.json {
         let mut object = serde_json::to_value(&report)?;
         object["sound"] = report.is_sound().into();

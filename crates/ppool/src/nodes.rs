@@ -111,7 +111,9 @@ pub fn run_meta(args: MetaArgs) -> Result<()> {
     args.pool.with_host(async |host, addresses| {
         let meta = Meta::new(host, addresses, meta::Config::default());
         let (observed, mut trend) = (meta.clone(), gauges::Trend::default());
-        gauges::publish(args.metrics, move || gauges::of_meta(&observed.report(), &mut trend))?;
+        gauges::publish(args.metrics, args.pool.load()?, move || {
+            gauges::of_meta(&observed.report(), &mut trend)
+        })?;
         tracing::info!(boxes = addresses.len(), "meta is running");
         meta.run().await;
         Ok(())
@@ -137,7 +139,7 @@ pub fn run_mender(args: MenderArgs) -> Result<()> {
     args.pool.with_host(async |host, addresses| {
         let mender = Rc::new(Mender::new(host, addresses, catalog, config));
         let observed = mender.clone();
-        gauges::publish(args.metrics, move || gauges::of_mender(&observed.report()))?;
+        gauges::publish(args.metrics, args.pool.load()?, move || gauges::of_mender(&observed.report()))?;
         tracing::info!(boxes = addresses.len(), "the mender is running");
         mender.run().await;
         Ok(())

@@ -11,6 +11,8 @@ use client::Server;
 use fabric::{Host, PoolFile, tcp};
 use indicatif::{ProgressBar, ProgressStyle};
 
+use crate::diagnosis;
+
 #[derive(clap::Args)]
 pub struct PoolPath {
     /// The pool file, which `up` or `init` wrote
@@ -34,8 +36,16 @@ impl PoolPath {
         tcp::block_on(async { work(tcp::host(&pool)?, &pool.addresses()).await })
     }
 
+    /// Like `with_host`, for an operator's command: its error also says which boxes do not serve, and why.
+    pub fn operate<T>(&self, work: impl AsyncFnOnce(Rc<dyn Host>, &[String]) -> Result<T>) -> Result<T> {
+        self.with_host(async |host, addresses| match work(host.clone(), addresses).await {
+            Err(error) => Err(diagnosis::explain(error, &host, addresses).await),
+            done => done,
+        })
+    }
+
     pub fn with_server<T>(&self, work: impl AsyncFnOnce(Server) -> Result<T>) -> Result<T> {
-        self.with_host(async |host, addresses| as_server(host, addresses, work).await)
+        self.operate(async |host, addresses| as_server(host, addresses, work).await)
     }
 }
 
@@ -45,9 +55,8 @@ pub async fn as_server<T>(
     addresses: &[String],
     work: impl AsyncFnOnce(Server) -> Result<T>,
 ) -> Result<T> {
-    let server = Server::connect(host, addresses, client::Config::default())
-        .await
-        .context("cannot join the pool (is it running? see `ppool status`)")?;
+    let server =
+        Server::connect(host, addresses, client::Config::default()).await.context("cannot join the pool")?;
     let outcome = work(server.clone()).await;
     server.close().await;
     outcome

@@ -35,12 +35,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
         args.accept_loss,
         "a salvage may lose acknowledged writes; see what `ppool check` says of each bucket, and add --accept-loss"
     );
-    args.pool.with_host(async |host, addresses| {
-        let (mut buckets, mut unlisted, mut salvaged) = (args.buckets.clone(), 0, 0);
+    args.pool.operate(async |host, addresses| {
+        let mut buckets = args.buckets.clone();
+let mut unlisted = 0;
+let mut salvaged = 0;
+let mut is_all_judged = true;
         if args.all {
             let report = admin::check(host.clone(), addresses).await?;
             buckets = report.lost_buckets.iter().map(admin::LostBucket::bucket).collect();
             unlisted = report.lost - buckets.len() as u64;
+is_all_judged = admin::status(host.clone(), addresses).await?.healthy && report.unreachable_boxes == 0;
         }
         let done = |lost| {
             salvaged += 1;
@@ -51,6 +55,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         if unlisted > 0 {
             println!("{unlisted} more are lost; run this again");
         }
+        ensure!(is_all_judged, "buckets that lack a box were not judged, and may be lost too; run this again once `ppool status` says healthy");
         Ok(if unlisted > 0 { ExitCode::FAILURE } else { ExitCode::SUCCESS })
     })
 }

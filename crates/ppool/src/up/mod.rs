@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use client::Server;
 use fabric::{Host, PoolFile, tcp};
@@ -24,12 +24,11 @@ use self::directory::Directory;
 use self::plan::{Plan, Role};
 use self::supervisor::Supervisor;
 pub use self::supervisor::end_with_supervisor;
+use crate::diagnosis::explain;
 use crate::membership::{self, BOXES_MAX, BOXES_MIN};
 use crate::options::{as_server, parse_seconds, parse_size};
 
 const POLL: Duration = Duration::from_millis(25);
-/// Long enough to pre-fault very large regions. A box that exits instead is noticed at once.
-const BOX_START_MAX: Duration = Duration::from_secs(600);
 /// How long `ready` is held back for third replicas, once the pool serves on two.
 const HEALTH_WAIT: Duration = Duration::from_secs(10);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
@@ -85,6 +84,10 @@ pub struct Args {
     /// Let the gateways' clients run FLUSHALL and FLUSHDB
     #[arg(long)]
     allow_flush: bool,
+    /// Give up if the pool does not serve after this long
+    // The default is long enough to pre-fault very large regions. A node that exits is noticed at once.
+    #[arg(long, value_name = "SECONDS", default_value = "600", value_parser = parse_seconds)]
+    wait: Duration,
     /// Leave a node dead when it dies
     #[arg(long)]
     no_restart: bool,
@@ -113,6 +116,10 @@ async fn serve(args: &Args, directory: &Directory, supervisor: &Supervisor<'_>) 
     tokio::select! {
         started = start(args, directory, &plan, supervisor) => started?,
         death = supervisor.first_death() => return Err(death),
+        () = sleep(args.wait) => {
+            let late = anyhow!("the pool did not serve within {:?}; see the logs in {}, or give a longer --wait", args.wait, directory.join("logs").display());
+            return Err(explain(late, &tcp::host(&plan.pool)?, &plan.pool.addresses()).await);
+        }
     }
     let gateways: Vec<_> = plan.nodes(Role::Gateway).map(|node| node.addr.to_string()).collect();
     let redis =
@@ -127,7 +134,7 @@ async fn start(args: &Args, directory: &Directory, plan: &Plan, supervisor: &Sup
     let host = tcp::host(&plan.pool)?;
     supervisor.start(plan.nodes(Role::Box))?;
     let own_boxes: Vec<_> = plan.nodes(Role::Box).map(|node| node.addr.to_string()).collect();
-    membership::wait_for_boxes(&host, &own_boxes, BOX_START_MAX).await?;
+    membership::wait_for_boxes(&host, &own_boxes, args.wait).await?;
     if plan.is_new {
         admin::init(host.clone(), &plan.pool.boxes, args.keys).await?;
         directory.mark_formatted()?;
@@ -137,7 +144,13 @@ async fn start(args: &Args, directory: &Directory, plan: &Plan, supervisor: &Sup
     let began = Instant::now();
     until_ok("the mender to let the boxes in", async || {
         let status = admin::status(host.clone(), &plan.pool.addresses()).await?;
-        ensure!(status.partitions_down == 0, "{} partitions have no majority", status.partitions_down);
+        let out = status.boxes.iter().filter(|entry| entry.state != BoxState::Up);
+        let out = Vec::from_iter(out.map(|entry| entry.address.as_str()));
+        ensure!(
+            status.partitions_down == 0,
+            "{} partitions have no majority; these boxes are out: {out:?}",
+            status.partitions_down
+        );
         let lacks_a_box = status.boxes.iter().any(|entry| matches!(entry.state, BoxState::Unreachable));
         ensure!(
             status.healthy || lacks_a_box || began.elapsed() > HEALTH_WAIT,
@@ -161,7 +174,7 @@ async fn start(args: &Args, directory: &Directory, plan: &Plan, supervisor: &Sup
     Ok(())
 }
 
-/// Does not give up: a pool that lacks a box added by hand starts serving when that box does.
+/// Only --wait ends this: a pool that lacks a box added by hand starts serving when that box does.
 async fn until_ok(awaited: &str, mut attempt: impl AsyncFnMut() -> Result<()>) {
     let mut last_complaint = Instant::now();
     while let Err(error) = attempt().await {

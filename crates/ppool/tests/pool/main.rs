@@ -6,6 +6,7 @@ extern crate client as ppool_client;
 // An older name for testkit, which some of these modules still use.
 use testkit as common;
 
+mod alerts;
 mod backup;
 mod bad_input;
 mod bench;
@@ -14,6 +15,7 @@ mod gateway;
 mod init;
 mod library;
 mod membership;
+mod operator;
 mod outages;
 mod recovery;
 mod salvage;

@@ -1,0 +1,80 @@
+//! The pool's health as `ppool status` would show it, for the gauges of meta and the mender.
+//!
+//! The mender's own view will not do: it has one only while it leads, and it cannot lead while most boxes are out.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::Result;
+use fabric::{PoolFile, tcp};
+use mender::admin::{self, BoxState, Status};
+
+const PAUSE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Default)]
+pub struct Health {
+    /// Each box's address, and whether it serves. Empty until the first look has ended.
+    pub boxes: Vec<(String, bool)>,
+    /// For each box that serves, the share of its capacity that puts can take without meta.
+    pub writable: Vec<(String, f64)>,
+    /// `None` until some box has shown a map.
+    pub partitions: Option<Partitions>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Partitions {
+    all: u32,
+    pub at_risk: u32,
+    pub down: u32,
+}
+
+impl Health {
+    fn of(status: &Status) -> Health {
+        let boxes = status.boxes.iter().map(|entry| (entry.address.clone(), entry.state == BoxState::Up));
+        let serving = status.boxes.iter().filter(|entry| entry.state == BoxState::Up);
+        let writable = serving
+            .map(|entry| (entry.address.clone(), entry.shelf_bytes as f64 / entry.capacity_bytes as f64));
+        let partitions = Partitions {
+            all: status.partitions,
+            at_risk: status.partitions_at_risk,
+            down: status.partitions_down,
+        };
+        Health { boxes: boxes.collect(), writable: writable.collect(), partitions: Some(partitions) }
+    }
+
+    /// No box shows a map, so none serves.
+    fn all_out(&self, addresses: &[String]) -> Health {
+        Health {
+            boxes: addresses.iter().map(|address| (address.clone(), false)).collect(),
+            writable: Vec::new(),
+            partitions: self.partitions.map(|Partitions { all, .. }| Partitions {
+                all,
+                at_risk: 0,
+                down: all,
+            }),
+        }
+    }
+}
+
+/// Looks at the pool until the process ends, and returns a way to get the latest result. It has a thread of its
+/// own, so that it neither holds up the node nor goes stale when the node is stuck.
+pub fn watch(pool: PoolFile) -> Result<impl Fn() -> Health> {
+    let latest = Arc::new(Mutex::new(Health::default()));
+    let shared = latest.clone();
+    let look = async move || {
+        let host = tcp::host(&pool).expect("the node made its own host from this file");
+        let mut addresses = pool.addresses();
+        loop {
+            let status = admin::status(host.clone(), &addresses).await;
+            {
+                let mut health = shared.lock().expect("a panic aborts");
+                *health = status.map_or_else(|_| health.all_out(&addresses), |status| Health::of(&status));
+                // The map's boxes, which may by now be others than the pool file's.
+                addresses = health.boxes.iter().map(|(address, _)| address.clone()).collect();
+            }
+            host.sleep(PAUSE).await;
+        }
+    };
+    std::thread::Builder::new().name("health".into()).spawn(move || tcp::block_on(look()))?;
+    Ok(move || latest.lock().expect("a panic aborts").clone())
+}

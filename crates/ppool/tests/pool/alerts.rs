@@ -1,0 +1,183 @@
+//! `deploy/alerts.yml`, run by `promtool` on metrics that were scraped from a real pool in real trouble.
+//!
+//! Alerts wait for minutes, and a test cannot. So a recording has three scrapes of every node: one before the
+//! trouble, and two during it with some calls between them. The trouble is then drawn out: each gauge stays as
+//! it was, and each counter goes on growing as it did between the last two scrapes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::process::Command;
+
+use serde_json::json;
+use testkit::{Pool, eventually, finish, installed, metric, scrape, succeeds};
+
+const RULES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/alerts.yml");
+/// Past every alert's wait, but for the hour of `PoolFillingUp`.
+const MINUTES: u32 = 20;
+
+/// Each series, with the labels that Prometheus would add, and its value.
+type Samples = BTreeMap<String, f64>;
+
+struct Watched {
+    pool: Pool,
+    /// Each node's name, and the address of its metrics.
+    targets: Vec<(String, String)>,
+    healthy: Samples,
+}
+
+impl Watched {
+    /// A pool on which no alert fires. `None` if there is no `promtool`.
+    fn start() -> Option<Watched> {
+        installed("promtool", &["promtool", "--version"])?;
+        let pool = Pool::start(&["--box-size", "16M"]);
+        let targets = ["meta0", "mender0", "gateway0"]
+            .map(|name| (name.to_owned(), pool.node(name).flag("--metrics").unwrap().to_owned()));
+        let mut watched = Watched { pool, targets: targets.into(), healthy: Samples::new() };
+        watched.expect(MINUTES, &[]);
+        watched.healthy = watched.scrape();
+        Some(watched)
+    }
+
+    fn scrape(&self) -> Samples {
+        let mut samples = Samples::new();
+        for (name, address) in &self.targets {
+            let target = format!("job=\"ppool\",instance=\"{name}\"");
+            let page = scrape(address);
+            samples.insert(format!("up{{{target}}}"), page.is_some().into());
+            for line in page.unwrap_or_default().lines().filter(|line| !line.starts_with('#')) {
+                let (series, value) = line.rsplit_once(' ').unwrap();
+                let (metric, labels) = series.split_once('{').unwrap_or((series, "}"));
+                samples.insert(format!("{metric}{{{target},{labels}"), value.parse().unwrap());
+            }
+        }
+        samples
+    }
+
+    /// The input of `promtool test rules`, with two samples for each minute.
+    fn record(&self, minutes: u32) -> Vec<serde_json::Value> {
+        let first = self.scrape();
+        self.pool.redis().try_write(0..2, 0, 4000);
+        self.pool.redis().read(0..2);
+        let second = self.scrape();
+        let names = BTreeSet::from_iter(self.healthy.keys().chain(second.keys()));
+        let draw_out = |series: &String| {
+            let before = self.healthy.get(series).map_or("_".into(), f64::to_string);
+            let is_counter = series.contains("_total{") || series.contains("_bucket{");
+            let during = match (first.get(series), second.get(series)) {
+                (Some(first), Some(second)) if is_counter => {
+                    format!("{first}+{}x{}", second - first, 2 * minutes)
+                }
+                (_, Some(second)) => format!("{second}+0x{}", 2 * minutes),
+                (_, None) => "stale".into(),
+            };
+            json!({"series": series, "values": format!("{before} {during}")})
+        };
+        names.into_iter().map(draw_out).collect()
+    }
+
+    /// Waits until the pool's present state, if it lasted for `minutes`, would fire these alerts and no others.
+    #[track_caller]
+    fn expect(&self, minutes: u32, alerts: &[&str]) {
+        // Whether calls are slow depends on the machine.
+        let firing = r#"group by (alertname) (ALERTS{alertstate="firing", alertname!="CallsSlow"})"#;
+        let sample = |name| json!({"labels": format!("{{alertname=\"{name}\"}}"), "value": 1});
+        let expected = Vec::from_iter(alerts.iter().map(sample));
+        let question = json!({"expr": firing, "eval_time": format!("{minutes}m"), "exp_samples": expected});
+        let file = self.pool.path("alerts-test.json");
+        eventually(&format!("only {alerts:?} fire"), || {
+            let test = json!({"interval": "30s", "input_series": self.record(minutes), "promql_expr_test": [question]});
+            fs::write(&file, json!({"rule_files": [RULES], "tests": [test]}).to_string()).unwrap();
+            let output = finish(Command::new("promtool").args(["test", "rules", &file]));
+            print!("{}{}", String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+            output.status.success()
+        });
+    }
+
+    fn fill(&self) {
+        let mut redis = self.pool.redis();
+        let is_refused = |index: &u32| redis.try_write(*index..index + 1, 0, 4000)[0].is_error("OOM");
+        (2..10_000).find(is_refused).expect("40 MB fitted in 16 MiB");
+    }
+
+    fn wait_until_the_mender_does_not_lead(&self) {
+        let address = self.pool.node("mender0").addr;
+        eventually("the mender does not lead", || metric(&address, "ppool_mender_leading") == Some(0.0));
+    }
+}
+
+#[test]
+fn the_rules_are_valid() {
+    if installed("promtool", &["promtool", "--version"]).is_some() {
+        succeeds(Command::new("promtool").args(["check", "rules", RULES]));
+    }
+}
+
+#[test]
+fn one_box_down_is_a_risk_and_two_are_an_outage() {
+    let Some(mut watched) = Watched::start() else { return };
+    watched.pool.kill("box0");
+    watched.expect(MINUTES, &["BoxDown", "PartitionsAtRisk"]);
+
+    watched.pool.kill("box1");
+    watched.wait_until_the_mender_does_not_lead();
+    watched.expect(MINUTES, &["BoxDown", "CallsFailing", "PartitionsDown"]);
+    let partitions = watched.pool.status()["partitions"].as_f64();
+    for name in ["meta0", "mender0"] {
+        assert_eq!(metric(&watched.pool.node(name).addr, "ppool_partitions_down"), partitions, "{name}");
+    }
+
+    watched.pool.revive("box0");
+    watched.pool.revive("box1");
+    watched.expect(MINUTES, &[]);
+}
+
+#[test]
+fn frozen_boxes_are_an_outage_also_to_nodes_that_have_never_seen_the_map() {
+    let Some(mut watched) = Watched::start() else { return };
+    ["box0", "box1", "box2"].into_iter().for_each(|name| watched.pool.freeze(name));
+    watched.wait_until_the_mender_does_not_lead();
+    watched.expect(MINUTES, &["BoxDown", "CallsFailing", "PartitionsDown"]);
+
+    for name in ["meta0", "mender0"] {
+        watched.pool.kill(name);
+        watched.pool.revive(name);
+    }
+    watched.expect(MINUTES, &["BoxDown", "CallsFailing", "PartitionsDown"]);
+}
+
+#[test]
+fn a_dead_meta_is_noticed_and_so_is_the_space_that_runs_out_without_it() {
+    let Some(watched) = Watched::start() else { return };
+    watched.pool.kill("meta0");
+    watched.expect(MINUTES, &["MetaDown", "NodeDown"]);
+    watched.fill();
+    watched.expect(MINUTES, &["CallsFailing", "MetaDown", "NodeDown", "ShelfLow"]);
+}
+
+#[test]
+fn a_dead_mender_is_noticed_and_hides_no_outage() {
+    let Some(watched) = Watched::start() else { return };
+    watched.pool.kill("mender0");
+    watched.expect(MINUTES, &["MenderDown", "NodeDown"]);
+    watched.pool.kill("box0");
+    watched.pool.kill("box1");
+    watched.expect(MINUTES, &["BoxDown", "CallsFailing", "MenderDown", "NodeDown", "PartitionsDown"]);
+}
+
+#[test]
+fn a_mender_that_cannot_lead_a_sound_pool_is_noticed() {
+    let Some(mut watched) = Watched::start() else { return };
+    let address = watched.pool.node("mender0").addr;
+    let no_etcd = format!("http://{}", testkit::free_address());
+    watched.pool.kill("mender0");
+    let mut mender = watched.pool.command(&["mender", "--metrics", &address, "--etcd", &no_etcd]);
+    watched.pool.spawn("mender0", &mut mender);
+    watched.expect(MINUTES, &["NoMenderLeads"]);
+}
+
+#[test]
+fn a_full_pool_is_noticed() {
+    let Some(watched) = Watched::start() else { return };
+    watched.fill();
+    watched.expect(70, &["CallsFailing", "PoolFillingUp", "ShelfLow"]);
+}
