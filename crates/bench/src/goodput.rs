@@ -1,14 +1,9 @@
 //! The search for the highest rate that holds the latency limit.
 
-use std::collections::BTreeMap;
-
 use anyhow::Result;
-use serde::Serialize;
 
 use crate::args::Limit;
-use crate::report::PhaseReport;
-use crate::store::Failure;
-use crate::tally::Percentiles;
+use crate::report::{PhaseReport, Probe, Search};
 use crate::workload::Phase;
 
 const PROBE_S: f64 = 2.0;
@@ -20,28 +15,6 @@ const RATE_MIN: f64 = 100.0;
 const CURVE_SHARES: [f64; 2] = [0.1, 0.4];
 /// The shares of the best probe's rate that are tried at full length, until one holds.
 const CONFIRM_SHARES: [f64; 5] = [0.98, 0.93, 0.85, 0.7, 0.5];
-
-/// A point on the curve of latency against load.
-#[derive(Serialize)]
-pub struct Probe {
-    /// 0 for the closed loop that comes first.
-    pub rate: f64,
-    pub seconds: f64,
-    pub ops_per_s: f64,
-    pub read: Percentiles,
-    pub write: Percentiles,
-    pub errors: u64,
-    pub error_kinds: BTreeMap<Failure, u64>,
-    pub held: bool,
-}
-
-#[derive(Serialize)]
-pub struct Search {
-    /// Operations a second in the run that is reported, or 0 if no rate held.
-    pub goodput: f64,
-    pub limit: Limit,
-    pub probes: Vec<Probe>,
-}
 
 /// Searches with the traffic of `phase`. Also returns the last run, with the wrong answers of all.
 pub fn search(

@@ -5,12 +5,34 @@ use std::fmt;
 
 use serde::Serialize;
 
-use crate::check::Wrong;
-use crate::goodput::Search;
+use crate::actor::Wrong;
+use crate::args::Limit;
 use crate::nodes::Usage;
 use crate::store::{Counts, Failure};
 use crate::tally::{Findings, LATE_US, Percentiles, Second, Tally};
 use crate::workload::Phase;
+
+/// A point on the curve of latency against load.
+#[derive(Serialize)]
+pub struct Probe {
+    /// 0 for the closed loop that comes first.
+    pub rate: f64,
+    pub seconds: f64,
+    pub ops_per_s: f64,
+    pub read: Percentiles,
+    pub write: Percentiles,
+    pub errors: u64,
+    pub error_kinds: BTreeMap<Failure, u64>,
+    pub held: bool,
+}
+
+#[derive(Serialize)]
+pub struct Search {
+    /// Operations a second in the run that is reported, or 0 if no rate held.
+    pub goodput: f64,
+    pub limit: Limit,
+    pub probes: Vec<Probe>,
+}
 
 #[derive(Default, Serialize)]
 pub struct Report {

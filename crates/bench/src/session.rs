@@ -11,7 +11,7 @@ use rustix::process::Signal;
 use rustix::thread::{CpuSet, sched_setaffinity};
 
 use crate::args::Fault;
-use crate::check::unix_ms;
+use crate::clock::unix_ms;
 use crate::crew::Crew;
 use crate::driver::Plan;
 use crate::nodes::Usage;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use hdrhistogram::Histogram;
 use serde::Serialize;
 
-use crate::check::Wrong;
+use crate::actor::Wrong;
 use crate::store::{Counts, Failure};
 
 /// What a call that failed or was refused is taken to have waited.

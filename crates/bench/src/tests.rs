@@ -9,9 +9,12 @@ use bytes::Bytes;
 use indicatif::ProgressBar;
 use rand::{random_bool, random_range};
 
+use crate::actor::Wrong;
 use crate::args::Part;
-use crate::check::{Checked, Checker, Wrong, unix_ms};
-use crate::crew::{Crew, Setup, each};
+use crate::check::{Checked, Checker};
+use crate::clock::unix_ms;
+use crate::crew::{Crew, each};
+use crate::driver::Setup;
 use crate::report::PhaseReport;
 use crate::session::{LEAD, Session};
 use crate::store::{Failure, Found, Store};

@@ -6,7 +6,10 @@ use anyhow::{Context, Result, ensure};
 use client::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use serde::Deserialize;
 
-use crate::check::{IN_FLIGHT_MAX, key_bytes_min};
+use crate::keys::key_bytes_min;
+
+/// The most operations that a process may have in flight: as many as the ledger of `check` can count.
+pub const IN_FLIGHT_MAX: usize = (1 << 19) - 1;
 
 const KEYS_MAX: u64 = 1 << 32;
 const SECONDS_MAX: f64 = 1e7;

@@ -7,7 +7,7 @@ use tonic::client::Grpc;
 use tonic::transport::Channel;
 
 use super::{Failure, Found, Store, TIMEOUT};
-use crate::check::unix_ms;
+use crate::clock::unix_ms;
 
 const INCREMENT_TRIES_MAX: usize = 100;
 const COMPARE_MOD_REVISION: i32 = 2;

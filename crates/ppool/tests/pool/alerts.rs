@@ -4,6 +4,7 @@
 //! trouble, and two during it with some calls between them. The trouble is then drawn out: each gauge stays as
 //! it was, and each counter goes on growing as it did between the last two scrapes.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::process::Command;
@@ -23,6 +24,7 @@ struct Watched {
     /// Each node's name, and the address of its metrics.
     targets: Vec<(String, String)>,
     healthy: Samples,
+    unused_key: Cell<u32>,
 }
 
 impl Watched {
@@ -32,7 +34,8 @@ impl Watched {
         let pool = Pool::start(&["--box-size", "16M"]);
         let targets = ["meta0", "mender0", "gateway0"]
             .map(|name| (name.to_owned(), pool.node(name).flag("--metrics").unwrap().to_owned()));
-        let mut watched = Watched { pool, targets: targets.into(), healthy: Samples::new() };
+        let mut watched =
+            Watched { pool, targets: targets.into(), healthy: Samples::new(), unused_key: Cell::new(10_000) };
         watched.expect(MINUTES, &[]);
         watched.healthy = watched.scrape();
         Some(watched)
@@ -56,8 +59,11 @@ impl Watched {
     /// The input of `promtool test rules`, with two samples for each minute.
     fn record(&self, minutes: u32) -> Vec<serde_json::Value> {
         let first = self.scrape();
-        self.pool.redis().try_write(0..2, 0, 4000);
-        self.pool.redis().read(0..2);
+        // New keys, because a full pool can go on overwriting old ones.
+        let keys = self.unused_key.get()..self.unused_key.get() + 2;
+        self.unused_key.set(keys.end);
+        self.pool.redis().try_write(keys.clone(), 0, 4000);
+        self.pool.redis().read(keys);
         let second = self.scrape();
         let names = BTreeSet::from_iter(self.healthy.keys().chain(second.keys()));
         let draw_out = |series: &String| {
@@ -96,7 +102,7 @@ impl Watched {
     fn fill(&self) {
         let mut redis = self.pool.redis();
         let is_refused = |index: &u32| redis.try_write(*index..index + 1, 0, 4000)[0].is_error("OOM");
-        (2..10_000).find(is_refused).expect("40 MB fitted in 16 MiB");
+        (0..10_000).find(is_refused).expect("40 MB fitted in 16 MiB");
     }
 
     fn wait_until_the_mender_does_not_lead(&self) {

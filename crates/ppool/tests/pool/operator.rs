@@ -1,8 +1,12 @@
 //! Every operator's command ends, with a result or with an error that says what to do.
 
+use std::io::{self, Read};
+use std::net::{TcpListener, TcpStream};
 use std::{fs, thread};
 
-use testkit::{Pool, eventually, finish, free_address, ppool, refuses, succeeds};
+use testkit::{Pool, eventually, finish, free_address, ppool, refuses, scratch, succeeds};
+
+const WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/onsale.toml");
 
 /// A pool with some keys, an export of them, and a spare box.
 fn prepare() -> (Pool, String) {
@@ -16,11 +20,12 @@ fn prepare() -> (Pool, String) {
 
 /// Runs every command but `status` at once. Each must fail, and say all of `words`.
 fn every_command_says(pool: &Pool, spare: &str, words: &[&str]) {
-    let commands: [&[&str]; 10] = [
+    let commands: [&[&str]; 11] = [
         &["get", "key:0"],
         &["put", "key:0", "value"],
         &["del", "key:0"],
         &["check"],
+        &["bench", WORKLOAD, "--keys", "1000", "--seconds", "1", "--threads", "1"],
         &["export", &pool.path("export")],
         &["import", &pool.path("earlier")],
         &["salvage", "--accept-loss", "--all"],
@@ -167,6 +172,31 @@ fn up_gives_up_on_a_pool_that_lacks_its_boxes() {
     edit_pool_file(&pool, &pool.node("box0").addr, &elsewhere[0]);
     edit_pool_file(&pool, &pool.node("box1").addr, &elsewhere[1]);
     refuses(&mut pool.up_command(&["--wait", "3"]), &format!("{} does not answer", elsewhere[0]));
+}
+
+/// Passes on enough of each connection for a greeting and a first look, and then acts like a frozen box.
+fn relay_a_little(listener: TcpListener, target: String) {
+    for mut client in listener.incoming().flatten() {
+        let mut server = TcpStream::connect(&target).unwrap();
+        let mut requests = client.try_clone().unwrap().take(1000);
+        let mut replies = server.try_clone().unwrap();
+        thread::spawn(move || io::copy(&mut requests, &mut server));
+        thread::spawn(move || io::copy(&mut replies, &mut client));
+    }
+}
+
+#[test]
+fn init_ends_when_a_box_stops_answering_while_it_is_formatted() {
+    let mut pool = Pool::unstarted(scratch());
+    let [relay, addresses @ ..] = [(); 4].map(|()| free_address());
+    pool.run(&["init", "--write-only", &relay, &addresses[1], &addresses[2]]);
+    for (index, address) in addresses.iter().enumerate() {
+        pool.spawn_box(&format!("box{index}"), address);
+    }
+    let listener = TcpListener::bind(relay).unwrap();
+    let [hidden, ..] = addresses;
+    thread::spawn(move || relay_a_little(listener, hidden));
+    refuses(&mut pool.command(&["init", "--wait", "3"]), "formatting did not end");
 }
 
 #[test]
