@@ -11,7 +11,21 @@ pub async fn call(
     name: impl Fn(Key) -> Bytes,
     bytes_of: impl Fn(Key, Value) -> Bytes,
 ) -> Outcome {
-    Outcome::NotDone(match reply(server, request, name, bytes_of).await {
+    call_with(server, request, name, bytes_of, Value::decode).await
+}
+
+/// Tells which value some bytes of a key stand for.
+pub type Decode = fn(Key, &[u8]) -> Value;
+
+/// The same for values that are not stored as [`Value::encode`] makes them.
+pub async fn call_with(
+    server: &Server,
+    request: &Request,
+    name: impl Fn(Key) -> Bytes,
+    bytes_of: impl Fn(Key, Value) -> Bytes,
+    decode: Decode,
+) -> Outcome {
+    Outcome::NotDone(match reply(server, request, name, bytes_of, decode).await {
         Ok(reply) => return Outcome::Done(reply),
         Err(Error::Unknown) => return Outcome::Unknown,
         Err(Error::Unavailable) => Refusal::Unavailable,
@@ -27,10 +41,13 @@ async fn reply(
     request: &Request,
     name: impl Fn(Key) -> Bytes,
     bytes_of: impl Fn(Key, Value) -> Bytes,
+    decode: Decode,
 ) -> Result<Reply, Error> {
     let applied = |applied| if applied { Reply::Applied } else { Reply::Declined };
     Ok(match *request {
-        Request::Get { key } => Reply::Got(server.get(&name(key)).await?.map(|item| seen(key, &item))),
+        Request::Get { key } => {
+            Reply::Got(server.get(&name(key)).await?.map(|item| seen(key, &item, decode)))
+        }
         Request::Put { key, value, expires_at_ms } => {
             server.put(name(key), bytes_of(key, value), expires_at_ms).await?;
             Reply::Applied
@@ -54,7 +71,7 @@ async fn reply(
             };
             let named: Vec<_> = changes.iter().map(prepare).collect();
             let keys = named.iter().map(|(_, name, ..)| name.clone()).collect();
-            let run = move |update: &mut Update| named.iter().map(|one| apply(update, one)).collect();
+            let run = move |update: &mut Update| named.iter().map(|one| apply(update, one, decode)).collect();
             Reply::Read(server.update(keys, run).await?)
         }
     })
@@ -64,8 +81,9 @@ async fn reply(
 fn apply(
     update: &mut Update,
     &(key, ref name, change, ref bytes): &(Key, Bytes, Change, Bytes),
+    decode: Decode,
 ) -> Option<Item> {
-    let before = update.get(name).map(|item| seen(key, &item));
+    let before = update.get(name).map(|item| seen(key, &item, decode));
     match change {
         Change::Keep => {}
         Change::Put { expires_at_ms, .. } => update.put(name, bytes.clone(), expires_at_ms),
@@ -80,12 +98,8 @@ fn apply(
     before
 }
 
-fn seen(key: Key, item: &client::Item) -> Item {
-    Item {
-        value: Value::decode(key, &item.value),
-        version: Some(item.version.0),
-        expires_at_ms: item.expires_at_ms,
-    }
+fn seen(key: Key, item: &client::Item, decode: Decode) -> Item {
+    Item { value: decode(key, &item.value), version: Some(item.version.0), expires_at_ms: item.expires_at_ms }
 }
 
 fn theirs(condition: Condition) -> client::Condition {

@@ -1,12 +1,23 @@
 //! Reads a box's bytes directly, as no node can, and says what they mean.
+//!
+//! The random search knows the layout and the map's fields only through this module.
+
+mod maps;
+mod plant;
+mod states;
 
 use std::ops::Range;
 
-use fabric::wire::{LEASE_SLOT_BYTES, SCRATCH};
+use fabric::wire::{LEASE_SLOT_BYTES, SCRATCH, Verb};
 use layout::{
     Bucket, Extent, Head, Header, Label, Notice, Parsed, Plan, SLOT_BYTES, STAMPS, Scratch, Segment, Stamp,
 };
 
+pub use self::maps::{
+    LabelFacts, MapFacts, ReplicaFacts, has_request_at, stamp_in_image, stamp_term, stamps_written,
+};
+pub use self::plant::{Age, Organ, checksum_blinder};
+pub use self::states::{StateFacts, is_withdrawal};
 use crate::machine::ModelBox;
 
 /// What is at an address.
@@ -26,6 +37,12 @@ pub enum Place {
     LeaseEpoch { slot: u64 },
     Notice,
     Scratch { offset: u64 },
+}
+
+impl Place {
+    pub fn is_menders_lease(self) -> bool {
+        self == Place::LeaseKey { slot: layout::MENDER_SLOT.into() }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -83,6 +100,21 @@ impl Anatomy<'_> {
     pub fn bucket(self, array: u32, index: u32) -> Option<Bucket> {
         let partition = layout::array_owner(self.model.word(self.plan.array_word(array)))?;
         Some(Bucket { partition, index }).filter(|&bucket| self.plan.geometry.contains(bucket))
+    }
+
+    /// The arrays that a verb frees, gives to another partition, or writes over.
+    pub fn arrays_destroyed_by(self, verb: Verb) -> Vec<u32> {
+        let Verb::Write { address, bytes, .. } = verb else { return Vec::new() };
+        match self.place(address) {
+            Place::Head { array, .. } | Place::Hint { array, .. } => vec![array],
+            Place::ArrayWord { array: first } => {
+                let changes = |&(array, word): &(u32, u64)| {
+                    self.bucket(array, 0).is_some_and(|it| Some(it.partition) != layout::array_owner(word))
+                };
+                (first..).zip(layout::words(bytes)).filter(changes).map(|(array, _)| array).collect()
+            }
+            _ => Vec::new(),
+        }
     }
 
     /// Every slot in use, with its address.

@@ -2,113 +2,178 @@
 //!
 //! Checksums and the other two replicas would hide most of these slips from the history.
 
+mod labels;
+mod ledger;
+mod lineage;
+
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 
-use bytes::Bytes;
 use fabric::wire::Verb;
-use layout::{
-    BOXES_MAX, Bucket, Head, Header, Label, Map, Notice, Plan, Scratch, Segment, Slot, Status, Summary,
-};
+use layout::{Bucket, Map, Plan, Segment};
 
-use crate::anatomy::{Anatomy, Place, span};
+pub use self::labels::LabelAudit;
+pub use self::ledger::Ledger;
+use crate::anatomy::{Anatomy, MapFacts, Place, ReplicaFacts, is_withdrawal, span};
 use crate::chances::Chances;
 use crate::machine::{Access, ModelBox, Observer, World};
-
-/// A version is the seq of the state that made it, and then this many bits.
-const VERSION_POSITION_BITS: u32 = 8;
 
 pub struct Auditor {
     pub world: Rc<World>,
     pub plan: Plan,
-    /// Boxes that have had a bit flipped. Their bytes may be anything.
+    /// Boxes whose bytes may be anything, so that their verbs are not audited. This is for scripts, and for
+    /// damage that hides a whole array. Other damage is excused word by word.
     pub damaged: RefCell<Vec<String>>,
+    /// Each bucket that has been damaged, with the box on which.
+    pub damaged_buckets: RefCell<BTreeSet<(Bucket, String)>>,
+    /// The boxes whose label or stamps have been damaged.
+    pub damaged_labels: RefCell<BTreeSet<String>>,
     /// A box has lost its disk, and that has not been made good yet.
     pub one_lost: Cell<bool>,
     pub boxes: Vec<Rc<ModelBox>>,
     /// Every map that servers have been shown, by version.
-    pub shown: RefCell<BTreeMap<u32, Map>>,
-    pub chances: Chances,
+    pub shown: RefCell<BTreeMap<u64, Map>>,
+    chances: Chances,
 }
 
 impl Auditor {
-    /// A map that is shown is on a majority of labels, and no other map has its version.
-    fn is_agreed(&self, target: &ModelBox, notice: Notice) -> Result<(), String> {
-        let scratch = Scratch::of(target.greeting());
-        if Notice::from_word(target.word(scratch.notice)).map_version >= notice.map_version {
-            return Ok(());
+    pub fn new(world: Rc<World>, plan: Plan, boxes: Vec<Rc<ModelBox>>) -> Auditor {
+        Auditor {
+            world,
+            plan,
+            damaged: RefCell::default(),
+            damaged_buckets: RefCell::default(),
+            damaged_labels: RefCell::default(),
+            one_lost: Cell::default(),
+            boxes,
+            shown: RefCell::default(),
+            chances: Chances::default(),
         }
-        let map = target.peek(scratch.map(notice.copy), scratch.map_room_bytes as usize, layout::unseal);
-        let map: Map = map.ok_or("shows a torn map")?;
-        let holds = |model: &&Rc<ModelBox>| {
-            let (region_bytes, copy) =
-                (model.greeting().region_bytes, Label::copy_named(model.word(Label::POINTER)));
-            let (address, room) =
-                (Label::address(region_bytes, copy == Ok(true)), Label::room_bytes(region_bytes));
-            let label: Option<Label> = model.peek(address, room as usize, layout::unseal);
-            label.is_some_and(|label| label.map.version >= map.version)
-        };
-        let labels = self.boxes.iter().filter(holds).count() + usize::from(self.one_lost.get());
-        if labels <= map.members().count().max(map.former.len()) / 2 && self.damaged.borrow().is_empty() {
-            return Err(format!("shows map {}, which no majority holds", map.version));
-        }
-        // An election asks only the newest map's members, who must include a witness of every later map.
-        let changed = |&box_id: &usize| map.member(box_id).is_some() != map.former.contains(&box_id);
-        if (0..BOXES_MAX).filter(changed).count() > 1 {
-            return Err(format!("shows map {}, which adds or removes several boxes", map.version));
-        }
-        let same = *self.shown.borrow_mut().entry(map.version).or_insert_with(|| map.clone()) == map;
-        same.then_some(()).ok_or_else(|| format!("shows a second map of version {}", map.version))
     }
 
-    /// Whether an array votes in the newest map that was shown, along with another replica.
-    fn votes(&self, target: &ModelBox, bucket: Bucket, array: u32) -> bool {
+    fn anatomy<'a>(&'a self, model: &'a ModelBox) -> Anatomy<'a> {
+        Anatomy { model, plan: &self.plan }
+    }
+
+    pub fn has_seen_damage(&self) -> bool {
+        !self.damaged.borrow().is_empty() || self.boxes.iter().any(|model| model.was_ever_damaged())
+    }
+
+    pub fn has_damaged_labels(&self) -> bool {
+        !self.damaged_labels.borrow().is_empty()
+    }
+
+    /// Ends the run if `verdict` says that a verb breaks a rule.
+    fn report(&self, access: &Access, verdict: Result<(), String>) {
+        if let Err(breach) = verdict {
+            let place = self.anatomy(access.target).place(access.verb.span().0);
+            self.world
+                .fail(format!("{} {breach}, at {} {place:?}", access.sender.name, access.target.address));
+        }
+    }
+
+    /// A map that is shown is on a majority of labels, and no other map has its version.
+    fn is_agreed(&self, map: Map) -> Result<(), String> {
+        let (_, version) = map.ballot();
+        let holds = |model: &&Rc<ModelBox>| {
+            self.damaged_labels.borrow().contains(&model.address)
+                || self.anatomy(model).label().is_some_and(|label| label.map.ballot().1 >= version)
+        };
+        let labels = self.boxes.iter().filter(holds).count() + usize::from(self.one_lost.get());
+        if labels < map.majority() && self.damaged.borrow().is_empty() {
+            return Err(format!("shows map {version}, which no majority holds"));
+        }
+        let mut shown = self.shown.borrow_mut();
+        let before = shown.range(..version).next_back();
+        if let Some(flaw) = map.flaw().or_else(|| map.flaw_after(before?.1)) {
+            return Err(format!("shows map {version}, which {flaw}"));
+        }
+        let same = *shown.entry(version).or_insert_with(|| map.clone()) == map;
+        same.then_some(()).ok_or_else(|| format!("shows a second map of version {version}"))
+    }
+
+    /// The box of a replica that votes, if it is running under the boot that the map names.
+    pub fn box_that_votes(&self, replica: &ReplicaFacts) -> Option<&Rc<ModelBox>> {
+        let model = self.boxes.iter().find(|model| model.greeting().boot == replica.boot)?;
+        (replica.votes && model.process().is_alive()).then_some(model)
+    }
+
+    /// Which vote an array has in the newest map that was shown, if another replica votes too.
+    fn voting_position(&self, target: &ModelBox, bucket: Bucket, array: u32) -> Option<usize> {
         let shown = self.shown.borrow();
-        let Some((_, map)) = shown.last_key_value() else { return false };
-        let replicas = map.partitions[bucket.partition as usize].iter();
-        let mut active = replicas.filter(|replica| replica.status == Status::Active);
-        let is_here = |box_id| map.member(box_id).is_some_and(|it| it.admits(target.greeting().boot));
-        active.clone().count() >= 2 && active.any(|it| it.array == array && is_here(it.box_id))
+        let map = shown.values().last()?;
+        let voters = || map.replicas(bucket.partition).filter(|replica| replica.votes);
+        let own = voters().find(|it| it.array == array && it.boot == target.greeting().boot)?;
+        voters().any(|other| other.position != own.position).then_some(own.position)
     }
 
     /// Whatever a caller is told would survive a power loss on all boxes at this moment, on two of them.
     pub fn require_durable(&self, key: &[u8], version: u64) {
-        let ((bucket, _), seq) = (self.plan.geometry.locate(key), version >> VERSION_POSITION_BITS);
+        let (bucket, _) = self.plan.geometry.locate(key);
         let keeps = |model: &&Rc<ModelBox>| {
-            let (anatomy, medium) = (Anatomy { model, plan: &self.plan }, model.medium.borrow());
-            let has = |head| anatomy.header(bucket, head).is_some_and(|header| header.state.rank.seq >= seq);
-            let mut slots = anatomy.slots_of(bucket);
-            slots.any(|slot| medium.earlier_words(slot).chain([medium.word(slot)]).all(has))
+            let anatomy = self.anatomy(model);
+            let has_it = |slot| {
+                anatomy
+                    .possible_heads(slot)
+                    .into_iter()
+                    .all(|head| anatomy.has_reached(bucket, head, version))
+            };
+            anatomy.slots_of(bucket).any(has_it)
+                || self.damaged_labels.borrow().contains(&model.address)
+                || self.damaged_buckets.borrow().contains(&(bucket, model.address.clone()))
         };
         let copies = self.boxes.iter().filter(keeps).count();
         if copies + usize::from(self.one_lost.get()) < 2 && self.damaged.borrow().is_empty() {
             self.world
-                .fail(format!("a caller saw seq {seq} of {bucket:?}, which is durable on {copies} boxes"));
+                .fail(format!("a caller saw version {version} of {bucket:?}, durable on {copies} boxes"));
         }
+    }
+
+    fn judge_swap(&self, access: &Access, bucket: Bucket, array: u32, new: u64) -> Result<(), String> {
+        let anatomy = self.anatomy(access.target);
+        let slot = access.verb.span().0;
+        let by_server = access.sender.name.starts_with("server");
+        if is_withdrawal(new) && !by_server {
+            return Ok(());
+        }
+        anatomy.is_whole(bucket, new)?;
+        anatomy.has_no_false_hint(bucket, slot, new)?;
+        // Catch-up overrides what a replica promised, and so is only for one that does not vote.
+        if by_server || self.voting_position(access.target, bucket, array).is_some() {
+            anatomy.moves_forward(bucket, access.target.word(slot), new)?;
+        }
+        Ok(())
     }
 }
 
 impl Observer for Auditor {
     fn before(&self, access @ &Access { sender, target, verb }: &Access) -> bool {
-        let (anatomy, (address, length)) = (Anatomy { model: target, plan: &self.plan }, verb.span());
+        let anatomy = self.anatomy(target);
+        let (address, length) = verb.span();
         let by_server = sender.name.starts_with("server");
         let excused = by_server && self.chances.excuses(access, anatomy);
-        if self.damaged.borrow().contains(&target.address) || length == 0 {
+        let place = anatomy.place(address);
+        if length == 0 || (place != Place::Notice && self.damaged.borrow().contains(&target.address)) {
             return false;
         }
         let bytes = address..address + length as u64;
         let word_of = |segment| Segment::from_word(target.word(self.plan.segment_word(segment)));
-        let verdict = match (verb, anatomy.place(address)) {
+        let is_damaged = |address| target.is_damage(address, target.word(address));
+        let verdict = match (verb, place) {
             (Verb::Read { .. }, Place::Heap { segment, .. }) if by_server && !excused => {
                 let freed = anatomy.holes(segment, word_of(segment)).iter().any(|hole| overlap(hole, &bytes));
                 if freed { Err("reads bytes that have been freed".into()) } else { Ok(()) }
             }
-            (Verb::Write { .. }, Place::Heap { segment, .. }) => match word_of(segment) {
-                Segment::Held(_) => spares_live_bytes(anatomy, &[bytes], "overwrites"),
-                _ => Err("writes in a segment that nobody holds".into()),
-            },
+            (Verb::Write { .. }, Place::Heap { segment, .. }) => {
+                if matches!(word_of(segment), Segment::Held(_)) || is_damaged(self.plan.segment_word(segment))
+                {
+                    spares_live_bytes(anatomy, &[bytes], "overwrites")
+                } else {
+                    Err("writes in a segment that nobody holds".into())
+                }
+            }
             (_, Place::Head { array, index }) if by_server && anatomy.bucket(array, index).is_none() => {
                 Err("uses an array that has been freed".into())
             }
@@ -116,31 +181,15 @@ impl Observer for Auditor {
             (Verb::Cas { new, .. }, Place::SegmentWord { segment }) => {
                 spares_live_bytes(anatomy, &anatomy.holes(segment, Segment::from_word(new)), "shelves")
             }
-            (Verb::Cas { expected, new, .. }, Place::Head { array, index }) => {
-                let check = |bucket| {
-                    let published = is_whole(anatomy, bucket, new)?;
-                    has_no_false_hint(anatomy, (bucket, address), new, &published)?;
-                    // Levelling overrides what a replica promised, and so is only for one that does not vote.
-                    if by_server || self.votes(target, bucket, array) {
-                        moves_forward(anatomy.header(bucket, expected), &published)
-                    } else {
-                        Ok(())
-                    }
-                };
-                // The mender zeroes a head to take it out of the vote.
-                anatomy.bucket(array, index).filter(|_| by_server || new != 0).map_or(Ok(()), check)
+            (Verb::Cas { new, .. }, Place::Head { array, index }) => anatomy
+                .bucket(array, index)
+                .map_or(Ok(()), |bucket| self.judge_swap(access, bucket, array, new)),
+            (Verb::Cas { new, .. }, Place::Notice) => {
+                anatomy.newly_shown(new).and_then(|map| map.map_or(Ok(()), |map| self.is_agreed(map)))
             }
-            (Verb::Cas { new, .. }, Place::Notice) => self.is_agreed(target, Notice::from_word(new)),
             _ => Ok(()),
         };
-        if let Err(breach) = verdict {
-            self.world.fail(format!(
-                "{} {breach}, at {} {:?}",
-                sender.name,
-                target.address,
-                anatomy.place(address)
-            ));
-        }
+        self.report(access, verdict);
         false
     }
 }
@@ -154,58 +203,12 @@ fn spares_live_bytes(anatomy: Anatomy, spans: &[Range<u64>], deed: &str) -> Resu
     let medium = anatomy.model.medium.borrow();
     for (bucket, slot) in anatomy.slots().take_while(|_| !spans.is_empty()) {
         for head in medium.earlier_words(slot).chain([medium.word(slot)]) {
-            if anatomy.reach(bucket, head).any(|live| spans.iter().any(|it| overlap(it, &span(live)))) {
+            let is_hit =
+                anatomy.reach(bucket, head).any(|live| spans.iter().any(|it| overlap(it, &span(live))));
+            if is_hit && !anatomy.model.is_damage(slot, head) {
                 return Err(format!("{deed} live bytes of {bucket:?}"));
             }
         }
     }
     Ok(())
-}
-
-/// All that a new head reaches is sound, and durable already.
-fn is_whole(anatomy: Anatomy, bucket: Bucket, head: u64) -> Result<Header, String> {
-    let (geometry, medium) = (&anatomy.plan.geometry, anatomy.model.medium.borrow());
-    let header = anatomy.header(bucket, head).ok_or("publishes an unsound record")?;
-    if let Some(Head::Record { extent, .. }) = Head::from_word(head, geometry) {
-        let start = extent.address as usize;
-        medium
-            .is_durable(start..start + header.state.header_bytes())
-            .then_some(())
-            .ok_or("publishes an unflushed record")?;
-    }
-    for entry in &header.state.entries {
-        let blob = entry.address as usize..entry.address as usize + entry.blob_bytes();
-        entry
-            .open(geometry, Bytes::copy_from_slice(&medium.visible()[blob.clone()]), None)
-            .ok_or("publishes an unsound value")?;
-        medium.is_durable(blob).then_some(()).ok_or("publishes an unflushed value")?;
-    }
-    Ok(header)
-}
-
-/// Whichever words of the hint a power loss leaves beside a new head, they tell the truth or nothing.
-fn has_no_false_hint(
-    anatomy: Anatomy,
-    (bucket, slot): (Bucket, u64),
-    head: u64,
-    header: &Header,
-) -> Result<(), String> {
-    let medium = anatomy.model.medium.borrow();
-    let words = |index: u64| medium.earlier_words(slot + index * 8).chain([medium.word(slot + index * 8)]);
-    let hints = words(1)
-        .flat_map(|fields| words(2).flat_map(move |subject| words(3).map(move |sum| [fields, subject, sum])));
-    let mut told = hints.filter_map(|hint| Slot { head, hint }.summary(&anatomy.plan.geometry, bucket));
-    let truthful = Head::is_folded(head) || told.all(|summary| summary == Summary::of(header));
-    truthful.then_some(()).ok_or("publishes a head that an old hint vouches for".into())
-}
-
-fn moves_forward(old: Option<Header>, new: &Header) -> Result<(), String> {
-    match old {
-        Some(old) if new.promised < old.promised => Err("lowers a promise".into()),
-        Some(old) if new.state.rank < old.state.rank => Err("replaces a state with an older one".into()),
-        Some(old) if new.state.rank > old.state.rank && new.state.rank.view < old.promised => {
-            Err("breaks a promise".into())
-        }
-        _ => Ok(()),
-    }
 }

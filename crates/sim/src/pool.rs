@@ -7,15 +7,16 @@ use std::time::Duration;
 
 use client::Server;
 use fabric::{BootId, BoxEntry, Greeting, Host};
-use layout::{Map, Notice, Plan, Scratch};
+use layout::{Map, Plan};
 use mender::Mender;
 use meta::Meta;
 
-use crate::anatomy::Anatomy;
+use crate::anatomy::{Anatomy, MapFacts};
 use crate::audit::Auditor;
 use crate::catalog::SharedCatalog;
 use crate::machine::{Clock, ModelBox, Network, Process, World};
 use crate::recipe::{Recipe, ms};
+use crate::scans::Scans;
 use crate::trace::Tracer;
 use crate::workload::{Caller, Workload};
 
@@ -52,6 +53,7 @@ pub struct Pool {
     pub plan: Plan,
     pub catalog: Rc<SharedCatalog>,
     pub workload: Workload,
+    pub scans: Scans,
     pub auditor: Rc<Auditor>,
     /// The nodes that are alive.
     pub nodes: RefCell<Vec<Rc<Node>>>,
@@ -78,12 +80,11 @@ impl Pool {
         if world.is_traced() {
             network.add_observer(Rc::new(Tracer { world: world.clone(), plan }));
         }
-        let ((damaged, one_lost, shown, chances), boxes) = (Default::default(), network.boxes.clone());
-        let auditor =
-            Rc::new(Auditor { world: world.clone(), plan, damaged, one_lost, boxes, shown, chances });
+        let auditor = Rc::new(Auditor::new(world.clone(), plan, network.boxes.clone()));
         Rc::new(Pool {
             catalog: SharedCatalog::new(world.clone()),
             workload: Workload::new(auditor.clone(), recipe.mix.clone(), recipe.client.timeout),
+            scans: Scans::default(),
             auditor,
             nodes: RefCell::default(),
             counts: RefCell::default(),
@@ -98,10 +99,16 @@ impl Pool {
 
     /// Formats the boxes, and starts the metas and menders.
     pub async fn init(self: &Rc<Self>) -> Result<(), String> {
-        let entry = |address: &String| BoxEntry { address: address.clone(), rack: String::new() };
+        let entry = |address: &String| BoxEntry { address: address.clone(), rack: self.rack_of(address) };
         let entries: Vec<_> = self.addresses()[..self.recipe.boxes].iter().map(entry).collect();
         let formatted = mender::admin::init_with(self.operator(), &entries, self.recipe.geometry).await;
         formatted.map_err(|error| format!("init failed: {error}"))?;
+        if let Some(age) = self.recipe.age {
+            self.network.boxes[..self.recipe.boxes]
+                .iter()
+                .for_each(|model| self.anatomy(model).plant_age(age));
+            self.auditor.shown.replace(self.map().map(|map| (map.ballot().1, map)).into_iter().collect());
+        }
         (0..self.recipe.metas).for_each(|_| drop(self.start(Role::Meta)));
         (0..self.recipe.menders).for_each(|_| drop(self.start(Role::Mender)));
         Ok(())
@@ -110,6 +117,12 @@ impl Pool {
     /// Every box, as a pool file that is kept up to date would list them.
     pub fn addresses(&self) -> Vec<String> {
         self.network.boxes.iter().map(|model| model.address.clone()).collect()
+    }
+
+    pub fn rack_of(&self, address: &str) -> String {
+        let index = self.network.boxes.iter().position(|model| model.address == address);
+        let rack = index.and_then(|index| index.checked_rem(self.recipe.racks));
+        rack.map_or(String::new(), |rack| format!("rack{rack}"))
     }
 
     pub fn operator(&self) -> Rc<dyn Host> {
@@ -140,10 +153,15 @@ impl Pool {
     pub fn launch(self: &Rc<Self>, role: Role, recipe: &Recipe) -> Rc<Node> {
         let (dice, id) = (&self.world.dice, self.nodes_started.get());
         self.nodes_started.set(id + 1);
-        let clock = Clock {
+        let mut clock = Clock {
             rate: if recipe.drift { dice.within(48..=96) as u64 } else { Clock::TRUE.rate },
             wall_skew_ms: dice.within(0..=2 * recipe.wall_skew_ms) as i64 - recipe.wall_skew_ms as i64,
         };
+        if let Some((_, off_ms)) = recipe.wrong_clock.filter(|&(its_role, _)| its_role == role)
+            && self.nodes.borrow().iter().all(|node| node.process.clock.wall_skew_ms != off_ms)
+        {
+            clock.wall_skew_ms = off_ms;
+        }
         let process = Process::new(format!("{role:?}{id}").to_lowercase(), clock);
         let (host, addresses) = (self.network.host(&process), self.addresses());
         let software = match role {
@@ -184,7 +202,12 @@ impl Pool {
         let caller = node.caller().expect("it has just connected");
         let callers = (0..self.recipe.callers_per_server)
             .map(|_| self.workload.keep_calling(&caller, || !self.calling.get()));
-        futures::future::join_all(callers).await;
+        let scans = async {
+            if self.recipe.scans {
+                self.scans.keep_scanning(self, &caller.server).await;
+            }
+        };
+        futures::join!(futures::future::join_all(callers), scans);
     }
 
     pub fn kill(&self, node: &Rc<Node>) {
@@ -226,16 +249,12 @@ impl Pool {
 
     /// The map that a box shows.
     pub fn map_on(&self, model: &ModelBox) -> Option<Map> {
-        let scratch = Scratch::of(model.greeting());
-        let notice = Some(Notice::from_word(model.word(scratch.notice))).filter(|notice| notice.is_open())?;
-        model.peek(scratch.map(notice.copy), scratch.map_room_bytes as usize, layout::unseal)
+        self.anatomy(model).shown_map()
     }
 
     /// The newest map that a running box shows.
     pub fn map(&self) -> Option<Map> {
-        let version = |model: &&Rc<ModelBox>| {
-            Notice::from_word(model.word(Scratch::of(model.greeting()).notice)).map_version
-        };
+        let version = |model: &&Rc<ModelBox>| self.anatomy(model).shown_version();
         self.map_on(self.network.boxes.iter().filter(|model| model.process().is_alive()).max_by_key(version)?)
     }
 

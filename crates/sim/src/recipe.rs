@@ -5,9 +5,14 @@ use std::time::Duration;
 
 use layout::Geometry;
 
+use crate::anatomy::Age;
+use crate::demands::Demand;
 use crate::faults::Fault;
 use crate::machine::{Dice, Weather};
+use crate::pool::Role;
 use crate::workload::{Mix, Operation};
+
+const HOUR_MS: i64 = 3_600_000;
 
 pub const fn ms(count: usize) -> Duration {
     Duration::from_millis(count as u64)
@@ -40,6 +45,22 @@ pub struct Recipe {
     pub fault_length: Duration,
     /// How long calls and faults go on.
     pub storm: Duration,
+    pub faults_at_once_max: usize,
+    /// Faults that are followed by others, aimed at the recovery from them.
+    pub follow_up_one_in: usize,
+    /// The box that all damage and all lost disks go to.
+    pub victim: Option<usize>,
+    /// A second box may be damaged, which is more than the pool promises to mend by itself.
+    pub harms_several_boxes: bool,
+    /// The boxes are dealt out to so many racks. With 0 they name none.
+    pub racks: usize,
+    pub age: Option<Age>,
+    /// One node of this role at a time has a wall clock that is so many milliseconds off.
+    pub wrong_clock: Option<(Role, i64)>,
+    pub scans: bool,
+    pub ends_in_siege: bool,
+    pub fills_up: bool,
+    pub waived: Vec<Demand>,
 }
 
 /// Some of `choices`, each with a weight.
@@ -67,10 +88,14 @@ fn draw_mix(dice: &Dice, geometry: &Geometry) -> Mix {
         expiring_one_in: dice.pick(&[0, 0, 2, 6]),
         abandoned_one_in: dice.pick(&[0, 0, 0, 10]),
         rest: ms(dice.pick(&[4, 40, 150])),
+        repeat_one_in: 0,
+        twin_one_in: 0,
+        lifetime_min: Duration::ZERO,
     }
 }
 
 impl Recipe {
+    /// A pool with the basic faults alone, for scripts to adjust.
     pub fn draw(dice: &Dice) -> Recipe {
         let (boxes, partitions) = (dice.pick(&[3, 3, 3, 4, 4, 5, 6]), dice.within(1..=4) as u32);
         let geometry = Geometry {
@@ -123,7 +148,7 @@ impl Recipe {
             ..Weather::CALM
         };
         let (faults, segments) =
-            (some_of(dice, &Fault::ALL, dice.pick(&[2, 3, 5])), dice.pick(&[28, 40, 64]));
+            (some_of(dice, &Fault::BASIC, dice.pick(&[2, 3, 5])), dice.pick(&[28, 40, 64]));
         Recipe {
             boxes,
             spares: if faults.iter().any(|&(fault, _)| fault == Fault::AddBox) {
@@ -151,6 +176,132 @@ impl Recipe {
             fault_gap: ms(dice.pick(&[30, 100, 300])),
             fault_length: ms(dice.pick(&[60, 200, 600])),
             storm: ms(dice.pick(&[300, 600, 1200])),
+            faults_at_once_max: 1,
+            follow_up_one_in: 0,
+            victim: None,
+            harms_several_boxes: false,
+            racks: 0,
+            age: None,
+            wrong_clock: None,
+            scans: false,
+            ends_in_siege: false,
+            fills_up: false,
+            waived: Vec::new(),
         }
+    }
+
+    /// A seed of the random search.
+    pub fn draw_for_search(dice: &Dice, waived: &[Demand]) -> Recipe {
+        let mut recipe = Recipe { waived: waived.to_vec(), ..Recipe::draw(dice) };
+        recipe.faults.extend(some_of(dice, &Fault::POINTED, dice.pick(&[3, 6, 20])));
+        recipe.faults_at_once_max = dice.pick(&[1, 1, 2, 3]);
+        recipe.follow_up_one_in = dice.pick(&[0, 0, 3, 1]);
+        recipe.harms_several_boxes = dice.one_in(4);
+        recipe.racks = dice.pick(&[0, 0, 3, 4]);
+        recipe.scans = dice.one_in(5);
+        recipe.ends_in_siege = dice.one_in(3);
+        recipe.mix.repeat_one_in = dice.pick(&[0, 0, 0, 2]);
+        match dice.below(40) {
+            0..16 => recipe.aim_at_one_bucket(dice),
+            16..22 => recipe.aim_at_membership(dice),
+            22 if recipe.demands(Demand::FullPool) => recipe.make_fillable(),
+            _ => {}
+        }
+        if dice.one_in(8) {
+            recipe.age = Some(Age::draw(dice, recipe.demands(Demand::CounterEnds)));
+        }
+        if dice.one_in(16) && recipe.demands(Demand::Collisions) {
+            recipe.mix.twin_one_in = dice.pick(&[1, 2]);
+        }
+        if dice.one_in(16) && recipe.demands(Demand::WrongClock) {
+            let role = dice.pick(&[Role::Server, Role::Mender]);
+            recipe.wrong_clock = Some((role, dice.pick(&[HOUR_MS, HOUR_MS, -HOUR_MS])));
+            // No key is due while the run lasts, so a node that refuses to expire keys is never wrong.
+            recipe.mix.lifetime_min = Duration::from_secs(600);
+            recipe.mix.expiring_one_in = 2;
+        }
+        recipe
+    }
+
+    /// One bucket, one victim and few calls, so that the faults meet the same few bytes again and again.
+    fn aim_at_one_bucket(&mut self, dice: &Dice) {
+        use Fault::*;
+        self.boxes = dice.pick(&[3, 3, 3, 4, 5]);
+        self.spares = 0;
+        self.servers = dice.within(2..=3);
+        self.callers_per_server = 1;
+        self.metas = 1;
+        self.lease_slots = 16;
+        self.geometry = Geometry { partitions: 1, buckets_per_partition: 1, arrays: 2, ..self.geometry };
+        self.mix.keys = dice.pick(&[1, 1, 2]);
+        self.mix.value_bytes_max = 16;
+        self.mix.rest = ms(dice.pick(&[40, 150, 600, 2000]));
+        if dice.one_in(2) {
+            self.mix.operations = vec![(Operation::Increment, 4), (Operation::Get, 1)];
+        }
+        self.client.timeout = ms(dice.pick(&[600, 3000]));
+        self.client.trail_lifetime = ms(5000);
+        self.mender.wait_for_third = dice.pick(&[None, None, None, Some(ms(10))]);
+        self.mender.round_every = ms(dice.pick(&[15, 100, 400]));
+        self.meta.idle_sweep_every = ms(dice.pick(&[60, 300]));
+        if dice.one_in(2) {
+            self.weather = Weather::CALM;
+        }
+        let choices = [
+            Crash,
+            Pause,
+            Cut,
+            PowerLoss,
+            Revoke,
+            Outage,
+            TwoLeaders,
+            EmptyDisk,
+            OldDisk,
+            RecentDisk,
+            Restart,
+            RestartOthers,
+            Unseat,
+            Depose,
+            Damage,
+        ];
+        self.faults = some_of(dice, &choices, 3);
+        self.faults
+            .extend([(dice.pick(&[DamageHead, DamageHead, RecentDisk]), 4), (dice.pick(&[Crash, Pause]), 3)]);
+        self.faults_at_once_max = dice.pick(&[2, 3]);
+        self.follow_up_one_in = dice.pick(&[1, 2, 4]);
+        self.victim = Some(dice.below(3));
+        self.fault_gap = ms(dice.pick(&[100, 300]));
+        self.fault_length = ms(dice.pick(&[60, 200, 600]));
+        self.storm = ms(1200);
+    }
+
+    /// Boxes come and go, and leaders are deposed in the middle of it.
+    fn aim_at_membership(&mut self, dice: &Dice) {
+        use Fault::*;
+        self.spares = dice.within(1..=2);
+        self.faults =
+            some_of(dice, &[Crash, PowerLoss, Restart, Unseat, Depose, EmptyDisk, OldDisk, Damage], 3);
+        self.faults.extend([(AddBox, 6), (DrainBox, 6)]);
+        self.follow_up_one_in = dice.pick(&[1, 2]);
+        self.mix.rest = ms(150);
+        self.fault_gap = ms(dice.pick(&[100, 300]));
+        self.storm = ms(1200);
+    }
+
+    /// So many buckets that the boxes are full before the buckets are.
+    fn make_fillable(&mut self) {
+        self.fills_up = true;
+        self.geometry = Geometry { partitions: 1, buckets_per_partition: 32, arrays: 2, ..self.geometry };
+        self.storm = ms(100);
+    }
+
+    pub fn demands(&self, demand: Demand) -> bool {
+        !self.waived.contains(&demand)
+    }
+
+    /// Whether images of disks are worth taking.
+    pub fn rolls_back(&self) -> bool {
+        let draws = self.faults.iter().any(|(fault, _)| matches!(fault, Fault::OldDisk | Fault::RecentDisk));
+        draws || self.follow_up_one_in != 0
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::pool::Counts;
-use crate::run_seed;
+use crate::{Demand, run_seed};
 
 #[derive(Default)]
 pub struct Findings {
@@ -19,11 +19,11 @@ pub struct Findings {
 
 /// Begins no more seeds once `failures_max` have failed. Seeds begin in order, so the first failure is
 /// the same with any number of threads.
-pub fn search(seeds: Range<u64>, threads: usize, failures_max: usize) -> Findings {
+pub fn search(seeds: Range<u64>, waived: &[Demand], threads: usize, failures_max: usize) -> Findings {
     let (next, findings) = (AtomicU64::new(seeds.start), Mutex::new(Findings::default()));
     let work = || {
         while let Some(seed) = Some(next.fetch_add(1, Relaxed)).filter(|seed| seeds.contains(seed)) {
-            let verdict = run_seed(seed, false);
+            let verdict = run_seed(seed, waived, false);
             let mut findings = findings.lock().expect("a seed's panic is caught");
             findings.seeds += 1;
             findings.failures.extend(verdict.failure.map(|failure| (seed, failure)));

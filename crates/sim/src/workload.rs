@@ -10,6 +10,7 @@ use history::{Change, Condition, History, Key, Outcome, Reply, Request, Value};
 
 use crate::audit::Auditor;
 use crate::machine::{Clock, Dice, Process, World};
+use crate::values;
 
 /// A write of unknown outcome may take effect at any later time, and unless it is a plain put, each doubles
 /// the checker's search. So a key that has this many, open calls included, gets only gets and plain puts.
@@ -46,6 +47,12 @@ pub struct Mix {
     pub abandoned_one_in: usize,
     /// The longest that a caller rests between two calls.
     pub rest: Duration,
+    /// Values that are one of two numbers, and so are written again and again.
+    pub repeat_one_in: usize,
+    /// Values that have the same checksum as the key's other such values.
+    pub twin_one_in: usize,
+    /// The least time for which a key with a deadline lives.
+    pub lifetime_min: Duration,
 }
 
 pub struct Workload {
@@ -109,6 +116,15 @@ impl Workload {
         Value::Token(self.tokens.get())
     }
 
+    fn draw_value(&self) -> Value {
+        let dice = self.dice();
+        if dice.one_in(self.mix.repeat_one_in) {
+            Value::Number(dice.pick(&[7, 8]))
+        } else {
+            self.fresh_value()
+        }
+    }
+
     fn dice(&self) -> &Dice {
         &self.world.dice
     }
@@ -120,7 +136,8 @@ impl Workload {
     }
 
     fn unsettled(&self, request: &Request) -> Option<&Cell<usize>> {
-        self.unsettled_writes(request).filter(|_| !matches!(request, Request::Put { .. }))
+        self.unsettled_writes(request)
+            .filter(|_| !matches!(request, Request::Put { value: Value::Token(_), .. }))
     }
 
     fn may_abandon(&self, request: &Request) -> bool {
@@ -140,7 +157,7 @@ impl Workload {
     fn draw_any(&self) -> Request {
         let (dice, mix) = (self.dice(), &self.mix);
         let key = dice.below(if dice.one_in(mix.hot_one_in) { mix.keys.min(2) } else { mix.keys }) as Key;
-        let soon_ms = || Clock::TRUE.unix_ms(self.world.now()) + dice.below(100) as u64;
+        let soon_ms = || Clock::TRUE.unix_ms(self.world.now() + mix.lifetime_min) + dice.below(100) as u64;
         let expiry = || dice.one_in(mix.expiring_one_in).then(soon_ms);
         let at_version = Condition::At(self.versions[key as usize].get());
         let first_of_tag = key - key % mix.keys_per_tag as u64;
@@ -148,10 +165,10 @@ impl Workload {
         let tagged = tagged.filter(|&other| other == key || !dice.one_in(3));
         match dice.weighted(&mix.operations).unwrap_or(Operation::Get) {
             Operation::Get => Request::Get { key },
-            Operation::Put => Request::Put { key, value: self.fresh_value(), expires_at_ms: expiry() },
+            Operation::Put => Request::Put { key, value: self.draw_value(), expires_at_ms: expiry() },
             Operation::PutIf => {
                 let condition = dice.pick(&[Condition::Absent, Condition::Present, at_version, at_version]);
-                Request::PutIf { key, value: self.fresh_value(), expires_at_ms: expiry(), condition }
+                Request::PutIf { key, value: self.draw_value(), expires_at_ms: expiry(), condition }
             }
             Operation::Delete => Request::Delete { key, condition: Condition::Present },
             Operation::DeleteIf => Request::Delete { key, condition: at_version },
@@ -170,7 +187,7 @@ impl Workload {
                 Request::Update { changes: tagged.map(|key| (key, Change::Keep)).collect() }
             }
             Operation::Update => {
-                let put = || Change::Put { value: self.fresh_value(), expires_at_ms: expiry() };
+                let put = || Change::Put { value: self.draw_value(), expires_at_ms: expiry() };
                 let change = || dice.pick(&[Change::Keep, Change::Delete, Change::Add(1), put(), put()]);
                 Request::Update { changes: tagged.map(|key| (key, change())).collect() }
             }
@@ -211,7 +228,8 @@ impl Workload {
         world.note(format_args!("{name} calls #{index} {request:?}"));
         let unsettled = self.unsettled(&request).inspect(|count| count.update(|count| count + 1));
         let encode = |key, value| self.encode(key, value);
-        let outcome = caller::call(&caller.server, &request, |key| self.name(key), encode).await;
+        let outcome =
+            caller::call_with(&caller.server, &request, |key| self.name(key), encode, values::decode).await;
         self.note_versions(&request, &outcome);
         world.note(format_args!("{name} ends #{index} {outcome:?}"));
         world.absorb(index as u64);
@@ -223,6 +241,11 @@ impl Workload {
     }
 
     fn encode(&self, key: Key, value: Value) -> Bytes {
+        if let Value::Token(token) = value
+            && self.dice().one_in(self.mix.twin_one_in)
+        {
+            return values::encode_twin(&self.auditor.plan.geometry, key, &self.name(key), token);
+        }
         let limit = self.mix.value_bytes_max >> self.dice().pick(&[0, 0, 1, 3]);
         value.encode(key, self.dice().below(limit + 1)).into()
     }

@@ -2,7 +2,7 @@ use ppool_sim::{run_seed, scale, search};
 
 #[test]
 fn random_faults_break_no_promise_and_reach_the_rare_paths() {
-    let findings = search(0..300, std::thread::available_parallelism().map_or(2, usize::from), 1);
+    let findings = search(0..300, &[], std::thread::available_parallelism().map_or(2, usize::from), 1);
     assert_eq!(findings.failures, [], "see why with `cargo run --release -p ppool-sim -- --trace SEED`");
     let never: Vec<_> =
         findings.counts.iter().filter(|&(what, &times)| times == 0 && what != "bytes compacted").collect();
@@ -13,12 +13,12 @@ fn random_faults_break_no_promise_and_reach_the_rare_paths() {
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..8 {
-        let (first, second) = (run_seed(seed, true), run_seed(seed, true));
+        let (first, second) = (run_seed(seed, &[], true), run_seed(seed, &[], true));
         assert!(first.trace.len() > 100 && first.trace == second.trace, "seed {seed}");
         // Tracing changes nothing, and neither does the thread.
-        let untraced = std::thread::spawn(move || run_seed(seed, false).digest).join().unwrap();
+        let untraced = std::thread::spawn(move || run_seed(seed, &[], false).digest).join().unwrap();
         assert_eq!(first.digest, untraced, "seed {seed}");
-        assert_ne!(first.digest, run_seed(seed + 1, false).digest);
+        assert_ne!(first.digest, run_seed(seed + 1, &[], false).digest);
     }
 }
 

@@ -6,11 +6,15 @@
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use fabric::wire::{self, PREFIX_BYTES, Refusal, SCRATCH, Verb};
-use fabric::{BootId, Flush, Greeting, Pass};
+use fabric::{BootId, Flush, Greeting, Pass, Time};
 
 use super::{Clock, Medium, Network, Process, World};
+
+/// How often a flush asks whether its disk still hangs.
+const HUNG_POLL_EVERY: Duration = Duration::from_millis(20);
 
 /// One verb, or one piece of a torn verb, that is about to take effect.
 pub struct Access<'a> {
@@ -22,6 +26,8 @@ pub struct Access<'a> {
 pub trait Observer {
     /// If this is true, other tasks get a turn right after the verb.
     fn before(&self, access: &Access) -> bool;
+    /// A flush has just made some words durable.
+    fn flushed(&self, _target: &ModelBox) {}
 }
 
 pub struct ModelBox {
@@ -30,6 +36,10 @@ pub struct ModelBox {
     scratch: RefCell<Vec<u8>>,
     greeting: Cell<Greeting>,
     process: RefCell<Rc<Process>>,
+    /// Until then no flush of new bytes ends, whether or not the box restarts.
+    pub disk_hangs_until: Cell<Time>,
+    /// Each word that was damaged, with the value that this left in it.
+    damage: RefCell<Vec<(u64, u64)>>,
 }
 
 /// A flush that has been asked for and is not complete.
@@ -46,6 +56,8 @@ impl ModelBox {
             scratch: RefCell::default(),
             greeting: Cell::new(greeting),
             process: RefCell::new(Process::new(&address, Clock::TRUE)),
+            disk_hangs_until: Cell::default(),
+            damage: RefCell::default(),
             address,
         });
         model.boot(world);
@@ -93,6 +105,31 @@ impl ModelBox {
         }
     }
 
+    /// Changes a word on the medium, and remembers it.
+    pub fn damage(&self, address: u64, word: u64) {
+        let flipped = self.word(address) ^ word;
+        let bits = (0..64).filter(|bit| flipped >> bit & 1 == 1);
+        bits.for_each(|bit| self.medium.borrow_mut().flip(address + bit as u64 / 8, bit % 8));
+        self.damage.borrow_mut().push((address, word));
+    }
+
+    pub fn was_ever_damaged(&self) -> bool {
+        !self.damage.borrow().is_empty()
+    }
+
+    /// Whether damage has ever left `word` at `address`.
+    pub fn is_damage(&self, address: u64, word: u64) -> bool {
+        self.damage.borrow().contains(&(address, word))
+    }
+
+    /// Whether some word of `span` still holds what damage left there.
+    pub fn is_damaged(&self, span: Range<u64>) -> bool {
+        self.damage
+            .borrow()
+            .iter()
+            .any(|&(address, word)| span.contains(&address) && self.word(address) == word)
+    }
+
     fn admit(&self, pass: Option<Pass>, verb: &Verb) -> Result<(), Refusal> {
         let (greeting, (address, length)) = (self.greeting(), verb.span());
         let end = if address >= SCRATCH { SCRATCH + greeting.scratch_bytes } else { greeting.region_bytes };
@@ -125,8 +162,9 @@ impl ModelBox {
             for piece in pieces(network, &verb).into_iter().flatten() {
                 network.dawdle(sender).await;
                 self.admit(pass, &verb)?;
-                if matches!(verb, Verb::Cas { .. }) {
-                    self.settle(&mut owed, |flush| flush.of_write);
+                if matches!(verb, Verb::Cas { .. }) && self.settle(network, &mut owed, |it| it.of_write).await
+                {
+                    self.admit(pass, &verb)?;
                 }
                 let access = Access { sender, target: self, verb: narrow(verb, piece.clone()) };
                 let interrupted = network.observe(&access);
@@ -143,15 +181,28 @@ impl ModelBox {
         }
         if !owed.is_empty() {
             network.dawdle(sender).await;
-            self.settle(&mut owed, |_| true);
+            self.settle(network, &mut owed, |_| true).await;
         }
         wire::seal(&mut reply);
         Ok(reply)
     }
 
-    fn settle(&self, owed: &mut Vec<Owed>, due: impl Fn(&Owed) -> bool) {
-        let mut medium = self.medium.borrow_mut();
-        owed.extract_if(.., |flush| due(flush)).for_each(|flush| medium.flush(flush.span, flush.serial));
+    /// Completes the flushes that are `due`. Returns whether it had to wait for a disk that hangs.
+    async fn settle(&self, network: &Network, owed: &mut Vec<Owed>, due: impl Fn(&Owed) -> bool) -> bool {
+        let mut waited = false;
+        let is_dirty = |flush: &Owed| due(flush) && !self.medium.borrow().is_durable(flush.span.clone());
+        let had_new_bytes = owed.iter().any(is_dirty);
+        while had_new_bytes && network.world.now() < self.disk_hangs_until.get() {
+            network.world.sleep(HUNG_POLL_EVERY).await;
+            waited = true;
+        }
+        for flush in owed.extract_if(.., |flush| due(flush)) {
+            self.medium.borrow_mut().flush(flush.span, flush.serial);
+        }
+        if had_new_bytes {
+            network.observe_flush(self);
+        }
+        waited
     }
 
     fn apply(&self, verb: Verb, answer: &mut [u8]) {

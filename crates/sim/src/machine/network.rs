@@ -223,6 +223,10 @@ impl Network {
             .fold(false, |interrupted, observer| observer.before(access) | interrupted)
     }
 
+    pub(super) fn observe_flush(&self, target: &ModelBox) {
+        self.observers.borrow().iter().for_each(|observer| observer.flushed(target));
+    }
+
     /// What a box may do between any two steps of a connection.
     pub(super) async fn dawdle(&self, sender: &Rc<Process>) {
         let (dice, weather) = (&self.world.dice, self.weather());

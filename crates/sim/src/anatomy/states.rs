@@ -1,0 +1,147 @@
+//! What the audit needs to know of a bucket's states, with the layout left behind.
+
+use bytes::Bytes;
+use layout::{Bucket, Fingerprint, Head, Header, Rank, SLOT_BYTES, Slot, Summary, Version};
+
+use super::Anatomy;
+
+/// One state of a bucket. It is the same on every replica that holds it.
+#[derive(Clone, Debug)]
+pub struct StateFacts {
+    pub rank: Rank,
+    /// `None` where the replica does not keep it.
+    author: Option<u64>,
+    /// The entries, without their addresses.
+    entries: Vec<layout::Entry>,
+    /// For the first state of a view: the rank and the author of the state that it was built on.
+    base: Option<(Rank, Option<u64>)>,
+}
+
+fn known(author: u64) -> Option<u64> {
+    (author != 0).then_some(author)
+}
+
+fn may_be_equal(one: Option<u64>, other: Option<u64>) -> bool {
+    one.zip(other).is_none_or(|(one, other)| one == other)
+}
+
+impl StateFacts {
+    fn of(header: Header) -> StateFacts {
+        let state = header.state;
+        let base = match state.trail.marks[..] {
+            [first, base, ..] if first == state.mark() => Some((base.rank, known(base.author))),
+            _ => None,
+        };
+        let entries = state.entries.iter().map(|&entry| layout::Entry { address: 0, ..entry }).collect();
+        StateFacts { rank: state.rank, author: known(state.author), entries, base }
+    }
+
+    pub fn is_same_as(&self, other: &StateFacts) -> bool {
+        self.rank == other.rank && self.entries == other.entries && may_be_equal(self.author, other.author)
+    }
+
+    /// Whether the ranks and authors allow that this state was made from `earlier` in one step.
+    pub fn may_follow(&self, earlier: &StateFacts) -> bool {
+        match self.base {
+            Some((rank, author)) => rank == earlier.rank && may_be_equal(author, earlier.author),
+            None => Rank { seq: earlier.rank.seq + 1, ..earlier.rank } == self.rank,
+        }
+    }
+
+    pub fn has_key(&self, key: Fingerprint) -> bool {
+        self.entries.iter().any(|entry| entry.fingerprint == key)
+    }
+
+    pub fn has_key_without_deadline(&self, key: Fingerprint) -> bool {
+        self.entries.iter().any(|entry| entry.fingerprint == key && entry.expires_at_ms.is_none())
+    }
+}
+
+impl Anatomy<'_> {
+    /// The state that the word `head` names, if both are sound.
+    pub fn state(self, bucket: Bucket, head: u64) -> Option<StateFacts> {
+        self.header(bucket, head).map(StateFacts::of)
+    }
+
+    /// The head of a slot, and every other that a power loss could leave there.
+    pub fn possible_heads(self, slot: u64) -> Vec<u64> {
+        let medium = self.model.medium.borrow();
+        medium.earlier_words(slot).chain([medium.word(slot)]).collect()
+    }
+
+    /// The rank that a slot would show with `head` in it: by the record, or else by the hint.
+    pub fn rank_shown(self, bucket: Bucket, slot: u64, head: u64) -> Option<Rank> {
+        let by_hint = || {
+            let hint = self.model.peek(slot, SLOT_BYTES, Slot::from_bytes).hint;
+            Slot { head, hint }.summary(&self.plan.geometry, bucket).map(|summary| summary.rank)
+        };
+        self.header(bucket, head).map(|header| header.state.rank).or_else(by_hint)
+    }
+
+    /// Whether `head` names the state that made `version`, or a later one.
+    pub fn has_reached(self, bucket: Bucket, head: u64, version: u64) -> bool {
+        self.header(bucket, head).is_some_and(|header| header.state.rank.seq >= version / Version::POSITIONS)
+    }
+
+    /// All that a new head reaches is sound, and durable already. Bytes that a fault has damaged are excused.
+    pub fn is_whole(self, bucket: Bucket, head: u64) -> Result<(), String> {
+        let geometry = &self.plan.geometry;
+        let medium = self.model.medium.borrow();
+        let header = self.header(bucket, head).ok_or("publishes an unsound record")?;
+        if let Some(Head::Record { extent, .. }) = Head::from_word(head, geometry) {
+            let start = extent.address as usize;
+            if !medium.is_durable(start..start + header.state.header_bytes()) {
+                return Err("publishes an unflushed record".into());
+            }
+        }
+        for entry in &header.state.entries {
+            let blob = entry.address as usize..entry.address as usize + entry.blob_bytes();
+            let bytes = Bytes::copy_from_slice(&medium.visible()[blob.clone()]);
+            let is_sound = entry.open(geometry, bytes, None).is_some();
+            if !is_sound && !self.model.is_damaged(super::span(entry.extent())) {
+                return Err("publishes an unsound value".into());
+            }
+            if !medium.is_durable(blob) {
+                return Err("publishes an unflushed value".into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Whichever words of the hint a power loss leaves beside a new head, they tell the truth or nothing.
+    pub fn has_no_false_hint(self, bucket: Bucket, slot: u64, head: u64) -> Result<(), String> {
+        let Some(header) = self.header(bucket, head).filter(|_| !Head::is_folded(head)) else {
+            return Ok(());
+        };
+        let medium = self.model.medium.borrow();
+        let words =
+            |index: u64| medium.earlier_words(slot + index * 8).chain([medium.word(slot + index * 8)]);
+        let hints = words(1).flat_map(|fields| {
+            words(2).flat_map(move |subject| words(3).map(move |sum| [fields, subject, sum]))
+        });
+        let mut told = hints.filter_map(|hint| Slot { head, hint }.summary(&self.plan.geometry, bucket));
+        let truthful = told.all(|summary| summary == Summary::of(&header));
+        truthful.then_some(()).ok_or("publishes a head that an old hint vouches for".into())
+    }
+
+    /// A replica that votes never goes back, and keeps its promise.
+    pub fn moves_forward(self, bucket: Bucket, old_head: u64, new_head: u64) -> Result<(), String> {
+        let Some((old, new)) = self.header(bucket, old_head).zip(self.header(bucket, new_head)) else {
+            return Ok(());
+        };
+        if new.promised < old.promised {
+            Err("lowers a promise".into())
+        } else if new.state.rank < old.state.rank {
+            Err("replaces a state with an older one".into())
+        } else if new.state.rank > old.state.rank && new.state.rank.view < old.promised {
+            Err("breaks a promise".into())
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// Whether the mender's swap to this word takes a replica out of one bucket's vote, and publishes no state.
+pub fn is_withdrawal(head: u64) -> bool {
+    head == 0
+}

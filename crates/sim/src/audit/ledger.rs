@@ -1,0 +1,283 @@
+//! A record of every state that any box has held, and of which were committed. No node has this knowledge.
+//!
+//! A state counts as committed once it has been durable on two replicas that voted. That is never earlier than the
+//! protocol's own rule says, so the ledger may miss a commit but never invents one. It then demands:
+//!
+//! - No rank is given to two states.
+//! - Every state above the last committed one descends from it, also in a disk image that would be believed.
+//! - Of any two replicas that vote, one has the last committed state or a later one, also after a power loss.
+//! - Nothing destroys the last evidence of a committed state.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use fabric::wire::Verb;
+use fabric::{BootId, Time};
+use layout::{BoxId, Bucket, Fingerprint, Rank, Stamp};
+
+use super::Auditor;
+use super::lineage::{Lineage, StateId};
+use crate::anatomy::{Anatomy, MapFacts, Place, StateFacts};
+use crate::machine::{Access, ModelBox, Observer};
+
+/// A swap that has landed and is not yet durable.
+struct Unflushed {
+    /// Of its box. A power loss ends the matter.
+    boot: BootId,
+    bucket: Bucket,
+    slot: u64,
+    head: u64,
+    state: StateId,
+    position: usize,
+}
+
+/// What a copy of a disk would have held just before the box lost something. The ledger judges it without
+/// rolling the box back.
+struct Image {
+    address: String,
+    box_id: BoxId,
+    stamp: Stamp,
+    states: Vec<(Bucket, StateId)>,
+}
+
+pub struct Ledger {
+    auditor: Rc<Auditor>,
+    demands_unique_ranks: bool,
+    lineages: RefCell<BTreeMap<Bucket, Lineage>>,
+    unflushed: RefCell<Vec<Unflushed>>,
+    images: RefCell<Vec<Image>>,
+    /// An operator has accepted the loss of these, so no rule holds for them any more.
+    salvaged: RefCell<BTreeSet<Bucket>>,
+    maps_judged: Cell<usize>,
+}
+
+impl Ledger {
+    pub fn new(auditor: Rc<Auditor>, demands_unique_ranks: bool) -> Ledger {
+        Ledger {
+            auditor,
+            demands_unique_ranks,
+            lineages: RefCell::default(),
+            unflushed: RefCell::default(),
+            images: RefCell::default(),
+            salvaged: RefCell::default(),
+            maps_judged: Cell::default(),
+        }
+    }
+
+    pub fn accept_loss_of(&self, bucket: Bucket) {
+        self.salvaged.borrow_mut().insert(bucket);
+        self.lineages.borrow_mut().remove(&bucket);
+        self.unflushed.borrow_mut().retain(|swap| swap.bucket != bucket);
+    }
+
+    /// To be called just before a box is damaged or loses its disk.
+    pub fn note_image(&self, model: &ModelBox) {
+        let anatomy = self.auditor.anatomy(model);
+        let Some(label) = anatomy.label() else { return };
+        let lineages = self.lineages.borrow();
+        let held = |(bucket, slot)| {
+            let state = anatomy.state(bucket, model.word(slot))?;
+            Some((bucket, lineages.get(&bucket)?.find(&state)?))
+        };
+        self.images.borrow_mut().push(Image {
+            address: model.address.clone(),
+            box_id: label.box_id,
+            stamp: anatomy.stamp(label.box_id),
+            states: anatomy.slots().filter_map(held).collect(),
+        });
+    }
+
+    /// Whether `key` was in every committed state from `began` to `ended`, with no deadline.
+    pub fn was_present_throughout(
+        &self,
+        (bucket, key): (Bucket, Fingerprint),
+        began: Time,
+        ended: Time,
+    ) -> bool {
+        let lineages = self.lineages.borrow();
+        let Some(states) = lineages.get(&bucket).and_then(|it| it.current_between(began, ended)) else {
+            return false;
+        };
+        states.iter().all(|state| state.has_key_without_deadline(key))
+    }
+
+    /// Whether no replica had ever held `key` by the time `ended`.
+    pub fn was_never_present(&self, (bucket, key): (Bucket, Fingerprint), ended: Time) -> bool {
+        let lineages = self.lineages.borrow();
+        let was_held = |lineage: &Lineage| lineage.made_by(ended).any(|state| state.has_key(key));
+        !self.salvaged.borrow().contains(&bucket) && !lineages.get(&bucket).is_some_and(was_held)
+    }
+
+    fn committed_rank(&self, bucket: Bucket) -> Option<Rank> {
+        self.lineages.borrow().get(&bucket)?.committed_rank()
+    }
+
+    fn note_swap(&self, target: &Rc<ModelBox>, bucket: Bucket, array: u32, head: u64) -> Result<(), String> {
+        let anatomy = self.auditor.anatomy(target);
+        let slot = anatomy.plan.slot(array, bucket.index);
+        let Some(facts) = anatomy.state(bucket, head) else { return Ok(()) };
+        let rank = facts.rank;
+        let replaced = anatomy.state(bucket, target.word(slot));
+        let mut lineages = self.lineages.borrow_mut();
+        let lineage = lineages.entry(bucket).or_default();
+        let is_new = lineage.find(&facts).is_none();
+        if is_new && lineage.has_rank(rank) && self.demands_unique_ranks {
+            return Err(format!("gives {rank:?} of bucket {bucket} to a second state"));
+        }
+        let state = lineage.enter(facts, replaced, self.auditor.world.now());
+        if let Some(position) = self.auditor.voting_position(target, bucket, array) {
+            if lineage.would_undo_commit(state) {
+                return Err(format!("publishes {rank:?} of bucket {bucket}, which lacks a committed state"));
+            }
+            let boot = target.greeting().boot;
+            self.unflushed.borrow_mut().push(Unflushed { boot, bucket, slot, head, state, position });
+        }
+        Ok(())
+    }
+
+    fn note_durable(&self, swap: &Unflushed) -> Result<(), String> {
+        let bucket = swap.bucket;
+        let mut lineages = self.lineages.borrow_mut();
+        let lineage = lineages.get_mut(&bucket).expect("the swap was entered");
+        if !lineage.note_durable(swap.state, swap.position, self.auditor.world.now())? {
+            return Ok(());
+        }
+        for image in self.images.borrow().iter().filter(|image| !self.is_exposed(image)) {
+            if image.states.iter().any(|&(its, state)| its == bucket && lineage.would_undo_commit(state)) {
+                return Err(format!(
+                    "an image of {} that has a good stamp would undo a commit",
+                    image.address
+                ));
+            }
+        }
+        drop(lineages);
+        self.voters_remember(bucket)
+    }
+
+    fn is_exposed(&self, image: &Image) -> bool {
+        let mut others = self.auditor.boxes.iter().filter(|model| model.address != image.address);
+        self.auditor.has_damaged_labels()
+            || others.any(|model| self.auditor.anatomy(model).stamp(image.box_id) > image.stamp)
+    }
+
+    /// A damaged replica does not vote in that bucket, so it is not counted as one that lags.
+    fn voters_remember(&self, bucket: Bucket) -> Result<(), String> {
+        let lineages = self.lineages.borrow();
+        let shown = self.auditor.shown.borrow();
+        let Some((lineage, map)) = lineages.get(&bucket).zip(shown.values().last()) else { return Ok(()) };
+        let mut lagging = BTreeSet::new();
+        for replica in map.replicas(bucket.partition) {
+            let Some(model) = self.auditor.box_that_votes(&replica) else { continue };
+            let anatomy = self.auditor.anatomy(model);
+            let heads = anatomy.possible_heads(anatomy.plan.slot(replica.array, bucket.index));
+            let states: Vec<StateFacts> = heads.iter().filter_map(|&it| anatomy.state(bucket, it)).collect();
+            if states.iter().any(|state| Some(state.rank) < lineage.committed_rank()) {
+                lagging.insert(replica.position);
+            }
+            if states.iter().filter_map(|state| lineage.find(state)).any(|it| lineage.would_undo_commit(it)) {
+                return Err(format!(
+                    "{} votes with a rival of bucket {bucket}'s committed state",
+                    model.address
+                ));
+            }
+        }
+        if lagging.len() >= 2 {
+            return Err(format!("two replicas vote that both lack bucket {bucket}'s committed state"));
+        }
+        Ok(())
+    }
+
+    /// The slot at `slot` is about to show the rank `left`, or none.
+    fn spares_evidence(
+        &self,
+        target: Anatomy,
+        bucket: Bucket,
+        slot: u64,
+        left: Option<Rank>,
+    ) -> Result<(), String> {
+        let committed = self.committed_rank(bucket);
+        let is_evidence = |anatomy: Anatomy, slot: u64| {
+            anatomy.rank_shown(bucket, slot, anatomy.model.word(slot)) >= committed
+        };
+        if left >= committed || !is_evidence(target, slot) {
+            return Ok(());
+        }
+        let has_other_evidence = |model: &Rc<ModelBox>| {
+            let anatomy = self.auditor.anatomy(model);
+            let is_other = |&other: &u64| other != slot || model.address != target.model.address;
+            anatomy.slots_of(bucket).filter(is_other).any(|other| is_evidence(anatomy, other))
+        };
+        if self.auditor.boxes.iter().any(has_other_evidence) {
+            return Ok(());
+        }
+        Err(format!("destroys the last evidence of bucket {bucket}'s committed state"))
+    }
+
+    fn judge(&self, &Access { target, verb, .. }: &Access) -> Result<(), String> {
+        let anatomy = self.auditor.anatomy(target);
+        let bucket_at = |array, index| {
+            anatomy.bucket(array, index).filter(|bucket| !self.salvaged.borrow().contains(bucket))
+        };
+        for array in anatomy.arrays_destroyed_by(verb) {
+            for bucket in
+                (0..anatomy.plan.geometry.buckets_per_partition).filter_map(|it| bucket_at(array, it))
+            {
+                self.spares_evidence(anatomy, bucket, anatomy.plan.slot(array, bucket.index), None)?;
+            }
+        }
+        let Verb::Cas { address, expected, new, .. } = verb else { return Ok(()) };
+        if target.word(address) != expected {
+            return Ok(());
+        }
+        match anatomy.place(address) {
+            Place::Head { array, index } => {
+                let Some(bucket) = bucket_at(array, index) else { return Ok(()) };
+                self.spares_evidence(anatomy, bucket, address, anatomy.rank_shown(bucket, address, new))?;
+                self.note_swap(target, bucket, array, new)
+            }
+            Place::Hint { array, index } => {
+                let Some(bucket) = bucket_at(array, index) else { return Ok(()) };
+                let slot = anatomy.plan.slot(array, index);
+                // Beside a sound record, the hint is no evidence of its own.
+                let is_alone =
+                    target.was_ever_damaged() && anatomy.state(bucket, target.word(slot)).is_none();
+                if is_alone { self.spares_evidence(anatomy, bucket, slot, None) } else { Ok(()) }
+            }
+            // The auditor has just seen this verb, and noted its map.
+            Place::Notice => {
+                let maps = self.auditor.shown.borrow().len();
+                if self.maps_judged.replace(maps) == maps {
+                    return Ok(());
+                }
+                self.images.borrow_mut().retain(|image| !self.is_exposed(image));
+                self.lineages.borrow().keys().try_for_each(|&bucket| self.voters_remember(bucket))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Observer for Ledger {
+    fn before(&self, access: &Access) -> bool {
+        if !matches!(access.verb, Verb::Read { .. }) {
+            self.auditor.report(access, self.judge(access));
+        }
+        false
+    }
+
+    fn flushed(&self, target: &ModelBox) {
+        let anatomy = self.auditor.anatomy(target);
+        let is_decided = |swap: &mut Unflushed| {
+            swap.boot == target.greeting().boot && anatomy.possible_heads(swap.slot).len() == 1
+        };
+        let decided: Vec<_> = self.unflushed.borrow_mut().extract_if(.., is_decided).collect();
+        for swap in decided.iter().filter(|swap| target.word(swap.slot) == swap.head) {
+            if let Err(breach) = self.note_durable(swap) {
+                self.auditor
+                    .world
+                    .fail(format!("{breach}, once {} has flushed bucket {}", target.address, swap.bucket));
+            }
+        }
+    }
+}

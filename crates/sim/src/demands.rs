@@ -1,0 +1,32 @@
+//! The parts of the search that can be waived, so that one known fault does not hide the others.
+
+/// Each is a hardship that the search adds, or a rule that it holds the pool to. All are on unless waived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Demand {
+    /// No rank is given to two states, even if the first was lost before anybody saw it.
+    UniqueRanks,
+    /// Values that differ but have the same checksum.
+    Collisions,
+    /// One node's wall clock is an hour off.
+    WrongClock,
+    /// Counters start just below the ends of their fields.
+    CounterEnds,
+    /// A box restarts while its disk hangs.
+    HungRestart,
+    /// Labels and stamps are damaged on several boxes.
+    DamagedLabels,
+    /// A disk image that no stamp exposes meets damage on another box.
+    DamageBesideOldDisk,
+    /// A segment's word is replaced by noise.
+    SegmentNoise,
+    /// Two replicas serve although the third has no room to catch up.
+    ThirdWithoutRoom,
+    /// Two replicas serve without a mender, although one of them is being moved.
+    ServiceDuringMoves,
+    /// A pool that is full serves gets and deletes.
+    FullPool,
+    /// A drain that was accepted ends.
+    DrainsEnd,
+    /// A deposed leader wakes while a box restarts.
+    LateLeader,
+}

@@ -1,0 +1,193 @@
+//! Disks that are lost or rolled back, and bytes that are damaged, as far as the promises' fine print allows.
+//!
+//! While one box alone has lost something, the pool must heal by itself. Once a second has, the run is **beyond
+//! repair**: a call may then fail until an operator salvages its bucket, but no answer may be wrong.
+
+use std::rc::Rc;
+
+use super::Saboteur;
+use crate::anatomy::{MapFacts, Organ, stamp_in_image};
+use crate::demands::Demand;
+use crate::machine::{Medium, ModelBox};
+
+const IMAGES_KEPT_MAX: usize = 6;
+
+/// The box whose disk was replaced, until that has been made good.
+pub struct Loss {
+    pub model: Rc<ModelBox>,
+    /// No stamp exposes the disk as old.
+    passes_for_good: bool,
+    /// Nothing else may happen until the box is back.
+    pub alone: bool,
+}
+
+impl Saboteur {
+    /// A loss is over once the box has been let back in, and every partition has its three replicas.
+    pub(super) fn review_loss(&self) {
+        let made_good = |Loss { model, .. }: &mut Loss| {
+            let is_open = model.process().is_alive() && self.pool.map_on(model).is_some();
+            let is_back =
+                |map: layout::Map| map.admits(&model.address, model.greeting().boot) && map.is_complete();
+            is_open && self.pool.map().is_some_and(is_back)
+        };
+        if self.loss.borrow_mut().take_if(made_good).is_some() {
+            self.pool.auditor.one_lost.set(false);
+        }
+    }
+
+    /// Nothing tells when damage has all been found, so a box counts as damaged until the run ends.
+    fn damaged_besides(&self, model: &ModelBox) -> impl Iterator<Item = &Rc<ModelBox>> {
+        self.pool.network.boxes.iter().filter(move |it| it.was_ever_damaged() && it.address != model.address)
+    }
+
+    /// The box that has lost something, if any has.
+    pub fn loser(&self) -> Option<Rc<ModelBox>> {
+        let damaged = self.pool.network.boxes.iter().find(|model| model.was_ever_damaged());
+        self.loss.borrow().as_ref().map(|loss| &loss.model).or(damaged).cloned()
+    }
+
+    fn may_replace_disk(&self, model: &ModelBox, passes_for_good: bool) -> bool {
+        let recipe = &self.pool.recipe;
+        if self.loss.borrow().as_ref().is_some_and(|loss| loss.model.address != model.address) {
+            return false;
+        }
+        if self.damaged_besides(model).next().is_none() {
+            return true;
+        }
+        // A box whose label is damaged may lose all that it has, and two whole losses void every promise.
+        let labels = self.pool.auditor.damaged_labels.borrow();
+        recipe.harms_several_boxes
+            && labels.iter().all(|address| *address == model.address)
+            && (!passes_for_good || recipe.demands(Demand::DamageBesideOldDisk))
+    }
+
+    pub(super) fn replace_disk(&self, model: &Rc<ModelBox>, image: Vec<u8>, passes_for_good: bool) {
+        let pool = &self.pool;
+        if !self.may_replace_disk(model, passes_for_good) {
+            return;
+        }
+        pool.world.note(format_args!("=== {} gets another disk", model.address));
+        pool.count(if passes_for_good { "old disks with a good stamp" } else { "disks replaced" }, 1);
+        if self.damaged_besides(model).next().is_some() {
+            pool.count("lost disks beside damage", 1);
+            self.beyond_repair.set(true);
+        }
+        let alone = passes_for_good && pool.recipe.mender.wait_for_third.is_some();
+        let passes_for_good = passes_for_good || self.loss.take().is_some_and(|loss| loss.passes_for_good);
+        self.loss.replace(Some(Loss { model: model.clone(), passes_for_good, alone }));
+        pool.auditor.one_lost.set(true);
+        self.ledger.note_image(model);
+        self.cut_power(model);
+        model.medium.replace(Medium::new(image));
+        // Only then does a write that the disk has lost hang on the third box.
+        if !alone && self.dice().one_in(2) {
+            self.cut_power(&self.dice().pick(&pool.network.boxes));
+        }
+    }
+
+    pub(super) fn take_image(&self, model: &Rc<ModelBox>) {
+        let mut images = self.images.borrow_mut();
+        if images.len() == IMAGES_KEPT_MAX {
+            images.remove(self.dice().below(IMAGES_KEPT_MAX));
+        }
+        images.push((model.clone(), model.medium.borrow().image()));
+    }
+
+    /// An image that was taken after the last stamp passes for a good disk. The promises cover that only
+    /// while the other boxes are up, or if recovery is set to wait for the third box.
+    pub(super) fn roll_back(&self, to_a_recent_image: bool) {
+        let pool = &self.pool;
+        let images = self.images.borrow();
+        let age = self.dice().below(if to_a_recent_image { images.len().min(2) } else { images.len() });
+        let Some((model, image)) = images.iter().nth_back(age) else { return };
+        let Some(map) = pool.map() else { return };
+        let Some(box_id) = map.find(&model.address) else { return };
+        let own = stamp_in_image(image, box_id);
+        let is_other =
+            |other: &&Rc<ModelBox>| !Rc::ptr_eq(other, model) && map.find(&other.address).is_some();
+        let others: Vec<_> = pool.network.boxes.iter().filter(is_other).collect();
+        let is_exposed = others.iter().all(|other| pool.anatomy(other).durable_stamp(box_id) > own);
+        let others_are_up = self.calm_at.get() < pool.world.now()
+            && pool.network.weather().lag < pool.recipe.mender.patience / 2
+            && map.is_complete()
+            && others.iter().all(|other| pool.map_on(other).is_some() && self.shows_every_rank(other));
+        if is_exposed || pool.recipe.mender.wait_for_third.is_none() || others_are_up {
+            self.replace_disk(model, image.clone(), !is_exposed);
+        }
+    }
+
+    /// A damaged bucket counts as its box being out, unless what is left still shows its state.
+    fn shows_every_rank(&self, model: &ModelBox) -> bool {
+        let anatomy = self.pool.anatomy(model);
+        anatomy.slots().all(|(bucket, slot)| anatomy.rank_shown(bucket, slot, model.word(slot)).is_some())
+    }
+
+    /// Damages one word of `organ` on `aimed_at`, or on the box that has lost something already.
+    pub(super) fn damage(&self, aimed_at: &Rc<ModelBox>, organ: Organ, anywhere: bool) {
+        let pool = &self.pool;
+        let model = &self.loser().filter(|_| !anywhere).unwrap_or(aimed_at.clone());
+        let loss = self.loss.borrow();
+        let lost_elsewhere = loss.as_ref().filter(|loss| !Rc::ptr_eq(&loss.model, model));
+        let is_second = lost_elsewhere.is_some() || self.damaged_besides(model).next().is_some();
+        let is_forbidden = match (organ.vouches_for_the_box(), lost_elsewhere) {
+            (true, Some(_)) => true,
+            (true, None) => is_second && !pool.recipe.demands(Demand::DamagedLabels),
+            (false, Some(loss)) => loss.passes_for_good && !pool.recipe.demands(Demand::DamageBesideOldDisk),
+            (false, None) => false,
+        };
+        let anatomy = pool.anatomy(model);
+        let slot = self.choose_slot(model);
+        let Some(span) = anatomy.find_organ(organ, slot, self.dice()).filter(|_| !is_forbidden) else {
+            return;
+        };
+        let address = (span.start + self.dice().below((span.end - span.start) as usize) as u64) & !7;
+        // A second flip that undid the first would bring back a head whose record has been freed.
+        if organ != Organ::SegmentWord && model.is_damaged(address..address + 8) {
+            return;
+        }
+        pool.world.note(format_args!("=== damage on {} in {:?}", model.address, anatomy.place(address)));
+        pool.count("words damaged", 1);
+        self.beyond_repair.update(|beyond| beyond || is_second);
+        self.ledger.note_image(model);
+        if organ.vouches_for_the_box() {
+            pool.auditor.damaged_labels.borrow_mut().insert(model.address.clone());
+        }
+        if let Some((bucket, _)) = slot.filter(|_| organ.belongs_to_a_bucket()) {
+            pool.auditor.damaged_buckets.borrow_mut().insert((bucket, model.address.clone()));
+        }
+        let slots_before: Vec<_> = anatomy.slots().collect();
+        model.damage(address, self.spoil(organ, model.word(address)));
+        if !anatomy.slots().eq(slots_before) {
+            pool.auditor.damaged.borrow_mut().push(model.address.clone());
+        }
+    }
+
+    /// By preference a bucket that has a record.
+    fn choose_slot(&self, model: &ModelBox) -> Option<(layout::Bucket, u64)> {
+        let anatomy = self.pool.anatomy(model);
+        let mut slots: Vec<_> = anatomy.slots().collect();
+        let has_record =
+            |&(bucket, slot): &(_, u64)| anatomy.reach(bucket, model.word(slot)).next().is_some();
+        if slots.iter().any(has_record) && !self.dice().one_in(4) {
+            slots.retain(has_record);
+        }
+        slots.get(self.dice().below(slots.len())).copied()
+    }
+
+    /// One flipped bit, several, or a whole word of noise.
+    fn spoil(&self, organ: Organ, word: u64) -> u64 {
+        let dice = self.dice();
+        let bit = || 1u64 << dice.below(64);
+        let takes_noise = match organ {
+            Organ::ArrayWord => return word ^ bit(),
+            Organ::SegmentWord => self.pool.recipe.demands(Demand::SegmentNoise),
+            _ => true,
+        };
+        match dice.below(6) {
+            0 if takes_noise => word ^ (bit() | bit() | bit()),
+            1 | 2 if takes_noise => dice.word(),
+            3 if word != 0 && dice.one_in(2) => dice.pick(&[0, u64::MAX]),
+            _ => word ^ bit(),
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! The storm's last act: one box stays out of order, and perhaps meta and the mender stay dead. Every key that has
+//! two sound replicas elsewhere must be served all the same.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use history::{Key, Outcome, Refusal, Request};
+
+use crate::anatomy::{MapFacts, ReplicaFacts};
+use crate::demands::Demand;
+use crate::faults::Saboteur;
+use crate::machine::{ModelBox, Weather};
+use crate::pool::{Pool, Role};
+use crate::recipe::ms;
+use crate::trap;
+
+/// How long two replicas may take to serve, once all other faults are over.
+const SERVICE_LIMIT: Duration = Duration::from_secs(8);
+
+/// What is wrong with the one box.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Plight {
+    Down,
+    CutOff,
+    DiskHangs,
+    RestartsWithDiskHanging,
+    /// It misses some writes, and comes back with no free space while meta is dead.
+    HasNoRoom,
+}
+
+pub async fn besiege(pool: &Rc<Pool>, saboteur: &Saboteur) -> Result<(), String> {
+    let (world, dice) = (&pool.world, &pool.world.dice);
+    let scene = saboteur.trap.spring(&trap::RECOVERY_BAITS, ms(100)).await;
+    if !saboteur.may_take_a_box_out() {
+        return Ok(());
+    }
+    let third = saboteur.loser().unwrap_or(scene.model);
+    let plight = draw_plight(pool);
+    let has_meta = plight != Plight::HasNoRoom && dice.one_in(2);
+    let has_mender = !matches!(plight, Plight::Down | Plight::CutOff | Plight::DiskHangs) || dice.one_in(2);
+    let siege = format!("{} {plight:?}, meta: {has_meta}, mender: {has_mender}", third.address);
+    world.note(format_args!("=== a siege begins: {siege}"));
+    pool.count("sieges", 1);
+    for (role, stays) in [(Role::Meta, has_meta), (Role::Mender, has_mender)] {
+        if !stays {
+            saboteur.keep_dead(role);
+        }
+    }
+    afflict(pool, saboteur, &third, plight).await;
+    if has_mender && dice.one_in(2) {
+        let other = dice.pick(&pool.network.boxes);
+        saboteur.restart(&other);
+    }
+    world.sleep(ms(20)).await;
+    pool.calling.set(false);
+    pool.network.set_weather(Weather::CALM);
+    saboteur.calm().await;
+
+    let is_served = async |key: Key| {
+        let attempt =
+            async || if is_owed(pool, key, &third, has_mender) { serves(pool, key).await } else { Ok(()) };
+        pool.eventually(SERVICE_LIMIT, attempt).await
+    };
+    let served = futures::future::try_join_all((0..pool.recipe.mix.keys as Key).map(is_served)).await;
+    served.map_err(|error| format!("two sound replicas do not serve, with {siege}: {error}"))?;
+    world.note(format_args!("=== the siege ends"));
+    saboteur.release(&third);
+    Ok(())
+}
+
+fn draw_plight(pool: &Pool) -> Plight {
+    let mut plights = vec![Plight::Down, Plight::Down, Plight::CutOff, Plight::DiskHangs];
+    plights.extend(pool.recipe.demands(Demand::HungRestart).then_some(Plight::RestartsWithDiskHanging));
+    plights.extend(pool.recipe.demands(Demand::ThirdWithoutRoom).then_some(Plight::HasNoRoom));
+    pool.world.dice.pick(&plights)
+}
+
+async fn afflict(pool: &Pool, saboteur: &Saboteur, third: &Rc<ModelBox>, plight: Plight) {
+    let world = &pool.world;
+    let for_ever = world.now() + SERVICE_LIMIT * 10;
+    match plight {
+        Plight::Down => saboteur.keep_down(third),
+        Plight::CutOff if third.process().is_alive() => {
+            pool.network.cut(None, Some(third.process()), for_ever);
+            saboteur.keep_from_booting(third);
+        }
+        Plight::CutOff => saboteur.keep_down(third),
+        Plight::DiskHangs | Plight::RestartsWithDiskHanging => {
+            third.disk_hangs_until.set(for_ever);
+            saboteur.keep_from_booting(third);
+            if plight == Plight::RestartsWithDiskHanging {
+                saboteur.keep_down(third);
+                third.boot(world);
+            }
+        }
+        Plight::HasNoRoom => {
+            saboteur.keep_down(third);
+            world.sleep(ms(100)).await;
+            pool.anatomy(third).use_up_free_space();
+            third.boot(world);
+        }
+    }
+}
+
+/// Whether the promises hold the pool to serving `key` without the third box.
+fn is_owed(pool: &Pool, key: Key, third: &ModelBox, has_mender: bool) -> bool {
+    let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(key));
+    let shown = pool.auditor.shown.borrow();
+    let Some(map) = shown.values().last() else { return false };
+    // It has voted since its box last started. Nothing but a restart may take that from it.
+    let is_caught_up = |replica: &ReplicaFacts| {
+        let is_it = |earlier: ReplicaFacts| {
+            earlier.votes
+                && (earlier.address, earlier.array) == (replica.address, replica.array)
+                && pool.auditor.box_that_votes(&earlier).is_some_and(|model| pool.map_on(model).is_some())
+        };
+        let earlier_maps = if pool.recipe.demands(Demand::ServiceDuringMoves) { shown.len() } else { 1 };
+        shown.values().rev().take(earlier_maps).any(|map| map.replicas(bucket.partition).any(is_it))
+    };
+    let can_be_let_in = has_mender && pool.recipe.mender.wait_for_third.is_some();
+    let sound = map.replicas(bucket.partition).filter(|replica| replica.address != third.address);
+    let mut positions: Vec<_> =
+        sound.filter(|it| it.is_kept && (can_be_let_in || is_caught_up(it))).map(|it| it.position).collect();
+    positions.dedup();
+    positions.len() >= 2
+}
+
+/// A get and a put, through any server. The two replicas themselves may lack room, and that is an answer.
+async fn serves(pool: &Pool, key: Key) -> Result<(), String> {
+    let callers: Vec<_> = pool.with_role(Role::Server).iter().filter_map(|node| node.caller()).collect();
+    let caller = callers.get(pool.world.dice.below(callers.len())).ok_or("no server can connect")?;
+    let put = Request::Put { key, value: pool.workload.fresh_value(), expires_at_ms: None };
+    for request in [Request::Get { key }, put] {
+        match pool.workload.call(caller, request.clone()).await {
+            Outcome::Done(_) => pool.count("calls served in a siege", 1),
+            Outcome::NotDone(Refusal::Full | Refusal::Invalid) => {}
+            outcome => return Err(format!("{request:?} ends as {outcome:?}")),
+        }
+    }
+    Ok(())
+}
