@@ -5,18 +5,22 @@
 pub enum Demand {
     /// No rank is given to two states, even if the first was lost before anybody saw it.
     UniqueRanks,
+    /// The least that is left of that: no rank is given twice while one map is the newest.
+    RetriedRepairs,
     /// Values that differ but have the same checksum.
     Collisions,
     /// One node's wall clock is an hour off.
     WrongClock,
     /// Counters start just below the ends of their fields.
     CounterEnds,
-    /// A box restarts while its disk hangs.
+    /// A box restarts while a disk hangs, its own or another.
     HungRestart,
     /// Labels and stamps are damaged on several boxes.
     DamagedLabels,
     /// A disk image that no stamp exposes meets damage on another box.
     DamageBesideOldDisk,
+    /// A disk that is known to be old is not formatted while it has the last evidence of a committed state.
+    EvidenceOnOldDisks,
     /// A segment's word is replaced by noise.
     SegmentNoise,
     /// Two replicas serve although the third has no room to catch up.

@@ -14,6 +14,12 @@ pub struct Args {
     /// How many seeds the random search may take for each.
     #[arg(long, default_value_t = 100_000)]
     seeds: u64,
+    /// Leaves the scripts out, to show what the random search finds by itself.
+    #[arg(long)]
+    search_only: bool,
+    /// Passed on to the random search.
+    #[arg(long)]
+    waive: Option<String>,
     /// One for each core by default.
     #[arg(long)]
     threads: Option<usize>,
@@ -113,7 +119,7 @@ fn hunt(bug: &Bug, args: &Args) -> Result<Option<String>> {
         .env("CARGO_PROFILE_DEV_DEBUG", "false");
     let threads = args.threads.map(|threads| threads.to_string());
     cargo.envs(threads.iter().map(|threads| ("CARGO_BUILD_JOBS", threads)));
-    let sign = if let Some(scenario) = &bug.scenario {
+    let sign = if let Some(scenario) = bug.scenario.as_ref().filter(|_| !args.search_only) {
         cargo.args(["test", "--package", "ppool-sim", "--lib", scenario]);
         "... FAILED"
     } else {
@@ -121,6 +127,7 @@ fn hunt(bug: &Bug, args: &Args) -> Result<Option<String>> {
         cargo
             .arg(format!("--seeds=0..{}", args.seeds))
             .args(threads.map(|threads| format!("--threads={threads}")));
+        cargo.args(args.waive.iter().map(|demands| format!("--waive={demands}")));
         " failed: "
     };
     let output = cargo.output()?;

@@ -48,6 +48,8 @@ pub struct Recipe {
     pub faults_at_once_max: usize,
     /// Faults that are followed by others, aimed at the recovery from them.
     pub follow_up_one_in: usize,
+    /// Turns of the storm that play out a plot instead of drawing a fault.
+    pub plot_one_in: usize,
     /// The box that all damage and all lost disks go to.
     pub victim: Option<usize>,
     /// A second box may be damaged, which is more than the pool promises to mend by itself.
@@ -178,6 +180,7 @@ impl Recipe {
             storm: ms(dice.pick(&[300, 600, 1200])),
             faults_at_once_max: 1,
             follow_up_one_in: 0,
+            plot_one_in: 0,
             victim: None,
             harms_several_boxes: false,
             racks: 0,
@@ -205,6 +208,8 @@ impl Recipe {
             0..16 => recipe.aim_at_one_bucket(dice),
             16..22 => recipe.aim_at_membership(dice),
             22 if recipe.demands(Demand::FullPool) => recipe.make_fillable(),
+            23 if recipe.demands(Demand::DamagedLabels) => recipe.aim_at_labels(dice),
+            24 if recipe.demands(Demand::DrainsEnd) => recipe.aim_at_drains(),
             _ => {}
         }
         if dice.one_in(8) {
@@ -269,6 +274,7 @@ impl Recipe {
             .extend([(dice.pick(&[DamageHead, DamageHead, RecentDisk]), 4), (dice.pick(&[Crash, Pause]), 3)]);
         self.faults_at_once_max = dice.pick(&[2, 3]);
         self.follow_up_one_in = dice.pick(&[1, 2, 4]);
+        self.plot_one_in = dice.pick(&[0, 1, 1, 2]);
         self.victim = Some(dice.below(3));
         self.fault_gap = ms(dice.pick(&[100, 300]));
         self.fault_length = ms(dice.pick(&[60, 200, 600]));
@@ -283,15 +289,46 @@ impl Recipe {
             some_of(dice, &[Crash, PowerLoss, Restart, Unseat, Depose, EmptyDisk, OldDisk, Damage], 3);
         self.faults.extend([(AddBox, 6), (DrainBox, 6)]);
         self.follow_up_one_in = dice.pick(&[1, 2]);
+        self.plot_one_in = dice.pick(&[0, 2]);
         self.mix.rest = ms(150);
         self.fault_gap = ms(dice.pick(&[100, 300]));
         self.storm = ms(1200);
     }
 
+    /// Enough boxes that a leader can be elected without two whose labels are damaged.
+    fn aim_at_labels(&mut self, dice: &Dice) {
+        self.boxes = dice.within(4..=6);
+        self.harms_several_boxes = true;
+        self.faults = vec![(Fault::DamageLabel, 8), (dice.pick(&[Fault::Blackout, Fault::RestartOthers]), 1)];
+        self.follow_up_one_in = 0;
+        self.fault_gap = ms(30);
+        self.storm = ms(300);
+    }
+
+    /// Two boxes in each rack, neither of which has arrays for all of the rack's replicas.
+    fn aim_at_drains(&mut self) {
+        self.boxes = 6;
+        self.spares = 0;
+        self.racks = 3;
+        self.geometry = Geometry { partitions: 4, arrays: 3, ..self.geometry };
+        self.faults = vec![(Fault::DrainBox, 1), (Fault::Crash, 1)];
+        self.follow_up_one_in = 0;
+        self.ends_in_siege = false;
+        self.storm = ms(200);
+    }
+
     /// So many buckets that the boxes are full before the buckets are.
     fn make_fillable(&mut self) {
         self.fills_up = true;
-        self.geometry = Geometry { partitions: 1, buckets_per_partition: 32, arrays: 2, ..self.geometry };
+        self.geometry = Geometry {
+            partitions: 1,
+            buckets_per_partition: 256,
+            arrays: 2,
+            segment_bytes: 1024,
+            ..self.geometry
+        };
+        self.region_bytes = (48 << 10) + 28 * (1024 + 136);
+        self.mix.value_bytes_max = 16;
         self.storm = ms(100);
     }
 

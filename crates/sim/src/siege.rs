@@ -9,7 +9,7 @@ use history::{Key, Outcome, Refusal, Request};
 use crate::anatomy::{MapFacts, ReplicaFacts};
 use crate::demands::Demand;
 use crate::faults::Saboteur;
-use crate::machine::{ModelBox, Weather};
+use crate::machine::{Hang, ModelBox, Weather};
 use crate::pool::{Pool, Role};
 use crate::recipe::ms;
 use crate::trap;
@@ -56,9 +56,11 @@ pub async fn besiege(pool: &Rc<Pool>, saboteur: &Saboteur) -> Result<(), String>
     pool.network.set_weather(Weather::CALM);
     saboteur.calm().await;
 
+    let is_waived = plight == Plight::DiskHangs && !pool.recipe.demands(Demand::HungRestart);
+    let lets_boxes_in = has_mender && pool.recipe.mender.wait_for_third.is_some() && !is_waived;
     let is_served = async |key: Key| {
         let attempt =
-            async || if is_owed(pool, key, &third, has_mender) { serves(pool, key).await } else { Ok(()) };
+            async || if is_owed(pool, key, &third, lets_boxes_in) { serves(pool, key).await } else { Ok(()) };
         pool.eventually(SERVICE_LIMIT, attempt).await
     };
     let served = futures::future::try_join_all((0..pool.recipe.mix.keys as Key).map(is_served)).await;
@@ -86,7 +88,7 @@ async fn afflict(pool: &Pool, saboteur: &Saboteur, third: &Rc<ModelBox>, plight:
         }
         Plight::CutOff => saboteur.keep_down(third),
         Plight::DiskHangs | Plight::RestartsWithDiskHanging => {
-            third.disk_hangs_until.set(for_ever);
+            third.hang.set(Hang { until: for_ever, spares_clean_bytes: world.dice.one_in(2) });
             saboteur.keep_from_booting(third);
             if plight == Plight::RestartsWithDiskHanging {
                 saboteur.keep_down(third);
@@ -103,7 +105,7 @@ async fn afflict(pool: &Pool, saboteur: &Saboteur, third: &Rc<ModelBox>, plight:
 }
 
 /// Whether the promises hold the pool to serving `key` without the third box.
-fn is_owed(pool: &Pool, key: Key, third: &ModelBox, has_mender: bool) -> bool {
+fn is_owed(pool: &Pool, key: Key, third: &ModelBox, lets_boxes_in: bool) -> bool {
     let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(key));
     let shown = pool.auditor.shown.borrow();
     let Some(map) = shown.values().last() else { return false };
@@ -117,10 +119,10 @@ fn is_owed(pool: &Pool, key: Key, third: &ModelBox, has_mender: bool) -> bool {
         let earlier_maps = if pool.recipe.demands(Demand::ServiceDuringMoves) { shown.len() } else { 1 };
         shown.values().rev().take(earlier_maps).any(|map| map.replicas(bucket.partition).any(is_it))
     };
-    let can_be_let_in = has_mender && pool.recipe.mender.wait_for_third.is_some();
+
     let sound = map.replicas(bucket.partition).filter(|replica| replica.address != third.address);
     let mut positions: Vec<_> =
-        sound.filter(|it| it.is_kept && (can_be_let_in || is_caught_up(it))).map(|it| it.position).collect();
+        sound.filter(|it| it.is_kept && (lets_boxes_in || is_caught_up(it))).map(|it| it.position).collect();
     positions.dedup();
     positions.len() >= 2
 }

@@ -19,6 +19,7 @@ use layout::{BoxId, Bucket, Fingerprint, Rank, Stamp};
 use super::Auditor;
 use super::lineage::{Lineage, StateId};
 use crate::anatomy::{Anatomy, MapFacts, Place, StateFacts};
+use crate::demands::Demand;
 use crate::machine::{Access, ModelBox, Observer};
 
 /// A swap that has landed and is not yet durable.
@@ -43,25 +44,28 @@ struct Image {
 
 pub struct Ledger {
     auditor: Rc<Auditor>,
-    demands_unique_ranks: bool,
+    waived: Vec<Demand>,
     lineages: RefCell<BTreeMap<Bucket, Lineage>>,
     unflushed: RefCell<Vec<Unflushed>>,
     images: RefCell<Vec<Image>>,
     /// An operator has accepted the loss of these, so no rule holds for them any more.
     salvaged: RefCell<BTreeSet<Bucket>>,
     maps_judged: Cell<usize>,
+    /// How many maps had been shown when each rank was last given.
+    maps_at_rank: RefCell<BTreeMap<(Bucket, Rank), usize>>,
 }
 
 impl Ledger {
-    pub fn new(auditor: Rc<Auditor>, demands_unique_ranks: bool) -> Ledger {
+    pub fn new(auditor: Rc<Auditor>, waived: Vec<Demand>) -> Ledger {
         Ledger {
             auditor,
-            demands_unique_ranks,
+            waived,
             lineages: RefCell::default(),
             unflushed: RefCell::default(),
             images: RefCell::default(),
             salvaged: RefCell::default(),
             maps_judged: Cell::default(),
+            maps_at_rank: RefCell::default(),
         }
     }
 
@@ -122,8 +126,15 @@ impl Ledger {
         let mut lineages = self.lineages.borrow_mut();
         let lineage = lineages.entry(bucket).or_default();
         let is_new = lineage.find(&facts).is_none();
-        if is_new && lineage.has_rank(rank) && self.demands_unique_ranks {
+        if is_new && lineage.has_rank(rank) && !self.waived.contains(&Demand::UniqueRanks) {
             return Err(format!("gives {rank:?} of bucket {bucket} to a second state"));
+        }
+        if is_new {
+            let maps = self.auditor.shown.borrow().len();
+            let is_retry = self.maps_at_rank.borrow_mut().insert((bucket, rank), maps) == Some(maps);
+            if is_retry && !self.waived.contains(&Demand::RetriedRepairs) {
+                return Err(format!("gives {rank:?} of bucket {bucket} twice under one map"));
+            }
         }
         let state = lineage.enter(facts, replaced, self.auditor.world.now());
         if let Some(position) = self.auditor.voting_position(target, bucket, array) {
@@ -219,7 +230,8 @@ impl Ledger {
         let bucket_at = |array, index| {
             anatomy.bucket(array, index).filter(|bucket| !self.salvaged.borrow().contains(bucket))
         };
-        for array in anatomy.arrays_destroyed_by(verb) {
+        let is_waived = self.waived.contains(&Demand::EvidenceOnOldDisks) && self.auditor.has_seen_damage();
+        for array in anatomy.arrays_destroyed_by(verb).into_iter().filter(|_| !is_waived) {
             for bucket in
                 (0..anatomy.plan.geometry.buckets_per_partition).filter_map(|it| bucket_at(array, it))
             {

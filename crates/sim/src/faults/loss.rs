@@ -142,7 +142,8 @@ impl Saboteur {
         };
         let address = (span.start + self.dice().below((span.end - span.start) as usize) as u64) & !7;
         // A second flip that undid the first would bring back a head whose record has been freed.
-        if organ != Organ::SegmentWord && model.is_damaged(address..address + 8) {
+        let may_repeat = organ == Organ::SegmentWord && pool.recipe.demands(Demand::SegmentNoise);
+        if !may_repeat && model.is_damaged(address..address + 8) {
             return;
         }
         pool.world.note(format_args!("=== damage on {} in {:?}", model.address, anatomy.place(address)));
@@ -156,7 +157,7 @@ impl Saboteur {
             pool.auditor.damaged_buckets.borrow_mut().insert((bucket, model.address.clone()));
         }
         let slots_before: Vec<_> = anatomy.slots().collect();
-        model.damage(address, self.spoil(organ, model.word(address)));
+        model.damage(address, self.spoil(model, organ, model.word(address)));
         if !anatomy.slots().eq(slots_before) {
             pool.auditor.damaged.borrow_mut().push(model.address.clone());
         }
@@ -175,7 +176,7 @@ impl Saboteur {
     }
 
     /// One flipped bit, several, or a whole word of noise.
-    fn spoil(&self, organ: Organ, word: u64) -> u64 {
+    fn spoil(&self, model: &ModelBox, organ: Organ, word: u64) -> u64 {
         let dice = self.dice();
         let bit = || 1u64 << dice.below(64);
         let takes_noise = match organ {
@@ -185,6 +186,9 @@ impl Saboteur {
         };
         match dice.below(6) {
             0 if takes_noise => word ^ (bit() | bit() | bit()),
+            1 | 2 if takes_noise && organ == Organ::SegmentWord => {
+                self.pool.anatomy(model).plausible_segment_noise(dice)
+            }
             1 | 2 if takes_noise => dice.word(),
             3 if word != 0 && dice.one_in(2) => dice.pick(&[0, u64::MAX]),
             _ => word ^ bit(),

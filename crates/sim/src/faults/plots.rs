@@ -3,6 +3,7 @@
 
 use super::Fault::{self, *};
 use super::Saboteur;
+use crate::demands::Demand;
 use crate::recipe::ms;
 use crate::trap::{self, Bait, Scene};
 
@@ -17,8 +18,8 @@ struct FollowUp {
 const AFTER_DAMAGE: FollowUp = FollowUp {
     baits: &[
         trap::mender_swaps_head,
-        trap::mender_swaps_head,
-        trap::server_swaps_head,
+        trap::mender_replaces_head,
+        trap::server_proposes,
         trap::mender_writes_label,
     ],
     faults: &[DamageHead, DamageHead, Pause, Pause, Unseat, RevokeServers, RecentDisk, RestartOthers, Depose],
@@ -45,7 +46,7 @@ const AFTER_REQUEST: FollowUp = FollowUp {
 };
 
 const AFTER_STALL: FollowUp = FollowUp {
-    baits: &[trap::server_swaps_head, trap::server_swaps_head, trap::mender_swaps_head],
+    baits: &[trap::server_swaps_head, trap::server_proposes, trap::mender_swaps_head],
     faults: &[Pause, Pause, Crash, DamageHead, RecentDisk, EmptyDisk],
 };
 
@@ -68,6 +69,10 @@ impl Saboteur {
             let gap =
                 if dice.one_in(2) { dice.any_scale(recipe.fault_gap) } else { dice.up_to(recipe.fault_gap) };
             world.sleep(gap).await;
+            if dice.one_in(recipe.plot_one_in) {
+                self.plot().await;
+                continue;
+            }
             let baits: &[Bait] = if recipe.victim.is_some() { &trap::RECOVERY_BAITS } else { &trap::BAITS };
             let scene = self.trap.spring(baits, recipe.fault_gap / 2).await;
             let mut last = self.strike_several(&scene, || dice.weighted(&recipe.faults));
@@ -81,12 +86,87 @@ impl Saboteur {
         }
     }
 
+    /// A few acts in a fixed order, each of which sets the stage for the next. Dice choose the details.
+    async fn plot(&self) {
+        let dice = self.dice();
+        self.pool.count("plots", 1);
+        match dice.below(if self.pool.recipe.spares > 0 { 1 } else { 3 }) {
+            0 if self.pool.recipe.spares > 0 => self.depose_amid_request().await,
+            0 => self.lose_a_write_on_one_box().await,
+            _ => self.make_a_primary_forget().await,
+        }
+    }
+
+    /// Waits for `bait`, and strikes there with each of `faults`, in order.
+    async fn act(&self, bait: Bait, faults: &[Option<Fault>]) {
+        let scene = self.trap.spring(&[bait], ms(self.dice().pick(&[150, 500]))).await;
+        for &fault in faults.iter().flatten() {
+            if self.may_strike() {
+                self.strike(fault, &scene);
+            }
+        }
+    }
+
+    /// One of `faults`, or now and then none.
+    fn maybe(&self, faults: &[Fault]) -> Option<Fault> {
+        (!self.dice().one_in(4)).then(|| self.dice().pick(faults))
+    }
+
+    /// A write commits on two boxes only. One of them is rolled back, and the other may be damaged or go away.
+    async fn lose_a_write_on_one_box(&self) {
+        let (pool, dice) = (&self.pool, self.dice());
+        let old = self.victim_or(&dice.pick(&pool.network.boxes));
+        let mut others: Vec<_> = pool.network.boxes.iter().filter(|it| it.address != old.address).collect();
+        let mut draw_other =
+            || Scene { node: None, model: others.swap_remove(dice.below(others.len())).clone() };
+        let (lagging, witness) = (draw_other(), draw_other());
+        let strike = |fault: Option<Fault>, scene: &Scene| {
+            fault.filter(|_| self.may_strike()).inspect(|&fault| self.strike(fault, scene));
+        };
+        strike(self.maybe(&[PowerLoss, PowerLoss, HangDisk]), &lagging);
+        self.take_image(&old);
+        self.act(trap::server_swaps_head, &[]).await;
+        pool.world.sleep(dice.up_to(ms(8))).await;
+        let damages = pool.recipe.harms_several_boxes && pool.recipe.demands(Demand::DamageBesideOldDisk);
+        strike(if damages { Some(DamageHead) } else { self.maybe(&[PowerLoss, PauseBox, Unseat]) }, &witness);
+        strike(Some(RecentDisk), &witness);
+    }
+
+    /// A primary forgets a state that only it has. Its recovery is disturbed, and then it forgets once more.
+    async fn make_a_primary_forget(&self) {
+        let dice = self.dice();
+        let forgets = || Some(dice.pick(&[DamageHead, DamageHead, DamageHead, RecentDisk, EmptyDisk]));
+        let stops = || Some(dice.pick(&[Pause, Pause, Crash, Cut]));
+        let restarts = dice.pick(&[None, None, Some(RestartOthers), Some(Restart)]);
+        self.act(trap::server_proposes, &[stops(), forgets(), restarts]).await;
+        let disturbance =
+            dice.pick(&[[Some(Unseat), None], [Some(RevokeServers), Some(Pause)], [Some(Depose), None]]);
+        if !dice.one_in(4) {
+            self.act(trap::mender_replaces_head, &disturbance).await;
+        }
+        if dice.one_in(2) {
+            self.act(trap::server_proposes, &[stops(), forgets()]).await;
+        }
+    }
+
+    async fn depose_amid_request(&self) {
+        self.act(|_, _, _| true, &[self.maybe(&[AddBox, AddBox, DrainBox])]).await;
+        let bait = self.dice().pick(&[trap::mender_finds_request as Bait, trap::mender_writes_label]);
+        self.act(bait, &[Some(Depose)]).await;
+        self.pool.world.sleep(self.dice().up_to(ms(100))).await;
+        self.act(|_, _, _| true, &[self.maybe(&[DrainBox])]).await;
+    }
+
+    pub(super) fn may_strike(&self) -> bool {
+        self.review_loss();
+        !self.loss.borrow().as_ref().is_some_and(|loss| loss.alone)
+    }
+
     /// Returns one of the faults that struck.
     fn strike_several(&self, scene: &Scene, draw: impl Fn() -> Option<Fault>) -> Option<Fault> {
         let mut struck = Vec::new();
         for _ in 0..self.dice().within(1..=self.pool.recipe.faults_at_once_max) {
-            self.review_loss();
-            if self.loss.borrow().as_ref().is_some_and(|loss| loss.alone) {
+            if !self.may_strike() {
                 return None;
             }
             let fault = draw()?;

@@ -8,6 +8,6 @@ mod world;
 
 pub use dice::Dice;
 pub use medium::Medium;
-pub use model_box::{Access, ModelBox, Observer};
+pub use model_box::{Access, Hang, ModelBox, Observer};
 pub use network::{Network, Weather};
 pub use world::{Clock, Process, World};

@@ -30,14 +30,21 @@ pub trait Observer {
     fn flushed(&self, _target: &ModelBox) {}
 }
 
+/// A disk that finishes no flush for a while, whether or not its box restarts.
+#[derive(Clone, Copy, Default)]
+pub struct Hang {
+    pub until: Time,
+    /// A flush of bytes that are durable already still ends.
+    pub spares_clean_bytes: bool,
+}
+
 pub struct ModelBox {
     pub address: String,
     pub medium: RefCell<Medium>,
     scratch: RefCell<Vec<u8>>,
     greeting: Cell<Greeting>,
     process: RefCell<Rc<Process>>,
-    /// Until then no flush of new bytes ends, whether or not the box restarts.
-    pub disk_hangs_until: Cell<Time>,
+    pub hang: Cell<Hang>,
     /// Each word that was damaged, with the value that this left in it.
     damage: RefCell<Vec<(u64, u64)>>,
 }
@@ -56,7 +63,7 @@ impl ModelBox {
             scratch: RefCell::default(),
             greeting: Cell::new(greeting),
             process: RefCell::new(Process::new(&address, Clock::TRUE)),
-            disk_hangs_until: Cell::default(),
+            hang: Cell::default(),
             damage: RefCell::default(),
             address,
         });
@@ -192,7 +199,8 @@ impl ModelBox {
         let mut waited = false;
         let is_dirty = |flush: &Owed| due(flush) && !self.medium.borrow().is_durable(flush.span.clone());
         let had_new_bytes = owed.iter().any(is_dirty);
-        while had_new_bytes && network.world.now() < self.disk_hangs_until.get() {
+        let needs_disk = had_new_bytes || (!self.hang.get().spares_clean_bytes && owed.iter().any(&due));
+        while needs_disk && network.world.now() < self.hang.get().until {
             network.world.sleep(HUNG_POLL_EVERY).await;
             waited = true;
         }
