@@ -19,8 +19,8 @@ pub enum Demand {
     DamagedLabels,
     /// A disk image that no stamp exposes meets damage on another box.
     DamageBesideOldDisk,
-    /// A disk that is known to be old is not formatted while it has the last evidence of a committed state.
-    EvidenceOnOldDisks,
+    /// The last evidence of a committed state is kept, also where damage has taken the rest.
+    Evidence,
     /// A segment's word is replaced by noise.
     SegmentNoise,
     /// Two replicas serve although the third has no room to catch up.

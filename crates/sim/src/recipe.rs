@@ -248,6 +248,8 @@ impl Recipe {
         self.client.trail_lifetime = ms(5000);
         self.mender.wait_for_third = dice.pick(&[None, None, None, Some(ms(10))]);
         self.mender.round_every = ms(dice.pick(&[15, 100, 400]));
+        self.mender.scrub_rest = ms(dice.pick(&[30, 150]));
+        self.mender.client.timeout = ms(dice.pick(&[300, 2000]));
         self.meta.idle_sweep_every = ms(dice.pick(&[60, 300]));
         if dice.one_in(2) {
             self.weather = Weather::CALM;
@@ -275,10 +277,22 @@ impl Recipe {
         self.faults_at_once_max = dice.pick(&[2, 3]);
         self.follow_up_one_in = dice.pick(&[1, 2, 4]);
         self.plot_one_in = dice.pick(&[0, 1, 1, 2]);
-        self.victim = Some(dice.below(3));
+        // The first box begins as the primary.
+        self.victim = Some(dice.pick(&[0, 0, 0, 1, 2]));
         self.fault_gap = ms(dice.pick(&[100, 300]));
         self.fault_length = ms(dice.pick(&[60, 200, 600]));
         self.storm = ms(1200);
+        if self.plot_one_in == 1 {
+            // A standby that takes over, or a late frame that changes the view, would cut most plots short.
+            self.menders = dice.pick(&[1, 1, 1, 2]);
+            self.weather = Weather::CALM;
+            self.mender.patience = ms(dice.pick(&[100, 500]));
+            self.mender.round_every = ms(dice.pick(&[30, 150]));
+            self.mender.client.timeout = ms(2000);
+            self.mix.rest = ms(dice.pick(&[150, 600]));
+            self.mix.abandoned_one_in = 0;
+            self.storm = ms(2000);
+        }
     }
 
     /// Boxes come and go, and leaders are deposed in the middle of it.

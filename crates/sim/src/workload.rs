@@ -61,6 +61,8 @@ pub struct Workload {
     pub mix: Mix,
     pub history: RefCell<History>,
     pub abandoned: Cell<u64>,
+    /// While this is set, no random call begins.
+    pub held_back: Cell<bool>,
     /// The last version that anybody saw of each key.
     versions: Vec<Cell<u64>>,
     unsettled: Vec<Cell<usize>>,
@@ -87,6 +89,7 @@ impl Workload {
             mix,
             history,
             abandoned,
+            held_back: Cell::default(),
             versions,
             unsettled,
             tokens,
@@ -197,6 +200,10 @@ impl Workload {
     /// Calls at random until `stop`.
     pub async fn keep_calling(&self, caller: &Caller, stop: impl Fn() -> bool) {
         while !stop() {
+            if self.held_back.get() {
+                self.world.sleep(Duration::from_millis(10)).await;
+                continue;
+            }
             let request = self.draw();
             let abandons = self.may_abandon(&request) && self.dice().one_in(self.mix.abandoned_one_in);
             // Where keys expire, even plain puts of unknown outcome widen the search.

@@ -211,7 +211,8 @@ impl Ledger {
         let is_evidence = |anatomy: Anatomy, slot: u64| {
             anatomy.rank_shown(bucket, slot, anatomy.model.word(slot)) >= committed
         };
-        if left >= committed || !is_evidence(target, slot) {
+        let is_waived = self.waived.contains(&Demand::Evidence) && self.auditor.has_seen_damage();
+        if is_waived || left >= committed || !is_evidence(target, slot) {
             return Ok(());
         }
         let has_other_evidence = |model: &Rc<ModelBox>| {
@@ -230,8 +231,8 @@ impl Ledger {
         let bucket_at = |array, index| {
             anatomy.bucket(array, index).filter(|bucket| !self.salvaged.borrow().contains(bucket))
         };
-        let is_waived = self.waived.contains(&Demand::EvidenceOnOldDisks) && self.auditor.has_seen_damage();
-        for array in anatomy.arrays_destroyed_by(verb).into_iter().filter(|_| !is_waived) {
+
+        for array in anatomy.arrays_destroyed_by(verb) {
             for bucket in
                 (0..anatomy.plan.geometry.buckets_per_partition).filter_map(|it| bucket_at(array, it))
             {

@@ -99,7 +99,7 @@ impl Saboteur {
 
     /// Waits for `bait`, and strikes there with each of `faults`, in order.
     async fn act(&self, bait: Bait, faults: &[Option<Fault>]) {
-        let scene = self.trap.spring(&[bait], ms(self.dice().pick(&[150, 500]))).await;
+        let scene = self.trap.spring(&[bait], ms(self.dice().pick(&[200, 700]))).await;
         for &fault in faults.iter().flatten() {
             if self.may_strike() {
                 self.strike(fault, &scene);
@@ -136,17 +136,38 @@ impl Saboteur {
     async fn make_a_primary_forget(&self) {
         let dice = self.dice();
         let forgets = || Some(dice.pick(&[DamageHead, DamageHead, DamageHead, RecentDisk, EmptyDisk]));
-        let stops = || Some(dice.pick(&[Pause, Pause, Crash, Cut]));
+        let stops = || Some(dice.pick(&[LongPause, Crash, Crash, Cut]));
         let restarts = dice.pick(&[None, None, Some(RestartOthers), Some(Restart)]);
-        self.act(trap::server_proposes, &[stops(), forgets(), restarts]).await;
-        let disturbance =
-            dice.pick(&[[Some(Unseat), None], [Some(RevokeServers), Some(Pause)], [Some(Depose), None]]);
-        if !dice.one_in(4) {
-            self.act(trap::mender_replaces_head, &disturbance).await;
+        // A call would change the view, and the primary would never get to give its rank again.
+        let is_quiet = !dice.one_in(4);
+        let held_back = &self.pool.workload.held_back;
+        if dice.one_in(3) {
+            held_back.set(is_quiet);
+            self.pool.world.sleep(ms(10)).await;
+            self.act(|_, _, _| true, &[Some(DamageHead), restarts]).await;
+        } else {
+            self.act(trap::server_proposes, &[stops(), forgets(), restarts]).await;
         }
-        if dice.one_in(2) {
+        for _ in 0..dice.within(1..=2) {
+            held_back.set(is_quiet);
+            let disturbance = dice.pick(&[
+                [Some(Unseat), None],
+                [Some(RevokeServers), Some(LongPause)],
+                [Some(RevokeServers), Some(LongPause)],
+                [Some(Depose), None],
+                [None, None],
+            ]);
+            self.act(trap::mender_replaces_head, &disturbance).await;
+            self.pool.world.sleep(dice.up_to(ms(150))).await;
+            held_back.set(false);
+            if dice.one_in(3) {
+                return;
+            }
             self.act(trap::server_proposes, &[stops(), forgets()]).await;
         }
+        held_back.set(is_quiet);
+        self.act(trap::mender_replaces_head, &[]).await;
+        held_back.set(false);
     }
 
     async fn depose_amid_request(&self) {
