@@ -40,6 +40,10 @@ pub enum Place {
 }
 
 impl Place {
+    pub fn is_metas_lease(self) -> bool {
+        self == Place::LeaseKey { slot: layout::META_SLOT.into() }
+    }
+
     pub fn is_menders_lease(self) -> bool {
         self == Place::LeaseKey { slot: layout::MENDER_SLOT.into() }
     }

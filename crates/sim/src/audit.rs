@@ -36,6 +36,8 @@ pub struct Auditor {
     /// Every map that servers have been shown, by version.
     pub shown: RefCell<BTreeMap<u64, Map>>,
     chances: Chances,
+    /// By boot id: the meta that last took that box.
+    metas: RefCell<BTreeMap<u64, String>>,
 }
 
 impl Auditor {
@@ -50,6 +52,7 @@ impl Auditor {
             boxes,
             shown: RefCell::default(),
             chances: Chances::default(),
+            metas: RefCell::default(),
         }
     }
 
@@ -131,6 +134,12 @@ impl Auditor {
         }
     }
 
+    fn is_foreign_meta(&self, &Access { sender, target, .. }: &Access) -> bool {
+        let metas = self.metas.borrow();
+        sender.name.starts_with("meta")
+            && metas.get(&target.greeting().boot.0).is_some_and(|it| *it != sender.name)
+    }
+
     fn judge_swap(&self, access: &Access, bucket: Bucket, array: u32, new: u64) -> Result<(), String> {
         let anatomy = self.anatomy(access.target);
         let slot = access.verb.span().0;
@@ -178,6 +187,13 @@ impl Observer for Auditor {
                 Err("uses an array that has been freed".into())
             }
             (Verb::Cas { expected, .. }, _) if target.word(address) != expected => Ok(()),
+            (Verb::Cas { new, .. }, place) if place.is_metas_lease() && new != 0 => {
+                self.metas.borrow_mut().insert(target.greeting().boot.0, sender.name.clone());
+                Ok(())
+            }
+            (Verb::Cas { .. }, Place::SegmentWord { .. }) if self.is_foreign_meta(access) => {
+                Err("sweeps a box that another meta has taken".into())
+            }
             (Verb::Cas { new, .. }, Place::SegmentWord { segment }) => {
                 spares_live_bytes(anatomy, &anatomy.holes(segment, Segment::from_word(new)), "shelves")
             }

@@ -29,6 +29,7 @@ pub trait MapFacts {
     /// The map's term and version. Of two maps, an election prefers the one for which this is higher.
     fn ballot(&self) -> (u64, u64);
     fn admits(&self, address: &str, boot: BootId) -> bool;
+    fn addresses(&self) -> impl Iterator<Item = &str>;
     /// The address of a box that is still being drained.
     fn draining(&self) -> Option<&str>;
     /// How many labels must hold this map before it is shown.
@@ -72,6 +73,10 @@ impl MapFacts for Map {
         self.members().any(|(_, member)| member.address == address && member.admits(boot))
     }
 
+    fn addresses(&self) -> impl Iterator<Item = &str> {
+        self.members().map(|(_, member)| &*member.address)
+    }
+
     fn draining(&self) -> Option<&str> {
         self.members().find(|(_, member)| member.draining).map(|(_, member)| &*member.address)
     }
@@ -113,6 +118,8 @@ impl MapFacts for Map {
 pub struct LabelFacts {
     pub box_id: BoxId,
     pub promised_term: u64,
+    /// It was written under the boot that is still running.
+    pub is_fresh: bool,
     pub map: Map,
 }
 
@@ -141,7 +148,13 @@ impl Anatomy<'_> {
         let address = Label::address(region_bytes, Label::copy_named(pointer).ok()?);
         let label: Label =
             self.model.peek(address, Label::room_bytes(region_bytes) as usize, layout::unseal)?;
-        Some(LabelFacts { box_id: label.box_id, promised_term: label.promised.0.into(), map: label.map })
+        let is_fresh = label.boot == self.model.greeting().boot.0;
+        Some(LabelFacts {
+            box_id: label.box_id,
+            is_fresh,
+            promised_term: label.promised.0.into(),
+            map: label.map,
+        })
     }
 
     /// The stamp that this box has for `box_id`.

@@ -39,7 +39,8 @@ struct Image {
     address: String,
     box_id: BoxId,
     stamp: Stamp,
-    states: Vec<(Bucket, StateId)>,
+    /// Each with the address of its slot.
+    states: Vec<(Bucket, u64, StateId)>,
 }
 
 pub struct Ledger {
@@ -82,7 +83,7 @@ impl Ledger {
         let lineages = self.lineages.borrow();
         let held = |(bucket, slot)| {
             let state = anatomy.state(bucket, model.word(slot))?;
-            Some((bucket, lineages.get(&bucket)?.find(&state)?))
+            Some((bucket, slot, lineages.get(&bucket)?.find(&state)?))
         };
         self.images.borrow_mut().push(Image {
             address: model.address.clone(),
@@ -155,7 +156,12 @@ impl Ledger {
             return Ok(());
         }
         for image in self.images.borrow().iter().filter(|image| !self.is_exposed(image)) {
-            if image.states.iter().any(|&(its, state)| its == bucket && lineage.would_undo_commit(state)) {
+            let is_rival = |&(its, slot, state): &(Bucket, u64, StateId)| {
+                its == bucket
+                    && lineage.would_undo_commit(state)
+                    && self.is_kept(&image.address, bucket, slot)
+            };
+            if image.states.iter().any(is_rival) {
                 return Err(format!(
                     "an image of {} that has a good stamp would undo a commit",
                     image.address
@@ -164,6 +170,15 @@ impl Ledger {
         }
         drop(lineages);
         self.voters_remember(bucket)
+    }
+
+    /// Whether the newest map would believe what a box has in this slot.
+    fn is_kept(&self, address: &str, bucket: Bucket, slot: u64) -> bool {
+        let shown = self.auditor.shown.borrow();
+        let mut replicas = shown.values().last().into_iter().flat_map(|map| map.replicas(bucket.partition));
+        replicas.any(|it| {
+            it.is_kept && it.address == address && self.auditor.plan.slot(it.array, bucket.index) == slot
+        })
     }
 
     fn is_exposed(&self, image: &Image) -> bool {

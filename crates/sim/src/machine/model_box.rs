@@ -45,6 +45,7 @@ pub struct ModelBox {
     greeting: Cell<Greeting>,
     process: RefCell<Rc<Process>>,
     pub hang: Cell<Hang>,
+    pub booted_at: Cell<Time>,
     /// Each word that was damaged, with the value that this left in it.
     damage: RefCell<Vec<(u64, u64)>>,
 }
@@ -64,6 +65,7 @@ impl ModelBox {
             greeting: Cell::new(greeting),
             process: RefCell::new(Process::new(&address, Clock::TRUE)),
             hang: Cell::default(),
+            booted_at: Cell::default(),
             damage: RefCell::default(),
             address,
         });
@@ -82,6 +84,7 @@ impl ModelBox {
     pub fn boot(&self, world: &World) {
         let greeting = Greeting { boot: BootId(world.dice.word() | 1), ..self.greeting() };
         self.greeting.set(greeting);
+        self.booted_at.set(world.now());
         self.scratch.replace(vec![0; greeting.scratch_bytes as usize]);
         self.process.replace(Process::new(&self.address, Clock::TRUE));
     }
