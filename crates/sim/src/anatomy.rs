@@ -2,6 +2,7 @@
 //!
 //! The random search knows the layout and the map's fields only through this module.
 
+mod chances;
 mod maps;
 mod plant;
 mod states;
@@ -13,8 +14,10 @@ use layout::{
     Bucket, Extent, Head, Header, Label, Notice, Parsed, Plan, SLOT_BYTES, STAMPS, Scratch, Segment, Stamp,
 };
 
+pub use self::chances::Chances;
 pub use self::maps::{
-    LabelFacts, MapFacts, ReplicaFacts, has_request_at, stamp_in_image, stamp_term, stamps_written,
+    LabelFacts, MapFacts, ReplicaFacts, describe_label, has_request_at, stamp_in_image, stamp_term,
+    stamps_written,
 };
 pub use self::plant::{Age, Organ, checksum_blinder};
 pub use self::states::{StateFacts, is_withdrawal};

@@ -16,8 +16,8 @@ use layout::{Bucket, Map, Plan, Segment};
 
 pub use self::labels::LabelAudit;
 pub use self::ledger::Ledger;
-use crate::anatomy::{Anatomy, MapFacts, Place, ReplicaFacts, is_withdrawal, span};
-use crate::chances::Chances;
+use crate::anatomy::{Anatomy, Chances, MapFacts, Place, ReplicaFacts, is_withdrawal, span};
+
 use crate::machine::{Access, ModelBox, Observer, World};
 
 pub struct Auditor {

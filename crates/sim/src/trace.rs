@@ -3,9 +3,9 @@
 use std::rc::Rc;
 
 use fabric::wire::Verb;
-use layout::{Label, Plan, Status};
+use layout::Plan;
 
-use crate::anatomy::{Anatomy, Place};
+use crate::anatomy::{Anatomy, Place, describe_label};
 use crate::machine::{Access, Observer, World};
 
 pub struct Tracer {
@@ -47,17 +47,4 @@ impl Observer for Tracer {
         self.world.note(format_args!("{} {action} {} {place}: {detail}", sender.name, target.address));
         false
     }
-}
-
-fn describe_label(Label { promised, map, .. }: &Label) -> String {
-    let replica = |replica: &layout::Replica| match replica.status {
-        Status::Active => format!("{}", replica.box_id),
-        Status::Inactive => format!("({})", replica.box_id),
-        Status::Blank => format!("!{}", replica.box_id),
-    };
-    let partitions: Vec<_> =
-        map.partitions.iter().map(|replicas| replicas.each_ref().map(replica).join(" ")).collect();
-    let members: Vec<_> =
-        map.members().map(|(box_id, member)| format!("{box_id}={}", member.address)).collect();
-    format!("promised {}, map {}.{} {partitions:?} of {members:?}", promised.0, map.term.0, map.version)
 }

@@ -201,3 +201,16 @@ impl Anatomy<'_> {
 pub fn has_request_at(model: &ModelBox, address: u64) -> bool {
     address == Scratch::of(model.greeting()).request && model.word(address) != 0
 }
+
+pub fn describe_label(Label { promised, map, .. }: &Label) -> String {
+    let replica = |replica: &layout::Replica| match replica.status {
+        Status::Active => format!("{}", replica.box_id),
+        Status::Inactive => format!("({})", replica.box_id),
+        Status::Blank => format!("!{}", replica.box_id),
+    };
+    let partitions: Vec<_> =
+        map.partitions.iter().map(|replicas| replicas.each_ref().map(replica).join(" ")).collect();
+    let members: Vec<_> =
+        map.members().map(|(box_id, member)| format!("{box_id}={}", member.address)).collect();
+    format!("promised {}, map {}.{} {partitions:?} of {members:?}", promised.0, map.term.0, map.version)
+}

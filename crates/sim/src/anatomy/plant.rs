@@ -119,11 +119,11 @@ impl Anatomy<'_> {
         free.for_each(|(segment, _)| self.close_segment(segment));
     }
 
-    /// Noise that passes for a segment's word, if a few tries find any.
+    /// Noise that passes for a segment's word, if ten thousand tries find any.
     pub fn plausible_segment_noise(self, dice: &Dice) -> u64 {
         let passes =
             |&word: &u64| Segment::is_plausible(word, &self.plan.geometry, self.model.greeting().lease_slots);
-        (0..1000).map(|_| dice.word()).find(passes).unwrap_or_else(|| dice.word())
+        (0..10_000).map(|_| dice.word()).find(passes).unwrap_or_else(|| dice.word())
     }
 
     pub fn revoke_mender(self) {

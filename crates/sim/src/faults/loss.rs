@@ -5,7 +5,7 @@
 
 use std::rc::Rc;
 
-use super::Saboteur;
+use super::{Fault, Saboteur};
 use crate::anatomy::{MapFacts, Organ, stamp_in_image};
 use crate::demands::Demand;
 use crate::machine::{Medium, ModelBox};
@@ -122,8 +122,32 @@ impl Saboteur {
         anatomy.slots().all(|(bucket, slot)| anatomy.rank_shown(bucket, slot, model.word(slot)).is_some())
     }
 
+    pub(super) fn aim_damage(&self, fault: Fault, model: &Rc<ModelBox>) {
+        use Organ::*;
+        let (recipe, dice) = (&self.pool.recipe, self.dice());
+        // No checksum can find damage in a value that was made to blind it.
+        if recipe.mix.twin_one_in != 0 {
+            return;
+        }
+        let organ = match fault {
+            Fault::DamageHead => dice.pick(&[Head, Head, Header]),
+            Fault::DamageSegment => SegmentWord,
+            Fault::DamageLabel => dice.pick(&[Label, Label, Stamps]),
+            _ if dice.one_in(3) => {
+                dice.pick(&[SegmentWord, SegmentWord, SegmentWord, Holes, ArrayWord, Label, Stamps])
+            }
+            _ => dice.pick(&[Head, Head, Hint, Header, Record, Record]),
+        };
+        let anywhere = recipe.harms_several_boxes && fault != Fault::Damage;
+        let model = if anywhere { model.clone() } else { self.victim_or(model) };
+        if fault == Fault::DamageHead && recipe.rolls_back() {
+            self.take_image(&model);
+        }
+        self.damage(&model, organ, anywhere);
+    }
+
     /// Damages one word of `organ` on `aimed_at`, or on the box that has lost something already.
-    pub(super) fn damage(&self, aimed_at: &Rc<ModelBox>, organ: Organ, anywhere: bool) {
+    fn damage(&self, aimed_at: &Rc<ModelBox>, organ: Organ, anywhere: bool) {
         let pool = &self.pool;
         let model = &self.loser().filter(|_| !anywhere).unwrap_or(aimed_at.clone());
         let loss = self.loss.borrow();

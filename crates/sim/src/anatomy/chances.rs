@@ -8,7 +8,7 @@ use std::ops::Range;
 use fabric::wire::Verb;
 use layout::{Extent, Head, Rank, Signpost};
 
-use crate::anatomy::{Anatomy, Place, span};
+use super::{Anatomy, Place, span};
 use crate::machine::Access;
 
 /// A box tears one read into at most so many.
