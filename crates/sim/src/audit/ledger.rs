@@ -136,6 +136,10 @@ impl Ledger {
             if is_retry && !self.waived.contains(&Demand::RetriedRepairs) {
                 return Err(format!("gives {rank:?} of bucket {bucket} twice under one map"));
             }
+            if is_retry {
+                // What follows from a waived fault is waived with it.
+                self.images.borrow_mut().clear();
+            }
         }
         let state = lineage.enter(facts, replaced, self.auditor.world.now());
         if let Some(position) = self.auditor.voting_position(target, bucket, array) {
