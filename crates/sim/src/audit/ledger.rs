@@ -245,7 +245,7 @@ impl Ledger {
         Err(format!("destroys the last evidence of bucket {bucket}'s committed state"))
     }
 
-    fn judge(&self, &Access { target, verb, .. }: &Access) -> Result<(), String> {
+    fn judge(&self, &Access { sender, target, verb }: &Access) -> Result<(), String> {
         let anatomy = self.auditor.anatomy(target);
         let bucket_at = |array, index| {
             anatomy.bucket(array, index).filter(|bucket| !self.salvaged.borrow().contains(bucket))
@@ -268,7 +268,8 @@ impl Ledger {
                 self.spares_evidence(anatomy, bucket, address, anatomy.rank_shown(bucket, address, new))?;
                 self.note_swap(target, bucket, array, new)
             }
-            Place::Hint { array, index } => {
+            // A server that replaces a hint has built its own state on it.
+            Place::Hint { array, index } if !sender.name.starts_with("server") => {
                 let Some(bucket) = bucket_at(array, index) else { return Ok(()) };
                 let slot = anatomy.plan.slot(array, index);
                 // Beside a sound record, the hint is no evidence of its own.

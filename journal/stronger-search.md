@@ -1,0 +1,64 @@
+# A search that finds what a million seeds missed
+
+## The problem
+At `cd4b3cd` a million seeds passed, and then a reading found 22 faults, several of them lost writes. The search missed them because:
+
+- **It waited for a caller to be harmed.** A rank that is given twice does harm only after three or four more coincidences.
+- **It struck once at a verb, and did not follow up.** Recovery is a few verbs among thousands. And a busy bucket changes its view
+  within milliseconds, so a primary that had forgotten never got to give a rank again.
+- **It excused too much.** A flipped bit ended the audit of its box, turned off the check of durability, and used up the run's one loss.
+- **It judged service only after everything had healed**, with meta up.
+- **It never drew** hung disks, equal checksums, old counters, wrong clocks, racks, `scan` or `salvage`.
+
+## What was added
+All paths are in `crates/sim/src`. What the search knows of bytes and of the map's fields is in `anatomy.rs` and `anatomy/`.
+
+| where | what |
+|---|---|
+| `audit/ledger.rs`, `lineage.rs` | Every state that a box has held, with its parent. No rank is given twice. Whatever ranks above the last committed state descends from it, also in a disk image with a good stamp. Any two voters include it. Its last evidence is not destroyed. |
+| `audit/labels.rs` | A label's promise and map never go back, one ballot has one map, and an election passes on the newest. No disk is stamped before a map has judged it. Recovery waits for the third box when told to. No array is wiped while the map names it. |
+| `audit.rs` | Damage is excused word by word, and durability bucket by bucket. Replicas are in three racks. |
+| `faults/plots.rs` | Up to three faults at one verb, follow-ups at the verbs of recovery, and three plots whose details the dice choose. Calls are held back while a primary is mended. |
+| `faults/loss.rs` | Several bits, noise and wiped words. Damage beside an old disk, as far as the fine print allows. |
+| `siege.rs` | One box stays down, cut off, hung or without room, with or without meta and the mender. Two sound replicas must serve. |
+| `scans.rs`, `endings.rs` | Scans are judged by the ledger. Runs beyond repair end in `salvage`. Some pools are filled to the brim. |
+| `values.rs`, `anatomy/plant.rs` | Values that repeat or have equal checksums, and counters that start near their ends. |
+
+A seed takes about 30 ms of one core.
+
+## What it finds in the unfixed code
+A run ends at its first failure, so `--waive` leaves parts out. The first table is from seeds 0 to 9,999, with the four parts of the second
+waived. The second is from seeds 0 to 2,499, with one part on at a time. Failures were sorted by their message, and some of each kind were traced.
+
+| finding | first seed | in 10,000 | shown as |
+|---|---|---|---|
+| 2, a repair that is tried again | 2176 | 5 | a rank is given twice under one map |
+| 3, an active replica that missed its stamps | | 0 | Not seen as such. It needs a rank to be given twice, which fails earlier (below). |
+| 4, damage beside an old disk | 326 | 19 | two voters lack the committed state |
+| 5, damaged labels | 1242 | 26 | a partition is left with one array |
+| 6, a deposed leader formats | 6 | 6 | an array that the map names is destroyed |
+| 8, noise in a segment's word | 95 | 13 | live bytes are shelved, or a shelved segment is written |
+| 12, a third replica without room | 7 | 38 | siege |
+| 13, a restarted box whose disk hangs | 422 | 55 | siege |
+| 15, a full pool refuses deletes | 517 | 18 | |
+| 19, a drain that never ends | 23 | 250 | |
+| A replica does not vote at the end of its move | 3889 | 8 | siege |
+| New: a box that counts as lost is wiped, though it has the last copy of a damaged bucket | 421 | 23 | the last evidence is destroyed |
+| New: a hung box's label counts as fresh, so no election falls back on stamps | 1297 | 7 | siege |
+
+| finding | first seed | in 2,500 | shown as |
+|---|---|---|---|
+| Ranks are given twice, by design, once a primary has forgotten | 2 | 169 | |
+| 1, equal checksums | 4 | 55 | wrong answers |
+| 7, a clock that is an hour fast | 7 | 70 | keys expire early |
+| 14, counters at their ends | 37 | 148 | panics, and pools that do not heal |
+
+Out of its reach: 9 to 11, 18 and 20 (the network, the gateway and the metrics), the failed sync of 8, the export of 7, and 16, 17, 21 and 22 (limits and pace).
+
+PLANTED
+
+## Wrong guesses
+- Follow-ups drawn at random did not reach finding 2 in 15,000 seeds. A standby took over, or a call changed the view. It took
+  seeds with one mender, a calm network and calls held back.
+- A server that replaces the hint beside a damaged record seemed to destroy evidence. It has built a later state on that hint.
+- An image of a box seemed to threaten a commit after the replica had moved away. Only arrays that the map keeps count.
