@@ -55,7 +55,13 @@ waived. The second is from seeds 0 to 2,499, with one part on at a time. Failure
 
 Out of its reach: 9 to 11, 18 and 20 (the network, the gateway and the metrics), the failed sync of 8, the export of 7, and 16, 17, 21 and 22 (limits and pace).
 
-PLANTED
+With every part waived that finds one of these, seeds 0 to 9,999 pass.
+
+## Planted bugs
+`planted --search-only --waive ...` leaves the scripts out. Of the 53 bugs that only a script had caught, the search found 22, of which 12 are the mender's.
+If it still finds the other 50, which was not run again, that makes 72 of 103 (70%; it was 49%), and 24 of the mender's 45. **The goal of 80% is not shown.**
+The count is from several stages of this work, with only 2,500 to 6,000 seeds for each bug, and with the strongest rules waived because the unfixed code breaks them.
+Two bugs of `check` were not tried, and `step-uses-newer-lease` does not build. A scan that trusts one replica's empty bucket, planted by hand, failed 21 seeds of 1,500.
 
 ## Wrong guesses
 - Follow-ups drawn at random did not reach finding 2 in 15,000 seeds. A standby took over, or a call changed the view. It took
