@@ -136,7 +136,7 @@ impl PhaseReport {
         let count = |name: &str| tally.counts.get(name).map(|&count| count as f64);
         let cpu_s = after.cpu_s_since(before);
         let p99s = series.iter().flat_map(|second| [second.read_p99_us, second.write_p99_us]);
-        let swaps = count("arbiter_swaps").zip(count("writes"));
+        let swaps = count("primary_swaps").zip(count("writes"));
         let mut report = PhaseReport {
             seconds: phase.seconds,
             rate: phase.rate,

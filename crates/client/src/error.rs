@@ -18,3 +18,13 @@ pub enum Error {
     #[error("{0}")]
     Invalid(&'static str),
 }
+
+impl From<replica::Error> for Error {
+    fn from(error: replica::Error) -> Error {
+        match error {
+            replica::Error::Unavailable => Error::Unavailable,
+            replica::Error::Full => Error::Full,
+            replica::Error::Corrupt => Error::Corrupt,
+        }
+    }
+}

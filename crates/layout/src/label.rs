@@ -1,21 +1,35 @@
 //! The start of a region: whose box this is, its vote on the map, and the stamps that expose an old disk.
 //!
 //! ```text
-//! 0       pointer: "ppool" 5 | format version and its check 2 | which copy of the label is current 1
-//! 1024    a stamp for each box of the pool
-//! 4096    two copies of the label
+//! 0       "ppool" 5 | format version 1 | zero 2
+//! 64      the table of stamps, twice
+//! 4096    the label, twice
 //! ```
 
-use bytes::{Buf, BufMut};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{BoxId, Map, Term, bits, checksum, checksum_words};
+use crate::geometry::{LABELS_START, label_room_bytes};
+use crate::map::{BoxId, Map, Term};
+use crate::seal::FORMAT_VERSION;
 
-pub const FORMAT_VERSION: u8 = 2;
-/// The address of the stamps.
-pub const STAMPS: u64 = 1024;
+/// The first word of a region. It is read only to explain why there is no label.
+pub const MAGIC: [u8; 8] = [b'p', b'p', b'o', b'o', b'l', FORMAT_VERSION, 0, 0];
 
+/// The place of a [sealed](crate::seal) value that is kept twice. A write goes to one copy and then to the other,
+/// and is done when both are durable. So a torn write or a flipped bit leaves a copy that is recent enough.
+#[derive(Clone, Copy, Debug)]
+pub struct Twin {
+    pub addresses: [u64; 2],
+    pub room_bytes: u64,
+}
+
+impl Twin {
+    const fn at(start: u64, room_bytes: u64) -> Twin {
+        Twin { addresses: [start, start + room_bytes], room_bytes }
+    }
+}
+
+/// A box's part in the agreement on the map.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
     pub box_id: BoxId,
@@ -26,6 +40,13 @@ pub struct Label {
     pub map: Map,
 }
 
+impl Label {
+    pub fn place(region_bytes: u64) -> Twin {
+        Twin::at(LABELS_START, label_room_bytes(region_bytes))
+    }
+}
+
+/// Why a region has no label.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LabelError {
     /// Never formatted.
@@ -35,89 +56,41 @@ pub enum LabelError {
     Format(u8),
 }
 
-impl Label {
-    pub const POINTER: u64 = 0;
-
-    pub fn room_bytes(region_bytes: u64) -> u64 {
-        (region_bytes / 32).clamp(4096, 256 << 10) / 4096 * 4096
-    }
-
-    pub fn address(region_bytes: u64, copy: bool) -> u64 {
-        4096 + u64::from(copy) * Label::room_bytes(region_bytes)
-    }
-
-    pub(crate) fn end(region_bytes: u64) -> u64 {
-        4096 + 2 * Label::room_bytes(region_bytes)
-    }
-
-    /// Every field is redundant, so that no flipped bit names the stale copy or another format.
-    pub fn pointer_to(copy: bool) -> u64 {
-        u64::from_le_bytes([
-            b'p',
-            b'p',
-            b'o',
-            b'o',
-            b'l',
-            FORMAT_VERSION,
-            Label::format_check(FORMAT_VERSION),
-            if copy { 0xf0 } else { 0x0f },
-        ])
-    }
-
-    /// Not a complement, which the same bit flipped in both bytes would satisfy.
-    pub fn format_check(version: u8) -> u8 {
-        version.wrapping_mul(167) ^ 0x59
-    }
-
-    pub fn copy_named(pointer: u64) -> Result<bool, LabelError> {
-        match pointer.to_le_bytes() {
-            _ if pointer == 0 => Err(LabelError::Empty),
-            _ if pointer == Label::pointer_to(false) => Ok(false),
-            _ if pointer == Label::pointer_to(true) => Ok(true),
-            [b'p', b'p', b'o', b'o', b'l', other, check, _]
-                if other < 64 && check == Label::format_check(other) && other != FORMAT_VERSION =>
-            {
-                Err(LabelError::Format(other))
+impl LabelError {
+    /// Judges a region by its first word. `has_stamps` says that it has a sound table of stamps in this format.
+    pub fn of(first_word: u64, has_stamps: bool) -> LabelError {
+        match first_word.to_le_bytes() {
+            _ if first_word == 0 => LabelError::Empty,
+            [b'p', b'p', b'o', b'o', b'l', format, ..] if format != FORMAT_VERSION && !has_stamps => {
+                LabelError::Format(format)
             }
-            _ => Err(LabelError::Damaged),
+            _ => LabelError::Damaged,
         }
     }
 }
 
-/// Rises several times a second while a mender runs. Zero is no stamp at all.
+/// Rises several times a second while a mender leads. The default is no stamp at all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Stamp {
     pub term: Term,
-    pub round: u32,
+    pub round: u64,
 }
 
-impl Stamp {
-    /// A term that has used its rounds gives way to the next.
-    pub const ROUNDS: u32 = 1 << 22;
+/// A box's own stamp, and the stamps that the other boxes were known to have. It also says whose disk this is,
+/// so a box with a damaged label is still recognised.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StampTable {
+    /// The pool's [seed](crate::Geometry::seed).
+    pub pool: u64,
+    pub box_id: BoxId,
+    /// By box.
+    pub stamps: Vec<Stamp>,
+}
 
-    pub fn to_word(self) -> u64 {
-        let payload = u64::from(self.term.0) << 22 | u64::from(self.round);
-        payload << 16 | bits(checksum_words(0, [payload]), 0, 16)
+impl StampTable {
+    pub const PLACE: Twin = Twin::at(64, (LABELS_START - 64) / 2);
+
+    pub fn own(&self) -> Stamp {
+        self.stamps.get(self.box_id.index()).copied().unwrap_or_default()
     }
-
-    pub fn from_word(word: u64) -> Stamp {
-        let stamp = Stamp { term: Term((word >> 38) as u32), round: bits(word, 16, 22) as u32 };
-        if stamp.to_word() == word { stamp } else { Stamp::default() }
-    }
-}
-
-/// `length 8 | checksum 8 | value`, for what is rare enough to be serialised: labels, maps and requests.
-pub fn seal(value: &impl Serialize) -> Vec<u8> {
-    let body = postcard::to_stdvec(value).expect("plain data always serialises");
-    let mut sealed = Vec::with_capacity(16 + body.len());
-    sealed.put_u64_le(16 + body.len() as u64);
-    sealed.put_u64_le(checksum(FORMAT_VERSION.into(), &body));
-    sealed.extend_from_slice(&body);
-    sealed
-}
-
-pub fn unseal<T: DeserializeOwned>(mut sealed: &[u8]) -> Option<T> {
-    let (length, sum) = (sealed.try_get_u64_le().ok()?, sealed.try_get_u64_le().ok()?);
-    let body = sealed.get(..usize::try_from(length).ok()?.checked_sub(16)?)?;
-    (checksum(FORMAT_VERSION.into(), body) == sum).then(|| postcard::from_bytes(body).ok())?
 }

@@ -1,25 +1,49 @@
 //! The map: which boxes there are, and where each partition's replicas live.
 
+use std::fmt;
+
 use fabric::BootId;
+use protocol::{CaughtUp, Group, Membership, PerReplica, Replica, ReplicaSet};
 use serde::{Deserialize, Serialize};
 
-use crate::Geometry;
+use crate::geometry::{Array, Bucket, Geometry, Owner, PartitionId};
 
 pub const BOXES_MAX: usize = 128;
 
 /// A box's place in [`Map::boxes`].
-pub type BoxId = usize;
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BoxId(pub u8);
+
+impl BoxId {
+    pub fn all() -> impl Iterator<Item = BoxId> + Clone {
+        (0..BOXES_MAX as u8).map(BoxId)
+    }
+
+    #[inline]
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
 
 /// One spell of one mender's leadership.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Term(pub u32);
+pub struct Term(pub u64);
+
+/// One more than that of the map before. The first is 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct MapVersion(pub u64);
+
+impl fmt::Display for MapVersion {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(out)
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Map {
     /// The term that made this map.
     pub term: Term,
-    /// One more than the map before.
-    pub version: u32,
+    pub version: MapVersion,
     pub geometry: Geometry,
     pub boxes: Vec<Option<Member>>,
     /// The members of the map before. A majority of each list must hold this one.
@@ -37,57 +61,120 @@ pub struct Member {
     pub draining: bool,
 }
 
-pub type Partition = [Replica; 3];
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Replica {
-    pub box_id: BoxId,
-    /// Which of the box's arrays holds the slots. Meaningless while the replica is blank.
-    pub array: u32,
-    pub status: Status,
-    /// The version of the map since which this replica has forgotten nothing.
-    pub since: u32,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Status {
-    /// Votes.
-    Active,
-    /// Intact as far as its stamp tells, and perhaps behind.
-    Inactive,
-    /// Gone, or not to be believed.
-    Blank,
-}
-
 impl Member {
     pub fn admits(&self, boot: BootId) -> bool {
         self.boot == boot.0
     }
 }
 
+/// Where one replica keeps its slots.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Site {
+    pub box_id: BoxId,
+    pub array: Array,
+    /// See [`Owner::birth`].
+    pub birth: u8,
+}
+
+impl Site {
+    /// What the box's table says of the array.
+    pub fn owner(self, partition: PartitionId) -> Owner {
+        Owner { partition, birth: self.birth }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Partition {
+    pub membership: Membership,
+    /// That of a lost replica means nothing.
+    sites: PerReplica<Site>,
+}
+
+impl Partition {
+    pub fn new([a, b, c]: [Site; 3]) -> Partition {
+        Partition {
+            membership: Membership::new(Default::default()),
+            sites: PerReplica([a, b, c, Site::default()]),
+        }
+    }
+
+    /// `None` for a replica that is lost.
+    #[inline]
+    pub fn site(&self, replica: Replica) -> Option<Site> {
+        (self.membership.status(replica) != protocol::Status::Lost).then(|| self.sites[replica])
+    }
+
+    /// The replicas that exist.
+    pub fn replicas(&self) -> impl Iterator<Item = (Replica, Site)> + Clone {
+        self.membership.members().iter().map(|replica| (replica, self.sites[replica]))
+    }
+
+    /// The replicas whose box is as `wanted`.
+    pub fn on(&self, wanted: impl Fn(BoxId) -> bool) -> ReplicaSet {
+        ReplicaSet::of(|replica| self.site(replica).is_some_and(|site| wanted(site.box_id)))
+    }
+
+    pub fn begin_move(&mut self, position: Replica, to: Site) {
+        self.membership.begin_move(position);
+        self.sites[Replica::Incoming] = to;
+    }
+
+    /// See [`CaughtUp::activate`].
+    pub fn activate(&mut self, proof: CaughtUp) -> bool {
+        let moving = self.membership.moving();
+        let activated = proof.activate(&mut self.membership);
+        if let (Some(moved), None) = (moving, self.membership.moving()) {
+            self.sites[moved.position] = self.sites[Replica::Incoming];
+        }
+        activated
+    }
+}
+
 impl Map {
     pub fn member(&self, box_id: BoxId) -> Option<&Member> {
-        self.boxes.get(box_id)?.as_ref()
+        self.boxes.get(box_id.index())?.as_ref()
+    }
+
+    pub fn member_mut(&mut self, box_id: BoxId) -> Option<&mut Member> {
+        self.boxes.get_mut(box_id.index())?.as_mut()
     }
 
     pub fn members(&self) -> impl Iterator<Item = (BoxId, &Member)> {
-        self.boxes.iter().enumerate().filter_map(|(box_id, member)| Some((box_id, member.as_ref()?)))
+        BoxId::all().zip(&self.boxes).filter_map(|(box_id, member)| Some((box_id, member.as_ref()?)))
     }
 
     pub fn find(&self, address: &str) -> Option<BoxId> {
         self.members().find(|(_, member)| member.address == address).map(|(box_id, _)| box_id)
     }
 
-    /// The replicas on a box, each with its partition.
-    pub fn replicas_on(&self, box_id: BoxId) -> impl Iterator<Item = (u32, &Replica)> {
-        let all = (0..)
-            .zip(&self.partitions)
-            .flat_map(|(index, partition)| partition.iter().map(move |one| (index, one)));
-        all.filter(move |(_, replica)| replica.box_id == box_id)
+    #[inline]
+    pub fn partition(&self, partition: PartitionId) -> &Partition {
+        &self.partitions[partition.0 as usize]
+    }
+
+    pub fn partition_mut(&mut self, partition: PartitionId) -> &mut Partition {
+        &mut self.partitions[partition.0 as usize]
+    }
+
+    pub fn each_partition(&self) -> impl Iterator<Item = (PartitionId, &Partition)> {
+        (0..).map(PartitionId).zip(&self.partitions)
+    }
+
+    #[inline]
+    pub fn group(&self, bucket: Bucket) -> Group {
+        Group::new(&self.partition(bucket.partition).membership, bucket.index)
+    }
+
+    /// The replicas on a box. It has at most one of each partition.
+    pub fn replicas_on(&self, box_id: BoxId) -> impl Iterator<Item = (PartitionId, Replica, Site)> {
+        self.each_partition().filter_map(move |(id, partition)| {
+            let (replica, site) = partition.replicas().find(|(_, site)| site.box_id == box_id)?;
+            Some((id, replica, site))
+        })
     }
 
     /// Whether the boxes that `agree` are a majority of the members, and of the former members.
-    pub fn is_quorum(&self, agree: impl Fn(BoxId) -> bool) -> bool {
+    pub fn is_majority(&self, agree: impl Fn(BoxId) -> bool) -> bool {
         let majority =
             |boxes: &[BoxId]| boxes.iter().filter(|&&box_id| agree(box_id)).count() > boxes.len() / 2;
         majority(&self.former) && majority(&self.members().map(|(box_id, _)| box_id).collect::<Vec<_>>())
@@ -96,6 +183,6 @@ impl Map {
     /// The next map, so far unchanged.
     pub fn successor(&self, term: Term) -> Map {
         let former = self.members().map(|(box_id, _)| box_id).collect();
-        Map { term, version: self.version + 1, former, ..self.clone() }
+        Map { term, version: MapVersion(self.version.0 + 1), former, ..self.clone() }
     }
 }

@@ -11,8 +11,8 @@
 
 use fabric::Pass;
 
-use crate::slot::{class_bytes, size_class};
-use crate::{Geometry, bits, checksum, checksum_words, words};
+use crate::bits::{bits, checksum, checksum_words, class_bytes, size_class, words};
+use crate::geometry::Geometry;
 
 /// A lease's key must fit in a held word.
 pub const SEGMENT_KEY_BITS: u32 = 48;

@@ -4,14 +4,15 @@
 
 use std::collections::BTreeMap;
 
-use client::lease::{Lease, board};
 use fabric::Flush;
 use layout::{BoxId, Bucket, Extent, Head, Map, Plan, Segment, Slot, Tier};
 use meta::sweep::segment_table;
+use protocol::Replica;
+use replica::board;
 
-use crate::Setback;
-use crate::chair::Chair;
 use crate::council::Council;
+use crate::session::Session;
+use crate::setback::Setback;
 
 #[derive(Default)]
 pub struct Victims(BTreeMap<BoxId, OnBox>);
@@ -29,8 +30,8 @@ impl OnBox {
         self.plan.segment_of(extent).is_some_and(|(segment, _)| self.held.binary_search(&segment).is_ok())
     }
 
-    async fn renew(&mut self, chair: &Chair) -> Result<(), Setback> {
-        let (link, plan, held) = (&chair.link, self.plan, Segment::Held(chair.pass).to_word());
+    async fn renew(&mut self, session: &Session) -> Result<(), Setback> {
+        let (link, plan, held) = (&session.link, self.plan, Segment::Held(session.pass).to_word());
         if !self.held.is_empty() {
             for segment in self.held.drain(..) {
                 link.cas(
@@ -87,31 +88,33 @@ impl Victims {
         self.0.values().all(|on_box| on_box.held.is_empty())
     }
 
-    pub fn contains(&self, lease: &Lease, extent: Extent) -> bool {
-        self.0.get(&lease.box_id).is_some_and(|on_box| on_box.contains(extent))
+    pub fn contains(&self, box_id: BoxId, extent: Extent) -> bool {
+        self.0.get(&box_id).is_some_and(|on_box| on_box.contains(extent))
     }
 
     /// False if nothing that these slots keep alive can be in a victim.
-    pub fn may_concern(&self, map: &Map, (bucket, slots): &(Bucket, Vec<Slot>)) -> bool {
-        let replicas = map.partitions[bucket.partition as usize].iter().zip(slots);
-        replicas.filter_map(|(replica, slot)| Some((self.0.get(&replica.box_id)?, slot))).any(
-            |(on_box, slot)| {
+    pub fn may_concern(&self, map: &Map, bucket: Bucket, slots: &[(Replica, Slot)]) -> bool {
+        let partition = map.partition(bucket.partition);
+        slots
+            .iter()
+            .filter_map(|&(replica, slot)| Some((self.0.get(&partition.site(replica)?.box_id)?, slot)))
+            .any(|(on_box, slot)| {
                 !on_box.held.is_empty()
                     && matches!(Head::from_word(slot.head, &map.geometry),
                     Some(Head::Record { extent, external, .. }) if external || on_box.contains(extent))
-            },
-        )
+            })
     }
 
     /// Lets go of the last pass's victims, and chooses the next.
     pub async fn renew(&mut self, council: &Council) {
         let (map, mut earlier) = (council.map(), std::mem::take(&mut self.0));
-        for (box_id, chair) in map.members().filter_map(|(box_id, _)| Some((box_id, council.chair(box_id)?)))
+        for (box_id, session) in
+            map.members().filter_map(|(box_id, _)| Some((box_id, council.serving(box_id)?)))
         {
-            let Ok(plan) = chair.plan(&map) else { continue };
+            let Ok(plan) = session.plan(&map) else { continue };
             let mut on_box =
                 earlier.remove(&box_id).unwrap_or(OnBox { plan, held: Vec::new(), earlier: Vec::new() });
-            if on_box.renew(&chair).await.is_ok() {
+            if on_box.renew(&session).await.is_ok() {
                 self.0.insert(box_id, on_box);
             }
         }

@@ -1,108 +1,182 @@
-//! What is left for the mender in the boxes' mailboxes, and the changes of membership that operators ask for.
+//! What is left for the mender in the boxes' mailboxes: reports of damage, and the requests of operators.
 
-use client::lease::board;
 use fabric::Flush;
-use layout::{Bucket, Map, Member, Scratch, Status};
+use layout::{BOXES_MAX, BoxId, Bucket, Map, Member, Scratch};
+use protocol::ReplicaSet;
+use replica::board;
+use serde::{Deserialize, Serialize};
 
-use crate::admin::Request;
-use crate::chair::Chair;
-use crate::{Reign, Setback};
+use crate::leader::Leader;
+use crate::placement::{self, Obstacle};
+use crate::salvage;
+use crate::session::{Session, Standing};
+use crate::setback::Setback;
 
-impl Reign<'_> {
-    /// Collects reports of damage from servers, and requests from operators.
-    pub async fn read_mail(&self) -> Result<(), Setback> {
-        for chair in self.council.chairs() {
-            let (link, scratch) = (&chair.link, chair.scratch());
-            let reports = link.read(scratch.damage, Scratch::DAMAGE_WORDS * 8, Flush::No);
-            let request =
-                board::read_sealed(link, scratch.request, Scratch::REQUEST_BYTES as u64, Flush::No).await?;
-            for (index, word) in (0..).zip(layout::words(&reports.await?)).filter(|&(_, word)| word != 0) {
-                link.cas(scratch.damage + index * 8, word, 0, Flush::No);
-                self.note_damage(Bucket::from_word(word - 1));
+const DAMAGED_KNOWN_MAX: usize = 4096;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    Add {
+        address: String,
+        rack: String,
+    },
+    /// Moves every replica off a box, and then takes it out of the map.
+    Drain {
+        address: String,
+    },
+    /// Buckets, as words. The map does not show the outcome, so this goes through [`salvage()`](crate::admin::salvage).
+    Salvage {
+        buckets: Vec<u64>,
+    },
+    /// Says that a box which is down will not come back with its disk, so that no damaged bucket waits for it.
+    WriteOff {
+        address: String,
+    },
+}
+
+impl Request {
+    pub(crate) fn is_granted(&self, map: &Map) -> bool {
+        match self {
+            Request::Salvage { .. } => false,
+            Request::WriteOff { address } => {
+                map.find(address).is_none_or(|it| map.replicas_on(it).next().is_none())
             }
-            if let Some(request) = request {
-                link.write(scratch.request, &[0; 16], Flush::No);
-                self.grant(request).await?;
-            }
+            Request::Add { address, .. } => map.find(address).is_some(),
+            Request::Drain { address } => map.members().all(|(_, it)| it.address != *address || it.draining),
         }
-        Ok(())
     }
 
-    async fn grant(&self, request: Request) -> Result<(), Setback> {
-        let map = self.council.map();
-        if request.is_granted(&map) || request.objection(&map).is_some() {
-            return Ok(());
-        }
-        match request {
-            Request::Salvage { buckets } => {
-                self.salvage(buckets.into_iter().map(Bucket::from_word).collect()).await
-            }
+    pub(crate) fn objection(&self, map: &Map) -> Option<String> {
+        match self {
+            Request::Salvage { .. } => None,
             Request::WriteOff { address } => {
-                let Some(lost) = map.find(&address).filter(|&it| self.council.chair(it).is_none()) else {
-                    return Ok(());
-                };
-                let write_off = |map: &mut Map| {
-                    let replicas = map.partitions.iter_mut().flatten();
-                    replicas.filter(|it| it.box_id == lost).for_each(|it| it.status = Status::Blank);
-                };
-                self.council.publish(write_off).await
+                let can_spare =
+                    |(id, replica, _)| map.partition(id).membership.can_spare(replica, ReplicaSet::ALL);
+                let reason = "some of its partitions lack another replica too; wait until that one is active";
+                (!map.replicas_on(map.find(address)?).all(can_spare)).then(|| reason.into())
+            }
+            Request::Add { .. } => {
+                (map.members().count() >= BOXES_MAX).then(|| format!("a pool has at most {BOXES_MAX} boxes"))
             }
             Request::Drain { address } => {
-                let drain = |map: &mut Map| {
-                    map.boxes
-                        .iter_mut()
-                        .flatten()
-                        .filter(|it| it.address == address)
-                        .for_each(|it| it.draining = true)
+                let Some(leaving) = map.find(address) else {
+                    return Some(format!(
+                        "{address} is not one of the pool's boxes; `ppool status` lists them"
+                    ));
                 };
-                self.council.publish(drain).await
+                Some(match placement::try_drain(map, leaving).err()? {
+                    Obstacle::TooFewDomains => {
+                        "the other boxes are too few, or in too few racks, for three replicas; add a box first".into()
+                    }
+                    Obstacle::TooFewArrays => format!(
+                        "each box has index for {} replicas, which is too few without this one; add a box first",
+                        map.geometry.arrays
+                    ),
+                })
             }
-            Request::Add { address, rack } => self.add_box(address, rack).await,
         }
     }
+}
 
-    async fn add_box(&self, address: String, rack: String) -> Result<(), Setback> {
-        let (host, map) = (&*self.mender.host, self.council.map());
-        let taken = host.timeout(self.mender.config.patience, Chair::take(host, &address)).await;
-        let chair = taken.ok_or(Setback::Changed("the new box does not answer"))??;
-        if chair.open || chair.label.as_ref().is_ok_and(|label| label.map.geometry != map.geometry) {
-            return Err(Setback::Changed("the new box holds data"));
+pub async fn run(leader: &Leader<'_>) -> Setback {
+    loop {
+        for session in BoxId::all().filter_map(|box_id| leader.council.serving(box_id)) {
+            if let Err(setback) = read_mail(leader, &session).await {
+                tracing::warn!(%setback, "a request was not carried out");
+            }
         }
-        let (greeting, box_id) =
-            (chair.link.greeting(), map.boxes.iter().take_while(|it| it.is_some()).count());
-        self.council.patiently(&chair, chair.format(&chair.plan(&map)?)).await?;
-        // It counts in the majorities of the next map, so it must be able to vote after a power loss.
-        self.council.patiently(&chair, chair.write_label(box_id, self.council.term, &map)).await?;
-        self.council.seat(box_id, Some(chair));
-        self.council.stamp().await?;
-        self.council.chair_of(box_id)?;
+        leader.host().sleep(leader.config.round_every).await;
+    }
+}
+
+async fn read_mail(leader: &Leader<'_>, session: &Session) -> Result<(), Setback> {
+    let link = &session.link;
+    let scratch = session.scratch();
+    let reports = link.read(scratch.damage, Scratch::DAMAGE_WORDS * 8, Flush::No);
+    let request = board::read_sealed(link, scratch.request, Scratch::REQUEST_BYTES as u64, Flush::No).await?;
+    for (index, word) in (0..).zip(layout::words(&reports.await?)).filter(|&(_, word)| word != 0) {
+        link.cas(scratch.damage + index * 8, word, 0, Flush::No);
+        let bucket = Bucket::from_word(word - 1);
+        let mut damaged = leader.damaged.borrow_mut();
+        if damaged.len() < DAMAGED_KNOWN_MAX && leader.node.geometry.contains(bucket) {
+            damaged.insert(bucket);
+        }
+    }
+    let Some(request) = request else { return Ok(()) };
+    link.write(scratch.request, &[0; 16], Flush::No);
+    grant(leader, request).await
+}
+
+async fn grant(leader: &Leader<'_>, request: Request) -> Result<(), Setback> {
+    let is_open = |map: &Map| !request.is_granted(map) && request.objection(map).is_none();
+    match &request {
+        _ if !is_open(&leader.council.map()) => Ok(()),
+        Request::Add { address, rack } => add_box(leader, address, rack).await,
+        Request::Salvage { buckets } => {
+            salvage::salvage(leader, buckets.iter().copied().map(Bucket::from_word)).await
+        }
+        Request::WriteOff { address } => {
+            let write_off = |map: &mut Map| {
+                let is_out = |&box_id: &BoxId| leader.council.serving(box_id).is_none();
+                let Some(lost) = map.find(address).filter(is_out).filter(|_| is_open(map)) else {
+                    return false;
+                };
+                for (id, replica, _) in map.replicas_on(lost).collect::<Vec<_>>() {
+                    map.partition_mut(id).membership.give_up(replica);
+                }
+                true
+            };
+            leader.publish(write_off).await
+        }
+        Request::Drain { address } => {
+            let drain = |map: &mut Map| {
+                let leaving = map.find(address).filter(|_| is_open(map));
+                leaving
+                    .and_then(|box_id| map.member_mut(box_id))
+                    .map(|member| member.draining = true)
+                    .is_some()
+            };
+            leader.publish(drain).await
+        }
+    }
+}
+
+async fn add_box(leader: &Leader<'_>, address: &str, rack: &str) -> Result<(), Setback> {
+    let council = &leader.council;
+    let opened = leader.host().timeout(leader.config.patience, Session::open(leader.host(), address)).await;
+    let session = opened.ok_or(Setback::Changed("the new box does not answer"))??;
+    let map = council.map();
+    // An attempt that was cut short leaves this pool's label, with a map that does not have the box.
+    let is_empty = match &session.found.label {
+        Ok(label) => label.map.geometry == map.geometry && label.map.member(label.box_id).is_none(),
+        Err(error) => *error == layout::LabelError::Empty && session.found.stamps.is_none(),
+    };
+    if session.shown().is_open() || !is_empty {
+        return Err(Setback::Changed("the new box holds data"));
+    }
+    council.format(&session).await?;
+    // A box that has just left keeps its place until no majority counts it any more.
+    let is_free = |&box_id: &BoxId| map.member(box_id).is_none() && !map.former.contains(&box_id);
+    let box_id = BoxId::all().find(is_free).ok_or(Setback::Changed("the map has no free place"))?;
+    // It counts in the majorities of the next map, so it must be able to vote after a power loss.
+    let session = council.seat(box_id, session).await?;
+    let add = async {
+        council.stamp_newcomer(box_id, &session).await?;
+        let region_bytes = session.link.greeting().region_bytes;
         let member = Member {
-            address,
-            rack,
-            region_bytes: greeting.region_bytes,
-            boot: greeting.boot.0,
+            address: address.into(),
+            rack: rack.into(),
+            region_bytes,
+            boot: session.boot().0,
             draining: false,
         };
         let add = |map: &mut Map| {
-            map.boxes.resize(map.boxes.len().max(box_id + 1), None);
-            map.boxes[box_id] = Some(member);
+            map.boxes.resize(map.boxes.len().max(box_id.index() + 1), None);
+            map.boxes[box_id.index()] = Some(member);
+            session.standing.set(Standing::Serving);
+            true
         };
-        self.council.publish(add).await
-    }
-
-    /// Takes one box that has been drained out of the map.
-    pub async fn dismiss_drained(&self) -> Result<(), Setback> {
-        let map = self.council.map();
-        let drained = map
-            .members()
-            .find(|&(box_id, member)| member.draining && map.replicas_on(box_id).next().is_none());
-        if let Some((box_id, member)) = drained {
-            self.council.publish(|map| map.boxes[box_id] = None).await?;
-            // One more map, so that the next majority is no longer also counted among the former members.
-            self.council.seat(box_id, None);
-            self.council.publish(|_| ()).await?;
-            tracing::info!(address = member.address, "a drained box has left the pool");
-        }
-        Ok(())
-    }
+        leader.publish(add).await
+    };
+    add.await.inspect_err(|_| council.unseat(box_id))
 }

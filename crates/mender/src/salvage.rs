@@ -1,20 +1,20 @@
 //! Salvage: an operator's last resort for a bucket that no repair can bring back. It may lose writes, so the
 //! mender does it only when asked, and only to buckets that it finds lost itself.
 //!
-//! Every head but the survivor's is zeroed, by a CAS that fails if a write has got there since. After grace
-//! nothing can commit. Then the survivor, less its unreadable keys, starts a new view as its arbiter, and one
-//! follower takes a copy. From there on the protocol holds again, and the ordinary repair does the third.
+//! The partition first gets a new generation, so that the salvaged state is above whatever may turn up later. Once
+//! that is fenced, the highest state that can still be read, less its unreadable keys, is written to every replica.
 
+use std::cmp::Reverse;
 use std::fmt;
 
-use client::bucket::{Fault, Step, quorum};
 use fabric::Flush;
-use layout::{Bucket, Entry, Header, Map, Rank, State, Status, Tier, Version, View};
+use layout::{Bucket, Entry, Map, State, Tier, Version};
+use protocol::{Answer, Rank, Remains, Replica, View};
+use replica::{Fault, Step, recover, write};
 use serde::Serialize;
 
-use crate::level::{hear_all, zero_head};
-use crate::work::activate;
-use crate::{Reign, Setback};
+use crate::leader::Leader;
+use crate::setback::Setback;
 
 /// More steps than the states that are gone can be ahead of the survivor.
 const SEQ_LEAP: u64 = 1 << 32;
@@ -37,14 +37,14 @@ pub enum Survivor {
     /// No acknowledged write is later.
     Latest,
     PerhapsStale,
-    /// A damaged replica's hint tells of a later one.
+    /// What is left of a damaged replica tells of a later one.
     Stale,
     None,
 }
 
 impl LostBucket {
     pub fn bucket(&self) -> Bucket {
-        Bucket { partition: self.partition, index: self.index }
+        Bucket { partition: layout::PartitionId(self.partition), index: self.index }
     }
 }
 
@@ -66,171 +66,152 @@ impl fmt::Display for LostBucket {
     }
 }
 
-/// What is left of a bucket.
-struct Remains {
-    /// The replicas whose head and header are sound, the highest state first.
-    sound: Vec<usize>,
-    /// That state's, or an empty one.
-    header: Header,
+/// Only a partition with three active replicas is judged: one that is away may yet bring back what is missing.
+pub fn can_judge(step: &Step) -> bool {
+    (step.group().active() & step.reachable()).len() == 3
+}
+
+/// What is left of a lost bucket.
+struct Wreck {
+    /// The highest state whose record can be read, and the replica that has it.
+    survivor: Option<(Replica, State)>,
     /// Its entries, less those of keys with a part that no replica can read. The step has their blobs.
     readable: Vec<Entry>,
 }
 
-impl Remains {
-    /// Only a partition with three active replicas is judged: one that is away may yet bring back what is missing.
-    async fn of(step: &Step) -> Result<Option<Remains>, Fault> {
-        let replicas = step.map().partitions[step.bucket.partition as usize];
-        let is_here = |replica: usize| step.seat(replica).is_ok() || step.is_damaged(replica);
-        if !(0..3).all(|replica| replicas[replica].status == Status::Active && is_here(replica)) {
-            return Ok(None);
-        }
-        hear_all(step).await?;
-        let mut headers = Vec::new();
-        for replica in 0..3 {
+impl Wreck {
+    /// `None` if the bucket serves all its keys, or if a repair can see to that.
+    async fn find(step: &Step) -> Result<Option<Wreck>, Fault> {
+        step.insist_on(step.reachable());
+        step.hear_all().await;
+        let mut states = Vec::new();
+        for replica in step.reachable().iter() {
             match step.record(replica, true).await {
-                Ok(record) => headers.push((replica, record.header.clone())),
-                Err(_) if step.is_damaged(replica) => {}
+                Ok(record) => {
+                    step.read_blobs(replica, &record.header.state.entries, None).await?;
+                    states.push((replica, record.header.state.clone()));
+                }
+                Err(Fault::Damaged) => {}
                 Err(fault) => return Err(fault),
             }
         }
-        headers.sort_by_key(|(_, header)| std::cmp::Reverse(header.state.rank));
-        let sound: Vec<usize> = headers.iter().map(|&(replica, _)| replica).collect();
-        let header = headers.into_iter().next().map(|(_, header)| header).unwrap_or_default();
-        let readable = readable(step, &sound, &header.state).await?;
-        step.fetch(sound.first().copied().unwrap_or(0), &readable, None).await?;
-        Ok(Some(Remains { sound, header, readable }))
-    }
-
-    /// The remains of a bucket that `repair` cannot mend.
-    async fn if_lost(step: &Step) -> Result<Option<Remains>, Fault> {
-        let Some(remains) = Remains::of(step).await? else { return Ok(None) };
-        let (sound, top) = (&remains.sound, &remains.header.state);
-        let mut is_whole = remains.readable.len() == top.entries.len();
-        if !is_whole && sound.len() == 3 && !step.is_committed(top.rank) {
-            // Nobody was told of the top state, so the next will do.
-            let next = &step.record(sound[1], true).await?.header.state;
-            is_whole = readable(step, sound, next).await?.len() == next.entries.len();
+        let mut heard = step.heard();
+        if !can_judge(step) || !(heard.sound() | heard.damaged()).includes(step.group().active()) {
+            return Err(Fault::Silent);
         }
-        Ok((sound.len() < 2 || !is_whole).then_some(remains))
+        let is_whole = |state: &State| state.entries.iter().all(|entry| step.blob(entry).is_some());
+        // A state with an unreadable value does no harm if the other replicas are a quorum without it.
+        for (replica, _) in
+            states.iter().filter(|(_, state)| !is_whole(state) && Some(state.rank) == step.heard().top())
+        {
+            heard.answers[*replica] = Answer::Silent;
+        }
+        let serves = |rank| states.iter().any(|(_, state)| state.rank == rank && is_whole(state));
+        if heard.latest().is_ok_and(serves) {
+            return Ok(None);
+        }
+        let survivor = states.into_iter().min_by_key(|(_, state)| Reverse(state.rank));
+        let entries = survivor.iter().flat_map(|(_, state)| &state.entries);
+        let has_all_parts = |entry: &&Entry| {
+            entries.clone().all(|part| part.fingerprint != entry.fingerprint || step.blob(part).is_some())
+        };
+        let readable = entries.clone().filter(has_all_parts).copied().collect();
+        Ok(Some(Wreck { survivor, readable }))
     }
 }
 
-async fn readable(step: &Step, sound: &[usize], state: &State) -> Result<Vec<Entry>, Fault> {
-    let mut missing = state.entries.to_vec();
-    for &replica in sound {
-        let mut blobs = step.read_blobs(replica, &missing, None).await?.into_iter();
-        missing.retain(|_| blobs.next().flatten().is_none());
-    }
-    let is_whole = |entry: &&Entry| missing.iter().all(|it| it.fingerprint != entry.fingerprint);
-    Ok(state.entries.iter().filter(is_whole).copied().collect())
-}
-
-/// Changes nothing. The step must be seated on the active replicas.
+/// Describes a bucket if it is lost. It changes nothing, and needs [`can_judge`].
 pub async fn survey(step: &Step) -> Result<Option<LostBucket>, Fault> {
-    let Some(Remains { sound, header, readable }) = Remains::if_lost(step).await? else { return Ok(None) };
-    // A replica whose header is damaged has often kept its hint. What was committed is on one of any two.
-    let ranks: Vec<Rank> = step.heard().iter().flatten().map(|summary| summary.rank).collect();
-    let survivor = match () {
-        _ if sound.is_empty() => Survivor::None,
-        _ if ranks.iter().any(|&rank| rank > header.state.rank) => Survivor::Stale,
-        _ if ranks.len() < 2 => Survivor::PerhapsStale,
-        _ => Survivor::Latest,
+    let Some(Wreck { survivor, readable }) = Wreck::find(step).await? else { return Ok(None) };
+    let mut lost = LostBucket {
+        partition: step.bucket.partition.0,
+        index: step.bucket.index,
+        survivor: Survivor::None,
+        readable_keys: Vec::new(),
+        unreadable_keys: Vec::new(),
     };
-    let (Bucket { partition, index }, mut readable_keys, mut unreadable_keys) = (step.bucket, vec![], vec![]);
+    let Some((holder, state)) = survivor else { return Ok(Some(lost)) };
+    let answers = step.heard().answers;
+    let is_certain = |it| matches!(answers[it], Answer::Sound(_) | Answer::Damaged(Remains::Exactly(_)));
+    lost.survivor = if answers.0.iter().any(|answer| answer.shown_rank() > Some(state.rank)) {
+        Survivor::Stale
+    } else if step.group().is_quorum(protocol::ReplicaSet::of(is_certain)) {
+        Survivor::Latest
+    } else {
+        Survivor::PerhapsStale
+    };
     let name = |key: &[u8]| format!("\"{}\"", key.escape_ascii());
-    for entry in header.state.entries.iter().filter(|entry| entry.part == 0) {
+    for entry in state.entries.iter().filter(|entry| entry.part == 0) {
         if let Some(blob) = step.blob(entry).filter(|_| readable.contains(entry)) {
-            readable_keys.push(name(&blob.key));
+            lost.readable_keys.push(name(&blob.key));
             continue;
         }
-        let asked = step.seat(sound[0])?.lease.link.read(entry.address, entry.key_bytes.into(), Flush::No);
-        let key = step.answer(sound[0], asked).await?;
-        let is_sound = step.map().geometry.fingerprint(&key) == entry.fingerprint;
-        unreadable_keys.push(if is_sound { name(&key) } else { "?".into() });
+        let asked = step.route(holder)?.lease.link.read(entry.address, entry.key_bytes.into(), Flush::No);
+        let key = step.answer(holder, &asked).await?;
+        let is_sound = step.geometry().fingerprint(key) == entry.fingerprint;
+        lost.unreadable_keys.push(if is_sound { name(key) } else { "?".into() });
     }
-    Ok(Some(LostBucket { partition, index, survivor, readable_keys, unreadable_keys }))
+    Ok(Some(lost))
 }
 
-impl Reign<'_> {
-    pub async fn salvage(&self, buckets: Vec<Bucket>) -> Result<(), Setback> {
-        let (map, mut fenced) = (self.council.map(), Vec::new());
-        let replicas = |bucket: Bucket| map.partitions[bucket.partition as usize];
-        let seat = |step: &mut Step| {
-            step.reseat(&replicas(step.bucket));
-            if step.map().term == self.council.term { Ok(()) } else { Err(Fault::Silent) }
+pub async fn salvage(leader: &Leader<'_>, buckets: impl Iterator<Item = Bucket>) -> Result<(), Setback> {
+    let mut lost = Vec::new();
+    for bucket in buckets.filter(|&bucket| leader.node.geometry.contains(bucket)) {
+        let is_lost = async |step: &Step| Ok(can_judge(step) && Wreck::find(step).await?.is_some());
+        if leader.retry(bucket).run(is_lost).await? {
+            lost.push(bucket);
+        }
+    }
+    let begin_generations = |map: &mut Map| {
+        lost.iter().for_each(|bucket| map.partition_mut(bucket.partition).membership.begin_generation());
+        !lost.is_empty()
+    };
+    leader.publish(begin_generations).await?;
+    for bucket in lost {
+        let attempt = async |step: &Step| {
+            // A deposed leader's consent is not its successor's.
+            let is_ready = step.map().term == leader.council.term
+                && step.group().fenced().includes(step.group().active());
+            if is_ready { restart(step).await } else { Err(Fault::Silent) }
         };
-        let serves = |replica: &layout::Replica| replica.status == Status::Active && self.is_present(replica);
-        for bucket in
-            buckets.into_iter().filter(|&it| map.geometry.contains(it) && replicas(it).iter().all(serves))
-        {
-            let attempt = async |step: &mut Step| {
-                seat(step)?;
-                fence(step).await
-            };
-            if self.server.in_steps(bucket, attempt).await? {
-                fenced.push(bucket);
-            }
-        }
-        if fenced.is_empty() {
-            return Ok(());
-        }
-        // Caches and writers in doubt must learn that these replicas have forgotten.
-        let forget = |map: &mut Map| {
-            for &bucket in &fenced {
-                (0..3).for_each(|it| activate(map, bucket.partition, it, replicas(bucket)[it]));
-            }
-        };
-        self.council.publish(forget).await?;
-        self.council.outdate_disks().await?;
-        self.council.grace(fenced.iter().flat_map(|&bucket| replicas(bucket)).map(|it| it.box_id)).await?;
-        for bucket in fenced {
-            let attempt = async |step: &mut Step| {
-                seat(step)?;
-                restart(step, self.server.unix_ms(), self.mender.host.random()).await
-            };
-            self.server.in_steps(bucket, attempt).await?;
-            self.note_damage(bucket);
-            tracing::warn!(%bucket, "salvaged a lost bucket, as an operator asked");
-        }
-        Ok(())
+        leader.retry(bucket).run(attempt).await?;
+        tracing::warn!(%bucket, "salvaged a lost bucket, as an operator asked");
     }
+    Ok(())
 }
 
-/// Leaves a lost bucket with at most one replica. Returns whether it was lost.
-async fn fence(step: &Step) -> Result<bool, Fault> {
-    let Some(Remains { sound, header, .. }) = Remains::if_lost(step).await? else { return Ok(false) };
-    // The survivor gets sound copies of the values that only the others can still read.
-    if let [survivor, _, ..] = sound[..] {
-        let mut swap = step.swap(survivor, (header.promised, &header.state), Tier::Delete, |_| true)?;
-        step.conclude(&mut swap).await?.then_some(()).ok_or(Fault::Raced)?;
+async fn restart(step: &Step) -> Result<(), Fault> {
+    let Some(Wreck { survivor, readable }) = Wreck::find(step).await? else { return Ok(()) };
+    let heard = step.heard();
+    if heard.latest().is_ok_and(|latest| survivor.as_ref().is_some_and(|(_, state)| state.rank == latest)) {
+        // The replicas still agree, so dropping the unreadable keys is an ordinary write.
+        let drop_unreadable =
+            |state: &mut State| state.entries.retain(|it| readable.iter().any(|kept| kept.same_blob(it)));
+        return write::advance(step, write::plan(step, View::default())?, Tier::Delete, drop_unreadable)
+            .await
+            .map(drop);
     }
-    for replica in (0..3).filter(|replica| sound.first() != Some(replica)) {
-        step.disregard(replica);
-        zero_head(step, replica).await?;
+    // From here on, no old state can be committed or read.
+    let replicas = heard.sound() | heard.damaged();
+    for replica in replicas.minus(heard.quarantined()).iter() {
+        recover::quarantine(step, replica).await?;
     }
-    Ok(true)
-}
-
-async fn restart(step: &Step, unix_ms: u64, author: u64) -> Result<(), Fault> {
-    let Remains { sound, header, readable } = Remains::of(step).await?.ok_or(Fault::Silent)?;
-    if sound.len() >= 2 {
-        // An attempt whose answer was lost has done it.
-        return Ok(());
-    }
-    let arbiter = sound.first().copied().unwrap_or(0);
-    let mut views = (header.promised.0 + 1..).map(View);
-    let view = views.find(|&view| quorum::arbiter(step.bucket, view) == arbiter).expect("one in three is");
+    let group = step.group();
+    let shown = heard.answers.0.iter().filter_map(Answer::shown_rank);
+    let shown = shown.chain(survivor.iter().map(|(_, state)| state.rank));
+    let in_generation =
+        shown.clone().map(|rank| rank.view).filter(|view| view.generation == group.generation());
+    let first = in_generation.fold(heard.lowest_open_view(), View::max).next();
+    let view = if group.can_be_primary(group.primary(first)) { first } else { first.next() };
     // With no survivor, only the clock keeps this salvage's versions above those after an earlier one.
-    let seq = (header.state.rank.seq + SEQ_LEAP).max(unix_ms);
+    let host = &step.context().host;
+    let seq = (survivor.as_ref().map_or(0, |(_, state)| state.rank.seq) + SEQ_LEAP).max(host.unix_ms());
     // New versions, so that no condition from before the loss holds.
     let entries = readable.iter().map(|&entry| Entry { version: Version::first_of(seq), ..entry }).collect();
-    let state = State { rank: Rank { view, seq }, author: author.max(1), entries, ..State::default() };
-    for replica in [arbiter, (arbiter + 1) % 3] {
-        if step.is_damaged(replica) {
-            step.disregard(replica);
-        }
-        let mut swap = step.swap(replica, (view, &state), Tier::Delete, |_| false)?;
-        step.conclude(&mut swap).await?.then_some(()).ok_or(Fault::Raced)?;
+    let state = State { rank: Rank { view, seq }, author: host.random().max(1), entries, ..State::default() };
+    let primary = group.primary(view);
+    for replica in [primary].into_iter().chain(replicas.without(primary).iter()) {
+        step.replace(replica, &state, view, Tier::Delete, &[]).await?;
     }
     Ok(())
 }

@@ -26,7 +26,8 @@
 //!
 //! **Every answer comes from the highest state on a quorum, once that state is committed.**
 //!
-//! All this assumes that at most one replica of a bucket has forgotten something and not yet caught up.
+//! All this assumes that at most one replica of a bucket has forgotten something and not yet caught up. And an
+//! old disk holds an earlier content of the same replica, never that of an earlier replica on the same box.
 
 #![warn(missing_docs)]
 

@@ -141,7 +141,7 @@ impl CatchUp {
 
         // A damaged bucket counts as its box being out, unless what is left of it shows a later state.
         let has_stamp = self.stamps == Stamps::Believed && target != Replica::Incoming;
-        if !has_stamp || heard.answers.0.iter().any(|answer| shown_rank(answer) > Some(top)) {
+        if !has_stamp || heard.answers.0.iter().any(|answer| answer.shown_rank() > Some(top)) {
             return Ok(give_in);
         }
         // It must then stay out. If it healed, it and the target could be a quorum that lacks the top state.
@@ -157,17 +157,6 @@ impl CatchUp {
     /// `None` until every bucket has been passed.
     pub fn finished(&self) -> Option<CaughtUp> {
         (self.next == self.buckets).then(|| CaughtUp(self.fenced.clone()))
-    }
-}
-
-/// The rank that a replica shows, whether or not it can be believed.
-fn shown_rank(answer: &Answer) -> Option<Rank> {
-    match *answer {
-        Answer::Sound(Vote { rank, .. }) | Answer::Damaged(Remains::Trace(rank) | Remains::Exactly(rank)) => {
-            Some(rank)
-        }
-        Answer::Quarantined(rank) => rank,
-        Answer::Silent | Answer::Damaged(Remains::Nothing) => None,
     }
 }
 

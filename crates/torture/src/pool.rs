@@ -258,7 +258,7 @@ impl Pool {
     pub fn map(&self) -> Result<layout::Map> {
         fabric::tcp::block_on(async {
             let server = worker::connect(&self.file(), Default::default()).await?;
-            let map = layout::Map::clone(&server.map());
+            let map = layout::Map::clone(&server.node().map());
             server.close().await;
             Ok(map)
         })

@@ -276,7 +276,7 @@ pub fn race(run: &mut Run, settings: &Settings) -> Result<()> {
     let each_call = |counter, workers: &[u32]| {
         record.counter(counter, Some(workers)) as f64 / Tally::of(record.calls_of(workers)).done() as f64
     };
-    let swaps = [&racers, &putters, &counters].map(|workers| each_call("arbiter_swaps", workers));
+    let swaps = [&racers, &putters, &counters].map(|workers| each_call("primary_swaps", workers));
     let slowest_ms =
         [&racers, &putters, &counters].map(|workers| Tally::of(record.calls_of(workers)).slowest_ms);
     let [calm, hot] = [calm_reader, hot_reader].map(|id| each_call("exchanges", &[id]));
@@ -322,7 +322,7 @@ pub fn relay(run: &mut Run, settings: &Settings) -> Result<()> {
 
     // Killed workers leave no counters.
     let record = run.record()?;
-    let (relayed, tally) = (record.counter("relayed", Some(&workers)), Tally::of(record.calls_of(&workers)));
+    let (relayed, tally) = (record.counter("combined", Some(&workers)), Tally::of(record.calls_of(&workers)));
     let (done, unknown) = (tally.done(), tally.unknown);
     let figures = format!(
         "{rounds} faults; {relayed} of the last workers' {done} increments were relayed; {unknown} ended unknown"

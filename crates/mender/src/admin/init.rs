@@ -5,11 +5,12 @@ use std::rc::Rc;
 use fabric::wire::Refusal;
 use fabric::{BoxEntry, Broken, Host};
 use futures::future::try_join_all;
-use layout::{BOXES_MAX, Geometry, LabelError, Map, Member, Stamp, Term};
+use layout::{BOXES_MAX, BoxId, Geometry, LabelError, Map, MapVersion, Member, Stamp, StampTable, Term};
 
-use super::{Error, require_empty};
-use crate::chair::Chair;
-use crate::{Setback, placement};
+use super::common::{Error, require_empty};
+use crate::placement;
+use crate::session::Session;
+use crate::setback::Setback;
 
 /// The index is sized for a key in every so many bytes of usable space, unless the operator knows better.
 const BYTES_PER_KEY: u64 = 2048;
@@ -34,7 +35,7 @@ pub async fn init(host: Rc<dyn Host>, boxes: &[BoxEntry], keys: Option<u64>) -> 
     init_with(host, boxes, geometry).await
 }
 
-/// The same with a given geometry. If that has no arrays, each box gets room for twice its replicas.
+/// The same with a given geometry. If that has no arrays, each box gets room for three times its replicas.
 pub async fn init_with(host: Rc<dyn Host>, boxes: &[BoxEntry], geometry: Geometry) -> Result<(), Error> {
     let refuse = |reason: &str| Error::Refused(reason.into());
     if !(3..=BOXES_MAX).contains(&boxes.len()) {
@@ -57,15 +58,28 @@ pub async fn init_with(host: Rc<dyn Host>, boxes: &[BoxEntry], geometry: Geometr
         })
     };
     let members = boxes.iter().zip(&greetings).map(member).collect();
-    let former = (0..boxes.len()).collect();
-    let mut map = Map { term: Term(1), version: 1, geometry, boxes: members, former, partitions: Vec::new() };
+    let former = BoxId::all().take(boxes.len()).collect();
+    let mut map = Map {
+        term: Term(1),
+        version: MapVersion(1),
+        geometry,
+        boxes: members,
+        former,
+        partitions: Vec::new(),
+    };
     let racks: std::collections::BTreeSet<_> = boxes.iter().map(|entry| &entry.rack).collect();
     let partitions = placement::initial(&map).filter(|_| racks.len() != 2);
     map.partitions =
         partitions.ok_or_else(|| refuse("the boxes must be in at least three racks, or name none"))?;
-    let busiest = map.partitions.iter().flatten().map(|replica| replica.array + 1).max().unwrap_or(0);
+    let busiest = map
+        .partitions
+        .iter()
+        .flat_map(|it| it.replicas())
+        .map(|(_, site)| site.array.0 + 1)
+        .max()
+        .unwrap_or(0);
     map.geometry.arrays = if geometry.arrays == 0 {
-        (2 * busiest).min(geometry.partitions)
+        (3 * busiest).min(geometry.partitions)
     } else {
         geometry.arrays.max(busiest)
     };
@@ -84,22 +98,27 @@ pub async fn init_with(host: Rc<dyn Host>, boxes: &[BoxEntry], geometry: Geometr
 }
 
 async fn write_pool(host: &dyn Host, boxes: &[BoxEntry], map: &Map) -> Result<(), Setback> {
-    let chairs = try_join_all(boxes.iter().map(|entry| Chair::take(host, &entry.address))).await?;
-    // Another init may have ended since the boxes were found empty. Now the chairs keep others out.
-    if chairs.iter().any(|chair| !matches!(chair.label, Err(LabelError::Empty))) {
+    let sessions = try_join_all(boxes.iter().map(|entry| Session::open(host, &entry.address))).await?;
+    // Another init may have ended since the boxes were found empty. Now the sessions keep others out.
+    let is_empty =
+        |session: &Session| session.found.label == Err(LabelError::Empty) && !session.shown().is_open();
+    if !sessions.iter().all(is_empty) {
         return Err(Setback::Changed("a box already holds data, from another `init`; see `ppool status`"));
     }
-    let format = async |(box_id, chair): (usize, &Chair)| {
-        let plan = chair.plan(map)?;
-        chair.format(&plan).await?;
-        let arrays: Vec<_> = map.replicas_on(box_id).map(|(partition, it)| (it.array, partition)).collect();
-        chair.create_arrays(&plan, arrays.into_iter()).await?;
-        chair.write_stamps(&vec![Stamp { term: map.term, round: 1 }; boxes.len()]).await
+    let format = async |(box_id, session): (BoxId, &Session)| {
+        let plan = session.plan(map)?;
+        session.format(&plan).await?;
+        let arrays: Vec<_> =
+            map.replicas_on(box_id).map(|(id, _, site)| (site.array, site.owner(id))).collect();
+        session.create_arrays(&plan, &arrays).await?;
+        let stamps = vec![Stamp { term: map.term, round: 1 }; boxes.len()];
+        session.write_stamps(&StampTable { pool: map.geometry.seed, box_id, stamps }).await
     };
     // Labels come last, so that an init that is cut short can nearly always be run again.
-    try_join_all(chairs.iter().enumerate().map(format)).await?;
-    try_join_all(chairs.iter().enumerate().map(|(box_id, chair)| chair.write_label(box_id, map.term, map)))
-        .await?;
-    try_join_all(chairs.iter().map(|chair| chair.show(map))).await?;
+    let each = || BoxId::all().zip(&sessions);
+    try_join_all(each().map(format)).await?;
+    try_join_all(each().map(|(box_id, session)| session.write_label(box_id, map.term, map))).await?;
+    try_join_all(sessions.iter().map(|session| session.stage(map))).await?;
+    try_join_all(sessions.iter().map(|session| session.show())).await?;
     Ok(())
 }

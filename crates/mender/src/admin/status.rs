@@ -3,14 +3,14 @@
 use std::fmt;
 use std::rc::Rc;
 
-use client::lease::board;
-use fabric::{Host, Link};
+use fabric::{ConnectError, Host, Link};
 use futures::future::join_all;
-use layout::{BOXES_MAX, BoxId, Map, Member, SERVER_SLOTS_START, Segment};
+use layout::{BoxId, Map, Member, Partition, SERVER_SLOTS_START, Segment};
 use meta::sweep::segment_table;
+use replica::board;
 use serde::Serialize;
 
-use super::{Error, PATIENCE, visit};
+use super::common::{Error, PATIENCE, visit};
 use crate::placement::{self, Presence};
 
 /// Bytes are those on the boxes, so a value counts three times.
@@ -20,7 +20,7 @@ pub struct Status {
     pub healthy: bool,
     pub capacity_bytes: u64,
     pub free_bytes: u64,
-    pub map_version: u32,
+    pub map_version: u64,
     pub partitions: u32,
     pub partitions_at_risk: u32,
     pub partitions_down: u32,
@@ -53,6 +53,8 @@ pub enum BoxState {
     /// Running, and waiting for a mender to let it in.
     Restarted,
     Unreachable,
+    /// It answers, but has another secret, release or address than the pool file says.
+    Rejected,
 }
 
 impl fmt::Display for BoxState {
@@ -65,36 +67,32 @@ pub async fn status(host: Rc<dyn Host>, addresses: &[String]) -> Result<Status, 
     let map = newest_map(&*host, board::discover(&*host, addresses, PATIENCE).await?).await;
     let boxes =
         join_all(map.members().map(|(box_id, member)| box_status(&*host, &map, box_id, member))).await;
-    let up: Vec<BoxId> = map
-        .members()
-        .zip(&boxes)
-        .filter(|(_, it)| it.state == BoxState::Up)
-        .map(|((box_id, _), _)| box_id)
-        .collect();
+    let state = |box_id| map.members().zip(&boxes).find(|((id, _), _)| *id == box_id).map(|(_, it)| it.state);
+    let up = |partition: &Partition| partition.on(|box_id| state(box_id) == Some(BoxState::Up));
+    let is_whole = |partition: &&Partition| (up(partition) & partition.membership.active()).len() == 3;
     let serves =
-        |replica: &&layout::Replica| replica.status == layout::Status::Active && up.contains(&replica.box_id);
-    let with = |counts: &[usize]| {
-        map.partitions.iter().filter(|it| counts.contains(&it.iter().filter(serves).count())).count() as u32
-    };
+        |partition: &&Partition| protocol::Group::new(&partition.membership, 0).is_quorum(up(partition));
+    let partitions = map.partitions.len() as u32;
+    let whole = map.partitions.iter().filter(is_whole).count() as u32;
+    let serving = map.partitions.iter().filter(|it| is_whole(it) || serves(it)).count() as u32;
     // A box that waits to be let in will get its share, so the pool is not at rest.
-    let answers = |box_id| {
-        map.members().zip(&boxes).any(|((id, _), it)| id == box_id && it.state != BoxState::Unreachable)
-    };
+    let answers = |box_id| matches!(state(box_id), Some(BoxState::Up | BoxState::Restarted));
     let presence: Vec<_> =
-        (0..BOXES_MAX).map(|it| if answers(it) { Presence::Here } else { Presence::Away }).collect();
-    let moves = placement::moves(&map, |box_id| presence[box_id]);
+        BoxId::all().map(|it| if answers(it) { Presence::Here } else { Presence::Away }).collect();
+    let to_begin = placement::moves(&map, |box_id| presence[box_id.index()]).len();
+    let moving = map.partitions.iter().filter(|it| it.membership.moving().is_some()).count();
     let leaving: u32 = boxes.iter().filter(|it| it.draining).map(|it| it.replicas + 1).sum();
-    let joining = map.partitions.iter().flatten().filter(|it| it.status != layout::Status::Active).count();
+    let joining: usize = map.partitions.iter().map(|it| 3 - it.membership.active().len()).sum();
     Ok(Status {
-        healthy: with(&[0, 1, 2]) == 0,
+        healthy: whole == partitions,
         capacity_bytes: boxes.iter().map(|it| it.capacity_bytes).sum(),
         free_bytes: boxes.iter().map(|it| it.free_bytes).sum(),
-        map_version: map.version,
-        partitions: map.geometry.partitions,
-        partitions_at_risk: with(&[2]),
-        partitions_down: with(&[0, 1]),
+        map_version: map.version.0,
+        partitions,
+        partitions_at_risk: serving - whole,
+        partitions_down: partitions - serving,
         replicas_active: boxes.iter().map(|it| it.replicas_active).sum(),
-        moves_left: leaving.max(moves.len().max(joining) as u32),
+        moves_left: leaving.max((to_begin + moving).max(joining) as u32),
         boxes,
     })
 }
@@ -103,7 +101,7 @@ pub async fn status(host: Rc<dyn Host>, addresses: &[String]) -> Result<Status, 
 pub async fn newest_map(host: &(dyn Host + 'static), first: Map) -> Map {
     let newer = async |(_, member): (BoxId, &Member)| {
         let link = host.connect(&member.address).await.ok()?;
-        let is_newer = board::notice(&link).await.ok()?.map_version > first.version;
+        let is_newer = board::shown(&link).await.ok()?.version > first.version;
         if is_newer { board::fetch_map(&link).await.ok()? } else { None }
     };
     let maps = join_all(first.members().map(|member| host.timeout(PATIENCE / 4, newer(member)))).await;
@@ -124,7 +122,7 @@ async fn box_status(host: &(dyn Host + 'static), map: &Map, box_id: BoxId, membe
         leases: 0,
     };
     let look = async |link: Link| {
-        let admitted = member.admits(link.greeting().boot) && board::notice(&link).await.ok()?.is_open();
+        let admitted = member.admits(link.greeting().boot) && board::shown(&link).await.ok()?.is_open();
         let (Some(plan), true) = (map.geometry.plan(member.region_bytes), admitted) else {
             return Some(None);
         };
@@ -136,17 +134,20 @@ async fn box_status(host: &(dyn Host + 'static), map: &Map, box_id: BoxId, membe
         };
         Some(Some((holders, table)))
     };
-    match host
-        .timeout(PATIENCE, async { look(host.connect(&member.address).await.ok()?).await })
-        .await
-        .flatten()
-    {
+    let link = match host.timeout(PATIENCE, host.connect(&member.address)).await {
+        Some(Ok(link)) => link,
+        Some(Err(ConnectError::Rejected { .. })) => return BoxStatus { state: BoxState::Rejected, ..status },
+        _ => return status,
+    };
+    match host.timeout(PATIENCE, look(link)).await.flatten() {
         None => {}
         Some(None) => status.state = BoxState::Restarted,
         Some(Some((holders, table))) => {
             status.state = BoxState::Up;
-            status.replicas_active =
-                map.replicas_on(box_id).filter(|(_, it)| it.status == layout::Status::Active).count() as u32;
+            status.replicas_active = map
+                .replicas_on(box_id)
+                .filter(|&(id, replica, _)| map.partition(id).membership.active().contains(replica))
+                .count() as u32;
             status.leases =
                 holders[SERVER_SLOTS_START as usize..].iter().filter(|it| it.pass.key != 0).count() as u32;
             for segment in table.into_iter().map(Segment::from_word) {

@@ -8,8 +8,8 @@ use redb::{
     Database, DatabaseError, ReadableDatabase, ReadableTable, StorageError, TableDefinition, TableError,
 };
 
+use super::interface::Catalog;
 use super::worker::{Failure, OpenError, Store, Worker};
-use crate::Catalog;
 
 /// By pool id, so that a file left over from another pool reads as empty.
 const MEMOS: TableDefinition<&str, &[u8]> = TableDefinition::new("memos");

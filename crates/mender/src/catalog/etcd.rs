@@ -11,8 +11,8 @@ use serde_json::{Value, json};
 use ureq::Agent;
 use ureq::tls::{self, Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConfig};
 
+use super::interface::Catalog;
 use super::worker::{Failure, OpenError, Store, Worker};
-use crate::Catalog;
 
 const LEASE: Duration = Duration::from_secs(2);
 /// Short enough to try another endpoint before the lease ends.

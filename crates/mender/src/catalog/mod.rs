@@ -4,8 +4,10 @@
 
 mod embedded;
 mod etcd;
+mod interface;
 mod worker;
 
 pub use embedded::embedded;
 pub use etcd::{EtcdConfig, etcd};
+pub use interface::Catalog;
 pub use worker::OpenError;

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use fabric::LocalFuture;
 use futures::channel::oneshot;
 
-use crate::Catalog;
+use super::interface::Catalog;
 
 const TICK: Duration = Duration::from_millis(250);
 

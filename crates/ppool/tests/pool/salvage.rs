@@ -59,7 +59,7 @@ fn damage(pool: &Pool, map: &Map, box_id: usize, key: &str, part: Part) {
 #[test]
 fn lost_buckets_are_named_and_serve_again_once_the_loss_is_accepted() {
     let mut pool = Pool::start(&[]);
-    let map = with_server(&pool, async |server| Map::clone(&server.map()));
+    let map = with_server(&pool, async |server| Map::clone(&server.node().map()));
     let bucket = |key: &str| map.geometry.locate(key.as_bytes()).0;
     // Five buckets that none of the bystanders is in.
     let mut taken: Vec<_> =

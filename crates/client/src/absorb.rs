@@ -1,0 +1,122 @@
+//! A speed-up: puts that need not be written, because a concurrent put of the same key stands in for them.
+//!
+//! Such a put is ordered just before the other, where nobody can see it. That moment lies within the call if the
+//! other was not yet committed when the call began, and is committed when it ends.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use layout::{Bucket, State, Summary};
+use protocol::{Read, View};
+use replica::commit::settle;
+use replica::{Fault, Step};
+
+use crate::call::{Batch, Call};
+use crate::update::Needs;
+
+/// From this score on, each point halves the share of puts that try to swap without watching first.
+const WATCH_FROM: u8 = 3;
+const SCORE_MAX: u8 = 8;
+/// A race for a bucket is won about every second round trip.
+const WATCH_ROUNDS: usize = 4;
+
+/// A score for each of a few buckets, which rises while more than two in three puts there are absorbed.
+#[derive(Default)]
+pub struct Overtaking([Cell<(Bucket, u8)>; 32]);
+
+impl Overtaking {
+    fn place(&self, bucket: Bucket) -> (&Cell<(Bucket, u8)>, u8) {
+        let place = &self.0[bucket.index as usize % self.0.len()];
+        (place, if place.get().0 == bucket { place.get().1 } else { 0 })
+    }
+
+    pub fn note(&self, bucket: Bucket, absorbed: bool) {
+        match self.place(bucket) {
+            (place, score) if absorbed => place.set((bucket, SCORE_MAX.min(score + 1))),
+            (_, 0) => {}
+            (place, score) => place.set((bucket, score.saturating_sub(2))),
+        }
+    }
+
+    /// Whether these calls are so likely to be overtaken that they should wait for it. Some server must
+    /// still write, so each leaves that to chance. A server whose frames leave anyway races, which is quicker.
+    #[inline]
+    pub fn is_likely(&self, step: &Step, batch: &Batch) -> bool {
+        let odds = self.place(step.bucket).1.saturating_sub(WATCH_FROM - 1);
+        let has_open_frame =
+            |replica| step.route(replica).is_ok_and(|route| route.lease.link.has_open_frame());
+        odds > 0
+            && batch.iter().all(|call| call.needs == Needs::Nothing)
+            && !step.reachable().iter().any(has_open_frame)
+            && !step.context().host.random().is_multiple_of(1 << odds)
+    }
+}
+
+/// Whether `state` can stand in for other puts of its subject. The batch must be in the order in which it ran.
+pub fn is_blind(batch: &Batch, state: &State) -> bool {
+    let subject = state.entries.first().map(|entry| entry.fingerprint);
+    let has_put_subject = |call: &Rc<Call>| Some(call.keys[0].1) == subject && call.has_changed();
+    batch.iter().take_while(|call| call.needs == Needs::Nothing).any(has_put_subject)
+}
+
+/// Hears a quorum, and then one replica again and again: about four exchanges, where a lost race takes ten.
+/// Returns whether every call has been overtaken. If not, the step has begun to hear the bucket anew.
+pub async fn watch(
+    overtaking: &Overtaking,
+    step: &Step,
+    batch: &mut Batch,
+    view: View,
+) -> Result<bool, Fault> {
+    step.hear_quorum(view).await?;
+    note_ceiling(step, batch);
+    for _ in 0..WATCH_ROUNDS {
+        let (holder, _) = step.holder(step.heard().latest()?)?;
+        step.ask(holder.into());
+        step.hear(holder.into()).await;
+        if absorb(overtaking, step, batch).await? {
+            return Ok(true);
+        }
+    }
+    overtaking.note(step.bucket, false);
+    step.hear_all().await;
+    Ok(false)
+}
+
+fn note_ceiling(step: &Step, batch: &Batch) {
+    let ceiling = step.heard().ceiling();
+    batch.iter().for_each(|call| call.ceiling.set(call.ceiling.get().or(ceiling)));
+}
+
+fn absorbs(other: &Summary, call: &Call) -> bool {
+    let has_overtaken = call.ceiling.get().is_some_and(|ceiling| other.rank() > ceiling);
+    call.needs == Needs::Nothing && has_overtaken && other.blind && other.subject == Some(call.keys[0].1)
+}
+
+/// Ends the puts without a condition that another such put of their key has overtaken. Returns whether that was all.
+pub async fn absorb(overtaking: &Overtaking, step: &Step, batch: &mut Batch) -> Result<bool, Fault> {
+    note_ceiling(step, batch);
+    let heard = step.heard();
+    let absorb_into = |batch: &mut Batch, other: &Summary| {
+        for call in batch.iter().filter(|call| absorbs(other, call)) {
+            step.context().stats().absorbed += 1;
+            call.absorb();
+        }
+        batch.retain(|call| call.is_open());
+    };
+    for other in heard.sound().iter().filter_map(|replica| step.summary(replica)) {
+        if batch.iter().any(|call| absorbs(&other, call)) && heard.is_committed(other.rank()) {
+            absorb_into(batch, &other);
+        }
+    }
+    if let Read::Copy(rank) = heard.read()? {
+        let (_, latest) = step.holder(rank)?;
+        if !batch.is_empty() && batch.iter().all(|call| absorbs(&latest, call)) {
+            Box::pin(settle(step, rank)).await?;
+            absorb_into(batch, &latest);
+        }
+    }
+    if batch.is_empty() {
+        overtaking.note(step.bucket, true);
+    }
+    Ok(batch.is_empty())
+}

@@ -1,0 +1,51 @@
+//! Asking the leading mender to change who the pool's boxes are.
+
+use std::rc::Rc;
+
+use fabric::{Flush, Host};
+use layout::Scratch;
+use replica::board;
+
+use super::common::{Error, PATIENCE, require_empty};
+use super::status::newest_map;
+use crate::requests::Request;
+
+/// Leaves a request for the leading mender, and returns once the map shows it.
+pub async fn request(host: Rc<dyn Host>, addresses: &[String], request: Request) -> Result<(), Error> {
+    let mut map = newest_map(&*host, board::discover(&*host, addresses, PATIENCE).await?).await;
+    let sealed = layout::seal(&request);
+    if let Some(objection) = request.objection(&map) {
+        return Err(Error::Refused(objection));
+    }
+    if let (Request::Add { address, .. }, false) = (&request, request.is_granted(&map)) {
+        let greeting = require_empty(&*host, address).await?;
+        if map.geometry.plan(greeting.region_bytes).is_none() || sealed.len() > Scratch::REQUEST_BYTES {
+            return Err(Error::Refused(format!(
+                "the box at {address} is too small for this pool; make it as large as the others"
+            )));
+        }
+    }
+    let members: Vec<String> = map.members().map(|(_, member)| member.address.clone()).collect();
+    // One box at a time, so that no copy of the request is left to be granted much later.
+    for address in members.iter().cycle().take(members.len() + 30) {
+        let post = async {
+            let link = host.connect(address).await.ok()?;
+            link.write(Scratch::of(link.greeting()).request, &sealed, Flush::No).await.ok()?;
+            for _ in 0..20 {
+                host.sleep(PATIENCE / 40).await;
+                if let Some(shown) =
+                    board::fetch_map(&link).await.ok()?.filter(|shown| request.is_granted(shown))
+                {
+                    return Some(shown);
+                }
+            }
+            link.write(Scratch::of(link.greeting()).request, &[0; 16], Flush::No).await.ok().and(None)
+        };
+        if !request.is_granted(&map) {
+            map = host.timeout(PATIENCE, post).await.flatten().unwrap_or(map);
+        }
+    }
+    let silence =
+        || Error::Refused("no mender took the request; check that one is running, and its log".into());
+    request.is_granted(&map).then_some(()).ok_or_else(silence)
+}

@@ -1,0 +1,17 @@
+//! What a mender asks of its catalog.
+
+use fabric::LocalFuture;
+
+/// Who leads, and a memo. Safety never rests on it: the boxes fence a deposed leader.
+pub trait Catalog {
+    /// Returns once this mender leads.
+    fn campaign(&self) -> LocalFuture<()>;
+    /// False once another mender may have taken over.
+    fn leads(&self) -> bool;
+    /// Lets the lead lapse, until the next campaign.
+    fn resign(&self) {}
+    /// `None` if there is no memo, or it cannot be read.
+    fn load(&self) -> LocalFuture<Option<Vec<u8>>>;
+    /// Best effort, several times a second.
+    fn store(&self, memo: Vec<u8>) -> LocalFuture<()>;
+}

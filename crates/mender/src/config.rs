@@ -1,0 +1,53 @@
+//! A mender's settings, and what it counts.
+
+use std::time::Duration;
+
+use replica::Timing;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// How long a box may be away before its replicas are rebuilt on the others.
+    pub rebuild_after: Duration,
+    /// How long restarted replicas wait for the third, before their stamps are believed. `None` is for ever.
+    pub wait_for_third: Option<Duration>,
+    pub scrub_bytes_per_s: u64,
+    /// The rest between two passes of the scrub.
+    pub scrub_rest: Duration,
+    /// How often boxes are stamped, absent ones sought, and the map reconsidered.
+    pub round_every: Duration,
+    /// How long a box may take to answer, and a server to acknowledge an epoch.
+    pub patience: Duration,
+    /// How long the work on one bucket may take.
+    pub timeout: Duration,
+    /// For the node that runs the mender's steps.
+    pub timing: Timing,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        Config {
+            rebuild_after: Duration::from_secs(60),
+            wait_for_third: Some(Duration::from_secs(3)),
+            scrub_bytes_per_s: 32 << 20,
+            scrub_rest: Duration::from_secs(1),
+            round_every: Duration::from_millis(100),
+            patience: Duration::from_secs(1),
+            timeout: Duration::from_secs(5),
+            // Grace waits for the idlest node.
+            timing: Timing { poll_every: Duration::from_millis(25), ..Timing::default() },
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Report {
+    pub leading: bool,
+    pub term: u64,
+    /// Replicas that have caught up after a restart, a rebuild or a move.
+    pub replicas_joined: u64,
+    pub repaired: u64,
+    pub expired: u64,
+    pub compacted_bytes: u64,
+    /// Passes that have read every value.
+    pub scrub_passes: u64,
+}

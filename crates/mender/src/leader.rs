@@ -1,0 +1,121 @@
+//! What the duties of one term share.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use fabric::{Host, Time};
+use layout::{BoxId, Bucket, Map, Partition, PartitionId};
+use protocol::ReplicaSet;
+use replica::{Node, Retry, Signal};
+
+use crate::catalog::Catalog;
+use crate::config::Config;
+use crate::council::Council;
+use crate::memory::Memory;
+use crate::setback::Setback;
+
+/// Labels and array tables are looked over for damage this often.
+pub const SCRUB_EVERY_ROUNDS: u32 = 32;
+
+pub struct Leader<'a> {
+    pub config: &'a Config,
+    pub memory: &'a Memory,
+    pub catalog: &'a dyn Catalog,
+    pub council: Council,
+    /// Runs the steps. It has every map that has been shown.
+    pub node: Rc<Node>,
+    /// Buckets that servers have found damaged.
+    pub damaged: RefCell<BTreeSet<Bucket>>,
+    /// When a replica last did not fit on each box.
+    pub overflowed: RefCell<BTreeMap<BoxId, Time>>,
+    /// Partitions whose move cannot end until a bucket has been repaired.
+    pub waiting: RefCell<BTreeSet<PartitionId>>,
+    /// Raised when some duty may have new work.
+    pub changed: Signal,
+}
+
+impl<'a> Leader<'a> {
+    pub fn new(
+        config: &'a Config,
+        memory: &'a Memory,
+        catalog: &'a dyn Catalog,
+        council: Council,
+        node: Rc<Node>,
+    ) -> Leader<'a> {
+        let (damaged, overflowed, waiting, changed) = Default::default();
+        Leader { config, memory, catalog, council, node, damaged, overflowed, waiting, changed }
+    }
+
+    pub fn host(&self) -> &(dyn Host + 'static) {
+        &*self.council.host
+    }
+
+    /// The attempts at one bucket.
+    pub fn retry(&self, bucket: Bucket) -> Retry {
+        Retry::mending(&self.node, bucket, self.config.timeout)
+    }
+
+    /// The replicas of a partition whose boxes serve.
+    pub fn present(&self, partition: &Partition) -> ReplicaSet {
+        partition.on(|box_id| self.council.serving(box_id).is_some())
+    }
+
+    /// Agrees on the next map, unless `change` returns false, and only then shows it to the servers.
+    pub async fn publish(&self, change: impl FnOnce(&mut Map) -> bool) -> Result<(), Setback> {
+        let before = self.council.map().version;
+        self.council.agree(change).await?;
+        if self.council.map().version != before {
+            self.show().await;
+        }
+        Ok(())
+    }
+
+    pub async fn show(&self) {
+        self.node.adopt(Map::clone(&*self.council.show().await));
+        self.changed.raise();
+    }
+
+    /// Ends after a round, or as soon as something has changed since this was called.
+    pub fn next_round(&self) -> impl Future<Output = ()> {
+        let changed = self.changed.next();
+        async move { _ = self.host().timeout(self.config.round_every, changed).await }
+    }
+
+    /// Runs `duty` once in each round, for ever. What fails is tried again.
+    pub async fn each_round(&self, mut duty: impl AsyncFnMut() -> Result<(), Setback>) -> Setback {
+        loop {
+            let next_round = self.next_round();
+            match duty().await {
+                Ok(()) => next_round.await,
+                Err(setback) => {
+                    tracing::warn!(%setback, "a job will be tried again");
+                    self.host().sleep(self.config.round_every).await;
+                }
+            }
+        }
+    }
+
+    /// The one duty that ends, and with it the term.
+    pub async fn keep_stamping(&self) -> Setback {
+        for round in (0..SCRUB_EVERY_ROUNDS).cycle().take_while(|_| self.catalog.leads()) {
+            if let Err(setback) = self.council.stamp().await {
+                return setback;
+            }
+            if round == SCRUB_EVERY_ROUNDS - 1 {
+                self.council.scrub_labels().await;
+            }
+            self.memory.report.borrow_mut().leading = true;
+            self.memory.report.borrow_mut().term = self.council.term.0;
+            self.host().sleep(self.config.round_every).await;
+        }
+        Setback::Changed("the catalog names another leader")
+    }
+
+    pub async fn keep_memo(&self) -> Setback {
+        loop {
+            self.catalog.store(self.memory.note_down(&self.council.map(), self.council.stamps())).await;
+            self.host().sleep(self.config.round_every).await;
+        }
+    }
+}

@@ -1,0 +1,15 @@
+//! Why a job, or a term, ended early. Both are simply begun again.
+
+#[derive(Debug, thiserror::Error)]
+pub enum Setback {
+    #[error("no majority of the boxes' labels: {0}")]
+    NoMajority(&'static str),
+    #[error("{0}")]
+    Changed(&'static str),
+    #[error(transparent)]
+    Box(#[from] fabric::Broken),
+    #[error(transparent)]
+    Pool(#[from] replica::Error),
+    #[error(transparent)]
+    Connect(#[from] fabric::ConnectError),
+}

@@ -1,0 +1,196 @@
+//! What anyone may do in a box's scratch space: read the map, claim and revoke leases, and run grace.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use fabric::wire::{LEASE_SLOT_BYTES, lease_address};
+use fabric::{Broken, ConnectError, Flush, Host, Link, Pass, Ticket};
+use futures::stream::{FuturesUnordered, StreamExt};
+use layout::{Epoch, Map, SEGMENT_KEY_BITS, SERVER_SLOTS_START, Scratch, Shown};
+use serde::de::DeserializeOwned;
+
+/// One slot of a lease table. A key of zero is a free slot.
+#[derive(Clone, Copy, Debug)]
+pub struct Holder {
+    pub pass: Pass,
+    pub acknowledged: Epoch,
+}
+
+pub async fn epoch(link: &Link) -> Result<Epoch, Broken> {
+    link.read(Scratch::of(link.greeting()).epoch, 8, Flush::No).word().await.map(Epoch)
+}
+
+pub async fn shown(link: &Link) -> Result<Shown, Broken> {
+    link.read(Scratch::of(link.greeting()).shown, 8, Flush::No).word().await.map(Shown::from_word)
+}
+
+/// Reads what [`layout::seal`] made.
+pub async fn read_sealed<T: DeserializeOwned>(
+    link: &Link,
+    address: u64,
+    room_bytes: u64,
+    flush: Flush,
+) -> Result<Option<T>, Broken> {
+    let mut bytes = link.read(address, room_bytes.min(4096) as usize, flush).await?;
+    let length = layout::words(&bytes).next().unwrap_or(0);
+    if length > bytes.len() as u64 && length <= room_bytes {
+        bytes = link.read(address, length as usize, flush).await?;
+    }
+    Ok(layout::unseal(&bytes))
+}
+
+/// The map that a box shows. `None` if the box is closed, or the map was replaced while it was read.
+pub async fn fetch_map(link: &Link) -> Result<Option<Map>, Broken> {
+    let shown = shown(link).await?;
+    if !shown.is_open() {
+        return Ok(None);
+    }
+    Ok(read_map(link, shown.copy).await?.filter(|map| map.version >= shown.version))
+}
+
+/// The newest map on a box, shown or not. A leader writes a map here only once a majority holds it, and on every
+/// box that it reaches before it shows it on any.
+pub async fn fetch_staged_map(link: &Link) -> Result<Option<Map>, Broken> {
+    let maps: [_; 2] = futures::try_join!(read_map(link, false), read_map(link, true))?.into();
+    Ok(maps.into_iter().flatten().max_by_key(|map| map.version))
+}
+
+async fn read_map(link: &Link, copy: bool) -> Result<Option<Map>, Broken> {
+    let scratch = Scratch::of(link.greeting());
+    read_sealed(link, scratch.map(copy), scratch.map_room_bytes, Flush::No).await
+}
+
+/// The map, from whichever box shows one first.
+pub async fn discover(
+    host: &(dyn Host + 'static),
+    addresses: &[String],
+    limit: Duration,
+) -> Result<Map, ConnectError> {
+    let unreachable = |address: &str, reason: &str| ConnectError::Unreachable {
+        address: address.into(),
+        reason: reason.into(),
+    };
+    let last_error = RefCell::new(unreachable(&addresses.join(", "), "no answer; is the pool running?"));
+    let ask = async |(turn, address): (u32, &String)| {
+        // One box is enough, so the others are asked only if it is slow.
+        host.sleep(limit / 4 * turn / addresses.len() as u32 / 4).await;
+        loop {
+            let error = match host.connect(address).await {
+                Ok(link) => match fetch_map(&link).await {
+                    Ok(Some(map)) => return Some(map),
+                    _ => unreachable(
+                        address,
+                        "it is not open; run `ppool init` for a new pool, or start a mender and read its log",
+                    ),
+                },
+                Err(error) => error,
+            };
+            let rejected = matches!(error, ConnectError::Rejected { .. });
+            // A rejection says what to do, so no later silence replaces it.
+            if !matches!(*last_error.borrow(), ConnectError::Rejected { .. }) {
+                last_error.replace(error);
+            }
+            if rejected {
+                return None;
+            }
+            host.sleep(limit / 20).await;
+        }
+    };
+    let start = (host.random() % addresses.len().max(1) as u64) as usize;
+    let asking: FuturesUnordered<_> =
+        (0..).zip(addresses[start..].iter().chain(&addresses[..start])).map(|it| ask(it)).collect();
+    let map = host.timeout(limit, asking.filter_map(std::future::ready).next()).await.flatten();
+    map.ok_or_else(|| last_error.borrow().clone())
+}
+
+pub async fn holders(link: &Link) -> Result<Vec<Holder>, Broken> {
+    let length = u64::from(link.greeting().lease_slots) * LEASE_SLOT_BYTES;
+    let words: Vec<u64> =
+        layout::words(&link.read(lease_address(0), length as usize, Flush::No).await?).collect();
+    let holder = |(slot, &[key, epoch]): (u32, &[u64; 2])| Holder {
+        pass: Pass { slot, key },
+        acknowledged: Epoch(epoch),
+    };
+    Ok((0..).zip(words.as_chunks().0).map(holder).collect())
+}
+
+fn new_key(host: &dyn Host) -> u64 {
+    (host.random() >> (64 - SEGMENT_KEY_BITS)).max(1)
+}
+
+/// Replaces `old` in its slot with a new key, and presents that from now on.
+async fn replace(host: &dyn Host, link: &Link, old: Pass) -> Result<Option<Pass>, Broken> {
+    let pass = Pass { slot: old.slot, key: new_key(host) };
+    let found = link.cas(lease_address(old.slot), old.key, pass.key, Flush::No).word().await?;
+    Ok((found == old.key).then_some(pass).inspect(|&pass| link.present(pass)))
+}
+
+/// Claims a free slot for a server, if there is one.
+pub async fn claim(host: &dyn Host, link: &Link) -> Result<Option<Pass>, Broken> {
+    let pick = |count: usize| (host.random() % count as u64) as usize;
+    // Guessing first spares a thousand reconnecting servers from each reading the whole table.
+    let mut free: Vec<u32> = (SERVER_SLOTS_START..link.greeting().lease_slots).collect();
+    for attempt in 0..8 {
+        if attempt == 3 {
+            let table = holders(link).await?;
+            free.retain(|&slot| table[slot as usize].pass.key == 0);
+        }
+        if free.is_empty() {
+            break;
+        }
+        if let Some(pass) = replace(host, link, Pass { slot: free[pick(free.len())], key: 0 }).await? {
+            return Ok(Some(pass));
+        }
+    }
+    Ok(None)
+}
+
+/// Takes meta's or the mender's slot from whoever has it, unless somebody else is doing the same.
+pub async fn seize(host: &dyn Host, link: &Link, slot: u32) -> Result<Option<Pass>, Broken> {
+    let key = link.read(lease_address(slot), 8, Flush::No).word().await?;
+    replace(host, link, Pass { slot, key }).await
+}
+
+/// Always safe: the holder's late verbs are refused, and it claims again.
+pub fn revoke(link: &Link, pass: Pass) -> Ticket {
+    link.cas(lease_address(pass.slot), pass.key, 0, Flush::No)
+}
+
+/// Asks the box's meta to sweep soon.
+pub fn ask_for_sweep(link: &Link) {
+    link.write(Scratch::of(link.greeting()).sweep_wanted, &1u64.to_le_bytes(), Flush::No);
+}
+
+/// Raises the epoch, and returns the new one. Servers then look at the map that the box shows.
+pub async fn raise_epoch(link: &Link) -> Result<Epoch, Broken> {
+    let address = Scratch::of(link.greeting()).epoch;
+    let mut old = epoch(link).await?.0;
+    loop {
+        match link.cas(address, old, old + 1, Flush::No).word().await? {
+            found if found == old => return Ok(Epoch(old + 1)),
+            found => old = found,
+        }
+    }
+}
+
+/// When this returns, every step that was using the box when it was called has ended, or can no longer
+/// reach the box. `patience` decides only how many healthy servers must claim again.
+pub async fn grace(host: &(dyn Host + 'static), link: &Link, patience: Duration) -> Result<(), Broken> {
+    let epoch = raise_epoch(link).await?;
+    let began = host.now();
+    loop {
+        let mut late = holders(link).await?.split_off(SERVER_SLOTS_START as usize);
+        late.retain(|holder| holder.pass.key != 0 && holder.acknowledged < epoch);
+        let waited = host.now() - began;
+        if late.is_empty() || waited >= patience {
+            let last =
+                late.iter().map(|holder| revoke(link, holder.pass)).fold(None, |_, ticket| Some(ticket));
+            if let Some(ticket) = last {
+                tracing::info!(leases = late.len(), "revoking leases that did not acknowledge the epoch");
+                ticket.await?;
+            }
+            return Ok(());
+        }
+        host.sleep((waited / 4).clamp(Duration::from_millis(1), Duration::from_millis(50))).await;
+    }
+}

@@ -1,0 +1,133 @@
+//! Carrying out what [`protocol::recovery`] decides, for one bucket.
+
+use fabric::Flush;
+use layout::{Slot, Tier};
+use protocol::{CatchUp, Need, Passed, Repair, Replica, Stuck, Vote};
+
+use crate::hear::Slots;
+use crate::step::{Fault, Route, Step};
+use crate::write::{Plan, advance, reach};
+
+/// How often one step acts on a bucket before it leaves the rest to the next.
+const ROUNDS_MAX: usize = 8;
+
+/// What came of catching up in one bucket.
+pub enum Progress {
+    Passed(Passed),
+    /// Its values take this many bytes, which is more than the caller allowed.
+    TooLarge(u64),
+    /// See [`Need::Wait`].
+    Waits,
+}
+
+/// Passes a bucket on its slots alone, if it can. The step must have read them, and `offset` places after its own.
+pub fn pass_by_slots(step: &Step, catch_up: &CatchUp, slots: &Slots, offset: u32) -> Option<Passed> {
+    match catch_up.need(&step.partition().membership, &slots.heard(step, offset)?) {
+        Ok(Need::Nothing(passed)) => Some(passed),
+        _ => None,
+    }
+}
+
+/// Does whatever the target of `catch_up` needs in the step's bucket.
+pub async fn catch_up(
+    step: &Step,
+    catch_up: &CatchUp,
+    tier: Tier,
+    bytes_max: u64,
+) -> Result<Progress, Fault> {
+    let target = catch_up.target();
+    step.insist_on(target.into());
+    step.hear_all().await;
+    for _ in 0..ROUNDS_MAX {
+        let acted = match catch_up.need(&step.partition().membership, &step.heard())? {
+            Need::Nothing(passed) => return Ok(Progress::Passed(passed)),
+            Need::Raise(vote) => raise(step, target, vote, tier, bytes_max).await,
+            Need::Commit => Box::pin(reach(step, Default::default())).await.map(|_| None),
+            Need::Quarantine(replica) => quarantine(step, replica).await.map(|()| None),
+            Need::Wait if Box::pin(repair(step)).await? => Ok(None),
+            Need::Wait => return Ok(Progress::Waits),
+        };
+        match acted {
+            Ok(Some(bytes)) => return Ok(Progress::TooLarge(bytes)),
+            // The step now knows more, so the protocol decides again.
+            Ok(None) | Err(Fault::Damaged | Fault::Raced) => step.hear(step.asked()).await,
+            Err(fault) => return Err(fault),
+        }
+    }
+    Err(Fault::Raced)
+}
+
+/// Gives a replica that lags a committed state: `vote` is from [`Vote::raised_to`].
+/// If that state's values take more than `bytes_max`, it only returns their size.
+pub async fn raise(
+    step: &Step,
+    replica: Replica,
+    vote: Vote,
+    tier: Tier,
+    bytes_max: u64,
+) -> Result<Option<u64>, Fault> {
+    let head = step.slot(replica).head;
+    step.ask_record(replica, false);
+    let (holder, record) = step.record_at(vote.rank, true).await?;
+    let state = &record.header.state;
+    let bytes = state.entries.iter().map(|entry| entry.blob_bytes() as u64).sum();
+    if bytes > bytes_max {
+        return Ok(Some(bytes));
+    }
+    step.record(replica, false).await?;
+    step.prepare(replica, state, holder).await?;
+    if step.slot(replica).head != head || step.summary(replica).is_none() {
+        return Err(Fault::Raced);
+    }
+    step.replace(replica, state, vote.promised, tier, &[]).await.map(|()| None)
+}
+
+/// Makes a replica count as damaged until it is repaired. What it holds stays readable.
+pub async fn quarantine(step: &Step, replica: Replica) -> Result<(), Fault> {
+    let Route { lease, address } = step.route(replica)?;
+    let old = step.slot(replica);
+    let head = old.quarantined_head(step.geometry(), step.bucket, step.context().host.random());
+    let cas = lease.link.cas(*address, old.head, head, Flush::Yes);
+    if step.answer(replica, &cas).await? != old.head.to_le_bytes() {
+        return Err(Fault::Raced);
+    }
+    let new = Slot { head, ..old };
+    step.sights.borrow_mut()[replica].slot = new;
+    step.note_damage(replica, new.remains(step.geometry(), step.bucket));
+    Ok(())
+}
+
+/// Repairs the replicas that the step has found damaged. Returns false, and changes nothing, if there are none, or
+/// if the others do not have what it takes.
+pub async fn repair(step: &Step) -> Result<bool, Fault> {
+    loop {
+        let damaged = step.heard().damaged();
+        let latest = match step.heard().latest() {
+            Ok(latest) if !damaged.is_empty() => latest,
+            Ok(_) | Err(Stuck::NoQuorum) => return Ok(false),
+            Err(stuck) => return Err(stuck.into()),
+        };
+        let read_all = async {
+            let (holder, record) = step.record_at(latest, true).await?;
+            step.fetch(holder, &record.header.state.entries, None).await
+        };
+        match read_all.await {
+            Ok(()) if step.heard().damaged() == damaged => break,
+            Ok(()) | Err(Fault::Damaged) if step.heard().damaged() != damaged => {}
+            outcome => return outcome.map(|()| false),
+        }
+    }
+    let damaged = step.heard().damaged();
+    for replica in damaged.minus(step.heard().quarantined()).iter() {
+        quarantine(step, replica).await?;
+    }
+    let repair = Repair::begin(&step.heard(), step.usable())?;
+    let state = advance(step, Plan::new(step, repair.write()), Tier::Delete, |_| ()).await?;
+    let outvoted = repair.outvoted(true, &step.heard()).ok_or(Fault::Raced)?;
+    let vote = outvoted.replacement();
+    assert_eq!(vote.rank, state.rank);
+    for replica in damaged.iter() {
+        step.replace(replica, &state, vote.promised, Tier::Delete, &[]).await?;
+    }
+    Ok(true)
+}

@@ -1,0 +1,260 @@
+//! One attempt at an operation on one bucket: which replicas it can reach, and how long it waits for them.
+//!
+//! A step uses one map and only the leases held when it began. While it lives, its node acknowledges no
+//! later epoch, so nothing that it has seen a pointer to is reused. It has a deadline and never waits for
+//! space, or it would hold up the very sweep that it waits for.
+
+use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::{self, Poll};
+
+use bytes::Bytes;
+use fabric::{Ticket, Time};
+use layout::{Blob, Bucket, Entry, Geometry, Header, Map, Partition, Slot, Summary};
+use protocol::{Answer, Group, Heard, PerReplica, Replica, ReplicaSet, Stuck};
+use smallvec::SmallVec;
+
+use crate::context::Context;
+use crate::heap::Demand;
+use crate::lease::Lease;
+use crate::node::{Era, Node};
+
+/// Why a step stopped short.
+#[derive(Clone)]
+pub enum Fault {
+    /// A replica that was needed is gone, suspect, or did not answer by the deadline.
+    Silent,
+    Damaged,
+    /// Somebody else changed the bucket first.
+    Raced,
+    /// See [`Stuck::OldMap`].
+    OldMap,
+    NoSpace {
+        replica: Replica,
+        lease: Rc<Lease>,
+        demand: Demand,
+    },
+}
+
+impl From<Stuck> for Fault {
+    fn from(stuck: Stuck) -> Fault {
+        match stuck {
+            Stuck::NoQuorum => Fault::Silent,
+            Stuck::OldMap => Fault::OldMap,
+            Stuck::Overtaken => Fault::Raced,
+        }
+    }
+}
+
+/// The way to one replica's slot.
+#[derive(Clone)]
+pub struct Route {
+    pub lease: Rc<Lease>,
+    pub address: u64,
+}
+
+/// A record's header, and whatever was read along with it.
+#[derive(Default)]
+pub struct Record {
+    pub header: Header,
+    pub(crate) address: u64,
+    pub(crate) bytes: Bytes,
+}
+
+/// Values that have been checked or newly made, each with an entry that stands for it.
+pub type Blobs = SmallVec<[(Entry, Blob); 1]>;
+
+/// What a step has seen of one replica.
+#[derive(Default)]
+pub(crate) struct Sight {
+    pub slot: Slot,
+    pub summary: Option<Summary>,
+    pub record: Option<Rc<Record>>,
+    pub slot_asked: Option<Ticket>,
+    pub record_asked: Option<Ticket>,
+}
+
+pub struct Step {
+    pub bucket: Bucket,
+    pub blobs: RefCell<Blobs>,
+    node: Rc<Node>,
+    era: Rc<Era>,
+    deadline: Time,
+    routes: PerReplica<Option<Route>>,
+    /// Replicas that have no room. They are heard, but not swapped.
+    roomless: ReplicaSet,
+    /// Replicas that are waited for even if their box is suspect.
+    insisted_on: Cell<ReplicaSet>,
+    given_up: Cell<ReplicaSet>,
+    heard: RefCell<Heard>,
+    pub(crate) sights: RefCell<PerReplica<Sight>>,
+}
+
+impl Step {
+    /// A step on the bucket's replicas that are not `left_out`, under the boots that the map names.
+    #[inline]
+    pub(crate) fn begin(
+        node: &Rc<Node>,
+        bucket: Bucket,
+        deadline: Time,
+        left_out: ReplicaSet,
+        roomless: ReplicaSet,
+    ) -> Step {
+        let era = node.era();
+        let partition = era.map.partition(bucket.partition);
+        let route = |replica| {
+            let site = partition.site(replica).filter(|_| !left_out.contains(replica))?;
+            let lease = era.lease(site.box_id)?;
+            Some(Route { lease: lease.clone(), address: lease.plan.slot(site.array, bucket.index) })
+        };
+        Step {
+            bucket,
+            blobs: RefCell::default(),
+            node: node.clone(),
+            deadline: node.begin_step(deadline),
+            routes: PerReplica(Replica::ALL.map(route)),
+            roomless,
+            insisted_on: Cell::default(),
+            given_up: Cell::default(),
+            heard: RefCell::new(Heard::new(era.map.group(bucket))),
+            sights: RefCell::default(),
+            era,
+        }
+    }
+
+    pub fn era(&self) -> &Rc<Era> {
+        &self.era
+    }
+
+    pub fn map(&self) -> &Map {
+        &self.era.map
+    }
+
+    pub fn partition(&self) -> &Partition {
+        self.era.map.partition(self.bucket.partition)
+    }
+
+    #[inline]
+    pub fn geometry(&self) -> &Geometry {
+        &self.node.geometry
+    }
+
+    #[inline]
+    pub fn context(&self) -> &Context {
+        &self.node.context
+    }
+
+    #[inline]
+    pub fn group(&self) -> Group {
+        self.heard.borrow().group
+    }
+
+    /// What the protocol decides by.
+    #[inline]
+    pub fn heard(&self) -> Heard {
+        *self.heard.borrow()
+    }
+
+    /// The slot as it was last read, sound or not.
+    #[inline]
+    pub fn slot(&self, replica: Replica) -> Slot {
+        self.sights.borrow()[replica].slot
+    }
+
+    /// `None` unless the replica has been heard and is sound.
+    #[inline]
+    pub fn summary(&self, replica: Replica) -> Option<Summary> {
+        self.sights.borrow()[replica].summary
+    }
+
+    #[inline]
+    pub(crate) fn is_damaged(&self, replica: Replica) -> bool {
+        matches!(self.heard.borrow().answers[replica], Answer::Damaged(_) | Answer::Quarantined(_))
+    }
+
+    #[inline]
+    pub(crate) fn note_summary(&self, replica: Replica, summary: Option<Summary>) {
+        self.sights.borrow_mut()[replica].summary = summary;
+        self.heard.borrow_mut().answers[replica] =
+            summary.map_or(Answer::Silent, |it| Answer::Sound(it.vote));
+    }
+
+    /// A replica that has been found damaged stays so for the rest of the step, unless the step repairs it.
+    pub(crate) fn note_damage(&self, replica: Replica, answer: Answer) {
+        self.sights.borrow_mut()[replica].summary = None;
+        self.heard.borrow_mut().answers[replica] = answer;
+    }
+
+    #[inline]
+    pub fn route(&self, replica: Replica) -> Result<&Route, Fault> {
+        let works =
+            |route: &&Route| !self.given_up.get().contains(replica) && route.lease.link.broken().is_none();
+        self.routes[replica].as_ref().filter(works).ok_or(Fault::Silent)
+    }
+
+    /// The replicas that there is still a route to.
+    #[inline]
+    pub fn reachable(&self) -> ReplicaSet {
+        ReplicaSet::of(|replica| self.route(replica).is_ok())
+    }
+
+    /// Makes the step wait for these replicas, however slow their boxes are.
+    pub fn insist_on(&self, replicas: ReplicaSet) {
+        self.insisted_on.set(replicas);
+    }
+
+    /// The replicas that are worth sending to. The latest suspect is left out, if the others can be a quorum.
+    #[inline]
+    pub fn willing(&self) -> ReplicaSet {
+        let reachable = self.reachable();
+        let lateness = |replica| Some((self.routes[replica].as_ref()?.lease.lateness()?, replica));
+        let Some((_, latest)) = reachable.minus(self.insisted_on.get()).iter().filter_map(lateness).max()
+        else {
+            return reachable;
+        };
+        let others = reachable.without(latest);
+        if self.group().is_quorum(others.minus(self.heard().damaged())) { others } else { reachable }
+    }
+
+    /// The replicas that the step may swap in the course of agreement.
+    #[inline]
+    pub fn usable(&self) -> ReplicaSet {
+        self.willing().minus(self.roomless).minus(self.heard.borrow().damaged())
+    }
+
+    /// Whether `ticket` has its answer. Giving up on it gives up on the replica for the rest of the step.
+    #[inline]
+    pub(crate) fn poll_answer(
+        &self,
+        replica: Replica,
+        ticket: &Ticket,
+        task: &mut task::Context,
+    ) -> Poll<Result<(), Fault>> {
+        let in_time = || self.context().tick_at.get() < self.deadline;
+        let is_worth_it =
+            |route: &Route| route.lease.lateness().is_none() || self.willing().contains(replica);
+        match (ticket.peek(), self.route(replica)) {
+            (Some(Ok(_)), _) => return Poll::Ready(Ok(())),
+            (None, Ok(route)) if in_time() && is_worth_it(route) => {
+                route.lease.nudge_by(self.deadline);
+                ticket.subscribe(task.waker());
+                return Poll::Pending;
+            }
+            _ => self.given_up.update(|given_up| given_up.with(replica)),
+        }
+        Poll::Ready(Err(Fault::Silent))
+    }
+
+    /// Waits for the answer to a verb that was sent to `replica`.
+    pub async fn answer<'t>(&self, replica: Replica, ticket: &'t Ticket) -> Result<&'t [u8], Fault> {
+        poll_fn(|task| self.poll_answer(replica, ticket, task)).await?;
+        ticket.peek().and_then(Result::ok).ok_or(Fault::Silent)
+    }
+
+    /// The same, as bytes that can be kept.
+    pub(crate) async fn shared_answer(&self, replica: Replica, ticket: Ticket) -> Result<Bytes, Fault> {
+        let length = self.answer(replica, &ticket).await?.len();
+        Ok(ticket.share(0..length))
+    }
+}

@@ -1,0 +1,156 @@
+//! The one timer of a node. It adopts maps and epochs, acknowledges epochs, and decides which boxes are suspect,
+//! so that no step needs a timer of its own.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use fabric::{Broken, ConnectError, Flush, Host, Time};
+use layout::{Epoch, Map};
+use smallvec::SmallVec;
+
+use crate::context::{Context, Timing};
+use crate::lease::Lease;
+use crate::node::{Node, Reach};
+use crate::{board, keeper};
+
+/// Starts a node with a map that a majority of the boxes holds. It runs until it is closed.
+pub fn start(host: Rc<dyn Host>, timing: Timing, map: Map) -> Rc<Node> {
+    let node = Rc::new(Node::new(Context::new(host, timing), map));
+    keeper::keep_all(&node);
+    node.context.host.spawn(Box::pin(run(node.clone())));
+    node
+}
+
+/// Starts a node of the pool that the boxes at `addresses` belong to. Any one of them is enough.
+/// Looking for the map and trying each box both end within `limit`.
+pub async fn connect(
+    host: Rc<dyn Host>,
+    addresses: &[String],
+    timing: Timing,
+    limit: Duration,
+) -> Result<Rc<Node>, ConnectError> {
+    /// Closes the node if the caller stops waiting for it.
+    struct Unclaimed(Option<Rc<Node>>);
+    impl Drop for Unclaimed {
+        fn drop(&mut self) {
+            self.0.iter().for_each(|node| node.close());
+        }
+    }
+    let map = board::discover(&*host, addresses, limit).await?;
+    let node = start(host.clone(), timing, map);
+    let mut unclaimed = Unclaimed(Some(node.clone()));
+    // A write that began now would skip the boxes that are merely slower to connect to.
+    let until = host.now() + limit;
+    while node.reach.borrow().values().any(|&reach| reach == Reach::Untried) && host.now() < until {
+        host.sleep(node.context.timing.tick).await;
+    }
+    unclaimed.0 = None;
+    Ok(node)
+}
+
+async fn run(node: Rc<Node>) {
+    let Context { host, timing, tick_at, .. } = &*node.context;
+    let mut kept = None;
+    while !node.is_closed() {
+        let version = node.era().map.version;
+        if kept.replace(version) != Some(version) {
+            keeper::keep_all(&node);
+        }
+        let waiting = tick(&node);
+        if !node.busy.replace(false) && !waiting {
+            host.timeout(timing.poll_every / 4, node.rouse.next()).await;
+            tick_at.set(host.now());
+        }
+        // The nodes of one thread tick together, and so wake it once.
+        let into_tick = Duration::from_nanos((host.now().as_nanos() % timing.tick.as_nanos()) as u64);
+        host.sleep(timing.tick - into_tick).await;
+    }
+    if let Some(on_tick) = node.on_tick.take() {
+        on_tick(Time::MAX);
+    }
+}
+
+/// Returns whether anything is being waited for.
+fn tick(node: &Rc<Node>) -> bool {
+    let context = &node.context;
+    let now = context.host.now();
+    // A thread that was not running heard nothing, through no fault of the boxes.
+    let was_listening = now - context.tick_at.replace(now) < context.suspect_after() / 2;
+    let mut waiting = false;
+    let mut round_trips = SmallVec::<[Duration; 32]>::new();
+    for (lease, epoch) in node.era().leases.iter().flatten() {
+        let watched = Epoch(lease.link.watched());
+        if watched > *epoch && !lease.following.replace(true) {
+            context.host.spawn(Box::pin(follow(node.clone(), lease.clone(), watched)));
+        }
+        if was_listening {
+            lease.judge(now);
+        }
+        tend(lease, now);
+        round_trips.push(lease.slow_round_trip());
+        waiting |= lease.link.waiting_since().is_some() || lease.following.get();
+    }
+    if !round_trips.is_empty() {
+        let middle = (round_trips.len() - 1) / 2;
+        context.round_trip.set(*round_trips.select_nth_unstable(middle).1);
+    }
+    if node.map_is_old.get() && !node.fetching_map.replace(true) {
+        context.host.spawn(Box::pin(seek_map(node.clone())));
+    }
+    node.acknowledge_epochs();
+    node.on_tick.borrow().as_ref().is_some_and(|on_tick| on_tick(now)) || waiting
+}
+
+/// Adopts an epoch, but never before the map that was shown with it.
+async fn follow(node: Rc<Node>, lease: Rc<Lease>, epoch: Epoch) {
+    if let Ok(shown) = board::shown(&lease.link).await {
+        if shown.version > node.era().map.version && lease.is_prompt() && !node.fetching_map.replace(true) {
+            fetch(&node, board::fetch_map(&lease.link)).await;
+        }
+        if shown.version <= node.era().map.version {
+            node.next_era(|era| {
+                let same = era.leases.iter_mut().flatten().filter(|(held, _)| Rc::ptr_eq(held, &lease));
+                same.for_each(|(_, seen)| *seen = epoch);
+            });
+            node.acknowledge_epochs();
+        }
+    }
+    lease.following.set(false);
+}
+
+/// Some other node has a newer map. Every box that its leader reached has it too, though perhaps not on show.
+async fn seek_map(node: Rc<Node>) {
+    node.map_is_old.set(false);
+    let prompt: Vec<_> = node.era().leases().filter(|lease| lease.is_prompt()).cloned().collect();
+    match prompt.get(node.context.host.random() as usize % prompt.len().max(1)) {
+        Some(lease) => fetch(&node, board::fetch_staged_map(&lease.link)).await,
+        None => node.fetching_map.set(false),
+    }
+}
+
+/// Maps are large, so a node fetches one at a time. The caller has set `fetching_map`.
+async fn fetch(node: &Node, map: impl Future<Output = Result<Option<Map>, Broken>>) {
+    let context = &node.context;
+    let limit = context.timing.step_limit.max(context.suspect_after() * 4);
+    if let Some(Ok(Some(map))) = context.host.timeout(limit, map).await {
+        node.adopt(map);
+    }
+    node.fetching_map.set(false);
+}
+
+fn tend(lease: &Rc<Lease>, now: Time) {
+    lease.count_traffic();
+    lease.nudge_if_due(now);
+    lease.release_if_idle(now);
+    lease.end_if_damaged();
+    if lease.link.broken().is_some() {
+        lease.ended.raise();
+    } else if lease.link.waiting_since().is_none() {
+        let timing = &lease.context.timing;
+        let every = if lease.lateness().is_some() { timing.tick * 2 } else { timing.poll_every };
+        if now.saturating_sub(lease.link.last_reply().0) >= every {
+            // Every frame brings the epoch back, so an empty read is enough.
+            lease.link.read(fabric::wire::SCRATCH, 0, Flush::No);
+        }
+    }
+}
