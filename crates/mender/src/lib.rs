@@ -5,7 +5,7 @@
 //!
 //! | module | duty |
 //! |---|---|
-//! | `admit` | finds boxes that are back, and lets them in |
+//! | `admit`, `vet` | finds boxes that are back, and lets them in |
 //! | `activate` | fences old generations, and activates replicas |
 //! | `catch_up` | takes restarted and new replicas through their buckets |
 //! | `relocate`, `placement` | starts and abandons moves, which also rebuild lost replicas |
@@ -32,6 +32,7 @@ mod salvage;
 mod scrub;
 mod session;
 mod setback;
+mod vet;
 
 use std::convert::Infallible;
 use std::rc::Rc;
@@ -130,6 +131,7 @@ impl Mender {
             leader.keep_memo().boxed_local(),
             admit::seek_absent(leader).boxed_local(),
             admit::run(leader).boxed_local(),
+            vet::run(leader).boxed_local(),
             activate::keep_fencing(leader).boxed_local(),
             activate::run(leader).boxed_local(),
             catch_up::run(leader).boxed_local(),

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use history::{Call, Key, Outcome, Refusal, Reply};
+use protocol::Replica;
 use rand::prelude::*;
 use rustix::process::Signal;
 
@@ -168,8 +169,8 @@ pub fn two_out(run: &mut Run, _: &Settings) -> Result<()> {
     preload(run)?;
     let (names, map) = (Names { prefix: "torture".into() }, run.pool.map()?);
     let boxes_of = |key: Key| {
-        let replicas = &map.partitions[map.geometry.locate(&names.of(key)).0.partition as usize];
-        replicas.map(|replica| replica.box_id)
+        let partition = map.partition(map.geometry.locate(&names.of(key)).0.partition);
+        Replica::POSITIONS.map(|replica| partition.site(replica).expect("the pool is healthy").box_id.index())
     };
     let [one, other, _] = boxes_of(Family::Cold.key(0));
     let is_down =

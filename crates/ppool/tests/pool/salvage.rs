@@ -34,9 +34,9 @@ enum Part {
 /// Flips a byte of a key's bucket, on a box that nobody is writing to.
 fn damage(pool: &Pool, map: &Map, box_id: usize, key: &str, part: Part) {
     let (bucket, _) = map.geometry.locate(key.as_bytes());
-    let replica =
-        map.partitions[bucket.partition as usize].into_iter().find(|it| it.box_id == box_id).unwrap();
-    let plan = map.geometry.plan(map.member(box_id).unwrap().region_bytes).unwrap();
+    let (_, replica) =
+        map.partition(bucket.partition).replicas().find(|(_, it)| it.box_id.index() == box_id).unwrap();
+    let plan = map.geometry.plan(map.member(replica.box_id).unwrap().region_bytes).unwrap();
     let file =
         fs::File::options().read(true).write(true).open(pool.path(&format!("box{box_id}.region"))).unwrap();
     let word = |address| {
