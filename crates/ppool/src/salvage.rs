@@ -25,7 +25,7 @@ pub struct Args {
 
 fn parse_bucket(text: &str) -> Result<Bucket, &'static str> {
     let parse = |(partition, index): (&str, &str)| {
-        Some(Bucket { partition: partition.parse().ok()?, index: index.parse().ok()? })
+        Some(Bucket { partition: layout::PartitionId(partition.parse().ok()?), index: index.parse().ok()? })
     };
     text.split_once(':').and_then(parse).ok_or("name a bucket as `ppool check` does, such as 5:120")
 }

@@ -98,7 +98,7 @@ fn lost_buckets_are_named_and_serve_again_once_the_loss_is_accepted() {
     let report = pool.check();
     let said_of = |key: &str| {
         let is_it = |lost: &&serde_json::Value| {
-            lost["partition"] == bucket(key).partition && lost["index"] == bucket(key).index
+            lost["partition"] == bucket(key).partition.0 && lost["index"] == bucket(key).index
         };
         report["lost_buckets"].as_array().unwrap().iter().find(is_it).unwrap_or_else(|| panic!("{report}"))
     };
@@ -116,7 +116,7 @@ fn lost_buckets_are_named_and_serve_again_once_the_loss_is_accepted() {
 
     let (load, untouched) = (Load::start(&pool), version(&pool, &healthy));
     let [one, other] =
-        [&stale, &healthy].map(|key| format!("{}:{}", bucket(key).partition, bucket(key).index));
+        [&stale, &healthy].map(|key| format!("{}:{}", bucket(key).partition.0, bucket(key).index));
     assert!(
         pool.run(&["salvage", "--accept-loss", &one, &other])
             .ends_with("1 salvaged, 1 not lost and left alone\n")
