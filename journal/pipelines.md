@@ -20,7 +20,7 @@ Valkey's peak, and even without any order across keys (`--order key`) not much m
 
 Under Zipf 0.99 the hottest key changes, by our estimate, several times in a loaded round trip, so the last column matters most.
 
-`read_batch.rs` has the argument, and a test against a model with any delays, which fails if a horizon is not waited for or
+`read_batch.rs` has the argument, and a test against a model with any delays, which fails if a watermark is not waited for or
 not checked. `gateway::order`, on real processes, passes without that check: loopback is too even for it. The simulator's
 `gateway` test does not.
 

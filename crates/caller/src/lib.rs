@@ -1,6 +1,7 @@
 //! A recorded request, carried out through the client library: in the simulator and on real pools alike.
 
 use bytes::Bytes;
+use client::internal::expiry_at_ms;
 use client::{Error, Increment, Server, Update, Version};
 use history::{Change, Condition, Item, Key, Outcome, Refusal, Reply, Request, Value};
 
@@ -49,11 +50,16 @@ async fn reply(
             Reply::Got(server.get(&name(key)).await?.map(|item| seen(key, &item, decode)))
         }
         Request::Put { key, value, expires_at_ms } => {
-            server.put(name(key), bytes_of(key, value), expires_at_ms).await?;
+            server.put_expiring(name(key), bytes_of(key, value), expiry_at_ms(expires_at_ms)).await?;
             Reply::Applied
         }
         Request::PutIf { key, value, expires_at_ms, condition } => {
-            let put = server.put_if(name(key), bytes_of(key, value), expires_at_ms, theirs(condition));
+            let put = server.put_if(
+                name(key),
+                bytes_of(key, value),
+                expiry_at_ms(expires_at_ms),
+                theirs(condition),
+            );
             put.await?.map_or(Reply::Declined, |version| Reply::AppliedAt(version.0))
         }
         Request::Delete { key, condition: Condition::Present } => applied(server.delete(name(key)).await?),
@@ -63,14 +69,16 @@ async fn reply(
             Increment::OutOfBounds(number) => Reply::OutOfBounds(number),
             Increment::NotANumber => Reply::NotANumber,
         },
-        Request::Expire { key, expires_at_ms } => applied(server.expire(name(key), expires_at_ms).await?),
+        Request::Expire { key, expires_at_ms } => {
+            applied(server.expire(name(key), expiry_at_ms(expires_at_ms)).await?)
+        }
         Request::Update { ref changes } => {
             let prepare = |&(key, change): &(Key, Change)| match change {
                 Change::Put { value, .. } => (key, name(key), change, bytes_of(key, value)),
                 _ => (key, name(key), change, Bytes::new()),
             };
             let named: Vec<_> = changes.iter().map(prepare).collect();
-            let keys = named.iter().map(|(_, name, ..)| name.clone()).collect();
+            let keys: Vec<_> = named.iter().map(|(_, name, ..)| name.clone()).collect();
             let run = move |update: &mut Update| named.iter().map(|one| apply(update, one, decode)).collect();
             Reply::Read(server.update(keys, run).await?)
         }
@@ -86,12 +94,12 @@ fn apply(
     let before = update.get(name).map(|item| seen(key, &item, decode));
     match change {
         Change::Keep => {}
-        Change::Put { expires_at_ms, .. } => update.put(name, bytes.clone(), expires_at_ms),
+        Change::Put { expires_at_ms, .. } => update.put_expiring(name, bytes, expiry_at_ms(expires_at_ms)),
         Change::Delete => _ = update.delete(name),
         Change::Add(by) => {
             if let Value::Number(number) = before.map_or(Value::Number(0), |item| item.value) {
                 let expires_at_ms = before.and_then(|item| item.expires_at_ms);
-                update.put(name, (number + by).to_string().into(), expires_at_ms);
+                update.put_expiring(name, (number + by).to_string(), expiry_at_ms(expires_at_ms));
             }
         }
     }
@@ -99,7 +107,11 @@ fn apply(
 }
 
 fn seen(key: Key, item: &client::Item, decode: Decode) -> Item {
-    Item { value: decode(key, &item.value), version: Some(item.version.0), expires_at_ms: item.expires_at_ms }
+    Item {
+        value: decode(key, &item.value),
+        version: Some(item.version.0),
+        expires_at_ms: item.expires_at_ms(),
+    }
 }
 
 fn theirs(condition: Condition) -> client::Condition {

@@ -10,13 +10,12 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
-use bytes::Bytes;
-use ppool_client::{Client, Config, Error, PoolFile, Update};
+use ppool_client::{Bytes, Client, Config, Error, Expiry, PoolFile, Update};
 
 const BUYERS: usize = 20;
 const SEATS_IN_ROW: usize = 12;
 const PARTY: usize = 3;
-const HOLD_MS: u64 = 60_000;
+const HOLD: Duration = Duration::from_secs(60);
 const BALANCE: i64 = 500;
 const PRICE: i64 = 120;
 const ATTEMPTS_MAX: u32 = 8;
@@ -78,8 +77,7 @@ fn hold(update: &mut Update, row: &[Bytes], held: &Bytes) -> Vec<Bytes> {
         row.windows(PARTY).find(|seats| seats.iter().all(fits))
     };
     let seats = find(Some(held)).or_else(|| find(None)).unwrap_or_default();
-    let deadline_ms = update.unix_ms() + HOLD_MS;
-    seats.iter().for_each(|seat| update.put(seat, held.clone(), Some(deadline_ms)));
+    seats.iter().for_each(|seat| update.put_expiring(seat, held, Expiry::After(HOLD)));
     seats.to_vec()
 }
 
@@ -88,7 +86,7 @@ fn confirm(update: &mut Update, seats: &[Bytes], held: &Bytes, sold: &Bytes) -> 
     let ours = |seat: &Bytes| update.get(seat).is_some_and(|item| [held, sold].contains(&&item.value));
     let confirmed = seats.iter().all(ours);
     if confirmed {
-        seats.iter().for_each(|seat| update.put(seat, sold.clone(), None));
+        seats.iter().for_each(|seat| update.put(seat, sold));
     }
     confirmed
 }
@@ -101,8 +99,8 @@ fn set_deposit(update: &mut Update, balance: &[u8], deposit: &[u8], amount: i64)
         None => Some(initial),
     };
     let left = Some(read(balance, BALANCE)? + read(deposit, 0)? - amount).filter(|&left| left >= 0)?;
-    update.put(balance, left.to_string().into(), None);
-    update.put(deposit, amount.to_string().into(), None);
+    update.put(balance, left.to_string());
+    update.put(deposit, amount.to_string());
     Some(left)
 }
 
@@ -113,7 +111,7 @@ async fn persist<T: Send + 'static>(
     change: impl FnMut(&mut Update) -> T + Clone + Send + 'static,
 ) -> Result<T, Error> {
     for attempt in 1..ATTEMPTS_MAX {
-        match client.update(keys.clone(), change.clone()).await {
+        match client.update(&keys, change.clone()).await {
             Err(Error::Unknown | Error::Unavailable | Error::Busy) => {}
             outcome => return outcome,
         }

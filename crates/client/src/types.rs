@@ -1,8 +1,12 @@
 //! What calls take and return.
 
+use std::time::SystemTime;
+
 use bytes::Bytes;
 use layout::{Entry, Version};
 use protocol::Rank;
+
+use crate::expiry::{from_unix_ms, to_unix_ms};
 
 pub const KEY_BYTES_MAX: usize = 1024;
 pub const VALUE_BYTES_MAX: usize = 1 << 20;
@@ -13,8 +17,19 @@ pub const TAG_KEYS_MAX: usize = 256;
 pub struct Item {
     pub value: Bytes,
     pub version: Version,
-    /// Milliseconds since 1970.
-    pub expires_at_ms: Option<u64>,
+    pub expires_at: Option<SystemTime>,
+}
+
+impl Item {
+    pub(crate) fn new(entry: &Entry, value: Bytes) -> Item {
+        Item { value, version: entry.version, expires_at: entry.expires_at_ms.map(from_unix_ms) }
+    }
+
+    /// The deadline in milliseconds since 1970.
+    #[doc(hidden)]
+    pub fn expires_at_ms(&self) -> Option<u64> {
+        self.expires_at.map(to_unix_ms)
+    }
 }
 
 /// What a get found. An absent key has a [witness](crate::Update::witness) too.
@@ -26,7 +41,7 @@ pub enum Found {
 
 impl Found {
     pub(crate) fn present(entry: &Entry, value: Bytes) -> Found {
-        Found::Present(Item { value, version: entry.version, expires_at_ms: entry.expires_at_ms })
+        Found::Present(Item::new(entry, value))
     }
 
     pub(crate) fn absent_at(rank: Rank) -> Found {

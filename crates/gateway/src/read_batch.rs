@@ -1,6 +1,6 @@
 //! Runs neighbouring reads of one connection at once, so that they still take effect in their order.
 //!
-//! A key's **commit watermark** ([`Horizon`]) is a version up to which its writes are known to be committed.
+//! A key's **commit watermark** ([`Watermark`]) is a version up to which its writes are known to be committed.
 //! A read begins when the watermark of each unanswered read before it is known, which takes one round trip for
 //! any number of keys. If those reads then find only what their watermarks cover, each has a value that was
 //! committed before the later reads began. So every read can take effect when it began or when its value was
@@ -16,7 +16,7 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
-use client::Horizon;
+use client::internal::Watermark;
 use futures::FutureExt;
 use futures::future::{MaybeDone, OptionFuture, maybe_done};
 
@@ -29,7 +29,7 @@ use crate::store::Store;
 #[derive(Clone, Copy)]
 pub struct Read<'a> {
     pub request: &'a Request,
-    pub watermark: &'a Cell<Option<Horizon>>,
+    pub watermark: &'a Cell<Option<Watermark>>,
 }
 
 impl Read<'_> {
@@ -47,7 +47,7 @@ impl Read<'_> {
 pub trait Source {
     async fn read(&self, request: &Request) -> Result<Witnessed, Reply>;
     /// Asks one or two `followers`. Two cover a read that was begun just before.
-    fn watermark(&self, key: &[u8], followers: usize) -> impl Future<Output = Option<Horizon>> + Unpin;
+    fn watermark(&self, key: &[u8], followers: usize) -> impl Future<Output = Option<Watermark>> + Unpin;
     fn hot_keys(&self) -> &HotKeys;
 }
 
@@ -56,7 +56,7 @@ impl Source for Store {
         execute::read(self, request)
     }
 
-    fn watermark(&self, key: &[u8], followers: usize) -> impl Future<Output = Option<Horizon>> + Unpin {
+    fn watermark(&self, key: &[u8], followers: usize) -> impl Future<Output = Option<Watermark>> + Unpin {
         let query = self.worker.server.get().map(|server| server.glance(key, followers));
         OptionFuture::from(query).map(Option::flatten)
     }
@@ -133,7 +133,7 @@ fn leading_cold<'a>(source: &impl Source, reads: &'a [Read<'a>]) -> &'a [Read<'a
 }
 
 fn collect_watermarks(
-    queries: &mut Vec<(Read, impl Future<Output = Option<Horizon>> + Unpin)>,
+    queries: &mut Vec<(Read, impl Future<Output = Option<Watermark>> + Unpin)>,
     context: &mut Context,
 ) {
     // A watermark that a later read has relied on must stay as it is.
@@ -193,8 +193,8 @@ mod tests {
             Ok(Witnessed { reply: Reply::Integer(witness.0 as i64), witness })
         }
 
-        fn watermark(&self, key: &[u8], _: usize) -> impl Future<Output = Option<Horizon>> + Unpin {
-            self.ask(key).map(|version| (version.0 % 7 != 1).then_some(Horizon(version)))
+        fn watermark(&self, key: &[u8], _: usize) -> impl Future<Output = Option<Watermark>> + Unpin {
+            self.ask(key).map(|version| (version.0 % 7 != 1).then_some(Watermark(version)))
         }
 
         fn hot_keys(&self) -> &HotKeys {

@@ -16,6 +16,7 @@ use std::pin::pin;
 
 use anyhow::{Context, Result, ensure};
 use bytes::{Buf, Bytes};
+use client::internal::expiry_at_ms;
 use client::{KEY_BYTES_MAX, Server, VALUE_BYTES_MAX};
 use crc_fast::{CrcAlgorithm, Digest};
 use futures::{Stream, TryStreamExt, stream};
@@ -62,7 +63,7 @@ pub fn export(args: Args) -> Result<()> {
         let mut found = pin!(all_keys(server).map_ok(fetch).try_buffer_unordered(args.depth.into()));
         while let Some((item, key)) = found.try_next().await? {
             if let Some(item) = item {
-                writer.add(&Entry { key, value: item.value, expires_at_ms: item.expires_at_ms })?;
+                writer.add(&Entry { key, expires_at_ms: item.expires_at_ms(), value: item.value })?;
                 bar.inc(1);
             }
         }
@@ -97,7 +98,7 @@ pub fn import(args: Args) -> Result<()> {
         let store = |Entry { key, value, expires_at_ms }| async move {
             let live = expires_at_ms.is_none_or(|deadline| deadline > server.unix_ms());
             if live {
-                patiently(|| server.put(key.clone(), value.clone(), expires_at_ms)).await?;
+                patiently(|| server.put_expiring(&key, &value, expiry_at_ms(expires_at_ms))).await?;
             }
             bar.inc(1);
             Ok(u64::from(live))

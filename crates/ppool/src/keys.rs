@@ -47,13 +47,13 @@ pub fn get(KeyArgs { pool, key }: KeyArgs) -> Result<ExitCode> {
 pub fn put(PutArgs { target: KeyArgs { pool, key }, value, ttl }: PutArgs) -> Result<()> {
     let value = value.map_or_else(read_value, |value| Ok(value.into_vec()))?;
     pool.with_server(async |server| {
-        let expires_at_ms = ttl.map(|ttl| server.unix_ms() + ttl.as_millis() as u64);
-        Ok(server.put(key.into_vec().into(), value.into(), expires_at_ms).await?)
+        let expiry = ttl.map_or(client::Expiry::Never, client::Expiry::After);
+        Ok(server.put_expiring(key.into_vec(), value, expiry).await?)
     })
 }
 
 pub fn delete(KeyArgs { pool, key }: KeyArgs) -> Result<()> {
-    let was_present = pool.with_server(async |server| Ok(server.delete(key.into_vec().into()).await?))?;
+    let was_present = pool.with_server(async |server| Ok(server.delete(key.into_vec()).await?))?;
     Ok(writeln!(io::stdout(), "{}", u8::from(was_present))?)
 }
 

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
-use client::Server;
+use client::{Expiry, Server};
 use fabric::{Host, PoolFile, tcp};
 use mender::admin::{self, BoxState};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
@@ -32,7 +32,7 @@ const POLL: Duration = Duration::from_millis(25);
 /// How long `ready` is held back for third replicas, once the pool serves on two.
 const HEALTH_WAIT: Duration = Duration::from_secs(10);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
-const PROBE_LIFE_MS: u64 = 10_000;
+const PROBE_LIFE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -188,7 +188,7 @@ async fn until_ok(awaited: &str, mut attempt: impl AsyncFnMut() -> Result<()>) {
 
 async fn probe_pool(server: Server, host: Rc<dyn Host>, pool: &PoolFile, key: &str) -> Result<()> {
     let key = Bytes::copy_from_slice(key.as_bytes());
-    match server.put(key.clone(), key.clone(), Some(server.unix_ms() + PROBE_LIFE_MS)).await {
+    match server.put_expiring(&key, &key, Expiry::After(PROBE_LIFE)).await {
         // A full pool must open, or nobody could delete from it. But a new one only waits for its shelf.
         Err(client::Error::Full) if is_mostly_used(host, pool).await? => {
             return Ok(server.get(&key).await.map(drop)?);

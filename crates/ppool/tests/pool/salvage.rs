@@ -4,8 +4,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use bytes::Bytes;
-use client::{Condition, Server};
+use client::{Condition, Expiry, Server};
 use fabric::{PoolFile, tcp};
 use layout::{Head, Map};
 
@@ -136,7 +135,7 @@ fn lost_buckets_are_named_and_serve_again_once_the_loss_is_accepted() {
         }
         assert_eq!((get(&gone).await, get(&rotten).await), (None, None));
         assert!(get(&stale).await.unwrap().version > before[0]);
-        let put = server.put_if(gone.clone().into(), Bytes::new(), None, Condition::Absent).await;
+        let put = server.put_if(gone.clone(), "", Expiry::Never, Condition::Absent).await;
         assert!(put.unwrap().unwrap() > before[1]);
     });
 }
