@@ -1,8 +1,9 @@
 //! What must hold of each decoder for any input. `fuzz.rs` draws the inputs, and so does the fuzzer in `fuzz/`.
 //! Most are given the right checksum, which neither could find.
 
+use layout::{Extent, StampTable, Summary};
 use layout::{
-    Head, Header, Label, Map, Notice, Order, Parsed, Post, Receipt, SLOT_BYTES, Segment, Slot, Stamp, Summary,
+    Head, Header, Label, LabelError, Map, Order, Parsed, Post, Receipt, SLOT_BYTES, Segment, Shown, Slot,
 };
 use twox_hash::XxHash3_64;
 
@@ -23,7 +24,7 @@ pub fn read_record(head: u64, bytes: &[u8]) -> Option<Header> {
         Parsed::Damaged => return None,
     };
     assert!(header.state.header_bytes() <= bytes.len());
-    Slot::hint_for(&GEOMETRY, BUCKET, head, &Summary::of(&header));
+    Slot::summary_words(&GEOMETRY, BUCKET, head, &Summary::of(&header));
     for entry in &header.state.entries {
         GEOMETRY.plan(1 << 30).unwrap().segment_of(entry.extent());
         entry.open(&GEOMETRY, bytes[..entry.blob_bytes().min(bytes.len())].to_vec().into(), None);
@@ -35,36 +36,58 @@ pub fn read_record(head: u64, bytes: &[u8]) -> Option<Header> {
 pub fn noise(word: u64, bytes: &[u8]) {
     assert_eq!(read_record(word, bytes), None);
     assert_eq!(layout::unseal::<Label>(bytes), None);
+    assert_eq!(layout::unseal::<StampTable>(bytes), None);
     assert_eq!(Order::decode(Post(word), bytes), None);
     assert_eq!(Receipt::decode(Post(word), bytes), None);
     for word in layout::words(bytes) {
         let segment = Segment::from_word(word);
         segment.holes(&GEOMETRY, 7, bytes);
         segment.to_word();
-        let _ = (Label::copy_named(word), Stamp::from_word(word), layout::array_owner(word));
-        assert_eq!(Notice::from_word(word).to_word(), word);
-        assert!(Head::from_word(word, &GEOMETRY).is_none_or(|head| head.to_word(&GEOMETRY) == word));
+        let _ = (LabelError::of(word, false), layout::array_owner(word));
+        assert_eq!(Shown::from_word(word).to_word(), word);
+        let head = Head::from_word(word, &GEOMETRY);
+        assert!(head.is_none_or(|head| Head::from_word(head.to_word(&GEOMETRY), &GEOMETRY) == Some(head)));
+    }
+    for slot in bytes.chunks_exact(SLOT_BYTES).map(Slot::from_bytes) {
+        can_be_quarantined(slot, word);
     }
 }
 
-pub fn slot(head: u64, fields: u64, subject: u64) {
-    let sum = checksum(
-        GEOMETRY.seed,
-        [BUCKET.to_word(), head, fields, subject].map(u64::to_le_bytes).as_flattened(),
-    );
-    let slot = Slot { head, hint: [fields, subject, sum << 14 | head & 0x3fff] };
-    assert_eq!(Slot::from_bytes(&slot.to_bytes()[..SLOT_BYTES]), slot);
-    let Some(summary) = slot.summary(&GEOMETRY, BUCKET) else { return assert!(Head::is_folded(head)) };
-    let hint = Slot::hint_for(&GEOMETRY, BUCKET, head, &summary).expect("it came from a slot");
-    assert_eq!(Slot { head, hint }.summary(&GEOMETRY, BUCKET), Some(summary));
+/// Whatever a slot holds, it can be taken out of agreement, and what was readable of it stays so.
+fn can_be_quarantined(slot: Slot, nonce: u64) {
+    slot.remains(&GEOMETRY, BUCKET);
+    let quarantined = Slot { head: slot.quarantined_head(&GEOMETRY, BUCKET, nonce), ..slot };
+    assert!(quarantined.is_quarantined(&GEOMETRY));
+    assert_eq!(quarantined.summary(&GEOMETRY, BUCKET), None);
+    let readable = slot.readable_head(&GEOMETRY, BUCKET);
+    assert!(readable.is_none() || quarantined.readable_head(&GEOMETRY, BUCKET) == readable);
+}
+
+/// Tries `word` itself as the head, and a sound head that is made from it.
+pub fn slot(word: u64, fields: u64, subject: u64) {
+    let sum =
+        checksum(GEOMETRY.seed, [BUCKET.to_word(), fields, subject].map(u64::to_le_bytes).as_flattened());
+    let extent = Extent { address: (word >> 25) * 8, bytes: 64 };
+    let sound = Head::Record { extent, external: false, expires: false }.to_word(&GEOMETRY);
+    for head in [word, sound] {
+        let slot = Slot { head, summary: [fields, subject, head ^ sum << 14] };
+        assert_eq!(Slot::from_bytes(&slot.to_bytes()[..SLOT_BYTES]), slot);
+        can_be_quarantined(slot, subject);
+        let found = slot.summary(&GEOMETRY, BUCKET);
+        assert_eq!(found.is_some(), Head::from_word(head, &GEOMETRY).is_some());
+        if let Some(found) = found {
+            let summary = Slot::summary_words(&GEOMETRY, BUCKET, head, &found).expect("it came from a slot");
+            assert_eq!(Slot { head, summary }.summary(&GEOMETRY, BUCKET), Some(found));
+        }
+    }
 }
 
 pub fn record(entries: u16, marks: u8, bytes: &[u8]) {
     let (head, mut record, entries) = (1, bytes.to_vec(), entries % (GEOMETRY.entries_max() as u16 + 1));
-    let length = 40 + usize::from(entries) * 40 + usize::from(marks) * 24;
+    let length = 56 + usize::from(entries) * 56 + usize::from(marks) * 32;
     record.resize(record.len().max(length), 0xff);
-    record[32..34].copy_from_slice(&entries.to_le_bytes());
-    record[34] = marks;
+    record[48..50].copy_from_slice(&entries.to_le_bytes());
+    record[50] = marks;
     let seed = checksum(GEOMETRY.seed, [BUCKET.to_word(), head].map(u64::to_le_bytes).as_flattened());
     let sum = checksum(seed, &record[8..length]);
     record[..8].copy_from_slice(&sum.to_le_bytes());
@@ -92,5 +115,6 @@ pub fn label(at: usize, patch: &[u8]) {
     assert!(
         layout::unseal::<Label>(&sealed).map_or(sealed != good, |it| layout::seal(&it).len() <= sealed.len())
     );
+    layout::unseal::<StampTable>(&sealed).as_ref().map(StampTable::own);
     assert!(layout::unseal::<Map>(&sealed).is_none_or(|map| layout::seal(&map).len() <= sealed.len()));
 }

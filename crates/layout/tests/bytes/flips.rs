@@ -1,16 +1,16 @@
 //! Every single flipped bit is noticed, or does no harm.
 
-use layout::{Entry, Head, Hole, Label, LabelError, Segment, Slot, Stamp, Summary, Term, Tier};
+use layout::{Entry, Head, Hole, Segment, Slot, Summary, Tier, WriteId};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
-use crate::samples::{self, BUCKET, GEOMETRY, encode, parse, rank, room_with};
+use crate::samples::{self, BUCKET, FOLDED_WIDTHS, GEOMETRY, SUMMARY_WIDTHS, encode, parse, rank, room_with};
 
-fn flips_of_word(word: u64) -> impl Iterator<Item = u64> {
+pub fn flips_of_word(word: u64) -> impl Iterator<Item = u64> {
     (0..64).map(move |bit| word ^ 1 << bit)
 }
 
-fn flips(bytes: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+pub fn flips(bytes: &[u8]) -> impl Iterator<Item = Vec<u8>> {
     (0..bytes.len() * 8).map(|bit| {
         let mut flipped = bytes.to_vec();
         flipped[bit / 8] ^= 1 << (bit % 8);
@@ -26,23 +26,29 @@ proptest! {
     // Short checksums let a few flips in a million through, so these tests see the same cases in every run.
     #![proptest_config(ProptestConfig { cases: 64, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
 
-    /// A head's own check has only 14 bits. What must notice is the hint, and then the header.
+    /// The summary and the header must each notice by itself.
     #[test]
-    fn a_head_or_hint(head in samples::record_head(), mut header in samples::header(), rank in rank(16, 43)) {
+    fn a_head_or_summary(head in samples::record_head(), mut header in samples::header(), rank in rank(SUMMARY_WIDTHS)) {
         (header.promised, header.state.rank) = (rank.view, rank);
         let head = head.to_word(&GEOMETRY);
-        let slot = Slot { head, hint: Slot::hint_for(&GEOMETRY, BUCKET, head, &Summary::of(&header)).unwrap() };
+        let summary = Slot::summary_words(&GEOMETRY, BUCKET, head, &Summary::of(&header)).unwrap();
+        let slot = Slot { head, summary };
         for flipped in flips(&slot.to_bytes()) {
             prop_assert_eq!(Slot::from_bytes(&flipped).summary(&GEOMETRY, BUCKET), None);
+        }
+        for bit in 0..64 {
+            let [fields, subject, tie] = summary;
+            let both = Slot { head: head ^ 1 << bit, summary: [fields, subject, tie ^ 1 << bit] };
+            prop_assert_eq!(both.summary(&GEOMETRY, BUCKET), None);
         }
         let record = encode(&header, head);
         prop_assert!(flips_of_word(head).all(|flipped| parse(flipped, &record).is_none()));
     }
 
     #[test]
-    fn a_folded_head(rank in rank(8, 20)) {
+    fn a_folded_head(rank in rank(FOLDED_WIDTHS)) {
         for head in flips_of_word(Head::Folded(rank).to_word(&GEOMETRY)) {
-            prop_assert_eq!(Slot { head, hint: [0; 3] }.summary(&GEOMETRY, BUCKET), None);
+            prop_assert_eq!(Slot { head, summary: [0; 3] }.summary(&GEOMETRY, BUCKET), None);
             prop_assert!(!matches!(Head::from_word(head, &GEOMETRY), Some(Head::Folded(_))));
         }
     }
@@ -57,11 +63,14 @@ proptest! {
     }
 
     #[test]
-    fn a_blob(key: Vec<u8>, value: Vec<u8>, part in 0..32u8) {
+    fn a_blob(key: Vec<u8>, value: Vec<u8>, part in 0..32u8, write: u64) {
         let fingerprint = GEOMETRY.fingerprint(&key);
-        let checksum = Entry::checksum_of(&GEOMETRY, fingerprint, part, &value);
-        let (key_bytes, value_bytes) = (key.len() as u16, value.len() as u32);
-        let entry = Entry { fingerprint, checksum, part, key_bytes, value_bytes, ..Entry::default() };
+        let (key_bytes, value_bytes) = (key.len() as u16, value.len() as u16);
+        let mut entry =
+            Entry { fingerprint, write: WriteId(write), part, key_bytes, value_bytes, ..Entry::default() };
+        entry.checksum = entry.checksum_of(&GEOMETRY, &value);
+        let later = Entry { write: WriteId(write ^ 1), ..entry };
+        prop_assert!(!later.vouches_for(&GEOMETRY, &value) && !later.same_blob(&entry));
         let bytes = [&key[..], &value].concat();
         for known in [None, Some(&key[..])] {
             let open = |bytes: Vec<u8>| Some(entry.open(&GEOMETRY, bytes.into(), known)?.value.to_vec());
@@ -88,31 +97,11 @@ proptest! {
         }
     }
 
-    /// It becomes no stamp at all, so that its disk is not believed.
     #[test]
-    fn a_stamp(term in 1..1000u32, round in 0..Stamp::ROUNDS) {
-        for flipped in flips_of_word(Stamp { term: Term(term), round }.to_word()) {
-            prop_assert_eq!(Stamp::from_word(flipped), Stamp::default());
+    fn an_array_keeps_its_owner(owner in samples::owner()) {
+        for flipped in flips_of_word(layout::array_word(owner)) {
+            prop_assert_eq!(layout::array_owner(flipped), owner);
         }
-    }
-
-    #[test]
-    fn an_array_keeps_its_owner(partition in proptest::option::of(0..(1u32 << 20) - 1)) {
-        for flipped in flips_of_word(layout::array_word(partition)) {
-            prop_assert_eq!(layout::array_owner(flipped), partition);
-        }
-    }
-}
-
-#[test]
-fn a_label_or_its_pointer() {
-    for pointer in [Label::pointer_to(false), Label::pointer_to(true), 0].into_iter().flat_map(flips_of_word)
-    {
-        assert_eq!(Label::copy_named(pointer), Err(LabelError::Damaged));
-    }
-    for mut room in flips(&layout::seal(&samples::label())) {
-        room.resize(4096, 0);
-        assert_eq!(layout::unseal::<Label>(&room), None);
     }
 }
 

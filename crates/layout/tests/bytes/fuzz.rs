@@ -42,8 +42,8 @@ proptest! {
 #[test]
 fn the_largest_counts_ask_for_no_more_than_a_segment() {
     for entries in 0..=u16::MAX {
-        let mut fixed = [0xff; 40];
-        fixed[32..34].copy_from_slice(&entries.to_le_bytes());
+        let mut fixed = [0xff; 56];
+        fixed[48..50].copy_from_slice(&entries.to_le_bytes());
         assert_eq!(decoders::read_record(1, &fixed), None);
     }
 }

@@ -5,5 +5,8 @@ extern crate ppool_layout as layout;
 mod decoders;
 mod flips;
 mod fuzz;
+mod labels;
+mod ranks;
+mod remains;
 mod round_trips;
 mod samples;

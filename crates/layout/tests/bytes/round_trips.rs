@@ -1,11 +1,13 @@
 //! Every field survives its encoding, up to the limits of its width.
 
 use fabric::Pass;
-use layout::{Bucket, Extent, Post, Receipt, SLOT_BYTES, Segment, Slot, Stamp, Summary, Term, Tier, View};
-use layout::{Epoch, FORMAT_VERSION, Fingerprint, Head, Header, Label, LabelError, Notice, Order, Parsed};
+use layout::{
+    Array, Bucket, Extent, Fingerprint, Head, Header, Label, LocationHint, MapVersion, Order, Parsed,
+};
+use layout::{PartitionId, Post, Receipt, SLOT_BYTES, Segment, Shown, Slot, StampTable, Summary, Tier};
 use proptest::prelude::*;
 
-use crate::samples::{self, BUCKET, GEOMETRY, bits, encode, parse, rank, room_with};
+use crate::samples::{self, BUCKET, GEOMETRY, SUMMARY_WIDTHS, bits, encode, parse, rank, room_with};
 
 proptest! {
     #[test]
@@ -14,11 +16,17 @@ proptest! {
     }
 
     #[test]
-    fn hints(rank in rank(16, 43), subject: Option<u64>, flags: [bool; 4], head in samples::record_head()) {
-        let ([neighbours, blind, has_trail, plain], subject) = (flags, subject.map(Fingerprint));
-        let summary = Summary { rank, promised: rank.view, subject, neighbours, blind, has_trail, plain };
+    fn summaries(
+        rank in rank(SUMMARY_WIDTHS),
+        subject: Option<u64>,
+        [neighbours, blind, read_record, plain] in any::<[bool; 4]>(),
+        head in samples::record_head(),
+    ) {
+        let subject = subject.map(Fingerprint);
+        let summary = Summary { subject, neighbours, blind, read_record, plain, ..samples::summary_at(rank) };
         let head = head.to_word(&GEOMETRY);
-        let slot = Slot { head, hint: Slot::hint_for(&GEOMETRY, BUCKET, head, &summary).unwrap() };
+        let slot = Slot { head, summary: Slot::summary_words(&GEOMETRY, BUCKET, head, &summary).unwrap() };
+        prop_assert!(slot.may_vouch_for(head));
         prop_assert_eq!(Slot::from_bytes(&slot.to_bytes()).summary(&GEOMETRY, BUCKET), Some(summary));
         prop_assert_eq!(slot.summary(&GEOMETRY, Bucket { index: 0, ..BUCKET }), None);
     }
@@ -28,7 +36,7 @@ proptest! {
         let mut record = encode(&header, head);
         prop_assert_eq!(record.len(), header.state.header_bytes());
         record.extend(blob);
-        let elsewhere = Header::parse(&GEOMETRY, Bucket { partition: 0, ..BUCKET }, head, &record);
+        let elsewhere = Header::parse(&GEOMETRY, Bucket { partition: PartitionId(0), ..BUCKET }, head, &record);
         prop_assert!(matches!(elsewhere, Parsed::Damaged));
         prop_assert_eq!(parse(head, &record), Some(header));
     }
@@ -64,15 +72,24 @@ proptest! {
     }
 
     #[test]
-    fn stamps(term in bits(26), round in bits(22)) {
-        let stamp = Stamp { term: Term(term as u32), round: round as u32 };
-        prop_assert_eq!(Stamp::from_word(stamp.to_word()), stamp);
+    fn array_words(owner in samples::owner()) {
+        let word = layout::array_word(owner);
+        prop_assert_eq!(layout::array_owner(word), owner);
+        prop_assert_eq!(word == 0, owner.is_none());
     }
 
     #[test]
-    fn notices(map_version in bits(31), copy: bool, epoch: u32) {
-        let notice = Notice { map_version: map_version as u32, copy, epoch: Epoch(epoch) };
-        prop_assert_eq!(Notice::from_word(notice.to_word()), notice);
+    fn shown_maps(version in bits(63), copy: bool) {
+        let shown = Shown { version: MapVersion(version), copy };
+        prop_assert_eq!(Shown::from_word(shown.to_word()), shown);
+    }
+
+    #[test]
+    fn location_hints(head in samples::head(), rank in rank(SUMMARY_WIDTHS)) {
+        let hint = LocationHint::to(head.to_word(&GEOMETRY), rank);
+        let extent = if let Head::Record { extent, .. } = head { Some(extent) } else { None };
+        prop_assert_eq!(hint.extent(rank), extent);
+        prop_assert_eq!(hint.extent(protocol::Rank { seq: rank.seq + 1, ..rank }), None);
     }
 
     #[test]
@@ -97,15 +114,22 @@ proptest! {
     fn the_parts_of_a_region_do_not_overlap(region_bytes in 4u64 << 20..8 << 40) {
         let plan = GEOMETRY.plan(region_bytes).unwrap();
         let last = plan.segments - 1;
-        let last_slot = plan.slot(GEOMETRY.arrays - 1, GEOMETRY.buckets_per_partition - 1);
+        let (last_array, last_index) = (Array(GEOMETRY.arrays - 1), GEOMETRY.buckets_per_partition - 1);
+        let twins = [StampTable::PLACE, Label::place(region_bytes)];
+        let [stamps, labels] = twins.map(|twin| twin.addresses.map(|start| [start, start + twin.room_bytes]));
         let bounds = [
-            [Label::address(region_bytes, true) + Label::room_bytes(region_bytes), plan.array_word(0)],
-            [plan.array_word(GEOMETRY.arrays), plan.slot(0, 0)],
-            [last_slot + SLOT_BYTES as u64, plan.signpost(0, 0)],
-            [plan.signpost(GEOMETRY.arrays - 1, GEOMETRY.buckets_per_partition - 1) + 8, plan.segment_word(0)],
-            [plan.segment_word(plan.segments), plan.holes(0)],
-            [plan.holes(plan.segments), plan.segment_start(0)],
-            [plan.segment_start(plan.segments), region_bytes],
+            [0, layout::MAGIC.len() as u64],
+            stamps[0],
+            stamps[1],
+            labels[0],
+            labels[1],
+            [plan.array_word(Array(0)), plan.array_word(last_array) + 8],
+            [plan.slot(Array(0), 0), plan.slot(last_array, last_index) + SLOT_BYTES as u64],
+            [plan.location_hint(Array(0), 0), plan.location_hint(last_array, last_index) + 8],
+            [plan.segment_word(0), plan.segment_word(plan.segments)],
+            [plan.holes(0), plan.holes(plan.segments)],
+            [plan.segment_start(0), plan.segment_start(plan.segments)],
+            [region_bytes; 2],
         ];
         prop_assert!(bounds.as_flattened().is_sorted(), "{bounds:?}");
 
@@ -115,32 +139,6 @@ proptest! {
         let head = Head::Record { extent: tail, external: false, expires: false };
         prop_assert_eq!(Head::from_word(head.to_word(&GEOMETRY), &GEOMETRY), Some(head));
     }
-}
-
-#[test]
-fn a_summary_that_does_not_fit_gets_no_hint() {
-    let at = |view, seq, promised| Summary {
-        rank: layout::Rank { view: View(view), seq },
-        promised: View(promised),
-        ..Summary::default()
-    };
-    for summary in [at(1, 1, 2), at(1 << 16, 1, 1 << 16), at(1, 1 << 43, 1)] {
-        assert_eq!(Slot::hint_for(&GEOMETRY, BUCKET, 1, &summary), None);
-    }
-}
-
-#[test]
-fn labels() {
-    let mut room = layout::seal(&samples::label());
-    room.resize(4096, 0x55);
-    assert_eq!(layout::unseal(&room), Some(samples::label()));
-    for copy in [false, true] {
-        assert_eq!(Label::copy_named(Label::pointer_to(copy)), Ok(copy));
-    }
-    let (mut pointer, next) = (Label::pointer_to(false).to_le_bytes(), FORMAT_VERSION + 1);
-    pointer[5..7].copy_from_slice(&[next, Label::format_check(next)]);
-    assert_eq!(Label::copy_named(u64::from_le_bytes(pointer)), Err(LabelError::Format(next)));
-    assert_eq!(Label::copy_named(0), Err(LabelError::Empty));
 }
 
 #[test]

@@ -1,9 +1,13 @@
 //! Values to encode.
 
-use layout::{Bucket, Crowd, Entry, Extent, Fingerprint, Geometry, Head, Header, Hole, Label, Map, Mark};
-use layout::{Member, PARTS_MAX, Parsed, Rank, Replica, State, Status, Term, Trail, Version, View};
+use layout::{
+    Array, BoxId, Bucket, Contention, Entry, Extent, Fingerprint, Geometry, Head, Header, Hole, Label,
+};
+use layout::{Map, MapVersion, Member, Owner, PARTS_MAX, Parsed, Partition, PartitionId, Site, Slot, Stamp};
+use layout::{StampTable, State, Summary, TagHash, Term, Version, ViewHistory, WriteId};
 use proptest::collection::{btree_set, vec};
 use proptest::prelude::*;
+use protocol::{Generation, Mark, Rank, Replica, View, Vote};
 
 pub const GEOMETRY: Geometry = Geometry {
     hash_key: [1, 2],
@@ -13,7 +17,13 @@ pub const GEOMETRY: Geometry = Geometry {
     arrays: 128,
     segment_bytes: 128 << 10,
 };
-pub const BUCKET: Bucket = Bucket { partition: 5, index: 9 };
+pub const BUCKET: Bucket = Bucket { partition: PartitionId(5), index: 9 };
+
+/// The bits for a rank's generation, view number and seq.
+pub type Widths = [u32; 3];
+pub const SUMMARY_WIDTHS: &[Widths] = &[[8, 6, 43], [14, 6, 37], [12, 14, 31], [26, 6, 25]];
+pub const FOLDED_WIDTHS: &[Widths] = &[[10, 5, 21], [20, 4, 12]];
+pub const RECORD_WIDTHS: &[Widths] = &[[48, 48, 64]];
 
 pub fn encode(header: &Header, head: u64) -> Vec<u8> {
     let mut bytes = Vec::new();
@@ -34,8 +44,40 @@ pub fn bits(count: u32) -> impl Strategy<Value = u64> {
     prop_oneof![1 => Just(0), 1 => Just(most), 4 => 0..=most]
 }
 
-pub fn rank(view_bits: u32, seq_bits: u32) -> impl Strategy<Value = Rank> {
-    (bits(view_bits), bits(seq_bits)).prop_map(|(view, seq)| Rank { view: View(view as u32), seq })
+pub fn rank_of([generation, number, seq]: [u64; 3]) -> Rank {
+    Rank { view: View { generation: Generation(generation), number }, seq }
+}
+
+/// A rank that fits one of these ways.
+pub fn rank(ways: &'static [Widths]) -> impl Strategy<Value = Rank> {
+    proptest::sample::select(ways).prop_flat_map(|widths| widths.map(bits)).prop_map(rank_of)
+}
+
+/// The summary of an empty bucket that has promised nothing more.
+pub fn summary_at(rank: Rank) -> Summary {
+    Summary { vote: Vote { rank, promised: rank.view }, ..Summary::default() }
+}
+
+/// A sound slot and its rank: a folded head, or that of a record with its summary.
+pub fn slot() -> impl Strategy<Value = (Slot, Rank)> {
+    let folded = |rank| (Slot { head: Head::Folded(rank).to_word(&GEOMETRY), summary: [0; 3] }, rank);
+    let summarised = |(head, rank): (Head, Rank)| {
+        let head = head.to_word(&GEOMETRY);
+        let summary = Slot::summary_words(&GEOMETRY, BUCKET, head, &summary_at(rank)).expect("the rank fits");
+        (Slot { head, summary }, rank)
+    };
+    prop_oneof![
+        rank(FOLDED_WIDTHS).prop_map(folded),
+        (record_head(), rank(SUMMARY_WIDTHS)).prop_map(summarised)
+    ]
+}
+
+/// Or none, for a free array.
+pub fn owner() -> impl Strategy<Value = Option<Owner>> {
+    let partition = prop_oneof![Just(0), Just(8190), 0..=8190u32].prop_map(PartitionId);
+    proptest::option::of(
+        (partition, bits(8)).prop_map(|(partition, birth)| Owner { partition, birth: birth as u8 }),
+    )
 }
 
 pub fn record_head() -> impl Strategy<Value = Head> {
@@ -49,34 +91,45 @@ pub fn record_head() -> impl Strategy<Value = Head> {
 }
 
 pub fn head() -> impl Strategy<Value = Head> {
-    prop_oneof![record_head(), rank(8, 20).prop_map(Head::Folded)]
+    prop_oneof![record_head(), rank(FOLDED_WIDTHS).prop_map(Head::Folded)]
 }
 
 fn entry() -> impl Strategy<Value = Entry> {
-    (any::<[u64; 3]>(), bits(48), 0..PARTS_MAX as u8, bits(11), bits(24), bits(39)).prop_map(
-        |([fingerprint, version, checksum], deadline, part, key_bytes, value_bytes, units)| Entry {
-            fingerprint: Fingerprint(fingerprint),
-            version: Version(version),
-            checksum,
-            expires_at_ms: (deadline != 0).then_some(deadline),
-            part,
-            key_bytes: key_bytes as u16,
-            value_bytes: value_bytes as u32,
-            address: units * 8,
+    (any::<[u64; 5]>(), bits(48), 0..PARTS_MAX as u8, bits(11), bits(16), bits(39)).prop_map(
+        |([fingerprint, tag, write, version, checksum], deadline, part, key_bytes, value_bytes, units)| {
+            Entry {
+                fingerprint: Fingerprint(fingerprint),
+                tag: TagHash(tag),
+                write: WriteId(write),
+                version: Version(version),
+                checksum,
+                expires_at_ms: (deadline != 0).then_some(deadline),
+                part,
+                key_bytes: key_bytes as u16,
+                value_bytes: value_bytes as u16,
+                address: units * 8,
+            }
         },
     )
 }
 
 pub fn header() -> impl Strategy<Value = Header> {
-    let marks = vec((rank(32, 64), bits(64)).prop_map(|(rank, author)| Mark { rank, author }), 0..=8);
-    let trail = (marks, any::<u32>()).prop_map(|(marks, made_at_s)| Trail { marks, made_at_s });
-    let crowd = (0..64u8, any::<bool>()).prop_map(|(level, relayed)| Crowd { level, relayed });
-    (any::<u32>(), rank(32, 64), bits(64), any::<bool>(), crowd, trail, vec(entry(), 0..6)).prop_map(
-        |(promised, rank, author, blind, crowd, trail, entries)| Header {
-            promised: View(promised),
-            state: State { rank, author, blind, crowd, trail, entries: entries.into() },
-        },
+    let marks = vec((rank(RECORD_WIDTHS), bits(64)).prop_map(|(rank, author)| Mark { rank, author }), 0..=8);
+    let history = (marks, any::<u32>()).prop_map(|(marks, made_at_s)| ViewHistory { marks, made_at_s });
+    let contention = (0..64u8, any::<bool>()).prop_map(|(level, combined)| Contention { level, combined });
+    (
+        rank(RECORD_WIDTHS),
+        rank(RECORD_WIDTHS),
+        bits(64),
+        any::<bool>(),
+        contention,
+        history,
+        vec(entry(), 0..6),
     )
+        .prop_map(|(promised, rank, author, blind, contention, history, entries)| Header {
+            promised: promised.view,
+            state: State { rank, author, blind, contention, history, entries: entries.into() },
+        })
 }
 
 /// At least one hole of a segment, and at times more than its list has room for.
@@ -103,15 +156,23 @@ pub fn label() -> Label {
         boot,
         draining: boot == 2,
     };
-    let partition = [(0, Status::Active), (2, Status::Inactive), (3, Status::Blank)]
-        .map(|(box_id, status)| Replica { box_id, array: 4, status, since: 6 });
+    let site = |box_id| Site { box_id: BoxId(box_id), array: Array(4), birth: 6 };
+    let mut partitions = vec![Partition::new([0, 2, 3].map(site)); 3];
+    partitions[0].membership.restart(Replica::POSITIONS[1]);
+    partitions[1].membership.give_up(Replica::POSITIONS[2]);
+    partitions[1].begin_move(Replica::POSITIONS[2], site(3));
     let map = Map {
         term: Term(7),
-        version: 8,
+        version: MapVersion(8),
         geometry: GEOMETRY,
         boxes: vec![Some(member(1)), None, Some(member(2)), Some(member(3))],
-        former: vec![0, 1, 2, 3],
-        partitions: vec![partition; 3],
+        former: [0, 1, 2, 3].map(BoxId).to_vec(),
+        partitions,
     };
-    Label { box_id: 2, boot: 2, promised: Term(9), map }
+    Label { box_id: BoxId(2), boot: 2, promised: Term(9), map }
+}
+
+/// The table of the last of `count` boxes, which all have this stamp.
+pub fn stamp_table(count: usize, stamp: Stamp) -> StampTable {
+    StampTable { pool: u64::MAX, box_id: BoxId(count as u8 - 1), stamps: vec![stamp; count] }
 }

@@ -1,0 +1,83 @@
+//! The start of a region: its first word, and the label and the stamps, which are each kept twice.
+
+use layout::{BOXES_MAX, FORMAT_VERSION, Label, LabelError, MAGIC, Stamp, StampTable, Term, seal, unseal};
+
+use crate::flips::{flips, flips_of_word};
+use crate::samples;
+
+const STAMP: Stamp = Stamp { term: Term(7), round: 1000 };
+
+/// A sealed value in its room, with the rest of an older one behind it.
+fn in_room(mut sealed: Vec<u8>) -> Vec<u8> {
+    sealed.resize(4096, 0x55);
+    sealed
+}
+
+#[test]
+fn labels_and_stamps_come_back() {
+    assert_eq!(unseal(&in_room(seal(&samples::label()))), Some(samples::label()));
+    for stamp in [STAMP, Stamp { term: Term(u64::MAX), round: u64::MAX }] {
+        let table = samples::stamp_table(3, stamp);
+        assert_eq!(table.own(), stamp);
+        assert_eq!(unseal(&in_room(seal(&table))), Some(table));
+    }
+}
+
+#[test]
+fn a_flipped_copy_is_not_believed() {
+    for flipped in flips(&seal(&samples::label())) {
+        assert_eq!(unseal::<Label>(&in_room(flipped)), None);
+    }
+    for flipped in flips(&seal(&samples::stamp_table(3, STAMP))) {
+        assert_eq!(unseal::<StampTable>(&in_room(flipped)), None);
+    }
+}
+
+#[test]
+fn a_torn_copy_is_the_old_value_or_the_new_or_none() {
+    let old = samples::label();
+    let mut new = Label { promised: Term(1 << 40), ..old.clone() };
+    new.map.partitions.reverse();
+    let rooms = [&old, &new].map(|label| in_room(seal(label)));
+    for [front, back] in [[0, 1], [1, 0]] {
+        for cut in (0..=seal(&new).len()).step_by(8) {
+            let torn = [&rooms[front][..cut], &rooms[back][cut..]].concat();
+            assert!(unseal::<Label>(&torn).is_none_or(|label| label == old || label == new));
+        }
+    }
+}
+
+/// A hundred years have 2^42 milliseconds.
+#[test]
+fn the_stamps_of_the_largest_pool_fit_with_a_term_and_a_round_in_every_millisecond() {
+    let table = samples::stamp_table(BOXES_MAX, Stamp { term: Term(1 << 42), round: 1 << 42 });
+    assert!(seal(&table).len() as u64 <= StampTable::PLACE.room_bytes);
+}
+
+#[test]
+fn the_first_word_of_another_format_is_reported_as_that() {
+    let words = [
+        (b"ppool\x01\x00\x00", 1),
+        (b"ppool\x01\x00\x01", 1),
+        (b"ppool\x01\xfe\xf0", 1),
+        (b"ppool\x02\x17\x0f", 2),
+        (b"ppool\x02\x17\xf0", 2),
+        (&[b'p', b'p', b'o', b'o', b'l', FORMAT_VERSION + 1, 0, 0], FORMAT_VERSION + 1),
+    ];
+    for (word, format) in words {
+        assert_eq!(LabelError::of(u64::from_le_bytes(*word), false), LabelError::Format(format));
+    }
+}
+
+#[test]
+fn a_flipped_first_word_is_neither_another_format_nor_an_empty_disk() {
+    let magic = u64::from_le_bytes(MAGIC);
+    assert_eq!(LabelError::of(0, false), LabelError::Empty);
+    assert_eq!(LabelError::of(magic, false), LabelError::Damaged);
+    for flipped in flips_of_word(magic) {
+        assert_eq!(LabelError::of(flipped, true), LabelError::Damaged);
+    }
+    for flipped in flips_of_word(0) {
+        assert_eq!(LabelError::of(flipped, false), LabelError::Damaged);
+    }
+}
