@@ -110,6 +110,8 @@ impl Wreck {
         if heard.latest().is_ok_and(serves) {
             return Ok(None);
         }
+        // A new replica that was quarantined before it got anything says nothing of the bucket.
+        states.retain(|(replica, state)| state.rank != Rank::default() || heard.vote(*replica).is_some());
         let survivor = states.into_iter().min_by_key(|(_, state)| Reverse(state.rank));
         let entries = survivor.iter().flat_map(|(_, state)| &state.entries);
         let has_all_parts = |entry: &&Entry| {

@@ -80,7 +80,7 @@ pub async fn discover(
                     Ok(Some(map)) => return Some(map),
                     _ => unreachable(
                         address,
-                        "it is not open; run `ppool init` for a new pool, or start a mender and read its log",
+                        "it is not open; start a mender and read its log, or run `ppool init` if the pool is new",
                     ),
                 },
                 Err(error) => error,

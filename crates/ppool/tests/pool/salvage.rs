@@ -25,12 +25,15 @@ fn with_server<T>(pool: &Pool, work: impl AsyncFnOnce(&Server) -> T) -> T {
 
 #[derive(Clone, Copy)]
 enum Part {
+    /// One bit of it can be undone, as long as the rest of the slot is whole.
     Head,
+    /// All of it turns to noise.
+    Slot,
     Header,
     Value,
 }
 
-/// Flips a byte of a key's bucket, on a box that nobody is writing to.
+/// Damages a part of a key's bucket, on a box that nobody is writing to.
 fn damage(pool: &Pool, map: &Map, box_id: usize, key: &str, part: Part) {
     let (bucket, _) = map.geometry.locate(key.as_bytes());
     let (_, replica) =
@@ -48,11 +51,13 @@ fn damage(pool: &Pool, map: &Map, box_id: usize, key: &str, part: Part) {
         panic!("no record")
     };
     let address = match part {
-        Part::Head => slot,
+        Part::Head | Part::Slot => slot,
         Part::Header => extent.address,
         Part::Value => extent.address + u64::from(extent.bytes / 2),
     };
-    file.write_all_at(&(word(address) ^ 1).to_le_bytes(), REGION_HEADER_BYTES + address).unwrap();
+    let flipped = (word(address) ^ 1).to_le_bytes();
+    let bytes = if matches!(part, Part::Slot) { &[0x5a; layout::SLOT_BYTES][..] } else { &flipped };
+    file.write_all_at(bytes, REGION_HEADER_BYTES + address).unwrap();
 }
 
 #[test]
@@ -85,10 +90,11 @@ fn lost_buckets_are_named_and_serve_again_once_the_loss_is_accepted() {
     let before = [&stale, &gone].map(|key| version(&pool, key).unwrap().unwrap().version);
     pool.kill("box2");
     fs::remove_file(pool.path("box2.region")).unwrap();
-    damage(&pool, &map, 1, &unsure, Part::Head);
+    damage(&pool, &map, 1, &unsure, Part::Slot);
+    damage(&pool, &map, 1, &healthy, Part::Head);
     damage(&pool, &map, 1, &stale, Part::Header);
     for box_id in [0, 1] {
-        damage(&pool, &map, box_id, &gone, Part::Head);
+        damage(&pool, &map, box_id, &gone, Part::Slot);
         damage(&pool, &map, box_id, &rotten, Part::Value);
     }
     ["box0", "box2", "mender0"].into_iter().for_each(|name| pool.revive(name));
