@@ -61,7 +61,7 @@ pub async fn run(leader: &Leader<'_>) -> Setback {
     loop {
         let map = leader.node.map();
         let now = leader.host().now();
-        leader.waiting.borrow_mut().retain(|&id| map.partition(id).membership.moving().is_some());
+        leader.waiting.borrow_mut().retain(|&(id, _)| map.partition(id).membership.moving().is_some());
         resting.retain(|_, until| *until > now);
         leader.memory.catch_ups.borrow_mut().retain(|&target, catch_up| {
             jobs.has(target) || catch_up.holds_in(&map.partition(target.0).membership)
@@ -199,7 +199,7 @@ impl Job<'_> {
                 Progress::Passed(passed) => return Ok(passed),
                 Progress::TooLarge(true_bytes) => bytes = true_bytes,
                 Progress::Waits => {
-                    self.leader.waiting.borrow_mut().insert(self.partition);
+                    self.leader.waiting.borrow_mut().insert((self.partition, self.catch_up.target()));
                     return Err(Setback::Changed(WAITS));
                 }
             }

@@ -5,14 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use fabric::{Host, Time};
-use layout::{BoxId, Bucket, Map, Partition, PartitionId};
+use layout::{BoxId, Bucket, Map, Partition};
 use protocol::ReplicaSet;
 use replica::{Node, Retry, Signal};
 
 use crate::catalog::Catalog;
 use crate::config::Config;
 use crate::council::Council;
-use crate::memory::Memory;
+use crate::memory::{Memory, Target};
 use crate::setback::Setback;
 
 /// Labels and array tables are looked over for damage this often.
@@ -29,8 +29,8 @@ pub struct Leader<'a> {
     pub damaged: RefCell<BTreeSet<Bucket>>,
     /// When a replica last did not fit on each box.
     pub overflowed: RefCell<BTreeMap<BoxId, Time>>,
-    /// Partitions whose move cannot end until a bucket has been repaired.
-    pub waiting: RefCell<BTreeSet<PartitionId>>,
+    /// Replicas that cannot catch up for now: see [`protocol::Need::Wait`].
+    pub waiting: RefCell<BTreeSet<Target>>,
     /// Raised when some duty may have new work.
     pub changed: Signal,
 }

@@ -56,8 +56,8 @@ pub enum Need {
     Commit,
     /// Damage hides what the target should hold. Quarantine this replica, and keep what it holds readable.
     Quarantine(Replica),
-    /// Damage hides it, and the target is to replace a replica that may hold what is hidden. That one is not given up
-    /// until the bucket has been repaired, or an operator has written it off.
+    /// Damage hides it, and the partition is moving. An incoming target waits until the bucket has been repaired,
+    /// because the replica that it replaces may hold what is hidden. For any other, the move must be abandoned.
     Wait,
 }
 
@@ -143,6 +143,10 @@ impl CatchUp {
         let has_stamp = self.stamps == Stamps::Believed && target != Replica::Incoming;
         if !has_stamp || heard.answers.0.iter().any(|answer| answer.shown_rank() > Some(top)) {
             return Ok(give_in);
+        }
+        if membership.moving().is_some() {
+            // The top state may be on one half of the move alone, which no quorum need include.
+            return Ok(Need::Wait);
         }
         // It must then stay out. If it healed, it and the target could be a quorum that lacks the top state.
         Ok(heard.damaged().minus(heard.quarantined()).iter().next().map_or_else(passed, Need::Quarantine))
