@@ -3,6 +3,7 @@
 //! The random search knows the layout and the map's fields only through this module.
 
 mod chances;
+mod labels;
 mod maps;
 mod plant;
 mod states;
@@ -11,34 +12,34 @@ use std::ops::Range;
 
 use fabric::wire::{LEASE_SLOT_BYTES, SCRATCH, Verb};
 use layout::{
-    Bucket, Extent, Head, Header, Label, Notice, Parsed, Plan, SLOT_BYTES, STAMPS, Scratch, Segment, Stamp,
+    Array, Bucket, Extent, Head, Header, Parsed, Plan, SLOT_BYTES, Scratch, Segment, Shown, Slot, StampTable,
 };
 
 pub use self::chances::Chances;
-pub use self::maps::{
-    LabelFacts, MapFacts, ReplicaFacts, describe_label, has_request_at, stamp_in_image, stamp_term,
-    stamps_written,
-};
+pub use self::labels::{has_request_at, stamp_in, stamp_in_image};
+pub use self::maps::{MapFacts, ReplicaFacts, describe_label};
 pub use self::plant::{Age, Organ, checksum_blinder};
-pub use self::states::{StateFacts, is_withdrawal};
+pub use self::states::StateFacts;
 use crate::machine::ModelBox;
 
 /// What is at an address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Place {
-    LabelPointer,
-    Stamp { box_id: u64 },
+    Magic,
+    Stamps,
     Label,
-    ArrayWord { array: u32 },
-    Head { array: u32, index: u32 },
-    Hint { array: u32, index: u32 },
-    Signpost,
+    ArrayWord { array: Array },
+    Head { array: Array, index: u32 },
+    Summary { array: Array, index: u32 },
+    LocationHint,
     SegmentWord { segment: u32 },
     Holes { segment: u32 },
     Heap { segment: u32, offset: u32 },
     LeaseKey { slot: u64 },
     LeaseEpoch { slot: u64 },
-    Notice,
+    Epoch,
+    Shown,
+    StagedMap,
     Scratch { offset: u64 },
 }
 
@@ -67,11 +68,15 @@ impl Anatomy<'_> {
         let (plan, geometry) = (self.plan, &self.plan.geometry);
         let divide =
             |start: u64, size: u64| (((address - start) / size) as u32, ((address - start) % size) as u32);
-        let notice = Scratch::of(self.model.greeting()).notice;
-        if address == notice {
-            Place::Notice
-        } else if address > notice {
-            Place::Scratch { offset: address - notice }
+        let scratch = Scratch::of(self.model.greeting());
+        if address == scratch.epoch {
+            Place::Epoch
+        } else if address == scratch.shown {
+            Place::Shown
+        } else if address >= scratch.map(false) {
+            Place::StagedMap
+        } else if address > scratch.epoch {
+            Place::Scratch { offset: address - scratch.epoch }
         } else if let Some(offset) = address.checked_sub(SCRATCH) {
             let slot = offset / LEASE_SLOT_BYTES;
             if offset % LEASE_SLOT_BYTES == 0 { Place::LeaseKey { slot } } else { Place::LeaseEpoch { slot } }
@@ -82,43 +87,50 @@ impl Anatomy<'_> {
             Place::Holes { segment: divide(plan.holes(0), geometry.holes_bytes() as u64).0 }
         } else if address >= plan.segment_table {
             Place::SegmentWord { segment: divide(plan.segment_table, 8).0 }
-        } else if address >= plan.signpost(0, 0) {
-            Place::Signpost
-        } else if address >= plan.slot(0, 0) {
-            let (array, offset) = divide(plan.slot(0, 0), geometry.array_bytes());
+        } else if address >= plan.location_hint(Array(0), 0) {
+            Place::LocationHint
+        } else if address >= plan.slot(Array(0), 0) {
+            let (array, offset) = divide(plan.slot(Array(0), 0), geometry.array_bytes());
+            let array = Array(array);
             let index = offset / SLOT_BYTES as u32;
             if offset % SLOT_BYTES as u32 == 0 {
                 Place::Head { array, index }
             } else {
-                Place::Hint { array, index }
+                Place::Summary { array, index }
             }
         } else if address >= plan.array_table {
-            Place::ArrayWord { array: divide(plan.array_table, 8).0 }
-        } else if address >= Label::address(self.model.greeting().region_bytes, false) {
+            Place::ArrayWord { array: Array(divide(plan.array_table, 8).0) }
+        } else if address >= self.label_place().addresses[0] {
             Place::Label
-        } else if address >= STAMPS {
-            Place::Stamp { box_id: (address - STAMPS) / 8 }
+        } else if address >= StampTable::PLACE.addresses[0] {
+            Place::Stamps
         } else {
-            Place::LabelPointer
+            Place::Magic
         }
     }
 
     /// The bucket of a slot, if its array is in use.
-    pub fn bucket(self, array: u32, index: u32) -> Option<Bucket> {
-        let partition = layout::array_owner(self.model.word(self.plan.array_word(array)))?;
+    pub fn bucket(self, array: Array, index: u32) -> Option<Bucket> {
+        let partition = layout::array_owner(self.model.word(self.plan.array_word(array)))?.partition;
         Some(Bucket { partition, index }).filter(|&bucket| self.plan.geometry.contains(bucket))
     }
 
     /// The arrays that a verb frees, gives to another partition, or writes over.
-    pub fn arrays_destroyed_by(self, verb: Verb) -> Vec<u32> {
+    pub fn arrays_destroyed_by(self, verb: Verb) -> Vec<Array> {
         let Verb::Write { address, bytes, .. } = verb else { return Vec::new() };
         match self.place(address) {
-            Place::Head { array, .. } | Place::Hint { array, .. } => vec![array],
+            Place::Head { array, .. } | Place::Summary { array, .. } => vec![array],
             Place::ArrayWord { array: first } => {
-                let changes = |&(array, word): &(u32, u64)| {
-                    self.bucket(array, 0).is_some_and(|it| Some(it.partition) != layout::array_owner(word))
+                let changes = |&(array, word): &(Array, u64)| {
+                    let owner = layout::array_owner(self.model.word(self.plan.array_word(array)));
+                    self.bucket(array, 0).is_some() && owner != layout::array_owner(word)
                 };
-                (first..).zip(layout::words(bytes)).filter(changes).map(|(array, _)| array).collect()
+                (first.0..)
+                    .map(Array)
+                    .zip(layout::words(bytes))
+                    .filter(changes)
+                    .map(|(array, _)| array)
+                    .collect()
             }
             _ => Vec::new(),
         }
@@ -128,15 +140,32 @@ impl Anatomy<'_> {
     pub fn slots(self) -> impl Iterator<Item = (Bucket, u64)> {
         let geometry = &self.plan.geometry;
         let all = (0..geometry.arrays)
+            .map(Array)
             .flat_map(|array| (0..geometry.buckets_per_partition).map(move |index| (array, index)));
         all.filter_map(move |(array, index)| Some((self.bucket(array, index)?, self.plan.slot(array, index))))
     }
 
     /// The addresses at which this box has `bucket`. A move may leave it in two arrays for a while.
     pub fn slots_of(self, bucket: Bucket) -> impl Iterator<Item = u64> {
-        let arrays =
-            (0..self.plan.geometry.arrays).filter(move |&it| self.bucket(it, bucket.index) == Some(bucket));
+        let arrays = (0..self.plan.geometry.arrays)
+            .map(Array)
+            .filter(move |&it| self.bucket(it, bucket.index) == Some(bucket));
         arrays.map(move |array| self.plan.slot(array, bucket.index))
+    }
+
+    /// The slot at this address, as it would be with `head` in it.
+    fn slot_with(self, slot: u64, head: u64) -> Slot {
+        Slot { head, ..self.model.peek(slot, SLOT_BYTES, Slot::from_bytes) }
+    }
+
+    /// Whether the word `head` takes a replica out of a bucket's agreement until it is repaired.
+    pub fn is_quarantined(self, head: u64) -> bool {
+        Slot { head, ..Slot::default() }.is_quarantined(&self.plan.geometry)
+    }
+
+    /// `head` if it is sound, and otherwise what it was before it was quarantined or had a bit flipped.
+    pub fn readable_head(self, bucket: Bucket, slot: u64, head: u64) -> Option<u64> {
+        self.slot_with(slot, head).readable_head(&self.plan.geometry, bucket)
     }
 
     /// The header that the word `head` names, if both are sound.
@@ -184,21 +213,24 @@ impl Anatomy<'_> {
     pub fn describe(self, address: u64, word: u64) -> String {
         match self.place(address) {
             Place::Head { array, index } => {
-                let header = self.bucket(array, index).and_then(|bucket| self.header(bucket, word));
-                let place =
-                    self.reach(Bucket { partition: 0, index }, word).next().map(|it| self.place(it.address));
-                header.map_or(format!("unsound {word:#x}"), |Header { promised, state }| {
-                    let (view, seq, entries) = (state.rank.view.0, state.rank.seq, state.entries.len());
-                    let at = place.map_or("folded".into(), |place| format!("{place:?}"));
-                    format!(
-                        "({view},{seq}) promised {} by {:04x}, {entries} entries, {at}",
-                        promised.0, state.author as u16
-                    )
-                })
+                let Some(bucket) = self.bucket(array, index) else { return format!("{word:#x}") };
+                let readable = self.readable_head(bucket, address, word).unwrap_or(word);
+                let health = match (self.is_quarantined(word), readable == word) {
+                    (true, _) => "quarantined ",
+                    (false, true) => "",
+                    (false, false) => "flipped ",
+                };
+                let Some(Header { promised, state }) = self.header(bucket, readable) else {
+                    return format!("{health}unsound {word:#x}");
+                };
+                let place = self.reach(bucket, readable).next().map(|it| self.place(it.address));
+                let at = place.map_or("folded".into(), |place| format!("{place:?}"));
+                let author = state.author as u16;
+                let entries = state.entries.len();
+                format!("{health}{} promised {promised} by {author:04x}, {entries} entries, {at}", state.rank)
             }
             Place::SegmentWord { .. } => format!("{:?}", Segment::from_word(word)),
-            Place::Stamp { .. } => format!("{:?}", Stamp::from_word(word)),
-            Place::Notice => format!("{:?}", Notice::from_word(word)),
+            Place::Shown => format!("{:?}", Shown::from_word(word)),
             _ => format!("{word}"),
         }
     }

@@ -16,8 +16,7 @@ use layout::{Bucket, Map, Plan, Segment};
 
 pub use self::labels::LabelAudit;
 pub use self::ledger::Ledger;
-use crate::anatomy::{Anatomy, Chances, MapFacts, Place, ReplicaFacts, is_withdrawal, span};
-
+use crate::anatomy::{Anatomy, Chances, MapFacts, Place, ReplicaFacts, span};
 use crate::machine::{Access, ModelBox, Observer, World};
 
 pub struct Auditor {
@@ -35,6 +34,8 @@ pub struct Auditor {
     pub boxes: Vec<Rc<ModelBox>>,
     /// Every map that servers have been shown, by version.
     pub shown: RefCell<BTreeMap<u64, Map>>,
+    /// The newest map that a server may be using. That can be one which is staged, and not yet shown.
+    newest: RefCell<Option<Rc<Map>>>,
     chances: Chances,
     /// By boot id: the meta that last took that box.
     metas: RefCell<BTreeMap<u64, String>>,
@@ -51,6 +52,7 @@ impl Auditor {
             one_lost: Cell::default(),
             boxes,
             shown: RefCell::default(),
+            newest: RefCell::default(),
             chances: Chances::default(),
             metas: RefCell::default(),
         }
@@ -77,8 +79,25 @@ impl Auditor {
         }
     }
 
-    /// A map that is shown is on a majority of labels, and no other map has its version.
-    fn is_agreed(&self, map: Map) -> Result<(), String> {
+    /// Forgets the maps so far, for a pool whose counters have been planted.
+    pub fn begin_with(&self, map: Map) {
+        self.newest.replace(Some(Rc::new(map.clone())));
+        self.shown.replace([(map.version.0, map)].into());
+    }
+
+    fn newest_map(&self) -> Option<Rc<Map>> {
+        self.newest.borrow().clone()
+    }
+
+    fn stages(&self, map: Map) -> Result<(), String> {
+        self.is_on_a_majority(&map)?;
+        if self.newest_map().is_none_or(|newest| newest.version < map.version) {
+            self.newest.replace(Some(Rc::new(map)));
+        }
+        Ok(())
+    }
+
+    fn is_on_a_majority(&self, map: &Map) -> Result<(), String> {
         let (_, version) = map.ballot();
         let holds = |model: &&Rc<ModelBox>| {
             self.damaged_labels.borrow().contains(&model.address)
@@ -88,6 +107,13 @@ impl Auditor {
         if labels < map.majority() && self.damaged.borrow().is_empty() {
             return Err(format!("shows map {version}, which no majority holds"));
         }
+        Ok(())
+    }
+
+    /// A map that is shown is on a majority of labels, and no other map has its version.
+    fn is_agreed(&self, map: Map) -> Result<(), String> {
+        self.is_on_a_majority(&map)?;
+        let (_, version) = map.ballot();
         let mut shown = self.shown.borrow_mut();
         let before = shown.range(..version).next_back();
         if let Some(flaw) = map.flaw().or_else(|| map.flaw_after(before?.1)) {
@@ -97,19 +123,9 @@ impl Auditor {
         same.then_some(()).ok_or_else(|| format!("shows a second map of version {version}"))
     }
 
-    /// The box of a replica that votes, if it is running under the boot that the map names.
-    pub fn box_that_votes(&self, replica: &ReplicaFacts) -> Option<&Rc<ModelBox>> {
-        let model = self.boxes.iter().find(|model| model.greeting().boot == replica.boot)?;
-        (replica.votes && model.process().is_alive()).then_some(model)
-    }
-
-    /// Which vote an array has in the newest map that was shown, if another replica votes too.
-    fn voting_position(&self, target: &ModelBox, bucket: Bucket, array: u32) -> Option<usize> {
-        let shown = self.shown.borrow();
-        let map = shown.values().last()?;
-        let voters = || map.replicas(bucket.partition).filter(|replica| replica.votes);
-        let own = voters().find(|it| it.array == array && it.boot == target.greeting().boot)?;
-        voters().any(|other| other.position != own.position).then_some(own.position)
+    /// The box of a replica, if it is running under the boot that the map names.
+    pub fn running_box(&self, replica: &ReplicaFacts) -> Option<&Rc<ModelBox>> {
+        self.boxes.iter().find(|model| model.greeting().boot == replica.boot && model.process().is_alive())
     }
 
     /// Whatever a caller is told would survive a power loss on all boxes at this moment, on two of them.
@@ -140,18 +156,20 @@ impl Auditor {
             && metas.get(&target.greeting().boot.0).is_some_and(|it| *it != sender.name)
     }
 
-    fn judge_swap(&self, access: &Access, bucket: Bucket, array: u32, new: u64) -> Result<(), String> {
+    fn judge_swap(&self, access: &Access, bucket: Bucket, new: u64) -> Result<(), String> {
         let anatomy = self.anatomy(access.target);
         let slot = access.verb.span().0;
+        let old = access.target.word(slot);
         let by_server = access.sender.name.starts_with("server");
-        if is_withdrawal(new) && !by_server {
+        if anatomy.is_quarantined(new) && !by_server {
             return Ok(());
         }
         anatomy.is_whole(bucket, new)?;
-        anatomy.has_no_false_hint(bucket, slot, new)?;
-        // Catch-up overrides what a replica promised, and so is only for one that does not vote.
-        if by_server || self.voting_position(access.target, bucket, array).is_some() {
-            anatomy.moves_forward(bucket, access.target.word(slot), new)?;
+        anatomy.has_no_false_summary(bucket, slot, new)?;
+        anatomy.moves_forward(bucket, old, new)?;
+        // The ledger judges the mender, which may hand a committed state to any replica.
+        if by_server && anatomy.overrides_promise(bucket, old, new) {
+            return Err("breaks a promise".into());
         }
         Ok(())
     }
@@ -164,7 +182,10 @@ impl Observer for Auditor {
         let by_server = sender.name.starts_with("server");
         let excused = by_server && self.chances.excuses(access, anatomy);
         let place = anatomy.place(address);
-        if length == 0 || (place != Place::Notice && self.damaged.borrow().contains(&target.address)) {
+        if length == 0
+            || (!matches!(place, Place::Shown | Place::StagedMap)
+                && self.damaged.borrow().contains(&target.address))
+        {
             return false;
         }
         let bytes = address..address + length as u64;
@@ -195,13 +216,16 @@ impl Observer for Auditor {
                 Err("sweeps a box that another meta has taken".into())
             }
             (Verb::Cas { new, .. }, Place::SegmentWord { segment }) => {
-                spares_live_bytes(anatomy, &anatomy.holes(segment, Segment::from_word(new)), "shelves")
+                spares_live_bytes(anatomy, &anatomy.holes(segment, Segment::from_word(new)), "frees")
             }
-            (Verb::Cas { new, .. }, Place::Head { array, index }) => anatomy
-                .bucket(array, index)
-                .map_or(Ok(()), |bucket| self.judge_swap(access, bucket, array, new)),
-            (Verb::Cas { new, .. }, Place::Notice) => {
-                anatomy.newly_shown(new).and_then(|map| map.map_or(Ok(()), |map| self.is_agreed(map)))
+            (Verb::Cas { new, .. }, Place::Head { array, index }) => {
+                anatomy.bucket(array, index).map_or(Ok(()), |bucket| self.judge_swap(access, bucket, new))
+            }
+            (Verb::Write { .. }, Place::StagedMap) => {
+                anatomy.map_staged_by(verb).map_or(Ok(()), |map| self.stages(map))
+            }
+            (Verb::Write { .. }, Place::Shown) => {
+                anatomy.newly_shown(verb).and_then(|map| map.map_or(Ok(()), |map| self.is_agreed(map)))
             }
             _ => Ok(()),
         };
@@ -214,13 +238,14 @@ fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
     one.start < other.end && other.start < one.end
 }
 
-/// A byte is live if a head reaches it, or would after a power loss.
+/// A byte is live if a head reaches it, even a quarantined one, or would after a power loss.
 fn spares_live_bytes(anatomy: Anatomy, spans: &[Range<u64>], deed: &str) -> Result<(), String> {
     let medium = anatomy.model.medium.borrow();
     for (bucket, slot) in anatomy.slots().take_while(|_| !spans.is_empty()) {
         for head in medium.earlier_words(slot).chain([medium.word(slot)]) {
-            let is_hit =
-                anatomy.reach(bucket, head).any(|live| spans.iter().any(|it| overlap(it, &span(live))));
+            let Some(readable) = anatomy.readable_head(bucket, slot, head) else { continue };
+            let mut live = anatomy.reach(bucket, readable).map(span).filter(|live| !live.is_empty());
+            let is_hit = live.any(|live| spans.iter().any(|it| overlap(it, &live)));
             if is_hit && !anatomy.model.is_damage(slot, head) {
                 return Err(format!("{deed} live bytes of {bucket:?}"));
             }

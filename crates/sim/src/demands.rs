@@ -3,16 +3,10 @@
 /// Each is a hardship that the search adds, or a rule that it holds the pool to. All are on unless waived.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Demand {
-    /// No rank is given to two states, even if the first was lost before anybody saw it.
-    UniqueRanks,
-    /// The least that is left of that: no rank is given twice while one map is the newest.
-    RetriedRepairs,
     /// Values that differ but have the same checksum.
     Collisions,
     /// One node's wall clock is an hour off.
     WrongClock,
-    /// Counters start just below the ends of their fields.
-    CounterEnds,
     /// A box restarts while a disk hangs, its own or another.
     HungRestart,
     /// Labels and stamps are damaged on several boxes.
@@ -25,8 +19,6 @@ pub enum Demand {
     SegmentNoise,
     /// Two replicas serve although the third has no room to catch up.
     ThirdWithoutRoom,
-    /// Two replicas serve without a mender, although one of them is being moved.
-    ServiceDuringMoves,
     /// A pool that is full serves gets and deletes.
     FullPool,
     /// A drain that was accepted ends.

@@ -11,7 +11,7 @@ use layout::{Map, Plan};
 use mender::Mender;
 use meta::Meta;
 
-use crate::anatomy::{Anatomy, MapFacts};
+use crate::anatomy::Anatomy;
 use crate::audit::Auditor;
 use crate::catalog::SharedCatalog;
 use crate::machine::{Clock, ModelBox, Network, Process, World};
@@ -107,7 +107,7 @@ impl Pool {
             self.network.boxes[..self.recipe.boxes]
                 .iter()
                 .for_each(|model| self.anatomy(model).plant_age(age));
-            self.auditor.shown.replace(self.map().map(|map| (map.ballot().1, map)).into_iter().collect());
+            self.auditor.begin_with(self.map().expect("the pool has been formatted"));
         }
         (0..self.recipe.metas).for_each(|_| drop(self.start(Role::Meta)));
         (0..self.recipe.menders).for_each(|_| drop(self.start(Role::Mender)));
@@ -225,7 +225,7 @@ impl Pool {
                 vec![
                     ("view changes", stats.view_changes),
                     ("absorbed puts", stats.absorbed),
-                    ("increments relayed", stats.relayed),
+                    ("increments combined", stats.combined),
                     ("lost races", stats.lost_races),
                     ("writes in doubt", stats.doubts),
                     ("cache hits", stats.cache_hits),

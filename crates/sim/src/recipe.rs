@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use layout::Geometry;
+use replica::Timing;
 
 use crate::anatomy::Age;
 use crate::demands::Demand;
@@ -109,10 +110,7 @@ impl Recipe {
             segment_bytes: dice.pick(&[1024, 2048, 4096]),
         };
         let servers = dice.within(2..=4);
-        let client = client::Config {
-            timeout: ms(dice.pick(&[40, 200, 600])),
-            cache_bytes: dice.pick(&[0, 2 << 10, 64 << 10, 64 << 10]),
-            calls_max: 64,
+        let timing = Timing {
             tick: ms(2),
             suspect_after: ms(dice.pick(&[5, 12])),
             hang_up_after: ms(dice.pick(&[60, 300])),
@@ -121,8 +119,14 @@ impl Recipe {
             step_limit: ms(dice.pick(&[25, 80])),
             space_patience: ms(dice.pick(&[30, 150])),
             release_after: ms(dice.pick(&[20, 200])),
-            trail_lifetime: ms(dice.pick(&[0, 5000])),
-            relay_from_round_trips: dice.pick(&[0, 0, 24]),
+            history_lifetime: ms(dice.pick(&[0, 5000])),
+        };
+        let client = client::Config {
+            timeout: ms(dice.pick(&[40, 200, 600])),
+            cache_bytes: dice.pick(&[0, 2 << 10, 64 << 10, 64 << 10]),
+            calls_max: 64,
+            combine_from_round_trips: dice.pick(&[0, 0, 24]),
+            timing: timing.clone(),
         };
         let meta = meta::Config {
             poll_every: ms(dice.pick(&[8, 20])),
@@ -139,7 +143,8 @@ impl Recipe {
             scrub_rest: ms(dice.pick(&[30, 150, 600])),
             round_every: ms(dice.pick(&[15, 30])),
             patience: ms(dice.pick(&[40, 100])),
-            client: client::Config { cache_bytes: 0, timeout: ms(300), ..client.clone() },
+            timeout: ms(300),
+            timing,
         };
         let weather = Weather {
             late_one_in: dice.pick(&[0, 30, 300]),
@@ -213,7 +218,7 @@ impl Recipe {
             _ => {}
         }
         if dice.one_in(8) {
-            recipe.age = Some(Age::draw(dice, recipe.demands(Demand::CounterEnds)));
+            recipe.age = Some(Age::draw(dice));
         }
         if dice.one_in(16) && recipe.demands(Demand::Collisions) {
             recipe.mix.twin_one_in = dice.pick(&[1, 2]);
@@ -245,11 +250,11 @@ impl Recipe {
             self.mix.operations = vec![(Operation::Increment, 4), (Operation::Get, 1)];
         }
         self.client.timeout = ms(dice.pick(&[600, 3000]));
-        self.client.trail_lifetime = ms(5000);
+        self.client.timing.history_lifetime = ms(5000);
         self.mender.wait_for_third = dice.pick(&[None, None, None, Some(ms(10))]);
         self.mender.round_every = ms(dice.pick(&[15, 100, 400]));
         self.mender.scrub_rest = ms(dice.pick(&[30, 150]));
-        self.mender.client.timeout = ms(dice.pick(&[300, 2000]));
+        self.mender.timeout = ms(dice.pick(&[300, 2000]));
         self.meta.idle_sweep_every = ms(dice.pick(&[60, 300]));
         if dice.one_in(2) {
             self.weather = Weather::CALM;
@@ -288,7 +293,7 @@ impl Recipe {
             self.weather = Weather::CALM;
             self.mender.patience = ms(dice.pick(&[100, 500]));
             self.mender.round_every = ms(dice.pick(&[30, 150]));
-            self.mender.client.timeout = ms(2000);
+            self.mender.timeout = ms(2000);
             self.mix.rest = ms(dice.pick(&[150, 600]));
             self.mix.abandoned_one_in = 0;
             self.storm = ms(2000);

@@ -4,10 +4,11 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use client::lease::board;
 use history::{Outcome, Request};
-use layout::{Geometry, SERVER_SLOTS_START, Segment, Status};
+use layout::{BoxId, Geometry, SERVER_SLOTS_START, Segment};
+use replica::board;
 
+use crate::anatomy::MapFacts;
 use crate::machine::{Weather, World};
 use crate::pool::{Pool, Role};
 use crate::recipe::{Recipe, ms};
@@ -94,7 +95,7 @@ impl Figures {
         self.measure("grace after a tenth of the servers die", self.grace()).await?;
         let freed = async || {
             let (held, leases, alive) = (self.held(), self.leases(), pool.with_role(Role::Server).len());
-            // The mender has a server too.
+            // The mender has a lease too.
             (held == 0 && leases <= alive + 1)
                 .then_some(())
                 .ok_or(format!("{held} segments and {leases} leases are held"))
@@ -128,10 +129,11 @@ impl Figures {
 
     async fn all_leased(&self) -> Result<(), String> {
         let leased = |server: &client::Server, box_id| {
-            server.lease(box_id).is_some_and(|it| it.link.broken().is_none())
+            server.node().era().lease(box_id).is_some_and(|it| it.link.broken().is_none())
         };
-        let everywhere =
-            |server: &client::Server| (0..self.pool.recipe.boxes).all(|box_id| leased(server, box_id));
+        let everywhere = |server: &client::Server| {
+            BoxId::all().take(self.pool.recipe.boxes).all(|box_id| leased(server, box_id))
+        };
         let look = async || {
             let all = self
                 .pool
@@ -146,9 +148,8 @@ impl Figures {
     async fn rejoined(&self) -> Result<(), String> {
         let boot = self.pool.network.boxes[0].greeting().boot;
         let look = async || {
-            let map = self.pool.map().filter(|map| map.member(0).is_some_and(|member| member.admits(boot)));
-            let active =
-                map.is_some_and(|map| map.partitions.iter().flatten().all(|it| it.status == Status::Active));
+            let map = self.pool.map().filter(|map| map.admits("box0", boot));
+            let active = map.is_some_and(|map| map.is_complete());
             active.then_some(()).ok_or("the box does not rejoin".into())
         };
         self.pool.eventually(LIMIT, look).await?;

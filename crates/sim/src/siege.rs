@@ -109,22 +109,17 @@ fn is_owed(pool: &Pool, key: Key, third: &ModelBox, lets_boxes_in: bool) -> bool
     let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(key));
     let shown = pool.auditor.shown.borrow();
     let Some(map) = shown.values().last() else { return false };
-    // It has voted since its box last started. Nothing but a restart may take that from it.
+    // It has been active since its box last started. Nothing but a restart may take that from it.
     let is_caught_up = |replica: &ReplicaFacts| {
         let is_it = |earlier: ReplicaFacts| {
-            earlier.votes
-                && (earlier.address, earlier.array) == (replica.address, replica.array)
-                && pool.auditor.box_that_votes(&earlier).is_some_and(|model| pool.map_on(model).is_some())
+            earlier.is_active
+                && earlier.has_site_of(replica)
+                && pool.auditor.running_box(&earlier).is_some_and(|model| pool.map_on(model).is_some())
         };
-        let earlier_maps = if pool.recipe.demands(Demand::ServiceDuringMoves) { shown.len() } else { 1 };
-        shown.values().rev().take(earlier_maps).any(|map| map.replicas(bucket.partition).any(is_it))
+        shown.values().any(|map| map.replicas(bucket.partition).any(is_it))
     };
-
-    let sound = map.replicas(bucket.partition).filter(|replica| replica.address != third.address);
-    let mut positions: Vec<_> =
-        sound.filter(|it| it.is_kept && (lets_boxes_in || is_caught_up(it))).map(|it| it.position).collect();
-    positions.dedup();
-    positions.len() >= 2
+    let sound = map.replicas(bucket.partition).filter(|it| !it.is_incoming && it.address != third.address);
+    sound.filter(|it| lets_boxes_in || is_caught_up(it)).count() >= 2
 }
 
 /// A get and a put, through any server. The two replicas themselves may lack room, and that is an answer.

@@ -19,10 +19,10 @@ impl Observer for Tracer {
         let place = anatomy.place(address);
         let found = || anatomy.describe(address, target.word(address));
         let (action, detail) = match (verb, place) {
-            // Polls and hints would bury the rest.
+            // Polls and summaries would bury the rest.
             (Verb::Read { length: 0, .. }, _)
-            | (Verb::Read { .. }, Place::Notice)
-            | (_, Place::Hint { .. }) => return false,
+            | (Verb::Read { .. }, Place::Epoch)
+            | (_, Place::Summary { .. }) => return false,
             (Verb::Read { length: 8, .. }, _) | (Verb::Read { length: 32, .. }, Place::Head { .. }) => {
                 ("reads", found())
             }
@@ -39,9 +39,9 @@ impl Observer for Tracer {
             (Verb::Cas { .. }, _) => ("fails to swap", found()),
         };
         let place = match place {
-            Place::Head { array, index } => anatomy
-                .bucket(array, index)
-                .map_or(format!("{place:?}"), |it| format!("bucket {}.{index}", it.partition)),
+            Place::Head { array, index } => {
+                anatomy.bucket(array, index).map_or(format!("{place:?}"), |it| format!("bucket {it}"))
+            }
             _ => format!("{place:?}"),
         };
         self.world.note(format_args!("{} {action} {} {place}: {detail}", sender.name, target.address));

@@ -1,12 +1,13 @@
-//! The one read of freed bytes that the audit allows a server: it follows a signpost on chance, right behind
-//! its read of the slot whose head shows that the signpost was wrong.
+//! The one read of freed bytes that the audit allows a server: it follows a location hint on chance, right behind
+//! its read of the slot whose head shows that the location hint was wrong.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use fabric::wire::Verb;
-use layout::{Extent, Head, Rank, Signpost};
+use layout::{Extent, Head, LocationHint};
+use protocol::Rank;
 
 use super::{Anatomy, Place, span};
 use crate::machine::Access;
@@ -16,8 +17,8 @@ const PIECES_MAX: usize = 3;
 
 #[derive(Default)]
 struct Reader {
-    /// The start and end of what each signpost that it has read names.
-    signposted: BTreeSet<(u64, u64)>,
+    /// The start and end of what each location hint that it has read names.
+    hinted: BTreeSet<(u64, u64)>,
     /// By boot id: the head that it read last on a box, and the pieces of heap that it has read there since.
     /// Anything else that it does there ends the chance.
     last_heads: BTreeMap<u64, (u64, Vec<Range<u64>>)>,
@@ -36,14 +37,16 @@ impl Chances {
             (Verb::Read { .. }, Place::Head { .. }, _) => {
                 _ = reader.last_heads.insert(boot, (target.word(address), Vec::new()))
             }
-            (Verb::Read { .. }, Place::Signpost, _) => {
+            (Verb::Read { .. }, Place::LocationHint, _) => {
                 let word = target.word(address);
-                let extent = Signpost(word).extent(Rank { seq: word, ..Rank::default() });
-                reader.signposted.extend(extent.map(span).map(|span| (span.start, span.end)));
+                let extent = LocationHint(word).extent(Rank { seq: word, ..Rank::default() });
+                reader.hinted.extend(extent.map(span).map(|span| (span.start, span.end)));
             }
             // A torn read comes in pieces. An old connection may still be reaching the scratch space.
-            (Verb::Read { .. }, Place::Hint { .. }, Some(head)) => _ = reader.last_heads.insert(boot, head),
-            (_, Place::LeaseKey { .. } | Place::Notice, Some(head)) => {
+            (Verb::Read { .. }, Place::Summary { .. }, Some(head)) => {
+                _ = reader.last_heads.insert(boot, head)
+            }
+            (_, Place::LeaseKey { .. } | Place::Epoch | Place::Shown | Place::StagedMap, Some(head)) => {
                 _ = reader.last_heads.insert(boot, head)
             }
             (Verb::Read { .. }, Place::Heap { .. }, Some((head, mut pieces))) => {
@@ -52,8 +55,8 @@ impl Chances {
                 let whole = pieces.iter().fold(address..end, |whole, piece| {
                     whole.start.min(piece.start)..whole.end.max(piece.end)
                 });
-                let mut around = reader.signposted.range(..=(whole.start, u64::MAX));
-                if is_new && pieces.len() < PIECES_MAX && around.any(|signposted| whole.end <= signposted.1) {
+                let mut around = reader.hinted.range(..=(whole.start, u64::MAX));
+                if is_new && pieces.len() < PIECES_MAX && around.any(|hinted| whole.end <= hinted.1) {
                     pieces.push(address..end);
                     reader.last_heads.insert(boot, (head, pieces));
                     let covers = |extent: Extent| extent.address <= address && end <= span(extent).end;

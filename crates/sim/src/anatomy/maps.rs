@@ -1,30 +1,35 @@
-//! What the search needs to know of maps, labels and stamps, with their fields left behind.
+//! What the search needs to know of a map. It reads the fields, and asks none of the protocol's rules.
 
 use std::collections::BTreeSet;
 
 use fabric::BootId;
-use layout::{BOXES_MAX, BoxId, Label, Map, Notice, STAMPS, Scratch, Stamp, Status};
+use layout::{Array, BoxId, Label, Map, Partition, PartitionId};
+use protocol::{Replica, Status};
 
-use super::Anatomy;
-use crate::machine::ModelBox;
-
-/// One array that a map names for a partition.
+/// One replica that a map has not given up.
 #[derive(Clone, Copy, Debug)]
 pub struct ReplicaFacts<'a> {
-    /// Which of the partition's three votes it stands for.
-    pub position: usize,
+    /// Which of the partition's three positions it stands for.
+    pub position: Replica,
+    /// It is being built to take over that position.
+    pub is_incoming: bool,
     pub address: &'a str,
-    pub array: u32,
+    pub array: Array,
     /// The only boot of its box under which it counts.
     pub boot: BootId,
-    pub votes: bool,
-    /// The map has not given up its contents.
-    pub is_kept: bool,
+    /// It has caught up.
+    pub is_active: bool,
     rack: &'a str,
 }
 
+impl ReplicaFacts<'_> {
+    pub fn has_site_of(&self, other: &ReplicaFacts) -> bool {
+        self.address == other.address && self.array == other.array
+    }
+}
+
 pub trait MapFacts {
-    fn replicas(&self, partition: u32) -> impl Iterator<Item = ReplicaFacts<'_>>;
+    fn replicas(&self, partition: PartitionId) -> impl Iterator<Item = ReplicaFacts<'_>>;
     fn all_replicas(&self) -> impl Iterator<Item = ReplicaFacts<'_>>;
     /// The map's term and version. Of two maps, an election prefers the one for which this is higher.
     fn ballot(&self) -> (u64, u64);
@@ -36,41 +41,40 @@ pub trait MapFacts {
     fn majority(&self) -> usize;
     /// What is wrong with this map by itself.
     fn flaw(&self) -> Option<&'static str>;
-    /// What is wrong with this map as the one that comes right after `before`.
+    /// What is wrong with this map as one that comes after `before`.
     fn flaw_after(&self, before: &Map) -> Option<&'static str>;
-
-    /// Whether every replica votes.
-    fn is_complete(&self) -> bool {
-        self.all_replicas().all(|replica| replica.votes)
-    }
+    /// Whether every partition has three active replicas.
+    fn is_complete(&self) -> bool;
 }
 
 impl MapFacts for Map {
-    fn replicas(&self, partition: u32) -> impl Iterator<Item = ReplicaFacts<'_>> {
-        self.partitions[partition as usize].iter().enumerate().filter_map(|(position, replica)| {
-            let member = self.member(replica.box_id)?;
+    fn replicas(&self, partition: PartitionId) -> impl Iterator<Item = ReplicaFacts<'_>> {
+        let partition = self.partition(partition);
+        partition.replicas().filter_map(|(replica, site)| {
+            let member = self.member(site.box_id)?;
+            let is_incoming = replica == Replica::Incoming;
             Some(ReplicaFacts {
-                position,
+                position: if is_incoming { partition.membership.moving()?.position } else { replica },
+                is_incoming,
                 address: &member.address,
-                array: replica.array,
+                array: site.array,
                 boot: BootId(member.boot),
-                votes: replica.status == Status::Active,
-                is_kept: replica.status != Status::Blank,
+                is_active: partition.membership.status(replica) == Status::Active,
                 rack: &member.rack,
             })
         })
     }
 
     fn all_replicas(&self) -> impl Iterator<Item = ReplicaFacts<'_>> {
-        (0..self.geometry.partitions).flat_map(|partition| self.replicas(partition))
+        self.each_partition().flat_map(|(partition, _)| self.replicas(partition))
     }
 
     fn ballot(&self) -> (u64, u64) {
-        (self.term.0.into(), self.version.into())
+        (self.term.0, self.version.0)
     }
 
     fn admits(&self, address: &str, boot: BootId) -> bool {
-        self.members().any(|(_, member)| member.address == address && member.admits(boot))
+        self.members().any(|(_, member)| member.address == address && member.boot == boot.0)
     }
 
     fn addresses(&self) -> impl Iterator<Item = &str> {
@@ -87,130 +91,77 @@ impl MapFacts for Map {
 
     fn flaw(&self) -> Option<&'static str> {
         // An election asks only the newest map's members, who must include a witness of every later map.
-        let changed = |&box_id: &usize| self.member(box_id).is_some() != self.former.contains(&box_id);
-        if (0..BOXES_MAX).filter(changed).count() > 1 {
+        let changed = |&box_id: &BoxId| self.member(box_id).is_some() != self.former.contains(&box_id);
+        if BoxId::all().filter(changed).count() > 1 {
             return Some("adds or removes several boxes");
         }
-        for partition in 0..self.geometry.partitions {
-            let domains =
-                self.replicas(partition).map(|it| if it.rack.is_empty() { it.address } else { it.rack });
-            if domains.collect::<BTreeSet<_>>().len() < 3 {
+        for (id, partition) in self.each_partition() {
+            let replicas: Vec<_> = self.replicas(id).collect();
+            if replicas.len() < partition.replicas().count() {
+                return Some("has a replica on a box that is no member");
+            }
+            if replicas.iter().filter(|it| !it.is_incoming).count() < 2 {
+                return Some("has given up two replicas of a partition");
+            }
+            let fail_together = |one: &ReplicaFacts, other: &ReplicaFacts| {
+                let share_a_rack = !one.rack.is_empty() && one.rack == other.rack;
+                one.address == other.address || (share_a_rack && one.position != other.position)
+            };
+            if (0..replicas.len())
+                .any(|it| replicas[..it].iter().any(|one| fail_together(one, &replicas[it])))
+            {
                 return Some("has a partition that is not in three racks");
             }
         }
-        let kept: Vec<_> =
-            self.all_replicas().filter(|it| it.is_kept).map(|it| (it.address, it.array)).collect();
-        (kept.iter().collect::<BTreeSet<_>>().len() < kept.len())
+        let sites: Vec<_> = self.all_replicas().map(|it| (it.address, it.array)).collect();
+        (sites.iter().collect::<BTreeSet<_>>().len() < sites.len())
             .then_some("gives one array to two partitions")
     }
 
     fn flaw_after(&self, before: &Map) -> Option<&'static str> {
-        let votes_on = |(old, new): (ReplicaFacts, ReplicaFacts)| {
-            old.votes && new.votes && old.address == new.address && old.boot != new.boot
-        };
-        let is_next = before.version.checked_add(1) == Some(self.version);
-        (is_next && before.all_replicas().zip(self.all_replicas()).any(votes_on))
-            .then_some("lets a replica vote on across a restart")
-    }
-}
-
-/// A box's vote on the map.
-pub struct LabelFacts {
-    pub box_id: BoxId,
-    pub promised_term: u64,
-    /// It was written under the boot that is still running.
-    pub is_fresh: bool,
-    pub map: Map,
-}
-
-pub fn stamp_term(stamp: Stamp) -> u64 {
-    stamp.term.0.into()
-}
-
-/// The stamp for `box_id` in a copy of a whole disk.
-pub fn stamp_in_image(image: &[u8], box_id: BoxId) -> Stamp {
-    Stamp::from_word(layout::words(&image[STAMPS as usize + box_id * 8..]).next().unwrap_or(0))
-}
-
-/// The stamps in a write that begins at the stamp of box `first`.
-pub fn stamps_written(first: BoxId, bytes: &[u8]) -> impl Iterator<Item = (BoxId, Stamp)> {
-    (first..).zip(layout::words(bytes).map(Stamp::from_word))
-}
-
-impl Anatomy<'_> {
-    pub fn label(self) -> Option<LabelFacts> {
-        self.label_named_by(self.model.word(Label::POINTER))
-    }
-
-    /// The label that is current once the label pointer is `pointer`.
-    pub fn label_named_by(self, pointer: u64) -> Option<LabelFacts> {
-        let region_bytes = self.model.greeting().region_bytes;
-        let address = Label::address(region_bytes, Label::copy_named(pointer).ok()?);
-        let label: Label =
-            self.model.peek(address, Label::room_bytes(region_bytes) as usize, layout::unseal)?;
-        let is_fresh = label.boot == self.model.greeting().boot.0;
-        Some(LabelFacts {
-            box_id: label.box_id,
-            is_fresh,
-            promised_term: label.promised.0.into(),
-            map: label.map,
-        })
-    }
-
-    /// The stamp that this box has for `box_id`.
-    pub fn stamp(self, box_id: BoxId) -> Stamp {
-        Stamp::from_word(self.model.word(STAMPS + box_id as u64 * 8))
-    }
-
-    /// The lowest that a power loss could leave of it.
-    pub fn durable_stamp(self, box_id: BoxId) -> Stamp {
-        let medium = self.model.medium.borrow();
-        let earlier = medium.earlier_words(STAMPS + box_id as u64 * 8).map(Stamp::from_word);
-        earlier.fold(self.stamp(box_id), Stamp::min)
-    }
-
-    fn notice(self) -> Notice {
-        Notice::from_word(self.model.word(Scratch::of(self.model.greeting()).notice))
-    }
-
-    /// The version of the map that this box shows, or 0.
-    pub fn shown_version(self) -> u64 {
-        self.notice().map_version.into()
-    }
-
-    pub fn shown_map(self) -> Option<Map> {
-        self.map_shown_by(Some(self.notice()).filter(|notice| notice.is_open())?)
-    }
-
-    fn map_shown_by(self, notice: Notice) -> Option<Map> {
-        let scratch = Scratch::of(self.model.greeting());
-        self.model.peek(scratch.map(notice.copy), scratch.map_room_bytes as usize, layout::unseal)
-    }
-
-    /// The map that a new notice shows, unless the box has shown it already. A torn map is an error.
-    pub fn newly_shown(self, notice: u64) -> Result<Option<Map>, String> {
-        let notice = Notice::from_word(notice);
-        if self.notice().map_version >= notice.map_version {
-            return Ok(None);
+        let is_next = before.version.0 + 1 == self.version.0;
+        for (id, partition) in self.each_partition() {
+            let generation_before = before.partition(id).membership.generation();
+            if partition.membership.generation() < generation_before {
+                return Some("goes back to an earlier generation");
+            }
+            let is_known = |new: &ReplicaFacts| {
+                before.replicas(id).any(|old| old.has_site_of(new) && old.boot == new.boot)
+            };
+            for newcomer in self.replicas(id).filter(|new| !is_known(new)) {
+                if is_next && newcomer.is_active {
+                    return Some("counts a new or restarted replica as active at once");
+                }
+                if partition.membership.generation() == generation_before {
+                    return Some("lets a replica in without a new generation");
+                }
+            }
         }
-        self.map_shown_by(notice).map(Some).ok_or("shows a torn map".into())
+        None
+    }
+
+    fn is_complete(&self) -> bool {
+        self.all_replicas().filter(|replica| replica.is_active).count() == 3 * self.partitions.len()
     }
 }
 
-/// Whether a verb at `address` finds an operator's request waiting there.
-pub fn has_request_at(model: &ModelBox, address: u64) -> bool {
-    address == Scratch::of(model.greeting()).request && model.word(address) != 0
-}
-
+/// A replica is given by its box: plain if active, in brackets while it catches up, with a star if it is fenced.
 pub fn describe_label(Label { promised, map, .. }: &Label) -> String {
-    let replica = |replica: &layout::Replica| match replica.status {
-        Status::Active => format!("{}", replica.box_id),
-        Status::Inactive => format!("({})", replica.box_id),
-        Status::Blank => format!("!{}", replica.box_id),
+    let describe = |partition: &Partition| {
+        let membership = &partition.membership;
+        let replica = |replica| {
+            let Some(site) = partition.site(replica) else { return "-".to_string() };
+            let star = if membership.fenced_at(membership.generation()).contains(replica) { "*" } else { "" };
+            let name = format!("{}{star}", site.box_id.0);
+            if membership.active().contains(replica) { name } else { format!("({name})") }
+        };
+        let incoming =
+            membership.moving().map(|it| format!(" {:?}<{}", it.position, replica(Replica::Incoming)));
+        let positions = Replica::POSITIONS.map(replica).join(" ");
+        format!("g{}: {positions}{}", membership.generation().0, incoming.unwrap_or_default())
     };
-    let partitions: Vec<_> =
-        map.partitions.iter().map(|replicas| replicas.each_ref().map(replica).join(" ")).collect();
+    let partitions: Vec<_> = map.partitions.iter().map(describe).collect();
     let members: Vec<_> =
-        map.members().map(|(box_id, member)| format!("{box_id}={}", member.address)).collect();
+        map.members().map(|(box_id, member)| format!("{}={}", box_id.0, member.address)).collect();
     format!("promised {}, map {}.{} {partitions:?} of {members:?}", promised.0, map.term.0, map.version)
 }

@@ -4,35 +4,52 @@ use std::ops::Range;
 
 use fabric::wire::lease_address;
 use layout::{
-    Bucket, Extent, Geometry, Head, Header, Label, MENDER_SLOT, Notice, Rank, SERVER_SLOTS_START, SLOT_BYTES,
-    STAMPS, Scratch, Segment, Stamp, Term, View,
+    Array, Bucket, Epoch, Extent, Geometry, Head, Header, MENDER_SLOT, MapVersion, SERVER_SLOTS_START,
+    SLOT_BYTES, Scratch, Segment, Stamp, StampTable, Term,
 };
+use protocol::{Generation, Membership, Rank, View};
 
 use super::{Anatomy, span};
 use crate::machine::Dice;
 
+/// The widths of a rank's generation, view and seq, at whose ends something changes.
+const RANK_WIDTHS: [[u32; 3]; 9] = [
+    // Folded heads.
+    [10, 5, 21],
+    [20, 4, 12],
+    // Summaries.
+    [8, 6, 43],
+    [14, 6, 37],
+    [12, 14, 31],
+    [26, 6, 25],
+    // An array's birth, the two words of a view, and a location hint.
+    [8, 16, 17],
+    [32, 32, 32],
+    // A hundred years of a generation or a view every 25 µs, and a write every microsecond.
+    [47, 47, 52],
+];
+
 /// Where the counters of a new pool start, as if it had run for years.
 #[derive(Clone, Copy, Debug)]
 pub struct Age {
-    term: u32,
-    map_version: u32,
-    epoch: u32,
+    term: Term,
+    map_version: MapVersion,
+    epoch: Epoch,
     rank: Rank,
 }
 
 impl Age {
-    /// Puts counters a few steps below a power of two. With `to_the_end`, that may be the end of a field that has
-    /// no wider form to fall back on.
-    pub fn draw(dice: &Dice, to_the_end: bool) -> Age {
-        let near = |passable: &[u32], ends: &[u32]| {
-            let bits = dice.pick(if to_the_end && dice.one_in(4) { ends } else { passable });
-            (1u64 << bits) - dice.within(2..=8) as u64
-        };
+    /// Puts counters a few steps below a power of two.
+    pub fn draw(dice: &Dice) -> Age {
+        let near = |bits: u32| (1u64 << bits) - dice.within(2..=8) as u64;
+        let counter = || near(dice.pick(&[4, 7, 16, 31, 32, 47]));
+        let [generation, number, seq] =
+            dice.pick(&RANK_WIDTHS).map(|bits| if dice.one_in(3) { 1 } else { near(bits) });
         Age {
-            term: near(&[4, 7, 16], &[26, 32]) as u32,
-            map_version: near(&[4, 7, 16], &[31]) as u32,
-            epoch: near(&[4, 16, 31], &[32]) as u32,
-            rank: Rank { view: View(near(&[4, 8, 16], &[32]) as u32), seq: near(&[17, 20, 32, 43], &[43]) },
+            term: Term(counter()),
+            map_version: MapVersion(counter()),
+            epoch: Epoch(counter()),
+            rank: Rank { view: View { generation: Generation(generation), number }, seq },
         }
     }
 }
@@ -41,7 +58,7 @@ impl Age {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Organ {
     Head,
-    Hint,
+    Summary,
     Header,
     /// Anything that a head reaches.
     Record,
@@ -54,7 +71,7 @@ pub enum Organ {
 
 impl Organ {
     pub fn belongs_to_a_bucket(self) -> bool {
-        matches!(self, Organ::Head | Organ::Hint | Organ::Header | Organ::Record)
+        matches!(self, Organ::Head | Organ::Summary | Organ::Header | Organ::Record)
     }
 
     /// Damage here may cost a box all of its replicas.
@@ -71,22 +88,25 @@ impl Anatomy<'_> {
 
     /// Ages a box of a pool that has just been formatted.
     pub fn plant_age(self, age: Age) {
-        let greeting = self.model.greeting();
-        let copy = Label::copy_named(self.model.word(Label::POINTER)).expect("the box is formatted");
-        let address = Label::address(greeting.region_bytes, copy);
-        let room = Label::room_bytes(greeting.region_bytes) as usize;
-        let mut label: Label = self.model.peek(address, room, layout::unseal).expect("the label is sound");
-        label.promised = Term(age.term);
-        label.map.term = Term(age.term);
+        let mut label = self.label().expect("the box is formatted");
+        label.promised = age.term;
+        label.map.term = age.term;
         label.map.version = age.map_version;
-        self.store_durably(address, &layout::seal(&label));
-        let stamp = Stamp { term: Term(age.term), round: 1 }.to_word().to_le_bytes();
-        self.store_durably(STAMPS, &stamp.repeat(label.map.boxes.len()));
+        for partition in &mut label.map.partitions {
+            partition.membership = Membership::new(age.rank.view.generation);
+        }
+        let mut table = self.stamps().expect("the box is formatted");
+        table.stamps.fill(Stamp { term: age.term, round: 1 });
+        for copy in 0..2 {
+            self.store_durably(self.label_place().addresses[copy], &layout::seal(&label));
+            self.store_durably(StampTable::PLACE.addresses[copy], &layout::seal(&table));
+        }
 
-        let scratch = Scratch::of(greeting);
-        let notice = Notice { map_version: age.map_version, copy: false, epoch: layout::Epoch(age.epoch) };
-        self.model.store(scratch.map(notice.copy), &layout::seal(&label.map));
-        self.model.store(scratch.notice, &notice.to_word().to_le_bytes());
+        let scratch = Scratch::of(self.model.greeting());
+        let shown = layout::Shown { version: age.map_version, copy: false };
+        self.model.store(scratch.map(shown.copy), &layout::seal(&label.map));
+        self.model.store(scratch.shown, &shown.to_word().to_le_bytes());
+        self.model.store(scratch.epoch, &age.epoch.0.to_le_bytes());
         self.plant_rank(age.rank);
     }
 
@@ -143,21 +163,22 @@ impl Anatomy<'_> {
             let extents = self.reach(bucket, self.model.word(slot));
             Some(extents.filter(|&extent| plan.segment_of(extent).is_some()).map(span).collect())
         };
-        let label = Label::address(self.model.greeting().region_bytes, dice.one_in(2));
+        let label = dice.pick(&self.label_place().addresses);
+        let stamps = dice.pick(&StampTable::PLACE.addresses);
         let segment_word = |segment| plan.segment_word(segment)..plan.segment_word(segment + 1);
         let held = (0..).zip(self.segments()).filter(|(_, word)| matches!(word, Segment::Held(_)));
         let held: Vec<_> = held.map(|(segment, _)| segment_word(segment)).collect();
         Some(match organ {
             Organ::Head => slot?.1..slot?.1 + 8,
-            Organ::Hint => slot?.1 + 8..slot?.1 + SLOT_BYTES as u64,
-            Organ::Header => reach()?.first().map(|record| record.start..record.start + 32)?,
+            Organ::Summary => slot?.1 + 8..slot?.1 + SLOT_BYTES as u64,
+            Organ::Header => reach()?.first().map(|record| record.start..record.start + 56)?,
             Organ::Record => dice.pick(&reach().filter(|spans| !spans.is_empty())?),
             Organ::SegmentWord if !held.is_empty() && !dice.one_in(4) => dice.pick(&held),
             Organ::SegmentWord => plan.segment_table..plan.holes(0),
             Organ::Holes => plan.holes(0)..plan.holes(plan.segments),
-            Organ::ArrayWord => plan.array_table..plan.array_word(plan.geometry.arrays),
+            Organ::ArrayWord => plan.array_table..plan.array_word(Array(plan.geometry.arrays)),
             Organ::Label => dice.pick(&[0..8, label..label + 64, label..label + 64]),
-            Organ::Stamps => STAMPS..STAMPS + 48,
+            Organ::Stamps => stamps..stamps + 40,
         })
     }
 }
@@ -166,7 +187,8 @@ impl Anatomy<'_> {
 const XXH3_SECRET: u64 = 0xbe4b_a423_396c_feb8;
 
 /// Eight bytes to begin a value of 32 with, so that the next eight do not change its checksum under `key`.
-/// XXH3 multiplies the two words, and this makes the first factor zero.
+/// XXH3 multiplies the two words, and this makes the first factor zero. It works only on a checksum that leaves
+/// out the write id, which a client cannot know.
 pub fn checksum_blinder(geometry: &Geometry, key: &[u8]) -> [u8; 8] {
     XXH3_SECRET.wrapping_add(geometry.seed ^ geometry.fingerprint(key).0).to_le_bytes()
 }
@@ -176,7 +198,8 @@ fn values_behind_the_blinder_collide() {
     let geometry = crate::recipe::Recipe::draw(&Dice::new(0)).geometry;
     let checksum = |byte: u8| {
         let value = [&checksum_blinder(&geometry, b"key")[..], &[byte; 8], &[0; 16]].concat();
-        layout::Entry::checksum_of(&geometry, geometry.fingerprint(b"key"), 0, &value)
+        layout::Entry { fingerprint: geometry.fingerprint(b"key"), ..Default::default() }
+            .checksum_of(&geometry, &value)
     };
     assert_eq!(checksum(1), checksum(2), "the checksum has changed, so the search needs other collisions");
 }

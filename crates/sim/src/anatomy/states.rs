@@ -1,7 +1,8 @@
 //! What the audit needs to know of a bucket's states, with the layout left behind.
 
 use bytes::Bytes;
-use layout::{Bucket, Fingerprint, Head, Header, Rank, SLOT_BYTES, Slot, Summary, Version};
+use layout::{Bucket, Fingerprint, Head, Header, Slot, Summary, Version};
+use protocol::Rank;
 
 use super::Anatomy;
 
@@ -13,7 +14,7 @@ pub struct StateFacts {
     author: Option<u64>,
     /// The entries, without their addresses.
     entries: Vec<layout::Entry>,
-    /// For the first state of a view: the rank and the author of the state that it was built on.
+    /// For a state that deposed a primary: the rank and the author of the state that it was built on.
     base: Option<(Rank, Option<u64>)>,
 }
 
@@ -28,7 +29,7 @@ fn may_be_equal(one: Option<u64>, other: Option<u64>) -> bool {
 impl StateFacts {
     fn of(header: Header) -> StateFacts {
         let state = header.state;
-        let base = match state.trail.marks[..] {
+        let base = match state.history.marks[..] {
             [first, base, ..] if first == state.mark() => Some((base.rank, known(base.author))),
             _ => None,
         };
@@ -44,7 +45,7 @@ impl StateFacts {
     pub fn may_follow(&self, earlier: &StateFacts) -> bool {
         match self.base {
             Some((rank, author)) => rank == earlier.rank && may_be_equal(author, earlier.author),
-            None => Rank { seq: earlier.rank.seq + 1, ..earlier.rank } == self.rank,
+            None => earlier.rank.seq + 1 == self.rank.seq && earlier.rank.view <= self.rank.view,
         }
     }
 
@@ -69,13 +70,11 @@ impl Anatomy<'_> {
         medium.earlier_words(slot).chain([medium.word(slot)]).collect()
     }
 
-    /// The rank that a slot would show with `head` in it: by the record, or else by the hint.
+    /// The rank that a slot would show with `head` in it: by the record, or else by the summary.
     pub fn rank_shown(self, bucket: Bucket, slot: u64, head: u64) -> Option<Rank> {
-        let by_hint = || {
-            let hint = self.model.peek(slot, SLOT_BYTES, Slot::from_bytes).hint;
-            Slot { head, hint }.summary(&self.plan.geometry, bucket).map(|summary| summary.rank)
-        };
-        self.header(bucket, head).map(|header| header.state.rank).or_else(by_hint)
+        let head = self.readable_head(bucket, slot, head)?;
+        let by_summary = || Some(self.slot_with(slot, head).summary(&self.plan.geometry, bucket)?.rank());
+        self.header(bucket, head).map(|header| header.state.rank).or_else(by_summary)
     }
 
     /// Whether `head` names the state that made `version`, or a later one.
@@ -108,23 +107,24 @@ impl Anatomy<'_> {
         Ok(())
     }
 
-    /// Whichever words of the hint a power loss leaves beside a new head, they tell the truth or nothing.
-    pub fn has_no_false_hint(self, bucket: Bucket, slot: u64, head: u64) -> Result<(), String> {
+    /// Whichever words of the summary a power loss leaves beside a new head, they tell the truth or nothing.
+    pub fn has_no_false_summary(self, bucket: Bucket, slot: u64, head: u64) -> Result<(), String> {
         let Some(header) = self.header(bucket, head).filter(|_| !Head::is_folded(head)) else {
             return Ok(());
         };
         let medium = self.model.medium.borrow();
         let words =
             |index: u64| medium.earlier_words(slot + index * 8).chain([medium.word(slot + index * 8)]);
-        let hints = words(1).flat_map(|fields| {
+        let summaries = words(1).flat_map(|fields| {
             words(2).flat_map(move |subject| words(3).map(move |sum| [fields, subject, sum]))
         });
-        let mut told = hints.filter_map(|hint| Slot { head, hint }.summary(&self.plan.geometry, bucket));
+        let mut told =
+            summaries.filter_map(|summary| Slot { head, summary }.summary(&self.plan.geometry, bucket));
         let truthful = told.all(|summary| summary == Summary::of(&header));
-        truthful.then_some(()).ok_or("publishes a head that an old hint vouches for".into())
+        truthful.then_some(()).ok_or("publishes a head that an old summary vouches for".into())
     }
 
-    /// A replica that votes never goes back, and keeps its promise.
+    /// A sound replica never goes back.
     pub fn moves_forward(self, bucket: Bucket, old_head: u64, new_head: u64) -> Result<(), String> {
         let Some((old, new)) = self.header(bucket, old_head).zip(self.header(bucket, new_head)) else {
             return Ok(());
@@ -133,15 +133,15 @@ impl Anatomy<'_> {
             Err("lowers a promise".into())
         } else if new.state.rank < old.state.rank {
             Err("replaces a state with an older one".into())
-        } else if new.state.rank > old.state.rank && new.state.rank.view < old.promised {
-            Err("breaks a promise".into())
         } else {
             Ok(())
         }
     }
-}
 
-/// Whether the mender's swap to this word takes a replica out of one bucket's vote, and publishes no state.
-pub fn is_withdrawal(head: u64) -> bool {
-    head == 0
+    /// Whether a swap brings a state of a view below the replica's promise. Only a committed state may come so.
+    pub fn overrides_promise(self, bucket: Bucket, old_head: u64, new_head: u64) -> bool {
+        let headers = self.header(bucket, old_head).zip(self.header(bucket, new_head));
+        headers
+            .is_some_and(|(old, new)| new.state.rank > old.state.rank && new.state.rank.view < old.promised)
+    }
 }

@@ -1,11 +1,12 @@
 //! A record of every state that any box has held, and of which were committed. No node has this knowledge.
 //!
-//! A state counts as committed once it has been durable on two replicas that voted. That is never earlier than the
-//! protocol's own rule says, so the ledger may miss a commit but never invents one. It then demands:
+//! A state counts as committed once it has been durable at two positions of the newest map. That is never earlier than
+//! the protocol's own rule says, so the ledger may miss a commit but never invents one. It then demands:
 //!
 //! - No rank is given to two states.
 //! - Every state above the last committed one descends from it, also in a disk image that would be believed.
-//! - Of any two replicas that vote, one has the last committed state or a later one, also after a power loss.
+//! - Every quorum has the last committed state or a later one, also after a power loss.
+//! - No state comes to a replica against its promise, unless two others have held it.
 //! - Nothing destroys the last evidence of a committed state.
 
 use std::cell::{Cell, RefCell};
@@ -14,11 +15,12 @@ use std::rc::Rc;
 
 use fabric::wire::Verb;
 use fabric::{BootId, Time};
-use layout::{BoxId, Bucket, Fingerprint, Rank, Stamp};
+use layout::{Array, BoxId, Bucket, Fingerprint, Stamp};
+use protocol::Rank;
 
 use super::Auditor;
 use super::lineage::{Lineage, StateId};
-use crate::anatomy::{Anatomy, MapFacts, Place, StateFacts};
+use crate::anatomy::{Anatomy, MapFacts, Place, ReplicaFacts, StateFacts};
 use crate::demands::Demand;
 use crate::machine::{Access, ModelBox, Observer};
 
@@ -30,7 +32,6 @@ struct Unflushed {
     slot: u64,
     head: u64,
     state: StateId,
-    position: usize,
 }
 
 /// What a copy of a disk would have held just before the box lost something. The ledger judges it without
@@ -52,8 +53,6 @@ pub struct Ledger {
     /// An operator has accepted the loss of these, so no rule holds for them any more.
     salvaged: RefCell<BTreeSet<Bucket>>,
     maps_judged: Cell<usize>,
-    /// How many maps had been shown when each rank was last given.
-    maps_at_rank: RefCell<BTreeMap<(Bucket, Rank), usize>>,
 }
 
 impl Ledger {
@@ -66,7 +65,6 @@ impl Ledger {
             images: RefCell::default(),
             salvaged: RefCell::default(),
             maps_judged: Cell::default(),
-            maps_at_rank: RefCell::default(),
         }
     }
 
@@ -79,7 +77,7 @@ impl Ledger {
     /// To be called just before a box is damaged or loses its disk.
     pub fn note_image(&self, model: &ModelBox) {
         let anatomy = self.auditor.anatomy(model);
-        let Some(label) = anatomy.label() else { return };
+        let Some(table) = anatomy.stamps() else { return };
         let lineages = self.lineages.borrow();
         let held = |(bucket, slot)| {
             let state = anatomy.state(bucket, model.word(slot))?;
@@ -87,8 +85,8 @@ impl Ledger {
         };
         self.images.borrow_mut().push(Image {
             address: model.address.clone(),
-            box_id: label.box_id,
-            stamp: anatomy.stamp(label.box_id),
+            box_id: table.box_id,
+            stamp: table.own(),
             states: anatomy.slots().filter_map(held).collect(),
         });
     }
@@ -118,45 +116,56 @@ impl Ledger {
         self.lineages.borrow().get(&bucket)?.committed_rank()
     }
 
-    fn note_swap(&self, target: &Rc<ModelBox>, bucket: Bucket, array: u32, head: u64) -> Result<(), String> {
+    fn note_swap(
+        &self,
+        target: &Rc<ModelBox>,
+        bucket: Bucket,
+        array: Array,
+        head: u64,
+    ) -> Result<(), String> {
         let anatomy = self.auditor.anatomy(target);
+        let now = self.auditor.world.now();
         let slot = anatomy.plan.slot(array, bucket.index);
         let Some(facts) = anatomy.state(bucket, head) else { return Ok(()) };
         let rank = facts.rank;
-        let replaced = anatomy.state(bucket, target.word(slot));
         let mut lineages = self.lineages.borrow_mut();
-        let lineage = lineages.entry(bucket).or_default();
-        let is_new = lineage.find(&facts).is_none();
-        if is_new && lineage.has_rank(rank) && !self.waived.contains(&Demand::UniqueRanks) {
-            return Err(format!("gives {rank:?} of bucket {bucket} to a second state"));
+        let lineage = lineages.entry(bucket).or_insert_with(|| self.first_lineage(bucket));
+        let state = lineage.enter(facts, &target.address, now);
+        let state = state.ok_or_else(|| format!("gives {rank} of bucket {bucket} to a second state"))?;
+        if anatomy.overrides_promise(bucket, target.word(slot), head) && lineage.holders(state).len() < 3 {
+            return Err(format!("breaks a promise with {rank} of bucket {bucket}, which is not committed"));
         }
-        if is_new {
-            let maps = self.auditor.shown.borrow().len();
-            let is_retry = self.maps_at_rank.borrow_mut().insert((bucket, rank), maps) == Some(maps);
-            if is_retry && !self.waived.contains(&Demand::RetriedRepairs) {
-                return Err(format!("gives {rank:?} of bucket {bucket} twice under one map"));
-            }
-            if is_retry {
-                // What follows from a waived fault is waived with it.
-                self.images.borrow_mut().clear();
-            }
+        if lineage.would_undo_commit(state) {
+            return Err(format!("publishes {rank} of bucket {bucket}, which lacks a committed state"));
         }
-        let state = lineage.enter(facts, replaced, self.auditor.world.now());
-        if let Some(position) = self.auditor.voting_position(target, bucket, array) {
-            if lineage.would_undo_commit(state) {
-                return Err(format!("publishes {rank:?} of bucket {bucket}, which lacks a committed state"));
-            }
-            let boot = target.greeting().boot;
-            self.unflushed.borrow_mut().push(Unflushed { boot, bucket, slot, head, state, position });
-        }
+        let boot = target.greeting().boot;
+        self.unflushed.borrow_mut().push(Unflushed { boot, bucket, slot, head, state });
         Ok(())
+    }
+
+    /// What the boxes hold of a bucket before its first swap.
+    fn first_lineage(&self, bucket: Bucket) -> Lineage {
+        let mut lineage = Lineage::default();
+        for model in &self.auditor.boxes {
+            let anatomy = self.auditor.anatomy(model);
+            for facts in anatomy.slots_of(bucket).filter_map(|slot| anatomy.state(bucket, model.word(slot))) {
+                lineage.enter(facts, &model.address, self.auditor.world.now());
+            }
+        }
+        lineage
     }
 
     fn note_durable(&self, swap: &Unflushed) -> Result<(), String> {
         let bucket = swap.bucket;
+        let Some(map) = self.auditor.newest_map() else { return Ok(()) };
+        let replicas: Vec<_> = map.replicas(bucket.partition).collect();
+        let is_holder = |it: &&ReplicaFacts| {
+            it.boot == swap.boot && self.auditor.plan.slot(it.array, bucket.index) == swap.slot
+        };
+        let Some(holder) = replicas.iter().find(is_holder) else { return Ok(()) };
         let mut lineages = self.lineages.borrow_mut();
         let lineage = lineages.get_mut(&bucket).expect("the swap was entered");
-        if !lineage.note_durable(swap.state, swap.position, self.auditor.world.now())? {
+        if !lineage.note_durable(swap.state, holder, &replicas, self.auditor.world.now())? {
             return Ok(());
         }
         for image in self.images.borrow().iter().filter(|image| !self.is_exposed(image)) {
@@ -173,16 +182,14 @@ impl Ledger {
             }
         }
         drop(lineages);
-        self.voters_remember(bucket)
+        self.quorums_remember(bucket)
     }
 
     /// Whether the newest map would believe what a box has in this slot.
     fn is_kept(&self, address: &str, bucket: Bucket, slot: u64) -> bool {
         let shown = self.auditor.shown.borrow();
         let mut replicas = shown.values().last().into_iter().flat_map(|map| map.replicas(bucket.partition));
-        replicas.any(|it| {
-            it.is_kept && it.address == address && self.auditor.plan.slot(it.array, bucket.index) == slot
-        })
+        replicas.any(|it| it.address == address && self.auditor.plan.slot(it.array, bucket.index) == slot)
     }
 
     fn is_exposed(&self, image: &Image) -> bool {
@@ -191,29 +198,28 @@ impl Ledger {
             || others.any(|model| self.auditor.anatomy(model).stamp(image.box_id) > image.stamp)
     }
 
-    /// A damaged replica does not vote in that bucket, so it is not counted as one that lags.
-    fn voters_remember(&self, bucket: Bucket) -> Result<(), String> {
+    /// A quorum is two active positions, or all three. A damaged replica is part of none.
+    fn quorums_remember(&self, bucket: Bucket) -> Result<(), String> {
         let lineages = self.lineages.borrow();
-        let shown = self.auditor.shown.borrow();
-        let Some((lineage, map)) = lineages.get(&bucket).zip(shown.values().last()) else { return Ok(()) };
-        let mut lagging = BTreeSet::new();
+        let Some((lineage, map)) = lineages.get(&bucket).zip(self.auditor.newest_map()) else {
+            return Ok(());
+        };
+        let mut lagging = Vec::new();
         for replica in map.replicas(bucket.partition) {
-            let Some(model) = self.auditor.box_that_votes(&replica) else { continue };
+            let Some(model) = self.auditor.running_box(&replica) else { continue };
             let anatomy = self.auditor.anatomy(model);
             let heads = anatomy.possible_heads(anatomy.plan.slot(replica.array, bucket.index));
             let states: Vec<StateFacts> = heads.iter().filter_map(|&it| anatomy.state(bucket, it)).collect();
-            if states.iter().any(|state| Some(state.rank) < lineage.committed_rank()) {
-                lagging.insert(replica.position);
+            if !replica.is_incoming && states.iter().any(|state| Some(state.rank) < lineage.committed_rank())
+            {
+                lagging.push(replica);
             }
             if states.iter().filter_map(|state| lineage.find(state)).any(|it| lineage.would_undo_commit(it)) {
-                return Err(format!(
-                    "{} votes with a rival of bucket {bucket}'s committed state",
-                    model.address
-                ));
+                return Err(format!("{} holds a rival of bucket {bucket}'s committed state", model.address));
             }
         }
-        if lagging.len() >= 2 {
-            return Err(format!("two replicas vote that both lack bucket {bucket}'s committed state"));
+        if lagging.len() == 3 || lagging.iter().filter(|replica| replica.is_active).count() >= 2 {
+            return Err(format!("a quorum lacks bucket {bucket}'s committed state"));
         }
         Ok(())
     }
@@ -258,33 +264,31 @@ impl Ledger {
                 self.spares_evidence(anatomy, bucket, anatomy.plan.slot(array, bucket.index), None)?;
             }
         }
-        let Verb::Cas { address, expected, new, .. } = verb else { return Ok(()) };
-        if target.word(address) != expected {
-            return Ok(());
-        }
-        match anatomy.place(address) {
-            Place::Head { array, index } => {
+        let address = verb.span().0;
+        match (verb, anatomy.place(address)) {
+            (Verb::Cas { expected, .. }, _) if target.word(address) != expected => Ok(()),
+            (Verb::Cas { new, .. }, Place::Head { array, index }) => {
                 let Some(bucket) = bucket_at(array, index) else { return Ok(()) };
                 self.spares_evidence(anatomy, bucket, address, anatomy.rank_shown(bucket, address, new))?;
                 self.note_swap(target, bucket, array, new)
             }
-            // A server that replaces a hint has built its own state on it.
-            Place::Hint { array, index } if !sender.name.starts_with("server") => {
+            // A server that replaces a summary has built its own state on it.
+            (Verb::Cas { .. }, Place::Summary { array, index }) if !sender.name.starts_with("server") => {
                 let Some(bucket) = bucket_at(array, index) else { return Ok(()) };
                 let slot = anatomy.plan.slot(array, index);
-                // Beside a sound record, the hint is no evidence of its own.
+                // Beside a sound record, the summary is no evidence of its own.
                 let is_alone =
                     target.was_ever_damaged() && anatomy.state(bucket, target.word(slot)).is_none();
                 if is_alone { self.spares_evidence(anatomy, bucket, slot, None) } else { Ok(()) }
             }
             // The auditor has just seen this verb, and noted its map.
-            Place::Notice => {
+            (Verb::Write { .. }, Place::Shown) => {
                 let maps = self.auditor.shown.borrow().len();
                 if self.maps_judged.replace(maps) == maps {
                     return Ok(());
                 }
                 self.images.borrow_mut().retain(|image| !self.is_exposed(image));
-                self.lineages.borrow().keys().try_for_each(|&bucket| self.voters_remember(bucket))
+                self.lineages.borrow().keys().try_for_each(|&bucket| self.quorums_remember(bucket))
             }
             _ => Ok(()),
         }

@@ -1,50 +1,62 @@
 //! The family tree of one bucket's states.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fabric::Time;
-use layout::Rank;
+use protocol::{Rank, Replica};
 
-use crate::anatomy::StateFacts;
+use crate::anatomy::{ReplicaFacts, StateFacts};
 
 pub type StateId = usize;
 
 struct State {
     facts: StateFacts,
-    /// `None` if no box was seen to hold it.
-    parent: Option<StateId>,
+    /// The state that it was made from. The first state of a generation does not say, so there may be several.
+    parents: Vec<StateId>,
     made_at: Time,
-    /// The first replica that held it durably while it voted.
-    first_position: Option<usize>,
+    /// The boxes that have held it.
+    holders: BTreeSet<String>,
+    /// Those that have held it durably, while the map named their replica.
+    durable_on: BTreeSet<String>,
+    /// The position of the first of those.
+    first_position: Option<Replica>,
 }
 
 #[derive(Default)]
 pub struct Lineage {
     states: Vec<State>,
-    by_rank: BTreeMap<Rank, Vec<StateId>>,
+    by_rank: BTreeMap<Rank, StateId>,
     /// The states that were seen to commit, in order.
     commits: Vec<(Time, StateId)>,
 }
 
 impl Lineage {
     pub fn find(&self, facts: &StateFacts) -> Option<StateId> {
-        self.by_rank.get(&facts.rank)?.iter().copied().rfind(|&it| self.states[it].facts.is_same_as(facts))
+        self.by_rank.get(&facts.rank).copied().filter(|&it| self.states[it].facts.is_same_as(facts))
     }
 
-    pub fn has_rank(&self, rank: Rank) -> bool {
-        self.by_rank.contains_key(&rank)
+    /// Notes that a box holds `facts`. Returns `None` if another state has had its rank.
+    pub fn enter(&mut self, facts: StateFacts, holder: &str, now: Time) -> Option<StateId> {
+        let state =
+            if self.by_rank.contains_key(&facts.rank) { self.find(&facts)? } else { self.add(facts, now) };
+        self.states[state].holders.insert(holder.into());
+        Some(state)
     }
 
-    /// Notes that a replica has swapped `replaced` for `facts`.
-    pub fn enter(&mut self, facts: StateFacts, replaced: Option<StateFacts>, now: Time) -> StateId {
-        let replaced = replaced.filter(|it| facts.may_follow(it)).map(|it| self.enter(it, None, now));
-        if let Some(known) = self.find(&facts) {
-            return known;
-        }
-        let parent = replaced.or_else(|| self.states.iter().rposition(|it| facts.may_follow(&it.facts)));
-        self.by_rank.entry(facts.rank).or_default().push(self.states.len());
-        self.states.push(State { facts, parent, made_at: now, first_position: None });
+    fn add(&mut self, facts: StateFacts, made_at: Time) -> StateId {
+        let may_be_parent = |&state: &StateId| facts.may_follow(&self.states[state].facts);
+        let mut lower = self.by_rank.range(..facts.rank).map(|(_, &state)| state).rev().peekable();
+        let is_first_of_view = lower.peek().is_none_or(|&state| self.rank(state).view < facts.rank.view);
+        let parents =
+            lower.take(if is_first_of_view { usize::MAX } else { 1 }).filter(may_be_parent).collect();
+        self.by_rank.insert(facts.rank, self.states.len());
+        let (holders, durable_on) = Default::default();
+        self.states.push(State { facts, parents, made_at, holders, durable_on, first_position: None });
         self.states.len() - 1
+    }
+
+    pub fn holders(&self, state: StateId) -> &BTreeSet<String> {
+        &self.states[state].holders
     }
 
     fn committed(&self) -> Option<StateId> {
@@ -59,13 +71,20 @@ impl Lineage {
         self.states[state].facts.rank
     }
 
-    /// The state itself, its parent, and so on.
-    fn ancestors(&self, state: StateId) -> impl Iterator<Item = StateId> {
-        std::iter::successors(Some(state), |&state| self.states[state].parent)
+    /// The state itself, its parents, and so on, down to the rank `lowest`.
+    fn ancestors(&self, state: StateId, lowest: Rank) -> BTreeSet<StateId> {
+        let mut found = BTreeSet::new();
+        let mut open = vec![state];
+        while let Some(state) = open.pop() {
+            if self.rank(state) >= lowest && found.insert(state) {
+                open.extend(&self.states[state].parents);
+            }
+        }
+        found
     }
 
     fn descends(&self, state: StateId, ancestor: StateId) -> bool {
-        self.ancestors(state).find(|&it| self.rank(it) <= self.rank(ancestor)) == Some(ancestor)
+        self.ancestors(state, self.rank(ancestor)).contains(&ancestor)
     }
 
     /// Whether a state ranks with the last committed one or above it, and yet does not descend from it.
@@ -74,14 +93,26 @@ impl Lineage {
             .is_some_and(|last| self.rank(state) >= self.rank(last) && !self.descends(state, last))
     }
 
-    /// Notes that a replica that votes holds `state` durably. Returns whether that is a new commit.
-    pub fn note_durable(&mut self, state: StateId, position: usize, now: Time) -> Result<bool, String> {
-        let first_position = *self.states[state].first_position.get_or_insert(position);
-        if first_position == position || self.committed().is_some_and(|last| self.descends(last, state)) {
+    /// Notes that `holder`, one of `replicas`, has `state` durably. Returns whether that is a new commit.
+    pub fn note_durable(
+        &mut self,
+        state: StateId,
+        holder: &ReplicaFacts,
+        replicas: &[ReplicaFacts],
+        now: Time,
+    ) -> Result<bool, String> {
+        let State { durable_on, first_position, .. } = &mut self.states[state];
+        durable_on.insert(holder.address.into());
+        let is_second = *first_position.get_or_insert(holder.position) != holder.position;
+        // A position that is being moved holds only what both its replicas do, and one that is lost holds nothing.
+        let at_position = || replicas.iter().filter(|it| it.position == holder.position);
+        let is_whole = at_position().all(|it| durable_on.contains(it.address))
+            && at_position().any(|it| !it.is_incoming);
+        if !is_second || !is_whole || self.committed().is_some_and(|last| self.descends(last, state)) {
             return Ok(false);
         }
         if let Some(last) = self.committed().filter(|&last| !self.descends(state, last)) {
-            return Err(format!("{:?} commits beside the committed {:?}", self.rank(state), self.rank(last)));
+            return Err(format!("{} commits beside the committed {}", self.rank(state), self.rank(last)));
         }
         self.commits.push((now, state));
         Ok(true)
@@ -95,7 +126,7 @@ impl Lineage {
     pub fn current_between(&self, began: Time, ended: Time) -> Option<Vec<&StateFacts>> {
         let &(_, first) = self.commits.iter().rfind(|&&(time, _)| time < began)?;
         let last = self.committed()?;
-        let certain = self.ancestors(last).take_while(|&state| self.rank(state) >= self.rank(first));
+        let certain = self.ancestors(last, self.rank(first)).into_iter();
         let undecided = (0..self.states.len()).filter(|&state| self.rank(state) > self.rank(last));
         let states = certain.chain(undecided).map(|state| &self.states[state]);
         Some(states.filter(|state| state.made_at <= ended).map(|state| &state.facts).collect())

@@ -125,10 +125,6 @@ impl Saboteur {
     pub(super) fn aim_damage(&self, fault: Fault, model: &Rc<ModelBox>) {
         use Organ::*;
         let (recipe, dice) = (&self.pool.recipe, self.dice());
-        // No checksum can find damage in a value that was made to blind it.
-        if recipe.mix.twin_one_in != 0 {
-            return;
-        }
         let organ = match fault {
             Fault::DamageHead => dice.pick(&[Head, Head, Header]),
             Fault::DamageSegment => SegmentWord,
@@ -136,7 +132,7 @@ impl Saboteur {
             _ if dice.one_in(3) => {
                 dice.pick(&[SegmentWord, SegmentWord, SegmentWord, Holes, ArrayWord, Label, Stamps])
             }
-            _ => dice.pick(&[Head, Head, Hint, Header, Record, Record]),
+            _ => dice.pick(&[Head, Head, Summary, Header, Record, Record]),
         };
         let anywhere = recipe.harms_several_boxes && fault != Fault::Damage;
         let model = if anywhere { model.clone() } else { self.victim_or(model) };

@@ -74,9 +74,17 @@ impl Medium {
 
     /// A copy of what is certainly durable.
     pub fn image(&self) -> Vec<u8> {
-        let mut image = self.bytes.clone();
-        self.unflushed.iter().rev().for_each(|undo| image.as_chunks_mut().0[undo.word] = undo.before);
-        image
+        self.durable(0..self.bytes.len())
+    }
+
+    /// The same for a span of whole words.
+    pub fn durable(&self, span: Range<usize>) -> Vec<u8> {
+        let mut bytes = self.bytes[span.clone()].to_vec();
+        let words = words(span);
+        for undo in self.unflushed.iter().rev().filter(|undo| words.contains(&undo.word)) {
+            bytes.as_chunks_mut().0[undo.word - words.start] = undo.before;
+        }
+        bytes
     }
 
     pub fn flip(&mut self, address: u64, bit: usize) {

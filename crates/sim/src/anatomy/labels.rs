@@ -1,0 +1,111 @@
+//! Labels, stamps and the map that a box shows. Labels and stamps are twins, of which the first sound copy counts.
+
+use fabric::wire::Verb;
+use layout::{BoxId, Label, Map, Scratch, Shown, Stamp, StampTable, Twin};
+use serde::de::DeserializeOwned;
+
+use super::Anatomy;
+use crate::machine::ModelBox;
+
+/// The stamp that a table has for `box_id`. Without a table there is none.
+pub fn stamp_in(table: Option<&StampTable>, box_id: BoxId) -> Stamp {
+    table.and_then(|table| table.stamps.get(box_id.index())).copied().unwrap_or_default()
+}
+
+/// The stamp for `box_id` in a copy of a whole disk.
+pub fn stamp_in_image(image: &[u8], box_id: BoxId) -> Stamp {
+    let mut copies = StampTable::PLACE.addresses.into_iter();
+    stamp_in(copies.find_map(|address| layout::unseal(&image[address as usize..])).as_ref(), box_id)
+}
+
+/// Whether a verb at `address` finds an operator's request waiting there.
+pub fn has_request_at(model: &ModelBox, address: u64) -> bool {
+    address == Scratch::of(model.greeting()).request && model.word(address) != 0
+}
+
+impl Anatomy<'_> {
+    pub(super) fn label_place(self) -> Twin {
+        Label::place(self.model.greeting().region_bytes)
+    }
+
+    fn read_twin<T: DeserializeOwned>(self, place: Twin) -> Option<T> {
+        let read = |address| self.model.peek(address, place.room_bytes as usize, layout::unseal);
+        place.addresses.into_iter().find_map(read)
+    }
+
+    /// The value that a write makes whole in one of two rooms. A box may tear a write, so it is the last piece that does.
+    fn completed_by<T: DeserializeOwned>(self, verb: Verb, place: Twin) -> Option<T> {
+        let Verb::Write { address, bytes, .. } = verb else { return None };
+        let start = place.addresses.into_iter().rfind(|&start| start <= address)?;
+        let mut room = self.model.peek(start, place.room_bytes as usize, <[u8]>::to_vec);
+        let piece = room.get_mut((address - start) as usize..)?.get_mut(..bytes.len())?;
+        (piece != bytes).then(|| piece.copy_from_slice(bytes))?;
+        layout::unseal(&room)
+    }
+
+    pub fn label(self) -> Option<Label> {
+        self.read_twin(self.label_place())
+    }
+
+    pub fn label_written_by(self, verb: Verb) -> Option<Label> {
+        self.completed_by(verb, self.label_place())
+    }
+
+    pub fn stamps(self) -> Option<StampTable> {
+        self.read_twin(StampTable::PLACE)
+    }
+
+    pub fn stamps_written_by(self, verb: Verb) -> Option<StampTable> {
+        self.completed_by(verb, StampTable::PLACE)
+    }
+
+    /// The stamp that this box has for `box_id`.
+    pub fn stamp(self, box_id: BoxId) -> Stamp {
+        stamp_in(self.stamps().as_ref(), box_id)
+    }
+
+    /// The lowest that a power loss could leave of it.
+    pub fn durable_stamp(self, box_id: BoxId) -> Stamp {
+        let medium = self.model.medium.borrow();
+        let place = StampTable::PLACE;
+        let rooms = place.addresses.map(|start| start as usize..(start + place.room_bytes) as usize);
+        let sound = rooms.into_iter().filter_map(|room| layout::unseal(&medium.durable(room)));
+        sound.map(|table| stamp_in(Some(&table), box_id)).min().unwrap_or_default()
+    }
+
+    fn shown(self) -> Shown {
+        Shown::from_word(self.model.word(Scratch::of(self.model.greeting()).shown))
+    }
+
+    /// The version of the map that this box shows, or 0.
+    pub fn shown_version(self) -> u64 {
+        self.shown().version.0
+    }
+
+    pub fn shown_map(self) -> Option<Map> {
+        self.map_shown_by(Some(self.shown()).filter(|shown| shown.is_open())?)
+    }
+
+    fn map_shown_by(self, shown: Shown) -> Option<Map> {
+        let scratch = Scratch::of(self.model.greeting());
+        self.model.peek(scratch.map(shown.copy), scratch.map_room_bytes as usize, layout::unseal)
+    }
+
+    /// The map that a write puts where servers can find it, before it is shown.
+    pub fn map_staged_by(self, verb: Verb) -> Option<Map> {
+        let scratch = Scratch::of(self.model.greeting());
+        let addresses = [scratch.map(false), scratch.map(true)];
+        self.completed_by(verb, Twin { addresses, room_bytes: scratch.map_room_bytes })
+    }
+
+    /// The map that a write of the box's `Shown` word shows, if the verb is such a write.
+    pub fn newly_shown(self, verb: Verb) -> Result<Option<Map>, String> {
+        let Verb::Write { bytes, .. } = verb else { return Ok(None) };
+        let shown = Shown::from_word(layout::words(bytes).next().unwrap_or(0));
+        if shown.version < self.shown().version {
+            return Err("shows an older map than before".into());
+        }
+        let map = self.map_shown_by(shown).filter(|map| map.version == shown.version);
+        map.map(Some).ok_or("shows a torn map".into())
+    }
+}
