@@ -1,5 +1,7 @@
 # One job for rejoin, rebuild, move, recovery and repair
 
+*This design has been replaced: see [recovery.md](recovery.md). Its words are the old ones: levelling is catching up, and the arbiter is the primary.*
+
 **Problem.** The first design had five procedures for a replica that must catch up, each with its own rules: carry
 the highest promise, change the view first if the newcomer is ahead, compare authors at equal ranks, hold a view
 change that hears all three after a power loss, and void the job if a boot id changed. Two reviews on paper had each
