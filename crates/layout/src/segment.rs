@@ -1,21 +1,30 @@
 //! The segment table: who may write where in the heap.
 //!
 //! ```text
-//! ready    2 | tier 2 | free bytes / 8: 21 | size class of the largest hole 9 | checksum of the list of holes 30
-//! held     1 | slot 14 | key 48
-//! closed   0 | check 30 | nonce 32
+//! ready    2 | tier 2 | free bytes / 8: 21 | size class of the largest hole 9 | nonce 10 | check 20
+//! held     1 | slot 14 | low bits of the key 28                                          | check 20
+//! closed   0 | zero 10 | nonce 32                                                        | check 20
+//! list     checksum | a word for each hole, the largest first | zero, if there is room
 //! ```
 //!
-//! A ready word vouches for one list of holes. So a list that is torn, not yet durable or meant for a later
-//! word is never used, and the word and its list can be written in either order.
+//! The check makes every word leave the same remainder when it is divided by a prime. So one or two flipped bits
+//! never pass, nor does any damage within 19 adjacent bits. Noise passes less than once in two million.
+//!
+//! A ready word vouches for one list of holes, whose checksum covers the word's nonce and free bytes. No other list
+//! with both the same can be in its place:
+//! - A list is durable before its word is, so none of an earlier word is left.
+//! - A server keeps the nonce and only uses holes up, so its lists differ in their free bytes.
+//! - Meta writes lists for segments that it does not hold, but under the next nonce unless the holes are the same.
 
 use fabric::Pass;
 
 use crate::bits::{bits, checksum, checksum_words, class_bytes, size_class, words};
 use crate::geometry::Geometry;
 
-/// A lease's key must fit in a held word.
-pub const SEGMENT_KEY_BITS: u32 = 48;
+const CHECK_BITS: u32 = 20;
+const CHECK_PRIME: u64 = 1_000_003;
+const NONCE_BITS: u32 = 10;
+const KEY_BITS: u32 = 28;
 
 /// Who may take a segment. Each tier may also use those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,90 +59,105 @@ pub struct Hole {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Segment {
-    /// On the shelf. `free_bytes` includes holes too small to be listed; `largest_bytes` is rounded down.
-    Ready {
-        tier: Tier,
-        free_bytes: u32,
-        largest_bytes: u32,
-        checksum: u32,
-    },
+    /// On the free list. `free_bytes` includes holes too small to be listed; `largest_bytes` is rounded down.
+    Ready { tier: Tier, free_bytes: u32, largest_bytes: u32, nonce: u32 },
+    /// The word keeps only a part of the key. If the next lease in that slot has the same, the segment waits for
+    /// that one to end as well.
     Held(Pass),
     /// Waiting for a sweep. The nonce tells one closing from the next.
-    Closed {
-        nonce: u32,
-    },
+    Closed { nonce: u32 },
 }
 
 impl Segment {
-    /// The word that shelves `holes`, and the list to write beside it. A whole segment needs no list.
-    pub fn shelve(geometry: &Geometry, segment: u32, tier: Tier, holes: &mut [Hole]) -> (Segment, Vec<u8>) {
+    /// The word that offers `holes`, and the list to make durable before it. A whole segment needs no list.
+    pub fn offering(
+        geometry: &Geometry,
+        segment: u32,
+        tier: Tier,
+        nonce: u32,
+        holes: &mut [Hole],
+    ) -> (Segment, Vec<u8>) {
         holes.sort_unstable_by_key(|hole| (std::cmp::Reverse(hole.bytes), hole.offset));
         let Some(largest) = holes.first() else { return (Segment::Closed { nonce: 0 }, Vec::new()) };
-        let free_bytes = holes.iter().map(|hole| hole.bytes).sum();
-        let mut list = Vec::new();
-        if free_bytes < geometry.segment_bytes {
-            let words =
-                holes.iter().map(|hole| u64::from(hole.offset) << 32 | u64::from(hole.bytes)).chain([0]);
-            list.extend(words.take(geometry.holes_bytes() / 8).flat_map(u64::to_le_bytes));
-        }
         let largest_bytes = class_bytes(class_within(largest.bytes));
-        (
-            Segment::Ready {
-                tier,
-                free_bytes,
-                largest_bytes,
-                checksum: list_checksum(geometry, segment, &list),
-            },
-            list,
-        )
+        let free_bytes = holes.iter().map(|hole| hole.bytes).sum();
+        if free_bytes == geometry.segment_bytes {
+            let nonce = whole_nonce(segment);
+            return (Segment::Ready { tier, free_bytes, largest_bytes, nonce }, Vec::new());
+        }
+        let nonce = nonce % (1 << NONCE_BITS);
+        let ready = Segment::Ready { tier, free_bytes, largest_bytes, nonce };
+        let words = holes.iter().map(|hole| u64::from(hole.offset) << 32 | u64::from(hole.bytes)).chain([0]);
+        let listed: Vec<u8> = words.take(geometry.holes_bytes() / 8 - 1).flat_map(u64::to_le_bytes).collect();
+        let sum = list_checksum(geometry, segment, nonce, free_bytes, &listed);
+        (ready, [&sum.to_le_bytes()[..], &listed].concat())
     }
 
     /// The holes of a ready segment, given the room for its list.
     pub fn holes(self, geometry: &Geometry, segment: u32, room: &[u8]) -> Option<Vec<Hole>> {
-        let Segment::Ready { free_bytes, checksum, .. } = self else { return None };
+        let Segment::Ready { free_bytes, nonce, .. } = self else { return None };
         if free_bytes == geometry.segment_bytes {
-            let whole = Hole { offset: 0, bytes: free_bytes };
-            return (checksum == list_checksum(geometry, segment, &[])).then(|| vec![whole]);
+            return (nonce == whole_nonce(segment)).then(|| vec![Hole { offset: 0, bytes: free_bytes }]);
         }
-        let listed = words(room).take_while(|&word| word != 0);
-        let holes: Vec<_> =
-            listed.map(|word| Hole { offset: (word >> 32) as u32, bytes: word as u32 }).collect();
-        let list = &room[..room.len().min((holes.len() + 1) * 8)];
-        (checksum == list_checksum(geometry, segment, list)).then_some(holes)
+        let (&sum, room) = room.split_first_chunk()?;
+        let hole = |word: u64| Hole { offset: (word >> 32) as u32, bytes: word as u32 };
+        let holes: Vec<_> = words(room).take_while(|&word| word != 0).map(hole).collect();
+        let listed = &room[..room.len().min((holes.len() + 1) * 8)];
+        let expected = list_checksum(geometry, segment, nonce, free_bytes, listed);
+        (u64::from_le_bytes(sum) == expected).then_some(holes)
+    }
+
+    /// The nonce under which a sweep that has found `free_bytes` offers this segment.
+    pub fn nonce_after_sweep(self, free_bytes: u32) -> u32 {
+        match self {
+            // Nothing was gained, so the holes are the same.
+            Segment::Ready { nonce, free_bytes: before, .. } if before == free_bytes => nonce,
+            Segment::Ready { nonce, .. } => nonce + 1,
+            // Nobody else changes such a word, so any nonce will do.
+            Segment::Held(_) | Segment::Closed { .. } => self.to_word() as u32,
+        }
     }
 
     pub fn free_bytes(self) -> u64 {
         if let Segment::Ready { free_bytes, .. } = self { free_bytes.into() } else { 0 }
     }
 
+    pub fn largest_bytes(self) -> u32 {
+        if let Segment::Ready { largest_bytes, .. } = self { largest_bytes } else { 0 }
+    }
+
     pub fn to_word(self) -> u64 {
-        match self {
-            Segment::Ready { tier, free_bytes, largest_bytes, checksum } => {
+        let fields = match self {
+            Segment::Ready { tier, free_bytes, largest_bytes, nonce } => {
                 let sizes = u64::from(free_bytes / 8) << 9 | class_within(largest_bytes);
-                2 << 62 | (tier as u64) << 60 | sizes << 30 | u64::from(checksum)
+                2 << 42 | (tier as u64) << 40 | sizes << NONCE_BITS | u64::from(nonce)
             }
-            Segment::Held(pass) => 1 << 62 | u64::from(pass.slot) << SEGMENT_KEY_BITS | pass.key,
-            Segment::Closed { nonce } => {
-                (checksum_words(0, [nonce.into()]) >> 34 | 1) << 32 | u64::from(nonce)
-            }
-        }
+            Segment::Held(pass) => 1 << 42 | u64::from(pass.slot) << KEY_BITS | bits(pass.key, 0, KEY_BITS),
+            Segment::Closed { nonce } => nonce.into(),
+        };
+        checked(fields)
     }
 
-    /// A damaged word may come out as anything. Keep the word itself for a CAS.
+    /// A word whose check fails comes out as closed, so nobody takes it. Keep the word itself for a CAS.
     pub fn from_word(word: u64) -> Segment {
-        match (word >> 62, Tier::ALL.get(bits(word, 60, 2) as usize)) {
-            (2, Some(&tier)) => Segment::Ready {
+        let fields = word >> CHECK_BITS;
+        let is_sound = checked(fields) == word;
+        match (fields >> 42, Tier::ALL.get(bits(fields, 40, 2) as usize)) {
+            (2, Some(&tier)) if is_sound => Segment::Ready {
                 tier,
-                free_bytes: bits(word, 39, 21) as u32 * 8,
-                largest_bytes: class_bytes(bits(word, 30, 9)),
-                checksum: bits(word, 0, 30) as u32,
+                free_bytes: bits(fields, 19, 21) as u32 * 8,
+                largest_bytes: class_bytes(bits(fields, NONCE_BITS, 9)),
+                nonce: bits(fields, 0, NONCE_BITS) as u32,
             },
-            (1, _) => Segment::Held(Segment::pass_in(word)),
-            _ => Segment::Closed { nonce: word as u32 },
+            (1, _) if is_sound => Segment::Held(Pass {
+                slot: bits(fields, KEY_BITS, 14) as u32,
+                key: bits(fields, 0, KEY_BITS),
+            }),
+            _ => Segment::Closed { nonce: fields as u32 },
         }
     }
 
-    /// False for a word that nobody can have written, such as all zeros, all ones, or most of a sector of noise.
+    /// False for a word that nobody can have written: its check fails, or a field is out of range.
     pub fn is_plausible(word: u64, geometry: &Geometry, lease_slots: u32) -> bool {
         match Segment::from_word(word) {
             Segment::Ready { free_bytes, largest_bytes, .. } => {
@@ -143,11 +167,12 @@ impl Segment {
             closed => closed.to_word() == word,
         }
     }
+}
 
-    /// The pass that `word` names, if it is or was a held word.
-    pub fn pass_in(word: u64) -> Pass {
-        Pass { slot: bits(word, SEGMENT_KEY_BITS, 14) as u32, key: bits(word, 0, SEGMENT_KEY_BITS) }
-    }
+/// The word that has these fields and leaves a remainder of 1. So a word of zeros is damaged.
+fn checked(fields: u64) -> u64 {
+    let unchecked = fields << CHECK_BITS;
+    unchecked | ((CHECK_PRIME + 1 - unchecked % CHECK_PRIME) % CHECK_PRIME)
 }
 
 /// The largest size class that fits. The hole that a record leaves must be seen to fit another like it.
@@ -156,6 +181,12 @@ fn class_within(bytes: u32) -> u64 {
     class - u64::from(class_bytes(class) > bytes)
 }
 
-fn list_checksum(geometry: &Geometry, segment: u32, list: &[u8]) -> u32 {
-    checksum(geometry.seed.wrapping_add(segment.into()), list) as u32 >> 2
+/// With no list to do it, the nonce ties a whole segment's word to its place in the table. The divisor is a prime,
+/// so that a sector written in the wrong place does not pass.
+fn whole_nonce(segment: u32) -> u32 {
+    segment % 1021
+}
+
+fn list_checksum(geometry: &Geometry, segment: u32, nonce: u32, free_bytes: u32, listed: &[u8]) -> u64 {
+    checksum(checksum_words(geometry.seed, [segment, nonce, free_bytes].map(u64::from)), listed)
 }

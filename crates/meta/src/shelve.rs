@@ -26,8 +26,10 @@ pub async fn shelve(link: &Link, plan: &Plan, mut marks: Marks) -> Result<Harves
         match (aside, Segment::from_word(word)) {
             // A ready segment stays on the shelf while it is swept. If its word is the same, nobody has used it.
             (Some(mut aside), _) if aside.word == word => {
-                let (ready, list) =
-                    Segment::shelve(geometry, segment, Tier::Put, &mut aside.holes(geometry.segment_bytes));
+                let mut holes = aside.holes(geometry.segment_bytes);
+                let free_bytes = holes.iter().map(|hole| hole.bytes).sum();
+                let nonce = Segment::from_word(word).nonce_after_sweep(free_bytes);
+                let (ready, list) = Segment::offering(geometry, segment, Tier::Put, nonce, &mut holes);
                 found.push((segment, word, ready, list));
             }
             (_, Segment::Ready { tier, free_bytes, .. }) => {

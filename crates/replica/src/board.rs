@@ -6,7 +6,7 @@ use std::time::Duration;
 use fabric::wire::{LEASE_SLOT_BYTES, lease_address};
 use fabric::{Broken, ConnectError, Flush, Host, Link, Pass, Ticket};
 use futures::stream::{FuturesUnordered, StreamExt};
-use layout::{Epoch, Map, SEGMENT_KEY_BITS, SERVER_SLOTS_START, Scratch, Shown};
+use layout::{Epoch, Map, SERVER_SLOTS_START, Scratch, Shown};
 use serde::de::DeserializeOwned;
 
 /// One slot of a lease table. A key of zero is a free slot.
@@ -114,13 +114,9 @@ pub async fn holders(link: &Link) -> Result<Vec<Holder>, Broken> {
     Ok((0..).zip(words.as_chunks().0).map(holder).collect())
 }
 
-fn new_key(host: &dyn Host) -> u64 {
-    (host.random() >> (64 - SEGMENT_KEY_BITS)).max(1)
-}
-
 /// Replaces `old` in its slot with a new key, and presents that from now on.
 async fn replace(host: &dyn Host, link: &Link, old: Pass) -> Result<Option<Pass>, Broken> {
-    let pass = Pass { slot: old.slot, key: new_key(host) };
+    let pass = Pass { slot: old.slot, key: host.random().max(1) };
     let found = link.cas(lease_address(old.slot), old.key, pass.key, Flush::No).word().await?;
     Ok((found == old.key).then_some(pass).inspect(|&pass| link.present(pass)))
 }

@@ -70,12 +70,21 @@ impl Drought {
     }
 }
 
+/// A segment that a lease holds.
+#[derive(Clone, Copy)]
+pub struct Taken {
+    pub segment: u32,
+    /// That of its ready word. It is given back under the same.
+    pub nonce: u32,
+    /// The number of the refill that took it.
+    pub refill: u64,
+}
+
 #[derive(Default)]
 pub struct Pile {
     /// By size and then address, for best fit.
     pub holes: BTreeSet<(u32, u64)>,
-    /// Each with the number of the refill that took it.
-    pub segments: Vec<(u32, u64)>,
+    pub segments: Vec<Taken>,
     pub drought: Option<Drought>,
 }
 

@@ -11,7 +11,7 @@ use fabric::{Broken, Flush, Ticket, Time};
 use layout::{Extent, Hole, Segment, Tier};
 
 use crate::board;
-use crate::heap::{Demand, Drought, Outlook};
+use crate::heap::{Demand, Drought, Outlook, Taken};
 use crate::lease::Lease;
 
 /// A refill aims to last about this long, which bounds both the refills a second and the space held idle.
@@ -232,10 +232,12 @@ impl Lease {
     }
 
     fn hold(&self, segment: u32, ready: Segment, list: &[u8], tier: Tier) {
+        let Segment::Ready { nonce, .. } = ready else { unreachable!("only ready segments are taken") };
         let mut heap = self.heap.borrow_mut();
-        let (refill, start) = (heap.refills, self.plan.segment_start(segment));
+        let refill = heap.refills;
+        let start = self.plan.segment_start(segment);
         let pile = &mut heap.piles[tier as usize];
-        pile.segments.push((segment, refill));
+        pile.segments.push(Taken { segment, nonce, refill });
         // A list that its word does not vouch for offers nothing. The next sweep writes a new one.
         let holes = ready.holes(&self.plan.geometry, segment, list).unwrap_or_default();
         pile.holes.extend(holes.iter().map(|hole| (hole.bytes, start + u64::from(hole.offset))));
@@ -245,9 +247,8 @@ impl Lease {
     fn give_back(&self, tier: Tier, stale: impl Fn(u64) -> bool) {
         let (plan, mut heap) = (&self.plan, self.heap.borrow_mut());
         let pile = &mut heap.piles[tier as usize];
-        let leaving = pile.segments.extract_if(.., |&mut (_, refill)| stale(refill));
-        let mut leaving: BTreeMap<_, _> =
-            leaving.map(|(segment, refill)| (segment, (refill, Vec::new()))).collect();
+        let leaving = pile.segments.extract_if(.., |taken| stale(taken.refill));
+        let mut leaving: BTreeMap<_, _> = leaving.map(|taken| (taken.segment, (taken, Vec::new()))).collect();
         if leaving.is_empty() {
             return;
         }
@@ -258,12 +259,12 @@ impl Lease {
             leaving.get_mut(&segment).map(|(_, holes)| holes.push(Hole { offset, bytes })).is_none()
         };
         pile.holes = std::mem::take(&mut pile.holes).into_iter().filter(stays).collect();
-        for (segment, (refill, mut holes)) in leaving {
-            let (mut word, list) = Segment::shelve(&plan.geometry, segment, tier, &mut holes);
+        for (Taken { segment, nonce, refill }, mut holes) in leaving.into_values() {
+            let (mut word, list) = Segment::offering(&plan.geometry, segment, tier, nonce, &mut holes);
             if word.free_bytes() < u64::from(plan.geometry.segment_bytes / 16) {
                 word = Segment::Closed { nonce: self.pass.key.wrapping_add(refill) as u32 };
             } else {
-                self.link.write(plan.holes(segment), &list, Flush::Yes);
+                self.link.stage(plan.holes(segment), list.len(), |out| out.extend_from_slice(&list));
             }
             let held = Segment::Held(self.pass).to_word();
             heap.returns.push(self.link.cas(plan.segment_word(segment), held, word.to_word(), Flush::Yes));

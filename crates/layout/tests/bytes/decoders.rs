@@ -99,10 +99,12 @@ pub fn record(entries: u16, marks: u8, bytes: &[u8]) {
 
 pub fn holes(free_bytes: u32, room: &[u8]) {
     let count = layout::words(room).take_while(|&word| word != 0).count();
-    let checksum = checksum(GEOMETRY.seed + 7, &room[..room.len().min(count * 8 + 8)]) as u32 >> 2;
     let free_bytes = free_bytes % GEOMETRY.segment_bytes;
-    let ready = Segment::Ready { tier: layout::Tier::Put, free_bytes, largest_bytes: 8, checksum };
-    assert_eq!(ready.holes(&GEOMETRY, 7, room).map(|holes| holes.len()), Some(count));
+    let seed = checksum(GEOMETRY.seed, [7, 5, free_bytes.into()].map(u64::to_le_bytes).as_flattened());
+    let sum = checksum(seed, &room[..room.len().min(count * 8 + 8)]);
+    let list = [&sum.to_le_bytes(), room].concat();
+    let ready = Segment::Ready { tier: layout::Tier::Put, free_bytes, largest_bytes: 8, nonce: 5 };
+    assert_eq!(ready.holes(&GEOMETRY, 7, &list).map(|holes| holes.len()), Some(count));
 }
 
 /// Writes `patch` over a good label. A length in it may be anything, so it must not decide how much is allocated.

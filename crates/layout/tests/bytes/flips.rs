@@ -81,7 +81,7 @@ proptest! {
 
     #[test]
     fn a_ready_word_or_its_list_offers_no_other_holes(mut holes in samples::holes()) {
-        let (ready, list) = Segment::shelve(&GEOMETRY, 7, Tier::Put, &mut holes);
+        let (ready, list) = Segment::offering(&GEOMETRY, 7, Tier::Put, 5, &mut holes);
         let room = room_with(list);
         let sound = ready.holes(&GEOMETRY, 7, &room).unwrap();
         let by_word = flips_of_word(ready.to_word()).map(|word| offer(word, &room));
@@ -91,10 +91,35 @@ proptest! {
 
     #[test]
     fn a_segment_in_use_offers_no_holes(key in samples::bits(48), nonce: u32, mut holes in samples::holes()) {
-        let room = room_with(Segment::shelve(&GEOMETRY, 7, Tier::Put, &mut holes).1);
+        let room = room_with(Segment::offering(&GEOMETRY, 7, Tier::Put, 5, &mut holes).1);
         for segment in [Segment::Held(fabric::Pass { slot: 2, key }), Segment::Closed { nonce }] {
             prop_assert_eq!(flips_of_word(segment.to_word()).find_map(|word| offer(word, &room)), None);
         }
+    }
+
+    #[test]
+    fn a_segment_word_with_one_or_two_flipped_bits_is_damaged(key: u64, nonce: u32, mut holes in samples::holes()) {
+        let ready = Segment::offering(&GEOMETRY, 7, Tier::Put, nonce, &mut holes).0;
+        for segment in [ready, Segment::Held(fabric::Pass { slot: 2, key }), Segment::Closed { nonce }] {
+            let word = segment.to_word();
+            let flips = flips_of_word(word).chain(flips_of_word(word).flat_map(flips_of_word));
+            for flipped in flips.chain([word]) {
+                prop_assert_eq!(Segment::is_plausible(flipped, &GEOMETRY, 2048), flipped == word);
+            }
+        }
+    }
+
+    /// Other holes of the same sizes, as when values of one size come and go.
+    #[test]
+    fn the_list_of_a_sweep_that_lost_its_race_offers_nothing(nonce: u32) {
+        let holes = |offsets: &[u32]| Vec::from_iter(offsets.iter().map(|&offset| Hole { offset, bytes: 64 }));
+        let offering = |nonce, offsets| Segment::offering(&GEOMETRY, 7, Tier::Put, nonce, &mut holes(offsets));
+        let (ready, _) = offering(nonce, &[0, 128, 256]);
+        let (given_back, _) = offering(nonce, &[0, 128]);
+        let (_, swept) = offering(ready.nonce_after_sweep(128), &[0, 256]);
+        prop_assert_eq!(offer(given_back.to_word(), &room_with(swept)), None);
+        let (_, unused) = offering(ready.nonce_after_sweep(192), &[0, 128, 256]);
+        prop_assert_eq!(offer(given_back.to_word(), &room_with(unused)), None);
     }
 
     #[test]
@@ -110,4 +135,12 @@ fn a_zero_head_is_not_an_empty_bucket() {
     assert_eq!(Head::from_word(0, &GEOMETRY), None);
     assert_eq!(Slot::default().summary(&GEOMETRY, BUCKET), None);
     assert_eq!(Slot::initial(&GEOMETRY).summary(&GEOMETRY, BUCKET), Some(Summary::default()));
+}
+
+#[test]
+fn noise_passes_for_a_segment_word_less_than_once_in_a_million() {
+    let largest = layout::Geometry { segment_bytes: 8 << 20, ..GEOMETRY };
+    let noise = (0..20_000_000u64).map(|count| twox_hash::XxHash3_64::oneshot(&count.to_le_bytes()));
+    let passed = noise.chain([0, u64::MAX]).filter(|&word| Segment::is_plausible(word, &largest, 1 << 14));
+    assert!(passed.count() < 20);
 }

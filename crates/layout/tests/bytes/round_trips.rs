@@ -52,20 +52,20 @@ proptest! {
 
     #[test]
     fn shelved_holes(mut holes in samples::holes(), tier in proptest::sample::select(&Tier::ALL[..])) {
-        let (ready, list) = Segment::shelve(&GEOMETRY, 7, tier, &mut holes);
+        let (ready, list) = Segment::offering(&GEOMETRY, 7, tier, 5, &mut holes);
         prop_assert_eq!(Segment::from_word(ready.to_word()), ready);
         prop_assert_eq!(ready.free_bytes(), holes.iter().map(|hole| u64::from(hole.bytes)).sum::<u64>());
         let Segment::Ready { largest_bytes, .. } = ready else { panic!("{ready:?} has holes") };
         prop_assert!((holes[0].bytes * 4 / 5..=holes[0].bytes).contains(&largest_bytes));
 
         let room = room_with(list);
-        holes.truncate(room.len() / 8);
+        holes.truncate(room.len() / 8 - 1);
         prop_assert_eq!(ready.holes(&GEOMETRY, 7, &room), Some(holes));
         prop_assert_eq!(ready.holes(&GEOMETRY, 8, &room), None);
     }
 
     #[test]
-    fn held_and_closed_segments(slot in bits(14), key in bits(48), nonce: u32) {
+    fn held_and_closed_segments(slot in bits(14), key in bits(28), nonce: u32) {
         for segment in [Segment::Held(Pass { slot: slot as u32, key }), Segment::Closed { nonce }] {
             prop_assert_eq!(Segment::from_word(segment.to_word()), segment);
         }

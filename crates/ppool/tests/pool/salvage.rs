@@ -10,9 +10,9 @@ use layout::{Head, Map};
 
 use crate::common::*;
 
-const REGION_HEADER_BYTES: u64 = 4096;
+pub const REGION_HEADER_BYTES: u64 = 4096;
 
-fn with_server<T>(pool: &Pool, work: impl AsyncFnOnce(&Server) -> T) -> T {
+pub fn with_server<T>(pool: &Pool, work: impl AsyncFnOnce(&Server) -> T) -> T {
     let file = PoolFile::load(Path::new(&pool.path("pool.toml"))).unwrap();
     tcp::block_on(async {
         let server =

@@ -1,6 +1,12 @@
 //! Space runs out, comes back, and changes shape.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
+use layout::{Array, Map};
+
 use crate::common::*;
+use crate::salvage::{REGION_HEADER_BYTES, with_server};
 
 fn free_bytes(pool: &Pool) -> u64 {
     pool.status()["free_bytes"].as_u64().unwrap()
@@ -79,4 +85,27 @@ fn keys_that_nobody_reads_expire_and_their_space_comes_back() {
     eventually("the space is back", || free_bytes(&pool) > free_before / 10 * 9);
     eventually("only the lasting keys are left", || pool.check()["keys"] == 10);
     redis.verify(0..10, 0, 100);
+}
+
+#[test]
+fn noise_in_the_table_of_arrays_frees_no_record() {
+    let pool = Pool::start(&["--box-size", "32M"]);
+    let mut redis = pool.redis();
+    // Values in several parts, which a sweep finds only if it knows the array's partition.
+    redis.write(0..20, 0, 100_000);
+    let map = with_server(&pool, async |server| Map::clone(&server.node().map()));
+    // It would correct the table.
+    pool.kill("mender0");
+    for (box_id, member) in map.members() {
+        let plan = map.geometry.plan(member.region_bytes).unwrap();
+        let file = File::options().write(true).open(pool.path(&format!("box{}.region", box_id.0))).unwrap();
+        for array in 0..map.geometry.arrays {
+            let noise = u64::from(array).wrapping_mul(0x9e37_79b9_7f4a_7c15).to_le_bytes();
+            file.write_all_at(&noise, REGION_HEADER_BYTES + plan.array_word(Array(array))).unwrap();
+        }
+    }
+    for round in 0..40 {
+        redis.write(100..600, round, 4000);
+    }
+    redis.verify(0..20, 0, 100_000);
 }

@@ -280,7 +280,7 @@ fn compaction_takes_no_segment_whose_word_is_damaged() {
             pool.auditor.damaged.borrow_mut().push(model.address.clone());
             // Compaction takes the emptier half of what it finds, so it must find two.
             for (index, free_bytes) in [(segment, 8 << 20), (other, 4 << 20)] {
-                let noise = Segment::Ready { tier: Tier::Put, free_bytes, largest_bytes: 64, checksum: 1 };
+                let noise = Segment::Ready { tier: Tier::Put, free_bytes, largest_bytes: 64, nonce: 1 };
                 model.store(pool.plan.segment_word(index), &noise.to_word().to_le_bytes());
             }
             pool.start(Role::Mender);
