@@ -1,0 +1,256 @@
+//! One state of the model: the disks, the maps, the writers that are under way, and the ledger.
+
+use std::hash::{BuildHasher, Hash, Hasher};
+
+use protocol::{
+    Answer, CaughtUp, Generation, Group, Membership, PerReplica, Rank, Replica, ReplicaSet, View, Vote,
+};
+use smallvec::SmallVec;
+
+use crate::config::{Budget, Config, Stale};
+use crate::hearing::{Hearing, Held};
+use crate::ledger::{Ledger, StateId, StateSet, Violation};
+use crate::old_rules::OldMender;
+use crate::writer::Writer;
+
+/// An index into [`World::disks`].
+pub type DiskId = usize;
+
+/// The storage of one replica. A move brings a new disk to a position.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Disk {
+    pub state: StateId,
+    pub promised: View,
+    /// While it is quarantined, what it shows of its rank.
+    pub quarantined: Option<Option<Rank>>,
+    /// Whoever hears this disk may find it damaged. That covers damage that stays, heals, and comes again.
+    pub flaky: bool,
+    /// It came back as an old image, and has not been activated since.
+    pub forgot: bool,
+    /// The states that it has ever held, which an old image may bring back.
+    pub images: StateSet,
+}
+
+/// One version of the map.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Map {
+    pub membership: Membership,
+    /// The disks that steps under this map can still reach. A restart or a fence takes a disk away.
+    pub disks: PerReplica<Option<DiskId>>,
+    /// What steps under this map may have heard from each replica.
+    pub held: PerReplica<Held>,
+}
+
+impl Map {
+    /// The model's bucket has index 0. Another index only renames the positions, and faults strike each of them.
+    pub fn group(&self) -> Group {
+        Group::new(&self.membership, 0)
+    }
+
+    pub fn reachable(&self) -> ReplicaSet {
+        ReplicaSet::of(|replica| self.disks[replica].is_some())
+    }
+
+    pub fn disk(&self, replica: Replica) -> DiskId {
+        self.disks[replica].expect("the replica can be reached")
+    }
+
+    /// One replica, or none.
+    pub fn replicas_on(&self, disk: DiskId) -> ReplicaSet {
+        ReplicaSet::of(|replica| self.disks[replica] == Some(disk))
+    }
+
+    pub fn cut_off(&mut self, disk: DiskId) {
+        self.replicas_on(disk).iter().for_each(|replica| self.disks[replica] = None);
+    }
+}
+
+/// The writers that are between two swaps. They have no names, so their order does not tell two worlds apart.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Writers(pub Vec<Writer>);
+
+impl Hash for Writers {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let hashes = self.0.iter().map(|writer| foldhash::quality::FixedState::default().hash_one(writer));
+        hasher.write_u64(hashes.fold(0, u64::wrapping_add));
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct World {
+    pub disks: SmallVec<[Disk; 4]>,
+    /// Every map that a step may have, oldest first.
+    pub maps: Vec<Map>,
+    pub writers: Writers,
+    /// What any leader, present or deposed, has finished and may still activate.
+    pub caught_up: PerReplica<Option<CaughtUp>>,
+    pub ledger: Ledger,
+    /// The faults that may still happen.
+    pub budget: Budget,
+    pub old_mender: OldMender,
+    /// The promise that the last action broke.
+    pub violation: Option<Violation>,
+}
+
+impl World {
+    /// Three active replicas with an empty bucket. If the incoming replica is `flaky`, that of every move is.
+    pub fn new(config: &Config, flaky: ReplicaSet) -> World {
+        let spares = std::iter::repeat_n(Replica::Incoming, config.budget.moves.into());
+        let disk = |replica| Disk { flaky: flaky.contains(replica), ..Disk::default() };
+        let map = Map {
+            membership: Membership::new(Generation(0)),
+            disks: PerReplica([Some(0), Some(1), Some(2), None]),
+            held: PerReplica::default(),
+        };
+        let mut world = World {
+            disks: Replica::POSITIONS.into_iter().chain(spares).map(disk).collect(),
+            maps: vec![map],
+            writers: Writers::default(),
+            caught_up: PerReplica::default(),
+            ledger: Ledger::new(),
+            budget: config.budget,
+            old_mender: OldMender::default(),
+            violation: None,
+        };
+        world.observe(config);
+        world
+    }
+
+    pub fn newest(&self) -> Map {
+        *self.maps.last().expect("the newest map is never dropped")
+    }
+
+    pub fn violate(&mut self, violation: Violation) {
+        self.violation = Some(self.violation.map_or(violation, |earlier| earlier.min(violation)));
+    }
+
+    pub fn vote(&self, disk: DiskId) -> Vote {
+        let disk = &self.disks[disk];
+        Vote { rank: self.ledger.rank(disk.state), promised: disk.promised }
+    }
+
+    /// What a disk answers when no new damage is found on it.
+    pub fn answer(&self, disk: DiskId) -> Answer {
+        self.disks[disk].quarantined.map_or(Answer::Sound(self.vote(disk)), Answer::Quarantined)
+    }
+
+    pub fn make(&mut self, rank: Rank, base: StateId) -> StateId {
+        if self.ledger.has_rank(rank) {
+            self.violate(Violation::RankGivenTwice);
+        }
+        self.ledger.make(rank, base)
+    }
+
+    pub fn commit(&mut self, state: StateId) {
+        if let Err(violation) = self.ledger.commit(state) {
+            self.violate(violation);
+        }
+    }
+
+    /// A swap that wins.
+    pub fn swap(&mut self, disk: DiskId, state: StateId, promised: View) {
+        if self.ledger.rank(state) < self.vote(disk).rank {
+            self.violate(Violation::WentBack);
+        }
+        self.disks[disk] = Disk { state, promised, quarantined: None, ..self.disks[disk] };
+        self.writers.0.retain_mut(|writer| writer.survives_change_of(disk));
+    }
+
+    pub fn quarantine(&mut self, disk: DiskId, trace: Option<Rank>) {
+        self.disks[disk].quarantined = Some(trace);
+        self.writers.0.retain_mut(|writer| writer.survives_change_of(disk));
+    }
+
+    /// The disk goes back to a state that its replica once held.
+    ///
+    /// Which promise it had then makes no difference, because only steps of a new generation will reach it.
+    pub fn roll_back(&mut self, disk: DiskId, state: StateId) {
+        let promised = self.ledger.rank(state).view;
+        self.disks[disk] = Disk { state, promised, quarantined: None, forgot: true, ..self.disks[disk] };
+    }
+
+    /// No verb of a step whose generation is `too_old` takes effect on `disk` any more.
+    pub fn cut_off(&mut self, disk: DiskId, too_old: impl Fn(Generation) -> bool) {
+        let old_maps = self.maps.iter_mut().filter(|map| too_old(map.membership.generation()));
+        old_maps.for_each(|map| map.cut_off(disk));
+        self.writers
+            .0
+            .retain_mut(|writer| !too_old(writer.rank.view.generation) || writer.survives_loss_of(disk));
+    }
+
+    pub fn would_activate(&self, proof: &CaughtUp) -> bool {
+        let mut membership = self.newest().membership;
+        proof.clone().activate(&mut membership) && membership != self.newest().membership
+    }
+
+    /// Notes what anybody may have seen of the last action. To have seen more never takes a choice away.
+    pub fn observe(&mut self, config: &Config) {
+        for index in 0..self.maps.len() {
+            let hearing = Hearing::now(self, &self.maps[index], ReplicaSet::ALL);
+            if let Some(watermark) = hearing.heard.watermark() {
+                self.commit(hearing.state_at(watermark));
+            }
+            let map = &mut self.maps[index];
+            for replica in hearing.heard.sound().iter() {
+                let vote = *hearing.heard.vote(replica).expect("it is sound");
+                let vote = match config.stale {
+                    Stale::Nothing => break,
+                    Stale::States => Vote { promised: vote.rank.view, ..vote },
+                    Stale::StatesAndPromises => vote,
+                };
+                map.held[replica].insert(hearing.state_of(replica), vote, map.membership.generation());
+            }
+        }
+        for disk in &mut self.disks {
+            disk.images =
+                if self.budget.old_disks > 0 { disk.images.with(disk.state) } else { StateSet::default() };
+        }
+        let mut writers = std::mem::take(&mut self.writers);
+        writers.0.iter_mut().for_each(|writer| writer.listen(self));
+        self.writers = writers;
+    }
+
+    /// Forgets what can no longer matter, so that more worlds are equal.
+    pub fn tidy(&mut self, config: &Config) {
+        self.maps.retain(|map| !map.reachable().is_empty());
+        for replica in Replica::ALL {
+            let proof = self.caught_up[replica].take();
+            self.caught_up[replica] = proof.filter(|proof| self.would_activate(proof));
+        }
+        let mut writers = std::mem::take(&mut self.writers.0);
+        while let Some(writer) = writers.pop() {
+            let is_spent = self.ledger.writes() >= config.writes && writer.is_proposing();
+            if !is_spent && !writers.contains(&writer) {
+                self.writers.0.insert(0, writer);
+            }
+        }
+        for disk in 0..self.disks.len() {
+            match self.maps.iter().find(|map| !map.replicas_on(disk).is_empty()) {
+                None if config.old_rules.is_none() => {
+                    let Disk { flaky, images, .. } = self.disks[disk];
+                    let images = if config.foreign_images { images } else { StateSet::default() };
+                    self.disks[disk] = Disk { flaky, images, ..Disk::default() };
+                }
+                // No step that can reach the disk is of a view below this promise.
+                Some(oldest) if self.disks[disk].promised <= oldest.membership.generation().first_view() => {
+                    self.disks[disk].promised = self.vote(disk).rank.view;
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Whether any two active and sound positions are enough to read and to write, whichever other box is dead.
+    pub fn is_available(&self) -> bool {
+        let map = self.newest();
+        let group = map.group();
+        let serves = |dead: Replica| {
+            let heard = Hearing::now(self, &map, ReplicaSet::ALL.without(dead)).heard;
+            let is_whole = |&position: &Replica| heard.sound().includes(group.at(position));
+            let voters = group.active().iter().filter(is_whole).count();
+            let first_view = group.generation().first_view();
+            voters < 2 || (heard.read().is_ok() && heard.write(ReplicaSet::ALL, first_view).is_ok())
+        };
+        Replica::ALL.into_iter().all(serves)
+    }
+}
