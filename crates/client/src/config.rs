@@ -4,14 +4,16 @@ use std::time::Duration;
 
 use replica::Timing;
 
-/// No setting here can make an answer wrong.
+/// The settings of a [`Client`](crate::Client) or [`Server`](crate::Server). No setting here can make an
+/// answer wrong.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// Every call ends within this time.
+    /// Every call ends within this time. The default is 2 seconds.
     pub timeout: Duration,
-    /// The memory for values that are read again and again.
+    /// The memory for values that are read again and again. A cached value is checked at each get, so it
+    /// is never stale.
     pub cache_bytes: usize,
-    /// Calls beyond this many in flight are refused at once.
+    /// Calls beyond this many in flight are refused at once, as [`Error::Busy`](crate::Error::Busy).
     pub calls_max: usize,
     /// Servers combine their increments of a counter once they must back off for this many round trips.
     pub combine_from_round_trips: u32,

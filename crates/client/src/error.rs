@@ -3,18 +3,33 @@
 /// Why a call did not end as done. All but [`Error::Unknown`] mean that it certainly was not applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
+    /// Two of the key's three boxes did not answer in time, or the server has been closed. Try again after a
+    /// pause. Keys on other boxes are not affected.
     #[error("two of the key's three boxes did not answer in time; nothing was changed, try again")]
     Unavailable,
+    /// This server has [too many calls](crate::Config::calls_max) in flight. Slow down, and try again.
     #[error("this server has too many calls in flight; nothing was changed, slow down and try again")]
     Busy,
+    /// There is no space for the write. Reads go on, and deletes have a reserve of their own. Trying again helps
+    /// once space has been freed or a box added.
     #[error("the pool has no free space; delete keys, add a box, or check that meta is running")]
     Full,
+    /// The write was sent, and no answer settled it in time. It has been applied once or not at all, and it may
+    /// yet take effect after this error, so a get that finds nothing proves nothing.
+    ///
+    /// Repeat it only if applying it twice is harmless, as with a put [at a version](crate::Condition::At).
+    /// Otherwise write a mark of your own with the change, and have the retry look for it.
     #[error("the write may or may not have been applied; read the key before repeating it")]
     Unknown,
+    /// Too many copies of the key are damaged to give an answer that is certainly right. The pool repairs what it
+    /// can by itself. If the error lasts, an operator must run `ppool check`.
     #[error("too few sound replicas of the key can be reached; run `ppool check`")]
     Corrupt,
+    /// The keys of an update do not share a [tag](crate::tag()). Correct the program: trying again cannot help.
     #[error("the keys do not share a {{tag}}; put the same one in all keys that are used together")]
     CrossTag,
+    /// The call breaks a limit, or its closure panicked or [refused](crate::Update::refuse). The text says which.
+    /// Trying again cannot help.
     #[error("{0}")]
     Invalid(&'static str),
 }

@@ -8,15 +8,21 @@ use protocol::Rank;
 
 use crate::expiry::{from_unix_ms, to_unix_ms};
 
+/// The length of the longest key.
 pub const KEY_BYTES_MAX: usize = 1024;
+/// The length of the longest value.
 pub const VALUE_BYTES_MAX: usize = 1 << 20;
 /// This many keys can share a `{tag}`, and one update can name as many.
 pub const TAG_KEYS_MAX: usize = 256;
 
+/// What a key holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Item {
+    /// The bytes that were stored.
     pub value: Bytes,
+    /// Names this write of the key, for [`Condition::At`].
     pub version: Version,
+    /// When the key expires, if ever.
     pub expires_at: Option<SystemTime>,
 }
 
@@ -32,10 +38,12 @@ impl Item {
     }
 }
 
-/// What a get found. An absent key has a [witness](crate::Update::witness) too.
+/// What a get found. An absent key has a witness (see `Update::witness`) too.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Found {
+    /// The key has a value.
     Present(Item),
+    /// It has none, and this is its witness.
     Absent(Version),
 }
 
@@ -48,21 +56,27 @@ impl Found {
         Found::Absent(absent_after(last_version_of(rank.seq)))
     }
 
+    /// Differs between two gets if the key has changed in between.
     pub fn witness(&self) -> Version {
         match *self {
             Found::Present(Item { version, .. }) | Found::Absent(version) => version,
         }
     }
 
+    /// The item, if the key is present.
     pub fn item(self) -> Option<Item> {
         if let Found::Present(item) = self { Some(item) } else { None }
     }
 }
 
+/// What must be true of a key for a conditional write to happen. An expired key is absent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Condition {
+    /// The key has no value.
     Absent,
+    /// The key has a value.
     Present,
+    /// The key has a value, and has not been written since it got this version.
     At(Version),
 }
 
@@ -76,12 +90,14 @@ impl Condition {
     }
 }
 
+/// How an increment ended. Only [`Increment::Done`] has changed the key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Increment {
     /// The new value.
     Done(i64),
     /// The sum would have left the bounds, or overflowed. This is the unchanged value.
     OutOfBounds(i64),
+    /// The value is not the decimal text of an `i64`.
     NotANumber,
 }
 
