@@ -5,6 +5,7 @@
 mod labels;
 mod ledger;
 mod lineage;
+mod quarantine;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +17,7 @@ use layout::{Bucket, Map, Plan, Segment};
 
 pub use self::labels::LabelAudit;
 pub use self::ledger::Ledger;
+pub use self::quarantine::QuarantineAudit;
 use crate::anatomy::{Anatomy, Chances, MapFacts, Place, ReplicaFacts, span};
 use crate::machine::{Access, ModelBox, Observer, World};
 
@@ -29,6 +31,8 @@ pub struct Auditor {
     pub damaged_buckets: RefCell<BTreeSet<(Bucket, String)>>,
     /// The boxes whose label or stamps have been damaged.
     pub damaged_labels: RefCell<BTreeSet<String>>,
+    /// Buckets that damage and a restart together have made impossible to show safe. They may answer with an error.
+    pub unprovable: RefCell<BTreeSet<Bucket>>,
     /// A box has lost its disk, and that has not been made good yet.
     pub one_lost: Cell<bool>,
     pub boxes: Vec<Rc<ModelBox>>,
@@ -49,6 +53,7 @@ impl Auditor {
             damaged: RefCell::default(),
             damaged_buckets: RefCell::default(),
             damaged_labels: RefCell::default(),
+            unprovable: RefCell::default(),
             one_lost: Cell::default(),
             boxes,
             shown: RefCell::default(),

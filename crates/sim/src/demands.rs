@@ -13,8 +13,6 @@ pub enum Demand {
     DamagedLabels,
     /// A disk image that no stamp exposes meets damage on another box.
     DamageBesideOldDisk,
-    /// The last evidence of a committed state is kept, also where damage has taken the rest.
-    Evidence,
     /// A segment's word is replaced by noise.
     SegmentNoise,
     /// Two replicas serve although the third has no room to catch up.

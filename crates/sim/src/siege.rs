@@ -107,6 +107,9 @@ async fn afflict(pool: &Pool, saboteur: &Saboteur, third: &Rc<ModelBox>, plight:
 /// Whether the promises hold the pool to serving `key` without the third box.
 fn is_owed(pool: &Pool, key: Key, third: &ModelBox, lets_boxes_in: bool) -> bool {
     let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(key));
+    if pool.auditor.unprovable.borrow().contains(&bucket) {
+        return false;
+    }
     let shown = pool.auditor.shown.borrow();
     let Some(map) = shown.values().last() else { return false };
     // It has been active since its box last started. Nothing but a restart may take that from it.

@@ -34,13 +34,13 @@ impl Anatomy<'_> {
     }
 
     /// The value that a write makes whole in one of two rooms. A box may tear a write, so it is the last piece that does.
-    fn completed_by<T: DeserializeOwned>(self, verb: Verb, place: Twin) -> Option<T> {
+    fn completed_by<T: DeserializeOwned + PartialEq>(self, verb: Verb, place: Twin) -> Option<T> {
         let Verb::Write { address, bytes, .. } = verb else { return None };
         let start = place.addresses.into_iter().rfind(|&start| start <= address)?;
         let mut room = self.model.peek(start, place.room_bytes as usize, <[u8]>::to_vec);
-        let piece = room.get_mut((address - start) as usize..)?.get_mut(..bytes.len())?;
-        (piece != bytes).then(|| piece.copy_from_slice(bytes))?;
-        layout::unseal(&room)
+        let before = layout::unseal(&room);
+        room.get_mut((address - start) as usize..)?.get_mut(..bytes.len())?.copy_from_slice(bytes);
+        layout::unseal(&room).filter(|after| before.as_ref() != Some(after))
     }
 
     pub fn label(self) -> Option<Label> {

@@ -77,6 +77,24 @@ impl Anatomy<'_> {
         self.header(bucket, head).map(|header| header.state.rank).or_else(by_summary)
     }
 
+    /// The highest rank that anything in a slot suggests, even a summary that belongs to no head.
+    pub fn rank_hinted(self, bucket: Bucket, slot: u64) -> Option<Rank> {
+        let head = self.model.word(slot);
+        let remains = self.slot_with(slot, head).remains(&self.plan.geometry, bucket);
+        let trace = remains.shown_rank().filter(|_| !self.is_sound(bucket, slot));
+        self.rank_shown(bucket, slot, head).max(trace)
+    }
+
+    /// Whether a replica's head, record and values are all free of damage.
+    pub fn is_sound(self, bucket: Bucket, slot: u64) -> bool {
+        let opens = |entry: &layout::Entry| {
+            let bytes = self.model.peek(entry.address, entry.blob_bytes(), Bytes::copy_from_slice);
+            entry.open(&self.plan.geometry, bytes, None).is_some()
+        };
+        self.header(bucket, self.model.word(slot))
+            .is_some_and(|header| header.state.entries.iter().all(opens))
+    }
+
     /// Whether `head` names the state that made `version`, or a later one.
     pub fn has_reached(self, bucket: Bucket, head: u64, version: u64) -> bool {
         self.header(bucket, head).is_some_and(|header| header.state.rank.seq >= version / Version::POSITIONS)

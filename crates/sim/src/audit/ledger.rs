@@ -21,7 +21,6 @@ use protocol::Rank;
 use super::Auditor;
 use super::lineage::{Lineage, StateId};
 use crate::anatomy::{Anatomy, MapFacts, Place, ReplicaFacts, StateFacts};
-use crate::demands::Demand;
 use crate::machine::{Access, ModelBox, Observer};
 
 /// A swap that has landed and is not yet durable.
@@ -46,32 +45,38 @@ struct Image {
 
 pub struct Ledger {
     auditor: Rc<Auditor>,
-    waived: Vec<Demand>,
     lineages: RefCell<BTreeMap<Bucket, Lineage>>,
     unflushed: RefCell<Vec<Unflushed>>,
     images: RefCell<Vec<Image>>,
     /// An operator has accepted the loss of these, so no rule holds for them any more.
     salvaged: RefCell<BTreeSet<Bucket>>,
+    /// An operator has given these boxes up, with whatever evidence they hold.
+    written_off: RefCell<BTreeSet<String>>,
     maps_judged: Cell<usize>,
 }
 
 impl Ledger {
-    pub fn new(auditor: Rc<Auditor>, waived: Vec<Demand>) -> Ledger {
+    pub fn new(auditor: Rc<Auditor>) -> Ledger {
         Ledger {
             auditor,
-            waived,
             lineages: RefCell::default(),
             unflushed: RefCell::default(),
             images: RefCell::default(),
             salvaged: RefCell::default(),
+            written_off: RefCell::default(),
             maps_judged: Cell::default(),
         }
     }
 
     pub fn accept_loss_of(&self, bucket: Bucket) {
         self.salvaged.borrow_mut().insert(bucket);
+        self.auditor.unprovable.borrow_mut().insert(bucket);
         self.lineages.borrow_mut().remove(&bucket);
         self.unflushed.borrow_mut().retain(|swap| swap.bucket != bucket);
+    }
+
+    pub fn write_off(&self, address: &str) {
+        self.written_off.borrow_mut().insert(address.into());
     }
 
     /// To be called just before a box is damaged or loses its disk.
@@ -236,8 +241,10 @@ impl Ledger {
         let is_evidence = |anatomy: Anatomy, slot: u64| {
             anatomy.rank_shown(bucket, slot, anatomy.model.word(slot)) >= committed
         };
-        let is_waived = self.waived.contains(&Demand::Evidence) && self.auditor.has_seen_damage();
-        if is_waived || left >= committed || !is_evidence(target, slot) {
+        if self.written_off.borrow().contains(&target.model.address)
+            || left >= committed
+            || !is_evidence(target, slot)
+        {
             return Ok(());
         }
         let has_other_evidence = |model: &Rc<ModelBox>| {

@@ -1,0 +1,66 @@
+//! When the mender may quarantine a replica that is sound. Its bucket then answers with an error until an operator
+//! salvages it, so the promises' fine print must allow for that.
+
+use std::rc::Rc;
+
+use fabric::wire::Verb;
+use layout::Bucket;
+
+use super::Auditor;
+use crate::anatomy::{MapFacts, Place, ReplicaFacts};
+use crate::machine::{Access, ModelBox, Observer};
+
+pub struct QuarantineAudit {
+    pub auditor: Rc<Auditor>,
+    /// Recovery is set to wait for the third box.
+    pub waits_for_third: bool,
+}
+
+impl QuarantineAudit {
+    /// The replica must be catching up beside a damaged one, which may hold a write that it has lost.
+    fn allows(&self, target: &ModelBox, bucket: Bucket) -> Result<(), String> {
+        let auditor = &self.auditor;
+        let Some(map) = auditor.newest_map() else { return Ok(()) };
+        let replicas: Vec<_> = map.replicas(bucket.partition).collect();
+        // A late step may reach a replica that has been given up.
+        let Some(own) = replicas.iter().find(|it| it.address == target.address) else { return Ok(()) };
+        if own.is_active {
+            return Err("quarantines a sound replica that has caught up".into());
+        }
+        let look = |replica: &ReplicaFacts| {
+            let model = auditor.boxes.iter().find(|model| model.address == replica.address)?;
+            let anatomy = auditor.anatomy(model);
+            let slot = auditor.plan.slot(replica.array, bucket.index);
+            Some((anatomy.is_sound(bucket, slot), anatomy.rank_hinted(bucket, slot)))
+        };
+        let (sound, damaged): (Vec<_>, Vec<_>) = replicas.iter().filter_map(look).partition(|it| it.0);
+        let highest = |looks: &[(bool, _)]| looks.iter().filter_map(|&(_, rank)| rank).max();
+        let has_no_stamp = self.waits_for_third || own.is_incoming;
+        if damaged.is_empty() {
+            Err("quarantines a sound replica, though no other is damaged".into())
+        } else if has_no_stamp || highest(&damaged) > highest(&sound) {
+            Ok(())
+        } else {
+            Err("quarantines a sound replica, though nothing shows a later state".into())
+        }
+    }
+}
+
+impl Observer for QuarantineAudit {
+    fn before(&self, access @ &Access { target, verb, .. }: &Access) -> bool {
+        let anatomy = self.auditor.anatomy(target);
+        if let Verb::Cas { address, expected, new, .. } = verb
+            && let Place::Head { array, index } = anatomy.place(address)
+            && let Some(bucket) = anatomy.bucket(array, index)
+            && target.word(address) == expected
+            && anatomy.is_quarantined(new)
+            && anatomy.is_sound(bucket, address)
+            && !self.auditor.unprovable.borrow().contains(&bucket)
+            && !self.auditor.damaged.borrow().contains(&target.address)
+        {
+            self.auditor.report(access, self.allows(target, bucket));
+            self.auditor.unprovable.borrow_mut().insert(bucket);
+        }
+        false
+    }
+}
