@@ -78,6 +78,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "A box returned bytes that fail their checksum"}
 
+      - alert: ClockDisagrees
+        expr: ppool_clock_disagrees > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "The clock of {{ $labels.instance }} disagrees with the pool's other nodes; check NTP"}
+
       - alert: NodeDown
         expr: up{job="ppool"} == 0
         for: 5m

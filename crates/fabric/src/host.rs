@@ -23,11 +23,22 @@ pub enum ConnectError {
     Rejected { address: String, reason: String },
 }
 
+/// Says whose wall clock a reading comes from. The processes of one machine usually share a clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ClockId {
+    pub machine: u32,
+    pub process: u32,
+}
+
 /// One thread's clocks, randomness, tasks and connections.
 pub trait Host {
     fn now(&self) -> Time;
-    /// The wall clock. It decides when keys expire, and nothing else that matters.
+    /// The wall clock. It may be wrong, so deadlines are judged by `replica::Clock`, which checks it.
     fn unix_ms(&self) -> u64;
+    /// Unless a host knows better, each caller counts as a machine of its own.
+    fn clock_id(&self) -> ClockId {
+        ClockId { machine: self.random() as u32, process: self.random() as u32 }
+    }
     fn random(&self) -> u64;
     fn spawn(&self, task: LocalFuture<()>);
     /// Wakes `waker` at `time` or soon after, never before.

@@ -42,7 +42,9 @@ async fn alone(store: &Store, request: &Request) -> Answer {
         ("get", [_, key]) => return Ok(store.find(key).await?.item().into()),
         ("del" | "unlink", [_, key]) => return Ok(store.delete(key.clone()).await?.into()),
         ("set", words @ [_, key, value, ..]) => {
-            if let Some(deadline_ms) = strings::plain_set(words, store.worker.host.unix_ms()) {
+            if let Some(server) = store.worker.server.get()
+                && let Some(deadline_ms) = strings::plain_set(words, server.unix_ms())
+            {
                 store.put(key.clone(), value.clone(), deadline_ms).await?;
                 return Ok(Reply::OK);
             }

@@ -38,6 +38,7 @@ pub struct Meters {
     pub clients: Gauge,
     pub evictions: Counter,
     buffer_bytes: Gauge,
+    clock_disagrees: Gauge,
     /// A histogram has a lock, so each thread gets its own.
     latency: Family<Labels<2>, Histogram>,
     errors: Family<Labels<1>, Counter>,
@@ -51,12 +52,15 @@ impl Meters {
             clients: Gauge::default(),
             evictions: Counter::default(),
             buffer_bytes: Gauge::default(),
+            clock_disagrees: Gauge::default(),
             // From 62.5 µs to 4 s, with a bound at the 2 ms that matter.
             latency: Family::new_with_constructor(|| Histogram::new(exponential_buckets(62.5e-6, 2.0, 17))),
             errors: Family::default(),
             hot_buckets: Family::default(),
             server: Default::default(),
         };
+        let help = "1 if this node's clock disagrees with the pool's other nodes";
+        registry.register("clock_disagrees", help, meters.clock_disagrees.clone());
         let gateway = registry.sub_registry_with_prefix("gateway");
         gateway.register("clients", "Connections that are authenticated", meters.clients.clone());
         gateway.register("evictions", "Connections closed for their memory", meters.evictions.clone());
@@ -125,6 +129,10 @@ impl Sampler {
         let bytes_before = std::mem::replace(&mut self.buffer_bytes, buffer_bytes as i64);
         meters.buffer_bytes.inc_by(self.buffer_bytes - bytes_before);
         let Some(server) = server else { return };
+        // The threads share one clock.
+        if self.thread == 0 {
+            meters.clock_disagrees.set(server.clock_disagrees().into());
+        }
         let stats_before = std::mem::replace(&mut self.stats, server.stats());
         for ((_, _, field), counter) in SERVER_COUNTERS.iter().zip(&meters.server) {
             counter.inc_by(field(&self.stats) - field(&stats_before));

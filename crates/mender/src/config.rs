@@ -43,6 +43,7 @@ impl Default for Config {
 pub struct Report {
     pub leading: bool,
     pub term: u64,
+    pub clock_disagrees: bool,
     /// Replicas that have caught up after a restart, a rebuild or a move.
     pub replicas_joined: u64,
     pub repaired: u64,

@@ -106,6 +106,7 @@ impl<'a> Leader<'a> {
                 self.council.scrub_labels().await;
             }
             self.memory.report.borrow_mut().leading = true;
+            self.memory.report.borrow_mut().clock_disagrees = self.node.context.clock.disagrees();
             self.memory.report.borrow_mut().term = self.council.term.0;
             self.host().sleep(self.config.round_every).await;
         }

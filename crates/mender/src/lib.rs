@@ -78,6 +78,7 @@ impl Mender {
             while self.catalog.leads() {
                 let Err(setback) = self.lead(&mut node).await;
                 self.memory.report.borrow_mut().leading = false;
+                self.memory.report.borrow_mut().clock_disagrees = false;
                 if std::mem::replace(&mut said, setback.to_string()) != said {
                     tracing::info!(%setback, "holding a new election");
                 }

@@ -207,6 +207,7 @@ async fn restart(step: &Step) -> Result<(), Fault> {
     let view = if group.can_be_primary(group.primary(first)) { first } else { first.next() };
     // With no survivor, only the clock keeps this salvage's versions above those after an earlier one.
     let host = &step.context().host;
+    #[expect(clippy::disallowed_methods, reason = "it is a number that rises, and no deadline")]
     let seq = (survivor.as_ref().map_or(0, |(_, state)| state.rank.seq) + SEQ_LEAP).max(host.unix_ms());
     // New versions, so that no condition from before the loss holds.
     let entries = readable.iter().map(|&entry| Entry { version: Version::first_of(seq), ..entry }).collect();

@@ -55,7 +55,7 @@ pub fn export(args: Args) -> Result<()> {
     let mut writer = Writer::new(BufWriter::new(partial.as_file()))?;
     let bar = progress(None, "keys");
     args.pool.with_server(async |server| {
-        let server = &server;
+        let server = &server.showing_expired();
         let fetch = |key: Bytes| async move {
             let item = patiently(|| server.get(&key)).await;
             Ok((item.with_context(|| format!("cannot read the key {}", key.escape_ascii()))?, key))
@@ -96,7 +96,7 @@ pub fn import(args: Args) -> Result<()> {
     let imported = args.pool.with_server(async |server| {
         let (server, bar) = (&server, &bar);
         let store = |Entry { key, value, expires_at_ms }| async move {
-            let live = expires_at_ms.is_none_or(|deadline| deadline > server.unix_ms());
+            let live = !server.has_passed(expires_at_ms);
             if live {
                 patiently(|| server.put_expiring(&key, &value, expiry_at_ms(expires_at_ms))).await?;
             }

@@ -95,10 +95,20 @@ fn of_pool(health: Health) -> Vec<Family> {
     ]
 }
 
+pub fn of_clock(disagrees: bool) -> Family {
+    Family {
+        name: "clock_disagrees",
+        kind: Gauge,
+        help: "1 if this node's clock disagrees with the pool's other nodes",
+        samples: vec![(None, disagrees.into())],
+    }
+}
+
 pub fn of_mender(report: &mender::Report) -> Vec<Family> {
     let one = |name, kind, help, value: u64| Family { name, kind, help, samples: vec![(None, value as f64)] };
     vec![
         one("mender_leading", Gauge, "1 if this mender leads", report.leading.into()),
+        of_clock(report.clock_disagrees),
         one("mender_term", Gauge, "The term that it last led in", report.term.into()),
         one("replicas_joined", Counter, "Replicas caught up, rebuilt or moved", report.replicas_joined),
         one("repairs", Counter, "Damaged buckets repaired", report.repaired),

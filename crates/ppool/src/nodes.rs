@@ -112,7 +112,9 @@ pub fn run_meta(args: MetaArgs) -> Result<()> {
         let meta = Meta::new(host, addresses, meta::Config::default());
         let (observed, mut trend) = (meta.clone(), gauges::Trend::default());
         gauges::publish(args.metrics, args.pool.load()?, move || {
-            gauges::of_meta(&observed.report(), &mut trend)
+            let mut families = gauges::of_meta(&observed.report(), &mut trend);
+            families.push(gauges::of_clock(observed.clock_disagrees()));
+            families
         })?;
         tracing::info!(boxes = addresses.len(), "meta is running");
         meta.run().await;

@@ -18,6 +18,7 @@ pub fn start(host: Rc<dyn Host>, timing: Timing, map: Map) -> Rc<Node> {
     let node = Rc::new(Node::new(Context::new(host, timing), map));
     keeper::keep_all(&node);
     node.context.host.spawn(Box::pin(run(node.clone())));
+    node.context.host.spawn(Box::pin(compare_clocks(node.clone())));
     node
 }
 
@@ -46,6 +47,17 @@ pub async fn connect(
     }
     unclaimed.0 = None;
     Ok(node)
+}
+
+async fn compare_clocks(node: Rc<Node>) {
+    let leases = || {
+        // The first box to answer may not be one of those that carry the readings.
+        let has_tried_all = node.reach.borrow().values().all(|&reach| reach != Reach::Untried);
+        let era = node.era();
+        let leases = era.leases().filter(|_| has_tried_all).map(|lease| (lease.box_id, lease.clone()));
+        (!node.is_closed()).then(|| leases.collect())
+    };
+    node.context.clock.run(leases).await;
 }
 
 async fn run(node: Rc<Node>) {

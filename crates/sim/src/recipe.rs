@@ -110,6 +110,8 @@ impl Recipe {
             segment_bytes: dice.pick(&[1024, 2048, 4096]),
         };
         let servers = dice.within(2..=4);
+        // Sound clocks are up to 2 s off, either way.
+        let clock = client::ClockConfig { beat: ms(15), tolerance: ms(5000) };
         let timing = Timing {
             tick: ms(2),
             suspect_after: ms(dice.pick(&[5, 12])),
@@ -120,6 +122,7 @@ impl Recipe {
             space_patience: ms(dice.pick(&[30, 150])),
             release_after: ms(dice.pick(&[20, 200])),
             history_lifetime: ms(dice.pick(&[0, 5000])),
+            clock,
         };
         let client = client::Config {
             timeout: ms(dice.pick(&[40, 200, 600])),
@@ -135,6 +138,7 @@ impl Recipe {
             take_over_after: ms(dice.pick(&[80, 200])),
             marks_max: dice.pick(&[4, 1000, 1000]),
             scans_at_once_max: dice.pick(&[2, 8]),
+            clock,
         };
         let mender = mender::Config {
             rebuild_after: ms(dice.pick(&[30, 200, 60_000, 60_000])),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
-use std::sync::Mutex;
+use std::sync::{LazyLock, Mutex};
 use std::task::Waker;
 use std::time::{Duration, SystemTime};
 
@@ -11,7 +11,7 @@ use super::driver::drive;
 use super::handshake::Failure;
 use super::tasks::spawn;
 use super::timer::{self, Timers};
-use crate::host::{ConnectError, Host, LocalFuture};
+use crate::host::{ClockId, ConnectError, Host, LocalFuture};
 use crate::link::Link;
 use crate::pool_file::PoolFile;
 use crate::time::Time;
@@ -39,6 +39,16 @@ impl Host for TcpHost {
 
     fn unix_ms(&self) -> u64 {
         SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    }
+
+    fn clock_id(&self) -> ClockId {
+        static ID: LazyLock<ClockId> = LazyLock::new(|| {
+            // Containers on one kernel share this, as they share its clock.
+            let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+            let machine = boot_id.get(..8).and_then(|digits| u32::from_str_radix(digits, 16).ok());
+            ClockId { machine: machine.unwrap_or_else(rand::random), process: rand::random() }
+        });
+        *ID
     }
 
     fn random(&self) -> u64 {

@@ -57,12 +57,8 @@ fn invalid_time(command: &[u8]) -> Reply {
     Reply::error(format!("ERR invalid expire time in '{}' command", quoted(&lowercase(command))))
 }
 
-pub fn has_passed(draft: &Draft, deadline_ms: Option<u64>) -> bool {
-    deadline_ms.is_some_and(|deadline_ms| deadline_ms <= draft.unix_ms())
-}
-
 pub fn set_deadline(draft: &mut Draft, key: &[u8], deadline_ms: Option<u64>) {
-    if has_passed(draft, deadline_ms) {
+    if draft.has_passed(deadline_ms) {
         draft.delete(key);
     } else {
         draft.expire(key, deadline_ms);

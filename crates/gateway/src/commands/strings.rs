@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use client::VALUE_BYTES_MAX;
 
-use super::expiry::{Clock, has_passed, set_deadline};
+use super::expiry::{Clock, set_deadline};
 use crate::draft::{Draft, Value};
 use crate::reply::{Answer, REPLY_BYTES_MAX, Reply, integer, quoted};
 use crate::words::lowercase;
@@ -103,7 +103,7 @@ pub fn set(draft: &mut Draft, words: &[Bytes]) -> Answer {
         deadline_ms = old.as_ref().and_then(|old| old.expires_at_ms);
     }
     if allowed {
-        if has_passed(draft, deadline_ms) {
+        if draft.has_passed(deadline_ms) {
             draft.delete(&words[1]);
         } else {
             draft.put(&words[1], words[2].clone(), deadline_ms);

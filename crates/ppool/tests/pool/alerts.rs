@@ -12,6 +12,8 @@ use std::process::Command;
 use serde_json::json;
 use testkit::{Pool, eventually, finish, installed, metric, scrape, succeeds};
 
+use crate::clocks::{HOUR_S, restart_with_wrong_clock, set_wrong_clock};
+
 const RULES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/alerts.yml");
 /// Past every alert's wait, but for the hour of `PoolFillingUp`.
 const MINUTES: u32 = 20;
@@ -179,6 +181,16 @@ fn a_mender_that_cannot_lead_a_sound_pool_is_noticed() {
     let mut mender = watched.pool.command(&["mender", "--metrics", &address, "--etcd", &no_etcd]);
     watched.pool.spawn("mender0", &mut mender);
     watched.expect(MINUTES, &["NoMenderLeads"]);
+}
+
+#[test]
+fn a_wrong_clock_is_noticed_until_it_is_set_right() {
+    let Some(mut watched) = Watched::start() else { return };
+    set_wrong_clock(&watched.pool, HOUR_S);
+    restart_with_wrong_clock(&mut watched.pool, "meta0");
+    watched.expect(MINUTES, &["ClockDisagrees"]);
+    set_wrong_clock(&watched.pool, 0);
+    watched.expect(MINUTES, &[]);
 }
 
 #[test]

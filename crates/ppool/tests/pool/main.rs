@@ -11,6 +11,7 @@ mod backup;
 mod bad_input;
 mod bench;
 mod catalog;
+mod clocks;
 mod gateway;
 mod init;
 mod library;

@@ -1,0 +1,122 @@
+//! Processes whose wall clocks are wrong. The machine's own clock is left alone.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::process::Command;
+
+use testkit::{Pool, Redis, Reply, eventually, metric, refuses, succeeds};
+
+const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/pool/wrong_clock.c");
+pub const HOUR_S: i64 = 3600;
+const HOLDS: u32 = 100;
+
+/// Sets the clock of every command of this pool that went through [`with_wrong_clock`], also while it runs.
+pub fn set_wrong_clock(pool: &Pool, ahead_s: i64) {
+    symlink(ahead_s.to_string(), pool.path("ahead.new")).unwrap();
+    fs::rename(pool.path("ahead.new"), pool.path("ahead")).unwrap();
+}
+
+fn with_wrong_clock(pool: &Pool, mut command: Command) -> Command {
+    let library = pool.path("wrong_clock.so");
+    if !fs::exists(&library).unwrap() {
+        succeeds(Command::new("cc").args(["-shared", "-fPIC", "-o", &library, SOURCE]));
+    }
+    command.env("LD_PRELOAD", library).env("CLOCK_AHEAD_LINK", pool.path("ahead"));
+    command
+}
+
+pub fn restart_with_wrong_clock(pool: &mut Pool, name: &str) {
+    pool.kill(name);
+    let mut command = with_wrong_clock(pool, pool.node(name).command());
+    pool.spawn(name, &mut command);
+}
+
+fn node_metric(pool: &Pool, name: &str, series: &str) -> Option<f64> {
+    metric(pool.node(name).flag("--metrics").unwrap(), series)
+}
+
+#[track_caller]
+fn wait_for_disagreement(pool: &Pool, name: &str, disagrees: bool) {
+    let says_so = || node_metric(pool, name, "ppool_clock_disagrees") == Some(disagrees.into());
+    eventually(&format!("{name} disagrees: {disagrees}"), says_so);
+}
+
+fn pool_with_holds() -> Pool {
+    let pool = Pool::start(&[]);
+    let mut redis = pool.redis();
+    for index in 0..HOLDS {
+        assert!(redis.call(&["SET", &format!("hold:{index}"), "x", "EX", "600"]).is_ok());
+    }
+    pool
+}
+
+#[track_caller]
+fn assert_holds(redis: &mut Redis) {
+    assert_eq!(redis.call(&["DBSIZE"]), Reply::Integer(HOLDS.into()));
+    for index in 0..HOLDS {
+        let left = redis.call(&["TTL", &format!("hold:{index}")]);
+        assert!(matches!(left, Reply::Integer(300..=605)), "{left:?}");
+    }
+}
+
+#[test]
+fn a_mender_with_a_fast_clock_says_so_and_expires_only_what_is_due() {
+    let mut pool = pool_with_holds();
+    set_wrong_clock(&pool, HOUR_S);
+    pool.kill("mender0");
+    assert!(pool.redis().call(&["SET", "due", "x", "PX", "1"]).is_ok());
+    let mut mender = with_wrong_clock(&pool, pool.node("mender0").command());
+    pool.spawn("mender0", &mut mender);
+    eventually("a key expires", || node_metric(&pool, "mender0", "ppool_expired_keys_total") >= Some(1.0));
+    let passes = || node_metric(&pool, "mender0", "ppool_scrub_passes_total").unwrap();
+    let before = passes();
+    eventually("every bucket has been visited", || passes() >= before + 2.0);
+    assert_holds(&mut pool.redis());
+    wait_for_disagreement(&pool, "mender0", true);
+    wait_for_disagreement(&pool, "gateway0", false);
+    assert!(fs::read_to_string(pool.path("mender0.log")).unwrap().contains("clock disagrees"));
+}
+
+#[test]
+fn a_gateway_keeps_the_pools_time_when_its_clock_starts_wrong_and_when_it_jumps() {
+    let mut pool = pool_with_holds();
+    set_wrong_clock(&pool, -HOUR_S);
+    restart_with_wrong_clock(&mut pool, "gateway0");
+    wait_for_disagreement(&pool, "gateway0", true);
+    let mut redis = pool.redis();
+    assert!(redis.call(&["SET", "hold:0", "from a slow clock", "EX", "600"]).is_ok());
+    assert_eq!(pool.run(&["get", "hold:0"]), "from a slow clock");
+    assert_holds(&mut redis);
+
+    set_wrong_clock(&pool, 0);
+    wait_for_disagreement(&pool, "gateway0", false);
+    set_wrong_clock(&pool, HOUR_S);
+    assert_holds(&mut redis);
+    wait_for_disagreement(&pool, "gateway0", true);
+}
+
+#[test]
+fn an_export_holds_every_key_even_with_no_other_clock_to_go_by() {
+    let (source, target) = (pool_with_holds(), Pool::start(&[]));
+    ["gateway0", "meta0", "mender0"].into_iter().for_each(|name| source.kill(name));
+    let file = source.path("backup");
+    set_wrong_clock(&source, HOUR_S);
+    let said = succeeds(&mut with_wrong_clock(&source, source.command(&["export", &file])));
+    assert!(said.contains(&format!("exported {HOLDS} keys")), "{said}");
+    succeeds(&mut with_wrong_clock(&source, target.command(&["import", &file])));
+    assert_holds(&mut target.redis());
+}
+
+#[test]
+fn a_tie_expires_nothing_early_and_a_lone_server_goes_on_expiring() {
+    let pool = pool_with_holds();
+    ["meta0", "mender0"].into_iter().for_each(|name| pool.kill(name));
+    set_wrong_clock(&pool, HOUR_S);
+    assert_eq!(succeeds(&mut with_wrong_clock(&pool, pool.command(&["get", "hold:0"]))), "x");
+
+    assert!(pool.redis().call(&["SET", "due", "x", "PX", "1"]).is_ok());
+    pool.kill("gateway0");
+    // Longer than the tolerance, so that the readings which the dead left behind vouch for nobody.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    refuses(&mut pool.command(&["get", "due"]), "no such key");
+}

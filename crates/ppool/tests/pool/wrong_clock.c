@@ -1,0 +1,15 @@
+// Preloaded into one process, it moves that process's wall clock by the seconds that a symbolic link names.
+#define _GNU_SOURCE
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int result = syscall(SYS_clock_gettime, clock, time);
+    char seconds[16] = {0};
+    if (clock == CLOCK_REALTIME && readlink(getenv("CLOCK_AHEAD_LINK"), seconds, sizeof seconds - 1) > 0) {
+        time->tv_sec += atol(seconds);
+    }
+    return result;
+}
