@@ -10,7 +10,7 @@ use std::rc::Rc;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use layout::{Bucket, Geometry, Head, Map, PartitionId, SLOT_BYTES, Tier};
-use protocol::{CatchUp, Fenced, Passed, Replica, Stamps};
+use protocol::{CatchUp, Fenced, Passed, Replica, Stamps, Status};
 use replica::recover::{self, Progress};
 use replica::{Error, Fault, Slots, Step};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -61,7 +61,9 @@ pub async fn run(leader: &Leader<'_>) -> Setback {
     loop {
         let map = leader.node.map();
         let now = leader.host().now();
-        leader.waiting.borrow_mut().retain(|&(id, _)| map.partition(id).membership.moving().is_some());
+        leader.waiting.borrow_mut().retain(|&(id, replica)| {
+            matches!(map.partition(id).membership.status(replica), Status::CatchingUp { .. })
+        });
         resting.retain(|_, until| *until > now);
         leader.memory.catch_ups.borrow_mut().retain(|&target, catch_up| {
             jobs.has(target) || catch_up.holds_in(&map.partition(target.0).membership)

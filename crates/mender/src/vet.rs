@@ -3,11 +3,12 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use layout::{BoxId, Bucket, PartitionId};
+use protocol::Replica;
 use replica::{Error, Fault, Step};
 
 use crate::jobs::Jobs;
 use crate::leader::Leader;
-use crate::scrub::read_run;
+use crate::scrub::{positions, read_run};
 use crate::session::Standing;
 use crate::setback::Setback;
 
@@ -47,16 +48,18 @@ async fn vet(leader: &Leader<'_>, box_id: BoxId) -> Result<(), Error> {
     if !map.replicas_on(box_id).all(can_spare) {
         return Err(Error::Unavailable);
     }
-    let partitions = stream::iter(map.replicas_on(box_id)).map(|(id, ..)| vet_partition(leader, id));
+    let partitions =
+        stream::iter(map.replicas_on(box_id)).map(|(id, replica, _)| vet_partition(leader, id, replica));
     partitions.buffer_unordered(PARTITIONS_IN_FLIGHT_MAX).try_collect::<()>().await?;
     leader.changed.raise();
     Ok(())
 }
 
-async fn vet_partition(leader: &Leader<'_>, partition: PartitionId) -> Result<(), Error> {
+async fn vet_partition(leader: &Leader<'_>, partition: PartitionId, old: Replica) -> Result<(), Error> {
     let mut cursor = Bucket { partition, index: 0 };
     loop {
-        let (rows, next) = read_run(&leader.node, cursor, leader.config.timeout).await;
+        let (rows, next) =
+            read_run(&leader.node, cursor, positions().without(old), leader.config.timeout).await;
         let verdicts = stream::iter(rows?).map(|row| leader.retry(row.bucket).run(is_whole));
         let all_whole = verdicts.buffer_unordered(BUCKETS_IN_FLIGHT_MAX).try_all(async |whole| whole).await?;
         if !all_whole {
