@@ -59,8 +59,13 @@ pub async fn besiege(pool: &Rc<Pool>, saboteur: &Saboteur) -> Result<(), String>
     let is_waived = plight == Plight::DiskHangs && !pool.recipe.demands(Demand::HungRestart);
     let lets_boxes_in = has_mender && pool.recipe.mender.wait_for_third.is_some() && !is_waived;
     let is_served = async |key: Key| {
-        let attempt =
-            async || if is_owed(pool, key, &third, lets_boxes_in) { serves(pool, key).await } else { Ok(()) };
+        let attempt = async || {
+            if is_owed(pool, key, &third, has_mender, lets_boxes_in) {
+                serves(pool, key).await
+            } else {
+                Ok(())
+            }
+        };
         pool.eventually(SERVICE_LIMIT, attempt).await
     };
     let served = futures::future::try_join_all((0..pool.recipe.mix.keys as Key).map(is_served)).await;
@@ -105,7 +110,7 @@ async fn afflict(pool: &Pool, saboteur: &Saboteur, third: &Rc<ModelBox>, plight:
 }
 
 /// Whether the promises hold the pool to serving `key` without the third box.
-fn is_owed(pool: &Pool, key: Key, third: &ModelBox, lets_boxes_in: bool) -> bool {
+fn is_owed(pool: &Pool, key: Key, third: &ModelBox, has_mender: bool, lets_boxes_in: bool) -> bool {
     let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(key));
     if pool.auditor.unprovable.borrow().contains(&bucket) {
         return false;
@@ -121,7 +126,16 @@ fn is_owed(pool: &Pool, key: Key, third: &ModelBox, lets_boxes_in: bool) -> bool
         };
         shown.values().any(|map| map.replicas(bucket.partition).any(is_it))
     };
-    let sound = map.replicas(bucket.partition).filter(|it| !it.is_incoming && it.address != third.address);
+    // The two ends of a move are one replica, which is out with either of them until a mender abandons the move.
+    let is_out = |replica: &ReplicaFacts| {
+        let mut ends = map.replicas(bucket.partition).filter(|it| it.position == replica.position);
+        let holds_up = |end: ReplicaFacts| {
+            let is_open = pool.auditor.running_box(&end).is_some_and(|model| pool.map_on(model).is_some());
+            end.is_incoming && (end.address == third.address || !is_open)
+        };
+        replica.address == third.address || (!has_mender && ends.any(holds_up))
+    };
+    let sound = map.replicas(bucket.partition).filter(|it| !it.is_incoming && !is_out(it));
     sound.filter(|it| lets_boxes_in || is_caught_up(it)).count() >= 2
 }
 
