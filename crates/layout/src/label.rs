@@ -1,7 +1,7 @@
 //! The start of a region: whose box this is, its vote on the map, and the stamps that expose an old disk.
 //!
 //! ```text
-//! 0       "ppool" 5 | format version 1 | zero 2
+//! 0       "ppool" 5 | format version 1 | its check 1 | zero 1
 //! 64      the table of stamps, twice
 //! 4096    the label, twice
 //! ```
@@ -13,7 +13,12 @@ use crate::map::{BoxId, Map, Term};
 use crate::seal::FORMAT_VERSION;
 
 /// The first word of a region. It is read only to explain why there is no label.
-pub const MAGIC: [u8; 8] = [b'p', b'p', b'o', b'o', b'l', FORMAT_VERSION, 0, 0];
+pub const MAGIC: [u8; 8] = [b'p', b'p', b'o', b'o', b'l', FORMAT_VERSION, format_check(FORMAT_VERSION), 0];
+
+/// So that a flipped bit does not pass for another format. Every release since format 2 checks it.
+const fn format_check(version: u8) -> u8 {
+    version.wrapping_mul(167) ^ 0x59
+}
 
 /// The place of a [sealed](crate::seal) value that is kept twice. A write goes to one copy and then to the other,
 /// and is done when both are durable. So a torn write or a flipped bit leaves a copy that is recent enough.
@@ -61,7 +66,10 @@ impl LabelError {
     pub fn of(first_word: u64, has_stamps: bool) -> LabelError {
         match first_word.to_le_bytes() {
             _ if first_word == 0 => LabelError::Empty,
-            [b'p', b'p', b'o', b'o', b'l', format, ..] if format != FORMAT_VERSION && !has_stamps => {
+            [b'p', b'p', b'o', b'o', b'l', 1, 0 | 0xfe, _] if !has_stamps => LabelError::Format(1),
+            [b'p', b'p', b'o', b'o', b'l', format, check, _]
+                if format != FORMAT_VERSION && check == format_check(format) && !has_stamps =>
+            {
                 LabelError::Format(format)
             }
             _ => LabelError::Damaged,

@@ -1,6 +1,6 @@
 //! The start of a region: its first word, and the label and the stamps, which are each kept twice.
 
-use layout::{BOXES_MAX, FORMAT_VERSION, Label, LabelError, MAGIC, Stamp, StampTable, Term, seal, unseal};
+use layout::{BOXES_MAX, Label, LabelError, MAGIC, Stamp, StampTable, Term, seal, unseal};
 
 use crate::flips::{flips, flips_of_word};
 use crate::samples;
@@ -62,7 +62,7 @@ fn the_first_word_of_another_format_is_reported_as_that() {
         (b"ppool\x01\xfe\xf0", 1),
         (b"ppool\x02\x17\x0f", 2),
         (b"ppool\x02\x17\xf0", 2),
-        (&[b'p', b'p', b'o', b'o', b'l', FORMAT_VERSION + 1, 0, 0], FORMAT_VERSION + 1),
+        (b"ppool\x04\xc5\x00", 4),
     ];
     for (word, format) in words {
         assert_eq!(LabelError::of(u64::from_le_bytes(*word), false), LabelError::Format(format));
@@ -75,7 +75,7 @@ fn a_flipped_first_word_is_neither_another_format_nor_an_empty_disk() {
     assert_eq!(LabelError::of(0, false), LabelError::Empty);
     assert_eq!(LabelError::of(magic, false), LabelError::Damaged);
     for flipped in flips_of_word(magic) {
-        assert_eq!(LabelError::of(flipped, true), LabelError::Damaged);
+        assert_eq!(LabelError::of(flipped, false), LabelError::Damaged);
     }
     for flipped in flips_of_word(0) {
         assert_eq!(LabelError::of(flipped, false), LabelError::Damaged);
