@@ -35,11 +35,14 @@ pub enum Request {
 }
 
 impl Request {
-    pub(crate) fn is_granted(&self, map: &Map) -> bool {
+    /// `asked` is the map under which the request was made.
+    pub(crate) fn is_granted(&self, asked: &Map, map: &Map) -> bool {
         match self {
             Request::Salvage { .. } => false,
             Request::WriteOff { address } => {
-                map.find(address).is_none_or(|it| map.replicas_on(it).next().is_none())
+                // The box may have been formatted and given new replicas before anybody looks.
+                let mut old = asked.find(address).into_iter().flat_map(|it| asked.replicas_on(it));
+                !old.any(|(id, _, site)| map.partition(id).replicas().any(|(_, now)| now == site))
             }
             Request::Add { address, .. } => map.find(address).is_some(),
             Request::Drain { address } => map.members().all(|(_, it)| it.address != *address || it.draining),
@@ -108,7 +111,7 @@ async fn read_mail(leader: &Leader<'_>, session: &Session) -> Result<(), Setback
 }
 
 async fn grant(leader: &Leader<'_>, request: Request) -> Result<(), Setback> {
-    let is_open = |map: &Map| !request.is_granted(map) && request.objection(map).is_none();
+    let is_open = |map: &Map| !request.is_granted(map, map) && request.objection(map).is_none();
     match &request {
         _ if !is_open(&leader.council.map()) => Ok(()),
         Request::Add { address, rack } => add_box(leader, address, rack).await,

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use fabric::{Flush, Host};
-use layout::Scratch;
+use layout::{Map, Scratch};
 use replica::board;
 
 use super::common::{Error, PATIENCE, require_empty};
@@ -12,12 +12,14 @@ use crate::requests::Request;
 
 /// Leaves a request for the leading mender, and returns once the map shows it.
 pub async fn request(host: Rc<dyn Host>, addresses: &[String], request: Request) -> Result<(), Error> {
-    let mut map = newest_map(&*host, board::discover(&*host, addresses, PATIENCE).await?).await;
+    let asked = newest_map(&*host, board::discover(&*host, addresses, PATIENCE).await?).await;
+    let is_granted = |map: &Map| request.is_granted(&asked, map);
+    let mut map = asked.clone();
     let sealed = layout::seal(&request);
     if let Some(objection) = request.objection(&map) {
         return Err(Error::Refused(objection));
     }
-    if let (Request::Add { address, .. }, false) = (&request, request.is_granted(&map)) {
+    if let (Request::Add { address, .. }, false) = (&request, is_granted(&map)) {
         let greeting = require_empty(&*host, address).await?;
         if map.geometry.plan(greeting.region_bytes).is_none() || sealed.len() > Scratch::REQUEST_BYTES {
             return Err(Error::Refused(format!(
@@ -33,19 +35,17 @@ pub async fn request(host: Rc<dyn Host>, addresses: &[String], request: Request)
             link.write(Scratch::of(link.greeting()).request, &sealed, Flush::No).await.ok()?;
             for _ in 0..20 {
                 host.sleep(PATIENCE / 40).await;
-                if let Some(shown) =
-                    board::fetch_map(&link).await.ok()?.filter(|shown| request.is_granted(shown))
-                {
+                if let Some(shown) = board::fetch_map(&link).await.ok()?.filter(is_granted) {
                     return Some(shown);
                 }
             }
             link.write(Scratch::of(link.greeting()).request, &[0; 16], Flush::No).await.ok().and(None)
         };
-        if !request.is_granted(&map) {
+        if !is_granted(&map) {
             map = host.timeout(PATIENCE, post).await.flatten().unwrap_or(map);
         }
     }
     let silence =
         || Error::Refused("no mender took the request; check that one is running, and its log".into());
-    request.is_granted(&map).then_some(()).ok_or_else(silence)
+    is_granted(&map).then_some(()).ok_or_else(silence)
 }
