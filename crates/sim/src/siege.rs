@@ -57,7 +57,11 @@ pub async fn besiege(pool: &Rc<Pool>, saboteur: &Saboteur) -> Result<(), String>
     saboteur.calm().await;
 
     let is_waived = plight == Plight::DiskHangs && !pool.recipe.demands(Demand::HungRestart);
-    let lets_boxes_in = has_mender && pool.recipe.mender.wait_for_third.is_some() && !is_waived;
+    // A third box that answers is waited for, so a restarted one cannot get in until that has room for a promise.
+    let lets_boxes_in = has_mender
+        && pool.recipe.mender.wait_for_third.is_some()
+        && !is_waived
+        && plight != Plight::HasNoRoom;
     let is_served = async |key: Key| {
         let attempt = async || {
             if is_owed(pool, key, &third, has_mender, lets_boxes_in) {
@@ -127,16 +131,22 @@ fn is_owed(pool: &Pool, key: Key, third: &ModelBox, has_mender: bool, lets_boxes
         shown.values().any(|map| map.replicas(bucket.partition).any(is_it))
     };
     // The two ends of a move are one replica, which is out with either of them until a mender abandons the move.
+    let others_are_open = map.addresses().all(|address| address == third.address || is_open(pool, address));
+    let abandons_moves = lets_boxes_in || (has_mender && others_are_open);
     let is_out = |replica: &ReplicaFacts| {
         let mut ends = map.replicas(bucket.partition).filter(|it| it.position == replica.position);
         let holds_up = |end: ReplicaFacts| {
-            let is_open = pool.auditor.running_box(&end).is_some_and(|model| pool.map_on(model).is_some());
-            end.is_incoming && (end.address == third.address || !is_open)
+            end.is_incoming && (end.address == third.address || !is_open(pool, end.address))
         };
-        replica.address == third.address || (!has_mender && ends.any(holds_up))
+        replica.address == third.address || (!abandons_moves && ends.any(holds_up))
     };
     let sound = map.replicas(bucket.partition).filter(|it| !it.is_incoming && !is_out(it));
     sound.filter(|it| lets_boxes_in || is_caught_up(it)).count() >= 2
+}
+
+fn is_open(pool: &Pool, address: &str) -> bool {
+    let mut running = pool.network.boxes.iter().filter(|model| model.process().is_alive());
+    running.any(|model| model.address == address && pool.map_on(model).is_some())
 }
 
 /// A get and a put, through any server. The two replicas themselves may lack room, and that is an answer.

@@ -40,6 +40,11 @@ impl Anatomy<'_> {
         let mut room = self.model.peek(start, place.room_bytes as usize, <[u8]>::to_vec);
         let before = layout::unseal(&room);
         room.get_mut((address - start) as usize..)?.get_mut(..bytes.len())?.copy_from_slice(bytes);
+        // A piece that happens to undo damage brings back the value that the write is about to replace.
+        let is_piece = layout::words(&room).next() != Some(bytes.len() as u64);
+        if is_piece && self.model.is_damaged(address..address + bytes.len() as u64) {
+            return None;
+        }
         layout::unseal(&room).filter(|after| before.as_ref() != Some(after))
     }
 

@@ -258,13 +258,22 @@ impl Ledger {
         Err(format!("destroys the last evidence of bucket {bucket}'s committed state"))
     }
 
+    /// Whether an array is the new end of a move that was abandoned. No commit has ever rested on it alone.
+    fn was_abandoned(&self, model: &ModelBox, array: Array) -> bool {
+        let shown = self.auditor.shown.borrow();
+        let mut replicas = shown.values().rev().flat_map(|map| map.all_replicas());
+        replicas.find(|it| it.address == model.address && it.array == array).is_some_and(|it| it.is_incoming)
+    }
+
     fn judge(&self, &Access { sender, target, verb }: &Access) -> Result<(), String> {
         let anatomy = self.auditor.anatomy(target);
         let bucket_at = |array, index| {
             anatomy.bucket(array, index).filter(|bucket| !self.salvaged.borrow().contains(bucket))
         };
 
-        for array in anatomy.arrays_destroyed_by(verb) {
+        for array in
+            anatomy.arrays_destroyed_by(verb).into_iter().filter(|&it| !self.was_abandoned(target, it))
+        {
             for bucket in
                 (0..anatomy.plan.geometry.buckets_per_partition).filter_map(|it| bucket_at(array, it))
             {
