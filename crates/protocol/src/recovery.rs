@@ -112,10 +112,12 @@ impl CatchUp {
         let own = match heard.answers[target] {
             Answer::Silent => return Err(Stuck::NoQuorum),
             Answer::Quarantined(_) if !replaces_one => return Ok(passed()),
+            // Quarantine would take away a witness that the other two may need.
+            Answer::Damaged(Remains::Exactly(rank)) if !replaces_one => Vote { rank, promised: rank.view },
             Answer::Quarantined(_) | Answer::Damaged(_) => return Ok(give_in),
             Answer::Sound(vote) => vote,
         };
-        let top = heard.top().expect("the target is sound");
+        let Some(top) = heard.top().filter(|&top| own.rank <= top) else { return Ok(give_in) };
         let fenced = membership.fenced_at(self.fenced.since);
         let is_quorum = |set: ReplicaSet| heard.group.is_quorum(set & fenced);
         if !is_quorum(heard.sound() | heard.damaged()) {
@@ -140,7 +142,8 @@ impl CatchUp {
         }
 
         // A damaged bucket counts as its box being out, unless what is left of it shows a later state.
-        let has_stamp = self.stamps == Stamps::Believed && target != Replica::Incoming;
+        let has_stamp =
+            self.stamps == Stamps::Believed && target != Replica::Incoming && heard.vote(target).is_some();
         if !has_stamp || heard.answers.0.iter().any(|answer| answer.shown_rank() > Some(top)) {
             return Ok(give_in);
         }

@@ -74,9 +74,11 @@ pub async fn raise(
     if bytes > bytes_max {
         return Ok(Some(bytes));
     }
-    step.record(replica, false).await?;
+    if step.summary(replica).is_some() {
+        step.record(replica, false).await?;
+    }
     step.prepare(replica, state, holder).await?;
-    if step.slot(replica).head != head || step.summary(replica).is_none() {
+    if step.slot(replica).head != head {
         return Err(Fault::Raced);
     }
     step.replace(replica, state, vote.promised, tier, &[]).await.map(|()| None)
