@@ -1,43 +1,17 @@
-//! Wrong disks that no stamp exposes: an image from after the last one, or another pool's.
+//! Wrong disks: an image from after the last stamp, two at once, or another pool's.
 
-use layout::{Label, Map, Scratch, Term};
-use mender::admin::Request as Wish;
+use layout::{Label, Scratch, Term};
 
-use super::map::ask;
-use super::mending::{INCREMENT, start_dogged_mender};
 use super::*;
-use crate::machine::Medium;
-use crate::run::recovers;
-
-pub fn roll_back(pool: &Pool, model: &ModelBox, image: Vec<u8>) {
-    model.lose_power(&pool.world);
-    model.medium.replace(Medium::new(image));
-    pool.auditor.one_lost.set(true);
-}
-
-/// Starts a box and a mender. Once the box votes again, an increment must build on those before it.
-pub async fn rejoins_and_counts_on(pool: &Rc<Pool>, model: &ModelBox, caller: &Caller) -> Result<(), String> {
-    model.boot(&pool.world);
-    pool.start(Role::Mender);
-    pool.world.sleep(ms(1000)).await;
-    all_active(pool).await?;
-    done(pool.workload.call(caller, INCREMENT).await)?;
-    recovers(pool).await
-}
-
-/// The map in the label that a verb writes.
-fn map_written(access: &Access, place: Place) -> Option<Map> {
-    let Verb::Write { bytes, .. } = access.verb else { return None };
-    layout::unseal::<Label>(bytes).filter(|_| place == Place::Label).map(|label| label.map)
-}
+use ask;
 
 /// Only one box has the last write. It is up throughout, but the mender's connection to it breaks.
 #[test]
 fn a_pair_does_not_resume_without_a_third_box_that_is_up() {
     let adjust = |recipe: &mut Recipe| recipe.mender.wait_for_third = Some(ms(10));
     play_on(adjust, async |pool, caller| {
-        let (world, (bucket, arbiter, [first, second])) = (&pool.world, lone_key(pool, &caller).await);
-        let [old, witness, lagging] = [arbiter, first, second].map(|it| box_of(pool, bucket, it));
+        let (world, (bucket, primary, [first, second])) = (&pool.world, lone_key(pool, &caller).await);
+        let [old, witness, lagging] = [primary, first, second].map(|it| box_of(pool, bucket, it));
         let image = old.medium.borrow().image();
         lagging.lose_power(world);
         done(put(pool, &caller, 0).await)?;
@@ -65,86 +39,53 @@ fn a_pair_does_not_resume_without_a_third_box_that_is_up() {
     });
 }
 
-/// As in a repair, but the head is damaged just after its box is let back in, and the rejoin replaces it.
-fn disk_from_before_a_rejoin(stamp_is_lost: bool) {
-    play(async move |pool, caller| {
-        let (world, (bucket, arbiter, followers)) = (&pool.world, lone_key(pool, &caller).await);
-        let (target, image) = (box_of(pool, bucket, arbiter), Rc::new(Cell::new(Vec::new())));
-        kill_all(pool, Role::Meta);
-        tamper(&caller, bucket, arbiter, |header| header.state.rank.seq += 1).await;
-        // The followers restart too, so that no scrub changes the view meanwhile.
-        for model in followers.map(|replica| box_of(pool, bucket, replica)).iter().chain([&target]) {
-            model.lose_power(world);
+/// Five boxes can elect a leader without the two, and three cannot.
+fn two_wrong_disks(box_count: usize, empty: [bool; 2]) {
+    let adjust = |recipe: &mut Recipe| {
+        (recipe.boxes, recipe.geometry.partitions) = (box_count, 1);
+        (recipe.mender.wait_for_third, recipe.mender.rebuild_after) = (Some(ms(10)), ms(30));
+    };
+    play_on(adjust, async move |pool, caller| {
+        let world = &pool.world;
+        let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(0));
+        let pair = [Replica::A, Replica::B].map(|replica| box_of(pool, bucket, replica));
+        done(put(pool, &caller, 0).await)?;
+        world.sleep(ms(100)).await;
+        let wrong = [0, 1].map(|index| if empty[index] { empty_disk(pool) } else { image_of(&pair[index]) });
+        world.sleep(ms(200)).await;
+        put_all(pool, &caller).await?;
+        pair.iter().for_each(|model| model.lose_power(world));
+        let right = pair.each_ref().map(|model| image_of(model));
+        for (model, image) in pair.iter().zip(&wrong) {
+            roll_back(pool, model, image.clone());
             model.boot(world);
         }
-        start_dogged_mender(pool, |config| config.round_every = ms(5000));
-        let unseated = stamp_is_lost.then(|| unseat_while_levelling(pool, target.clone()));
-        let (taken, flipped) = (image.clone(), target.clone());
-        upon(pool, move |pool, access, place| {
-            let surveys = is_from(access, Role::Mender) && matches!(place, Place::Head { .. });
-            if surveys {
-                taken.set(flipped.medium.borrow().image());
-                flip_head(pool, &flipped, bucket);
-            }
-            surveys
-        })
-        .await?;
-        if let Some(unseated) = unseated {
-            unseated.await?;
+        for _ in 0..4 {
+            world.sleep(ms(500)).await;
+            get(pool, &caller, 0).await;
         }
-        world.sleep(ms(1000)).await;
-        done(pool.workload.call(&caller, INCREMENT).await)?;
-        kill_all(pool, Role::Mender);
-        roll_back(pool, &target, image.take());
-        rejoins_and_counts_on(pool, &target, &caller).await
+        let contents = pool.plan.array_table as usize..;
+        for (model, image) in pair.iter().zip(&wrong) {
+            let is_kept = image_of(model)[contents.clone()] == image[contents.clone()];
+            require(is_kept, "a disk has been erased while another was wrong too")?;
+        }
+        let keeps_both = |map: &Map| pair.iter().all(|model| has_replica(map, model));
+        require(pool.auditor.shown.borrow().values().all(keeps_both), "a replica has been given up")?;
+        for (model, image) in pair.iter().zip(right) {
+            roll_back(pool, model, image);
+            model.boot(world);
+        }
+        recovers(pool).await
     });
 }
 
-/// The mender loses its chair on `target` as it levels a bucket there, as if that connection had broken.
-fn unseat_while_levelling(pool: &Rc<Pool>, target: Rc<ModelBox>) -> impl Future<Output = Result<(), String>> {
-    let chair = fabric::wire::lease_address(layout::MENDER_SLOT);
-    upon(pool, move |_, access, place| {
-        let ours = is_from(access, Role::Mender) && Rc::ptr_eq(access.target, &target);
-        let levels = ours && is_cas(access) && matches!(place, Place::Head { .. });
-        levels.then(|| target.store(chair, &[0; 8])).is_some()
-    })
-}
-
 #[test]
-fn a_disk_from_before_a_rejoin_is_old() {
-    disk_from_before_a_rejoin(false);
-}
-
-#[test]
-fn a_replica_that_missed_its_stamp_is_not_activated() {
-    disk_from_before_a_rejoin(true);
-}
-
-/// One box greets everybody but finishes no flush, and another restarts.
-#[test]
-fn a_box_whose_disk_hangs_does_not_stop_the_mender() {
-    let adjust = |recipe: &mut Recipe| recipe.mender.wait_for_third = Some(ms(10));
-    play_on(adjust, async |pool, caller| {
-        let (world, boxes) = (&pool.world, &pool.network.boxes);
-        done(put(pool, &caller, 0).await)?;
-        drop(upon(pool, |pool, access, place| {
-            let ours = Rc::ptr_eq(access.target, &pool.network.boxes[0]);
-            let hangs = ours && matches!(place, Place::Stamp { .. });
-            if hangs {
-                let until = pool.world.now() + ms(400);
-                pool.network.stall(access.sender.clone(), until);
-            }
-            false
-        }));
-        world.sleep(ms(500)).await;
-        boxes[1].lose_power(world);
-        boxes[1].boot(world);
-        world.sleep(ms(3000)).await;
-        let map = pool.map().ok_or("no map")?;
-        let rejoined = map.replicas_on(1).all(|(_, it)| it.status == Status::Active);
-        let admitted = map.member(1).is_some_and(|it| it.admits(boxes[1].greeting().boot));
-        (admitted && rejoined).then_some(()).ok_or("the restarted box stays out".into())
-    });
+fn two_old_or_empty_disks_are_left_alone_until_the_right_ones_return() {
+    for box_count in [3, 5] {
+        for empty in [[false, false], [false, true], [true, true]] {
+            two_wrong_disks(box_count, empty);
+        }
+    }
 }
 
 /// Three boxes of five agree on a map, and one of them forgets it in a power loss on all. An election with all
@@ -158,8 +99,8 @@ fn an_election_by_stamps_passes_on_the_map_that_it_found() {
         boxes[3..].iter().for_each(|model| model.lose_power(world));
         world.sleep(ms(200)).await;
         let taken = image.clone();
-        let imaged = upon(pool, move |pool, access, place| {
-            let strikes = map_written(access, place).is_some_and(|map| drains(&map));
+        let imaged = upon(pool, move |pool, access, _| {
+            let strikes = map_written(access).is_some_and(|map| drains(&map));
             strikes.then(|| taken.set(pool.network.boxes[0].medium.borrow().image())).is_some()
         });
         let shown = upon(pool, move |pool, _, _| {
@@ -172,8 +113,8 @@ fn an_election_by_stamps_passes_on_the_map_that_it_found() {
         roll_back(pool, &boxes[0], image.take());
         boxes.iter().for_each(|model| model.boot(world));
         pool.start(Role::Mender);
-        upon(pool, move |pool, access, place| {
-            let strikes = map_written(access, place).is_some_and(|map| map.term > term);
+        upon(pool, move |pool, access, _| {
+            let strikes = map_written(access).is_some_and(|map| map.term > term);
             strikes.then(|| kill_all(pool, Role::Mender)).is_some()
         })
         .await?;
@@ -181,7 +122,7 @@ fn an_election_by_stamps_passes_on_the_map_that_it_found() {
         pool.start(Role::Mender);
         world.sleep(ms(1000)).await;
         boxes[1..3].iter().for_each(|model| model.boot(world));
-        let kept = |map: Map| drains(&map) || map.member(4).is_none();
+        let kept = |map: Map| drains(&map) || map.member(id(4)).is_none();
         pool.map().is_some_and(kept).then_some(()).ok_or("a map that was shown has been forgotten".into())
     });
 }
@@ -190,14 +131,14 @@ fn an_election_by_stamps_passes_on_the_map_that_it_found() {
 #[test]
 fn another_pools_disk_does_not_stop_elections() {
     play(async |pool, caller| {
-        let (world, stranger, map) = (&pool.world, &pool.network.boxes[0], caller.server.map());
+        let (world, stranger, map) = (&pool.world, &pool.network.boxes[0], caller.server.node().map());
         kill_all(pool, Role::Mender);
         stranger.lose_power(world);
         let mut foreign = Map { term: Term(1000), ..Map::clone(&map) };
         foreign.geometry.seed ^= 1;
-        let label = layout::seal(&Label { box_id: 0, boot: 0, promised: foreign.term, map: foreign });
-        for copy in [false, true] {
-            stranger.store(Label::address(pool.recipe.region_bytes, copy), &label);
+        let label = layout::seal(&Label { box_id: id(0), boot: 0, promised: foreign.term, map: foreign });
+        for address in Label::place(pool.recipe.region_bytes).addresses {
+            stranger.store(address, &label);
         }
         stranger.boot(world);
         let term = pool.map().ok_or("no map")?.term;

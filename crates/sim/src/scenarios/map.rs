@@ -1,17 +1,16 @@
 //! Elections, stamps, and disks that come back old.
 
-use mender::admin::{self, Request as Wish};
+use layout::{Label, Scratch, Stamp, StampTable, Term};
 
 use super::*;
 use crate::machine::Medium;
-use crate::run::recovers;
 
 /// Only the box that is away has the last writes: one missed them, and one has an old disk with a good stamp.
 fn third_box_is_late(boxes: usize) {
     let adjust = |recipe: &mut Recipe| (recipe.boxes, recipe.mender.rebuild_after) = (boxes, ms(60_000));
     play_on(adjust, async |pool, caller| {
         let (world, (bucket, _)) = (&pool.world, pool.plan.geometry.locate(&pool.workload.name(0)));
-        let [old, away, lagging] = &[0, 1, 2].map(|replica| box_of(pool, bucket, replica));
+        let [old, away, lagging] = &Replica::POSITIONS.map(|replica| box_of(pool, bucket, replica));
         kill_all(pool, Role::Mender);
         world.sleep(ms(20)).await;
         let image = old.medium.borrow().image();
@@ -66,8 +65,8 @@ fn rolled_back_a_term(witness: Witness) {
         if witness != Witness::ThirdBox {
             pool.network.cut(Some(leader.process.clone()), Some(third.process()), until);
         }
-        upon(pool, |pool, access, place| {
-            let shows = is_from(access, Role::Mender) && is_cas(access) && place == Place::Notice;
+        upon(pool, |pool, access, _| {
+            let shows = is_from(access, Role::Mender) && raises_epoch(access);
             shows.then(|| kill_all(pool, Role::Mender)).is_some()
         })
         .await?;
@@ -150,10 +149,9 @@ fn an_old_disk_is_marked_before_it_is_stamped() {
         pool.auditor.one_lost.set(true);
         old.boot(world);
         pool.start(Role::Mender);
-        upon(pool, |pool, access, place| {
-            let writes = Rc::ptr_eq(access.target, &pool.network.boxes[0])
-                && matches!(access.verb, Verb::Write { .. });
-            (writes && matches!(place, Place::Stamp { .. })).then(|| kill_all(pool, Role::Mender)).is_some()
+        upon(pool, |pool, access, _| {
+            let strikes = Rc::ptr_eq(access.target, &pool.network.boxes[0]) && writes_stamps(access);
+            strikes.then(|| kill_all(pool, Role::Mender)).is_some()
         })
         .await?;
         away.lose_power(world);
@@ -163,16 +161,6 @@ fn an_old_disk_is_marked_before_it_is_stamped() {
         read_across_return(pool, &reader.caller().ok_or("no reader")?, away).await;
         recovers(pool).await
     });
-}
-
-pub async fn ask(pool: &Pool, wish: Wish) -> Result<(), String> {
-    admin::request(pool.operator(), &pool.addresses(), wish).await.map_err(|error| error.to_string())
-}
-
-async fn drain(pool: &Pool, model: &ModelBox) -> Result<(), String> {
-    ask(pool, Wish::Drain { address: model.address.clone() }).await?;
-    let left = || pool.map().is_some_and(|map| map.find(&model.address).is_none());
-    pool.eventually(ms(5000), async || left().then_some(()).ok_or("a drained box stays".into())).await
 }
 
 /// A box is added twice, in different places, and then comes back with an image from the first time:
@@ -191,10 +179,10 @@ fn an_image_from_another_place_in_the_map_is_an_empty_disk() {
                     spare.boot(&pool.world);
                 };
                 let taken = early.clone();
-                let stamped = upon(pool, move |pool, access, place| {
+                let stamped = upon(pool, move |pool, access, _| {
                     let labelled =
                         Rc::ptr_eq(access.target, &pool.network.boxes[4]) && access.target.word(0) != 0;
-                    let strikes = labelled && matches!(place, Place::Stamp { .. });
+                    let strikes = labelled && writes_stamps(access);
                     strikes.then(|| taken.set(access.target.medium.borrow().image())).is_some()
                 });
                 add().await.and(stamped.await)?;
@@ -203,7 +191,7 @@ fn an_image_from_another_place_in_the_map_is_an_empty_disk() {
                 drain(pool, &pool.network.boxes[0]).await?;
                 swap_disk(vec![0; image.len()]);
                 add().await?;
-                assert_eq!(pool.map().and_then(|map| map.find(&spare.address)), Some(0));
+                assert_eq!(pool.map().and_then(|map| map.find(&spare.address)), Some(id(0)));
                 pool.auditor.one_lost.set(true);
                 swap_disk(image);
                 recovers(pool).await
@@ -219,11 +207,11 @@ fn boxes_leave_one_at_a_time() {
         (recipe.boxes, recipe.geometry.partitions, recipe.mender.round_every) = (5, 1, ms(300));
     };
     play_on(adjust, async |pool, caller| {
-        let (map, boxes) = (caller.server.map(), &pool.network.boxes);
-        let idle: Vec<_> = (0..5).filter(|&box_id| map.replicas_on(box_id).next().is_none()).collect();
+        let (map, boxes) = (caller.server.node().map(), &pool.network.boxes);
+        let idle: Vec<_> = (0..5).filter(|&box_id| map.replicas_on(id(box_id)).next().is_none()).collect();
         for &box_id in &idle {
             let wish = layout::seal(&Wish::Drain { address: boxes[box_id].address.clone() });
-            boxes[box_id].store(layout::Scratch::of(boxes[box_id].greeting()).request, &wish);
+            boxes[box_id].store(Scratch::of(boxes[box_id].greeting()).request, &wish);
         }
         pool.world.sleep(ms(1000)).await;
         assert_eq!(pool.map().map(|map| map.members().count()), Some(3));
@@ -238,16 +226,13 @@ fn a_box_leaves_only_with_a_majority_of_those_before() {
     play_on(
         |recipe| (recipe.boxes, recipe.geometry.partitions) = (4, 1),
         async |pool, caller| {
-            let map = caller.server.map();
-            let idle =
-                (0..4).find(|&box_id| map.replicas_on(box_id).next().is_none()).ok_or("no idle box")?;
+            let map = caller.server.node().map();
+            let idle = idle_box(&map)?;
             let (leaving, process) =
                 (&pool.network.boxes[idle], pool.network.boxes[(idle + 1) % 4].process());
             leaving.lose_power(&pool.world);
-            let removing = upon(pool, move |pool, access, place| {
-                let Verb::Write { bytes, .. } = access.verb else { return false };
-                let label = layout::unseal::<layout::Label>(bytes).filter(|_| place == Place::Label);
-                let removes = label.is_some_and(|label| label.map.member(idle).is_none());
+            let removing = upon(pool, move |pool, access, _| {
+                let removes = map_written(access).is_some_and(|map| map.member(id(idle)).is_none());
                 removes.then(|| process.pause_until(pool.world.now() + ms(1500))).is_some()
             });
             ask(pool, Wish::Drain { address: leaving.address.clone() }).await.and(removing.await)?;
@@ -257,142 +242,97 @@ fn a_box_leaves_only_with_a_majority_of_those_before() {
     );
 }
 
-/// A head is damaged on one box while another, which is being drained, is down for long.
+/// Formats have had 26 or 32 bits for a term, and 32 for an epoch. The script skips the years before.
 #[test]
-fn only_an_operator_gives_up_a_box_that_a_damaged_bucket_needs() {
-    for comes_back in [true, false] {
-        play_on(
-            |recipe| (recipe.boxes, recipe.geometry.partitions, recipe.mender.rebuild_after) = (4, 1, ms(30)),
-            async move |pool, caller| {
-                let (world, (bucket, ..)) = (&pool.world, lone_key(pool, &caller).await);
-                let leaving = box_of(pool, bucket, 0);
-                leaving.lose_power(world);
-                flip_head(pool, &box_of(pool, bucket, 1), bucket);
-                pool.start(Role::Mender);
-                ask(pool, Wish::Drain { address: leaving.address.clone() }).await?;
-                world.sleep(ms(2000)).await;
-                if comes_back {
-                    leaving.boot(world);
-                    return recovers(pool).await;
-                }
-                ask(pool, Wish::WriteOff { address: leaving.address.clone() }).await?;
-                drain(pool, &leaving).await?;
-                match pool.workload.call(&caller, Request::Get { key: 0 }).await {
-                    Outcome::NotDone(history::Refusal::Corrupt) => Ok(()),
-                    outcome => Err(format!("a get of a lost bucket ended as {outcome:?}")),
-                }
-            },
-        );
+fn a_pool_survives_a_power_loss_in_any_term_and_epoch() {
+    for bits in [26, 32, 48] {
+        play(async move |pool, caller| {
+            let (world, boxes) = (&pool.world, &pool.network.boxes);
+            let last = (1u64 << bits) - 1;
+            done(put(pool, &caller, 0).await)?;
+            kill_all(pool, Role::Mender);
+            world.sleep(ms(50)).await;
+            for (index, model) in boxes.iter().enumerate() {
+                let stamps = vec![Stamp { term: Term(last), round: 1 }; boxes.len()];
+                let table =
+                    layout::seal(&StampTable { pool: pool.plan.geometry.seed, box_id: id(index), stamps });
+                StampTable::PLACE.addresses.iter().for_each(|&address| model.store(address, &table));
+                model.store(Scratch::of(model.greeting()).epoch, &last.to_le_bytes());
+            }
+            pool.start(Role::Mender);
+            await_map(pool, "no later term begins", |map| map.term > Term(last)).await?;
+            done(put(pool, &caller, 0).await)?;
+            restart(pool, boxes);
+            recovers(pool).await
+        });
     }
 }
 
-/// The box loses its disk, and the one box that could take its replica is full.
+/// A leader reads a request to add a box, and sleeps. Its successor adds the box and fills it. The box restarts,
+/// and the first leader wakes, cut off from the others, with a catalog that says that it leads.
 #[test]
-fn a_draining_box_is_refilled_if_no_other_has_room() {
-    play_on(
-        |recipe| (recipe.boxes, recipe.geometry.partitions) = (4, 1),
-        async |pool, caller| {
-            let (world, map) = (&pool.world, caller.server.map());
-            let idle =
-                (0..4).find(|&box_id| map.replicas_on(box_id).next().is_none()).ok_or("no idle box")?;
-            let leaving = &pool.network.boxes[(idle + 1) % 4];
-            done(put(pool, &caller, 0).await)?;
-            hog(pool, &caller, &pool.network.boxes[idle], |_| false);
-            ask(pool, Wish::Drain { address: leaving.address.clone() }).await?;
-            leaving.lose_power(world);
-            leaving.medium.replace(Medium::new(vec![0; pool.recipe.region_bytes as usize]));
-            pool.auditor.one_lost.set(true);
-            leaving.boot(world);
-            world.sleep(ms(500)).await;
-            all_active(pool).await
-        },
-    );
-}
-
-/// The box loses its disk, and others take all its space before its replica is rebuilt.
-#[test]
-fn a_blank_replica_leaves_a_box_that_is_full() {
-    play_on(
-        |recipe| (recipe.boxes, recipe.geometry.partitions) = (4, 1),
-        async |pool, caller| {
-            let (world, (bucket, ..)) = (&pool.world, lone_key(pool, &caller).await);
-            let full = box_of(pool, bucket, 0);
-            full.lose_power(world);
-            full.medium.replace(Medium::new(vec![0; pool.recipe.region_bytes as usize]));
-            pool.auditor.one_lost.set(true);
-            full.boot(world);
-            pool.start(Role::Mender);
-            let opened = full.clone();
-            upon(pool, move |pool, access, place| {
-                let opens = Rc::ptr_eq(access.target, &opened) && is_cas(access) && place == Place::Notice;
-                opens.then(|| kill_all(pool, Role::Mender)).is_some()
-            })
-            .await?;
-            world.sleep(ms(200)).await;
-            hog(pool, &caller, &full, |_| false);
-            pool.start(Role::Mender);
-            all_active(pool).await
-        },
-    );
-}
-
-/// A source of a move dies just as the bulk has been copied.
-#[test]
-fn a_move_retires_no_replica_that_its_partition_needs() {
-    play_on(
-        |recipe| (recipe.boxes, recipe.geometry.partitions, recipe.mender.rebuild_after) = (4, 1, ms(60_000)),
-        async |pool, caller| {
-            let (world, (bucket, ..)) = (&pool.world, lone_key(pool, &caller).await);
-            let (leaving, source) = (box_of(pool, bucket, 0), box_of(pool, bucket, 1));
-            let (map, dying) = (caller.server.map(), source.clone());
-            let copied = upon(pool, move |pool, access, place| {
-                let is_new = |box_id| map.replicas_on(box_id).next().is_none();
-                let strikes = is_cas(access)
-                    && matches!(place, Place::Head { .. })
-                    && map.find(&access.target.address).is_some_and(is_new);
-                if strikes {
-                    dying.lose_power(&pool.world);
-                    access.sender.pause_until(pool.world.now() + ms(20));
-                }
-                strikes
-            });
-            pool.start(Role::Mender);
-            ask(pool, Wish::Drain { address: leaving.address.clone() }).await.and(copied.await)?;
-            world.sleep(ms(500)).await;
-            if pool.auditor.shown.borrow().values().any(|map| map.partitions[0][0].status != Status::Active) {
-                return Err("a partition was left with one voter".into());
+fn a_deposed_leader_formats_no_member() {
+    let adjust = |recipe: &mut Recipe| {
+        (recipe.spares, recipe.geometry.partitions, recipe.geometry.arrays) = (1, 1, 2);
+        (recipe.mender.rebuild_after, recipe.mender.patience) = (ms(60_000), ms(100));
+    };
+    play_on(adjust, async |pool, caller| {
+        let (world, boxes) = (&pool.world, &pool.network.boxes);
+        done(put(pool, &caller, 0).await)?;
+        let add = Wish::Add { address: boxes[3].address.clone(), rack: String::new() };
+        let mailbox = Scratch::of(boxes[0].greeting()).request;
+        let wakes = world.now() + ms(6000);
+        let asleep = upon(pool, move |pool, access, _| {
+            // It sleeps once it has taken the request, just before it connects to the new box.
+            let takes = matches!(access.verb, Verb::Write { address, .. } if address == mailbox);
+            if takes {
+                pool.catalog.depose(wakes + ms(1000));
+                access.sender.pause_until(wakes);
             }
-            source.boot(world);
-            recovers(pool).await
-        },
-    );
+            takes
+        });
+        let first = pool.with_role(Role::Mender).remove(0);
+        boxes[0].store(mailbox, &layout::seal(&add));
+        asleep.await?;
+        world.sleep(ms(5)).await;
+        for model in &boxes[..3] {
+            pool.network.cut(Some(first.process.clone()), Some(model.process()), wakes + ms(1000));
+        }
+        let second = pool.start(Role::Mender);
+        ask(pool, add).await?;
+        drain(pool, &boxes[1]).await?;
+        world.sleep(wakes.saturating_sub(world.now() + ms(100))).await;
+        pool.kill(&second);
+        restart(pool, [&boxes[3]]);
+        world.sleep(ms(400)).await;
+        require(pool.anatomy(&boxes[3]).slots().count() > 0, "a deposed leader has formatted a member")?;
+        recovers(pool).await
+    });
 }
 
-/// A new box takes the id of one that has left, and gets a replica, while the mender's own server is maps behind.
+/// A bit flips in one copy of the labels of two boxes, and much later in the other copy. Then the power fails.
 #[test]
-fn a_move_never_goes_to_the_box_that_had_its_id_before() {
-    play_on(
-        |recipe| (recipe.boxes, recipe.spares, recipe.geometry.partitions) = (4, 1, 1),
-        async |pool, caller| {
-            let (boxes, map) = (&pool.network.boxes, caller.server.map());
-            let idle =
-                (0..4).find(|&box_id| map.replicas_on(box_id).next().is_none()).ok_or("no idle box")?;
-            lone_key(pool, &caller).await;
-            kill_all(pool, Role::Meta);
-            let mut drowsy = pool.recipe.clone();
-            let client = &mut drowsy.mender.client;
-            (client.tick, client.hang_up_after, client.timeout) = (ms(3000), ms(60_000), ms(60_000));
-            pool.launch(Role::Mender, &drowsy);
-            // Until just after one of its beats.
-            pool.world.sleep(ms(6100) - pool.world.now()).await;
-            drain(pool, &boxes[idle]).await?;
-            ask(pool, Wish::Add { address: boxes[4].address.clone(), rack: String::new() }).await?;
-            let left = boxes[idle].medium.borrow().image();
-            ask(pool, Wish::Drain { address: boxes[(idle + 1) % 4].address.clone() }).await?;
-            pool.world.sleep(ms(1000)).await;
-            (left == boxes[idle].medium.borrow().image())
-                .then_some(())
-                .ok_or("a box that left was written".into())
-        },
-    );
+fn flipped_bits_in_labels_erase_no_values() {
+    for copies in [&[0][..], &[1], &[0, 1], &[1, 0]] {
+        let adjust = |recipe: &mut Recipe| (recipe.boxes, recipe.geometry.partitions) = (5, 1);
+        play_on(adjust, async move |pool, caller| {
+            let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(0));
+            let pair = [Replica::A, Replica::B].map(|replica| box_of(pool, bucket, replica));
+            put_all(pool, &caller).await?;
+            for &copy in copies {
+                pool.world.sleep(ms(3000)).await;
+                for model in &pair {
+                    pool.auditor.damaged.borrow_mut().push(model.address.clone());
+                    model
+                        .medium
+                        .borrow_mut()
+                        .flip(Label::place(pool.recipe.region_bytes).addresses[copy] + 20, 0);
+                }
+            }
+            restart(pool, &pool.network.boxes);
+            recovers(pool).await?;
+            let keeps_both = |map: &Map| pair.iter().all(|model| has_replica(map, model));
+            require(pool.auditor.shown.borrow().values().all(keeps_both), "a replica has been given up")
+        });
+    }
 }

@@ -48,7 +48,7 @@ fn check_keeps_up_with_epochs() {
         let graces = async {
             let end = pool.world.now() + ms(2000);
             while pool.world.now() < end {
-                client::lease::board::grace(&*host, &link, ms(40)).await.expect("the box is up");
+                replica::board::grace(&*host, &link, ms(40)).await.expect("the box is up");
             }
             pool.start(Role::Meta);
         };

@@ -1,4 +1,4 @@
-//! Leases, the shelf and the sweep.
+//! Leases, the free list and the sweep.
 
 use std::time::Duration;
 
@@ -6,7 +6,6 @@ use history::{Change, Condition, Refusal};
 
 use super::*;
 use crate::pool::Node;
-use crate::run::recovers;
 
 #[test]
 fn a_full_pool_still_deletes() {
@@ -77,7 +76,7 @@ fn a_sweep_spares_what_a_power_loss_could_bring_back() {
         kill_all(pool, Role::Mender);
         // The writer dies at its first swap, and the flush that follows is held up.
         let swapped = upon(pool, |pool, access, place| {
-            let strikes = is_cas(access) && matches!(place, Place::Head { .. });
+            let strikes = swaps_head(access, place);
             if strikes {
                 pool.network.stall(access.sender.clone(), pool.world.now() + ms(2000));
                 kill_all(pool, Role::Server);
@@ -94,7 +93,7 @@ fn a_sweep_spares_what_a_power_loss_could_bring_back() {
 #[test]
 fn a_put_that_waits_for_space_lets_the_sweep_end() {
     play_on(
-        |recipe| (recipe.client.space_patience, recipe.meta.take_over_after) = (ms(5000), ms(80)),
+        |recipe| (recipe.client.timing.space_patience, recipe.meta.take_over_after) = (ms(5000), ms(80)),
         async |pool, caller| {
             kill_all(pool, Role::Meta);
             pool.world.sleep(ms(20)).await;
@@ -138,7 +137,7 @@ async fn meta_stuck_before_shelving(pool: &Rc<Pool>, delay: Duration) -> Result<
     pool.start_meta(meta::Config { take_over_after: ms(1000), marks_max: 1000, ..pool.recipe.meta.clone() });
     let hold_up = move |pool: &Rc<Pool>, access: &Access, place| {
         let ours = is_from(access, Role::Meta) && Rc::ptr_eq(access.target, &pool.network.boxes[0]);
-        graced.update(|graced| graced || (ours && is_cas(access) && place == Place::Notice));
+        graced.update(|graced| graced || (ours && raises_epoch(access)));
         let strikes = ours && graced.get() && matches!(place, Place::SegmentWord { .. });
         if strikes {
             pool.network.cut(
@@ -156,7 +155,7 @@ async fn meta_stuck_before_shelving(pool: &Rc<Pool>, delay: Duration) -> Result<
 #[test]
 fn a_late_list_of_holes_is_not_believed() {
     play_on(
-        |recipe| (recipe.mix.value_bytes_max, recipe.client.space_patience) = (0, ms(30)),
+        |recipe| (recipe.mix.value_bytes_max, recipe.client.timing.space_patience) = (0, ms(30)),
         async |pool, caller| {
             spare_one_segment(pool, &caller);
             put_and_release(pool, &caller, 2).await?;
@@ -209,10 +208,10 @@ fn a_flipped_bit_shelves_no_segment_that_is_held() {
     // Or the word is wiped, to zeros or to ones.
     for (kept, flipped) in flips.into_iter().chain([(0, 0), (0, u64::MAX)]) {
         play_on(
-            |recipe| (recipe.mix.value_bytes_max, recipe.client.release_after) = (0, ms(5000)),
+            |recipe| (recipe.mix.value_bytes_max, recipe.client.timing.release_after) = (0, ms(5000)),
             async move |pool, caller| {
                 let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(0));
-                let model = box_of(pool, bucket, quorum::arbiter(bucket, layout::View(0)));
+                let model = box_of(pool, bucket, first_primary(pool, bucket));
                 let (rival, mut spared) = (pool.start(Role::Server), false);
                 hog(pool, &caller, &model, |tier| tier != Tier::Put || !std::mem::replace(&mut spared, true));
                 lone_key(pool, &caller).await;
@@ -229,7 +228,7 @@ fn a_flipped_bit_shelves_no_segment_that_is_held() {
     }
 }
 
-/// Two servers want key 1, and `caller` is overtaken on the arbiter, `model`.
+/// Two servers want key 1, and `caller` is overtaken on the primary, `model`.
 async fn race_for_key(
     pool: &Rc<Pool>,
     caller: &Caller,
@@ -262,10 +261,10 @@ async fn race_for_key(
 #[test]
 fn compaction_takes_no_segment_whose_word_is_damaged() {
     play_on(
-        |recipe| (recipe.mix.value_bytes_max, recipe.client.release_after) = (0, ms(5000)),
+        |recipe| (recipe.mix.value_bytes_max, recipe.client.timing.release_after) = (0, ms(5000)),
         async |pool, caller| {
             let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(0));
-            let model = box_of(pool, bucket, quorum::arbiter(bucket, layout::View(0)));
+            let model = box_of(pool, bucket, first_primary(pool, bucket));
             let (rival, mut spared) = (pool.start(Role::Server), false);
             hog(pool, &caller, &model, |tier| tier != Tier::Put || !std::mem::replace(&mut spared, true));
             lone_key(pool, &caller).await;

@@ -1,0 +1,195 @@
+//! A box that hangs, has no room, reconnects or restarts must not hold up the others.
+
+use fabric::Time;
+use layout::{PartitionId, SLOT_BYTES};
+
+use super::*;
+use crate::machine::Hang;
+
+/// Plays `script` with a first box that greets everybody but finishes no flush, or none of new bytes.
+fn with_hung_disk(
+    script: impl AsyncFn(&Rc<Pool>, &Caller, &dyn Fn()) -> Result<(), String> + Clone + 'static,
+) {
+    for spares_clean_bytes in [false, true] {
+        let script = script.clone();
+        let adjust = |recipe: &mut Recipe| recipe.mender.wait_for_third = Some(ms(10));
+        play_on(adjust, async move |pool, caller| {
+            let boxes = &pool.network.boxes;
+            done(put(pool, &caller, 0).await)?;
+            script(pool, &caller, &|| boxes[0].hang.set(Hang { until: Time::MAX, spares_clean_bytes }))
+                .await?;
+            let has_rejoined = |map: &Map| {
+                let is_active = |(id, replica, _)| map.partition(id).membership.active().contains(replica);
+                map.member(id(1)).is_some_and(|it| it.admits(boxes[1].greeting().boot))
+                    && map.replicas_on(id(1)).all(is_active)
+            };
+            await_map(pool, "the restarted box stays out", has_rejoined).await?;
+            let term = pool.map().ok_or("no map")?.term;
+            pool.world.sleep(ms(2000)).await;
+            put_all(pool, &caller).await?;
+            require(pool.map().is_some_and(|map| map.term == term), "terms keep changing")
+        });
+    }
+}
+
+#[test]
+fn a_box_whose_disk_hangs_does_not_stop_the_mender() {
+    with_hung_disk(async |pool, _, hang| {
+        hang();
+        pool.world.sleep(ms(500)).await;
+        restart(pool, [&pool.network.boxes[1]]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_restarted_box_whose_disk_hangs_does_not_stop_the_mender() {
+    with_hung_disk(async |pool, _, hang| {
+        hang();
+        for model in &pool.network.boxes[..2] {
+            pool.world.sleep(ms(500)).await;
+            restart(pool, [model]);
+        }
+        Ok(())
+    });
+}
+
+/// Its label is fresh, so the election first counts on it, and not on the box that has restarted.
+#[test]
+fn a_box_whose_disk_hangs_blocks_no_election() {
+    with_hung_disk(async |pool, _, hang| {
+        kill_all(pool, Role::Mender);
+        pool.world.sleep(ms(50)).await;
+        hang();
+        restart(pool, [&pool.network.boxes[1]]);
+        pool.start(Role::Mender);
+        Ok(())
+    });
+}
+
+/// Puts values of 400 bytes in one partition until they take half of a box. Returns one of the keys.
+async fn fill_half(pool: &Pool, caller: &Caller, partition: PartitionId) -> Result<String, String> {
+    let is_wanted = |name: &String| pool.plan.geometry.locate(name.as_bytes()).0.partition == partition;
+    let count = (pool.plan.capacity_bytes() * 52 / 100 / 464) as usize;
+    let mut names: Vec<_> =
+        (0..).map(|index| format!("filler{index}")).filter(is_wanted).take(count).collect();
+    for name in &names {
+        let put =
+            async || caller.server.put(name, [1; 400]).await.map_err(|error| format!("filling: {error}"));
+        pool.eventually(ms(5000), put).await?;
+    }
+    Ok(names.swap_remove(0))
+}
+
+async fn is_served(pool: &Pool, caller: &Caller, key: &str) -> Result<(), String> {
+    let get = async || match caller.server.get(key).await {
+        Ok(Some(_)) => Ok(()),
+        outcome => Err(format!("with every box up and intact, a get ends as {outcome:?}")),
+    };
+    pool.eventually(ms(10_000), get).await?;
+    pool.world.sleep(ms(1000)).await;
+    require(pool.map().is_some_and(|map| !is_all_active(&map)), "one replica was to have no room")?;
+    get().await
+}
+
+/// One box is away while a partition grows, and has no room to catch up. Then another box restarts.
+#[test]
+fn a_replica_without_room_does_not_keep_two_sound_ones_from_serving() {
+    let adjust = |recipe: &mut Recipe| make_roomy(recipe, 5, 2);
+    play_on(adjust, async |pool, caller| {
+        let (world, map) = (&pool.world, caller.server.node().map());
+        let shared = (0..5).map(id).find(|&it| map.replicas_on(it).count() == 2).ok_or("no shared box")?;
+        let other = map.partitions[1].replicas().map(|(_, site)| site.box_id).find(|&it| it != shared);
+        let [shared, other] =
+            [shared, other.ok_or("no other box")?].map(|it| &pool.network.boxes[it.index()]);
+        fill_half(pool, &caller, PartitionId(0)).await?;
+        shared.lose_power(world);
+        let key = fill_half(pool, &caller, PartitionId(1)).await?;
+        shared.boot(world);
+        world.sleep(ms(5000)).await;
+        is_served(pool, &caller, &key).await?;
+        restart(pool, [other]);
+        world.sleep(ms(100)).await;
+        is_served(pool, &caller, &key).await
+    });
+}
+
+/// The same on three boxes that are half empty, when meta is down after a power loss on all.
+#[test]
+fn gets_go_on_without_meta_after_a_power_loss() {
+    let adjust = |recipe: &mut Recipe| make_roomy(recipe, 3, 1);
+    play_on(adjust, async |pool, caller| {
+        let boxes = &pool.network.boxes;
+        fill_half(pool, &caller, PartitionId(0)).await?;
+        boxes[0].lose_power(&pool.world);
+        let key = fill_half(pool, &caller, PartitionId(0)).await?;
+        kill_all(pool, Role::Meta);
+        restart(pool, boxes);
+        pool.world.sleep(ms(100)).await;
+        is_served(pool, &caller, &key).await
+    });
+}
+
+/// The buckets whose slots a catch-up reads at once. A scrub reads more.
+const SURVEY_BUCKETS: u32 = 256;
+
+/// The first bucket of a catch-up's read from `model`.
+fn survey_start(model: &Rc<ModelBox>, access: &Access, place: Place) -> Option<u32> {
+    let Place::Head { index, .. } = place else { return None };
+    let is_survey =
+        matches!(access.verb, Verb::Read { length, .. } if length == SURVEY_BUCKETS * SLOT_BYTES as u32);
+    (is_survey && Rc::ptr_eq(access.target, model)).then_some(index)
+}
+
+/// The first box has nearly caught up when a box restarts, or only loses its connections to the mender.
+fn disturb_catch_up(disturbed: usize, restarts: bool) {
+    let adjust = |recipe: &mut Recipe| {
+        make_roomy(recipe, 3, 1);
+        recipe.geometry.buckets_per_partition = 8 * SURVEY_BUCKETS;
+        recipe.mender.wait_for_third = None;
+    };
+    play_on(adjust, async move |pool, caller| {
+        let (world, boxes) = (&pool.world, &pool.network.boxes);
+        let term = pool.map().ok_or("no map")?.term;
+        boxes[0].lose_power(world);
+        put_all(pool, &caller).await?;
+        let late = upon(pool, move |pool, access, place| {
+            let strikes = survey_start(&pool.network.boxes[0], access, place)
+                .is_some_and(|index| index >= 6 * SURVEY_BUCKETS);
+            strikes.then(|| access.sender.pause_until(pool.world.now() + ms(30))).is_some()
+        });
+        boxes[0].boot(world);
+        late.await?;
+        let fresh_starts = Rc::new(Cell::new(0));
+        let counted = fresh_starts.clone();
+        drop(upon(pool, move |pool, access, place| {
+            let starts = survey_start(&pool.network.boxes[disturbed], access, place) == Some(0);
+            counted.update(|count| count + usize::from(starts));
+            false
+        }));
+        if restarts {
+            restart(pool, [&boxes[disturbed]]);
+        } else {
+            let process = boxes[disturbed].process();
+            pool.network.reset(ms(0), |node, to| node.name.starts_with("mender") && Rc::ptr_eq(to, &process));
+        }
+        world.sleep(ms(1000)).await;
+        all_active(pool).await?;
+        let map = pool.map().ok_or("no map")?;
+        assert_eq!(map.term, term);
+        // Each restart costs one generation and one catch-up. A reconnection costs neither.
+        assert_eq!(map.partitions[0].membership.generation().0, 1 + u64::from(restarts));
+        assert_eq!(fresh_starts.get(), usize::from(restarts));
+        recovers(pool).await
+    });
+}
+
+#[test]
+fn a_box_that_reconnects_voids_no_job_and_starts_no_term() {
+    [0, 1].into_iter().for_each(|disturbed| disturb_catch_up(disturbed, false));
+}
+
+#[test]
+fn a_box_that_restarts_voids_only_its_own_job_and_starts_no_term() {
+    [0, 1].into_iter().for_each(|disturbed| disturb_catch_up(disturbed, true));
+}
