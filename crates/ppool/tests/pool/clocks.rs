@@ -3,11 +3,15 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::process::Command;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use testkit::{Pool, Redis, Reply, eventually, metric, refuses, succeeds};
 
 const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/pool/wrong_clock.c");
 pub const HOUR_S: i64 = 3600;
+/// A little more than sound clocks may differ by.
+const TOLERANCE: Duration = Duration::from_millis(2500);
 const HOLDS: u32 = 100;
 
 /// Sets the clock of every command of this pool that went through [`with_wrong_clock`], also while it runs.
@@ -116,7 +120,31 @@ fn a_tie_expires_nothing_early_and_a_lone_server_goes_on_expiring() {
 
     assert!(pool.redis().call(&["SET", "due", "x", "PX", "1"]).is_ok());
     pool.kill("gateway0");
-    // Longer than the tolerance, so that the readings which the dead left behind vouch for nobody.
-    std::thread::sleep(std::time::Duration::from_secs(3));
+    // After this, the readings that the dead left behind vouch for nobody.
+    sleep(TOLERANCE);
     refuses(&mut pool.command(&["get", "due"]), "no such key");
+}
+
+#[test]
+fn a_get_of_an_expired_key_says_absent_when_there_is_no_room_to_delete_it() {
+    let pool = Pool::start(&["--box-size", "16M"]);
+    pool.kill("meta0");
+    let mut redis = pool.redis();
+    // To delete one key of a tag takes a new record for the others.
+    let mut add_tag = |tag: &u32| {
+        let keys = Vec::from_iter((0..50).map(|index| format!("{{{tag}}}:{index}")));
+        let words =
+            Vec::from_iter(["MSET"].into_iter().chain(keys.iter().flat_map(|key| [key.as_str(), "x"])));
+        redis.call(&words).is_ok() && redis.call(&["SET", &format!("{{{tag}}}:due"), "x", "PX", "1"]).is_ok()
+    };
+    let tags = (0..100_000).take_while(&mut add_tag).count();
+    sleep(2 * TOLERANCE);
+    for tag in 0..tags {
+        let began = Instant::now();
+        assert_eq!(redis.call(&["GET", &format!("{{{tag}}}:due")]), Reply::Nil);
+        // This one has waited for room in vain, and so would all the rest.
+        if began.elapsed() > Duration::from_secs(1) {
+            break;
+        }
+    }
 }
