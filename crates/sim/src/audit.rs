@@ -181,7 +181,7 @@ impl Auditor {
 }
 
 impl Observer for Auditor {
-    fn before(&self, access @ &Access { sender, target, verb }: &Access) -> bool {
+    fn before(&self, access @ &Access { sender, target, verb, .. }: &Access) -> bool {
         let anatomy = self.anatomy(target);
         let (address, length) = verb.span();
         let by_server = sender.name.starts_with("server");
@@ -227,7 +227,7 @@ impl Observer for Auditor {
                 anatomy.bucket(array, index).map_or(Ok(()), |bucket| self.judge_swap(access, bucket, new))
             }
             (Verb::Write { .. }, Place::StagedMap) => {
-                anatomy.map_staged_by(verb).map_or(Ok(()), |map| self.stages(map))
+                anatomy.map_staged_by(access).map_or(Ok(()), |map| self.stages(map))
             }
             (Verb::Write { .. }, Place::Shown) => {
                 anatomy.newly_shown(verb).and_then(|map| map.map_or(Ok(()), |map| self.is_agreed(map)))

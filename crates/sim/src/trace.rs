@@ -14,7 +14,7 @@ pub struct Tracer {
 }
 
 impl Observer for Tracer {
-    fn before(&self, &Access { sender, target, verb }: &Access) -> bool {
+    fn before(&self, &Access { sender, target, verb, .. }: &Access) -> bool {
         let (anatomy, (address, length)) = (Anatomy { model: target, plan: &self.plan }, verb.span());
         let place = anatomy.place(address);
         let found = || anatomy.describe(address, target.word(address));

@@ -29,7 +29,7 @@ pub struct Chances(RefCell<BTreeMap<String, Reader>>);
 
 impl Chances {
     /// Must be shown every verb of a server.
-    pub fn excuses(&self, &Access { sender, target, verb }: &Access, anatomy: Anatomy) -> bool {
+    pub fn excuses(&self, &Access { sender, target, verb, .. }: &Access, anatomy: Anatomy) -> bool {
         let ((address, length), mut readers) = (verb.span(), self.0.borrow_mut());
         let (reader, boot) = (readers.entry(sender.name.clone()).or_default(), target.greeting().boot.0);
         let last_head = reader.last_heads.remove(&boot);

@@ -5,7 +5,7 @@ use layout::{BoxId, Label, Map, Scratch, Shown, Stamp, StampTable, Twin};
 use serde::de::DeserializeOwned;
 
 use super::Anatomy;
-use crate::machine::ModelBox;
+use crate::machine::{Access, ModelBox};
 
 /// The stamp that a table has for `box_id`. Without a table there is none.
 pub fn stamp_in(table: Option<&StampTable>, box_id: BoxId) -> Stamp {
@@ -33,35 +33,30 @@ impl Anatomy<'_> {
         place.addresses.into_iter().find_map(read)
     }
 
-    /// The value that a write makes whole in one of two rooms. A box may tear a write, so it is the last piece that does.
-    fn completed_by<T: DeserializeOwned + PartialEq>(self, verb: Verb, place: Twin) -> Option<T> {
-        let Verb::Write { address, bytes, .. } = verb else { return None };
-        let start = place.addresses.into_iter().rfind(|&start| start <= address)?;
-        let mut room = self.model.peek(start, place.room_bytes as usize, <[u8]>::to_vec);
-        let before = layout::unseal(&room);
-        room.get_mut((address - start) as usize..)?.get_mut(..bytes.len())?.copy_from_slice(bytes);
-        // A piece that happens to undo damage brings back the value that the write is about to replace.
-        let is_piece = layout::words(&room).next() != Some(bytes.len() as u64);
-        if is_piece && self.model.is_damaged(address..address + bytes.len() as u64) {
-            return None;
-        }
-        layout::unseal(&room).filter(|after| before.as_ref() != Some(after))
+    /// The sealed value that an access completes. A box may tear a write, and then only one of its pieces does.
+    fn completed_by<T: DeserializeOwned>(self, access: &Access) -> Option<T> {
+        let Verb::Write { address: start, bytes: whole, .. } = access.whole else { return None };
+        let Verb::Write { address, bytes: piece, .. } = access.verb else { return None };
+        let mut bytes = self.model.peek(start, whole.len(), <[u8]>::to_vec);
+        let was_complete = bytes == whole;
+        bytes[(address - start) as usize..][..piece.len()].copy_from_slice(piece);
+        layout::unseal(whole).filter(|_| bytes == whole && !was_complete)
     }
 
     pub fn label(self) -> Option<Label> {
         self.read_twin(self.label_place())
     }
 
-    pub fn label_written_by(self, verb: Verb) -> Option<Label> {
-        self.completed_by(verb, self.label_place())
+    pub fn label_written_by(self, access: &Access) -> Option<Label> {
+        self.completed_by(access)
     }
 
     pub fn stamps(self) -> Option<StampTable> {
         self.read_twin(StampTable::PLACE)
     }
 
-    pub fn stamps_written_by(self, verb: Verb) -> Option<StampTable> {
-        self.completed_by(verb, StampTable::PLACE)
+    pub fn stamps_written_by(self, access: &Access) -> Option<StampTable> {
+        self.completed_by(access)
     }
 
     /// The stamp that this box has for `box_id`.
@@ -97,10 +92,8 @@ impl Anatomy<'_> {
     }
 
     /// The map that a write puts where servers can find it, before it is shown.
-    pub fn map_staged_by(self, verb: Verb) -> Option<Map> {
-        let scratch = Scratch::of(self.model.greeting());
-        let addresses = [scratch.map(false), scratch.map(true)];
-        self.completed_by(verb, Twin { addresses, room_bytes: scratch.map_room_bytes })
+    pub fn map_staged_by(self, access: &Access) -> Option<Map> {
+        self.completed_by(access)
     }
 
     /// The map that a write of the box's `Shown` word shows, if the verb is such a write.

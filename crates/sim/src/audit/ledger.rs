@@ -265,7 +265,7 @@ impl Ledger {
         replicas.find(|it| it.address == model.address && it.array == array).is_some_and(|it| it.is_incoming)
     }
 
-    fn judge(&self, &Access { sender, target, verb }: &Access) -> Result<(), String> {
+    fn judge(&self, &Access { sender, target, verb, .. }: &Access) -> Result<(), String> {
         let anatomy = self.auditor.anatomy(target);
         let bucket_at = |array, index| {
             anatomy.bucket(array, index).filter(|bucket| !self.salvaged.borrow().contains(bucket))

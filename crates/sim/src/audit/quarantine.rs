@@ -33,6 +33,15 @@ impl QuarantineAudit {
             let slot = auditor.plan.slot(replica.array, bucket.index);
             Some((anatomy.is_sound(bucket, slot), anatomy.rank_hinted(bucket, slot)))
         };
+        // A write may have replaced a damaged value since the mender looked.
+        let has_just_healed = |replica: &ReplicaFacts| {
+            auditor.damaged_buckets.borrow().contains(&(bucket, replica.address.into()))
+                && look(replica)
+                    .is_some_and(|(is_sound, rank)| is_sound && Some(rank) > look(own).map(|it| it.1))
+        };
+        if replicas.iter().any(has_just_healed) {
+            return Ok(());
+        }
         let (sound, damaged): (Vec<_>, Vec<_>) = replicas.iter().filter_map(look).partition(|it| it.0);
         let highest = |looks: &[(bool, _)]| looks.iter().filter_map(|&(_, rank)| rank).max();
         let has_no_stamp = self.waits_for_third || own.is_incoming;

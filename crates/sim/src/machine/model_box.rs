@@ -21,6 +21,8 @@ pub struct Access<'a> {
     pub sender: &'a Rc<Process>,
     pub target: &'a Rc<ModelBox>,
     pub verb: Verb<'a>,
+    /// The verb that it is a piece of.
+    pub whole: Verb<'a>,
 }
 
 pub trait Observer {
@@ -176,7 +178,7 @@ impl ModelBox {
                 {
                     self.admit(pass, &verb)?;
                 }
-                let access = Access { sender, target: self, verb: narrow(verb, piece.clone()) };
+                let access = Access { sender, target: self, verb: narrow(verb, piece.clone()), whole: verb };
                 let interrupted = network.observe(&access);
                 self.apply(access.verb, reply.get_mut(reply_start + piece.start..).unwrap_or_default());
                 if interrupted {
