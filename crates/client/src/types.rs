@@ -14,6 +14,8 @@ pub const KEY_BYTES_MAX: usize = 1024;
 pub const VALUE_BYTES_MAX: usize = 1 << 20;
 /// This many keys can share a `{tag}`, and one update can name as many.
 pub const TAG_KEYS_MAX: usize = 256;
+/// The values of one `{tag}` can be this long together. A tag at both limits takes under half of its bucket.
+pub const TAG_VALUE_BYTES_MAX: usize = 8 << 20;
 
 /// What a key holds.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -30,20 +30,22 @@ const KEY_BITS: u32 = 28;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Tier {
     Put,
-    /// Deletes and the mender, so that a full pool can be emptied.
+    /// The mender's catch-up, repair and compaction. They may fill it for good.
+    Repair,
+    /// Only changes that shrink a bucket, so that a full pool can be emptied. Each frees more than it takes.
     Delete,
-    /// Whoever must copy a state or change a view before it can answer.
+    /// Whoever must copy a state or change a view before it can answer, and compaction that restores the reserves.
     Settle,
 }
 
 impl Tier {
-    pub const ALL: [Tier; 3] = [Tier::Put, Tier::Delete, Tier::Settle];
+    pub const ALL: [Tier; 4] = [Tier::Put, Tier::Repair, Tier::Delete, Tier::Settle];
 
     /// The free bytes that are kept back for this tier, on a box with this many segments.
     pub fn reserve_bytes(self, geometry: &Geometry, segments: u32) -> u64 {
         let reserved = match self {
             Tier::Put => 0,
-            Tier::Delete => (segments / 64).max(4),
+            Tier::Repair | Tier::Delete => (segments / 128).max(2),
             Tier::Settle => (segments / 128).max(4),
         };
         u64::from(reserved) * u64::from(geometry.segment_bytes)
@@ -124,6 +126,12 @@ impl Segment {
 
     pub fn largest_bytes(self) -> u32 {
         if let Segment::Ready { largest_bytes, .. } = self { largest_bytes } else { 0 }
+    }
+
+    /// The size of the largest hole, if that has room for any record. Otherwise 0.
+    pub fn roomy_bytes(self, geometry: &Geometry) -> u64 {
+        let is_roomy = self.largest_bytes() >= geometry.record_bytes_max();
+        if is_roomy { self.largest_bytes().into() } else { 0 }
     }
 
     pub fn to_word(self) -> u64 {

@@ -211,7 +211,7 @@ impl Job<'_> {
     /// A move can wait for room. A partition that is short of a replica may use the reserve.
     fn tier(&self, step: &Step) -> Tier {
         let is_move = self.catch_up.target() == Replica::Incoming && step.group().active().len() == 3;
-        if is_move { Tier::Put } else { Tier::Delete }
+        if is_move { Tier::Put } else { Tier::Repair }
     }
 }
 

@@ -214,7 +214,7 @@ async fn restart(step: &Step) -> Result<(), Fault> {
     let state = State { rank: Rank { view, seq }, author: host.random().max(1), entries, ..State::default() };
     let primary = group.primary(view);
     for replica in [primary].into_iter().chain(replicas.without(primary).iter()) {
-        step.replace(replica, &state, view, Tier::Delete, &[]).await?;
+        step.replace(replica, &state, view, Tier::Repair, &[]).await?;
     }
     Ok(())
 }

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use fabric::{Broken, Flush, Link};
-use layout::{Plan, Segment, Tier};
+use layout::{Geometry, Plan, Segment, Tier};
 
 use crate::sweep::{Marks, segment_table};
 
@@ -13,6 +13,12 @@ pub struct Harvest {
     pub gained_bytes: u64,
     /// The largest hole for puts in the segments that were swept.
     pub hole_bytes: u32,
+}
+
+/// What a segment counts for in a reserve. Small holes count for a quarter, because not all of them can be joined.
+/// So puts leave enough of them for compaction to make the reserve whole again.
+fn worth_bytes(segment: Segment, geometry: &Geometry) -> u64 {
+    segment.roomy_bytes(geometry).max(segment.free_bytes() / 4)
 }
 
 /// Call it only after grace.
@@ -32,8 +38,8 @@ pub async fn shelve(link: &Link, plan: &Plan, mut marks: Marks) -> Result<Harves
                 let (ready, list) = Segment::offering(geometry, segment, Tier::Put, nonce, &mut holes);
                 found.push((segment, word, ready, list));
             }
-            (_, Segment::Ready { tier, free_bytes, .. }) => {
-                lacking[tier as usize] = lacking[tier as usize].saturating_sub(free_bytes.into());
+            (_, ready @ Segment::Ready { tier, .. }) => {
+                lacking[tier as usize] = lacking[tier as usize].saturating_sub(worth_bytes(ready, geometry));
             }
             _ => {}
         }
@@ -45,10 +51,11 @@ pub async fn shelve(link: &Link, plan: &Plan, mut marks: Marks) -> Result<Harves
     };
     found.sort_by_key(|&(_, word, ready, _)| Reverse((merit(ready).0, merit(Segment::from_word(word)).1)));
     for (_, _, ready, _) in &mut found {
-        let Segment::Ready { tier, free_bytes, .. } = ready else { break };
+        let worth_bytes = worth_bytes(*ready, geometry);
+        let Segment::Ready { tier, .. } = ready else { break };
         let Some(short) = Tier::ALL.into_iter().rfind(|&tier| lacking[tier as usize] > 0) else { break };
-        (*tier, lacking[short as usize]) =
-            (short, lacking[short as usize].saturating_sub((*free_bytes).into()));
+        *tier = short;
+        lacking[short as usize] = lacking[short as usize].saturating_sub(worth_bytes);
     }
 
     let for_puts = found.iter().map(|&(_, _, ready, _)| merit(ready)).find(|&(_, tier)| tier == Tier::Put);

@@ -20,6 +20,7 @@ use client::internal::expiry_at_ms;
 use client::{KEY_BYTES_MAX, Server, VALUE_BYTES_MAX};
 use crc_fast::{CrcAlgorithm, Digest};
 use futures::{Stream, TryStreamExt, stream};
+use layout::Geometry;
 
 use crate::options::{PoolPath, patiently, progress};
 
@@ -89,8 +90,8 @@ fn all_keys(server: &Server) -> impl Stream<Item = Result<Bytes>> {
 
 pub fn import(args: Args) -> Result<()> {
     let mut file = File::open(&args.file).with_context(|| format!("cannot open {}", args.file.display()))?;
-    // A first pass, so that a damaged file changes nothing.
-    let count = entries(BufReader::new(&file))?.try_fold(0, |count, entry| entry.map(|_| count + 1))?;
+    let geometry = args.pool.with_server(async |server| Ok(server.node().geometry))?;
+    let count = survey(entries(BufReader::new(&file))?, &geometry)?;
     file.rewind()?;
     let bar = progress(Some(count), "keys");
     let imported = args.pool.with_server(async |server| {
@@ -111,6 +112,31 @@ pub fn import(args: Args) -> Result<()> {
     bar.finish_and_clear();
     println!("imported {imported} keys; {} had expired", count - imported);
     Ok(())
+}
+
+/// A first pass, so that nothing is changed by a file that is damaged, or that the index has no room for.
+/// Returns the number of keys.
+fn survey(entries: impl Iterator<Item = Result<Entry>>, geometry: &Geometry) -> Result<u64> {
+    let buckets_per_partition = geometry.buckets_per_partition as usize;
+    let mut parts_by_bucket = vec![0u16; geometry.partitions as usize * buckets_per_partition];
+    let mut keys = 0;
+    let mut parts = 0;
+    let mut fits = true;
+    for entry in entries {
+        let Entry { key, value, .. } = entry?;
+        let (bucket, _) = geometry.locate(&key);
+        let own_parts = geometry.parts(value.len());
+        let index = bucket.partition.0 as usize * buckets_per_partition + bucket.index as usize;
+        parts_by_bucket[index] = parts_by_bucket[index].saturating_add(own_parts as u16);
+        fits &= usize::from(parts_by_bucket[index]) <= geometry.entries_max();
+        keys += 1;
+        parts += own_parts;
+    }
+    ensure!(
+        fits,
+        "this pool's index is too small, so nothing was imported; make a pool with --keys {parts} or more"
+    );
+    Ok(keys)
 }
 
 struct Writer<W> {

@@ -90,7 +90,7 @@ pub struct Pile {
 
 #[derive(Default)]
 pub struct Heap {
-    pub piles: [Pile; 3],
+    pub piles: [Pile; Tier::ALL.len()],
     pub earmarked_bytes: u64,
     /// How much to hold, and how much of that can be used before the next refill is due.
     pub target_bytes: u64,

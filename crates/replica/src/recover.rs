@@ -1,7 +1,7 @@
 //! Carrying out what [`protocol::recovery`] decides, for one bucket.
 
 use fabric::Flush;
-use layout::{Slot, Tier};
+use layout::{Entry, Slot, State, Tier};
 use protocol::{CatchUp, Need, Passed, Repair, Replica, Stuck, Vote};
 
 use crate::hear::Slots;
@@ -74,14 +74,21 @@ pub async fn raise(
     if bytes > bytes_max {
         return Ok(Some(bytes));
     }
-    if step.summary(replica).is_some() {
-        step.record(replica, false).await?;
-    }
+    // A replica that has missed a delete must get it, however full its box is.
+    let is_sound = step.summary(replica).is_some();
+    let shrinks = is_sound && is_shrunk_from(state, &step.record(replica, false).await?.header.state);
+    let tier = if shrinks { tier.max(Tier::Delete) } else { tier };
     step.prepare(replica, state, holder).await?;
     if step.slot(replica).head != head {
         return Err(Fault::Raced);
     }
     step.replace(replica, state, vote.promised, tier, &[]).await.map(|()| None)
+}
+
+/// Whether `state` has fewer blobs than `old`, and no others.
+fn is_shrunk_from(state: &State, old: &State) -> bool {
+    let is_kept = |entry: &Entry| old.entries.iter().any(|own| own.same_blob(entry));
+    state.entries.len() < old.entries.len() && state.entries.iter().all(is_kept)
 }
 
 /// Makes a replica count as damaged until it is repaired. What it holds stays readable.
@@ -124,12 +131,12 @@ pub async fn repair(step: &Step) -> Result<bool, Fault> {
         quarantine(step, replica).await?;
     }
     let repair = Repair::begin(&step.heard(), step.usable())?;
-    let state = advance(step, Plan::new(step, repair.write()), Tier::Delete, |_| ()).await?;
+    let state = advance(step, Plan::new(step, repair.write()), Tier::Repair, |_| ()).await?;
     let outvoted = repair.outvoted(true, &step.heard()).ok_or(Fault::Raced)?;
     let vote = outvoted.replacement();
     assert_eq!(vote.rank, state.rank);
     for replica in damaged.iter() {
-        step.replace(replica, &state, vote.promised, Tier::Delete, &[]).await?;
+        step.replace(replica, &state, vote.promised, Tier::Repair, &[]).await?;
     }
     Ok(true)
 }

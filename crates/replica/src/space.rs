@@ -3,6 +3,7 @@
 //! Space is allocated in the same breath as the swap that names it is queued. So once a segment's holes
 //! are forgotten, the CAS that gives it back follows every swap that names it.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -190,7 +191,11 @@ impl Lease {
             let table = self.link.read(self.plan.segment_word(first), count as usize * 8, Flush::No).await?;
             let mut offers: Vec<_> =
                 (first..).zip(layout::words(&table)).filter(|&(_, word)| self.suits(word, demand)).collect();
-            offers.sort_by_key(|&(_, word)| Segment::from_word(word).free_bytes());
+            // The best offer comes last. A reserve keeps its large holes for those who need them.
+            match demand.tier {
+                Tier::Put => offers.sort_by_key(|&(_, word)| Segment::from_word(word).free_bytes()),
+                _ => offers.sort_by_key(|&(_, word)| Reverse(Segment::from_word(word).largest_bytes())),
+            }
             while !offers.is_empty() && lacking() > 0 {
                 let (mut lacking, mut takings) = (lacking(), Vec::new());
                 while let Some((segment, word)) =
@@ -296,8 +301,7 @@ impl Lease {
         if idle > self.context.timing.release_after {
             self.release();
         } else if held > self.context.timing.space_patience / 8 {
-            self.give_back(Tier::Delete, |_| true);
-            self.give_back(Tier::Settle, |_| true);
+            Tier::ALL[1..].iter().for_each(|&reserve| self.give_back(reserve, |_| true));
         }
     }
 

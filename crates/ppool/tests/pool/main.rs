@@ -15,6 +15,7 @@ mod clocks;
 mod gateway;
 mod init;
 mod library;
+mod limits;
 mod membership;
 mod operator;
 mod outages;

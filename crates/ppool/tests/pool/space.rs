@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 use layout::{Array, Map};
 
 use crate::common::*;
+use crate::limits::fill;
 use crate::salvage::{REGION_HEADER_BYTES, with_server};
 
 fn free_bytes(pool: &Pool) -> u64 {
@@ -108,4 +109,75 @@ fn noise_in_the_table_of_arrays_frees_no_record() {
         redis.write(100..600, round, 4000);
     }
     redis.verify(0..20, 0, 100_000);
+}
+
+/// Writes what `command` makes of 0, 1, 2 and so on, until the pool is full. Returns about how many were taken.
+fn write_until_full(redis: &mut Redis, command: impl Fn(u32) -> Vec<Vec<u8>>) -> u32 {
+    let is_refused = |&first: &u32| {
+        let replies = redis.pipeline((first..first + 32).map(&command));
+        replies.iter().any(|reply| reply.is_error("OOM"))
+    };
+    (0..).step_by(32).find(is_refused).unwrap()
+}
+
+fn words(text: String) -> Vec<Vec<u8>> {
+    text.split(' ').map(Vec::from).collect()
+}
+
+#[test]
+fn a_full_pool_lends_its_reserves_to_no_change_of_expiry() {
+    let pool = Pool::start(&["--box-size", "16M", "--gateway-order", "key"]);
+    let mut redis = pool.redis();
+    assert!(fill(&mut redis, "{cart}", 256).is_ok());
+    // Nothing brings back what is used from now on.
+    pool.kill("meta0");
+    write_until_full(&mut redis, |index| vec!["SET".into(), key(index), value(index, 0, 300)]);
+    let expire = |index| words(format!("EXPIRE {{cart}}{} 86400", index % 256));
+    let refusal =
+        (0..1000).flat_map(|index| redis.pipeline([expire(index)])).find(|it| it != &Reply::Integer(1));
+    assert!(refusal.is_some_and(|reply| reply.is_error("OOM")));
+    for index in 0..16 {
+        assert_eq!(redis.call(&["DEL", &format!("{{cart}}{index}")]), Reply::Integer(1));
+    }
+}
+
+#[test]
+fn the_reserve_for_deletes_comes_back_after_small_deletes_have_cut_it_up() {
+    let pool = Pool::start(&["--box-size", "16M", "--keys", "40000", "--gateway-order", "key"]);
+    let mut redis = pool.redis();
+    assert!(fill(&mut redis, "{cart}", 256).is_ok());
+    let long = "x".repeat(600);
+    let pairs = write_until_full(&mut redis, |tag| words(format!("MSET {{{tag}}}a x {{{tag}}}b {long}")));
+
+    // Each leaves a small record in the reserve, and a small hole elsewhere. No sweep offers those holes meanwhile.
+    pool.freeze("meta0");
+    let is_refused = |first: u32| {
+        let deletes = (first..first + 64).step_by(2).map(|tag| words(format!("DEL {{{tag}}}a")));
+        redis.pipeline(deletes).iter().any(|reply| reply.is_error("OOM"))
+    };
+    assert!((0..pairs).step_by(64).any(is_refused), "the reserve was never used up");
+    assert_eq!(redis.call(&["GET", "{cart}0"]), Reply::text("x"));
+    pool.thaw("meta0");
+
+    // Puts take whatever they are offered.
+    write_until_full(&mut redis, |index| words(format!("SET {index} x")));
+    for index in 0..20 {
+        eventually("a key of the large tag is deleted", || {
+            redis.call(&["DEL", &format!("{{cart}}{index}")]) == Reply::Integer(1)
+        });
+    }
+    pool.assert_sound();
+}
+
+#[test]
+fn buckets_that_grow_long_leave_holes_that_can_be_used() {
+    let pool = Pool::start(&["--box-size", "16M", "--gateway-order", "key"]);
+    // Compaction would hide it, some of the time.
+    pool.kill("mender0");
+    let mut redis = pool.redis();
+    // In the end the keys take a third of the pool.
+    for round in 0..200 {
+        let replies = redis.pipeline((0..350).map(|tag| words(format!("SET {{{tag}}}{round} x"))));
+        assert_eq!(replies.iter().find(|reply| !reply.is_ok()), None, "round {round}");
+    }
 }
