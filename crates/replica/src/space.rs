@@ -92,7 +92,7 @@ impl Lease {
         }
     }
 
-    fn start_refill(self: &Rc<Lease>, demand: Demand) {
+    pub(crate) fn start_refill(self: &Rc<Lease>, demand: Demand) {
         let (mut heap, now) = (self.heap.borrow_mut(), self.context.host.now());
         let rest = |it: Drought| {
             ((it.searched_at - it.since) / 8)
