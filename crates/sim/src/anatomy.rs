@@ -109,9 +109,13 @@ impl Anatomy<'_> {
         }
     }
 
+    pub fn owner(self, array: Array) -> Option<layout::Owner> {
+        layout::array_owner(self.model.word(self.plan.array_word(array)))
+    }
+
     /// The bucket of a slot, if its array is in use.
     pub fn bucket(self, array: Array, index: u32) -> Option<Bucket> {
-        let partition = layout::array_owner(self.model.word(self.plan.array_word(array)))?.partition;
+        let partition = self.owner(array)?.partition;
         Some(Bucket { partition, index }).filter(|&bucket| self.plan.geometry.contains(bucket))
     }
 
@@ -122,8 +126,7 @@ impl Anatomy<'_> {
             Place::Head { array, .. } | Place::Summary { array, .. } => vec![array],
             Place::ArrayWord { array: first } => {
                 let changes = |&(array, word): &(Array, u64)| {
-                    let owner = layout::array_owner(self.model.word(self.plan.array_word(array)));
-                    self.bucket(array, 0).is_some() && owner != layout::array_owner(word)
+                    self.bucket(array, 0).is_some() && self.owner(array) != layout::array_owner(word)
                 };
                 (first.0..)
                     .map(Array)

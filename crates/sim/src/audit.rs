@@ -142,7 +142,7 @@ impl Auditor {
                 anatomy
                     .possible_heads(slot)
                     .into_iter()
-                    .all(|head| anatomy.has_reached(bucket, head, version))
+                    .all(|head| anatomy.has_reached(bucket, slot, head, version))
             };
             anatomy.slots_of(bucket).any(has_it)
                 || self.damaged_labels.borrow().contains(&model.address)

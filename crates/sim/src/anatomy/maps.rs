@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use fabric::BootId;
-use layout::{Array, BoxId, Label, Map, Partition, PartitionId};
+use layout::{Array, BoxId, Label, Map, Owner, Partition, PartitionId};
 use protocol::{Replica, Status};
 
 /// One replica that a map has not given up.
@@ -15,6 +15,8 @@ pub struct ReplicaFacts<'a> {
     pub is_incoming: bool,
     pub address: &'a str,
     pub array: Array,
+    /// What its box's table should say of that array.
+    pub owner: Owner,
     /// The only boot of its box under which it counts.
     pub boot: BootId,
     /// It has caught up.
@@ -48,9 +50,9 @@ pub trait MapFacts {
 }
 
 impl MapFacts for Map {
-    fn replicas(&self, partition: PartitionId) -> impl Iterator<Item = ReplicaFacts<'_>> {
-        let partition = self.partition(partition);
-        partition.replicas().filter_map(|(replica, site)| {
+    fn replicas(&self, id: PartitionId) -> impl Iterator<Item = ReplicaFacts<'_>> {
+        let partition = self.partition(id);
+        partition.replicas().filter_map(move |(replica, site)| {
             let member = self.member(site.box_id)?;
             let is_incoming = replica == Replica::Incoming;
             Some(ReplicaFacts {
@@ -58,6 +60,7 @@ impl MapFacts for Map {
                 is_incoming,
                 address: &member.address,
                 array: site.array,
+                owner: site.owner(id),
                 boot: BootId(member.boot),
                 is_active: partition.membership.status(replica) == Status::Active,
                 rack: &member.rack,

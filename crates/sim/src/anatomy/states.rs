@@ -96,8 +96,9 @@ impl Anatomy<'_> {
     }
 
     /// Whether `head` names the state that made `version`, or a later one.
-    pub fn has_reached(self, bucket: Bucket, head: u64, version: u64) -> bool {
-        self.header(bucket, head).is_some_and(|header| header.state.rank.seq >= version / Version::POSITIONS)
+    pub fn has_reached(self, bucket: Bucket, slot: u64, head: u64, version: u64) -> bool {
+        let header = self.readable_head(bucket, slot, head).and_then(|head| self.header(bucket, head));
+        header.is_some_and(|header| header.state.rank.seq >= version / Version::POSITIONS)
     }
 
     /// All that a new head reaches is sound, and durable already. Bytes that a fault has damaged are excused.

@@ -258,11 +258,13 @@ impl Ledger {
         Err(format!("destroys the last evidence of bucket {bucket}'s committed state"))
     }
 
-    /// Whether an array is the new end of a move that was abandoned. No commit has ever rested on it alone.
+    /// Whether no commit can rest on an array alone. It is the new end of a move that was abandoned, or an old disk
+    /// has brought it back from before its replica was built anew.
     fn was_abandoned(&self, model: &ModelBox, array: Array) -> bool {
         let shown = self.auditor.shown.borrow();
         let mut replicas = shown.values().rev().flat_map(|map| map.all_replicas());
-        replicas.find(|it| it.address == model.address && it.array == array).is_some_and(|it| it.is_incoming)
+        let last = replicas.find(|it| it.address == model.address && it.array == array);
+        last.is_some_and(|it| it.is_incoming || Some(it.owner) != self.auditor.anatomy(model).owner(array))
     }
 
     fn judge(&self, &Access { sender, target, verb, .. }: &Access) -> Result<(), String> {
