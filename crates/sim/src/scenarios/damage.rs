@@ -133,8 +133,8 @@ fn disk_from_before_a_rejoin(primary_restarts: bool, misses_stamps: bool, is_ahe
             let outcome = pool.workload.call(&caller, INCREMENT).await;
             kill_all(pool, Role::Mender);
             roll_back(pool, &target, image.take());
-            // A damaged replica that shows a later state is not overruled, and without stamps none need be.
-            if (is_ahead || wait_for_third.is_none()) && outcome == Outcome::NotDone(Refusal::Corrupt) {
+            // A damaged replica that shows a later state is not overruled.
+            if is_ahead && outcome == Outcome::NotDone(Refusal::Corrupt) {
                 target.boot(world);
                 pool.start(Role::Mender);
                 world.sleep(ms(1000)).await;
@@ -196,7 +196,6 @@ fn a_sound_summary_of_a_later_state_is_not_overruled() {
 /// All three slots show the same rank, so the bucket can be shown safe without a stamp, whichever replica catches
 /// up first.
 #[test]
-#[ignore = "a replica that is quarantined first no longer counts as a witness"]
 fn one_damaged_replica_costs_no_bucket_in_a_power_loss_on_all() {
     for damaged in Replica::POSITIONS {
         play(async move |pool, caller| {

@@ -122,8 +122,10 @@ fn an_election_by_stamps_passes_on_the_map_that_it_found() {
         pool.start(Role::Mender);
         world.sleep(ms(1000)).await;
         boxes[1..3].iter().for_each(|model| model.boot(world));
-        let kept = |map: Map| drains(&map) || map.member(id(4)).is_none();
-        pool.map().is_some_and(kept).then_some(()).ok_or("a map that was shown has been forgotten".into())
+        // If the old disk was from before a stamp, only now can anybody be elected.
+        await_map(pool, "no mender is elected", |map| map.term > term).await?;
+        let kept = |map: &Map| map.term <= term || drains(map) || map.member(id(4)).is_none();
+        require(pool.auditor.shown.borrow().values().all(kept), "a map that was shown has been forgotten")
     });
 }
 
