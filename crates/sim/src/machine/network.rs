@@ -22,6 +22,8 @@ const CONNECT_LIMIT: Duration = Duration::from_millis(40);
 pub struct Weather {
     /// A frame takes between a quarter of this and all of it.
     pub delay: Duration,
+    /// Every frame takes all of `delay`, so that verbs which are sent together arrive together.
+    pub is_steady: bool,
     /// Frames that take up to `lag` longer.
     pub late_one_in: usize,
     /// Verbs before which other connections get a turn.
@@ -36,6 +38,7 @@ pub struct Weather {
 impl Weather {
     pub const CALM: Weather = Weather {
         delay: Duration::from_micros(800),
+        is_steady: false,
         late_one_in: 0,
         yield_one_in: 0,
         stall_one_in: 0,
@@ -93,7 +96,8 @@ impl Pipe {
 
     fn send(&self, network: &Network, frame: Option<Vec<u8>>) {
         let (world, weather) = (&network.world, network.weather());
-        let mut due = world.now() + weather.delay / 4 + world.dice.up_to(weather.delay * 3 / 4);
+        let least = if weather.is_steady { weather.delay } else { weather.delay / 4 };
+        let mut due = world.now() + least + world.dice.up_to(weather.delay - least);
         // A machine that loses power says no goodbye, so the other end may take long to notice.
         if world.dice.one_in(weather.late_one_in) || (!self.from.is_alive() && world.dice.one_in(2)) {
             due += world.dice.any_scale(weather.lag);

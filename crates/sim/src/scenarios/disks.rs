@@ -3,7 +3,6 @@
 use layout::{Label, Scratch, Term};
 
 use super::*;
-use ask;
 
 /// Only one box has the last write. It is up throughout, but the mender's connection to it breaks.
 #[test]

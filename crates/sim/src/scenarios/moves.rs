@@ -251,7 +251,8 @@ fn a_server_that_meets_a_newer_generation_gets_the_map_without_a_mender() {
         let for_good = world.now() + ms(60_000);
         pool.network.cut(Some(other.process.clone()), Some(showing.process()), for_good);
         // Each other box gets no more verbs of the mender once the map has been staged there.
-        for model in pool.network.boxes.iter().filter(|model| !Rc::ptr_eq(model, &showing)).cloned() {
+        for model in pool.network.boxes.iter().filter(|model| !Rc::ptr_eq(model, &showing)) {
+            let model = model.clone();
             drop(upon(pool, move |pool, access, _| {
                 let strikes =
                     Rc::ptr_eq(access.target, &model) && map_staged(access).is_some_and(|it| moves(&it));
