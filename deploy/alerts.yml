@@ -41,13 +41,13 @@ groups:
 
       # A meta reports on the boxes that it sweeps, so it is silent also when no box serves.
       - alert: MetaDown
-        expr: absent(ppool_shelf_bytes) unless on () max(ppool_box_up) == 0
+        expr: absent(ppool_free_list_bytes) unless on () max(ppool_box_up) == 0
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "Nothing is collected, and writes stop when the shelf is empty"}
+        annotations: {summary: "Nothing is collected, and writes stop when the free list is empty"}
 
-      # Not ppool_shelf_bytes, which counts the reserve that puts cannot use, and is gone when meta is.
-      - alert: ShelfLow
+      # Not ppool_free_list_bytes, which counts the reserve that puts cannot use, and is gone when meta is.
+      - alert: FreeListLow
         expr: max by (box) (ppool_box_writable_ratio) < 0.05
         for: 5m
         labels: {severity: page}

@@ -95,7 +95,8 @@ pub fn import(args: Args) -> Result<()> {
     file.rewind()?;
     let bar = progress(Some(count), "keys");
     let imported = args.pool.with_server(async |server| {
-        let (server, bar) = (&server, &bar);
+        let server = &server;
+        let bar = &bar;
         let store = |Entry { key, value, expires_at_ms }| async move {
             let live = !server.has_passed(expires_at_ms);
             if live {
@@ -156,7 +157,8 @@ impl<W: Write> Writer<W> {
 
     fn add(&mut self, Entry { key, value, expires_at_ms }: &Entry) -> Result<()> {
         self.count += 1;
-        let (key_bytes, value_bytes) = ((key.len() as u32).to_le_bytes(), (value.len() as u32).to_le_bytes());
+        let key_bytes = (key.len() as u32).to_le_bytes();
+        let value_bytes = (value.len() as u32).to_le_bytes();
         self.write(&[&key_bytes, &value_bytes, &expires_at_ms.unwrap_or(0).to_le_bytes(), key, value])
     }
 
@@ -198,14 +200,17 @@ struct Reader<R> {
 impl<R: Read> Reader<R> {
     fn next_entry(&mut self) -> Result<Option<Entry>> {
         let mut header = self.read(16)?;
-        let (key_bytes, value_bytes, word) = (header.get_u32_le(), header.get_u32_le(), header.get_u64_le());
+        let key_bytes = header.get_u32_le();
+        let value_bytes = header.get_u32_le();
+        let word = header.get_u64_le();
         if key_bytes == END {
             self.verify()?;
             ensure!(word == self.count && self.input.read(&mut [0])? == 0, DAMAGED);
             return Ok(None);
         }
         ensure!(key_bytes as usize <= KEY_BYTES_MAX && value_bytes as usize <= VALUE_BYTES_MAX, DAMAGED);
-        let (key, value) = (self.read(key_bytes as usize)?, self.read(value_bytes as usize)?);
+        let key = self.read(key_bytes as usize)?;
+        let value = self.read(value_bytes as usize)?;
         self.verify()?;
         self.count += 1;
         Ok(Some(Entry { key, value, expires_at_ms: (word != 0).then_some(word) }))

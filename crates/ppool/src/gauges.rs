@@ -130,12 +130,12 @@ pub fn of_meta(reports: &[meta::BoxReport], trend: &mut Trend) -> Vec<Family> {
     let until_full = fullest.and_then(|share| trend.until_full_seconds(now, share));
     vec![
         each("capacity_bytes", Gauge, "Space for records", |report| report.capacity_bytes as f64),
-        each("shelf_bytes", Gauge, "Space that servers can take without meta", |report| {
-            report.shelf_bytes as f64
+        each("free_list_bytes", Gauge, "Space that servers can take without meta", |report| {
+            report.free_list_bytes as f64
         }),
         each("live_bytes", Gauge, "Space in use at the last sweep", |report| report.live_bytes as f64),
         each("sweeps", Counter, "Sweeps finished", |report| report.sweeps as f64),
-        each("reclaimed_bytes", Counter, "Space put back on the shelf", |report| {
+        each("reclaimed_bytes", Counter, "Space put back on the free list", |report| {
             report.reclaimed_bytes as f64
         }),
         each("last_sweep_seconds", Gauge, "How long the last sweep took", |report| {

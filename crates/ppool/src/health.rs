@@ -33,7 +33,7 @@ impl Health {
         let boxes = status.boxes.iter().map(|entry| (entry.address.clone(), entry.state == BoxState::Up));
         let serving = status.boxes.iter().filter(|entry| entry.state == BoxState::Up);
         let writable = serving
-            .map(|entry| (entry.address.clone(), entry.shelf_bytes as f64 / entry.capacity_bytes as f64));
+            .map(|entry| (entry.address.clone(), entry.free_list_bytes as f64 / entry.capacity_bytes as f64));
         let partitions = Partitions {
             all: status.partitions,
             at_risk: status.partitions_at_risk,

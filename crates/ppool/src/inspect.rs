@@ -106,7 +106,7 @@ fn write_status(output: &mut impl Write, status: &Status) -> io::Result<()> {
     writeln!(output, "space     {free} free of {capacity}, in which each value is stored three times\n")?;
 
     let mut rows =
-        vec![["box", "rack", "state", "active", "capacity", "free", "shelf", "leases"].map(String::from)];
+        vec![["box", "rack", "state", "active", "capacity", "free", "for puts", "leases"].map(String::from)];
     rows.extend(status.boxes.iter().map(|entry| {
         [
             entry.address.clone(),
@@ -115,7 +115,7 @@ fn write_status(output: &mut impl Write, status: &Status) -> io::Result<()> {
             format!("{}/{}", entry.replicas_active, entry.replicas),
             HumanBytes(entry.capacity_bytes).to_string(),
             HumanBytes(entry.free_bytes).to_string(),
-            HumanBytes(entry.shelf_bytes).to_string(),
+            HumanBytes(entry.free_list_bytes).to_string(),
             entry.leases.to_string(),
         ]
     }));

@@ -7,10 +7,10 @@ use fabric::wire::lease_address;
 use fabric::{Ticket, Time};
 use layout::{META_SLOT, Tier};
 
-/// How many times the usual patience writes have with an empty shelf, while meta says that space is coming.
+/// How many times the usual patience writes have with an empty free list, while meta says that space is coming.
 const HOPEFUL_PATIENCES: u32 = 4;
 
-/// Meta's pulse, in the second word of its lease slot. It tells a sweep that is held up, as by the leases of
+/// Meta's heartbeat, in the second word of its lease slot. It tells a sweep that is held up, as by the leases of
 /// dead servers, from a box that is full or has no meta.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Outlook {
@@ -44,15 +44,19 @@ impl Demand {
     /// leaves at most one hole half empty.
     #[inline]
     pub fn of(sizes: impl Iterator<Item = u32>, tier: Tier) -> Demand {
-        let (mut count, mut sum, mut largest) = (0, 0, 0);
+        let mut count = 0;
+        let mut sum = 0;
+        let mut largest = 0;
         for bytes in sizes.filter(|&bytes| bytes > 0).map(u64::from) {
-            (count, sum, largest) = (count + 1, sum + bytes, largest.max(bytes));
+            count += 1;
+            sum += bytes;
+            largest = largest.max(bytes);
         }
         Demand { largest_bytes: largest as u32, total_bytes: (count * largest).min(2 * sum + largest), tier }
     }
 }
 
-/// The shelf was searched in vain for a hole of this size.
+/// The free list was searched in vain for a hole of this size.
 #[derive(Clone, Copy)]
 pub struct Drought {
     pub largest_bytes: u32,
@@ -100,7 +104,7 @@ pub struct Heap {
     pub refilled_at: Time,
     pub refilling: bool,
     pub used_at: Time,
-    /// The CASes that give segments back, until the pulse has seen their answers.
+    /// The CASes that give segments back, until a tick has seen their answers.
     pub returns: Vec<Ticket>,
 }
 

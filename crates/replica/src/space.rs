@@ -1,4 +1,4 @@
-//! The space that a lease holds, and how it gets more from the shelf without asking meta.
+//! The space that a lease holds, and how it gets more from the free list without asking meta.
 //!
 //! Space is allocated in the same breath as the swap that names it is queued. So once a segment's holes
 //! are forgotten, the CAS that gives it back follows every swap that names it.
@@ -62,7 +62,7 @@ impl Lease {
         Some(Extent { address, bytes })
     }
 
-    /// The shelf has been searched in vain. Until then, a write is only waiting for the network.
+    /// The free list has been searched in vain. Until then, a write is only waiting for the network.
     pub(crate) fn is_dry(&self, demand: Demand) -> bool {
         self.heap.borrow().drought(demand).is_some()
     }
@@ -71,7 +71,8 @@ impl Lease {
     pub(crate) async fn await_space(self: &Rc<Lease>, demand: Demand, deadline: Time) -> bool {
         let was_dry = self.is_dry(demand);
         loop {
-            let (now, drought) = (self.context.host.now(), self.heap.borrow().drought(demand));
+            let now = self.context.host.now();
+            let drought = self.heap.borrow().drought(demand);
             if self.heap.borrow().has_room(demand) || self.link.broken().is_some() || now >= deadline {
                 return true;
             }
@@ -93,7 +94,8 @@ impl Lease {
     }
 
     pub(crate) fn start_refill(self: &Rc<Lease>, demand: Demand) {
-        let (mut heap, now) = (self.heap.borrow_mut(), self.context.host.now());
+        let mut heap = self.heap.borrow_mut();
+        let now = self.context.host.now();
         let rest = |it: Drought| {
             ((it.searched_at - it.since) / 8)
                 .clamp(self.context.timing.tick * 4, self.context.timing.tick * 50)
@@ -121,10 +123,12 @@ impl Lease {
             self.search(Demand { total_bytes: wanted, tier, ..demand }).await?;
         }
         {
-            let (mut heap, now) = (self.heap.borrow_mut(), self.context.host.now());
+            let mut heap = self.heap.borrow_mut();
+            let now = self.context.host.now();
             let usable = heap.usable_bytes(demand.largest_bytes, demand.tier, u64::MAX);
             heap.budget_bytes = usable.saturating_sub(target_bytes / 2).max(usable / 2) as i64;
-            (heap.refilled_at, heap.used_at) = (now, now);
+            heap.refilled_at = now;
+            heap.used_at = now;
             if usable >= needed.max(1) {
                 heap.piles[demand.tier as usize]
                     .drought
@@ -138,7 +142,8 @@ impl Lease {
     async fn note_drought(&self, demand: Demand) -> Result<(), Broken> {
         board::ask_for_sweep(&self.link);
         let outlook = Outlook::from_word(self.link.read(Outlook::ADDRESS, 8, Flush::No).word().await?);
-        let (mut heap, now) = (self.heap.borrow_mut(), self.context.host.now());
+        let mut heap = self.heap.borrow_mut();
+        let now = self.context.host.now();
         let drought = &mut heap.piles[demand.tier as usize].drought;
         let new = Drought {
             largest_bytes: demand.largest_bytes,
@@ -184,8 +189,9 @@ impl Lease {
             demand.total_bytes.saturating_sub(usable)
         };
         let segments = self.plan.segments;
-        let (mut first, mut unseen, mut window) =
-            ((self.context.host.random() % u64::from(segments)) as u32, segments, 256);
+        let mut first = (self.context.host.random() % u64::from(segments)) as u32;
+        let mut unseen = segments;
+        let mut window = 256;
         while unseen > 0 && lacking() > 0 {
             let count = window.min(unseen).min(segments - first);
             let table = self.link.read(self.plan.segment_word(first), count as usize * 8, Flush::No).await?;
@@ -197,7 +203,8 @@ impl Lease {
                 _ => offers.sort_by_key(|&(_, word)| Reverse(Segment::from_word(word).largest_bytes())),
             }
             while !offers.is_empty() && lacking() > 0 {
-                let (mut lacking, mut takings) = (lacking(), Vec::new());
+                let mut lacking = lacking();
+                let mut takings = Vec::new();
                 while let Some((segment, word)) =
                     offers.pop_if(|_| lacking > 0 && takings.len() < TAKEN_AT_ONCE_MAX)
                 {
@@ -210,8 +217,9 @@ impl Lease {
                     }
                 }
             }
-            (first, unseen, window) =
-                ((first + count) % segments, unseen - count, (window * 4).min(16 << 10));
+            first = (first + count) % segments;
+            unseen -= count;
+            window = (window * 4).min(16 << 10);
         }
         Ok(())
     }
@@ -248,9 +256,10 @@ impl Lease {
         pile.holes.extend(holes.iter().map(|hole| (hole.bytes, start + u64::from(hole.offset))));
     }
 
-    /// Puts what is left of some segments back on the shelf, so that nothing is lost while meta is down.
+    /// Puts what is left of some segments back on the free list, so that nothing is lost while meta is down.
     fn give_back(&self, tier: Tier, stale: impl Fn(u64) -> bool) {
-        let (plan, mut heap) = (&self.plan, self.heap.borrow_mut());
+        let plan = &self.plan;
+        let mut heap = self.heap.borrow_mut();
         let pile = &mut heap.piles[tier as usize];
         let leaving = pile.segments.extract_if(.., |taken| stale(taken.refill));
         let mut leaving: BTreeMap<_, _> = leaving.map(|taken| (taken.segment, (taken, Vec::new()))).collect();
@@ -278,8 +287,8 @@ impl Lease {
 
     /// A segment that could not be given back has a damaged word. Only the end of the lease surely frees it.
     pub(crate) fn end_if_damaged(&self) {
-        let (held, returns) =
-            (Segment::Held(self.pass).to_word().to_le_bytes(), &mut self.heap.borrow_mut().returns);
+        let held = Segment::Held(self.pass).to_word().to_le_bytes();
+        let returns = &mut self.heap.borrow_mut().returns;
         for answered in returns.extract_if(.., |ticket| ticket.peek().is_some()) {
             if answered.peek().is_some_and(|found| found.is_ok_and(|found| found != held)) {
                 self.link.close();
@@ -296,7 +305,8 @@ impl Lease {
             return;
         }
         // Others may be waiting for the reserves, which are small.
-        let (idle, held) = (now.saturating_sub(heap.used_at), now.saturating_sub(heap.refilled_at));
+        let idle = now.saturating_sub(heap.used_at);
+        let held = now.saturating_sub(heap.refilled_at);
         drop(heap);
         if idle > self.context.timing.release_after {
             self.release();

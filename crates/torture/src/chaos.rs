@@ -174,7 +174,7 @@ impl Chaos<'_> {
         if let Some(watch) = watch {
             // The next round starts with a shelf again, and so must get writes done even without meta.
             let quarter = self.run.pool.box_bytes / 4;
-            let stocked = |status: &Status| status.boxes.iter().all(|entry| entry.shelf_bytes > quarter);
+            let stocked = |status: &Status| status.boxes.iter().all(|entry| entry.free_list_bytes > quarter);
             self.run.pool.status_when("meta has filled the shelves again", stocked)?;
             self.run.note_shelves(watch)?;
         }

@@ -79,7 +79,7 @@ pub struct Status {
 
 #[derive(Deserialize)]
 pub struct BoxStatus {
-    pub shelf_bytes: u64,
+    pub free_list_bytes: u64,
     pub replicas: u32,
 }
 

@@ -120,9 +120,9 @@ pub fn massacre(run: &mut Run, settings: &Settings) -> Result<()> {
 }
 
 pub fn meta_down(run: &mut Run, _: &Settings) -> Result<()> {
-    let shelf_bytes = |run: &Run| {
+    let free_list_bytes = |run: &Run| {
         let status = run.pool.wait_until_healthy()?;
-        status.boxes.iter().map(|entry| entry.shelf_bytes).min().context("the pool has no boxes")
+        status.boxes.iter().map(|entry| entry.free_list_bytes).min().context("the pool has no boxes")
     };
     preload(run)?;
     let began_ns = now_ns();
@@ -130,10 +130,10 @@ pub fn meta_down(run: &mut Run, _: &Settings) -> Result<()> {
     let writer = run.start_many(1, "--load fill --pause-us 20000", 20)?[0];
     let watch = run.pool.watch_shelves(run.pool.map()?.geometry);
     run.pool.kill(&run.pool.names("meta"))?;
-    let (down_ns, shelf_before) = (now_ns(), shelf_bytes(run)?);
+    let (down_ns, shelf_before) = (now_ns(), free_list_bytes(run)?);
     run.say("meta is killed");
     let filler = run.complete("--load fill --depth 16 --until-full", "the shelf has run out")?;
-    let (full_ns, shelf_after) = (now_ns(), shelf_bytes(run)?);
+    let (full_ns, shelf_after) = (now_ns(), free_list_bytes(run)?);
     run.say("the shelf has run out");
     run.wait_for_calls(reader, 1000)?;
     run.complete("--load read --calls 1000", "a new server reads from a full pool")?;

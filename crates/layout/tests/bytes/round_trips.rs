@@ -51,7 +51,7 @@ proptest! {
     }
 
     #[test]
-    fn shelved_holes(mut holes in samples::holes(), tier in proptest::sample::select(&Tier::ALL[..])) {
+    fn offered_holes(mut holes in samples::holes(), tier in proptest::sample::select(&Tier::ALL[..])) {
         let (ready, list) = Segment::offering(&GEOMETRY, 7, tier, 5, &mut holes);
         prop_assert_eq!(Segment::from_word(ready.to_word()), ready);
         prop_assert_eq!(ready.free_bytes(), holes.iter().map(|hole| u64::from(hole.bytes)).sum::<u64>());

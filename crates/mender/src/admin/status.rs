@@ -42,7 +42,7 @@ pub struct BoxStatus {
     /// Found by a sweep, and not taken by a server since. Zero if no lease could be had.
     pub free_bytes: u64,
     /// The part of that which puts may use.
-    pub shelf_bytes: u64,
+    pub free_list_bytes: u64,
     pub leases: u32,
 }
 
@@ -118,7 +118,7 @@ async fn box_status(host: &(dyn Host + 'static), map: &Map, box_id: BoxId, membe
         replicas_active: 0,
         capacity_bytes: map.geometry.plan(member.region_bytes).map_or(0, |plan| plan.capacity_bytes()),
         free_bytes: 0,
-        shelf_bytes: 0,
+        free_list_bytes: 0,
         leases: 0,
     };
     let look = async |link: Link| {
@@ -153,7 +153,7 @@ async fn box_status(host: &(dyn Host + 'static), map: &Map, box_id: BoxId, membe
             for segment in table.into_iter().map(Segment::from_word) {
                 status.free_bytes += segment.free_bytes();
                 if let Segment::Ready { tier: layout::Tier::Put, free_bytes, .. } = segment {
-                    status.shelf_bytes += u64::from(free_bytes);
+                    status.free_list_bytes += u64::from(free_bytes);
                 }
             }
         }

@@ -159,7 +159,7 @@ fn a_dead_meta_is_noticed_and_so_is_the_space_that_runs_out_without_it() {
     watched.pool.kill("meta0");
     watched.expect(MINUTES, &["MetaDown", "NodeDown"]);
     watched.fill();
-    watched.expect(MINUTES, &["CallsFailing", "MetaDown", "NodeDown", "ShelfLow"]);
+    watched.expect(MINUTES, &["CallsFailing", "FreeListLow", "MetaDown", "NodeDown"]);
 }
 
 #[test]
@@ -197,5 +197,5 @@ fn a_wrong_clock_is_noticed_until_it_is_set_right() {
 fn a_full_pool_is_noticed() {
     let Some(watched) = Watched::start() else { return };
     watched.fill();
-    watched.expect(70, &["CallsFailing", "PoolFillingUp", "ShelfLow"]);
+    watched.expect(70, &["CallsFailing", "FreeListLow", "PoolFillingUp"]);
 }

@@ -1,4 +1,4 @@
-//! Putting what a sweep did not reach on the shelf, the best of it into the reserves.
+//! Putting what a sweep did not reach on the free list, the best of it into the reserves.
 
 use std::cmp::Reverse;
 
@@ -22,15 +22,16 @@ fn worth_bytes(segment: Segment, geometry: &Geometry) -> u64 {
 }
 
 /// Call it only after grace.
-pub async fn shelve(link: &Link, plan: &Plan, mut marks: Marks) -> Result<Harvest, Broken> {
-    let (geometry, table) = (&plan.geometry, segment_table(link, plan).await?);
+pub async fn restock(link: &Link, plan: &Plan, mut marks: Marks) -> Result<Harvest, Broken> {
+    let geometry = &plan.geometry;
+    let table = segment_table(link, plan).await?;
     let mut lacking = Tier::ALL.map(|tier| tier.reserve_bytes(geometry, plan.segments));
     let mut found = Vec::new();
     for (segment, &word) in (0u32..).zip(&table) {
         let aside =
             segment.checked_sub(marks.first).and_then(|index| marks.segments.get_mut(index as usize)?.take());
         match (aside, Segment::from_word(word)) {
-            // A ready segment stays on the shelf while it is swept. If its word is the same, nobody has used it.
+            // A ready segment stays on the free list while it is swept. If its word is the same, nobody has used it.
             (Some(mut aside), _) if aside.word == word => {
                 let mut holes = aside.holes(geometry.segment_bytes);
                 let free_bytes = holes.iter().map(|hole| hole.bytes).sum();
