@@ -14,18 +14,12 @@ use meta::Meta;
 use crate::anatomy::Anatomy;
 use crate::audit::Auditor;
 use crate::catalog::SharedCatalog;
+pub use crate::kinds::Role;
 use crate::machine::{Clock, ModelBox, Network, Process, World};
 use crate::recipe::{Recipe, ms};
 use crate::scans::Scans;
 use crate::trace::Tracer;
 use crate::workload::{Caller, Workload};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
-    Server,
-    Meta,
-    Mender,
-}
 
 #[derive(Clone)]
 pub enum Software {
@@ -204,7 +198,9 @@ impl Pool {
             .map(|_| self.workload.keep_calling(&caller, || !self.calling.get()));
         let scans = async {
             if self.recipe.scans {
-                self.scans.keep_scanning(self, &caller.server).await;
+                self.scans
+                    .keep_scanning(&self.world, &caller.server, &self.calling, self.recipe.servers)
+                    .await;
             }
         };
         futures::join!(futures::future::join_all(callers), scans);

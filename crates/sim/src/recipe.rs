@@ -8,9 +8,8 @@ use replica::Timing;
 
 use crate::anatomy::Age;
 use crate::demands::Demand;
-use crate::faults::Fault;
+use crate::kinds::{Fault, Role};
 use crate::machine::{Dice, Weather};
-use crate::pool::Role;
 use crate::workload::{Mix, Operation};
 
 const HOUR_MS: i64 = 3_600_000;

@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use crate::demands::Demand;
 use crate::pool::Counts;
-use crate::{Demand, run_seed};
+use crate::run::run_seed;
 
 #[derive(Default)]
 pub struct Findings {

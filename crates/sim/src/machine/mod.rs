@@ -4,6 +4,7 @@ mod dice;
 mod medium;
 mod model_box;
 mod network;
+mod serving;
 mod world;
 
 pub use dice::Dice;
