@@ -122,22 +122,23 @@ fn replies(world: &World, map: &Map, replica: Replica, with_damage: Option<&Conf
         for reply in replies.clone() {
             let Answer::Sound(vote) = reply.answer else { continue };
             let damaged = |remains| Reply { answer: Answer::Damaged(remains), ..reply };
-            replies.extend(remains(world, vote.rank, config).map(damaged));
+            replies.extend(remains(world, vote, config).map(damaged));
         }
     }
     replies
 }
 
-/// What damage may leave of a replica that holds `rank`.
-pub fn remains(world: &World, rank: Rank, config: &Config) -> impl Iterator<Item = Remains> {
+/// What damage may leave of a replica that holds `vote`.
+pub fn remains(world: &World, vote: Vote, config: &Config) -> impl Iterator<Item = Remains> {
+    let rank = vote.rank;
     config.remains.iter().flat_map(move |left| -> SmallVec<[Remains; 4]> {
         match left {
             Left::Nothing => smallvec![Remains::Nothing],
             Left::AnyTrace => {
                 world.ledger.states().map(|state| Remains::Trace(world.ledger.rank(state))).collect()
             }
-            Left::TrueTrace => smallvec![Remains::Trace(rank)],
-            Left::Exactly => smallvec![Remains::Exactly(rank)],
+            Left::Exactly if vote.promised == rank.view => smallvec![Remains::Exactly(rank)],
+            Left::TrueTrace | Left::Exactly => smallvec![Remains::Trace(rank)],
         }
     })
 }

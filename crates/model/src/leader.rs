@@ -45,7 +45,7 @@ pub fn changes(world: &World, config: &Config, offer: &mut impl FnMut(Change)) {
             disk.images.iter().filter(differs).for_each(|image| offer(Change::OldDisk(replica, image)));
         }
         if disk.flaky && disk.quarantined.is_none() {
-            for remains in remains(world, world.ledger.rank(disk.state), config) {
+            for remains in remains(world, world.vote(map.disk(replica)), config) {
                 offer(Change::Quarantine(replica, Answer::Damaged(remains).shown_rank()));
             }
         }

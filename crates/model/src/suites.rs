@@ -79,6 +79,7 @@ pub const SMALL: &[Config] = &[
         stale: Stale::States,
         ..DAMAGE_AND_STAMPS
     },
+    Config { name: "power-loss-damage", budget: Budget { power_losses: 1, ..NO_FAULTS }, ..DAMAGE },
     Config {
         name: "two-old-disks-damage",
         budget: Budget { old_disks: 2, ..NO_FAULTS },
@@ -128,6 +129,12 @@ pub const LARGE: &[Config] = &[
     Config {
         name: "restart-old-disk-damage",
         budget: Budget { restarts: 1, beliefs: 1, ..OLD_DISK },
+        ..DAMAGE_AND_STAMPS
+    },
+    Config {
+        name: "power-loss-old-disk-damage",
+        writes: 1,
+        budget: Budget { power_losses: 1, ..OLD_DISK },
         ..DAMAGE_AND_STAMPS
     },
     Config { name: "move-large", budget: MOVE, ..BASE },
