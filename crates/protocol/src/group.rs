@@ -29,6 +29,12 @@ impl Group {
         }
     }
 
+    /// The group of another bucket of the same partition.
+    #[inline]
+    pub fn of_bucket(self, bucket: u32) -> Group {
+        Group { bucket, ..self }
+    }
+
     /// The only generation in which the step makes or commits states.
     #[inline]
     pub fn generation(self) -> Generation {

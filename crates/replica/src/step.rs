@@ -117,7 +117,7 @@ impl Step {
             roomless,
             insisted_on: Cell::default(),
             given_up: Cell::default(),
-            heard: RefCell::new(Heard::new(era.map.group(bucket))),
+            heard: RefCell::new(Heard::new(era.group(bucket))),
             sights: RefCell::default(),
             era,
         }
