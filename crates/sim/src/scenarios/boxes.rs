@@ -130,6 +130,24 @@ fn gets_go_on_without_meta_after_a_power_loss() {
     });
 }
 
+#[test]
+fn a_catch_up_that_fills_its_box_leaves_the_reserve_for_deletes() {
+    let adjust = |recipe: &mut Recipe| make_roomy(recipe, 3, 1);
+    play_on(adjust, async |pool, caller| {
+        let boxes = &pool.network.boxes;
+        fill_half(pool, &caller, PartitionId(0)).await?;
+        boxes[0].lose_power(&pool.world);
+        let key = fill_half(pool, &caller, PartitionId(0)).await?;
+        kill_all(pool, Role::Meta);
+        restart(pool, boxes);
+        is_served(pool, &caller, &key).await?;
+        let is_for_deletes = |it: &Segment| matches!(it, Segment::Ready { tier: Tier::Delete, .. });
+        let reserve = pool.anatomy(&boxes[0]).segments().filter(is_for_deletes);
+        let roomy_bytes: u64 = reserve.map(|it| it.roomy_bytes(&pool.plan.geometry)).sum();
+        require(roomy_bytes > 0, "the catch-up has used the reserve for deletes")
+    });
+}
+
 /// The buckets whose slots a catch-up reads at once. A scrub reads more.
 const SURVEY_BUCKETS: u32 = 256;
 

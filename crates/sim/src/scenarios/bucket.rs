@@ -95,6 +95,16 @@ fn a_get_can_copy_when_deletes_have_no_room() {
     });
 }
 
+#[test]
+fn a_get_that_has_no_room_to_copy_is_told_to_try_again() {
+    play(async |pool, caller| {
+        let follower = uncommitted_key(pool, &caller).await;
+        hog(pool, &caller, &follower, |_| false);
+        let outcome = caller.server.get(pool.workload.name(0)).await;
+        require(outcome == Err(client::Error::Unavailable), &format!("the get ends as {outcome:?}"))
+    });
+}
+
 /// Its lease ends just before its deadline, so the tick does not wake it.
 #[test]
 fn a_get_that_waits_for_space_keeps_its_deadline() {
