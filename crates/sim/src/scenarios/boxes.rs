@@ -186,7 +186,10 @@ fn disturb_catch_up(disturbed: usize, restarts: bool) {
             false
         }));
         if restarts {
-            restart(pool, [&boxes[disturbed]]);
+            // For longer than a job keeps trying.
+            boxes[disturbed].lose_power(world);
+            world.sleep(pool.recipe.mender.timeout * 2).await;
+            boxes[disturbed].boot(world);
         } else {
             let process = boxes[disturbed].process();
             pool.network.reset(ms(0), |node, to| node.name.starts_with("mender") && Rc::ptr_eq(to, &process));

@@ -283,8 +283,9 @@ fn a_deposed_leader_formats_no_member() {
         let mailbox = Scratch::of(boxes[0].greeting()).request;
         let wakes = world.now() + ms(6000);
         let asleep = upon(pool, move |pool, access, _| {
-            // It sleeps once it has taken the request, just before it connects to the new box.
-            let takes = matches!(access.verb, Verb::Write { address, .. } if address == mailbox);
+            let takes = is_from(access, Role::Mender)
+                && access.verb.span().0 == mailbox
+                && access.target.word(mailbox) != 0;
             if takes {
                 pool.catalog.depose(wakes + ms(1000));
                 access.sender.pause_until(wakes);
@@ -321,12 +322,14 @@ fn flipped_bits_in_labels_erase_no_values() {
             put_all(pool, &caller).await?;
             for &copy in copies {
                 pool.world.sleep(ms(3000)).await;
+                let place = Label::place(pool.recipe.region_bytes);
                 for model in &pair {
+                    let is_sound = |address| {
+                        model.peek(address, place.room_bytes as usize, layout::unseal::<Label>).is_some()
+                    };
+                    require(place.addresses.into_iter().all(is_sound), "a label stays damaged")?;
                     pool.auditor.damaged.borrow_mut().push(model.address.clone());
-                    model
-                        .medium
-                        .borrow_mut()
-                        .flip(Label::place(pool.recipe.region_bytes).addresses[copy] + 20, 0);
+                    model.medium.borrow_mut().flip(place.addresses[copy] + 20, 0);
                 }
             }
             restart(pool, &pool.network.boxes);
