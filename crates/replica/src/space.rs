@@ -308,6 +308,10 @@ impl Lease {
         let idle = now.saturating_sub(heap.used_at);
         let held = now.saturating_sub(heap.refilled_at);
         drop(heap);
+        // But a write needs room on three boxes at once, so each must keep it while the others are searched.
+        if held < self.context.round_trip.get() * REFILL_ROUND_TRIPS {
+            return;
+        }
         if idle > self.context.timing.release_after {
             self.release();
         } else if held > self.context.timing.space_patience / 8 {

@@ -5,27 +5,43 @@ use std::time::Duration;
 use history::{Change, Condition, Refusal};
 
 use super::*;
+use crate::machine::Weather;
 use crate::pool::Node;
 
 #[test]
 fn a_full_pool_still_deletes() {
-    play(async |pool, caller| {
-        kill_all(pool, Role::Meta);
-        for key in (0..KEYS).cycle().take(100_000) {
-            if put(pool, &caller, key).await == Outcome::NotDone(Refusal::Full) {
-                break;
+    delete_in_full_pool(Weather::CALM);
+}
+
+/// A write needs space on three boxes at once. It must not give back one box's reserve while it gets another's.
+#[test]
+fn a_full_pool_still_deletes_on_a_slow_network() {
+    delete_in_full_pool(Weather { delay: ms(2), ..Weather::CALM });
+}
+
+fn delete_in_full_pool(weather: Weather) {
+    play_on_seeds(
+        30,
+        |_| (),
+        async move |pool, caller| {
+            kill_all(pool, Role::Meta);
+            for key in (0..KEYS).cycle().take(100_000) {
+                if put(pool, &caller, key).await == Outcome::NotDone(Refusal::Full) {
+                    break;
+                }
             }
-        }
-        // Each has a neighbour, so what is left of its bucket needs a new record.
-        for key in (0..KEYS).step_by(2) {
-            let outcome =
-                pool.workload.call(&caller, Request::Delete { key, condition: Condition::Present }).await;
-            matches!(outcome, Outcome::Done(_))
-                .then_some(())
-                .ok_or(format!("a delete ended as {outcome:?}"))?;
-        }
-        recovers(pool).await
-    });
+            pool.network.set_weather(weather);
+            // Each has a neighbour, so what is left of its bucket needs a new record.
+            for key in (0..KEYS).step_by(2) {
+                let outcome =
+                    pool.workload.call(&caller, Request::Delete { key, condition: Condition::Present }).await;
+                matches!(outcome, Outcome::Done(_))
+                    .then_some(())
+                    .ok_or(format!("a delete ended as {outcome:?}"))?;
+            }
+            recovers(pool).await
+        },
+    );
 }
 
 /// The gets have read their slots on one box and wait for another, while the keys are overwritten and swept.
