@@ -300,7 +300,7 @@ fn a_deposed_leader_formats_no_member() {
             pool.network.cut(Some(first.process.clone()), Some(model.process()), wakes + ms(1000));
         }
         let second = pool.start(Role::Mender);
-        ask(pool, add).await?;
+        await_map(pool, "the successor does not find the request", |map| map.members().count() == 4).await?;
         drain(pool, &boxes[1]).await?;
         world.sleep(wakes.saturating_sub(world.now() + ms(100))).await;
         pool.kill(&second);
