@@ -193,6 +193,15 @@ async fn restart(step: &Step) -> Result<(), Fault> {
             .await
             .map(drop);
     }
+    // An attempt that ran out of room is carried on. Beginning again would use up the room that it has waited for.
+    if let Some((_, state)) = &survivor
+        && state.rank.view.generation == step.group().generation()
+        && state.entries[..] == readable
+        && !heard.sound().is_empty()
+        && heard.sound() == heard.holding(|vote| vote.rank == state.rank)
+    {
+        return write_to(step, heard.damaged().iter(), state).await;
+    }
     // From here on, no old state can be committed or read.
     let replicas = heard.sound() | heard.damaged();
     for replica in replicas.minus(heard.quarantined()).iter() {
@@ -213,8 +222,12 @@ async fn restart(step: &Step) -> Result<(), Fault> {
     let entries = readable.iter().map(|&entry| Entry { version: Version::first_of(seq), ..entry }).collect();
     let state = State { rank: Rank { view, seq }, author: host.random().max(1), entries, ..State::default() };
     let primary = group.primary(view);
-    for replica in [primary].into_iter().chain(replicas.without(primary).iter()) {
-        step.replace(replica, &state, view, Tier::Repair, &[]).await?;
+    write_to(step, [primary].into_iter().chain(replicas.without(primary).iter()), &state).await
+}
+
+async fn write_to(step: &Step, replicas: impl Iterator<Item = Replica>, state: &State) -> Result<(), Fault> {
+    for replica in replicas {
+        step.replace(replica, state, state.rank.view, Tier::Repair, &[]).await?;
     }
     Ok(())
 }
