@@ -38,6 +38,8 @@ pub struct Auditor {
     pub boxes: Vec<Rc<ModelBox>>,
     /// Every map that servers have been shown, by version.
     pub shown: RefCell<BTreeMap<u64, Map>>,
+    /// By box: the map that it showed when its epoch last rose. Servers look for a new map only then.
+    pub announced: RefCell<BTreeMap<String, u64>>,
     /// The newest map that a server may be using. That can be one which is staged, and not yet shown.
     newest: RefCell<Option<Rc<Map>>>,
     chances: Chances,
@@ -57,6 +59,7 @@ impl Auditor {
             one_lost: Cell::default(),
             boxes,
             shown: RefCell::default(),
+            announced: RefCell::default(),
             newest: RefCell::default(),
             chances: Chances::default(),
             metas: RefCell::default(),
@@ -188,7 +191,7 @@ impl Observer for Auditor {
         let excused = by_server && self.chances.excuses(access, anatomy);
         let place = anatomy.place(address);
         if length == 0
-            || (!matches!(place, Place::Shown | Place::StagedMap)
+            || (!matches!(place, Place::Shown | Place::StagedMap | Place::Epoch)
                 && self.damaged.borrow().contains(&target.address))
         {
             return false;
@@ -225,6 +228,10 @@ impl Observer for Auditor {
             }
             (Verb::Cas { new, .. }, Place::Head { array, index }) => {
                 anatomy.bucket(array, index).map_or(Ok(()), |bucket| self.judge_swap(access, bucket, new))
+            }
+            (Verb::Cas { .. }, Place::Epoch) => {
+                self.announced.borrow_mut().insert(target.address.clone(), anatomy.shown_version());
+                Ok(())
             }
             (Verb::Write { .. }, Place::StagedMap) => {
                 anatomy.map_staged_by(access).map_or(Ok(()), |map| self.stages(map))

@@ -120,7 +120,12 @@ fn is_owed(pool: &Pool, key: Key, third: &ModelBox, has_mender: bool, lets_boxes
         return false;
     }
     let shown = pool.auditor.shown.borrow();
-    let Some(map) = shown.values().last() else { return false };
+    // A mender that died as it showed a map may have left servers on the one before.
+    let announced = pool.auditor.announced.borrow();
+    let others = announced.iter().filter(|&(address, _)| *address != third.address && is_open(pool, address));
+    let newest = shown.keys().last().copied().unwrap_or(0);
+    let oldest = others.map(|(_, &version)| version).max().filter(|_| !has_mender).unwrap_or(newest);
+    let mut maps = shown.range(oldest..).map(|(_, map)| map);
     // It has been active since its box last started. Nothing but a restart may take that from it.
     let is_caught_up = |replica: &ReplicaFacts| {
         let is_it = |earlier: ReplicaFacts| {
@@ -130,18 +135,21 @@ fn is_owed(pool: &Pool, key: Key, third: &ModelBox, has_mender: bool, lets_boxes
         };
         shown.values().any(|map| map.replicas(bucket.partition).any(is_it))
     };
-    // The two ends of a move are one replica, which is out with either of them until a mender abandons the move.
-    let others_are_open = map.addresses().all(|address| address == third.address || is_open(pool, address));
-    let abandons_moves = lets_boxes_in || (has_mender && others_are_open);
-    let is_out = |replica: &ReplicaFacts| {
-        let mut ends = map.replicas(bucket.partition).filter(|it| it.position == replica.position);
-        let holds_up = |end: ReplicaFacts| {
-            end.is_incoming && (end.address == third.address || !is_open(pool, end.address))
+    maps.all(|map| {
+        // The two ends of a move are one replica, which is out with either of them until a mender abandons the move.
+        let others_are_open =
+            map.addresses().all(|address| address == third.address || is_open(pool, address));
+        let abandons_moves = lets_boxes_in || (has_mender && others_are_open);
+        let is_out = |replica: &ReplicaFacts| {
+            let mut ends = map.replicas(bucket.partition).filter(|it| it.position == replica.position);
+            let holds_up = |end: ReplicaFacts| {
+                end.is_incoming && (end.address == third.address || !is_open(pool, end.address))
+            };
+            replica.address == third.address || (!abandons_moves && ends.any(holds_up))
         };
-        replica.address == third.address || (!abandons_moves && ends.any(holds_up))
-    };
-    let sound = map.replicas(bucket.partition).filter(|it| !it.is_incoming && !is_out(it));
-    sound.filter(|it| lets_boxes_in || is_caught_up(it)).count() >= 2
+        let sound = map.replicas(bucket.partition).filter(|it| !it.is_incoming && !is_out(it));
+        sound.filter(|it| lets_boxes_in || is_caught_up(it)).count() >= 2
+    })
 }
 
 fn is_open(pool: &Pool, address: &str) -> bool {

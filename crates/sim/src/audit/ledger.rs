@@ -52,6 +52,8 @@ pub struct Ledger {
     salvaged: RefCell<BTreeSet<Bucket>>,
     /// An operator has given these boxes up, with whatever evidence they hold.
     written_off: RefCell<BTreeSet<String>>,
+    /// By box: the newest map that had been shown when it last got another disk.
+    disk_replaced_at: RefCell<BTreeMap<String, u64>>,
     maps_judged: Cell<usize>,
 }
 
@@ -64,6 +66,7 @@ impl Ledger {
             images: RefCell::default(),
             salvaged: RefCell::default(),
             written_off: RefCell::default(),
+            disk_replaced_at: RefCell::default(),
             maps_judged: Cell::default(),
         }
     }
@@ -79,7 +82,14 @@ impl Ledger {
         self.written_off.borrow_mut().insert(address.into());
     }
 
-    /// To be called just before a box is damaged or loses its disk.
+    /// To be called just before a box loses its disk.
+    pub fn note_replacement(&self, model: &ModelBox) {
+        let version = self.auditor.shown.borrow().keys().last().copied().unwrap_or(0);
+        self.disk_replaced_at.borrow_mut().insert(model.address.clone(), version);
+        self.note_image(model);
+    }
+
+    /// To be called just before a box is damaged.
     pub fn note_image(&self, model: &ModelBox) {
         let anatomy = self.auditor.anatomy(model);
         let Some(table) = anatomy.stamps() else { return };
@@ -259,12 +269,13 @@ impl Ledger {
     }
 
     /// Whether no commit can rest on an array alone. It is the new end of a move that was abandoned, or an old disk
-    /// has brought it back from before its replica was built anew.
+    /// has brought it back after its replica was given up.
     fn was_abandoned(&self, model: &ModelBox, array: Array) -> bool {
         let shown = self.auditor.shown.borrow();
-        let mut replicas = shown.values().rev().flat_map(|map| map.all_replicas());
+        let since = self.disk_replaced_at.borrow().get(&model.address).copied().unwrap_or(0);
+        let mut replicas = shown.range(since..).rev().flat_map(|(_, map)| map.all_replicas());
         let last = replicas.find(|it| it.address == model.address && it.array == array);
-        last.is_some_and(|it| it.is_incoming || Some(it.owner) != self.auditor.anatomy(model).owner(array))
+        last.is_none_or(|it| it.is_incoming || Some(it.owner) != self.auditor.anatomy(model).owner(array))
     }
 
     fn judge(&self, &Access { sender, target, verb, .. }: &Access) -> Result<(), String> {

@@ -33,18 +33,20 @@ impl QuarantineAudit {
             let slot = auditor.plan.slot(replica.array, bucket.index);
             Some((anatomy.is_sound(bucket, slot), anatomy.rank_hinted(bucket, slot)))
         };
-        // A write may have replaced a damaged value since the mender looked.
+        let has_no_stamp = self.waits_for_third || own.is_incoming;
+        // A write or another disk may have taken the damage away since the mender looked.
         let has_just_healed = |replica: &ReplicaFacts| {
+            let is_ahead = look(replica).map(|(_, rank)| rank) > look(own).map(|(_, rank)| rank);
+            let has_restarted = auditor.running_box(replica).is_none();
             auditor.damaged_buckets.borrow().contains(&(bucket, replica.address.into()))
-                && look(replica)
-                    .is_some_and(|(is_sound, rank)| is_sound && Some(rank) > look(own).map(|it| it.1))
+                && look(replica).is_some_and(|(is_sound, _)| is_sound || has_restarted)
+                && (has_no_stamp || is_ahead || has_restarted)
         };
         if replicas.iter().any(has_just_healed) {
             return Ok(());
         }
         let (sound, damaged): (Vec<_>, Vec<_>) = replicas.iter().filter_map(look).partition(|it| it.0);
         let highest = |looks: &[(bool, _)]| looks.iter().filter_map(|&(_, rank)| rank).max();
-        let has_no_stamp = self.waits_for_third || own.is_incoming;
         if damaged.is_empty() {
             Err("quarantines a sound replica, though no other is damaged".into())
         } else if has_no_stamp || highest(&damaged) > highest(&sound) {
