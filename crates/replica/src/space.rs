@@ -314,7 +314,10 @@ impl Lease {
         }
         if idle > self.context.timing.release_after {
             self.release();
-        } else if held > self.context.timing.space_patience / 8 {
+        } else if held
+            > (self.context.timing.space_patience / 8).max(self.context.round_trip.get() * REFILL_ROUND_TRIPS)
+        {
+            // The write that asked for them has had time to come back and use them.
             Tier::ALL[1..].iter().for_each(|&reserve| self.give_back(reserve, |_| true));
         }
     }
