@@ -16,7 +16,8 @@ frees a small hole elsewhere. The sweep counted those crumbs as a full reserve, 
 - When large holes run short, compaction empties the emptiest segments into the last reserve, which deletes cannot reach. It waits for a sweep
   after each round, so that it cannot drain that reserve while meta is down.
 
-Of 1,500 seeds of the simulator, 4 ended with "a full pool refuses a delete" before, and none after.
+Of 1,500 seeds of the simulator, 4 ended with "a full pool refuses a delete" before, and none after. 8,000 more showed two
+of another kind: a server gave the reserve of one box back before it had found room on the next, again and again. It now keeps one for 16 round trips.
 
 **Left.** After a burst of deletes that outruns the sweep, a delete in a large tag is refused until compaction has made a hole. That takes meta, a
 mender and some passes of the scrub. It is tested, not proved: moving a blob rewrites its bucket's header, which takes room too.

@@ -314,10 +314,7 @@ impl Lease {
         }
         if idle > self.context.timing.release_after {
             self.release();
-        } else if held
-            > (self.context.timing.space_patience / 8).max(self.context.round_trip.get() * REFILL_ROUND_TRIPS)
-        {
-            // The write that asked for them has had time to come back and use them.
+        } else if held > self.context.timing.space_patience / 8 {
             Tier::ALL[1..].iter().for_each(|&reserve| self.give_back(reserve, |_| true));
         }
     }
