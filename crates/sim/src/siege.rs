@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use history::{Key, Outcome, Refusal, Request};
+use layout::Segment;
 
 use crate::anatomy::{MapFacts, ReplicaFacts};
 use crate::demands::Demand;
@@ -65,7 +66,7 @@ pub async fn besiege(pool: &Rc<Pool>, saboteur: &Saboteur) -> Result<(), String>
     let is_served = async |key: Key| {
         let attempt = async || {
             if is_owed(pool, key, &third, has_mender, lets_boxes_in) {
-                serves(pool, key).await
+                serves(pool, key, &third).await
             } else {
                 Ok(())
             }
@@ -157,8 +158,25 @@ fn is_open(pool: &Pool, address: &str) -> bool {
     running.any(|model| model.address == address && pool.map_on(model).is_some())
 }
 
+/// Whether one of the two other replicas lags, and its box's whole segments could not take the latest state.
+fn lacks_room(pool: &Pool, key: Key, third: &ModelBox) -> bool {
+    let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(key));
+    let others = pool.network.boxes.iter().filter(|model| model.address != third.address);
+    let look = |model: &Rc<ModelBox>| {
+        let anatomy = pool.anatomy(model);
+        let slot = anatomy.slots_of(bucket).next()?;
+        let bytes: u32 = anatomy.reach(bucket, model.word(slot)).map(|extent| extent.bytes).sum();
+        let segment_bytes = u64::from(pool.plan.geometry.segment_bytes);
+        let room: u64 = anatomy.segments().map(Segment::free_bytes).filter(|&it| it == segment_bytes).sum();
+        Some((anatomy.rank_shown(bucket, slot, model.word(slot)), u64::from(bytes), room))
+    };
+    let looks: Vec<_> = others.filter_map(look).collect();
+    let Some(&(latest, needed, _)) = looks.iter().max() else { return false };
+    looks.iter().any(|&(rank, _, room)| rank < latest && room < needed)
+}
+
 /// A get and a put, through any server. The two replicas themselves may lack room, and that is an answer.
-async fn serves(pool: &Pool, key: Key) -> Result<(), String> {
+async fn serves(pool: &Pool, key: Key, third: &ModelBox) -> Result<(), String> {
     let callers: Vec<_> = pool.with_role(Role::Server).iter().filter_map(|node| node.caller()).collect();
     let caller = callers.get(pool.world.dice.below(callers.len())).ok_or("no server can connect")?;
     let put = Request::Put { key, value: pool.workload.fresh_value(), expires_at_ms: None };
@@ -166,6 +184,9 @@ async fn serves(pool: &Pool, key: Key) -> Result<(), String> {
         match pool.workload.call(caller, request.clone()).await {
             Outcome::Done(_) => pool.count("calls served in a siege", 1),
             Outcome::NotDone(Refusal::Full | Refusal::Invalid) => {}
+            // A get never says that the pool is full.
+            Outcome::NotDone(Refusal::Unavailable)
+                if matches!(request, Request::Get { .. }) && lacks_room(pool, key, third) => {}
             outcome => return Err(format!("{request:?} ends as {outcome:?}")),
         }
     }
