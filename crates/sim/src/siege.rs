@@ -128,13 +128,13 @@ fn is_owed(pool: &Pool, key: Key, third: &ModelBox, has_mender: bool, lets_boxes
     let oldest = others.map(|(_, &version)| version).max().filter(|_| !has_mender).unwrap_or(newest);
     let mut maps = shown.range(oldest..).map(|(_, map)| map);
     // It has been active since its box last started. Nothing but a restart may take that from it.
-    let is_caught_up = |replica: &ReplicaFacts| {
+    let is_caught_up = |replica: &ReplicaFacts, version: u64| {
         let is_it = |earlier: ReplicaFacts| {
             earlier.is_active
                 && earlier.has_site_of(replica)
                 && pool.auditor.running_box(&earlier).is_some_and(|model| pool.map_on(model).is_some())
         };
-        shown.values().any(|map| map.replicas(bucket.partition).any(is_it))
+        shown.range(..=version).any(|(_, map)| map.replicas(bucket.partition).any(is_it))
     };
     maps.all(|map| {
         // The two ends of a move are one replica, which is out with either of them until a mender abandons the move.
@@ -149,7 +149,7 @@ fn is_owed(pool: &Pool, key: Key, third: &ModelBox, has_mender: bool, lets_boxes
             replica.address == third.address || (!abandons_moves && ends.any(holds_up))
         };
         let sound = map.replicas(bucket.partition).filter(|it| !it.is_incoming && !is_out(it));
-        sound.filter(|it| lets_boxes_in || is_caught_up(it)).count() >= 2
+        sound.filter(|it| lets_boxes_in || is_caught_up(it, map.version.0)).count() >= 2
     })
 }
 

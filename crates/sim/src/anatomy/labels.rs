@@ -47,6 +47,12 @@ impl Anatomy<'_> {
         self.read_twin(self.label_place())
     }
 
+    /// Whether a fault has damaged the first copy. The second then counts, though its write may never have ended.
+    pub fn label_has_fallen_back(self) -> bool {
+        let [first, second] = self.label_place().addresses;
+        self.model.is_damaged(first..second)
+    }
+
     pub fn label_written_by(self, access: &Access) -> Option<Label> {
         self.completed_by(access)
     }

@@ -1,24 +1,36 @@
 //! When the mender may quarantine a replica that is sound. Its bucket then answers with an error until an operator
 //! salvages it, so the promises' fine print must allow for that.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use fabric::wire::Verb;
 use layout::Bucket;
+use protocol::Rank;
 
 use super::Auditor;
 use crate::anatomy::{MapFacts, Place, ReplicaFacts};
 use crate::machine::{Access, ModelBox, Observer};
 
+/// A mender, a bucket and a box.
+type Reading = (String, Bucket, String);
+
 pub struct QuarantineAudit {
-    pub auditor: Rc<Auditor>,
+    auditor: Rc<Auditor>,
     /// Recovery is set to wait for the third box.
-    pub waits_for_third: bool,
+    waits_for_third: bool,
+    /// The rank that was last read. A write may have come since.
+    heard: RefCell<BTreeMap<Reading, Option<Rank>>>,
 }
 
 impl QuarantineAudit {
+    pub fn new(auditor: Rc<Auditor>, waits_for_third: bool) -> QuarantineAudit {
+        QuarantineAudit { auditor, waits_for_third, heard: RefCell::default() }
+    }
+
     /// The replica must be catching up beside a damaged one, which may hold a write that it has lost.
-    fn allows(&self, target: &ModelBox, bucket: Bucket) -> Result<(), String> {
+    fn allows(&self, mender: &str, target: &ModelBox, bucket: Bucket) -> Result<(), String> {
         let auditor = &self.auditor;
         let Some(map) = auditor.newest_map() else { return Ok(()) };
         let replicas: Vec<_> = map.replicas(bucket.partition).collect();
@@ -45,7 +57,12 @@ impl QuarantineAudit {
         if replicas.iter().any(has_just_healed) {
             return Ok(());
         }
-        let (sound, damaged): (Vec<_>, Vec<_>) = replicas.iter().filter_map(look).partition(|it| it.0);
+        let as_heard = |replica: &ReplicaFacts| {
+            let (is_sound, rank) = look(replica)?;
+            let heard = self.heard.borrow().get(&(mender.into(), bucket, replica.address.into())).copied();
+            Some((is_sound, heard.filter(|_| is_sound).unwrap_or(rank)))
+        };
+        let (sound, damaged): (Vec<_>, Vec<_>) = replicas.iter().filter_map(as_heard).partition(|it| it.0);
         let highest = |looks: &[(bool, _)]| looks.iter().filter_map(|&(_, rank)| rank).max();
         if damaged.is_empty() {
             Err("quarantines a sound replica, though no other is damaged".into())
@@ -58,8 +75,16 @@ impl QuarantineAudit {
 }
 
 impl Observer for QuarantineAudit {
-    fn before(&self, access @ &Access { target, verb, .. }: &Access) -> bool {
+    fn before(&self, access @ &Access { sender, target, verb, .. }: &Access) -> bool {
         let anatomy = self.auditor.anatomy(target);
+        if let Verb::Read { address, .. } = verb
+            && sender.name.starts_with("mender")
+            && let Place::Head { array, index } = anatomy.place(address)
+            && let Some(bucket) = anatomy.bucket(array, index)
+        {
+            let rank = anatomy.rank_shown(bucket, address, target.word(address));
+            self.heard.borrow_mut().insert((sender.name.clone(), bucket, target.address.clone()), rank);
+        }
         if let Verb::Cas { address, expected, new, .. } = verb
             && let Place::Head { array, index } = anatomy.place(address)
             && let Some(bucket) = anatomy.bucket(array, index)
@@ -69,7 +94,7 @@ impl Observer for QuarantineAudit {
             && !self.auditor.unprovable.borrow().contains(&bucket)
             && !self.auditor.damaged.borrow().contains(&target.address)
         {
-            self.auditor.report(access, self.allows(target, bucket));
+            self.auditor.report(access, self.allows(&sender.name, target, bucket));
             self.auditor.unprovable.borrow_mut().insert(bucket);
         }
         false
