@@ -208,3 +208,31 @@ fn one_damaged_replica_costs_no_bucket_in_a_power_loss_on_all() {
         });
     }
 }
+
+/// The same, but the mender loses its leases on the two sound replicas just after it has compared the slots.
+#[test]
+fn a_damaged_witness_is_not_quarantined_while_the_others_are_silent() {
+    play(async |pool, caller| {
+        let (bucket, ..) = lone_key(pool, &caller).await;
+        let damaged = box_of(pool, bucket, Replica::A);
+        let slot = slot_on(pool, &damaged, bucket);
+        flip_head(pool, &damaged, bucket);
+        restart(pool, &pool.network.boxes);
+        start_dogged_mender(pool, |_| ());
+        upon(pool, move |pool, access, _| {
+            let strikes = is_from(access, Role::Mender)
+                && Rc::ptr_eq(access.target, &damaged)
+                && access.verb.span() == (slot, layout::SLOT_BYTES as _);
+            if strikes {
+                let sound = pool.network.boxes.iter().filter(|model| !Rc::ptr_eq(model, &damaged));
+                sound.for_each(|model| pool.anatomy(model).revoke_servers());
+            }
+            strikes
+        })
+        .await?;
+        pool.world.sleep(ms(100)).await;
+        kill_all(pool, Role::Mender);
+        pool.start(Role::Mender);
+        recovers(pool).await
+    });
+}
