@@ -331,3 +331,24 @@ fn a_drain_ends_or_is_refused_for_a_true_reason() {
         });
     }
 }
+
+/// A box dies and is drained, and a new one is added at its address in the same term.
+#[test]
+fn a_new_box_at_the_address_of_a_dead_one_takes_replicas() {
+    let adjust = |recipe: &mut Recipe| (recipe.boxes, recipe.geometry.partitions) = (5, 1);
+    play_on(adjust, async |pool, caller| {
+        let replaced = &pool.network.boxes[idle_box(&caller.server.node().map())?];
+        put_all(pool, &caller).await?;
+        roll_back(pool, replaced, empty_disk(pool));
+        pool.world.sleep(ms(300)).await;
+        drain(pool, replaced).await?;
+        pool.world.sleep(ms(300)).await;
+        replaced.boot(&pool.world);
+        ask(pool, Wish::Add { address: replaced.address.clone(), rack: pool.rack_of(&replaced.address) })
+            .await?;
+        for replica in [Replica::A, Replica::B] {
+            drain(pool, &box_of(pool, Bucket::default(), replica)).await?;
+        }
+        recovers(pool).await
+    });
+}
