@@ -120,8 +120,8 @@ impl Mender {
         // A node is bound to one pool, and the boxes may have been emptied and formatted anew.
         if let Some(old) = node.take_if(|node| node.geometry != map.geometry) {
             old.close();
-            self.memory.forget_jobs();
         }
+        self.memory.keep_only_jobs_of(map.geometry.seed);
         let start = || replica::start(self.host.clone(), self.config.timing.clone(), (*map).clone());
         let node = node.get_or_insert_with(start).clone();
         node.adopt((*map).clone());

@@ -30,6 +30,8 @@ pub struct Memory {
     /// For each box that does not answer, when the first and the last failed attempt began.
     absent: RefCell<BTreeMap<String, (Time, Time)>>,
     pub report: RefCell<Report>,
+    /// The seed of the pool that the two fields below speak of.
+    pool_of_jobs: Cell<u64>,
     /// Where the light and the deep scrub go on.
     pub scrub_cursors: [Cell<Bucket>; 2],
     /// How far each replica has caught up. Only a restart of its own box voids that.
@@ -74,9 +76,12 @@ impl Memory {
         self.memo.replace(memo);
     }
 
-    pub fn forget_jobs(&self) {
-        self.catch_ups.take();
-        self.scrub_cursors.iter().for_each(|cursor| cursor.set(Bucket::default()));
+    /// A proof of catching up names only a generation, and the next pool on these boxes has the same ones.
+    pub fn keep_only_jobs_of(&self, pool: u64) {
+        if self.pool_of_jobs.replace(pool) != pool {
+            self.catch_ups.take();
+            self.scrub_cursors.iter().for_each(|cursor| cursor.set(Bucket::default()));
+        }
     }
 
     pub fn note_answer(&self, address: &str, boot: BootId, now: Time) {

@@ -148,3 +148,40 @@ fn another_pools_disk_does_not_stop_elections() {
         pool.eventually(ms(3000), async || elected().then_some(()).ok_or("no mender is elected".into())).await
     });
 }
+
+/// A mender loses the lead in the middle of its jobs. When it leads again, the boxes are a new and smaller pool.
+#[test]
+fn no_job_outlives_its_pool() {
+    let world = World::new(0, false);
+    let mut recipe =
+        Recipe { boxes: 3, spares: 0, menders: 1, metas: 0, age: None, ..Recipe::draw(&world.dice) };
+    (recipe.geometry.partitions, recipe.geometry.arrays, recipe.racks) = (2, 2, 0);
+    let verdict = run(Pool::new(world, recipe), async |pool| {
+        let (world, boxes) = (&pool.world, &pool.network.boxes);
+        pool.init().await?;
+        world.sleep(ms(200)).await;
+        restart(&pool, [&boxes[0]]);
+        upon(&pool, |pool, access, _| {
+            let strikes = map_written(access).is_some_and(|map| {
+                map.partitions.iter().any(|it| it.membership.generation().0 > 0) && is_all_active(&map)
+            });
+            strikes.then(|| pool.network.boxes.iter().for_each(|it| it.lose_power(&pool.world))).is_some()
+        })
+        .await?;
+        world.sleep(ms(500)).await;
+        pool.catalog.depose(world.now());
+        pool.with_role(Role::Mender)[0].process.pause_until(world.now() + ms(1000));
+        for model in boxes {
+            roll_back(&pool, model, empty_disk(&pool));
+            model.boot(world);
+        }
+        let entry = |address| fabric::BoxEntry { address, rack: String::new() };
+        let entries: Vec<_> = pool.addresses().into_iter().map(entry).collect();
+        let old = pool.recipe.geometry;
+        let geometry = layout::Geometry { seed: old.seed ^ 1, partitions: 1, ..old };
+        mender::admin::init_with(pool.operator(), &entries, geometry).await.map_err(|it| it.to_string())?;
+        world.sleep(ms(2000)).await;
+        await_map(&pool, "no mender is elected", |map| map.term > Term(1)).await
+    });
+    assert_eq!(verdict.failure, None);
+}
