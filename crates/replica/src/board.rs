@@ -61,6 +61,9 @@ async fn read_map(link: &Link, copy: bool) -> Result<Option<Map>, Broken> {
 }
 
 /// The map, from whichever box shows one first.
+///
+/// The error is a rejection only if every box rejects us. Callers give up on that, and whoever listens on a dead
+/// box's port can send one.
 pub async fn discover(
     host: &(dyn Host + 'static),
     addresses: &[String],
@@ -99,8 +102,13 @@ pub async fn discover(
     let start = (host.random() % addresses.len().max(1) as u64) as usize;
     let asking: FuturesUnordered<_> =
         (0..).zip(addresses[start..].iter().chain(&addresses[..start])).map(|it| ask(it)).collect();
-    let map = host.timeout(limit, asking.filter_map(std::future::ready).next()).await.flatten();
-    map.ok_or_else(|| last_error.borrow().clone())
+    let outcome = host.timeout(limit, asking.filter_map(std::future::ready).next()).await;
+    match (outcome, last_error.borrow().clone()) {
+        (Some(Some(map)), _) => Ok(map),
+        // Time ran out, so some box has not rejected us, and may yet show the map.
+        (None, ConnectError::Rejected { address, reason }) => Err(unreachable(&address, &reason)),
+        (_, error) => Err(error),
+    }
 }
 
 pub async fn holders(link: &Link) -> Result<Vec<Holder>, Broken> {

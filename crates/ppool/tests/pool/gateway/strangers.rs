@@ -1,7 +1,10 @@
-//! Connections that have not given the password cost the others nothing.
+//! Peers that have given no password or secret cost the others nothing.
+
+use std::io::Write;
+use std::net::TcpListener;
 
 use testkit::redis::encode;
-use testkit::{Pool, Wire, eventually, free_address, metric};
+use testkit::{Pool, Wire, eventually, free_address, metric, refuses};
 
 use super::spawn_gateway;
 
@@ -56,4 +59,38 @@ fn strangers_take_no_seats_from_clients() {
     first.expect("PING => +PONG");
     second.expect("PING => +PONG");
     Wire::connect(&address).expect("AUTH sesame => -ERR max number of clients reached");
+}
+
+#[test]
+fn a_stranger_on_a_dead_boxs_port_does_not_end_a_gateway_that_waits_for_the_pool() {
+    let mut pool = Pool::start(&["--gateways", "0"]);
+    // Only the gateway is left to dial.
+    pool.nodes().iter().for_each(|node| pool.kill(&node.name));
+    let stranger = TcpListener::bind(&pool.node("box0").addr).unwrap();
+    stranger.set_nonblocking(true).unwrap();
+    let address = spawn_gateway(&mut pool, &["--timeout-ms", "500"]);
+
+    let mut answered = Vec::new();
+    eventually("the gateway has been turned away, and has dialled again", || {
+        if let Ok((mut socket, _)) = stranger.accept() {
+            let _ = socket.write_all(&[b'x'; 100]);
+            answered.push(socket);
+        }
+        answered.len() >= 5
+    });
+    drop((stranger, answered));
+    pool.nodes().iter().for_each(|node| pool.revive(&node.name));
+    let mut wire = Wire::connect(&address);
+    eventually("the gateway serves", || wire.call("SET k v") == "+OK");
+}
+
+#[test]
+fn a_gateway_ends_if_every_box_turns_it_away() {
+    let pool = Pool::start(&["--gateways", "0"]);
+    let path = pool.path("pool.toml");
+    let mut file = fabric::PoolFile::load(path.as_ref()).unwrap();
+    file.secret = fabric::Secret::generate();
+    std::fs::remove_file(&path).unwrap();
+    file.save(path.as_ref()).unwrap();
+    refuses(&mut pool.command(&["gateway", "--listen", &free_address()]), "another secret");
 }
