@@ -4,7 +4,7 @@ use std::path::Path;
 use std::process::Command;
 
 use fabric::{Flush, tcp};
-use membox::Config;
+use membox::{Config, Error, Running};
 
 use crate::{ON_DISK, config, start};
 
@@ -24,7 +24,17 @@ impl Drop for Disk<'_> {
 
 #[test]
 #[ignore = "needs root, to mount a loop device"]
-fn a_box_that_restarts_after_a_failed_sync_shows_only_what_its_disk_has() {
+fn a_box_ends_after_a_failed_sync_and_then_shows_only_what_its_disk_has() {
+    restart_after_a_failed_sync(|running| assert!(matches!(running.wait(), Error::Sync(_))));
+}
+
+#[test]
+#[ignore = "needs root, to mount a loop device"]
+fn a_box_that_is_killed_before_it_reacts_to_a_failed_sync_shows_only_what_its_disk_has() {
+    restart_after_a_failed_sync(drop);
+}
+
+fn restart_after_a_failed_sync(end: impl FnOnce(Running)) {
     let (directory, config) = config(ON_DISK);
     let disk = Disk(directory.path());
     let config = Config { file: directory.path().join("disk/region"), ..config };
@@ -38,14 +48,14 @@ fn a_box_that_restarts_after_a_failed_sync_shows_only_what_its_disk_has() {
         assert!(link.cas(0, 1, 2, Flush::Yes).await.is_err());
     });
     assert!(disk.shell("chattr -i image"));
-    // The box is killed before it can react to the failure.
-    drop(running);
+    end(running);
 
     let read_durably = || {
         let (_running, target) = start(&config);
         tcp::block_on(async { target.lease(0).await.read(0, 8, Flush::Yes).word().await.unwrap() })
     };
     let promised = read_durably();
+    assert!(matches!(promised, 1 | 2), "the first swap was acknowledged");
     assert!(disk.shell("umount disk; mount -o loop image disk"));
     assert_eq!(read_durably(), promised);
 }

@@ -88,6 +88,8 @@ fn lost_buckets_are_named_and_serve_again_once_the_loss_is_accepted() {
     pool.run(&["put", &stale, &new]);
     let version = |pool: &Pool, key: &str| with_server(pool, async |server| server.get(key.as_bytes()).await);
     let before = [&stale, &gone].map(|key| version(&pool, key).unwrap().unwrap().version);
+    let untouched = version(&pool, &healthy);
+    assert_eq!(untouched.clone().unwrap().unwrap().value, old);
     pool.kill("box2");
     fs::remove_file(pool.path("box2.region")).unwrap();
     damage(&pool, &map, 1, &unsure, Part::Slot);
@@ -119,7 +121,8 @@ fn lost_buckets_are_named_and_serve_again_once_the_loss_is_accepted() {
         assert_eq!(version(&pool, key), Err(client::Error::Corrupt));
     }
 
-    let (load, untouched) = (Load::start(&pool), version(&pool, &healthy));
+    assert_eq!(version(&pool, &healthy), untouched, "one flipped bit in a head is undone");
+    let load = Load::start(&pool);
     let [one, other] =
         [&stale, &healthy].map(|key| format!("{}:{}", bucket(key).partition.0, bucket(key).index));
     assert!(
