@@ -44,8 +44,9 @@ An export takes no notice of any of this. It copies expired keys too, and `impor
 
 A get could save the write if the deadline were further past than two sound clocks can differ. That is not safe. A node in a tie
 has an earlier time than that, and a node that judged the key alive, and was then paused, can still commit a `PERSIST`. Either brings
-the key back. So it is only the fallback when the pool has no room for the write: absent if the deadline is 4 s past, and otherwise
-unavailable. In that one case the two exceptions remain.
+the key back. We kept it as a fallback for a pool with no room for the write, until a script showed that wrong answer with sound
+clocks. Now there is no fallback. The write uses the reserve for deletes, which each sweep restores. If that is gone too, as on a full
+pool without meta, a get of an expired key is unavailable.
 
 ## What was measured
 

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::symlink;
 use std::process::Command;
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use testkit::{Pool, Redis, Reply, eventually, metric, refuses, succeeds};
 
@@ -126,8 +126,8 @@ fn a_tie_expires_nothing_early_and_a_lone_server_goes_on_expiring() {
 }
 
 #[test]
-fn a_get_of_an_expired_key_says_absent_when_there_is_no_room_to_delete_it() {
-    let pool = Pool::start(&["--box-size", "16M"]);
+fn a_full_pool_calls_an_expired_key_absent_once_it_has_deleted_it() {
+    let mut pool = Pool::start(&["--box-size", "16M"]);
     pool.kill("meta0");
     let mut redis = pool.redis();
     // To delete one key of a tag takes a new record for the others.
@@ -138,13 +138,15 @@ fn a_get_of_an_expired_key_says_absent_when_there_is_no_room_to_delete_it() {
         redis.call(&words).is_ok() && redis.call(&["SET", &format!("{{{tag}}}:due"), "x", "PX", "1"]).is_ok()
     };
     let tags = (0..100_000).take_while(&mut add_tag).count();
-    sleep(2 * TOLERANCE);
+    let mut get = |tag| redis.call(&["GET", &format!("{{{tag}}}:due")]);
+    // The reserve for deletes lasts for some of them. The next is refused, and never shown.
     for tag in 0..tags {
-        let began = Instant::now();
-        assert_eq!(redis.call(&["GET", &format!("{{{tag}}}:due")]), Reply::Nil);
-        // This one has waited for room in vain, and so would all the rest.
-        if began.elapsed() > Duration::from_secs(1) {
+        let reply = get(tag);
+        if reply != Reply::Nil {
+            assert!(tag > 0 && matches!(reply, Reply::Error(_)), "{reply:?} for tag {tag}");
             break;
         }
     }
+    pool.revive("meta0");
+    eventually("meta sweeps", || (0..tags).all(|tag| get(tag) == Reply::Nil));
 }

@@ -251,3 +251,51 @@ fn equal_checksums_do_not_make_equal_values() {
         Ok(())
     });
 }
+
+/// A writer has cleared a key's deadline on the primary, and is held up until long after that deadline. A reader
+/// with no room at all can neither delete the key nor commit that write, so it cannot know.
+#[test]
+fn a_get_without_room_calls_no_key_absent_that_may_come_back() {
+    let adjust = |recipe: &mut Recipe| {
+        make_roomy(recipe, 3, 1);
+        (recipe.client.timing.release_after, recipe.client.timing.space_patience) = (ms(60_000), ms(30));
+    };
+    play_on(adjust, async |pool, writer| {
+        let (reader, key) = (pool.start(Role::Server), "hold");
+        let (bucket, _) = pool.plan.geometry.locate(key.as_bytes());
+        pool.world.sleep(ms(1500)).await;
+        [Role::Meta, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
+        for key in ["{hold}neighbour", key] {
+            assert_eq!(writer.server.put_expiring(key, "1", Expiry::After(ms(1000))).await, Ok(()));
+        }
+        let persist = |header: &mut Header| {
+            header.state.entries.iter_mut().for_each(|entry| entry.expires_at_ms = None);
+            header.state.rank.seq += 1;
+        };
+        tamper(&writer, bucket, roles(&writer, bucket).await.0, persist).await;
+        pool.network.boxes.iter().for_each(|model| hog(pool, &writer, model, |_| false));
+        pool.world.sleep(pool.recipe.client.timing.clock.tolerance * 3).await;
+
+        let first = reader.caller().ok_or("no reader")?.server.get(key).await;
+        let later = writer.server.update([key], move |update| update.version(key).is_some()).await;
+        assert_eq!(later, Ok(true), "the writer has room to finish");
+        require(first != Ok(None), "a key that was called absent has come back")
+    });
+}
+
+/// The values that a call only reads stay where they are, on the followers too.
+#[test]
+fn a_delete_needs_no_room_for_what_it_only_reads() {
+    let adjust = |recipe: &mut Recipe| make_roomy(recipe, 3, 1);
+    play_on(adjust, async |pool, caller| {
+        let (server, keys @ [cart, hold]) = (&caller.server, ["{7}cart", "{7}hold"]);
+        assert_eq!(server.put(cart, vec![1; 20_000]).await, Ok(()));
+        assert_eq!(server.put(hold, "1").await, Ok(()));
+        pool.world.sleep(ms(200)).await;
+        [Role::Meta, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
+        pool.network.boxes.iter().for_each(|model| hog(pool, &caller, model, |tier| tier != Tier::Put));
+        let deleted = server.update(keys, move |update| update.get(cart).is_some() && update.delete(hold));
+        assert_eq!(deleted.await, Ok(true));
+        Ok(())
+    });
+}
