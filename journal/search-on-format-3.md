@@ -40,4 +40,5 @@ The seeds are those of the build on which each was found.
 - That a copy is kept which is only on an abandoned incoming replica, or in an array that an old disk brought back after it was given up.
 
 ## Result
-Seeds 0 to 99,999 pass with nothing waived. The fixes were made on those same seeds.
+Seeds 0 to 99,999 pass with nothing waived. The fixes were made on those same seeds. Of the next 40,000,
+one failed: in 107299 a sweep freed what a damaged head named, just as the mender quarantined it. That is fixed too.
