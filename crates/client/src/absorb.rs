@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use layout::{Bucket, State, Summary};
-use protocol::{Read, View};
+use protocol::{Heard, Read, View};
 use replica::commit::settle;
 use replica::{Fault, Step};
 
@@ -83,7 +83,7 @@ pub async fn watch(
 }
 
 fn note_ceiling(step: &Step, batch: &Batch) {
-    let ceiling = step.heard().ceiling();
+    let ceiling = step.judge(Heard::ceiling);
     batch.iter().for_each(|call| call.ceiling.set(call.ceiling.get().or(ceiling)));
 }
 
@@ -95,6 +95,11 @@ fn absorbs(other: &Summary, call: &Call) -> bool {
 /// Ends the puts without a condition that another such put of their key has overtaken. Returns whether that was all.
 pub async fn absorb(overtaking: &Overtaking, step: &Step, batch: &mut Batch) -> Result<bool, Fault> {
     note_ceiling(step, batch);
+    // Most batches have no put that could have been overtaken.
+    let top = step.judge(Heard::top);
+    if !batch.iter().any(|call| call.needs == Needs::Nothing && call.ceiling.get() < top) {
+        return Ok(false);
+    }
     let heard = step.heard();
     let absorb_into = |batch: &mut Batch, other: &Summary| {
         for call in batch.iter().filter(|call| absorbs(other, call)) {

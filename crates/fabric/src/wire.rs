@@ -18,10 +18,10 @@
 //! # Bytes (little-endian)
 //!
 //! ```text
-//! request  length u32 | crc32c u32 | slot u32 | key u64 | verbs    length and crc cover all after the crc
+//! request  length u32 | 0 u32 | slot u32 | key u64 | verbs         the length counts all after the zero
 //! verb     address u56, opcode u8 | operands                       opcode | 0x80: then flush the same bytes
 //!            read: length u32    write: length u32, bytes    cas: expected u64, new u64    flush: length u32
-//! reply    length u32 | crc32c u32 | for each read its bytes, for each CAS the word that it found
+//! reply    length u32 | 0 u32 | for each read its bytes, for each CAS the word that it found
 //! refusal  (1 << 31 | reason) u32 | 0 u32
 //! ```
 //!
@@ -36,7 +36,7 @@ pub const VERSION: u16 = 2;
 pub const SCRATCH: u64 = 1 << 55;
 /// A slot of the lease table: the key, then one word that the box does not interpret.
 pub const LEASE_SLOT_BYTES: u64 = 16;
-/// The length and checksum in front of every frame.
+/// The length in front of every frame.
 pub const PREFIX_BYTES: usize = 8;
 /// The most that may follow the prefix, in a request or a reply.
 pub const FRAME_BYTES_MAX: usize = 4 << 20;
@@ -218,15 +218,13 @@ pub fn frame_bytes(prefix: &[u8; PREFIX_BYTES]) -> Result<usize, Refusal> {
 pub fn seal(frame: &mut [u8]) {
     let (mut prefix, body) = frame.split_at_mut(PREFIX_BYTES);
     assert!(body.len() <= FRAME_BYTES_MAX);
-    prefix.put_u32_le(body.len() as u32);
-    prefix.put_u32_le(crc_fast::crc32_iscsi(body));
+    prefix.put_u64_le(body.len() as u64);
 }
 
-/// The body of a whole frame, if its length and checksum are right.
+/// The body of a whole frame, if its length is right. Damage on the way is for the transport to find.
 pub fn unseal(frame: &[u8]) -> Result<&[u8], Refusal> {
     let (prefix, body) = frame.split_first_chunk().ok_or(Refusal::Malformed)?;
-    let sound =
-        frame_bytes(prefix)? == frame.len() && (&prefix[4..]).get_u32_le() == crc_fast::crc32_iscsi(body);
+    let sound = frame_bytes(prefix)? == frame.len() && prefix[4..] == [0; 4];
     if sound { Ok(body) } else { Err(Refusal::Malformed) }
 }
 

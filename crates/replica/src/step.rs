@@ -150,10 +150,16 @@ impl Step {
         self.heard.borrow().group
     }
 
-    /// What the protocol decides by.
+    /// What the protocol decides by, as it is now.
     #[inline]
     pub fn heard(&self) -> Heard {
         *self.heard.borrow()
+    }
+
+    /// Asks the same one question, without the copy.
+    #[inline]
+    pub fn judge<T>(&self, question: impl FnOnce(&Heard) -> T) -> T {
+        question(&self.heard.borrow())
     }
 
     /// The slot as it was last read, sound or not.
@@ -214,13 +220,13 @@ impl Step {
             return reachable;
         };
         let others = reachable.without(latest);
-        if self.group().is_quorum(others.minus(self.heard().damaged())) { others } else { reachable }
+        if self.group().is_quorum(others.minus(self.judge(Heard::damaged))) { others } else { reachable }
     }
 
     /// The replicas that the step may swap in the course of agreement.
     #[inline]
     pub fn usable(&self) -> ReplicaSet {
-        self.willing().minus(self.roomless).minus(self.heard.borrow().damaged())
+        self.willing().minus(self.roomless).minus(self.judge(Heard::damaged))
     }
 
     /// Whether `ticket` has its answer. Giving up on it gives up on the replica for the rest of the step.
