@@ -115,7 +115,9 @@ impl<'a> Leader<'a> {
 
     pub async fn keep_memo(&self) -> Setback {
         loop {
-            self.catalog.store(self.memory.note_down(&self.council.map(), self.council.stamps())).await;
+            let stored =
+                self.catalog.store(self.memory.note_down(&self.council.map(), self.council.stamps()));
+            self.host().timeout(self.config.round_every, stored).await;
             self.host().sleep(self.config.round_every).await;
         }
     }

@@ -117,12 +117,12 @@ impl CatchUp {
             Answer::Quarantined(_) | Answer::Damaged(_) => return Ok(give_in),
             Answer::Sound(vote) => vote,
         };
-        let Some(top) = heard.top().filter(|&top| own.rank <= top) else { return Ok(give_in) };
         let fenced = membership.fenced_at(self.fenced.since);
         let is_quorum = |set: ReplicaSet| heard.group.is_quorum(set & fenced);
         if !is_quorum(heard.sound() | heard.damaged()) {
             return Err(Stuck::NoQuorum);
         }
+        let Some(top) = heard.top().filter(|&top| own.rank <= top) else { return Ok(give_in) };
 
         // A damaged replica is still a witness if its rank is known, and a sound one has as much.
         let known = |wanted: &dyn Fn(Rank) -> bool| {

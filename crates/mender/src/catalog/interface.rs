@@ -10,8 +10,8 @@ pub trait Catalog {
     fn leads(&self) -> bool;
     /// Lets the lead lapse, until the next campaign.
     fn resign(&self) {}
-    /// `None` if there is no memo, or it cannot be read.
+    /// `None` if there is no memo, or this mender does not lead. While it leads, a failure is tried again.
     fn load(&self) -> LocalFuture<Option<Vec<u8>>>;
-    /// Best effort, several times a second.
+    /// Called several times a second. Ends when the memo has been written, or has failed to be.
     fn store(&self, memo: Vec<u8>) -> LocalFuture<()>;
 }

@@ -37,6 +37,8 @@ struct Desk {
     loads: Vec<oneshot::Sender<Option<Vec<u8>>>>,
     /// A newer memo replaces one that is still waiting.
     memo: Option<Vec<u8>>,
+    /// Dropped once that memo has been written, or has failed to be.
+    stores: Vec<oneshot::Sender<()>>,
 }
 
 impl Desk {
@@ -90,8 +92,13 @@ impl Catalog for Worker {
     }
 
     fn store(&self, memo: Vec<u8>) -> LocalFuture<()> {
-        self.leave(|desk| desk.memo = Some(memo));
-        Box::pin(async {})
+        let (sender, stored) = oneshot::channel();
+        self.leave(|desk| {
+            desk.memo = Some(memo);
+            desk.stores.retain(|waiting| !waiting.is_canceled());
+            desk.stores.push(sender);
+        });
+        Box::pin(async { _ = stored.await })
     }
 }
 
@@ -112,18 +119,23 @@ fn work(mut store: impl Store, desk: &Weak<Mutex<Desk>>) {
 }
 
 fn serve(store: &mut impl Store, desk: &Mutex<Desk>) -> Result<(), Failure> {
-    // Taken first: after a failure they are dropped, which answers them with "unreadable".
-    let loads = std::mem::take(&mut lock(desk).loads);
-    hold_lead(store, desk)?;
-    let memo = lock(desk).memo.take();
-    let stored = match memo {
-        Some(memo) if lock(desk).leads() => store.store(&memo),
-        _ => Ok(()),
-    };
-    for load in loads {
-        let _ = load.send(store.load()?);
+    let held = hold_lead(store, desk);
+    let mut state = lock(desk);
+    let _stores = std::mem::take(&mut state.stores);
+    let memo = state.memo.take();
+    if !state.leads() {
+        state.loads.clear();
+        return held;
     }
-    stored
+    let is_wanted = !state.loads.is_empty();
+    drop(state);
+    let stored = memo.map_or(Ok(()), |memo| store.store(&memo));
+    // The memo may be the only witness against an old disk. So a leader's load is tried until it succeeds.
+    if is_wanted {
+        let memo = store.load()?;
+        lock(desk).loads.drain(..).for_each(|load| _ = load.send(memo.clone()));
+    }
+    held.and(stored)
 }
 
 fn hold_lead(store: &mut impl Store, desk: &Mutex<Desk>) -> Result<(), Failure> {
@@ -150,4 +162,44 @@ fn hold_lead(store: &mut impl Store, desk: &Mutex<Desk>) -> Result<(), Failure> 
 
 fn lock(desk: &Mutex<Desk>) -> MutexGuard<'_, Desk> {
     desk.lock().expect("nothing panics while it holds the desk")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Fails its first two loads.
+    struct Flaky {
+        loads: u32,
+        memo: Arc<Mutex<Option<Vec<u8>>>>,
+    }
+
+    impl Store for Flaky {
+        fn hold_lead(&mut self) -> Result<Option<Duration>, Failure> {
+            Ok(Some(Duration::from_secs(3600)))
+        }
+
+        fn load(&mut self) -> Result<Option<Vec<u8>>, Failure> {
+            self.loads += 1;
+            if self.loads <= 2 { Err("timed out".into()) } else { Ok(self.memo.lock().unwrap().clone()) }
+        }
+
+        fn store(&mut self, memo: &[u8]) -> Result<(), Failure> {
+            thread::sleep(TICK);
+            *self.memo.lock().unwrap() = Some(memo.to_vec());
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn a_store_ends_once_it_is_written_and_a_failed_load_is_not_taken_for_no_memo() {
+        let memo = Arc::<Mutex<_>>::default();
+        let catalog = Worker::start(Flaky { loads: 0, memo: memo.clone() });
+        fabric::tcp::block_on(async {
+            catalog.campaign().await;
+            catalog.store(b"stamps".to_vec()).await;
+            assert!(memo.lock().unwrap().is_some());
+            assert_eq!(catalog.load().await.unwrap(), b"stamps");
+        });
+    }
 }
