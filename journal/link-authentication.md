@@ -40,8 +40,10 @@ The cost, on a shared 32-core machine that was busy with other work. Runs altern
 The bare verbs are `crates/membox/examples/load.rs` with `mib=512 threads=2 clients=3 depth=128`, which moves 1 KB records and does
 nothing else. They were slower in all five pairs, by 1 to 17% and by 6% at the median. The whole store is `ppool bench` with the
 mix of `workloads/onsale.toml`, 200,000 keys and 3 servers on 8 cores. Its throughput varied far too much to show the difference, so the
-last row, from `perf`, is the figure to go by. The CRC had 0.5% in the same profile, and stays: it is part of the wire contract
-that the simulator shares. Processors without VPCLMULQDQ will pay more, and were not measured.
+last row, from `perf`, is the figure to go by. The CRC had 0.5% in the same profile.
+
+On a quiet EPYC machine the tags cost more: about 400 ns for each operation of the on-sale, or 7% of the closed loop's throughput. The
+CRC cost about 180 ns there. A tag refuses all that a CRC does, so the CRC was removed.
 
 **Options for the box's identity.** These were reasoned through, not measured.
 

@@ -66,7 +66,8 @@ proptest! {
         let asked_bytes: usize = lengths.iter().sum();
         let body = &noise[..asked_bytes.saturating_add_signed(surplus)];
         let mut frame = sealed(body);
-        if let Some(bit) = flipped_bit.map(|bit| bit % (frame.len() * 8)) {
+        // Damage to the body never gets this far: `tcp::mac` refuses it, and has its own test.
+        if let Some(bit) = flipped_bit.map(|bit| bit % (PREFIX_BYTES * 8)) {
             frame[bit / 8] ^= 1 << (bit % 8);
         }
 

@@ -162,7 +162,7 @@ async fn add_box(leader: &Leader<'_>, address: &str, rack: &str) -> Result<(), S
     let is_free = |&box_id: &BoxId| map.member(box_id).is_none() && !map.former.contains(&box_id);
     let box_id = BoxId::all().find(is_free).ok_or(Setback::Changed("the map has no free place"))?;
     // It counts in the majorities of the next map, so it must be able to vote after a power loss.
-    let session = council.seat(box_id, session).await?;
+    let session = council.seat(box_id, session, |map| map.member(box_id).is_none()).await?;
     let add = async {
         council.stamp_newcomer(box_id, &session).await?;
         let region_bytes = session.link.greeting().region_bytes;

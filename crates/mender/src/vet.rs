@@ -22,7 +22,7 @@ pub async fn run(leader: &Leader<'_>) -> Setback {
             if session.standing.get() == Standing::Unbelieved && !session.vetted.get() && !jobs.has(box_id) {
                 jobs.start(box_id, async move {
                     match vet(leader, box_id).await {
-                        Ok(()) => return session.vetted.set(true),
+                        Ok(()) => session.vetted.set(true),
                         Err(Error::Corrupt) => {
                             let advice =
                                 "bring back its newer disk, or give it up with `ppool replace-box --lost`";

@@ -109,7 +109,7 @@ pub fn of_mender(report: &mender::Report) -> Vec<Family> {
     vec![
         one("mender_leading", Gauge, "1 if this mender leads", report.leading.into()),
         of_clock(report.clock_disagrees),
-        one("mender_term", Gauge, "The term that it last led in", report.term.into()),
+        one("mender_term", Gauge, "The term that it last led in", report.term),
         one("replicas_joined", Counter, "Replicas caught up, rebuilt or moved", report.replicas_joined),
         one("repairs", Counter, "Damaged buckets repaired", report.repaired),
         one("expired_keys", Counter, "Keys that the mender expired", report.expired),

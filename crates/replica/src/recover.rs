@@ -39,10 +39,6 @@ pub async fn catch_up(
     step.insist_on(target.into());
     step.hear_all().await;
     for _ in 0..ROUNDS_MAX {
-        // Silence is no reason to quarantine a damaged target, which the others may need as a witness.
-        if !step.group().is_quorum(step.heard().sound() | step.heard().damaged()) {
-            return Err(Fault::Silent);
-        }
         let acted = match catch_up.need(&step.partition().membership, &step.heard())? {
             Need::Nothing(passed) => return Ok(Progress::Passed(passed)),
             Need::Raise(vote) => raise(step, target, vote, tier, bytes_max).await,

@@ -185,3 +185,26 @@ fn no_job_outlives_its_pool() {
     });
     assert_eq!(verdict.failure, None);
 }
+
+/// Recovery waits for the third box, which first comes back without its disk. It alone has the last write.
+#[test]
+fn a_third_box_without_its_disk_is_still_waited_for() {
+    play(async |pool, caller| {
+        let (world, (bucket, ..)) = (&pool.world, lone_key(pool, &caller).await);
+        let [old, third, lagging] = Replica::POSITIONS.map(|replica| box_of(pool, bucket, replica));
+        let image = image_of(&old);
+        lagging.lose_power(world);
+        done(put(pool, &caller, 0).await)?;
+        third.lose_power(world);
+        let right = image_of(&third);
+        roll_back(pool, &old, image);
+        roll_back(pool, &third, empty_disk(pool));
+        pool.network.boxes.iter().for_each(|model| model.boot(world));
+        pool.start(Role::Mender);
+        world.sleep(ms(1000)).await;
+        get(pool, &caller, 0).await;
+        roll_back(pool, &third, right);
+        third.boot(world);
+        recovers(pool).await
+    });
+}
