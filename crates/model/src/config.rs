@@ -4,7 +4,6 @@ use protocol::Stamps;
 
 use crate::coverage::Branch;
 use crate::ledger::Violation;
-use crate::old_rules::OldRules;
 
 /// How often each fault or change of the map may happen. Fences and activations follow from these, unbounded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -47,6 +46,19 @@ pub enum Stale {
     States,
     /// Any state that it held, with the promise it had. That makes ten to a hundred times as many worlds.
     StatesAndPromises,
+}
+
+/// Variants of format 2's recovery. Each but the last has one of the faults that lost writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OldRules {
+    /// A repair whose swap got no answer is tried again, without a new grace.
+    RepairIsRetried,
+    /// When no two replicas vote, catching up overwrites damage on an active one, whose old images stay good.
+    CatchUpReplacesDamage,
+    /// A restarted replica is activated as it is when another is damaged, whatever the damaged one still shows.
+    DamageIsSkipped,
+    /// None of those.
+    Patched,
 }
 
 /// The bounds of one search.

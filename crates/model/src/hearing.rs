@@ -5,36 +5,13 @@
 //! has held under each map, and lets a step decide on any mixture of that. This puts no bound on how many steps
 //! are listening at once.
 
-use protocol::{Answer, Generation, Heard, PerReplica, Rank, Remains, Replica, ReplicaSet, View, Vote};
+use protocol::{Answer, Heard, PerReplica, Rank, Remains, Replica, ReplicaSet, View, Vote};
 use smallvec::{SmallVec, smallvec};
 
 use crate::config::{Config, Left};
-use crate::ledger::{StateId, StateSet};
-use crate::world::{Map, World};
-
-/// No configuration has more views in one generation.
-const VIEWS_MAX: usize = 7;
-
-/// What one replica has held under one map: a set of states, each with its promise.
-///
-/// A promise is kept as the number of a view of the map's generation. An older promise means nothing to a step
-/// under that map, and a newer one could only stop it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Held([StateSet; VIEWS_MAX + 1]);
-
-impl Held {
-    pub fn insert(&mut self, state: StateId, vote: Vote, generation: Generation) {
-        let has_promise = vote.promised > vote.rank.view && vote.promised.generation == generation;
-        let index = if has_promise { vote.promised.number as usize + 1 } else { 0 };
-        self.0[index] = self.0[index].with(state);
-    }
-
-    fn iter(self) -> impl Iterator<Item = (StateId, Option<u64>)> {
-        let with_promise =
-            |(states, index): (StateSet, u64)| states.iter().map(move |state| (state, index.checked_sub(1)));
-        self.0.into_iter().zip(0..).flat_map(with_promise)
-    }
-}
+use crate::ledger::StateId;
+use crate::map::Map;
+use crate::world::World;
 
 /// What one step has heard, with what only the model knows about it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

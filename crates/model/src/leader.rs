@@ -7,9 +7,10 @@ use protocol::{Answer, Generation, PerReplica, Rank, Replica, ReplicaSet, Stamps
 
 use crate::config::Config;
 use crate::coverage::{Branch, Coverage};
-use crate::hearing::{Held, remains};
+use crate::hearing::remains;
 use crate::ledger::{StateId, StateSet, Violation};
-use crate::world::{Map, World};
+use crate::map::{Held, Map};
+use crate::world::World;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {

@@ -31,16 +31,20 @@
 //!   map shows a fence, no new decision is made under the same map without it.
 //! - **Anything beyond the bounds.** Two worlds are also taken for one if their 64-bit hashes are equal.
 
+mod action;
 mod config;
 mod coverage;
 mod hearing;
 mod leader;
 mod ledger;
+mod map;
+mod observe;
 mod old_rules;
 pub mod planted;
 mod search;
 mod step;
 pub mod suites;
+mod swaps;
 mod trace;
 mod world;
 mod writer;

@@ -5,36 +5,10 @@
 
 use protocol::{Answer, PerReplica, Replica, ReplicaSet};
 
+use crate::config::OldRules;
 use crate::ledger::{StateId, StateSet};
-use crate::world::{DiskId, Map, World};
-
-/// Each but the last has one of the faults that lost writes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum OldRules {
-    /// A repair whose swap got no answer is tried again, without a new grace.
-    RepairIsRetried,
-    /// When no two replicas vote, catching up overwrites damage on an active one, whose old images stay good.
-    CatchUpReplacesDamage,
-    /// A restarted replica is activated as it is when another is damaged, whatever the damaged one still shows.
-    DamageIsSkipped,
-    /// None of those.
-    Patched,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct OldMender {
-    inactive: ReplicaSet,
-    repairing: Option<Replica>,
-    /// The states that no voter held at the last grace, so that no step has them any more.
-    gone: StateSet,
-}
-
-impl OldMender {
-    /// Always true under the present rules.
-    pub fn lets_copy(&self, state: StateId) -> bool {
-        !self.gone.contains(state)
-    }
-}
+use crate::map::{DiskId, Map};
+use crate::world::{OldMender, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OldChange {

@@ -7,26 +7,15 @@ use std::time::{Duration, Instant};
 use protocol::{Fate, Heard, Replica, ReplicaSet};
 use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model, Path, Property, UniformChooser};
 
+use crate::action::Action;
 use crate::config::{Config, Flaky};
 use crate::coverage::{Branch, Coverage};
-use crate::leader::{self, Change};
+use crate::leader;
 use crate::ledger::{Ledger, Violation};
-use crate::old_rules::{self, OldChange};
+use crate::old_rules;
 use crate::step::{self, Act, Steps};
 use crate::trace;
-use crate::world::{DiskId, World};
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Action {
-    /// A step acts on what it has heard.
-    Step(Act, Box<Heard>),
-    /// The writer that has this index makes its next swap.
-    GoOn(usize, DiskId),
-    /// The writer that has this index stops, to make room for another.
-    Stop(usize),
-    Leader(Change),
-    OldMender(OldChange),
-}
+use crate::world::World;
 
 struct Bucket {
     config: Config,
@@ -64,7 +53,9 @@ impl Model for Bucket {
             Flaky::AnyOne => Replica::ALL.into_iter().filter(exists).map(ReplicaSet::from).collect(),
             Flaky::All => vec![ReplicaSet::ALL],
         };
-        flaky.into_iter().map(|flaky| World::new(&self.config, flaky)).collect()
+        let mut worlds: Vec<_> = flaky.into_iter().map(|flaky| World::new(&self.config, flaky)).collect();
+        worlds.iter_mut().for_each(|world| world.observe(&self.config));
+        worlds
     }
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {

@@ -11,7 +11,8 @@ use crate::config::Config;
 use crate::coverage::{Branch, Coverage};
 use crate::hearing::Hearing;
 use crate::ledger::{StateId, Violation};
-use crate::world::{DiskId, Map, World};
+use crate::map::{DiskId, Map};
+use crate::world::World;
 use crate::writer::Writer;
 
 /// What a step does to the world.

@@ -170,7 +170,7 @@ pub const HUGE: &[Config] = &[
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::old_rules::OldRules;
+    use crate::config::OldRules;
     use crate::{Branch, Violation, exhaust, walk};
 
     fn threads() -> usize {

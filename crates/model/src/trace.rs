@@ -4,11 +4,12 @@ use std::fmt::Write as _;
 
 use protocol::{Answer, Heard, Remains, Replica};
 
+use crate::action::Action;
 use crate::leader::Change;
+use crate::map::DiskId;
 use crate::old_rules::OldChange;
-use crate::search::Action;
 use crate::step::Act;
-use crate::world::{DiskId, World};
+use crate::world::World;
 use crate::writer::{Stage, Writer};
 
 pub fn describe(path: Vec<(World, Option<Action>)>) -> String {

@@ -2,19 +2,13 @@
 
 use std::hash::{BuildHasher, Hash, Hasher};
 
-use protocol::{
-    Answer, CaughtUp, Generation, Group, Membership, PerReplica, Rank, Replica, ReplicaSet, View, Vote,
-};
+use protocol::{Answer, CaughtUp, Generation, Membership, PerReplica, Rank, Replica, ReplicaSet, View, Vote};
 use smallvec::SmallVec;
 
-use crate::config::{Budget, Config, Stale};
-use crate::hearing::{Hearing, Held};
+use crate::config::{Budget, Config};
 use crate::ledger::{Ledger, StateId, StateSet, Violation};
-use crate::old_rules::OldMender;
+use crate::map::{DiskId, Map};
 use crate::writer::Writer;
-
-/// An index into [`World::disks`].
-pub type DiskId = usize;
 
 /// The storage of one replica. A move brings a new disk to a position.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -31,40 +25,6 @@ pub struct Disk {
     pub images: StateSet,
 }
 
-/// One version of the map.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Map {
-    pub membership: Membership,
-    /// The disks that steps under this map can still reach. A restart or a fence takes a disk away.
-    pub disks: PerReplica<Option<DiskId>>,
-    /// What steps under this map may have heard from each replica.
-    pub held: PerReplica<Held>,
-}
-
-impl Map {
-    /// The model's bucket has index 0. Another index only renames the positions, and faults strike each of them.
-    pub fn group(&self) -> Group {
-        Group::new(&self.membership, 0)
-    }
-
-    pub fn reachable(&self) -> ReplicaSet {
-        ReplicaSet::of(|replica| self.disks[replica].is_some())
-    }
-
-    pub fn disk(&self, replica: Replica) -> DiskId {
-        self.disks[replica].expect("the replica can be reached")
-    }
-
-    /// One replica, or none.
-    pub fn replicas_on(&self, disk: DiskId) -> ReplicaSet {
-        ReplicaSet::of(|replica| self.disks[replica] == Some(disk))
-    }
-
-    pub fn cut_off(&mut self, disk: DiskId) {
-        self.replicas_on(disk).iter().for_each(|replica| self.disks[replica] = None);
-    }
-}
-
 /// The writers that are between two swaps. They have no names, so their order does not tell two worlds apart.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Writers(pub Vec<Writer>);
@@ -73,6 +33,22 @@ impl Hash for Writers {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         let hashes = self.0.iter().map(|writer| foldhash::quality::FixedState::default().hash_one(writer));
         hasher.write_u64(hashes.fold(0, u64::wrapping_add));
+    }
+}
+
+/// What the mender of format 2 remembers. Only searches under the old rules change it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct OldMender {
+    pub inactive: ReplicaSet,
+    pub repairing: Option<Replica>,
+    /// The states that no voter held at the last grace, so that no step has them any more.
+    pub gone: StateSet,
+}
+
+impl OldMender {
+    /// Always true under the present rules.
+    pub fn lets_copy(&self, state: StateId) -> bool {
+        !self.gone.contains(state)
     }
 }
 
@@ -102,7 +78,7 @@ impl World {
             disks: PerReplica([Some(0), Some(1), Some(2), None]),
             held: PerReplica::default(),
         };
-        let mut world = World {
+        World {
             disks: Replica::POSITIONS.into_iter().chain(spares).map(disk).collect(),
             maps: vec![map],
             writers: Writers::default(),
@@ -111,9 +87,7 @@ impl World {
             budget: config.budget,
             old_mender: OldMender::default(),
             violation: None,
-        };
-        world.observe(config);
-        world
+        }
     }
 
     pub fn newest(&self) -> Map {
@@ -183,33 +157,6 @@ impl World {
         proof.clone().activate(&mut membership) && membership != self.newest().membership
     }
 
-    /// Notes what anybody may have seen of the last action. To have seen more never takes a choice away.
-    pub fn observe(&mut self, config: &Config) {
-        for index in 0..self.maps.len() {
-            let hearing = Hearing::now(self, &self.maps[index], ReplicaSet::ALL);
-            if let Some(watermark) = hearing.heard.watermark() {
-                self.commit(hearing.state_at(watermark));
-            }
-            let map = &mut self.maps[index];
-            for replica in hearing.heard.sound().iter() {
-                let vote = *hearing.heard.vote(replica).expect("it is sound");
-                let vote = match config.stale {
-                    Stale::Nothing => break,
-                    Stale::States => Vote { promised: vote.rank.view, ..vote },
-                    Stale::StatesAndPromises => vote,
-                };
-                map.held[replica].insert(hearing.state_of(replica), vote, map.membership.generation());
-            }
-        }
-        for disk in &mut self.disks {
-            disk.images =
-                if self.budget.old_disks > 0 { disk.images.with(disk.state) } else { StateSet::default() };
-        }
-        let mut writers = std::mem::take(&mut self.writers);
-        writers.0.iter_mut().for_each(|writer| writer.listen(self));
-        self.writers = writers;
-    }
-
     /// Forgets what can no longer matter, so that more worlds are equal.
     pub fn tidy(&mut self, config: &Config) {
         self.maps.retain(|map| !map.reachable().is_empty());
@@ -238,19 +185,5 @@ impl World {
                 _ => {}
             }
         }
-    }
-
-    /// Whether any two active and sound positions are enough to read and to write, whichever other box is dead.
-    pub fn is_available(&self) -> bool {
-        let map = self.newest();
-        let group = map.group();
-        let serves = |dead: Replica| {
-            let heard = Hearing::now(self, &map, ReplicaSet::ALL.without(dead)).heard;
-            let is_whole = |&position: &Replica| heard.sound().includes(group.at(position));
-            let voters = group.active().iter().filter(is_whole).count();
-            let first_view = group.generation().first_view();
-            voters < 2 || (heard.read().is_ok() && heard.write(ReplicaSet::ALL, first_view).is_ok())
-        };
-        Replica::ALL.into_iter().all(serves)
     }
 }
