@@ -189,7 +189,7 @@ async fn until_ok(awaited: &str, mut attempt: impl AsyncFnMut() -> Result<()>) {
 async fn probe_pool(server: Server, host: Rc<dyn Host>, pool: &PoolFile, key: &str) -> Result<()> {
     let key = Bytes::copy_from_slice(key.as_bytes());
     match server.put_expiring(&key, &key, Expiry::After(PROBE_LIFE)).await {
-        // A full pool must open, or nobody could delete from it. But a new one only waits for its shelf.
+        // A full pool must open, or nobody could delete from it. But a new one only waits for its free list.
         Err(client::Error::Full) if is_mostly_used(host, pool).await? => {
             return Ok(server.get(&key).await.map(drop)?);
         }

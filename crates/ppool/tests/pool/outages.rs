@@ -80,7 +80,7 @@ fn losing_a_rack_costs_no_key_its_majority() {
 }
 
 #[test]
-fn without_meta_writes_live_off_the_shelf_and_resume_when_it_returns() {
+fn without_meta_writes_live_off_the_free_list_and_resume_when_it_returns() {
     let mut pool = Pool::start(&["--box-size", "32M"]);
     pool.kill("meta0");
     pool.kill("gateway0");
@@ -92,7 +92,7 @@ fn without_meta_writes_live_off_the_shelf_and_resume_when_it_returns() {
         let refused = redis.try_write(0..50, round, 4000).into_iter().find(|reply| !reply.is_ok());
         refused.map(|reply| (round, reply))
     });
-    let (rounds, reply) = refusal.expect("the shelf never ran out");
+    let (rounds, reply) = refusal.expect("the free list never ran out");
     assert!(reply.is_error("OOM"), "{reply:?}");
     assert!(rounds * 50 * 4000 > 16 << 20, "only {rounds} rounds fitted");
     redis.verify(100..200, 0, 4000);

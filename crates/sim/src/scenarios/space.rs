@@ -147,7 +147,7 @@ pub async fn make_garbage(pool: &Pool, caller: &Caller) -> Result<(), String> {
     Ok(())
 }
 
-/// Starts a meta, and holds up what it sends to the first box once it is about to shelve there.
+/// Starts a meta, and holds up what it sends to the first box once it is about to free space there.
 async fn meta_stuck_before_shelving(pool: &Rc<Pool>, delay: Duration) -> Result<(), String> {
     let graced = Cell::new(false);
     pool.start_meta(meta::Config { take_over_after: ms(1000), marks_max: 1000, ..pool.recipe.meta.clone() });
@@ -195,7 +195,7 @@ fn a_late_list_of_holes_is_not_believed() {
 
 /// While one meta's shelving is held up, another frees the segment, and a server fills it as it was before.
 #[test]
-fn a_meta_that_was_replaced_shelves_nothing() {
+fn a_meta_that_was_replaced_frees_nothing() {
     play_on(
         |recipe| (recipe.mix.value_bytes_max, recipe.meta.marks_max) = (0, 1000),
         async |pool, caller| {
@@ -216,10 +216,10 @@ fn a_meta_that_was_replaced_shelves_nothing() {
     );
 }
 
-/// One bit flips in the word of a segment that a server is using. If that were shelved while its lease lives, two
+/// One bit flips in the word of a segment that a server is using. If that were freed while its lease lives, two
 /// rivals would write their records at one address, and the loser's would pass for the winner's.
 #[test]
-fn a_flipped_bit_shelves_no_segment_that_is_held() {
+fn a_flipped_bit_frees_no_segment_that_is_held() {
     let flips = [0, 50, 62, 63].map(|bit| (u64::MAX, 1 << bit));
     // Or the word is wiped, to zeros or to ones.
     for (kept, flipped) in flips.into_iter().chain([(0, 0), (0, u64::MAX)]) {
