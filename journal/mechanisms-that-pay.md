@@ -14,7 +14,8 @@ is that a mechanism goes if it gains under 5% on every workload. We measured tho
 | the guessed put | 12 to 20% for a lone writer with one call at a time | 8 to 11% for a busy lone writer, 3 to 5% on small overwrites | stays, but loses about as much as it gains |
 
 So the rule removes nothing. The guessed put is the one to give up first: it did not measurably help any workload with
-several writers, and it is the only one of the six that makes a write depend on remembered state.
+several writers, and it is the only one of the six that makes a write depend on remembered state. We removed it when the protocol was
+rebuilt. Commit 0afcde5 still has it.
 
 ## How it was measured
 

@@ -44,7 +44,8 @@ We first meant to name an empty replica in place of a box that was away. But tha
 
 ## What the model found
 
-All of these were in the rules as first written, after an hour of argument on paper. The model had them within half an hour, before any ran on a box.
+All of these were in the rules as first written, and all were fixed before any ran on a box. The first three were found by reading the rules while the
+model was written, and it confirmed the first two. The last two it found by itself.
 
 1. A replica was believed on its stamp beside a damaged one that lagged. The bit flipped back, and the two were a quorum without the latest write.
 2. A wiped head is the same word each time. A slow repair overwrote the *second* wipe with an old state.
@@ -54,6 +55,17 @@ All of these were in the rules as first written, after an hour of argument on pa
 
 One rule cured the first two: damage is quarantined before anything is built on it, so a replica that heals is in no argument. For the fourth, an array
 carries the generation of its birth. In the third and fifth the job waits.
+
+## What the readers found
+
+A first round of fresh readers found no lost write under the default settings, but two wrong answers and two ways to lose a bucket to one flipped bit.
+
+- With `--require-third`, a third box that answered with an empty disk was no longer waited for, and a read was stale. It is now waited for.
+- A get on a full pool called an expired key absent without deleting it, and a slow `PERSIST` brought the key back. That shortcut is deleted.
+- A damaged replica that still showed its exact rank was quarantined, which cost the other two their only witness. It now counts as a vote.
+- Mere silence of the other two also quarantined it. That was two lines in the wrong order.
+
+The last two are errors and not wrong answers, so the model had passed them: it checks safety, and little of progress.
 
 ## Old disks
 

@@ -20,7 +20,7 @@ const fn format_check(version: u8) -> u8 {
     version.wrapping_mul(167) ^ 0x59
 }
 
-/// The place of a [sealed](crate::seal) value that is kept twice. A write goes to one copy and then to the other,
+/// The place of a [sealed](crate::seal()) value that is kept twice. A write goes to one copy and then to the other,
 /// and is done when both are durable. So a torn write or a flipped bit leaves a copy that is recent enough.
 #[derive(Clone, Copy, Debug)]
 pub struct Twin {
