@@ -2,10 +2,12 @@
 //!
 //! Checksums and the other two replicas would hide most of these slips from the history.
 
+mod generations;
 mod labels;
 mod ledger;
 mod lineage;
 mod quarantine;
+mod rejoins;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,9 +17,11 @@ use std::rc::Rc;
 use fabric::wire::Verb;
 use layout::{Bucket, Map, Plan, Segment};
 
+pub use self::generations::GenerationAudit;
 pub use self::labels::LabelAudit;
 pub use self::ledger::Ledger;
 pub use self::quarantine::QuarantineAudit;
+pub use self::rejoins::RejoinAudit;
 use crate::anatomy::{Anatomy, Chances, MapFacts, Place, ReplicaFacts, span};
 use crate::machine::{Access, ModelBox, Observer, World};
 
@@ -155,6 +159,9 @@ impl Auditor {
         if copies + usize::from(self.one_lost.get()) < 2 && self.damaged.borrow().is_empty() {
             self.world
                 .fail(format!("a caller saw version {version} of {bucket:?}, durable on {copies} boxes"));
+        } else if self.rests_on_half_a_move(bucket, version) {
+            self.world
+                .fail(format!("a caller saw version {version} of {bucket:?}, which half of a move lacks"));
         }
     }
 

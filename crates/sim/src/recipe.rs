@@ -50,6 +50,8 @@ pub struct Recipe {
     pub follow_up_one_in: usize,
     /// Turns of the storm that play out a plot instead of drawing a fault.
     pub plot_one_in: usize,
+    /// The plots aim at sweeps, and not at recovery.
+    pub plots_against_sweeps: bool,
     /// The box that all damage and all lost disks go to.
     pub victim: Option<usize>,
     /// A second box may be damaged, which is more than the pool promises to mend by itself.
@@ -189,6 +191,7 @@ impl Recipe {
             faults_at_once_max: 1,
             follow_up_one_in: 0,
             plot_one_in: 0,
+            plots_against_sweeps: false,
             victim: None,
             harms_several_boxes: false,
             racks: 0,
@@ -218,6 +221,7 @@ impl Recipe {
             22 if recipe.demands(Demand::FullPool) => recipe.make_fillable(),
             23 if recipe.demands(Demand::DamagedLabels) => recipe.aim_at_labels(dice),
             24 if recipe.demands(Demand::DrainsEnd) => recipe.aim_at_drains(),
+            25..29 => recipe.aim_at_space(dice),
             _ => {}
         }
         if dice.one_in(8) {
@@ -232,6 +236,8 @@ impl Recipe {
             // No key is due while the run lasts, so a node that refuses to expire keys is never wrong.
             recipe.mix.lifetime_min = Duration::from_secs(600);
             recipe.mix.expiring_one_in = 2;
+            // A node that has just started has compared its clock with nobody's.
+            recipe.faults.push((Fault::Outage, 4));
         }
         recipe
     }
@@ -315,6 +321,24 @@ impl Recipe {
         self.mix.rest = ms(150);
         self.fault_gap = ms(dice.pick(&[100, 300]));
         self.storm = ms(1200);
+    }
+
+    /// Segments change hands and are swept all the time, while leases end and the table is damaged.
+    fn aim_at_space(&mut self, dice: &Dice) {
+        use Fault::*;
+        self.boxes = 3;
+        self.spares = 0;
+        self.faults = some_of(dice, &[Pause, Cut, Reset, Stall, RevokeServers], 2);
+        self.faults.push((dice.pick(&[DamageSegment, DamageSegment, Damage, Stall]), 6));
+        self.follow_up_one_in = 0;
+        self.plot_one_in = dice.pick(&[0, 2]);
+        self.plots_against_sweeps = true;
+        self.meta.idle_sweep_every = ms(10);
+        self.mender.scrub_rest = ms(30);
+        self.mix.rest = ms(dice.pick(&[4, 40]));
+        self.fault_gap = ms(30);
+        self.fault_length = ms(dice.pick(&[60, 200]));
+        self.storm = ms(600);
     }
 
     /// Enough boxes that a leader can be elected without two whose labels are damaged.

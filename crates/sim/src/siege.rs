@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use history::{Key, Outcome, Refusal, Request};
-use layout::Segment;
+use layout::{Segment, Tier};
 
 use crate::anatomy::{MapFacts, ReplicaFacts};
 use crate::demands::Demand;
@@ -175,6 +175,22 @@ fn lacks_room(pool: &Pool, key: Key, third: &ModelBox) -> bool {
     looks.iter().any(|&(rank, _, room)| rank < latest && room < needed)
 }
 
+/// Whether the third box has no active replica of a key, and the others have whole segments to spare for its values.
+fn all_who_count_have_room(pool: &Pool, key: Key, third: &ModelBox) -> bool {
+    let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(key));
+    let segment_bytes = pool.plan.geometry.segment_bytes;
+    let has_room = |model: &Rc<ModelBox>| {
+        let is_whole = |it: &Segment| matches!(*it, Segment::Ready { tier: Tier::Put, free_bytes, .. } if free_bytes == segment_bytes);
+        pool.anatomy(model).segments().filter(is_whole).count() >= 8
+    };
+    let is_no_obstacle = |replica: ReplicaFacts| match pool.auditor.running_box(&replica) {
+        _ if replica.address == third.address => !replica.is_active,
+        model => model.is_some_and(has_room),
+    };
+    pool.recipe.mix.value_bytes_max <= 100
+        && pool.map().is_some_and(|map| map.replicas(bucket.partition).all(is_no_obstacle))
+}
+
 /// A get and a put, through any server. The two replicas themselves may lack room, and that is an answer.
 async fn serves(pool: &Pool, key: Key, third: &ModelBox) -> Result<(), String> {
     let callers: Vec<_> = pool.with_role(Role::Server).iter().filter_map(|node| node.caller()).collect();
@@ -183,6 +199,9 @@ async fn serves(pool: &Pool, key: Key, third: &ModelBox) -> Result<(), String> {
     for request in [Request::Get { key }, put] {
         match pool.workload.call(caller, request.clone()).await {
             Outcome::Done(_) => pool.count("calls served in a siege", 1),
+            Outcome::NotDone(Refusal::Full) if all_who_count_have_room(pool, key, third) => {
+                return Err("a put is refused for want of room on a replica that is not active".into());
+            }
             Outcome::NotDone(Refusal::Full | Refusal::Invalid) => {}
             // A get never says that the pool is full.
             Outcome::NotDone(Refusal::Unavailable)

@@ -53,6 +53,24 @@ impl Anatomy<'_> {
         self.model.is_damaged(first..second)
     }
 
+    /// Whether a write of a label or of stamps goes over a sound copy while the other is torn.
+    pub fn overwrites_only_sound_copy(self, access: &Access) -> bool {
+        fn is_only_copy<T: DeserializeOwned>(model: &ModelBox, place: Twin, address: u64) -> bool {
+            let is_sound =
+                |start| model.peek(start, place.room_bytes as usize, layout::unseal::<T>).is_some();
+            place.addresses.contains(&address)
+                && place.addresses.iter().all(|&it| is_sound(it) == (it == address))
+        }
+        let Verb::Write { address, bytes, .. } = access.whole else { return false };
+        let erases = bytes.iter().all(|&byte| byte == 0);
+        let is_first_piece = access.verb.span().0 == address;
+        is_first_piece
+            && !erases
+            && !self.model.was_ever_damaged()
+            && (is_only_copy::<Label>(self.model, self.label_place(), address)
+                || is_only_copy::<StampTable>(self.model, StampTable::PLACE, address))
+    }
+
     pub fn label_written_by(self, access: &Access) -> Option<Label> {
         self.completed_by(access)
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use fabric::BootId;
 use layout::{Array, BoxId, Label, Map, Owner, Partition, PartitionId};
-use protocol::{Replica, Status};
+use protocol::{Generation, Replica, Status};
 
 /// One replica that a map has not given up.
 #[derive(Clone, Copy, Debug)]
@@ -21,6 +21,10 @@ pub struct ReplicaFacts<'a> {
     pub boot: BootId,
     /// It has caught up.
     pub is_active: bool,
+    /// The generation in which it was let in, unless it has caught up.
+    pub catching_up_since: Option<Generation>,
+    /// No step of a generation below this can reach it.
+    pub fence: Generation,
     rack: &'a str,
 }
 
@@ -55,6 +59,8 @@ impl MapFacts for Map {
         partition.replicas().filter_map(move |(replica, site)| {
             let member = self.member(site.box_id)?;
             let is_incoming = replica == Replica::Incoming;
+            let membership = &partition.membership;
+            let mut generations = (0..=membership.generation().0).rev().map(Generation);
             Some(ReplicaFacts {
                 position: if is_incoming { partition.membership.moving()?.position } else { replica },
                 is_incoming,
@@ -63,6 +69,11 @@ impl MapFacts for Map {
                 owner: site.owner(id),
                 boot: BootId(member.boot),
                 is_active: partition.membership.status(replica) == Status::Active,
+                catching_up_since: match membership.status(replica) {
+                    Status::CatchingUp { since } => Some(since),
+                    Status::Active | Status::Lost => None,
+                },
+                fence: generations.find(|&it| membership.fenced_at(it).contains(replica))?,
                 rack: &member.rack,
             })
         })

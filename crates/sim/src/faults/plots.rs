@@ -90,8 +90,12 @@ impl Saboteur {
     async fn plot(&self) {
         let dice = self.dice();
         self.pool.count("plots", 1);
-        match dice.below(if self.pool.recipe.spares > 0 { 1 } else { 3 }) {
+        if self.pool.recipe.plots_against_sweeps {
+            return self.outdate_a_look().await;
+        }
+        match dice.below(if self.pool.recipe.spares > 0 { 2 } else { 3 }) {
             0 if self.pool.recipe.spares > 0 => self.depose_amid_request().await,
+            1 if self.pool.recipe.spares > 0 => self.roll_back_amid_move().await,
             0 => self.lose_a_write_on_one_box().await,
             _ => self.make_a_primary_forget().await,
         }
@@ -168,6 +172,25 @@ impl Saboteur {
         held_back.set(is_quiet);
         self.act(trap::mender_replaces_head, &[]).await;
         held_back.set(false);
+    }
+
+    /// The new box of a move goes back to before it had that replica.
+    async fn roll_back_amid_move(&self) {
+        let dice = self.dice();
+        self.act(|_, _, _| true, &[Some(dice.pick(&[AddBox, DrainBox]))]).await;
+        let scene = self.trap.spring(&[trap::mender_fills_array], ms(300)).await;
+        self.take_image(&scene.model);
+        self.act(dice.pick(&[trap::mender_writes_label as Bait, trap::mender_swaps_head]), &[]).await;
+        self.pool.world.sleep(dice.any_scale(ms(50))).await;
+        self.act(|_, _, _| true, &[self.maybe(&[RecentDisk, RecentDisk, PowerLoss])]).await;
+    }
+
+    /// A sweep or a step is held up, so that it goes on from what is no longer true.
+    async fn outdate_a_look(&self) {
+        let dice = self.dice();
+        let bait =
+            dice.pick(&[trap::meta_reads_leases as Bait, trap::meta_offers_holes, trap::server_reads_head]);
+        self.act(bait, &[Some(dice.pick(&[Pause, Stall, Cut])), self.maybe(&[RevokeServers, Damage])]).await;
     }
 
     async fn depose_amid_request(&self) {

@@ -1,0 +1,192 @@
+//! What a sweep, a format or a catch-up must leave alone, because it may be all that is left of a write.
+
+use layout::{Array, Owner};
+
+use super::*;
+use crate::anatomy::span;
+
+fn one_partition(recipe: &mut Recipe) {
+    (recipe.geometry.partitions, recipe.geometry.buckets_per_partition) = (1, 1);
+    recipe.mender.rebuild_after = ms(60_000);
+}
+
+/// Flips a bit, and leaves the rest of the box under audit.
+fn spoil(model: &ModelBox, address: u64) {
+    model.damage(address & !7, model.word(address & !7) ^ 1 << (address % 8 * 8));
+}
+
+fn keeps_its_replica(pool: &Pool, model: &ModelBox) -> Result<(), String> {
+    let is_kept = pool.auditor.shown.borrow().values().all(|map| has_replica(map, model));
+    require(is_kept, "a replica has been given up")
+}
+
+#[test]
+fn a_sweep_scans_an_array_whose_word_is_damaged() {
+    play_on(one_partition, async |pool, caller| {
+        let (bucket, primary, _) = lone_key(pool, &caller).await;
+        let model = box_of(pool, bucket, primary);
+        let anatomy = pool.anatomy(&model);
+        let head = model.word(slot_on(pool, &model, bucket));
+        let record = anatomy.reach(bucket, head).next().ok_or("no record")?;
+        model.damage(pool.plan.array_word(Array(0)), layout::array_word(None));
+        pool.world.sleep(ms(500)).await;
+        let mut holes = (0..).zip(anatomy.segments()).flat_map(|(index, word)| anatomy.holes(index, word));
+        require(!holes.any(|hole| hole.contains(&record.address)), "a live record is on the free list")
+    });
+}
+
+/// The writer has read the primary's record, and its new one points to the same value of a neighbour. The audit
+/// fails the run if that value is freed.
+#[test]
+fn a_sweep_spares_a_value_that_was_passed_on_from_a_damaged_record() {
+    play_on(one_partition, async |pool, caller| {
+        let (bucket, ..) = lone_key(pool, &caller).await;
+        done(put(pool, &caller, 1).await)?;
+        kill_all(pool, Role::Meta);
+        pool.world.sleep(ms(100)).await;
+        let stalled = upon(pool, move |pool, access, place| {
+            let strikes = matches!((access.verb, place), (Verb::Write { .. }, Place::Heap { .. }));
+            if strikes {
+                let head = access.target.word(slot_on(pool, access.target, bucket));
+                let record = pool.anatomy(access.target).reach(bucket, head).next();
+                spoil(access.target, record.expect("there is a record").address);
+                pool.network.stall(access.sender.clone(), pool.world.now() + ms(450));
+                pool.start(Role::Meta);
+            }
+            strikes
+        });
+        put(pool, &caller, 1).await;
+        pool.world.sleep(ms(1000)).await;
+        stalled.await
+    });
+}
+
+#[test]
+fn an_old_disk_is_kept_while_it_has_the_only_sound_value() {
+    play_on(one_partition, async |pool, caller| {
+        let (world, boxes) = (&pool.world, &pool.network.boxes);
+        let bucket = Bucket::default();
+        done(put(pool, &caller, 0).await)?;
+        world.sleep(ms(100)).await;
+        let image = image_of(&boxes[0]);
+        world.sleep(ms(200)).await;
+        roll_back(pool, &boxes[0], image);
+        for model in &boxes[1..] {
+            let header = header_on(pool, model, bucket).ok_or("no record")?;
+            spoil(model, span(header.state.entries[0].extent()).start);
+        }
+        boxes[0].boot(world);
+        world.sleep(ms(2000)).await;
+        keeps_its_replica(pool, &boxes[0])
+    });
+}
+
+/// The right disk may yet come back, and the partition would need it if the box that is away did not.
+#[test]
+fn an_empty_disk_is_not_let_in_while_another_replica_is_away() {
+    let adjust = |recipe: &mut Recipe| {
+        one_partition(recipe);
+        recipe.boxes = 5;
+    };
+    play_on(adjust, async |pool, caller| {
+        let [emptied, away] = [Replica::A, Replica::B].map(|it| box_of(pool, Bucket::default(), it));
+        done(put(pool, &caller, 0).await)?;
+        away.lose_power(&pool.world);
+        pool.world.sleep(ms(500)).await;
+        roll_back(pool, &emptied, empty_disk(pool));
+        emptied.boot(&pool.world);
+        pool.world.sleep(ms(1000)).await;
+        keeps_its_replica(pool, &emptied)?;
+        away.boot(&pool.world);
+        recovers(pool).await
+    });
+}
+
+/// The stamp is good, and the array is the partition's. But it is from before the replica was built anew.
+#[test]
+fn a_disk_with_an_earlier_replica_is_not_believed() {
+    play_on(one_partition, async |pool, caller| {
+        let (bucket, primary, _) = lone_key(pool, &caller).await;
+        let model = box_of(pool, bucket, primary);
+        let owner = pool.anatomy(&model).owner(Array(0)).ok_or("no array")?;
+        let earlier = Owner { birth: owner.birth.wrapping_sub(1), ..owner };
+        model.damage(pool.plan.array_word(Array(0)), layout::array_word(Some(earlier)));
+        restart(pool, [&model]);
+        pool.start(Role::Mender);
+        pool.world.sleep(ms(1000)).await;
+        require(keeps_its_replica(pool, &model).is_err(), "the disk has been believed")?;
+        recovers(pool).await
+    });
+}
+
+/// If the damage undid itself, that replica and the restarted one would be a quorum that nobody has compared.
+#[test]
+fn a_damaged_replica_is_quarantined_before_a_stamp_overrules_it() {
+    let adjust = |recipe: &mut Recipe| {
+        one_partition(recipe);
+        recipe.mender.wait_for_third = Some(ms(1000));
+    };
+    play_on(adjust, async |pool, caller| {
+        let (bucket, ..) = lone_key(pool, &caller).await;
+        let damaged = box_of(pool, bucket, Replica::B);
+        wipe_slot(pool, &damaged, bucket);
+        restart(pool, [&box_of(pool, bucket, Replica::A)]);
+        let slot = slot_on(pool, &damaged, bucket);
+        let was_quarantined = Rc::new(Cell::new(false));
+        let noted = was_quarantined.clone();
+        let activated = upon(pool, move |pool, access, _| {
+            noted.set(damaged.word(slot) != 0);
+            let has_restarted = |map: &Map| map.partitions[0].membership.generation().0 > 0;
+            is_from(access, Role::Mender)
+                && pool.map().is_some_and(|it| has_restarted(&it) && is_all_active(&it))
+        });
+        pool.start(Role::Mender);
+        activated.await?;
+        require(was_quarantined.get(), "a replica is active beside damage that may heal")?;
+        recovers(pool).await
+    });
+}
+
+/// The mender sleeps between the end of the catch-up and the activation, and meanwhile the new box dies.
+#[test]
+fn a_move_does_not_end_on_a_box_that_has_died() {
+    let adjust = |recipe: &mut Recipe| {
+        one_partition(recipe);
+        recipe.boxes = 4;
+    };
+    play_on(adjust, async |pool, caller| {
+        let leaving = box_of(pool, Bucket::default(), Replica::A);
+        let incoming = pool.network.boxes[idle_box(&caller.server.node().map())?].clone();
+        done(put(pool, &caller, 0).await)?;
+        let dying = incoming.clone();
+        let raised = upon(pool, move |pool, access, place| {
+            let strikes = swaps_head(access, place) && Rc::ptr_eq(access.target, &dying);
+            strikes.then(|| access.sender.pause_until(pool.world.now() + ms(200))).is_some()
+        });
+        leave_request(&leaving, &Wish::Drain { address: leaving.address.clone() });
+        raised.await?;
+        pool.world.sleep(ms(20)).await;
+        restart(pool, [&incoming]);
+        incoming.process().pause_until(pool.world.now() + ms(1000));
+        pool.world.sleep(ms(900)).await;
+        keeps_its_replica(pool, &leaving)
+    });
+}
+
+#[test]
+fn a_replica_without_room_to_catch_up_moves_to_another_box() {
+    let adjust = |recipe: &mut Recipe| {
+        one_partition(recipe);
+        recipe.boxes = 4;
+    };
+    play_on(adjust, async |pool, caller| {
+        let full = box_of(pool, Bucket::default(), Replica::A);
+        kill_all(pool, Role::Meta);
+        full.lose_power(&pool.world);
+        put_all(pool, &caller).await?;
+        pool.anatomy(&full).use_up_free_space();
+        full.boot(&pool.world);
+        pool.world.sleep(ms(500)).await;
+        all_active(pool).await
+    });
+}
