@@ -1,6 +1,7 @@
 //! A catalog that keeps only its weakest promises: it may forget, go back in time, and elect two leaders.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -16,6 +17,8 @@ pub struct SharedCatalog {
     /// Every memo that was stored. The last is the one that is loaded.
     memos: RefCell<Vec<Vec<u8>>>,
     leader: RefCell<Option<Rc<Seat>>>,
+    /// When each mender last stored a memo.
+    pub stored_at: RefCell<BTreeMap<String, Time>>,
 }
 
 /// One mender's view of the catalog.
@@ -28,7 +31,12 @@ struct Candidate(Rc<SharedCatalog>, Rc<Seat>);
 
 impl SharedCatalog {
     pub fn new(world: Rc<World>) -> Rc<SharedCatalog> {
-        Rc::new(SharedCatalog { world, memos: RefCell::default(), leader: RefCell::default() })
+        Rc::new(SharedCatalog {
+            world,
+            memos: RefCell::default(),
+            leader: RefCell::default(),
+            stored_at: RefCell::default(),
+        })
     }
 
     pub fn open(self: &Rc<Self>, process: &Rc<Process>) -> Rc<dyn Catalog> {
@@ -90,6 +98,7 @@ impl Catalog for Candidate {
 
     fn store(&self, memo: Vec<u8>) -> LocalFuture<()> {
         self.0.memos.borrow_mut().push(memo);
+        self.0.stored_at.borrow_mut().insert(self.1.process.name.clone(), self.0.world.now());
         Box::pin(async {})
     }
 }

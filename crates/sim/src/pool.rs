@@ -203,7 +203,8 @@ impl Pool {
                     .await;
             }
         };
-        futures::join!(futures::future::join_all(callers), scans);
+        let glances = self.workload.keep_glancing(&caller, || !(self.recipe.scans && self.calling.get()));
+        futures::join!(futures::future::join_all(callers), scans, glances);
     }
 
     pub fn kill(&self, node: &Rc<Node>) {

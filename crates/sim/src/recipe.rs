@@ -61,6 +61,7 @@ pub struct Recipe {
     pub age: Option<Age>,
     /// One node of this role at a time has a wall clock that is so many milliseconds off.
     pub wrong_clock: Option<(Role, i64)>,
+    /// Servers also scan, and ask for watermarks.
     pub scans: bool,
     pub ends_in_siege: bool,
     pub fills_up: bool,
@@ -215,6 +216,10 @@ impl Recipe {
         recipe.scans = dice.one_in(5);
         recipe.ends_in_siege = dice.one_in(3);
         recipe.mix.repeat_one_in = dice.pick(&[0, 0, 0, 2]);
+        if dice.one_in(8) {
+            // Longer than it takes to let a box in.
+            recipe.mender.wait_for_third = Some(ms(200));
+        }
         match dice.below(40) {
             0..16 => recipe.aim_at_one_bucket(dice),
             16..22 => recipe.aim_at_membership(dice),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use client::Server;
+use futures::future::Either;
 use history::{Change, Condition, History, Key, Outcome, Reply, Request, Value};
 
 use crate::audit::Auditor;
@@ -223,6 +224,21 @@ impl Workload {
                 self.world.sleep(self.dice().up_to(self.timeout / 8)).await;
             }
             self.world.sleep(self.dice().any_scale(self.mix.rest)).await;
+        }
+    }
+
+    /// Asks for watermarks until `stop`. What one covers must be as durable as what a call has returned.
+    pub async fn keep_glancing(&self, caller: &Caller, stop: impl Fn() -> bool) {
+        while !stop() {
+            let name = self.name(self.dice().below(self.mix.keys) as Key);
+            let glance = Box::pin(caller.server.glance(&name, self.dice().within(1..=2)));
+            let patience = Box::pin(self.world.sleep(self.timeout));
+            if let Either::Left((Some(watermark), _)) = futures::future::select(glance, patience).await
+                && !stop()
+            {
+                self.auditor.require_durable(&name, watermark.0.0);
+            }
+            self.world.sleep(Duration::from_millis(1) + self.dice().up_to(Duration::from_millis(20))).await;
         }
     }
 

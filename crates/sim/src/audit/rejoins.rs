@@ -13,6 +13,7 @@ use protocol::Generation;
 
 use super::Auditor;
 use crate::anatomy::{Anatomy, MapFacts, Place, ReplicaFacts};
+use crate::catalog::SharedCatalog;
 use crate::machine::{Access, ModelBox, Observer};
 
 /// What one mender has done on one boot of a box.
@@ -33,6 +34,8 @@ struct Mender {
     contacts: BTreeMap<u64, Contact>,
     /// The term and version of the last map that it has shown.
     shown: (u64, u64),
+    /// Its latest term, and when it first wrote that in a label.
+    elected: (u64, Time),
 }
 
 /// A box as it was when it first showed a map. The steps of these leases may have an older one.
@@ -46,6 +49,7 @@ struct Showing {
 
 pub struct RejoinAudit {
     auditor: Rc<Auditor>,
+    catalog: Rc<SharedCatalog>,
     wait_for_third: Option<Duration>,
     menders: RefCell<BTreeMap<String, Mender>>,
     showings: RefCell<Vec<Showing>>,
@@ -68,14 +72,27 @@ impl Mender {
 }
 
 impl RejoinAudit {
-    pub fn new(auditor: Rc<Auditor>, wait_for_third: Option<Duration>) -> RejoinAudit {
-        RejoinAudit { auditor, wait_for_third, menders: RefCell::default(), showings: RefCell::default() }
+    pub fn new(
+        auditor: Rc<Auditor>,
+        catalog: Rc<SharedCatalog>,
+        wait_for_third: Option<Duration>,
+    ) -> RejoinAudit {
+        RejoinAudit {
+            auditor,
+            catalog,
+            wait_for_third,
+            menders: RefCell::default(),
+            showings: RefCell::default(),
+        }
     }
 
-    fn writes_label(&self, mender: &Mender, anatomy: Anatomy, new: &Label) -> Result<(), String> {
+    fn writes_label(&self, mender: &mut Mender, anatomy: Anatomy, new: &Label) -> Result<(), String> {
         let model = anatomy.model;
         let boot = model.greeting().boot;
         let (term, version) = new.map.ballot();
+        if new.promised.0 > mender.elected.0 {
+            mender.elected = (new.promised.0, self.auditor.world.now());
+        }
         // An election has rules of its own.
         let Some(old) = anatomy.label().filter(|_| new.promised.0 == term) else { return Ok(()) };
         if old.boot != boot.0 && mender.witnesses(model) < 2 && !model.was_ever_damaged() {
@@ -88,6 +105,9 @@ impl RejoinAudit {
             return Ok(());
         }
         for (partition, _) in new.map.each_partition() {
+            for before in old.map.replicas(partition).filter(|it| !it.is_incoming) {
+                self.gives_up_only_a_spare(mender, &new.map, partition, &before)?;
+            }
             for now in new.map.replicas(partition) {
                 let is_same = |it: &ReplicaFacts| it.has_site_of(&now) && it.boot == now.boot;
                 let Some(before) = old.map.replicas(partition).find(is_same) else { continue };
@@ -121,6 +141,28 @@ impl RejoinAudit {
             return Err("believes a disk whose stamp every other box knows to be old".into());
         }
         Ok(())
+    }
+
+    /// A box is let in without a replica that it had only while the other two answer.
+    fn gives_up_only_a_spare(
+        &self,
+        mender: &Mender,
+        map: &Map,
+        partition: PartitionId,
+        old: &ReplicaFacts,
+    ) -> Result<(), String> {
+        let is_let_in = |model: &&Rc<ModelBox>| {
+            let boot = model.greeting().boot;
+            boot != old.boot && map.admits(old.address, boot)
+        };
+        let Some(model) = self.auditor.boxes.iter().find(is_let_in) else { return Ok(()) };
+        let kept = || map.replicas(partition).filter(|it| !it.is_incoming);
+        if kept().any(|it| it.position == old.position)
+            || kept().all(|it| mender.has_reached(it.boot, model.booted_at.get()))
+        {
+            return Ok(());
+        }
+        Err("gives up an old disk's replica while another is away".into())
     }
 
     /// Each lease from before the box showed that generation has ended, or has acknowledged a later epoch.
@@ -195,10 +237,10 @@ impl RejoinAudit {
         let contact = mender.contacts.entry(target.greeting().boot.0).or_default();
         contact.reached_at = now;
         match (verb, anatomy.place(verb.span().0)) {
-            (Verb::Cas { address, expected, .. }, place) if place.is_menders_lease() => {
-                if target.word(address) == expected {
-                    *contact = Contact { reached_at: now, seized_at: now, ..Contact::default() };
-                }
+            (Verb::Cas { address, expected, .. }, place)
+                if place.is_menders_lease() && target.word(address) == expected =>
+            {
+                *contact = Contact { reached_at: now, seized_at: now, ..Contact::default() };
             }
             (Verb::Write { .. }, Place::Label | Place::Stamps)
                 if anatomy.overwrites_only_sound_copy(access) =>
@@ -227,6 +269,12 @@ impl RejoinAudit {
             }
             (Verb::Write { .. }, Place::Shown) => {
                 if let Some(map) = anatomy.newly_shown(verb)? {
+                    let (term, elected_at) = mender.elected;
+                    if map.term.0 == term
+                        && self.catalog.stored_at.borrow().get(&access.sender.name) < Some(&elected_at)
+                    {
+                        return Err("shows a map before the catalog has the stamps of its term".into());
+                    }
                     mender.shown = map.ballot();
                     self.note_showing(target, &map);
                 }

@@ -29,7 +29,7 @@ fn a_sweep_scans_an_array_whose_word_is_damaged() {
         let head = model.word(slot_on(pool, &model, bucket));
         let record = anatomy.reach(bucket, head).next().ok_or("no record")?;
         model.damage(pool.plan.array_word(Array(0)), layout::array_word(None));
-        pool.world.sleep(ms(500)).await;
+        pool.world.sleep(ms(2000)).await;
         let mut holes = (0..).zip(anatomy.segments()).flat_map(|(index, word)| anatomy.holes(index, word));
         require(!holes.any(|hole| hole.contains(&record.address)), "a live record is on the free list")
     });
@@ -188,5 +188,58 @@ fn a_replica_without_room_to_catch_up_moves_to_another_box() {
         full.boot(&pool.world);
         pool.world.sleep(ms(500)).await;
         all_active(pool).await
+    });
+}
+
+/// The third box has been away for longer than the wait, but it could come back just as the second does.
+#[test]
+fn the_wait_for_the_third_box_begins_with_the_restart() {
+    let adjust = |recipe: &mut Recipe| {
+        one_partition(recipe);
+        (recipe.boxes, recipe.mender.wait_for_third) = (5, Some(ms(1000)));
+    };
+    play_on(adjust, async |pool, _| {
+        let [restarted, away] = [Replica::A, Replica::B].map(|it| box_of(pool, Bucket::default(), it));
+        away.lose_power(&pool.world);
+        pool.world.sleep(ms(1500)).await;
+        restart(pool, [&restarted]);
+        pool.world.sleep(ms(700)).await;
+        require(pool.map().is_some_and(|map| !is_all_active(&map)), "a stamp has been believed early")?;
+        all_active(pool).await
+    });
+}
+
+/// A get has heard one follower, and waits for the other. Meanwhile that follower's record is moved, and a sweep
+/// begins. The step that takes over is in the sweep's epoch, and waits for the primary until the old record is free.
+#[test]
+fn a_get_follows_no_head_from_an_earlier_era() {
+    let adjust = |recipe: &mut Recipe| {
+        one_partition(recipe);
+        (recipe.client.timeout, recipe.client.timing.suspect_after) = (ms(2000), ms(300));
+        recipe.meta.take_over_after = ms(80);
+    };
+    play_on(adjust, async |pool, reader| {
+        let (world, other) = (&pool.world, pool.start(Role::Server));
+        let (bucket, primary, [heard, silent]) = lone_key(pool, &reader).await;
+        // The lease of the dead mender would hold up the sweep.
+        world.sleep(ms(1000)).await;
+        kill_all(pool, Role::Meta);
+        let other = other.caller().ok_or("no second server")?;
+        let hold_up = |replica, span| {
+            pool.network.cut(
+                Some(box_of(pool, bucket, replica).process()),
+                Some(reader.process.clone()),
+                world.now() + span,
+            )
+        };
+        hold_up(silent, ms(1000));
+        let meanwhile = async {
+            world.sleep(ms(10)).await;
+            tamper(&other, bucket, heard, |_| ()).await;
+            pool.start(Role::Meta);
+            world.sleep(ms(240)).await;
+            hold_up(primary, ms(250));
+        };
+        done(futures::join!(get(pool, &reader, 0), meanwhile).0)
     });
 }

@@ -271,6 +271,10 @@ fn a_server_that_meets_a_newer_generation_gets_the_map_without_a_mender() {
         let other = other.caller().ok_or("no second server")?;
         require(!moves(&other.server.node().map()), "the second server was to have the old map")?;
         done(get(pool, &other, 0).await)?;
+        require(
+            moves(&other.server.node().map()),
+            "a get has answered from a generation that its map lacks",
+        )?;
         put_all(pool, &other).await
     });
 }
