@@ -4,8 +4,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
+use testkit::Edit;
 
 /// The arguments of the command.
 #[derive(clap::Args)]
@@ -33,39 +34,12 @@ struct Bug {
     edit: Vec<Edit>,
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Edit {
-    /// Below `crates`.
-    file: PathBuf,
-    find: String,
-    replace: String,
-}
-
 fn root() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
 }
 
 fn bugs() -> Result<Vec<Bug>> {
     Ok(toml::from_str::<Table>(&fs::read_to_string(root().join("planted/rules.toml"))?)?.bug)
-}
-
-impl Edit {
-    /// White space is ignored, so that reformatting does not undo an edit.
-    fn apply(&self, source: &str) -> Result<String> {
-        let visible = |text: &str| -> (Vec<usize>, Vec<u8>) {
-            text.bytes().enumerate().filter(|(_, byte)| !byte.is_ascii_whitespace()).unzip()
-        };
-        let (offsets, text) = visible(source);
-        let (_, wanted) = visible(&self.find);
-        let starts: Vec<_> = (0..text.len()).filter(|&start| text[start..].starts_with(&wanted)).collect();
-        let [start] = starts[..] else {
-            let file = self.file.display();
-            bail!("`{}` occurs {} times in {file}; update planted/rules.toml", self.find, starts.len());
-        };
-        let end = offsets[start + wanted.len() - 1] + 1;
-        Ok([&source[..offsets[start]], &self.replace, &source[end..]].concat())
-    }
 }
 
 fn copy(from: &Path, to: &Path) -> Result<()> {
@@ -119,7 +93,7 @@ pub fn run(args: &Args, threads: usize) -> Result<bool> {
     }
     bugs.retain(|bug| args.names.is_empty() || args.names.contains(&bug.name));
     fs::create_dir_all(&args.directory)?;
-    for part in ["Cargo.toml", "Cargo.lock", "crates/model"] {
+    for part in ["Cargo.toml", "Cargo.lock", "crates/model", "crates/testkit"] {
         copy(&root().join(part), &args.directory.join(part))?;
     }
     let mut as_expected = true;

@@ -12,6 +12,7 @@ use std::sync::Mutex;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
+use testkit::Edit;
 
 /// Ends each file that has a bug.
 const SWITCH: &str = r#"
@@ -50,37 +51,12 @@ struct Bug {
     edit: Vec<Edit>,
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Edit {
-    /// Below `crates`.
-    file: PathBuf,
-    find: String,
-    replace: String,
-}
-
 fn root() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
 }
 
 fn bugs() -> Result<Vec<Bug>> {
     Ok(toml::from_str::<Table>(&fs::read_to_string(root().join("planted/bugs.toml"))?)?.bug)
-}
-
-impl Edit {
-    /// White space is ignored, so that reformatting does not undo an edit.
-    fn locate(&self, source: &str) -> Result<Range<usize>> {
-        let visible = |text: &str| -> (Vec<usize>, Vec<u8>) {
-            text.bytes().enumerate().filter(|(_, byte)| !byte.is_ascii_whitespace()).unzip()
-        };
-        let (offsets, text) = visible(source);
-        let (_, wanted) = visible(&self.find);
-        let starts: Vec<_> = (0..text.len()).filter(|&start| text[start..].starts_with(&wanted)).collect();
-        let [start] = starts[..] else {
-            bail!("`{}` occurs {} times in {}", self.find, starts.len(), self.file.display());
-        };
-        Ok(offsets[start]..offsets[start + wanted.len() - 1] + 1)
-    }
 }
 
 /// The inside of the outermost function around `span`. It relies on rustfmt's indentation.
@@ -104,7 +80,7 @@ fn plant(source: &str, edits: &[(usize, &Edit)]) -> Result<String> {
             .with_context(|| format!("`{}` is not within one function", edit.find))?;
         let variants = functions.entry((body.start, body.end)).or_default();
         let variant = variants.entry(number).or_insert_with(|| source[body].into());
-        variant.replace_range(edit.locate(variant)?, &edit.replace);
+        *variant = edit.apply(variant)?;
     }
     let mut planted = format!("{source}{SWITCH}");
     for ((start, end), variants) in functions.into_iter().rev() {

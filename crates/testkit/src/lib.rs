@@ -2,10 +2,12 @@
 //!
 //! - [`Process`] is the one way to start, signal and end a process. [`Pool`] is a whole pool of them.
 //! - [`redis`] is the one Redis client.
+//! - [`Edit`] plants a bug in a source file.
 //!
 //! What the fault runs use returns errors, for a run that breaks off is still judged. The rest panics.
 
 mod command;
+mod edit;
 mod load;
 mod node;
 mod pool;
@@ -22,6 +24,7 @@ use std::time::{Duration, Instant};
 use tempfile::TempDir;
 
 pub use crate::command::{finish, ppool, ppool_path, refuses, succeeds};
+pub use crate::edit::Edit;
 pub use crate::load::Load;
 pub use crate::node::{Node, start_up};
 pub use crate::pool::Pool;
