@@ -32,16 +32,16 @@ waived. The second is from seeds 0 to 2,499, with one part on at a time. Failure
 
 | finding | first seed | in 10,000 | shown as |
 |---|---|---|---|
-| 2, a repair that is tried again | 2176 | 5 | a rank is given twice under one map |
-| 3, an active replica that missed its stamps | | 0 | Not seen as such. It needs a rank to be given twice, which fails earlier (below). |
-| 4, damage beside an old disk | 326 | 19 | two voters lack the committed state |
-| 5, damaged labels | 1242 | 26 | a partition is left with one array |
-| 6, a deposed leader formats | 6 | 6 | an array that the map names is destroyed |
-| 8, noise in a segment's word | 95 | 13 | live bytes are shelved, or a shelved segment is written |
-| 12, a third replica without room | 7 | 38 | siege |
-| 13, a restarted box whose disk hangs | 422 | 55 | siege |
-| 15, a full pool refuses deletes | 517 | 18 | |
-| 19, a drain that never ends | 23 | 250 | |
+| A repair that is tried again | 2176 | 5 | a rank is given twice under one map |
+| An active replica that missed its stamps | | 0 | Not seen as such. It needs a rank to be given twice, which fails earlier (below). |
+| Damage beside an old disk | 326 | 19 | two voters lack the committed state |
+| Damaged labels | 1242 | 26 | a partition is left with one array |
+| A deposed leader formats | 6 | 6 | an array that the map names is destroyed |
+| Noise in a segment's word | 95 | 13 | live bytes are shelved, or a shelved segment is written |
+| A third replica without room | 7 | 38 | siege |
+| A restarted box whose disk hangs | 422 | 55 | siege |
+| A full pool refuses deletes | 517 | 18 | |
+| A drain that never ends | 23 | 250 | |
 | A replica does not vote at the end of its move | 3889 | 8 | siege |
 | New: a box that counts as lost is wiped, though it has the last copy of a damaged bucket | 421 | 23 | the last evidence is destroyed |
 | New: a hung box's label counts as fresh, so no election falls back on stamps | 1297 | 7 | siege |
@@ -49,11 +49,11 @@ waived. The second is from seeds 0 to 2,499, with one part on at a time. Failure
 | finding | first seed | in 2,500 | shown as |
 |---|---|---|---|
 | Ranks are given twice, by design, once a primary has forgotten | 2 | 169 | |
-| 1, equal checksums | 4 | 55 | wrong answers |
-| 7, a clock that is an hour fast | 7 | 70 | keys expire early |
-| 14, counters at their ends | 37 | 148 | panics, and pools that do not heal |
+| Equal checksums | 4 | 55 | wrong answers |
+| A clock that is an hour fast | 7 | 70 | keys expire early |
+| Counters at their ends | 37 | 148 | panics, and pools that do not heal |
 
-Out of its reach: 9 to 11, 18 and 20 (the network, the gateway and the metrics), the failed sync of 8, the export of 7, and 16, 17, 21 and 22 (limits and pace).
+Out of its reach: faults of the network, the gateway and the metrics, a failed sync, an export under a fast clock, and those of limits and pace.
 
 With every part waived that finds one of these, seeds 0 to 9,999 pass.
 
@@ -64,7 +64,7 @@ The count is from several stages of this work, with only 2,500 to 6,000 seeds fo
 Two bugs of `check` were not tried, and `step-uses-newer-lease` does not build. A scan that trusts one replica's empty bucket, planted by hand, failed 21 seeds of 1,500.
 
 ## Wrong guesses
-- Follow-ups drawn at random did not reach finding 2 in 15,000 seeds. A standby took over, or a call changed the view. It took
+- Follow-ups drawn at random did not reach the repair that is tried again in 15,000 seeds. A standby took over, or a call changed the view. It took
   seeds with one mender, a calm network and calls held back.
 - A server that replaces the hint beside a damaged record seemed to destroy evidence. It has built a later state on that hint.
 - An image of a box seemed to threaten a commit after the replica had moved away. Only arrays that the map keeps count.
