@@ -205,7 +205,10 @@ async fn serves(pool: &Pool, key: Key, third: &ModelBox) -> Result<(), String> {
             Outcome::NotDone(Refusal::Full | Refusal::Invalid) => {}
             // A get never says that the pool is full.
             Outcome::NotDone(Refusal::Unavailable)
-                if matches!(request, Request::Get { .. }) && lacks_room(pool, key, third) => {}
+                if matches!(request, Request::Get { .. }) && lacks_room(pool, key, third) =>
+            {
+                pool.count("gets excused in a siege", 1)
+            }
             outcome => return Err(format!("{request:?} ends as {outcome:?}")),
         }
     }

@@ -263,6 +263,22 @@ impl Workload {
         outcome
     }
 
+    /// A get of which the history sees only the value.
+    pub async fn get_without_version(&self, caller: &Caller, key: Key) -> Outcome {
+        let request = Request::Get { key };
+        let called_ns = stamp_ns(self.world.now());
+        let index = self.history.borrow_mut().begin(caller.id, request.clone(), called_ns, None);
+        let encode = |key, value| self.encode(key, value);
+        let mut outcome =
+            caller::call_with(&caller.server, &request, |key| self.name(key), encode, values::decode).await;
+        if let Outcome::Done(Reply::Got(Some(item))) = &mut outcome {
+            item.version = None;
+        }
+        self.world.note(format_args!("{} ends #{index} {request:?} as {outcome:?}", caller.process.name));
+        self.history.borrow_mut().end(index, outcome.clone(), stamp_ns(self.world.now()));
+        outcome
+    }
+
     fn encode(&self, key: Key, value: Value) -> Bytes {
         if let Value::Token(token) = value
             && self.dice().one_in(self.mix.twin_one_in)

@@ -67,15 +67,21 @@ fn a_box_whose_disk_hangs_blocks_no_election() {
     });
 }
 
-/// Puts values of 400 bytes in one partition until they take half of a box. Returns one of the keys.
+/// With few buckets, each holds many values. Compaction once stalled on that.
+fn make_crowded(recipe: &mut Recipe, boxes: usize, partitions: u32) {
+    make_roomy(recipe, boxes, partitions);
+    recipe.geometry.buckets_per_partition = 32;
+}
+
+/// Puts values of 900 bytes in one partition until they take half of a box. Returns one of the keys.
 async fn fill_half(pool: &Pool, caller: &Caller, partition: PartitionId) -> Result<String, String> {
     let is_wanted = |name: &String| pool.plan.geometry.locate(name.as_bytes()).0.partition == partition;
-    let count = (pool.plan.capacity_bytes() * 52 / 100 / 464) as usize;
+    let count = (pool.plan.capacity_bytes() * 52 / 100 / 960) as usize;
     let mut names: Vec<_> =
         (0..).map(|index| format!("filler{index}")).filter(is_wanted).take(count).collect();
     for name in &names {
         let put =
-            async || caller.server.put(name, [1; 400]).await.map_err(|error| format!("filling: {error}"));
+            async || caller.server.put(name, [1; 900]).await.map_err(|error| format!("filling: {error}"));
         pool.eventually(ms(5000), put).await?;
     }
     Ok(names.swap_remove(0))
@@ -95,7 +101,7 @@ async fn is_served(pool: &Pool, caller: &Caller, key: &str) -> Result<(), String
 /// One box is away while a partition grows, and has no room to catch up. Then another box restarts.
 #[test]
 fn a_replica_without_room_does_not_keep_two_sound_ones_from_serving() {
-    let adjust = |recipe: &mut Recipe| make_roomy(recipe, 5, 2);
+    let adjust = |recipe: &mut Recipe| make_crowded(recipe, 5, 2);
     play_on(adjust, async |pool, caller| {
         let (world, map) = (&pool.world, caller.server.node().map());
         let shared = (0..5).map(id).find(|&it| map.replicas_on(it).count() == 2).ok_or("no shared box")?;
@@ -117,7 +123,7 @@ fn a_replica_without_room_does_not_keep_two_sound_ones_from_serving() {
 /// The same on three boxes that are half empty, when meta is down after a power loss on all.
 #[test]
 fn gets_go_on_without_meta_after_a_power_loss() {
-    let adjust = |recipe: &mut Recipe| make_roomy(recipe, 3, 1);
+    let adjust = |recipe: &mut Recipe| make_crowded(recipe, 3, 1);
     play_on(adjust, async |pool, caller| {
         let boxes = &pool.network.boxes;
         fill_half(pool, &caller, PartitionId(0)).await?;
@@ -132,7 +138,7 @@ fn gets_go_on_without_meta_after_a_power_loss() {
 
 #[test]
 fn a_catch_up_that_fills_its_box_leaves_the_reserve_for_deletes() {
-    let adjust = |recipe: &mut Recipe| make_roomy(recipe, 3, 1);
+    let adjust = |recipe: &mut Recipe| make_crowded(recipe, 3, 1);
     play_on(adjust, async |pool, caller| {
         let boxes = &pool.network.boxes;
         fill_half(pool, &caller, PartitionId(0)).await?;
