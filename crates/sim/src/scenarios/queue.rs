@@ -1,0 +1,138 @@
+//! Writes that wait for each other: in a server's queue, and as posts for a combiner.
+
+use std::task::Waker;
+use std::time::Duration;
+
+use client::{Error, Increment, Server};
+use fabric::{ConnectError, Host, Link, LocalFuture, Time};
+use futures::future::join_all;
+
+use super::*;
+
+/// Runs `script` with `{7}cart` and `{7}hold` present, once only the reserves are left and there is no meta.
+fn play_in_drought(script: impl AsyncFnOnce(&Rc<Pool>, Caller) -> Result<(), String> + Clone + 'static) {
+    let adjust = |recipe: &mut Recipe| {
+        make_roomy(recipe, 3, 1);
+        (recipe.client.timing.space_patience, recipe.client.timeout) = (ms(5000), ms(2000));
+        recipe.client.calls_max = 1000;
+    };
+    play_on(adjust, async |pool, caller| {
+        for key in ["{7}cart", "{7}hold"] {
+            assert_eq!(caller.server.put(key, "1").await, Ok(()));
+        }
+        pool.world.sleep(ms(200)).await;
+        [Role::Meta, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
+        pool.world.sleep(ms(20)).await;
+        let closed = Segment::Closed { nonce: 1 }.to_word().to_le_bytes();
+        for model in &pool.network.boxes {
+            for (index, segment) in (0..).zip(pool.anatomy(model).segments()) {
+                if matches!(segment, Segment::Ready { tier: Tier::Put, .. }) {
+                    model.store(pool.plan.segment_word(index), &closed);
+                }
+            }
+        }
+        script(pool, caller).await
+    });
+}
+
+fn delete_after_put(delay: Duration) {
+    play_in_drought(async move |pool, caller| {
+        let delete = async {
+            pool.world.sleep(delay).await;
+            caller.server.with_timeout(ms(500)).delete("{7}hold").await
+        };
+        let outcomes = futures::join!(caller.server.put("{7}cart", "2"), delete);
+        require(outcomes == (Err(Error::Full), Ok(true)), &format!("the calls ended as {outcomes:?}"))
+    });
+}
+
+#[test]
+fn a_delete_passes_a_put_that_waits_for_space() {
+    delete_after_put(ms(200));
+}
+
+#[test]
+fn a_delete_leaves_the_batch_of_a_put_that_waits_for_space() {
+    delete_after_put(Duration::ZERO);
+}
+
+/// Each increment comes by itself, finds no space, and lets the next one pass.
+#[test]
+fn writes_that_have_waited_for_space_do_not_race_each_other() {
+    const CALLS: usize = 100;
+    play_in_drought(async |pool, caller| {
+        let increment = async |turn| {
+            pool.world.sleep(ms(5 * turn)).await;
+            caller.server.increment("{7}cart", 1, 0..=1000).await
+        };
+        let rain = async {
+            pool.world.sleep(ms(5 * CALLS + 50)).await;
+            pool.start(Role::Meta);
+        };
+        let (outcomes, ()) = futures::join!(join_all((0..CALLS).map(increment)), rain);
+        let failed = outcomes.iter().filter(|outcome| !matches!(outcome, Ok(Increment::Done(_)))).count();
+        let lost_races = caller.server.stats().lost_races;
+        require(
+            failed == 0 && lost_races < 10,
+            &format!("{failed} increments failed, and the only server lost {lost_races} races"),
+        )
+    });
+}
+
+/// A host on which the 39 bits that a post has for its nonce take only 256 values.
+struct Unlucky(Rc<dyn Host>);
+
+impl Host for Unlucky {
+    fn random(&self) -> u64 {
+        self.0.random() & (u64::MAX << 39 | 0xff)
+    }
+
+    fn now(&self) -> Time {
+        self.0.now()
+    }
+
+    #[allow(clippy::disallowed_methods, reason = "it only passes the reading on")]
+    fn unix_ms(&self) -> u64 {
+        self.0.unix_ms()
+    }
+
+    fn spawn(&self, task: LocalFuture<()>) {
+        self.0.spawn(task);
+    }
+
+    fn wake_at(&self, time: Time, waker: Waker) {
+        self.0.wake_at(time, waker);
+    }
+
+    fn connect(&self, address: &str) -> LocalFuture<Result<Link, ConnectError>> {
+        self.0.connect(address)
+    }
+}
+
+/// The receipt for a server's last post is still on the box when it makes the next.
+#[test]
+fn an_increment_never_takes_the_receipt_of_the_one_before() {
+    let adjust = |recipe: &mut Recipe| {
+        make_roomy(recipe, 3, 1);
+        recipe.client.combine_from_round_trips = 0;
+    };
+    play_on(adjust, async |pool, _| {
+        let count = async |_| {
+            let host = Rc::new(Unlucky(pool.operator()));
+            let server = Server::connect(host, &pool.addresses(), pool.recipe.client.clone()).await.unwrap();
+            let mut sums = Vec::new();
+            for _ in 0..200 {
+                if let Ok(Increment::Done(sum)) = server.increment("sold", 1, 0..=i64::MAX).await {
+                    sums.push(sum);
+                }
+            }
+            server.close().await;
+            (sums, server.stats().combined)
+        };
+        let (sums, combined): (Vec<_>, Vec<_>) = join_all((0..4).map(count)).await.into_iter().unzip();
+        require(combined.iter().sum::<u64>() > 100, "too few increments were combined")?;
+        let mut sums = sums.concat();
+        sums.sort_unstable();
+        require(sums.windows(2).all(|pair| pair[0] < pair[1]), "two increments returned the same sum")
+    });
+}
