@@ -208,3 +208,31 @@ fn a_third_box_without_its_disk_is_still_waited_for() {
         recovers(pool).await
     });
 }
+
+/// Recovery waits for the third box, which alone has the last write. Its disk is the right one, but is not let in,
+/// because its table of arrays is damaged.
+#[test]
+fn a_third_box_with_a_good_stamp_is_not_taken_for_an_old_disk() {
+    play(async |pool, caller| {
+        let (world, (bucket, ..)) = (&pool.world, lone_key(pool, &caller).await);
+        let [old, third, lagging] = Replica::POSITIONS.map(|replica| box_of(pool, bucket, replica));
+        let site = caller.server.node().map().partition(bucket.partition).site(Replica::B);
+        let word = pool.plan.array_word(site.ok_or("no replica")?.array);
+        let image = image_of(&old);
+        lagging.lose_power(world);
+        done(put(pool, &caller, 0).await)?;
+        third.lose_power(world);
+        let right = image_of(&third);
+        let mut damaged = right.clone();
+        damaged[word as usize..][..8].fill(0xff);
+        roll_back(pool, &old, image);
+        roll_back(pool, &third, damaged);
+        pool.network.boxes.iter().for_each(|model| model.boot(world));
+        pool.start(Role::Mender);
+        world.sleep(ms(1000)).await;
+        get(pool, &caller, 0).await;
+        roll_back(pool, &third, right);
+        third.boot(world);
+        recovers(pool).await
+    });
+}
