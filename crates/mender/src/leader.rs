@@ -98,12 +98,9 @@ impl<'a> Leader<'a> {
 
     /// The one duty that ends, and with it the term.
     pub async fn keep_stamping(&self) -> Setback {
-        for round in (0..SCRUB_EVERY_ROUNDS).cycle().take_while(|_| self.catalog.leads()) {
+        while self.catalog.leads() {
             if let Err(setback) = self.council.stamp().await {
                 return setback;
-            }
-            if round == SCRUB_EVERY_ROUNDS - 1 {
-                self.council.scrub_labels().await;
             }
             self.memory.report.borrow_mut().leading = true;
             self.memory.report.borrow_mut().clock_disagrees = self.node.context.clock.disagrees();
@@ -111,6 +108,14 @@ impl<'a> Leader<'a> {
             self.host().sleep(self.config.round_every).await;
         }
         Setback::Changed("the catalog names another leader")
+    }
+
+    /// A duty of its own, because it waits for silent boxes, and the stamps must not.
+    pub async fn keep_labels(&self) -> Setback {
+        loop {
+            self.host().sleep(self.config.round_every * SCRUB_EVERY_ROUNDS).await;
+            self.council.scrub_labels().await;
+        }
     }
 
     pub async fn keep_memo(&self) -> Setback {

@@ -129,6 +129,7 @@ impl Mender {
         let leader = &Leader::new(&self.config, &self.memory, &*self.catalog, council, node);
         let duties = [
             leader.keep_stamping().boxed_local(),
+            leader.keep_labels().boxed_local(),
             leader.keep_memo().boxed_local(),
             admit::seek_absent(leader).boxed_local(),
             admit::run(leader).boxed_local(),

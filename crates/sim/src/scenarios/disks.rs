@@ -236,3 +236,36 @@ fn a_third_box_with_a_good_stamp_is_not_taken_for_an_old_disk() {
         recovers(pool).await
     });
 }
+
+/// A box falls silent while a mender runs. The others must go on being stamped, or an image of more than a second
+/// before the last write passes for a good disk.
+#[test]
+fn a_silent_box_does_not_stop_the_stamps_of_the_others() {
+    let adjust = |recipe: &mut Recipe| {
+        recipe.mender.wait_for_third = Some(ms(10));
+        recipe.mender.rebuild_after = ms(60_000);
+        recipe.mender.patience = mender::Config::default().patience;
+        recipe.mender.round_every = mender::Config::default().round_every;
+    };
+    play_on(adjust, async |pool, caller| {
+        let world = &pool.world;
+        let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(0));
+        let [old, witness, silent] = Replica::POSITIONS.map(|replica| box_of(pool, bucket, replica));
+        world.sleep(ms(500)).await;
+        done(put(pool, &caller, 0).await)?;
+        world.sleep(ms(100)).await;
+        pool.network.cut(None, Some(silent.process()), world.now() + ms(1900));
+        world.sleep(ms(300)).await;
+        let image = image_of(&old);
+        world.sleep(ms(1400)).await;
+        done(put(pool, &caller, 0).await)?;
+        witness.lose_power(world);
+        silent.lose_power(world);
+        roll_back(pool, &old, image);
+        [&old, &silent].iter().for_each(|model| model.boot(world));
+        world.sleep(ms(6000)).await;
+        get(pool, &caller, 0).await;
+        witness.boot(world);
+        recovers(pool).await
+    });
+}
