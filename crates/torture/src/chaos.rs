@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::ValueEnum;
-use history::Refusal;
 use rand::prelude::*;
 use rustix::process::Signal;
 
@@ -14,6 +13,7 @@ use crate::pool::{Shape, Status, until};
 use crate::proxy::{Cut, Direction};
 use crate::record::{Rule, now_ns};
 use crate::run::Run;
+use crate::shelf::Watch;
 use crate::verdict::Verdict;
 use crate::{Settings, word};
 
@@ -21,7 +21,7 @@ const WORKERS: usize = 4;
 const BYTES_FLIPPED: u64 = 1000;
 /// Long enough for a running mender to stamp the boxes, so that an image taken before is recognisably old.
 const STAMP_WAIT: Duration = Duration::from_millis(1500);
-const ANY_REFUSAL: Rule = Rule::Excuse { worker: None, refusal: None };
+const ANY_REFUSAL: Rule = Rule::Excuse { worker: None };
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 pub enum Fault {
@@ -51,6 +51,10 @@ pub enum Fault {
     Members,
     /// With --etcd: each mender in turn is killed, frozen or cut off while a box waits to be let back in
     TakeOver,
+    /// Nothing goes wrong, and no call may fail
+    Calm,
+    /// One box restarts, stutters, is cut off or loses its disk, often with no meta or mender, and no call may fail
+    Third,
 }
 
 pub fn shape(settings: &Settings) -> Shape {
@@ -66,7 +70,7 @@ pub fn shape(settings: &Settings) -> Shape {
 
 pub struct Chaos<'a> {
     pub run: &'a mut Run,
-    geometry: layout::Geometry,
+    pub geometry: layout::Geometry,
     workers: Vec<u32>,
     worker_flags: String,
     /// The boxes' numbers in this round's order.
@@ -133,6 +137,8 @@ impl Chaos<'_> {
             Fault::Ambush => return self.ambush(&first, &second, &third),
             Fault::Members => return self.change_members(&first),
             Fault::TakeOver => self.take_over(&first)?,
+            Fault::Calm => return self.demand_every_call(now_ns(), Rule::Calm),
+            Fault::Third => return self.torment_third(&first),
         }
         self.endure()
     }
@@ -170,19 +176,20 @@ impl Chaos<'_> {
             self.run.pool.network.reset();
         }
         self.recover()?;
-        self.run.window(&self.label, from_ns, Rule::Excuse { worker: Some(victim), refusal: None })?;
-        if let Some(watch) = watch {
-            // The next round starts with a shelf again, and so must get writes done even without meta.
-            let quarter = self.run.pool.box_bytes / 4;
-            let stocked = |status: &Status| status.boxes.iter().all(|entry| entry.free_list_bytes > quarter);
-            self.run.pool.status_when("meta has filled the shelves again", stocked)?;
-            self.run.note_shelves(watch)?;
-        }
-        Ok(())
+        self.run.window(&self.label, from_ns, Rule::Excuse { worker: Some(victim) })?;
+        watch.map_or(Ok(()), |watch| self.restock(watch))
+    }
+
+    /// The next round starts with a free list again, and so must get writes done even without meta.
+    pub fn restock(&mut self, watch: Watch) -> Result<()> {
+        let quarter = self.run.pool.box_bytes / 4;
+        let stocked = |status: &Status| status.boxes.iter().all(|entry| entry.free_list_bytes > quarter);
+        self.run.pool.status_when("meta has filled the free lists again", stocked)?;
+        self.run.note_shelves(watch)
     }
 
     /// Heals, and returns when every replica is active and every worker is served.
-    fn recover(&mut self) -> Result<()> {
+    pub fn recover(&mut self) -> Result<()> {
         self.run.pool.heal()?;
         self.recover_without_healing()
     }
@@ -222,7 +229,7 @@ impl Chaos<'_> {
         Ok(id)
     }
 
-    fn cut(&mut self, box_index: Option<usize>, pid: Option<u32>) {
+    pub fn cut(&mut self, box_index: Option<usize>, pid: Option<u32>) {
         let direction =
             [Direction::ToBox, Direction::FromBox, Direction::Both][self.run.random.random_range(0..3)];
         self.run.pool.network.cut(Cut { box_index, pid, direction });
@@ -268,12 +275,7 @@ impl Chaos<'_> {
         self.run.window(&self.label, from_ns, Rule::Serve)?;
         until("the damage has been repaired", || Ok((self.run.pool.damaged()? == 0).then_some(())))?;
         self.recover()?;
-        self.run.window(
-            &self.label,
-            from_ns,
-            Rule::Excuse { worker: None, refusal: Some(Refusal::Corrupt) },
-        )?;
-        Ok(())
+        self.run.window(&self.label, from_ns, Rule::ThirdOut).map(drop)
     }
 
     /// Runs a fault during which calls may be refused, until the pool has recovered.

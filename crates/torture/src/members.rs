@@ -1,32 +1,28 @@
 //! The rounds of `chaos` in which the pool's own membership or leadership changes.
 
-use std::time::{Duration, Instant};
+use std::thread::sleep;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use history::Refusal;
 use rand::prelude::*;
+use rustix::process::Signal;
+use testkit::Process;
 
 use crate::chaos::Chaos;
-use crate::pool::until;
+use crate::pool::{SPARE, until};
 use crate::record::{Rule, now_ns};
-
-/// The mender's wait for a third box, a call's deadline, and room for a busy machine.
-const MOVE_GAP_MAX: Duration = Duration::from_secs(15);
 
 impl Chaos<'_> {
     /// Adds a box and drains it again. Each change runs into the faults of an ordinary round.
     pub fn change_members(&mut self, first: &str) -> Result<()> {
         let spare = self.run.pool.start_spare()?;
         for command in ["add-box", "drain-box"] {
-            let box_dies = self.run.random.random_bool(0.5);
-            self.run.say(&format!(
-                "  {command}{}",
-                if box_dies { format!(", and {first} is killed") } else { "".into() }
-            ));
-            let operator = self.run.pool.command(&[command, &spare])?;
-            self.wait(0, 600);
-            if box_dies {
-                self.lose_amid_moves(first)?;
+            self.run.say(&format!("  {command}"));
+            let mut operator = self.run.pool.command(&[command, &spare])?;
+            match self.run.random.random_range(0..4) {
+                0 => self.wait(0, 600),
+                1 => self.lose_amid_moves(SPARE, &mut operator)?,
+                _ => self.lose_amid_moves(first, &mut operator)?,
             }
             self.endure()?;
             // The command may be interrupted, and run again until it says that all is done.
@@ -47,22 +43,42 @@ impl Chaos<'_> {
         self.run.pool.discard_spare()
     }
 
-    /// A replica does not vote at the end of its move, so this box may be its partition's second. The mender must
-    /// end that without the box, which stays out, and from then on nothing is excused.
-    fn lose_amid_moves(&mut self, name: &str) -> Result<()> {
-        let (from_ns, began) = (now_ns(), Instant::now());
+    /// No step of a move costs a vote, so no call may fail, even if no mender is left to end the move.
+    fn lose_amid_moves(&mut self, name: &str, operator: &mut Process) -> Result<()> {
+        let menders = self.run.pool.names("mender");
+        let moving = self.freeze_amid_moves(&menders, operator)?;
+        self.run.say(&format!("  {name} is killed while {moving} partitions move"));
+        let from_ns = now_ns();
         self.run.pool.kill(&[name])?;
         if self.run.random.random() {
             self.run.say("  and its disk is lost");
             self.run.pool.wipe(name)?;
         }
-        self.run.pool.status_when("every key has two replicas again", |it| it.partitions_down == 0)?;
-        self.run.probe()?;
-        let took = began.elapsed();
-        self.run.say(&format!("  served again after {took:.1?}"));
-        ensure!(took < MOVE_GAP_MAX, "keys were refused for {took:.1?} with one box out");
-        let refusal = Some(Refusal::Unavailable);
-        self.run.window(&self.label, from_ns, Rule::Excuse { worker: None, refusal }).map(drop)
+        if self.run.random.random() {
+            self.kill_all("mender")?;
+        } else {
+            menders.iter().try_for_each(|mender| self.run.pool.revive(mender))?;
+        }
+        self.demand_every_call(from_ns, Rule::ThirdOut)?;
+        menders.iter().try_for_each(|mender| self.run.pool.revive(mender))
+    }
+
+    /// Moves are short, so the menders stand still while the map is read. Leaves them so, and returns how many
+    /// partitions move: none only if the operator's command ended first.
+    fn freeze_amid_moves(&mut self, menders: &[String], operator: &mut Process) -> Result<usize> {
+        // The number of looks depends on timing, and must not change what the seed draws later.
+        let mut random = StdRng::seed_from_u64(self.run.random.random());
+        until("a partition moves", || {
+            sleep(Duration::from_millis(random.random_range(0..200)));
+            menders.iter().try_for_each(|mender| self.run.pool.signal(mender, Signal::STOP))?;
+            let map = self.run.pool.map()?;
+            let moving = map.partitions.iter().filter(|it| it.membership.moving().is_some()).count();
+            if moving > 0 || operator.ended()?.is_some() {
+                return Ok(Some(moving));
+            }
+            menders.iter().try_for_each(|mender| self.run.pool.revive(mender))?;
+            Ok(None)
+        })
     }
 
     /// Each mender in turn is out while a box restarts, which only the other can let back in. So at least once

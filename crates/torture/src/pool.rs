@@ -23,7 +23,7 @@ use crate::worker::{self, PATIENCE};
 
 /// In a child's environment, as `ppool up` sets it for its own.
 const SUPERVISOR_PID: &str = "PPOOL_SUPERVISOR_PID";
-const SPARE: &str = "spare";
+pub const SPARE: &str = "spare";
 
 static INTERRUPTED: AtomicBool = AtomicBool::new(false);
 
@@ -72,7 +72,6 @@ pub struct Status {
     pub healthy: bool,
     pub capacity_bytes: u64,
     pub free_bytes: u64,
-    pub partitions_down: u32,
     pub moves_left: u32,
     pub boxes: Vec<BoxStatus>,
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use history::{Call, History, Outcome, Refusal, Request};
+use history::{Call, History, Outcome, Request};
 use serde::{Deserialize, Serialize};
 
 /// A client's number is its worker's, followed by this many bits.
@@ -60,14 +60,18 @@ pub enum Rule {
     Steady,
     /// A fault is in force, and reads and writes complete all the same.
     Serve,
+    /// Nothing is wrong, so every call is done, also through a gateway.
+    Calm,
+    /// Of the boxes and servers only one box is hurt, so every call is done, unless it is refused as full.
+    ThirdOut,
     /// No meta runs, and reads and writes complete all the same.
     MetaDown,
     /// Since meta went down, some box has run out of holes larger than this. Nothing else excuses `Full`.
     ShelfOut { hole_bytes: u32 },
     /// No key has two replicas, so no call completes.
     Refuse,
-    /// Calls may be refused: those of one worker or of all, for one reason or for any but lack of space.
-    Excuse { worker: Option<u32>, refusal: Option<Refusal> },
+    /// Calls may be refused: those of one worker or of all, for any reason but lack of space.
+    Excuse { worker: Option<u32> },
     /// This worker's whole process stood still, so it could keep no deadline.
     Paused { worker: u32 },
 }

@@ -197,7 +197,7 @@ pub fn two_out(run: &mut Run, _: &Settings) -> Result<()> {
         sleep(Duration::from_millis(500));
         let from_ns = now_ns();
         sleep(Duration::from_millis(4000));
-        let window = run.window(how, from_ns, Rule::Excuse { worker: None, refusal: None })?;
+        let window = run.window(how, from_ns, Rule::Excuse { worker: None })?;
 
         let back = Instant::now();
         if how == "cut off" {

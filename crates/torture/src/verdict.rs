@@ -74,6 +74,8 @@ pub fn judge(record: &Record, allowance: &Allowance) -> Vec<Verdict> {
     verdicts.extend(refused(record));
     verdicts.extend(served(record, Rule::Serve, "6 with a box out"));
     verdicts.extend(steady(record));
+    verdicts.extend(flawless(record, Rule::Calm, "9 with no fault"));
+    verdicts.extend(flawless(record, Rule::ThirdOut, "9 two sound replicas"));
     verdicts.sort_by_key(|verdict| verdict.promise.as_bytes()[0]);
 
     let (judged, wrong) = order::check(&record.history.calls);
@@ -148,6 +150,22 @@ fn served(record: &Record, rule: Rule, promise: &str) -> Option<Verdict> {
     (!windows.is_empty()).then(|| Verdict::unless(promise, idle.collect(), figures))
 }
 
+/// Unlike [`steady`], it takes no excuse, and counts unknown outcomes and the gateways' clients too.
+fn flawless(record: &Record, rule: Rule, promise: &str) -> Option<Verdict> {
+    let mut verdict = served(record, rule, promise)?;
+    let has_failed = |call: &&Call| match call.outcome {
+        Outcome::Done(_) => false,
+        // Meta may be away. `full` judges these.
+        Outcome::NotDone(Refusal::Full) => rule == Rule::Calm,
+        _ => true,
+    };
+    for (window, calls) in inside(record, rule) {
+        let describe = |call| format!("{}: {}", window.label, show(call));
+        verdict.evidence.extend(calls.filter(has_failed).map(describe));
+    }
+    Some(Verdict::unless(promise, verdict.evidence, verdict.figures))
+}
+
 fn refused(record: &Record) -> Option<Verdict> {
     let windows = inside(record, Rule::Refuse);
     let calls = windows.iter().flat_map(|(_, calls)| calls.clone());
@@ -181,11 +199,9 @@ fn full(record: &Record) -> Option<Verdict> {
 /// Only calls with a deadline count: a gateway's client cannot tell what befell the gateway.
 fn steady(record: &Record) -> Option<Verdict> {
     let windows = inside(record, Rule::Steady);
-    let excused = |call: &Call, reason: Refusal| {
+    let excused = |call: &Call| {
         record.windows.iter().filter(|window| window.overlaps(call)).any(|window| match window.rule {
-            Rule::Excuse { worker, refusal } => {
-                worker.is_none_or(|worker| worker == worker_of(call)) && refusal.is_none_or(|it| it == reason)
-            }
+            Rule::Excuse { worker } => worker.is_none_or(|worker| worker == worker_of(call)),
             _ => false,
         })
     };
@@ -195,7 +211,7 @@ fn steady(record: &Record) -> Option<Verdict> {
         for call in calls.clone().filter(|call| call.deadline_ns.is_some()) {
             match call.outcome {
                 Outcome::NotDone(Refusal::Full) => {}
-                Outcome::NotDone(reason) if excused(call, reason) => allowed += 1,
+                Outcome::NotDone(_) if excused(call) => allowed += 1,
                 Outcome::NotDone(reason) => unexcused.entry(reason).or_insert((0, call)).0 += 1,
                 _ => {}
             }
@@ -245,10 +261,23 @@ mod tests {
         assert_eq!(broken(done(), &[Rule::Serve]), ["6 with a box out"]);
         assert_eq!(broken(refused(), &[Rule::MetaDown, Rule::Refuse]), ["4 without meta"]);
 
-        let excused = |worker, refusal| broken(refused(), &[Rule::Steady, Rule::Excuse { worker, refusal }]);
-        assert!(excused(Some(0), Some(Refusal::Unavailable)).is_empty());
-        assert_eq!(excused(Some(1), None), ["6 no needless refusal"]);
-        assert_eq!(excused(None, Some(Refusal::Corrupt)), ["6 no needless refusal"]);
+        let excused = |worker| broken(refused(), &[Rule::Steady, Rule::Excuse { worker }]);
+        assert!(excused(Some(0)).is_empty());
+        assert_eq!(excused(Some(1)), ["6 no needless refusal"]);
+    }
+
+    #[test]
+    fn promise_9_takes_no_excuse_and_no_unknown_outcome() {
+        let put = |key| Request::Put { key, value: Value::Token(1), expires_at_ms: None };
+        let get = (Request::Get { key: 200 }, Outcome::Done(Reply::Got(None)));
+        let applied = || Outcome::Done(Reply::Applied);
+        for (rule, promise) in [(Rule::Calm, "9 with no fault"), (Rule::ThirdOut, "9 two sound replicas")] {
+            let rules = [rule, Rule::Excuse { worker: None }];
+            let ending = |last| broken_by(&[get.clone(), (put(201), applied()), (put(202), last)], &rules);
+            assert!(ending(applied()).is_empty());
+            assert_eq!(ending(Outcome::Unknown), [promise]);
+            assert_eq!(ending(Outcome::NotDone(Refusal::Unavailable)), [promise]);
+        }
     }
 
     #[test]
@@ -265,6 +294,6 @@ mod tests {
         assert!(refused(&put, Rule::ShelfOut { hole_bytes: 64 }).is_empty());
         assert_eq!(refused(&put, Rule::ShelfOut { hole_bytes: 4096 }), ["4 full only when full"]);
         assert_eq!(refused(&get, Rule::ShelfOut { hole_bytes: 0 }), ["4 full only when full"]);
-        assert_eq!(refused(&put, Rule::Excuse { worker: None, refusal: None }), ["4 full only when full"]);
+        assert_eq!(refused(&put, Rule::Excuse { worker: None }), ["4 full only when full"]);
     }
 }

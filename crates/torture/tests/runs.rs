@@ -66,6 +66,11 @@ fn a_box_is_added_and_drained_amid_other_faults() {
     torture("chaos --rounds 1 --faults members", &["6 no needless refusal"]);
 }
 
+#[test]
+fn no_call_fails_without_a_fault_or_for_one_box() {
+    torture("chaos --rounds 2 --faults calm,third", &["9 with no fault", "9 two sound replicas"]);
+}
+
 /// With this seed each mender in turn is cut off from the boxes, and not from etcd.
 #[test]
 fn a_standby_takes_over_from_a_mender_that_is_cut_off() {
