@@ -196,6 +196,10 @@ impl Chaos<'_> {
 
     pub fn recover_without_healing(&mut self) -> Result<()> {
         self.run.pool.wait_until_healthy()?;
+        self.await_workers()
+    }
+
+    pub fn await_workers(&mut self) -> Result<()> {
         self.workers.iter().try_for_each(|&id| self.run.wait_for_calls(id, 100))
     }
 
@@ -275,7 +279,8 @@ impl Chaos<'_> {
         self.run.window(&self.label, from_ns, Rule::Serve)?;
         until("the damage has been repaired", || Ok((self.run.pool.damaged()? == 0).then_some(())))?;
         self.recover()?;
-        self.run.window(&self.label, from_ns, Rule::ThirdOut).map(drop)
+        self.run.window(&self.label, from_ns, Rule::ThirdOut)?;
+        self.await_workers()
     }
 
     /// Runs a fault during which calls may be refused, until the pool has recovered.

@@ -15,7 +15,9 @@ impl Chaos<'_> {
     pub fn demand_every_call(&mut self, from_ns: u64, rule: Rule) -> Result<()> {
         self.wait(SPELL_MS, SPELL_MS);
         self.run.probe()?;
-        self.run.window(&self.label, from_ns, rule).map(drop)
+        self.run.window(&self.label, from_ns, rule)?;
+        // A killed worker's open calls end with its last sign of life, which must not be inside the window.
+        self.await_workers()
     }
 
     /// Kills every node of a role, and returns their names.
