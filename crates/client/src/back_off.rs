@@ -15,6 +15,8 @@ use crate::call::{Batch, Origin};
 use crate::error::Error;
 
 const LEVEL_MAX: u32 = 56;
+/// A combiner never backs off, so an increment that went on racing one could starve.
+const UNSERVED_RACES: u32 = 3;
 const HOT_BUCKETS_MAX: usize = 16;
 const COMBINE_MEMORY: Duration = Duration::from_millis(500);
 
@@ -33,10 +35,11 @@ pub fn is_urgent(batch: &Batch) -> bool {
 }
 
 /// Sends the increments of a batch back, to be [combined](crate::combine). Returns whether there were any.
-pub fn divert_counters(batch: &mut Batch) -> bool {
+pub fn divert_counters(batch: &mut Batch, races: u32) -> bool {
     let before = batch.len();
-    batch.iter().filter(|call| call.origin == Origin::Counter).for_each(|call| call.fail(Error::Busy));
-    batch.retain(|call| call.origin != Origin::Counter);
+    let goes = |origin| origin == Origin::Counter || (origin == Origin::Unserved && races >= UNSERVED_RACES);
+    batch.iter().filter(|call| goes(call.origin)).for_each(|call| call.fail(Error::Busy));
+    batch.retain(|call| !goes(call.origin));
     batch.len() < before
 }
 

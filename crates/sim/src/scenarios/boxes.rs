@@ -220,3 +220,39 @@ fn a_box_that_reconnects_voids_no_job_and_starts_no_term() {
 fn a_box_that_restarts_voids_only_its_own_job_and_starts_no_term() {
     [0, 1].into_iter().for_each(|disturbed| disturb_catch_up(disturbed, true));
 }
+
+/// While a box restarts, some posts are not served, and their servers race by themselves. They must not go on
+/// racing the combiner, which never backs off.
+#[test]
+fn no_increment_starves_beside_a_combiner() {
+    const SERVERS: usize = 24;
+    let crowded = |recipe: &mut Recipe| {
+        make_roomy(recipe, 3, 1);
+        recipe.lease_slots = 2 * SERVERS as u32;
+        recipe.scratch_bytes *= 4;
+        recipe.client.combine_from_round_trips = 0;
+    };
+    play_on_seeds(24, crowded, async |pool, _| {
+        let world = &pool.world;
+        let servers: Vec<_> = (0..SERVERS).map(|_| pool.start(Role::Server)).collect();
+        world.sleep(ms(200)).await;
+        let end = world.now() + ms(2000);
+        let count = async |node: &Rc<crate::pool::Node>| {
+            let server = node.caller().ok_or("a server has not connected")?.server;
+            while world.now() < end {
+                let outcome = server.increment("counter", 1, 0..=i64::MAX).await;
+                require(outcome != Err(client::Error::Unavailable), "an increment has starved")?;
+            }
+            Ok::<(), String>(())
+        };
+        let restarts = async {
+            for model in &pool.network.boxes {
+                world.sleep(ms(400)).await;
+                all_active(pool).await?;
+                restart(pool, [model]);
+            }
+            Ok(())
+        };
+        futures::try_join!(futures::future::try_join_all(servers.iter().map(count)), restarts).map(drop)
+    });
+}
