@@ -39,6 +39,8 @@ pub struct Auditor {
     pub unprovable: RefCell<BTreeSet<Bucket>>,
     /// A box has lost its disk, and that has not been made good yet.
     pub one_lost: Cell<bool>,
+    /// The boxes that have ever lost their disk.
+    pub lost_disks: RefCell<BTreeSet<String>>,
     pub boxes: Vec<Rc<ModelBox>>,
     /// Every map that servers have been shown, by version.
     pub shown: RefCell<BTreeMap<u64, Map>>,
@@ -61,6 +63,7 @@ impl Auditor {
             damaged_labels: RefCell::default(),
             unprovable: RefCell::default(),
             one_lost: Cell::default(),
+            lost_disks: RefCell::default(),
             boxes,
             shown: RefCell::default(),
             announced: RefCell::default(),
@@ -155,8 +158,16 @@ impl Auditor {
                 || self.damaged_labels.borrow().contains(&model.address)
                 || self.damaged_buckets.borrow().contains(&(bucket, model.address.clone()))
         };
+        // A box that has been let back in has not made its loss good in a bucket where it is quarantined.
+        let still_lacks_it = |model: &Rc<ModelBox>| {
+            let anatomy = self.anatomy(model);
+            let is_quarantined =
+                |slot| anatomy.possible_heads(slot).into_iter().any(|head| anatomy.is_quarantined(head));
+            self.lost_disks.borrow().contains(&model.address) && anatomy.slots_of(bucket).any(is_quarantined)
+        };
+        let one_lost = self.one_lost.get() || self.boxes.iter().any(still_lacks_it);
         let copies = self.boxes.iter().filter(keeps).count();
-        if copies + usize::from(self.one_lost.get()) < 2 && self.damaged.borrow().is_empty() {
+        if copies + usize::from(one_lost) < 2 && self.damaged.borrow().is_empty() {
             self.world
                 .fail(format!("a caller saw version {version} of {bucket:?}, durable on {copies} boxes"));
         } else if self.rests_on_half_a_move(bucket, version) {

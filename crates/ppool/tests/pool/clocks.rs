@@ -143,7 +143,8 @@ fn a_full_pool_calls_an_expired_key_absent_once_it_has_deleted_it() {
     for tag in 0..tags {
         let reply = get(tag);
         if reply != Reply::Nil {
-            assert!(tag > 0 && matches!(reply, Reply::Error(_)), "{reply:?} for tag {tag}");
+            let is_refused = matches!(&reply, Reply::Error(text) if text.starts_with("UNAVAILABLE"));
+            assert!(tag > 0 && is_refused, "{reply:?} for tag {tag}");
             break;
         }
     }

@@ -76,6 +76,7 @@ impl Saboteur {
         let passes_for_good = passes_for_good || self.loss.take().is_some_and(|loss| loss.passes_for_good);
         self.loss.replace(Some(Loss { model: model.clone(), passes_for_good, alone }));
         pool.auditor.one_lost.set(true);
+        pool.auditor.lost_disks.borrow_mut().insert(model.address.clone());
         self.ledger.note_replacement(model);
         self.cut_power(model);
         model.medium.replace(Medium::new(image));

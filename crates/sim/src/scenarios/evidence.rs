@@ -86,7 +86,8 @@ fn an_old_disk_is_kept_while_it_has_the_only_sound_value() {
 fn an_empty_disk_is_not_let_in_while_another_replica_is_away() {
     let adjust = |recipe: &mut Recipe| {
         one_partition(recipe);
-        recipe.boxes = 5;
+        // Told to wait for the third box, the mender would wait for the lost disk even once `away` is back.
+        (recipe.boxes, recipe.mender.wait_for_third) = (5, Some(ms(1000)));
     };
     play_on(adjust, async |pool, caller| {
         let [emptied, away] = [Replica::A, Replica::B].map(|it| box_of(pool, Bucket::default(), it));
