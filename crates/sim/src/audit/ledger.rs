@@ -6,7 +6,7 @@
 //! - No rank is given to two states.
 //! - Every state above the last committed one descends from it, also in a disk image that would be believed.
 //! - Every quorum has the last committed state or a later one, also after a power loss.
-//! - No state comes to a replica against its promise, unless two others have held it.
+//! - No state comes to a replica against its promise, unless it is committed or two others have held it.
 //! - Nothing destroys the last evidence of a committed state.
 
 use std::cell::{Cell, RefCell};
@@ -54,6 +54,8 @@ pub struct Ledger {
     written_off: RefCell<BTreeSet<String>>,
     /// By box: the newest map that had been shown when it last got another disk.
     disk_replaced_at: RefCell<BTreeMap<String, u64>>,
+    /// Each node, box and slot where the node's last read met damage.
+    damage_met: RefCell<BTreeSet<(String, String, u64)>>,
     maps_judged: Cell<usize>,
 }
 
@@ -67,6 +69,7 @@ impl Ledger {
             salvaged: RefCell::default(),
             written_off: RefCell::default(),
             disk_replaced_at: RefCell::default(),
+            damage_met: RefCell::default(),
             maps_judged: Cell::default(),
         }
     }
@@ -147,7 +150,10 @@ impl Ledger {
         let lineage = lineages.entry(bucket).or_insert_with(|| self.first_lineage(bucket));
         let state = lineage.enter(facts, &target.address, now);
         let state = state.ok_or_else(|| format!("gives {rank} of bucket {bucket} to a second state"))?;
-        if anatomy.overrides_promise(bucket, target.word(slot), head) && lineage.holders(state).len() < 3 {
+        if anatomy.overrides_promise(bucket, target.word(slot), head)
+            && lineage.holders(state).len() < 3
+            && !lineage.is_committed(state)
+        {
             return Err(format!("breaks a promise with {rank} of bucket {bucket}, which is not committed"));
         }
         if lineage.would_undo_commit(state) {
@@ -278,14 +284,46 @@ impl Ledger {
         last.is_none_or(|it| it.is_incoming || Some(it.owner) != self.auditor.anatomy(model).owner(array))
     }
 
+    /// Whether a move away from an array had ended before its new box lost its disk.
+    fn outlived_its_successor(&self, model: &ModelBox, array: Array) -> bool {
+        let shown = self.auditor.shown.borrow();
+        let is_it = |it: &ReplicaFacts| it.address == model.address && it.array == array;
+        let successor = || {
+            let (&version, map) = shown.iter().rfind(|(_, map)| map.all_replicas().any(|it| is_it(&it)))?;
+            let old = map.all_replicas().find(is_it)?;
+            let new =
+                map.replicas(old.owner.partition).find(|it| it.is_incoming && it.position == old.position)?;
+            let (_, next) = shown.range(version + 1..).next()?;
+            let took_over =
+                next.replicas(old.owner.partition).any(|it| it.address == new.address && it.is_active);
+            Some(took_over && *self.disk_replaced_at.borrow().get(new.address)? > version)
+        };
+        successor().unwrap_or(false)
+    }
+
+    fn note_read(&self, &Access { sender, target, verb, .. }: &Access) {
+        let anatomy = self.auditor.anatomy(target);
+        let (address, length) = verb.span();
+        let is_read = |(_, slot): &(Bucket, u64)| (address..address + length as u64).contains(slot);
+        for (bucket, slot) in anatomy.slots().filter(is_read) {
+            let key = (sender.name.clone(), target.address.clone(), slot);
+            match anatomy.state(bucket, target.word(slot)) {
+                Some(_) => self.damage_met.borrow_mut().remove(&key),
+                None => self.damage_met.borrow_mut().insert(key),
+            };
+        }
+    }
+
     fn judge(&self, &Access { sender, target, verb, .. }: &Access) -> Result<(), String> {
         let anatomy = self.auditor.anatomy(target);
         let bucket_at = |array, index| {
             anatomy.bucket(array, index).filter(|bucket| !self.salvaged.borrow().contains(bucket))
         };
 
-        for array in
-            anatomy.arrays_destroyed_by(verb).into_iter().filter(|&it| !self.was_abandoned(target, it))
+        for array in anatomy
+            .arrays_destroyed_by(verb)
+            .into_iter()
+            .filter(|&it| !self.was_abandoned(target, it) && !self.outlived_its_successor(target, it))
         {
             for bucket in
                 (0..anatomy.plan.geometry.buckets_per_partition).filter_map(|it| bucket_at(array, it))
@@ -305,9 +343,11 @@ impl Ledger {
             (Verb::Cas { .. }, Place::Summary { array, index }) if !sender.name.starts_with("server") => {
                 let Some(bucket) = bucket_at(array, index) else { return Ok(()) };
                 let slot = anatomy.plan.slot(array, index);
-                // Beside a sound record, the summary is no evidence of its own.
-                let is_alone =
-                    target.was_ever_damaged() && anatomy.state(bucket, target.word(slot)).is_none();
+                // Beside a sound record, the summary is no evidence of its own. And nobody can allow for damage that
+                // comes between a read and a swap.
+                let key = (sender.name.clone(), target.address.clone(), slot);
+                let is_alone = self.damage_met.borrow().contains(&key)
+                    && anatomy.state(bucket, target.word(slot)).is_none();
                 if is_alone { self.spares_evidence(anatomy, bucket, slot, None) } else { Ok(()) }
             }
             // The auditor has just seen this verb, and noted its map.
@@ -328,6 +368,8 @@ impl Observer for Ledger {
     fn before(&self, access: &Access) -> bool {
         if !matches!(access.verb, Verb::Read { .. }) {
             self.auditor.report(access, self.judge(access));
+        } else if access.target.was_ever_damaged() && !access.sender.name.starts_with("server") {
+            self.note_read(access);
         }
         false
     }

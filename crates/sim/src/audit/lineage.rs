@@ -63,6 +63,10 @@ impl Lineage {
         self.commits.last().map(|&(_, state)| state)
     }
 
+    pub fn is_committed(&self, state: StateId) -> bool {
+        self.committed().is_some_and(|last| self.descends(last, state))
+    }
+
     pub fn committed_rank(&self) -> Option<Rank> {
         self.committed().map(|state| self.rank(state))
     }
@@ -103,12 +107,16 @@ impl Lineage {
     ) -> Result<bool, String> {
         let State { durable_on, first_position, .. } = &mut self.states[state];
         durable_on.insert(holder.address.into());
+        // Only a later map can make an incoming replica the primary, and a deposed mender may have one unshown.
+        if holder.is_incoming && first_position.is_none() {
+            return Ok(false);
+        }
         let is_second = *first_position.get_or_insert(holder.position) != holder.position;
         // A position that is being moved holds only what both its replicas do, and one that is lost holds nothing.
         let at_position = || replicas.iter().filter(|it| it.position == holder.position);
         let is_whole = at_position().all(|it| durable_on.contains(it.address))
             && at_position().any(|it| !it.is_incoming);
-        if !is_second || !is_whole || self.committed().is_some_and(|last| self.descends(last, state)) {
+        if !is_second || !is_whole || self.is_committed(state) {
             return Ok(false);
         }
         if let Some(last) = self.committed().filter(|&last| !self.descends(state, last)) {
