@@ -64,8 +64,11 @@ impl Anatomy<'_> {
         let Verb::Write { address, bytes, .. } = access.whole else { return false };
         let erases = bytes.iter().all(|&byte| byte == 0);
         let is_first_piece = access.verb.span().0 == address;
+        // Pieces land in any order. With what a torn write has left, the others may have made this very copy whole.
+        let changes_nothing = self.model.peek(address, bytes.len(), |held| held == bytes);
         is_first_piece
             && !erases
+            && !changes_nothing
             && !self.model.was_ever_damaged()
             && (is_only_copy::<Label>(self.model, self.label_place(), address)
                 || is_only_copy::<StampTable>(self.model, StampTable::PLACE, address))
