@@ -67,6 +67,16 @@ A first round of fresh readers found no lost write under the default settings, b
 
 The last two are errors and not wrong answers, so the model had passed them: it checks safety, and little of progress.
 
+A second round found three more wrong answers. None was in the protocol's rules.
+
+- One silent box held up the stamps of all boxes for 2 s, so an image that was 1.4 s old passed for a good disk.
+- With `--require-third`, a right disk with a damaged table was taken for an old one, and no longer waited for. That came with the first round's fix.
+- A combined increment took the answer of the one before it if their 39 random bits were equal. They are now counted.
+
+It also argued two cases that we have not reproduced, and have left. Both need an image from after the last stamp with other boxes out, which the fine print
+calls a second loss. Vetting does not compare ranks, so it may then format a disk that shows a later state. And in a pool of five or more boxes the latest
+*map* may be forgotten, which can harm keys that were never on that box.
+
 ## Old disks
 
 A box with a bad stamp used to be formatted at once. So were two boxes with one flipped bit in each label. Now the label and the stamps are kept twice, and
@@ -92,3 +102,10 @@ The summary's checksum now hides the head that it was made for. So one flipped b
 
 An entry grew from 40 to 56 bytes, and a header from 40 to 56. The entry has the hash of its tag, which limits a tag now and lets a bucket be split later, and a
 spare byte for the kind of value. The summary's "read the record" flag serves any later feature that a put must not overlook, such as an intent or a split.
+
+## What it cost
+
+We expected the product to shrink, and **it grew from 15,020 to 19,773 lines** of code, without comments and tests. The client with the two crates that
+came out of it went from 3,989 to 5,726, of which 694 are the protocol. The mender went from 2,934 to 3,460. Most of the rest is the limits of the gateway
+(1,106) and authentication. The rules are now few and in one place, but clocks, reserves of space, vetting and quarantine all took code to drive.
+[BENCHMARKS.md](../BENCHMARKS.md) has the cost in speed.

@@ -9,11 +9,11 @@ use clap::ValueEnum;
 use rand::prelude::*;
 use rustix::process::Signal;
 
+use crate::free_list::Watch;
 use crate::pool::{Shape, Status, until};
 use crate::proxy::{Cut, Direction};
 use crate::record::{Rule, now_ns};
 use crate::run::Run;
-use crate::shelf::Watch;
 use crate::verdict::Verdict;
 use crate::{Settings, word};
 
@@ -147,7 +147,7 @@ impl Chaos<'_> {
     pub fn endure(&mut self) -> Result<()> {
         let from_ns = now_ns();
         let metas_down = self.run.random.random_bool(0.4);
-        let watch = metas_down.then(|| self.run.pool.watch_shelves(self.geometry));
+        let watch = metas_down.then(|| self.run.pool.watch_free_lists(self.geometry));
         for name in
             &self.run.pool.names("meta")[..if metas_down { 2 } else { self.run.random.random_range(0..2) }]
         {
@@ -185,7 +185,7 @@ impl Chaos<'_> {
         let quarter = self.run.pool.box_bytes / 4;
         let stocked = |status: &Status| status.boxes.iter().all(|entry| entry.free_list_bytes > quarter);
         self.run.pool.status_when("meta has filled the free lists again", stocked)?;
-        self.run.note_shelves(watch)
+        self.run.note_free_lists(watch)
     }
 
     /// Heals, and returns when every replica is active and every worker is served.
@@ -243,7 +243,7 @@ impl Chaos<'_> {
         sleep(Duration::from_millis(self.run.random.random_range(min_ms..=max_ms)));
     }
 
-    /// Every worker still reaches two boxes, but no box is reached by all, so they fight over arbiters.
+    /// Every worker still reaches two boxes, but no box is reached by all, so they fight over primaries.
     fn split(&mut self) -> Result<()> {
         for _ in 0..3 {
             self.run.pool.network.reset();

@@ -30,7 +30,7 @@ impl Chaos<'_> {
     /// One box does one bad thing after another, with or without meta and a mender.
     pub fn torment_third(&mut self, name: &str) -> Result<()> {
         self.run.pool.take_image(name)?;
-        let watch = self.run.random.random::<bool>().then(|| self.run.pool.watch_shelves(self.geometry));
+        let watch = self.run.random.random::<bool>().then(|| self.run.pool.watch_free_lists(self.geometry));
         if watch.is_some() {
             self.kill_all("meta")?;
         }

@@ -17,8 +17,8 @@ use serde::Deserialize;
 use tempfile::TempDir;
 use testkit::{Node, Process, claim_address};
 
+use crate::free_list::{REGION_HEADER_BYTES, Watch};
 use crate::proxy::Network;
-use crate::shelf::{REGION_HEADER_BYTES, Watch};
 use crate::worker::{self, PATIENCE};
 
 /// In a child's environment, as `ppool up` sets it for its own.
@@ -263,7 +263,7 @@ impl Pool {
         })
     }
 
-    pub fn watch_shelves(&self, geometry: layout::Geometry) -> Watch {
+    pub fn watch_free_lists(&self, geometry: layout::Geometry) -> Watch {
         let boxes = self.nodes.values().filter(|node| node.role == "box");
         Watch::start(geometry, boxes.filter_map(|node| node.file.clone()).collect())
     }

@@ -68,7 +68,7 @@ pub enum Rule {
     /// No meta runs, and reads and writes complete all the same.
     MetaDown,
     /// Since meta went down, some box has run out of holes larger than this. Nothing else excuses `Full`.
-    ShelfOut { hole_bytes: u32 },
+    FreeListEmpty { hole_bytes: u32 },
     /// No key has two replicas, so no call completes.
     Refuse,
     /// Calls may be refused: those of one worker or of all, for any reason but lack of space.

@@ -12,9 +12,9 @@ use rand::prelude::*;
 use rustix::process::Signal;
 use testkit::Process;
 
+use crate::free_list::Watch;
 use crate::pool::{Pool, supervised, until};
 use crate::record::{Event, Record, Recorder, Rule, Window, now_ns};
-use crate::shelf::Watch;
 use crate::verdict::Verdict;
 
 pub struct Run {
@@ -147,8 +147,8 @@ impl Run {
         Ok(window)
     }
 
-    /// Ends a watch, and notes when it found a shelf out.
-    pub fn note_shelves(&self, watch: Watch) -> Result<()> {
+    /// Ends a watch, and notes when it found a free list out.
+    pub fn note_free_lists(&self, watch: Watch) -> Result<()> {
         watch.end().into_iter().try_for_each(|window| self.faults.write(&Event::Window(window)))
     }
 

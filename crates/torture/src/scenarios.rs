@@ -128,13 +128,13 @@ pub fn meta_down(run: &mut Run, _: &Settings) -> Result<()> {
     let began_ns = now_ns();
     let reader = run.start_many(1, "--load read --pause-us 1000", 100)?[0];
     let writer = run.start_many(1, "--load fill --pause-us 20000", 20)?[0];
-    let watch = run.pool.watch_shelves(run.pool.map()?.geometry);
+    let watch = run.pool.watch_free_lists(run.pool.map()?.geometry);
     run.pool.kill(&run.pool.names("meta"))?;
-    let (down_ns, shelf_before) = (now_ns(), free_list_bytes(run)?);
+    let (down_ns, free_list_before) = (now_ns(), free_list_bytes(run)?);
     run.say("meta is killed");
-    let filler = run.complete("--load fill --depth 16 --until-full", "the shelf has run out")?;
-    let (full_ns, shelf_after) = (now_ns(), free_list_bytes(run)?);
-    run.say("the shelf has run out");
+    let filler = run.complete("--load fill --depth 16 --until-full", "the free list has run out")?;
+    let (full_ns, free_list_after) = (now_ns(), free_list_bytes(run)?);
+    run.say("the free list has run out");
     run.wait_for_calls(reader, 1000)?;
     run.complete("--load read --calls 1000", "a new server reads from a full pool")?;
     let down = run.window("meta down", down_ns, Rule::MetaDown)?;
@@ -144,7 +144,7 @@ pub fn meta_down(run: &mut Run, _: &Settings) -> Result<()> {
     run.complete("--load fill --calls 100", "writes are taken again")?;
     let resumed = back.elapsed();
     run.wait_for_calls(writer, 20)?;
-    run.note_shelves(watch)?;
+    run.note_free_lists(watch)?;
     run.window("meta down and back", began_ns, Rule::Steady)?;
 
     let (record, writers) = (run.record()?, [writer, filler]);
@@ -154,14 +154,18 @@ pub fn meta_down(run: &mut Run, _: &Settings) -> Result<()> {
     let full =
         Tally::of(record.history.calls.iter().filter(|call| down.contains(call) && call.called_ns > full_ns));
     let figures = format!(
-        "servers wrote {} from a shelf of {}, and left {}; then {refusals} puts were refused as full while {} gets \
+        "servers wrote {} from a free list of {}, and left {}; then {refusals} puts were refused as full while {} gets \
          were served; 100 puts were done {resumed:.1?} after meta was back",
         mib(written),
-        mib(shelf_before),
-        mib(shelf_after),
+        mib(free_list_before),
+        mib(free_list_after),
         full.reads,
     );
-    run.verdicts.push(Verdict::new("4 the shelf", written > shelf_before / 2 && refusals > 0, figures));
+    run.verdicts.push(Verdict::new(
+        "4 the free list",
+        written > free_list_before / 2 && refusals > 0,
+        figures,
+    ));
     Ok(())
 }
 
@@ -282,7 +286,7 @@ pub fn race(run: &mut Run, settings: &Settings) -> Result<()> {
         [&racers, &putters, &counters].map(|workers| Tally::of(record.calls_of(workers)).slowest_ms);
     let [calm, hot] = [calm_reader, hot_reader].map(|id| each_call("exchanges", &[id]));
     let figures = format!(
-        "arbiter swaps for each seat, put and increment {swaps:.2?} (limit {SWAPS_A_WRITE_MAX}), slowest {slowest_ms:?} ms; \
+        "primary swaps for each seat, put and increment {swaps:.2?} (limit {SWAPS_A_WRITE_MAX}), slowest {slowest_ms:?} ms; \
          exchanges a get {calm:.2} beside 10 writers, {hot:.2} beside {SERVERS} (limit {GET_COST_GROWTH_MAX} times)"
     );
     let kept = swaps.iter().all(|&swaps| swaps <= SWAPS_A_WRITE_MAX) && hot <= GET_COST_GROWTH_MAX * calm;

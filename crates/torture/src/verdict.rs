@@ -7,7 +7,7 @@ use history::{Anomaly, Call, Kind, Options, Outcome, Refusal, Report, Request};
 
 use crate::load::Family;
 use crate::record::{Record, Rule, Tally, Window, worker_of};
-use crate::{order, shelf};
+use crate::{free_list, order};
 
 const EVIDENCE_SHOWN_MAX: usize = 3;
 /// Porcupine's search is exponential in this.
@@ -185,12 +185,12 @@ fn refused(record: &Record) -> Option<Verdict> {
     (!windows.is_empty()).then(|| Verdict::unless("5 without a majority", evidence, figures))
 }
 
-/// No run fills its pool with live values, so a shelf can run out only for want of meta.
+/// No run fills its pool with live values, so a free list can run out only for want of meta.
 fn full(record: &Record) -> Option<Verdict> {
     let windows = inside(record, Rule::Steady);
     let calls = windows.iter().flat_map(|(_, calls)| calls.clone());
     let is_rightful = |call: &&Call| {
-        let lacks = |rule| matches!(rule, Rule::ShelfOut { hole_bytes } if hole_bytes < shelf::needed_bytes(&call.request));
+        let lacks = |rule| matches!(rule, Rule::FreeListEmpty { hole_bytes } if hole_bytes < free_list::needed_bytes(&call.request));
         record.windows.iter().any(|window| window.overlaps(call) && lacks(window.rule))
     };
     let (rightful, needless): (Vec<_>, Vec<_>) =
@@ -299,9 +299,9 @@ mod tests {
 
         let refused =
             |request: &Request, rule| broken_by(&[(request.clone(), full.clone())], &[Rule::Steady, rule]);
-        assert!(refused(&put, Rule::ShelfOut { hole_bytes: 64 }).is_empty());
-        assert_eq!(refused(&put, Rule::ShelfOut { hole_bytes: 4096 }), ["4 full only when full"]);
-        assert_eq!(refused(&get, Rule::ShelfOut { hole_bytes: 0 }), ["4 full only when full"]);
+        assert!(refused(&put, Rule::FreeListEmpty { hole_bytes: 64 }).is_empty());
+        assert_eq!(refused(&put, Rule::FreeListEmpty { hole_bytes: 4096 }), ["4 full only when full"]);
+        assert_eq!(refused(&get, Rule::FreeListEmpty { hole_bytes: 0 }), ["4 full only when full"]);
         assert_eq!(refused(&put, Rule::Excuse { worker: None }), ["4 full only when full"]);
     }
 }

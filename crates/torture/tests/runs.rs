@@ -93,8 +93,8 @@ fn a_killed_rack_blocks_no_key_and_leaks_no_space() {
 }
 
 #[test]
-fn the_shelf_lasts_without_meta() {
-    torture("meta-down", &["4 without meta", "4 full only", "4 the shelf"]);
+fn the_free_list_lasts_without_meta() {
+    torture("meta-down", &["4 without meta", "4 full only", "4 the free list"]);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Watches the shelves while meta is down, so that each refusal as full can be held against what was left.
+//! Watches the free lists while meta is down, so that each refusal as full can be held against what was left.
 //!
 //! It reads the regions' files, which no cut or frozen box gets in the way of. A segment's word is always flushed.
 
@@ -19,7 +19,7 @@ use crate::record::{Rule, Window, now_ns};
 pub const REGION_HEADER_BYTES: u64 = 4096;
 
 const LOOK_EVERY: Duration = Duration::from_millis(5);
-/// A server that has found a shelf empty does not look again for each call.
+/// A server that has found a free list empty does not look again for each call.
 const MEMORY_NS: u64 = 200_000_000;
 /// No call of a run needs more holes at once than this.
 const HOLES_A_CALL_MAX: usize = 3;
@@ -41,10 +41,10 @@ impl Watch {
                 let least = regions.iter().filter_map(|region| hole_bytes(&geometry, region)).min();
                 let at_ns = now_ns();
                 if let Some(hole_bytes) = least.filter(|&bytes| bytes < room_for(PART_BYTES)) {
-                    let (rule, to_ns) = (Rule::ShelfOut { hole_bytes }, at_ns + MEMORY_NS);
+                    let (rule, to_ns) = (Rule::FreeListEmpty { hole_bytes }, at_ns + MEMORY_NS);
                     match windows.last_mut().filter(|last| last.rule == rule && last.to_ns >= from_ns) {
                         Some(last) => last.to_ns = to_ns,
-                        None => windows.push(Window { label: "shelf".into(), from_ns, to_ns, rule }),
+                        None => windows.push(Window { label: "free list".into(), from_ns, to_ns, rule }),
                     }
                 }
                 from_ns = at_ns;
@@ -54,7 +54,7 @@ impl Watch {
         Watch { stop, thread }
     }
 
-    /// When a shelf was out, and of what.
+    /// When a free list was out, and of what.
     pub fn end(self) -> Vec<Window> {
         drop(self.stop);
         self.thread.join().expect("the watch does not panic")
