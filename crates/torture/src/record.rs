@@ -62,8 +62,7 @@ pub enum Rule {
     Serve,
     /// Nothing is wrong, so every call is done, also through a gateway.
     Calm,
-    /// Of the boxes and servers only one box is hurt, so every call is done, but for a few posted increments and
-    /// those refused as full.
+    /// Of the boxes and servers only one box is hurt, so every call is done, unless it is refused as full.
     ThirdOut,
     /// No meta runs, and reads and writes complete all the same.
     MetaDown,

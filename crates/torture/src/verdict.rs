@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 
-use history::{Anomaly, Call, Kind, Options, Outcome, Refusal, Report, Request};
+use history::{Anomaly, Call, Kind, Options, Outcome, Refusal, Report};
 
 use crate::load::Family;
 use crate::record::{Record, Rule, Tally, Window, worker_of};
@@ -12,8 +12,6 @@ use crate::{free_list, order};
 const EVIDENCE_SHOWN_MAX: usize = 3;
 /// Porcupine's search is exponential in this.
 const PORCUPINE_OVERLAP_MAX: usize = 10;
-/// Of the increments in a spell with one box hurt.
-const DONE_FOR_EACH_DOUBT_MIN: u64 = 50;
 const MS: u64 = 1_000_000;
 
 #[derive(clap::Args)]
@@ -163,13 +161,7 @@ fn flawless(record: &Record, rule: Rule, promise: &str) -> Option<Verdict> {
     };
     for (window, calls) in inside(record, rule) {
         let describe = |call| format!("{}: {}", window.label, show(call));
-        // Increments are posted on one box, so its failure leaves those that are posted just then in doubt.
-        let is_increment = |call: &&Call| matches!(call.request, Request::Increment { .. });
-        let increments = Tally::of(calls.clone().filter(is_increment));
-        let are_few =
-            rule == Rule::ThirdOut && increments.unknown * DONE_FOR_EACH_DOUBT_MIN <= increments.done();
-        let was_posted = |call: &&Call| are_few && is_increment(call) && call.outcome == Outcome::Unknown;
-        verdict.evidence.extend(calls.filter(has_failed).filter(|call| !was_posted(call)).map(describe));
+        verdict.evidence.extend(calls.filter(has_failed).map(describe));
     }
     Some(Verdict::unless(promise, verdict.evidence, verdict.figures))
 }
@@ -234,7 +226,7 @@ fn steady(record: &Record) -> Option<Verdict> {
 
 #[cfg(test)]
 mod tests {
-    use history::{Reply, Value};
+    use history::{Reply, Request, Value};
 
     use super::*;
 
