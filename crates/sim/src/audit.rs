@@ -15,7 +15,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use fabric::wire::Verb;
-use layout::{Bucket, Map, Plan, Segment};
+use layout::{Bucket, Map, Plan, Segment, Version};
 
 pub use self::generations::GenerationAudit;
 pub use self::labels::LabelAudit;
@@ -39,8 +39,8 @@ pub struct Auditor {
     pub unprovable: RefCell<BTreeSet<Bucket>>,
     /// A box has lost its disk, and that has not been made good yet.
     pub one_lost: Cell<bool>,
-    /// The boxes that have ever lost their disk.
-    pub lost_disks: RefCell<BTreeSet<String>>,
+    /// The highest seq that a box had of a bucket when it lost its disk.
+    lost_seqs: RefCell<BTreeMap<(Bucket, String), u64>>,
     pub boxes: Vec<Rc<ModelBox>>,
     /// Every map that servers have been shown, by version.
     pub shown: RefCell<BTreeMap<u64, Map>>,
@@ -63,7 +63,7 @@ impl Auditor {
             damaged_labels: RefCell::default(),
             unprovable: RefCell::default(),
             one_lost: Cell::default(),
-            lost_disks: RefCell::default(),
+            lost_seqs: RefCell::default(),
             boxes,
             shown: RefCell::default(),
             announced: RefCell::default(),
@@ -143,6 +143,19 @@ impl Auditor {
         self.boxes.iter().find(|model| model.greeting().boot == replica.boot && model.process().is_alive())
     }
 
+    /// Call this just before a box gets another disk.
+    pub fn note_lost_disk(&self, model: &ModelBox) {
+        self.one_lost.set(true);
+        let anatomy = self.anatomy(model);
+        for (bucket, slot) in anatomy.slots() {
+            let head = anatomy.readable_head(bucket, slot, model.word(slot));
+            let Some(header) = head.and_then(|head| anatomy.header(bucket, head)) else { continue };
+            let mut lost_seqs = self.lost_seqs.borrow_mut();
+            let lost_seq = lost_seqs.entry((bucket, model.address.clone())).or_default();
+            *lost_seq = header.state.rank.seq.max(*lost_seq);
+        }
+    }
+
     /// Whatever a caller is told would survive a power loss on all boxes at this moment, on two of them.
     pub fn require_durable(&self, key: &[u8], version: u64) {
         let (bucket, _) = self.plan.geometry.locate(key);
@@ -163,7 +176,10 @@ impl Auditor {
             let anatomy = self.anatomy(model);
             let is_quarantined =
                 |slot| anatomy.possible_heads(slot).into_iter().any(|head| anatomy.is_quarantined(head));
-            self.lost_disks.borrow().contains(&model.address) && anatomy.slots_of(bucket).any(is_quarantined)
+            let lost_seq = self.lost_seqs.borrow().get(&(bucket, model.address.clone())).copied();
+            lost_seq >= Some(version / Version::POSITIONS)
+                && !keeps(&model)
+                && anatomy.slots_of(bucket).any(is_quarantined)
         };
         let one_lost = self.one_lost.get() || self.boxes.iter().any(still_lacks_it);
         let copies = self.boxes.iter().filter(keeps).count();

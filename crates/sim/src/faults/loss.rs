@@ -75,8 +75,7 @@ impl Saboteur {
         let alone = passes_for_good && pool.recipe.mender.wait_for_third.is_some();
         let passes_for_good = passes_for_good || self.loss.take().is_some_and(|loss| loss.passes_for_good);
         self.loss.replace(Some(Loss { model: model.clone(), passes_for_good, alone }));
-        pool.auditor.one_lost.set(true);
-        pool.auditor.lost_disks.borrow_mut().insert(model.address.clone());
+        pool.auditor.note_lost_disk(model);
         self.ledger.note_replacement(model);
         self.cut_power(model);
         model.medium.replace(Medium::new(image));

@@ -84,23 +84,25 @@ fn an_old_disk_is_kept_while_it_has_the_only_sound_value() {
 /// The right disk may yet come back, and the partition would need it if the box that is away did not.
 #[test]
 fn an_empty_disk_is_not_let_in_while_another_replica_is_away() {
-    let adjust = |recipe: &mut Recipe| {
-        one_partition(recipe);
-        // Told to wait for the third box, the mender would wait for the lost disk even once `away` is back.
-        (recipe.boxes, recipe.mender.wait_for_third) = (5, Some(ms(1000)));
-    };
-    play_on(adjust, async |pool, caller| {
-        let [emptied, away] = [Replica::A, Replica::B].map(|it| box_of(pool, Bucket::default(), it));
-        done(put(pool, &caller, 0).await)?;
-        away.lose_power(&pool.world);
-        pool.world.sleep(ms(500)).await;
-        roll_back(pool, &emptied, empty_disk(pool));
-        emptied.boot(&pool.world);
-        pool.world.sleep(ms(1000)).await;
-        keeps_its_replica(pool, &emptied)?;
-        away.boot(&pool.world);
-        recovers(pool).await
-    });
+    for wait_for_third in [None, Some(ms(1000))] {
+        let adjust = |recipe: &mut Recipe| {
+            one_partition(recipe);
+            (recipe.boxes, recipe.mender.wait_for_third) = (5, wait_for_third);
+        };
+        play_on(adjust, async move |pool, caller| {
+            let [emptied, away] = [Replica::A, Replica::B].map(|it| box_of(pool, Bucket::default(), it));
+            done(put(pool, &caller, 0).await)?;
+            away.lose_power(&pool.world);
+            pool.world.sleep(ms(500)).await;
+            roll_back(pool, &emptied, empty_disk(pool));
+            emptied.boot(&pool.world);
+            pool.world.sleep(ms(1000)).await;
+            keeps_its_replica(pool, &emptied)?;
+            away.boot(&pool.world);
+            // A mender that is told to wait for the third box goes on waiting for the lost disk.
+            if wait_for_third.is_some() { recovers(pool).await } else { Ok(()) }
+        });
+    }
 }
 
 /// The stamp is good, and the array is the partition's. But it is from before the replica was built anew.

@@ -148,7 +148,7 @@ pub async fn make_garbage(pool: &Pool, caller: &Caller) -> Result<(), String> {
 }
 
 /// Starts a meta, and holds up what it sends to the first box once it is about to free space there.
-async fn meta_stuck_before_shelving(pool: &Rc<Pool>, delay: Duration) -> Result<(), String> {
+async fn meta_stuck_before_freeing(pool: &Rc<Pool>, delay: Duration) -> Result<(), String> {
     let graced = Cell::new(false);
     pool.start_meta(meta::Config { take_over_after: ms(1000), marks_max: 1000, ..pool.recipe.meta.clone() });
     let hold_up = move |pool: &Rc<Pool>, access: &Access, place| {
@@ -176,7 +176,7 @@ fn a_late_list_of_holes_is_not_believed() {
             spare_one_segment(pool, &caller);
             put_and_release(pool, &caller, 2).await?;
             make_garbage(pool, &caller).await?;
-            meta_stuck_before_shelving(pool, ms(800)).await?;
+            meta_stuck_before_freeing(pool, ms(800)).await?;
             put_and_release(pool, &caller, 4).await?;
             upon(pool, |pool, access, place| {
                 let ours = is_from(access, Role::Meta) && Rc::ptr_eq(access.target, &pool.network.boxes[0]);
@@ -193,7 +193,7 @@ fn a_late_list_of_holes_is_not_believed() {
     );
 }
 
-/// While one meta's shelving is held up, another frees the segment, and a server fills it as it was before.
+/// While one meta's freeing is held up, another frees the segment, and a server fills it as it was before.
 #[test]
 fn a_meta_that_was_replaced_frees_nothing() {
     play_on(
@@ -204,7 +204,7 @@ fn a_meta_that_was_replaced_frees_nothing() {
             spare_one_segment(pool, &caller);
             make_garbage(pool, &caller).await?;
             let before = table();
-            meta_stuck_before_shelving(pool, ms(1500)).await?;
+            meta_stuck_before_freeing(pool, ms(1500)).await?;
             let successor = pool.start(Role::Meta);
             pool.world.sleep(ms(1000)).await;
             pool.kill(&successor);
