@@ -73,7 +73,12 @@ A second round found three more wrong answers. None was in the protocol's rules.
 - With `--require-third`, a right disk with a damaged table was taken for an old one, and no longer waited for. That came with the first round's fix.
 - A combined increment took the answer of the one before it if their 39 random bits were equal. They are now counted.
 
-It also argued two cases that we have not reproduced, and have left. Both need an image from after the last stamp with other boxes out, which the fine print
+A third round found three stale reads, all of one kind: **a stamp can be older than it seems**. A box that reconnected beside a silent one went unstamped for
+2 s, which is fixed. A mender without a majority stamps nothing, and a mender without its catalog may know no later stamp. Those two are only stated, in the README.
+Believing a stamp is the one step of recovery that is not safe by construction, and the readers keep returning to it. The cure for the kind may be to make
+`--require-third` the default, or to let servers raise the stamps with their writes. Neither has been tried.
+
+The second round also argued two cases that we have not reproduced, and have left. Both need an image from after the last stamp with other boxes out, which the fine print
 calls a second loss. Vetting does not compare ranks, so it may then format a disk that shows a later state. And in a pool of five or more boxes the latest
 *map* may be forgotten, which can harm keys that were never on that box.
 

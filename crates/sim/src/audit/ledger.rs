@@ -54,8 +54,6 @@ pub struct Ledger {
     written_off: RefCell<BTreeSet<String>>,
     /// By box: the newest map that had been shown when it last got another disk.
     disk_replaced_at: RefCell<BTreeMap<String, u64>>,
-    /// Each node, box and slot where the node's last read met damage.
-    damage_met: RefCell<BTreeSet<(String, String, u64)>>,
     maps_judged: Cell<usize>,
 }
 
@@ -69,7 +67,6 @@ impl Ledger {
             salvaged: RefCell::default(),
             written_off: RefCell::default(),
             disk_replaced_at: RefCell::default(),
-            damage_met: RefCell::default(),
             maps_judged: Cell::default(),
         }
     }
@@ -301,19 +298,6 @@ impl Ledger {
         successor().unwrap_or(false)
     }
 
-    fn note_read(&self, &Access { sender, target, verb, .. }: &Access) {
-        let anatomy = self.auditor.anatomy(target);
-        let (address, length) = verb.span();
-        let is_read = |(_, slot): &(Bucket, u64)| (address..address + length as u64).contains(slot);
-        for (bucket, slot) in anatomy.slots().filter(is_read) {
-            let key = (sender.name.clone(), target.address.clone(), slot);
-            match anatomy.state(bucket, target.word(slot)) {
-                Some(_) => self.damage_met.borrow_mut().remove(&key),
-                None => self.damage_met.borrow_mut().insert(key),
-            };
-        }
-    }
-
     fn judge(&self, &Access { sender, target, verb, .. }: &Access) -> Result<(), String> {
         let anatomy = self.auditor.anatomy(target);
         let bucket_at = |array, index| {
@@ -343,11 +327,9 @@ impl Ledger {
             (Verb::Cas { .. }, Place::Summary { array, index }) if !sender.name.starts_with("server") => {
                 let Some(bucket) = bucket_at(array, index) else { return Ok(()) };
                 let slot = anatomy.plan.slot(array, index);
-                // Beside a sound record, the summary is no evidence of its own. And nobody can allow for damage that
-                // comes between a read and a swap.
-                let key = (sender.name.clone(), target.address.clone(), slot);
-                let is_alone = self.damage_met.borrow().contains(&key)
-                    && anatomy.state(bucket, target.word(slot)).is_none();
+                // Beside a sound record, the summary is no evidence of its own.
+                let is_alone =
+                    target.was_ever_damaged() && anatomy.state(bucket, target.word(slot)).is_none();
                 if is_alone { self.spares_evidence(anatomy, bucket, slot, None) } else { Ok(()) }
             }
             // The auditor has just seen this verb, and noted its map.
@@ -368,8 +350,6 @@ impl Observer for Ledger {
     fn before(&self, access: &Access) -> bool {
         if !matches!(access.verb, Verb::Read { .. }) {
             self.auditor.report(access, self.judge(access));
-        } else if access.target.was_ever_damaged() && !access.sender.name.starts_with("server") {
-            self.note_read(access);
         }
         false
     }

@@ -107,10 +107,6 @@ impl Lineage {
     ) -> Result<bool, String> {
         let State { durable_on, first_position, .. } = &mut self.states[state];
         durable_on.insert(holder.address.into());
-        // Only a later map can make an incoming replica the primary, and a deposed mender may have one unshown.
-        if holder.is_incoming && first_position.is_none() {
-            return Ok(false);
-        }
         let is_second = *first_position.get_or_insert(holder.position) != holder.position;
         // A position that is being moved holds only what both its replicas do, and one that is lost holds nothing.
         let at_position = || replicas.iter().filter(|it| it.position == holder.position);

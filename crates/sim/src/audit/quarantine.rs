@@ -4,9 +4,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::time::Duration;
 
-use fabric::Time;
 use fabric::wire::Verb;
 use layout::Bucket;
 use protocol::Rank;
@@ -18,18 +16,12 @@ use crate::machine::{Access, ModelBox, Observer};
 /// A mender, a bucket and a box.
 type Reading = (String, Bucket, String);
 
-/// A mender runs several steps in a bucket at once. One that quarantines may go by any reading that is this recent.
-const STEP_SPAN: Duration = Duration::from_millis(20);
-
-/// When a slot was read, and the rank that it suggested.
-type Sight = (Time, Option<Rank>);
-
 pub struct QuarantineAudit {
     auditor: Rc<Auditor>,
     /// Recovery is set to wait for the third box.
     waits_for_third: bool,
-    /// The last reading, and those within [`STEP_SPAN`] before it. A write may have come since.
-    heard: RefCell<BTreeMap<Reading, Vec<Sight>>>,
+    /// The rank that was last read. A write may have come since.
+    heard: RefCell<BTreeMap<Reading, Option<Rank>>>,
 }
 
 impl QuarantineAudit {
@@ -66,13 +58,9 @@ impl QuarantineAudit {
             return Ok(());
         }
         let as_heard = |replica: &ReplicaFacts| {
-            // A step need not hear an incoming replica, so a sound one overrules nothing.
-            let (is_sound, rank) =
-                look(replica).filter(|&(is_sound, _)| !(is_sound && replica.is_incoming))?;
-            let heard = self.heard.borrow();
-            let sights = heard.get(&(mender.into(), bucket, replica.address.into()));
-            let ranks = sights.into_iter().flatten().map(|&(_, rank)| rank);
-            Some((is_sound, if is_sound { ranks.min().unwrap_or(rank) } else { ranks.fold(rank, Ord::max) }))
+            let (is_sound, rank) = look(replica)?;
+            let heard = self.heard.borrow().get(&(mender.into(), bucket, replica.address.into())).copied();
+            Some((is_sound, heard.filter(|_| is_sound).unwrap_or(rank)))
         };
         let (sound, damaged): (Vec<_>, Vec<_>) = replicas.iter().filter_map(as_heard).partition(|it| it.0);
         let highest = |looks: &[(bool, _)]| looks.iter().filter_map(|&(_, rank)| rank).max();
@@ -94,11 +82,8 @@ impl Observer for QuarantineAudit {
             && let Place::Head { array, index } = anatomy.place(address)
             && let Some(bucket) = anatomy.bucket(array, index)
         {
-            let now = self.auditor.world.now();
-            let mut heard = self.heard.borrow_mut();
-            let sights = heard.entry((sender.name.clone(), bucket, target.address.clone())).or_default();
-            sights.retain(|&(at, _)| now < at + STEP_SPAN);
-            sights.push((now, anatomy.rank_hinted(bucket, address)));
+            let rank = anatomy.rank_shown(bucket, address, target.word(address));
+            self.heard.borrow_mut().insert((sender.name.clone(), bucket, target.address.clone()), rank);
         }
         if let Verb::Cas { address, expected, new, .. } = verb
             && let Place::Head { array, index } = anatomy.place(address)

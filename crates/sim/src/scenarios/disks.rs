@@ -269,3 +269,65 @@ fn a_silent_box_does_not_stop_the_stamps_of_the_others() {
         recovers(pool).await
     });
 }
+
+fn as_by_default(recipe: &mut Recipe) {
+    recipe.mender.wait_for_third = Some(ms(10));
+    recipe.mender.rebuild_after = ms(60_000);
+    recipe.mender.patience = mender::Config::default().patience;
+    recipe.mender.round_every = mender::Config::default().round_every;
+}
+
+/// While one box is silent, the mender's session on another breaks, and it has a new one at once.
+#[test]
+fn a_box_that_reconnects_beside_a_silent_one_is_stamped() {
+    play_on(as_by_default, async |pool, caller| {
+        let world = &pool.world;
+        let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(0));
+        let [old, witness, silent] = Replica::POSITIONS.map(|replica| box_of(pool, bucket, replica));
+        world.sleep(ms(500)).await;
+        done(put(pool, &caller, 0).await)?;
+        world.sleep(ms(100)).await;
+        pool.network.cut(None, Some(silent.process()), world.now() + ms(1900));
+        world.sleep(ms(120)).await;
+        pool.anatomy(&old).revoke_mender();
+        world.sleep(ms(380)).await;
+        let image = image_of(&old);
+        world.sleep(ms(1200)).await;
+        done(put(pool, &caller, 0).await)?;
+        witness.lose_power(world);
+        silent.lose_power(world);
+        roll_back(pool, &old, image);
+        [&old, &silent].iter().for_each(|model| model.boot(world));
+        world.sleep(ms(8000)).await;
+        get(pool, &caller, 0).await;
+        witness.boot(world);
+        recovers(pool).await
+    });
+}
+
+/// The image is from before 200 stamps. Only the box that is out has noted them, and the catalog.
+#[test]
+fn the_catalog_exposes_an_old_disk_beside_a_box_that_was_long_away() {
+    play_on(as_by_default, async |pool, caller| {
+        let world = &pool.world;
+        let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(0));
+        let [old, witness, away] = Replica::POSITIONS.map(|replica| box_of(pool, bucket, replica));
+        world.sleep(ms(500)).await;
+        done(put(pool, &caller, 0).await)?;
+        world.sleep(ms(100)).await;
+        away.lose_power(world);
+        world.sleep(ms(3000)).await;
+        let image = image_of(&old);
+        world.sleep(ms(20_000)).await;
+        done(put(pool, &caller, 0).await)?;
+        kill_all(pool, Role::Mender);
+        witness.lose_power(world);
+        roll_back(pool, &old, image);
+        [&old, &away].iter().for_each(|model| model.boot(world));
+        pool.start(Role::Mender);
+        world.sleep(ms(15_000)).await;
+        get(pool, &caller, 0).await;
+        witness.boot(world);
+        recovers(pool).await
+    });
+}

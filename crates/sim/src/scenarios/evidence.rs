@@ -100,7 +100,11 @@ fn an_empty_disk_is_not_let_in_while_another_replica_is_away() {
             keeps_its_replica(pool, &emptied)?;
             away.boot(&pool.world);
             // A mender that is told to wait for the third box goes on waiting for the lost disk.
-            if wait_for_third.is_some() { recovers(pool).await } else { Ok(()) }
+            if wait_for_third.is_some() {
+                return recovers(pool).await;
+            }
+            pool.world.sleep(ms(1000)).await;
+            keeps_its_replica(pool, &emptied)
         });
     }
 }
