@@ -3,6 +3,7 @@
 //!
 //! The partition first gets a new generation, so that the salvaged state is above whatever may turn up later. Once
 //! that is fenced, the highest state that can still be read, less its unreadable keys, is written to every replica.
+//! One that was never committed is passed over if it would cost a key.
 
 use std::cmp::Reverse;
 use std::fmt;
@@ -112,7 +113,17 @@ impl Wreck {
         }
         // A new replica that was quarantined before it got anything says nothing of the bucket.
         states.retain(|(replica, state)| state.rank != Rank::default() || heard.vote(*replica).is_some());
-        let survivor = states.into_iter().min_by_key(|(_, state)| Reverse(state.rank));
+        states.sort_by_key(|(_, state)| Reverse(state.rank));
+        // A state that one replica has alone was not committed, unless a disk has gone back. To keep it at the price
+        // of a key would lose a write that the other two still have.
+        if let [(_, top), (_, next), _] = &states[..]
+            && top.rank > next.rank
+            && !is_whole(top)
+            && is_whole(next)
+        {
+            states.remove(0);
+        }
+        let survivor = states.into_iter().next();
         let entries = survivor.iter().flat_map(|(_, state)| &state.entries);
         let has_all_parts = |entry: &&Entry| {
             entries.clone().all(|part| part.fingerprint != entry.fingerprint || step.blob(part).is_some())

@@ -236,3 +236,43 @@ fn a_damaged_witness_is_not_quarantined_while_the_others_are_silent() {
         recovers(pool).await
     });
 }
+
+/// A put reaches only the primary before a power loss, and its value is then damaged there.
+#[test]
+fn salvage_keeps_a_key_that_only_an_uncommitted_state_has_lost() {
+    play(async |pool, caller| {
+        let (bucket, primary, followers) = lone_key(pool, &caller).await;
+        let name = pool.workload.name(0);
+        let acknowledged = caller.server.get(&name).await.map_err(|error| error.to_string())?;
+        let primary = box_of(pool, bucket, primary);
+        let followers = followers.map(|replica| box_of(pool, bucket, replica));
+        let (slot, cut) = (slot_on(pool, &primary, bucket), followers.clone());
+        let watched = primary.clone();
+        let power_loss = upon(pool, move |pool, access, _| {
+            let strikes = Rc::ptr_eq(access.target, &watched)
+                && matches!(access.verb, Verb::Cas { address, .. } if address == slot);
+            if strikes {
+                cut.iter().for_each(|model| model.lose_power(&pool.world));
+            }
+            strikes
+        });
+        futures::join!(power_loss, put(pool, &caller, 0)).0?;
+        let entry = header_on(pool, &primary, bucket).ok_or("no record")?.state.entries[0];
+        pool.auditor.damaged.borrow_mut().push(primary.address.clone());
+        primary.medium.borrow_mut().flip(entry.address, 0);
+        restart(pool, [&primary]);
+        followers.iter().for_each(|model| model.boot(&pool.world));
+        pool.start(Role::Mender);
+        pool.world.sleep(ms(5000)).await;
+
+        require(caller.server.get(&name).await.is_err(), "the bucket is not lost, so this shows nothing")?;
+        // The command's own lease may be revoked by the fence, and it then says to try again.
+        let salvage = async || {
+            let outcome = mender::admin::salvage(pool.operator(), &pool.addresses(), &[bucket], drop).await;
+            outcome.map_err(|error| error.to_string())
+        };
+        pool.eventually(ms(20_000), salvage).await?;
+        let kept = caller.server.get(&name).await.map_err(|error| error.to_string())?;
+        require(kept.map(|it| it.value) == acknowledged.map(|it| it.value), "salvage has lost the key")
+    });
+}
