@@ -28,6 +28,12 @@ impl Node {
         Ok(serde_json::from_slice(&fs::read(directory.join("nodes.json"))?)?)
     }
 
+    /// Where the node listens, for metrics too.
+    pub fn addresses(&self) -> impl Iterator<Item = &String> {
+        let metrics = self.argv.iter().skip_while(|word| *word != "--metrics").nth(1);
+        std::iter::once(&self.addr).chain(metrics)
+    }
+
     /// The command that starts this node again.
     pub fn command(&self) -> Command {
         let mut command = Command::new(&self.argv[0]);

@@ -116,7 +116,7 @@ impl Pool {
         self.up = None;
         self.by_hand.clear();
         for node in nodes {
-            claim(&node.addr);
+            node.addresses().for_each(|address| claim(address));
             eventually("the node is gone", || !is_running(node.pid));
         }
     }

@@ -125,7 +125,7 @@ impl Pool {
         up.signal(Signal::TERM)?;
         until("`up` has ended", || Ok(up.ended()?))?;
 
-        let claims = nodes.iter().filter_map(|node| UdpSocket::bind(&node.addr).ok()).collect();
+        let claims = nodes.iter().flat_map(Node::addresses).flat_map(UdpSocket::bind).collect();
         let nodes = nodes.into_iter().map(|node| (node.name.clone(), node)).collect();
         let (running, network, logs) = (BTreeMap::new(), Network::new(), logs.to_owned());
         let mut pool = Pool { running, nodes, network, box_bytes: box_mib << 20, logs, claims, directory };
