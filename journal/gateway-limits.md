@@ -25,8 +25,18 @@ peaked at 156 MiB of resident memory under `--memory-mib 64`. A get that takes a
 
 ## Strangers
 
-Refusing new connections once there are too many strangers would let them keep everybody out. So the oldest makes way. It first
-gets a quarter of a second, or a fleet that reconnects at once would displace itself.
+Refusing new connections once there are too many strangers would let them keep everybody out. So the oldest makes way.
+
+**Wrong guess.** That a limit on a stranger's bytes also limits its work. Strangers ran on the serving threads, and 8 KiB hold 4,096
+one-letter commands, each with a write of its own. 1,000 such strangers stalled a client for 2.3 s, and 1,000 TLS hellos for 0.7 s.
+A further limit would have closed only those two ways. Now a gateway does as a box does, with the same code: strangers have a
+thread of their own. The serving threads lost all their rules about strangers.
+
+| against guessing | fault |
+|---|---|
+| Delay the answer to a wrong guess | The guesser takes silence for "wrong", and opens more connections. |
+| Lock an address out | Behind a balancer, one client with an old password locks out all. |
+| Checks from one address take turns, with a pause after a wrong one (kept) | A client that shares its address with 1,000 guessers waits 5 s to get in. |
 
 ## Lateness
 

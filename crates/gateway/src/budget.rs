@@ -24,16 +24,8 @@ pub struct Budget {
 
 struct Holder {
     held_bytes: Cell<usize>,
-    standing: Cell<Standing>,
+    evicted: Cell<bool>,
     task: Rc<Task>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Standing {
-    /// Has small fixed limits of its own, and no part in the budget.
-    Stranger,
-    Client,
-    Evicted,
 }
 
 /// One connection's part of a [`Budget`].
@@ -54,10 +46,10 @@ impl Budget {
         })
     }
 
-    /// An account that counts nothing until [`Account::admit`].
     pub fn open(self: &Rc<Self>, id: u64, task: Rc<Task>) -> Account {
-        let holder = Holder { held_bytes: Cell::new(0), standing: Cell::new(Standing::Stranger), task };
-        Account { id, holder: Rc::new(holder), budget: self.clone() }
+        let holder = Rc::new(Holder { held_bytes: Cell::new(0), evicted: Cell::new(false), task });
+        self.holders.borrow_mut().insert(id, holder.clone());
+        Account { id, holder, budget: self.clone() }
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -82,21 +74,16 @@ impl Budget {
         let largest = holders.iter().max_by_key(|(_, holder)| holder.held_bytes.get());
         let id = *largest.expect("somebody holds the excess").0;
         let holder = holders.remove(&id).expect("it was just found");
-        holder.standing.set(Standing::Evicted);
+        holder.evicted.set(true);
         holder.task.close(Closed::Memory);
         self.evicted_bytes.update(|total| total + holder.held_bytes.get());
     }
 }
 
 impl Account {
-    pub fn admit(&self) {
-        self.holder.standing.set(Standing::Client);
-        self.budget.holders.borrow_mut().insert(self.id, self.holder.clone());
-    }
-
     /// Declares all that the connection holds now, or is about to.
     pub fn set(&self, bytes: usize) {
-        if self.holder.standing.get() != Standing::Client {
+        if self.holder.evicted.get() {
             return;
         }
         let budget = &self.budget;
@@ -109,7 +96,7 @@ impl Account {
     /// Declares more, until the next [`Account::set`]. After an error the memory must not be made or kept.
     pub fn charge(&self, bytes: usize) -> Result<(), Closed> {
         self.set(self.holder.held_bytes.get() + bytes);
-        if self.holder.standing.get() == Standing::Evicted { Err(Closed::Memory) } else { Ok(()) }
+        if self.holder.evicted.get() { Err(Closed::Memory) } else { Ok(()) }
     }
 
     pub fn refund(&self, bytes: usize) {
@@ -118,7 +105,7 @@ impl Account {
 
     /// Waits until evicted clients have given back enough.
     pub async fn wait_for_room(&self) {
-        while self.holder.standing.get() != Standing::Stranger && self.budget.is_exceeded() {
+        while self.budget.is_exceeded() {
             self.budget.back_within_limit.notified().await;
         }
     }
@@ -126,7 +113,7 @@ impl Account {
 
 impl Drop for Account {
     fn drop(&mut self) {
-        if self.holder.standing.get() == Standing::Evicted {
+        if self.holder.evicted.get() {
             self.budget.evicted_bytes.update(|total| total - self.holder.held_bytes.get());
         }
         self.budget.record(&self.holder, 0);
@@ -140,17 +127,11 @@ mod tests {
 
     use super::*;
 
-    fn client(budget: &Rc<Budget>, id: u64) -> Account {
-        let account = budget.open(id, Rc::default());
-        account.admit();
-        account
-    }
-
     #[test]
     fn the_hoarder_is_evicted_and_others_wait_until_it_is_gone() {
         let budget = Budget::new(100);
-        let hoarder = client(&budget, 1);
-        let modest = client(&budget, 2);
+        let hoarder = budget.open(1, Rc::default());
+        let modest = budget.open(2, Rc::default());
         hoarder.set(95);
         assert_eq!(modest.charge(10), Ok(()));
         assert_eq!(hoarder.charge(50), Err(Closed::Memory));
@@ -158,15 +139,5 @@ mod tests {
         drop(hoarder);
         assert_eq!(modest.wait_for_room().now_or_never(), Some(()));
         assert_eq!(budget.held_bytes(), 10);
-    }
-
-    #[test]
-    fn strangers_have_no_part_in_the_budget() {
-        let budget = Budget::new(100);
-        let client = client(&budget, 1);
-        let stranger = budget.open(2, Rc::default());
-        client.set(60);
-        stranger.set(50);
-        assert_eq!(client.charge(40), Ok(()));
     }
 }

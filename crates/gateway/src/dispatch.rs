@@ -1,6 +1,6 @@
 //! Sends one command where it belongs.
 
-use crate::commands::{Action, Request, keyspace};
+use crate::commands::{Action, Request, keyspace, local};
 use crate::execute;
 use crate::reply::{Answer, Reply};
 use crate::session::Session;
@@ -15,7 +15,7 @@ pub async fn run(
     let request = request.map_err(|error| transaction.spoil(error))?;
     let name = request.command.name;
     if !session.authenticated && !matches!(name, "auth" | "hello" | "quit" | "reset") {
-        return Err(Reply::fixed_error("NOAUTH Authentication required."));
+        return Err(local::NO_AUTH);
     }
     match request.command.action {
         Action::Multi => transaction.begin(),

@@ -4,7 +4,7 @@
 //!
 //! | modules | job |
 //! |---|---|
-//! | `listener` | Sockets, TLS and threads. Nothing below it knows of them, so the simulator can run the rest. |
+//! | `listener`, `lobby`, `guesses` | Sockets, TLS, threads and strangers. Nothing below knows of them, so the simulator can run the rest. |
 //! | `service` | One thread: joins the pool, and serves the byte streams that it is handed. |
 //! | `connection`, `input`, `output` | One client's bytes. |
 //! | `pipeline`, `read_batch` | Which of a client's commands may run together, and still take effect in order. |
@@ -21,9 +21,11 @@ mod connection;
 mod dispatch;
 mod draft;
 mod execute;
+mod guesses;
 mod hot_keys;
 mod input;
 mod listener;
+mod lobby;
 mod meters;
 mod output;
 mod pipeline;

@@ -37,6 +37,7 @@ const SERVER_COUNTERS: [(&str, &str, Field); 15] = [
 pub struct Meters {
     pub clients: Gauge,
     pub evictions: Counter,
+    pub wrong_passwords: Counter,
     buffer_bytes: Gauge,
     clock_disagrees: Gauge,
     /// A histogram has a lock, so each thread gets its own.
@@ -51,6 +52,7 @@ impl Meters {
         let meters = Meters {
             clients: Gauge::default(),
             evictions: Counter::default(),
+            wrong_passwords: Counter::default(),
             buffer_bytes: Gauge::default(),
             clock_disagrees: Gauge::default(),
             // From 62.5 µs to 4 s, with a bound at the 2 ms that matter.
@@ -64,6 +66,7 @@ impl Meters {
         let gateway = registry.sub_registry_with_prefix("gateway");
         gateway.register("clients", "Connections that are authenticated", meters.clients.clone());
         gateway.register("evictions", "Connections closed for their memory", meters.evictions.clone());
+        gateway.register("wrong_passwords", "Wrong passwords of strangers", meters.wrong_passwords.clone());
         gateway.register("buffer_bytes", "Memory that connections hold", meters.buffer_bytes.clone());
         gateway.register("command_seconds", "Time from a command to its reply", meters.latency.clone());
         gateway.register("errors", "Error replies, by their first word", meters.errors.clone());

@@ -11,7 +11,6 @@ pub struct Shared {
     pub order: Order,
     pub port: u16,
     pub clients_max: usize,
-    pub thread_strangers_max: usize,
     pub thread_memory_bytes: usize,
     pub meters: Meters,
 }

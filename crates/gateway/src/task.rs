@@ -8,26 +8,19 @@ use std::rc::Rc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use fabric::{Host, Time};
+use fabric::Time;
 
 /// A task lets the others run once it has worked this long, or taken this many steps, without waiting.
 const TIME_SLICE: Duration = Duration::from_millis(1);
 const STEPS_PER_SLICE: usize = 128;
-/// How long a stranger may take over its TLS handshake and the password.
-pub const GREETING_TIME_MAX: Duration = Duration::from_secs(10);
-/// How long it is safe from being closed to make room for a newer one.
-const GREETING_TIME_MIN: Duration = Duration::from_millis(250);
-const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Why the gateway closed a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Closed {
     #[error("it held most memory")]
     Memory,
-    #[error("it gave no password, or took no replies, in time")]
+    #[error("it took no replies in time")]
     Deadline,
-    #[error("it was the oldest of too many that had given no password")]
-    Displaced,
 }
 
 #[derive(Default)]
@@ -95,51 +88,18 @@ impl Drop for WriteInFlight<'_> {
     }
 }
 
-/// The tasks of one thread, by the id of their connection. Ids rise with time.
-///
-/// A **stranger** is a connection that has not given the password yet. Only a few may exist at once, and the
-/// oldest makes way for a new one, so strangers cannot keep out a client that gives the password promptly.
+/// The tasks of one thread, by the id of their connection.
 #[derive(Default)]
 pub struct Tasks {
     all: RefCell<BTreeMap<u64, Rc<Task>>>,
-    /// When each stranger came.
-    strangers: RefCell<BTreeMap<u64, Time>>,
 }
 
 impl Tasks {
-    /// Waits until there are fewer than `strangers_max` strangers, and adds one.
-    pub async fn add_stranger(&self, host: &Rc<dyn Host>, id: u64, strangers_max: usize) -> Rc<Task> {
-        while self.strangers.borrow().len() >= strangers_max {
-            if !self.displace_oldest_stranger(host.now()) {
-                host.sleep(ROOM_POLL_INTERVAL).await;
-            }
-        }
-        let now = host.now();
-        let task = Rc::new(Task::default());
-        task.deadline.set(Some(now + GREETING_TIME_MAX));
-        self.all.borrow_mut().insert(id, task.clone());
-        self.strangers.borrow_mut().insert(id, now);
-        task
-    }
-
-    fn displace_oldest_stranger(&self, now: Time) -> bool {
-        let mut strangers = self.strangers.borrow_mut();
-        let Some(oldest) = strangers.first_entry().filter(|oldest| now >= *oldest.get() + GREETING_TIME_MIN)
-        else {
-            return false;
-        };
-        let (id, _) = oldest.remove_entry();
-        self.all.borrow()[&id].close(Closed::Displaced);
-        true
-    }
-
-    /// The connection is a stranger no more.
-    pub fn admit(&self, id: u64) {
-        self.strangers.borrow_mut().remove(&id);
+    pub fn add(&self, id: u64) -> Rc<Task> {
+        self.all.borrow_mut().entry(id).or_default().clone()
     }
 
     pub fn remove(&self, id: u64) {
-        self.strangers.borrow_mut().remove(&id);
         self.all.borrow_mut().remove(&id);
     }
 

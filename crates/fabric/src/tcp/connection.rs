@@ -95,32 +95,56 @@ impl Acceptor {
         tune_for_latency(&socket)?;
         let hellos = self.credentials.exchange_hellos(&mut socket, Role::Box).await;
         let mut handshake = hellos.map_err(io::Error::other)?;
-        let mut socket = match &self.tls {
-            None => BoxSocket::Plain(socket),
-            Some(tls) => {
-                let stream = Box::pin(tls.accept(socket)).await?;
-                handshake.bind_to_tls(exported_key(stream.get_ref().1)?);
-                BoxSocket::Tls(Box::new(stream))
-            }
-        };
-        let stream: &mut dyn Stream = match &mut socket {
-            BoxSocket::Plain(socket) => socket,
-            BoxSocket::Tls(stream) => stream,
-        };
-        let finished = handshake.finish_as_box(stream, welcome, answers_to).await;
+        let mut socket = AcceptedSocket::new(socket, self.tls.as_ref()).await?;
+        if let AcceptedSocket::Tls(stream) = &socket {
+            handshake.bind_to_tls(exported_key(stream.get_ref().1)?);
+        }
+        let finished = handshake.finish_as_box(socket.stream(), welcome, answers_to).await;
         let (signer, verifier) = finished.map_err(io::Error::other)?;
         Ok(Accepted { socket, signer, verifier })
     }
 }
 
-enum BoxSocket {
+/// A listener's end of a connection. It can be sent from the thread that greets strangers to one that serves.
+pub enum AcceptedSocket {
     Plain(TcpStream),
     Tls(Box<server::TlsStream<TcpStream>>),
 }
 
+impl AcceptedSocket {
+    /// Makes the TLS handshake, if there is to be one.
+    pub async fn new(socket: TcpStream, tls: Option<&TlsAcceptor>) -> io::Result<AcceptedSocket> {
+        Ok(match tls {
+            None => AcceptedSocket::Plain(socket),
+            Some(tls) => AcceptedSocket::Tls(Box::new(Box::pin(tls.accept(socket)).await?)),
+        })
+    }
+
+    pub fn stream(&mut self) -> &mut dyn Stream {
+        match self {
+            AcceptedSocket::Plain(socket) => socket,
+            AcceptedSocket::Tls(stream) => stream,
+        }
+    }
+
+    /// Moves the socket to the calling thread's event loop.
+    pub fn attach(self) -> io::Result<Box<dyn Stream>> {
+        Ok(match self {
+            AcceptedSocket::Plain(socket) => Box::new(TcpStream::from_std(socket.into_std()?)?),
+            AcceptedSocket::Tls(mut stream) => {
+                // A TLS stream cannot be taken apart and put together again, so a duplicate of its socket
+                // replaces the original.
+                let socket = stream.get_mut().0;
+                *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+                stream
+            }
+        })
+    }
+}
+
 /// A connection that a box has let in, on its way to the thread that will serve it.
 pub struct Accepted {
-    socket: BoxSocket,
+    socket: AcceptedSocket,
     signer: Signer,
     verifier: Verifier,
 }
@@ -128,17 +152,7 @@ pub struct Accepted {
 impl Accepted {
     /// Moves the socket to the calling thread's event loop.
     pub fn attach(self) -> io::Result<Connection> {
-        let stream: Box<dyn Stream> = match self.socket {
-            BoxSocket::Plain(socket) => Box::new(TcpStream::from_std(socket.into_std()?)?),
-            BoxSocket::Tls(mut stream) => {
-                // A TLS stream cannot be taken apart and put together again, so a duplicate of its socket
-                // replaces the original.
-                let socket = stream.get_mut().0;
-                *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
-                stream
-            }
-        };
-        Ok(Connection { stream, signer: self.signer, verifier: self.verifier })
+        Ok(Connection { stream: self.socket.attach()?, signer: self.signer, verifier: self.verifier })
     }
 }
 

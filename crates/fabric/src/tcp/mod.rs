@@ -21,7 +21,7 @@ pub mod tampering;
 mod tasks;
 mod timer;
 
-pub use self::connection::{Accepted, Acceptor, Connection};
+pub use self::connection::{Accepted, AcceptedSocket, Acceptor, Connection};
 pub use self::cores::{expect_more, pin_thread};
 pub use self::handshake::Welcome;
 pub use self::host::host;

@@ -8,7 +8,15 @@ use subtle::ConstantTimeEq;
 use super::keyspace::{glob, pattern};
 use crate::reply::{Answer, Protocol, Reply, integer, quoted};
 use crate::session::Session;
+use crate::shared::Shared;
 use crate::words::{lowercase, parse_integer};
+
+pub const NO_AUTH: Reply = Reply::fixed_error("NOAUTH Authentication required.");
+pub const WRONG_PASSWORD: Reply =
+    Reply::fixed_error("WRONGPASS invalid username-password pair or user is disabled.");
+const HELLO_WITHOUT_AUTH: Reply = Reply::fixed_error(
+    "NOAUTH HELLO must be called with the client already authenticated, or with AUTH <user> <pass>",
+);
 
 /// The Redis whose behaviour is followed. Clients choose features by it.
 const REDIS_VERSION: &str = "7.2.0";
@@ -56,61 +64,101 @@ pub fn quit(session: &mut Session, _: &[Bytes]) -> Answer {
     Ok(Reply::OK)
 }
 
-pub fn auth(session: &mut Session, words: &[Bytes]) -> Answer {
-    match words {
-        [_, _] if session.shared().password.is_none() => Err(Reply::fixed_error(
-            "ERR AUTH <password> called without any password configured for the default user. \
-             Are you sure your configuration is correct?",
-        )),
-        [_, password] => log_in(session, b"default", password),
-        [_, user, password] => log_in(session, user, password),
-        _ => Err(Reply::SYNTAX),
+/// What AUTH or HELLO offers.
+pub struct Credentials<'a> {
+    user: &'a [u8],
+    password: &'a [u8],
+}
+
+impl Credentials<'_> {
+    pub fn of_auth(words: &[Bytes]) -> Result<Credentials<'_>, Reply> {
+        match words {
+            [_] => Err(Reply::wrong_arity("auth")),
+            [_, password] => Ok(Credentials { user: b"default", password }),
+            [_, user, password] => Ok(Credentials { user, password }),
+            _ => Err(Reply::SYNTAX),
+        }
+    }
+
+    pub fn of_hello(words: &[Bytes]) -> Result<Credentials<'_>, Reply> {
+        Hello::parse(words)?.credentials.ok_or(HELLO_WITHOUT_AUTH)
+    }
+
+    pub fn are_right(&self, shared: &Shared) -> bool {
+        let matches = |password: &String| password.as_bytes().ct_eq(self.password).into();
+        self.user == b"default" && shared.password.as_ref().is_none_or(matches)
     }
 }
 
-fn log_in(session: &mut Session, user: &[u8], offered: &[u8]) -> Answer {
-    let password = session.shared().password.as_ref();
-    if user != b"default" || password.is_some_and(|password| password.as_bytes().ct_ne(offered).into()) {
-        return Err(Reply::fixed_error("WRONGPASS invalid username-password pair or user is disabled."));
+pub fn auth(session: &mut Session, words: &[Bytes]) -> Answer {
+    if words.len() == 2 && session.shared().password.is_none() {
+        return Err(Reply::fixed_error(
+            "ERR AUTH <password> called without any password configured for the default user. \
+             Are you sure your configuration is correct?",
+        ));
     }
-    session.authenticate()?;
+    log_in(session, Credentials::of_auth(words)?)
+}
+
+fn log_in(session: &mut Session, credentials: Credentials) -> Answer {
+    if !credentials.are_right(session.shared()) {
+        return Err(WRONG_PASSWORD);
+    }
+    session.authenticated = true;
     Ok(Reply::OK)
 }
 
-pub fn hello(session: &mut Session, words: &[Bytes]) -> Answer {
-    let protocol = match words.get(1).map(|version| parse_integer(version)) {
-        None => session.protocol,
-        Some(Some(2)) => Protocol::Resp2,
-        Some(Some(3)) => Protocol::Resp3,
-        Some(Some(_)) => return Err(Reply::fixed_error("NOPROTO unsupported protocol version")),
-        Some(None) => {
-            return Err(Reply::fixed_error("ERR Protocol version is not an integer or out of range"));
-        }
-    };
-    let mut options = words.get(2..).unwrap_or_default();
-    let mut credentials = None;
-    let mut name = None;
-    while let [option, rest @ ..] = options {
-        match (&lowercase(option)[..], rest) {
-            (b"auth", [user, password, rest @ ..]) => {
-                credentials = Some((user, password));
-                options = rest;
+/// The arguments of HELLO.
+struct Hello<'a> {
+    protocol: Option<Protocol>,
+    credentials: Option<Credentials<'a>>,
+    name: Option<Bytes>,
+}
+
+impl Hello<'_> {
+    fn parse(words: &[Bytes]) -> Result<Hello<'_>, Reply> {
+        let protocol = match words.get(1).map(|version| parse_integer(version)) {
+            None => None,
+            Some(Some(2)) => Some(Protocol::Resp2),
+            Some(Some(3)) => Some(Protocol::Resp3),
+            Some(Some(_)) => return Err(Reply::fixed_error("NOPROTO unsupported protocol version")),
+            Some(None) => {
+                return Err(Reply::fixed_error("ERR Protocol version is not an integer or out of range"));
             }
-            (b"setname", [wanted, rest @ ..]) => {
-                name = Some(client_name(wanted)?);
-                options = rest;
+        };
+        let mut hello = Hello { protocol, credentials: None, name: None };
+        let mut options = words.get(2..).unwrap_or_default();
+        while let [option, rest @ ..] = options {
+            match (&lowercase(option)[..], rest) {
+                (b"auth", [user, password, rest @ ..]) => {
+                    hello.credentials = Some(Credentials { user, password });
+                    options = rest;
+                }
+                (b"setname", [wanted, rest @ ..]) => {
+                    hello.name = Some(client_name(wanted)?);
+                    options = rest;
+                }
+                _ => {
+                    return Err(Reply::error(format!(
+                        "ERR Syntax error in HELLO option '{}'",
+                        quoted(option)
+                    )));
+                }
             }
-            _ => return Err(Reply::error(format!("ERR Syntax error in HELLO option '{}'", quoted(option)))),
         }
+        Ok(hello)
     }
-    if let Some((user, password)) = credentials {
-        log_in(session, user, password)?;
+}
+
+pub fn hello(session: &mut Session, words: &[Bytes]) -> Answer {
+    let Hello { protocol, credentials, name } = Hello::parse(words)?;
+    if let Some(credentials) = credentials {
+        log_in(session, credentials)?;
     }
     if !session.authenticated {
-        return Err(Reply::fixed_error(
-            "NOAUTH HELLO must be called with the client already authenticated, or with AUTH <user> <pass>",
-        ));
+        return Err(HELLO_WITHOUT_AUTH);
     }
+    let protocol = protocol.unwrap_or(session.protocol);
     session.protocol = protocol;
     session.name = name.unwrap_or(session.name.clone());
     Ok(Reply::Map(vec![

@@ -82,20 +82,20 @@ impl Scene {
         self.pool.world.now() < self.ends_at
     }
 
-    async fn connect(&self) -> Client {
+    fn connect(&self) -> Client {
         let dice = &self.pool.world.dice;
         let service = self.gateways.borrow()[dice.below(GATEWAYS)].service.clone();
         // A small buffer cuts requests and replies at any byte.
         let (ours, theirs) = tokio::io::duplex(dice.pick(&[7, 100, 10_000]));
         self.connections_made.update(|count| count + 1);
-        service.accept(self.connections_made.get(), String::new(), (), async { Ok(theirs) }).await;
+        service.accept(self.connections_made.get(), String::new(), (), theirs, Vec::new());
         Client(BufReader::new(ours))
     }
 
     /// Sends random pipelines until the storm ends. Only one client may be the `writer`.
     async fn keep_sending(&self, writer: bool) {
         let world = &self.pool.world;
-        let mut client = self.connect().await;
+        let mut client = self.connect();
         while self.goes_on() {
             let depth = world.dice.within(1..=PIPELINE_DEPTH_MAX);
             let acknowledged = self.log.borrow().last_acknowledged();
@@ -105,7 +105,7 @@ impl Scene {
             world.note(format_args!("{commands:?} -> {replies:?}"));
             self.record(acknowledged, &steps, &replies);
             if replies.len() < depth {
-                client = self.connect().await;
+                client = self.connect();
             }
             world.sleep(world.dice.any_scale(ms(4))).await;
         }

@@ -1,12 +1,13 @@
 //! Peers that have given no password or secret cost the others nothing.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpListener;
+use std::time::{Duration, Instant};
 
 use testkit::redis::encode;
 use testkit::{Pool, Wire, eventually, free_address, metric, refuses};
 
-use super::spawn_gateway;
+use super::{port, spawn_gateway};
 
 fn spawn_with_password(pool: &mut Pool, flags: &[&str]) -> String {
     let file = pool.path("password");
@@ -33,7 +34,8 @@ fn strangers_take_no_memory_from_clients() {
     let mut strangers = Vec::new();
     for _ in 0..200 {
         let mut stranger = Wire::connect(&address);
-        stranger.send(&command[..command.len() - 4]).unwrap();
+        // The gateway closes it once it has sent too much.
+        let _ = stranger.send(&command[..command.len() - 4]);
         strangers.push(stranger);
     }
     for _ in 0..10 {
@@ -44,9 +46,44 @@ fn strangers_take_no_memory_from_clients() {
 }
 
 #[test]
+fn no_command_of_a_stranger_reaches_a_thread_that_serves() {
+    let mut pool = Pool::start(&["--gateways", "0"]);
+    let metrics = free_address();
+    let address = spawn_with_password(&mut pool, &["--metrics", &metrics]);
+    let mut stranger = Wire::connect(&address);
+    stranger.send(&"a\n".repeat(4096)).unwrap();
+    assert!(stranger.reply().starts_with("-NOAUTH"));
+    let mut rest = String::new();
+    let _ = stranger.0.read_to_string(&mut rest);
+    assert!(rest.lines().count() < 32, "a chatterer is closed");
+
+    // The commands behind the password are not lost on the way to their thread.
+    Wire::connect(&address).expect("GET k => -NOAUTH ... \n AUTH sesame => +OK \n ECHO hello => $5 hello");
+    assert_eq!(metric(&metrics, "ppool_gateway_command_seconds_count"), Some(2.0));
+}
+
+#[test]
+fn guesses_from_one_address_take_turns_and_are_logged() {
+    let mut pool = Pool::start(&["--gateways", "0"]);
+    let metrics = free_address();
+    let address = spawn_with_password(&mut pool, &["--metrics", &metrics]);
+    let began = Instant::now();
+    let mut guessers = Vec::from_iter((0..20).map(|_| Wire::connect(&address)));
+    guessers.iter_mut().for_each(|guesser| guesser.send(&"AUTH guess\r\n".repeat(5)).unwrap());
+    for guesser in &mut guessers {
+        (0..5).for_each(|_| assert!(guesser.reply().starts_with("-WRONGPASS")));
+    }
+    // A busy machine only makes this easier to meet.
+    assert!(began.elapsed() >= Duration::from_millis(99 * 5));
+    assert_eq!(metric(&metrics, "ppool_gateway_wrong_passwords_total"), Some(100.0));
+    log_in(&address);
+    let log = std::fs::read_to_string(pool.path(&format!("gateway-{}.log", port(&address)))).unwrap();
+    assert!((1..10).contains(&log.matches("wrong password").count()), "{log}");
+}
+
+#[test]
 fn strangers_take_no_seats_from_clients() {
     let mut pool = Pool::start(&["--gateways", "0"]);
-    // Each of these threads keeps 64 strangers.
     let address = spawn_with_password(&mut pool, &["--clients-max", "2", "--threads", "16"]);
     let mut first = log_in(&address);
     let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);

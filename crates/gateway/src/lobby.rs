@@ -1,0 +1,134 @@
+//! Where a connection waits until it has given the password.
+//!
+//! Until then it is a **stranger**. All strangers share one thread, which serves no client. So their TLS
+//! handshakes, their chatter and their guesses cost the threads that serve nothing at all.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fabric::tcp::{AcceptedSocket, Stream};
+use fabric::tls::TlsAcceptor;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::commands::local::{self, Credentials};
+use crate::guesses::Guesses;
+use crate::reply::{Protocol, Reply};
+use crate::request::{Parsed, Parser};
+use crate::shared::{Seat, Shared};
+use crate::words::lowercase;
+
+/// How long a stranger may take over its TLS handshake and the password.
+pub const STRANGER_TIME_MAX: Duration = Duration::from_secs(10);
+/// All that is ever read from a stranger.
+pub const STRANGER_BYTES_MAX: usize = 8 << 10;
+/// A stranger is closed once this many of its commands have been refused.
+const REFUSALS_MAX: usize = 32;
+
+pub struct Lobby {
+    shared: Arc<Shared>,
+    tls: Option<TlsAcceptor>,
+    guesses: Guesses,
+}
+
+/// A connection that may go on to a thread that serves.
+pub struct Admitted {
+    pub socket: AcceptedSocket,
+    /// What has been read but not answered. It begins with the command that gave the password.
+    pub unanswered: Vec<u8>,
+    pub seat: Seat,
+}
+
+enum Verdict {
+    Admit,
+    Refuse(Reply),
+    Close(Reply),
+}
+
+impl Lobby {
+    pub fn new(shared: Arc<Shared>, tls: Option<TlsAcceptor>) -> Lobby {
+        Lobby { guesses: Guesses::new(shared.meters.wrong_passwords.clone()), shared, tls }
+    }
+
+    /// Ends with an error for all but a client. The caller sets the time limit.
+    pub async fn receive(&self, socket: TcpStream, peer: SocketAddr) -> io::Result<Admitted> {
+        let mut socket = AcceptedSocket::new(socket, self.tls.as_ref()).await?;
+        let unanswered = match self.shared.password {
+            Some(_) => self.await_password(socket.stream(), peer).await?,
+            None => Vec::new(),
+        };
+        let Some(seat) = Seat::take(&self.shared) else {
+            send(socket.stream(), &Reply::fixed_error("ERR max number of clients reached")).await?;
+            return Err(io::Error::other("there are too many clients"));
+        };
+        Ok(Admitted { socket, unanswered, seat })
+    }
+
+    /// Refuses commands until one has the password. Returns the bytes from that command on.
+    async fn await_password(&self, stream: &mut dyn Stream, peer: SocketAddr) -> io::Result<Vec<u8>> {
+        let mut received = Vec::new();
+        let mut parser = Parser::default();
+        let mut parsed_bytes = 0;
+        let mut answered_bytes = 0;
+        for _ in 0..REFUSALS_MAX {
+            let verdict = loop {
+                let mut rest = &received[parsed_bytes..];
+                let parsed = parser.next(&mut rest, false);
+                parsed_bytes = received.len() - rest.len();
+                match parsed {
+                    Ok(None) => read_more(stream, &mut received).await?,
+                    Ok(Some(Parsed::Words(words))) => break self.judge(&words, peer).await,
+                    Ok(Some(Parsed::TooLarge)) => break Verdict::Close(local::NO_AUTH),
+                    Err(malformed) => break Verdict::Close(malformed.into()),
+                }
+            };
+            match verdict {
+                Verdict::Admit => return Ok(received.split_off(answered_bytes)),
+                Verdict::Refuse(reply) => send(stream, &reply).await?,
+                Verdict::Close(reply) => {
+                    send(stream, &reply).await?;
+                    break;
+                }
+            }
+            answered_bytes = parsed_bytes;
+        }
+        Err(io::Error::other("it gave no password"))
+    }
+
+    async fn judge(&self, words: &[Bytes], peer: SocketAddr) -> Verdict {
+        let offered = match &lowercase(&words[0])[..] {
+            b"auth" => Credentials::of_auth(words),
+            b"hello" => Credentials::of_hello(words),
+            b"quit" => return Verdict::Close(Reply::OK),
+            b"reset" => Err(Reply::Status("RESET")),
+            // A web page can make a browser post to this port, with commands in the body.
+            b"post" | b"host:" => return Verdict::Close(local::NO_AUTH),
+            _ => Err(local::NO_AUTH),
+        };
+        let credentials = match offered {
+            Ok(credentials) => credentials,
+            Err(reply) => return Verdict::Refuse(reply),
+        };
+        let is_right = self.guesses.check(peer.ip(), || credentials.are_right(&self.shared)).await;
+        if is_right { Verdict::Admit } else { Verdict::Refuse(local::WRONG_PASSWORD) }
+    }
+}
+
+async fn read_more(stream: &mut dyn Stream, received: &mut Vec<u8>) -> io::Result<()> {
+    let room_bytes = STRANGER_BYTES_MAX - received.len();
+    received.reserve(room_bytes.min(1024));
+    match stream.take(room_bytes as u64).read_buf(received).await? {
+        0 => Err(io::Error::other("it left, or sent too much, before the password")),
+        _ => Ok(()),
+    }
+}
+
+async fn send(stream: &mut dyn Stream, reply: &Reply) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    reply.encode(Protocol::Resp2, &mut bytes);
+    stream.write_all(&bytes).await?;
+    stream.flush().await
+}
