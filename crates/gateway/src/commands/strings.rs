@@ -92,17 +92,19 @@ pub fn get(draft: &mut Draft, words: &[Bytes]) -> Answer {
 
 pub fn set(draft: &mut Draft, words: &[Bytes]) -> Answer {
     let options = Options::parse(&words[3..], true)?;
-    let mut deadline_ms = options.deadline_ms(draft.unix_ms(), &words[0])?;
+    // A bad time is an error in any case. But a SET that loses needs no clock, and is answered sooner without.
+    options.deadline_ms(0, &words[0])?;
     let old = draft.get(&words[1]);
     let allowed = options.only.is_none_or(|only| match only {
         Only::Absent => old.is_none(),
         Only::Present => old.is_some(),
         Only::Equal(value) => old.as_ref().is_some_and(|old| old.bytes == value),
     });
-    if options.lifetime == Some(Lifetime::Keep) {
-        deadline_ms = old.as_ref().and_then(|old| old.expires_at_ms);
-    }
     if allowed {
+        let deadline_ms = match options.lifetime {
+            Some(Lifetime::Keep) => old.as_ref().and_then(|old| old.expires_at_ms),
+            _ => options.deadline_ms(draft.unix_ms(), &words[0])?,
+        };
         if draft.has_passed(deadline_ms) {
             draft.delete(&words[1]);
         } else {

@@ -1,0 +1,69 @@
+//! Calls that look at the clock and write nothing. They must be right at one instant, for state and time together.
+
+use client::{Condition, Expiry, Update};
+
+use super::*;
+
+/// Runs `look` on an absent seat, on a server that is paused just after its read. Meanwhile another server takes the
+/// seat, and then a deadline passes. `look` is given that deadline, and says whether it found the seat free after it.
+fn is_never_free_after_the_deadline(look: fn(&mut Update, u64) -> bool) {
+    play(async move |pool, rival| {
+        let sleeper = pool.start(Role::Server);
+        pool.world.sleep(ms(200)).await;
+        let server = sleeper.caller().ok_or("the server has not connected")?.server;
+        let deadline_ms = server.unix_ms() + 150;
+        let paused = upon(pool, move |pool, access, place| {
+            let has_read = Rc::ptr_eq(access.sender, &sleeper.process) && matches!(place, Place::Head { .. });
+            has_read.then(|| sleeper.process.pause_until(pool.world.now() + ms(300))).is_some()
+        });
+        let take_seat = async {
+            paused.await?;
+            pool.world.sleep(ms(20)).await;
+            let taken = rival.server.put_if("seat", "B", Expiry::Never, Condition::Absent).await;
+            require(matches!(taken, Ok(Some(_))), "the rival did not get the seat")?;
+            require(rival.server.unix_ms() < deadline_ms, "the rival came too late to show anything")
+        };
+        let (was_free, taken) =
+            futures::join!(server.update(["seat"], move |update| look(update, deadline_ms)), take_seat);
+        taken?;
+        require(was_free == Ok(false), &format!("the seat seemed free after the deadline: {was_free:?}"))
+    });
+}
+
+/// As in `SET seat A NX PXAT deadline`, which stores nothing once the deadline has passed.
+#[test]
+fn a_deadline_that_passes_during_a_call_makes_no_second_winner() {
+    is_never_free_after_the_deadline(|update, deadline_ms| {
+        update.version("seat").is_none() && update.has_passed(Some(deadline_ms))
+    });
+}
+
+#[test]
+fn an_old_state_is_never_seen_beside_a_later_time() {
+    is_never_free_after_the_deadline(|update, deadline_ms| {
+        update.version("seat").is_none() && update.unix_ms() >= deadline_ms
+    });
+}
+
+/// As in `TTL` of a counter that never rests.
+#[test]
+fn a_look_at_the_clock_is_answered_beside_a_steady_writer() {
+    play(async |pool, writer| {
+        let reader = pool.start(Role::Server);
+        pool.world.sleep(ms(200)).await;
+        let reader = reader.caller().ok_or("the server has not connected")?.server;
+        let has_answered = Cell::new(false);
+        let write = async {
+            while !has_answered.get() {
+                let _ = writer.server.put("counter", "1").await;
+            }
+        };
+        let read = async {
+            let answer = reader.update(["counter"], |update| update.unix_ms()).await;
+            has_answered.set(true);
+            answer
+        };
+        let ((), answer) = futures::join!(write, read);
+        require(answer.is_ok(), &format!("the call ended as {answer:?}"))
+    });
+}
