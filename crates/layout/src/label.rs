@@ -8,8 +8,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::geometry::{LABELS_START, label_room_bytes};
-use crate::map::{BoxId, Map, Term};
+use crate::geometry::{LABELS_START, PoolId, label_room_bytes};
+use crate::map::{BoxId, Map, Stamp, Term};
 use crate::seal::FORMAT_VERSION;
 
 /// The first word of a region. It is read only to explain why there is no label.
@@ -77,19 +77,11 @@ impl LabelError {
     }
 }
 
-/// Rises several times a second while a mender leads. The default is no stamp at all.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Stamp {
-    pub term: Term,
-    pub round: u64,
-}
-
 /// A box's own stamp, and the stamps that the other boxes were known to have. It also says whose disk this is,
 /// so a box with a damaged label is still recognised.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StampTable {
-    /// The pool's [seed](crate::Geometry::seed).
-    pub pool: u64,
+    pub pool: PoolId,
     pub box_id: BoxId,
     /// By box.
     pub stamps: Vec<Stamp>,

@@ -6,7 +6,7 @@ use fabric::BootId;
 use protocol::{CaughtUp, Group, Membership, PerReplica, Replica, ReplicaSet};
 use serde::{Deserialize, Serialize};
 
-use crate::geometry::{Array, Bucket, Geometry, Owner, PartitionId};
+use crate::geometry::{Array, Bucket, Geometry, Owner, PartitionId, PoolId};
 
 pub const BOXES_MAX: usize = 128;
 
@@ -28,6 +28,13 @@ impl BoxId {
 /// One spell of one mender's leadership.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Term(pub u64);
+
+/// Rises several times a second while a mender leads. The default is no stamp at all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stamp {
+    pub term: Term,
+    pub round: u64,
+}
 
 /// One more than that of the map before. The first is 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -59,6 +66,8 @@ pub struct Member {
     /// The boot that was let in. Under any other, the box counts for nothing.
     pub boot: u64,
     pub draining: bool,
+    /// A disk with a lower stamp is one that the box had before it was last formatted.
+    pub lowest_stamp: Stamp,
 }
 
 impl Member {
@@ -131,6 +140,10 @@ impl Partition {
 }
 
 impl Map {
+    pub fn pool(&self) -> PoolId {
+        self.geometry.pool()
+    }
+
     pub fn member(&self, box_id: BoxId) -> Option<&Member> {
         self.boxes.get(box_id.index())?.as_ref()
     }

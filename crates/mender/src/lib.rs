@@ -118,10 +118,10 @@ impl Mender {
         let map = council.map();
         tracing::info!(term = council.term.0, map = map.version.0, "leading");
         // A node is bound to one pool, and the boxes may have been emptied and formatted anew.
-        if let Some(old) = node.take_if(|node| node.geometry != map.geometry) {
+        if let Some(old) = node.take_if(|node| node.map().pool() != map.pool()) {
             old.close();
         }
-        self.memory.keep_only_jobs_of(map.geometry.seed);
+        self.memory.keep_only_jobs_of(map.pool());
         let start = || replica::start(self.host.clone(), self.config.timing.clone(), (*map).clone());
         let node = node.get_or_insert_with(start).clone();
         node.adopt((*map).clone());

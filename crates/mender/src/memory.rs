@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fabric::{BootId, Time};
-use layout::{Bucket, Map, PartitionId, Stamp};
+use layout::{Bucket, Map, PartitionId, PoolId, Stamp};
 use protocol::{CatchUp, Replica};
 
 use crate::config::Report;
@@ -13,7 +13,7 @@ use crate::config::Report;
 /// The part that the catalog keeps too.
 #[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 struct Memo {
-    pool: u64,
+    pool: PoolId,
     addresses: Vec<String>,
     stamps: Vec<Stamp>,
 }
@@ -30,8 +30,8 @@ pub struct Memory {
     /// For each box that does not answer, when the first and the last failed attempt began.
     absent: RefCell<BTreeMap<String, (Time, Time)>>,
     pub report: RefCell<Report>,
-    /// The seed of the pool that the two fields below speak of.
-    pool_of_jobs: Cell<u64>,
+    /// The pool that the two fields below speak of.
+    pool_of_jobs: Cell<PoolId>,
     /// Where the light and the deep scrub go on.
     pub scrub_cursors: [Cell<Bucket>; 2],
     /// How far each replica has caught up. Only a restart of its own box voids that.
@@ -55,7 +55,7 @@ impl Memory {
     }
 
     /// The highest stamp that each box of this pool is known to have had.
-    pub fn stamps(&self, pool: u64) -> Vec<Stamp> {
+    pub fn stamps(&self, pool: PoolId) -> Vec<Stamp> {
         let memo = self.memo.borrow();
         if memo.pool == pool { memo.stamps.clone() } else { Vec::new() }
     }
@@ -63,7 +63,7 @@ impl Memory {
     /// Returns the bytes for the catalog to keep.
     pub fn note_down(&self, map: &Map, stamps: Vec<Stamp>) -> Vec<u8> {
         let addresses = map.members().map(|(_, member)| member.address.clone()).collect();
-        self.memo.replace(Memo { pool: map.geometry.seed, addresses, stamps });
+        self.memo.replace(Memo { pool: map.pool(), addresses, stamps });
         layout::seal(&*self.memo.borrow())
     }
 
@@ -77,7 +77,7 @@ impl Memory {
     }
 
     /// A proof of catching up names only a generation, and the next pool on these boxes has the same ones.
-    pub fn keep_only_jobs_of(&self, pool: u64) {
+    pub fn keep_only_jobs_of(&self, pool: PoolId) {
         if self.pool_of_jobs.replace(pool) != pool {
             self.catch_ups.take();
             self.scrub_cursors.iter().for_each(|cursor| cursor.set(Bucket::default()));

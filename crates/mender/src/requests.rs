@@ -151,7 +151,7 @@ async fn add_box(leader: &Leader<'_>, address: &str, rack: &str) -> Result<(), S
     let map = council.map();
     // An attempt that was cut short leaves this pool's label, with a map that does not have the box.
     let is_empty = match &session.found.label {
-        Ok(label) => label.map.geometry == map.geometry && label.map.member(label.box_id).is_none(),
+        Ok(label) => label.map.pool() == map.pool() && label.map.member(label.box_id).is_none(),
         Err(error) => *error == layout::LabelError::Empty && session.found.stamps.is_none(),
     };
     if session.shown().is_open() || !is_empty {
@@ -162,8 +162,10 @@ async fn add_box(leader: &Leader<'_>, address: &str, rack: &str) -> Result<(), S
     let is_free = |&box_id: &BoxId| map.member(box_id).is_none() && !map.former.contains(&box_id);
     let box_id = BoxId::all().find(is_free).ok_or(Setback::Changed("the map has no free place"))?;
     // It counts in the majorities of the next map, so it must be able to vote after a power loss.
+    session.is_believed.set(true);
     let session = council.seat(box_id, session, |map| map.member(box_id).is_none()).await?;
     let add = async {
+        let lowest_stamp = council.next_stamp();
         council.stamp_newcomer(box_id, &session).await?;
         let region_bytes = session.link.greeting().region_bytes;
         let member = Member {
@@ -172,6 +174,7 @@ async fn add_box(leader: &Leader<'_>, address: &str, rack: &str) -> Result<(), S
             region_bytes,
             boot: session.boot().0,
             draining: false,
+            lowest_stamp,
         };
         let add = |map: &mut Map| {
             map.boxes.resize(map.boxes.len().max(box_id.index() + 1), None);

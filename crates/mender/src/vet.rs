@@ -1,15 +1,17 @@
-//! Before an old disk is formatted, the other two replicas of each of its buckets are read. If one of those is
-//! damaged, the old disk may hold the last copy of a write, and is left as it is.
+//! Before an old disk is formatted, each of its buckets must be whole on both other replicas. One that lags is raised
+//! first. If one is damaged, the old disk may hold the last copy of a write, and is left as it is.
+//!
+//! A partition's vetting ends with its generation, because a replica that restarts may come back with less.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use layout::{BoxId, Bucket, PartitionId};
-use protocol::Replica;
-use replica::{Error, Fault, Step};
+use layout::{BoxId, Bucket, Map, PartitionId, Tier};
+use protocol::{Read, Replica, ReplicaSet};
+use replica::{Error, Fault, Step, recover, write};
 
 use crate::jobs::Jobs;
 use crate::leader::Leader;
 use crate::scrub::{positions, read_run};
-use crate::session::Standing;
+use crate::session::{Session, Standing};
 use crate::setback::Setback;
 
 const PARTITIONS_IN_FLIGHT_MAX: usize = 8;
@@ -19,21 +21,18 @@ pub async fn run(leader: &Leader<'_>) -> Setback {
     let mut jobs = Jobs::new();
     loop {
         for (box_id, session) in leader.council.sessions() {
-            if session.standing.get() == Standing::Unbelieved && !session.vetted.get() && !jobs.has(box_id) {
+            if session.standing.get() == Standing::Unbelieved && !jobs.has(box_id) {
                 jobs.start(box_id, async move {
-                    match vet(leader, box_id).await {
-                        Ok(()) => session.vetted.set(true),
-                        Err(Error::Corrupt) => {
-                            let advice =
-                                "bring back its newer disk, or give it up with `ppool replace-box --lost`";
-                            tracing::error!(
-                                session.address,
-                                "an old disk may have what is damaged elsewhere; {advice}"
-                            );
-                            leader.host().sleep(leader.config.scrub_rest + leader.config.patience).await;
-                        }
-                        Err(_) => leader.host().sleep(leader.config.round_every).await,
+                    if vet(leader, box_id, &session).await == Err(Error::Corrupt) {
+                        let advice =
+                            "bring back its newer disk, or give it up with `ppool replace-box --lost`";
+                        tracing::error!(
+                            session.address,
+                            "an old disk may have what is damaged elsewhere; {advice}"
+                        );
+                        leader.host().sleep(leader.config.scrub_rest + leader.config.patience).await;
                     }
+                    leader.host().sleep(leader.config.round_every).await;
                 });
             }
         }
@@ -41,52 +40,88 @@ pub async fn run(leader: &Leader<'_>) -> Setback {
     }
 }
 
-async fn vet(leader: &Leader<'_>, box_id: BoxId) -> Result<(), Error> {
+/// Vets those replicas of a box that have not been vetted in their generation.
+async fn vet(leader: &Leader<'_>, box_id: BoxId, session: &Session) -> Result<(), Error> {
     let map = leader.node.map();
     let can_spare =
         |(id, replica, _)| map.partition(id).membership.can_spare(replica, leader.present(map.partition(id)));
     if !map.replicas_on(box_id).all(can_spare) {
+        // A replica that is away may never come back.
+        session.vetted.take();
         return Err(Error::Unavailable);
     }
-    let partitions =
-        stream::iter(map.replicas_on(box_id)).map(|(id, replica, _)| vet_partition(leader, id, replica));
+    let due: Vec<_> = map.replicas_on(box_id).filter(|&(id, ..)| !session.is_vetted(&map, id)).collect();
+    let partitions = stream::iter(&due).map(|&(id, old, _)| vet_partition(leader, &map, session, id, old));
     partitions.buffer_unordered(PARTITIONS_IN_FLIGHT_MAX).try_collect::<()>().await?;
-    leader.changed.raise();
+    if !due.is_empty() {
+        leader.changed.raise();
+    }
     Ok(())
 }
 
-async fn vet_partition(leader: &Leader<'_>, partition: PartitionId, old: Replica) -> Result<(), Error> {
+async fn vet_partition(
+    leader: &Leader<'_>,
+    map: &Map,
+    session: &Session,
+    partition: PartitionId,
+    old: Replica,
+) -> Result<(), Error> {
+    let membership = &map.partition(partition).membership;
+    let others = (membership.active() & positions()).without(old);
+    let vet_bucket = async |bucket| {
+        let is_whole = leader.retry(bucket).run(async |step: &Step| is_whole(step, others).await).await?;
+        is_whole.then_some(()).ok_or(Error::Corrupt)
+    };
     let mut cursor = Bucket { partition, index: 0 };
     loop {
-        let (rows, next) =
-            read_run(&leader.node, cursor, positions().without(old), leader.config.timeout).await;
-        let verdicts = stream::iter(rows?).map(|row| leader.retry(row.bucket).run(is_whole));
-        let all_whole = verdicts.buffer_unordered(BUCKETS_IN_FLIGHT_MAX).try_all(async |whole| whole).await?;
-        if !all_whole {
-            return Err(Error::Corrupt);
-        }
+        let (rows, next) = read_run(&leader.node, cursor, others, leader.config.timeout).await;
+        let verdicts = stream::iter(rows?).map(|row| vet_bucket(row.bucket));
+        verdicts.buffer_unordered(BUCKETS_IN_FLIGHT_MAX).try_collect::<()>().await?;
         if next.index == 0 {
+            session.vetted.borrow_mut().insert(partition, membership.generation());
             return Ok(());
         }
         cursor = next;
     }
 }
 
-/// Whether a quorum is sound, and every value of its latest state can be read.
-async fn is_whole(step: &Step) -> Result<bool, Fault> {
-    let read_all = async {
+/// Brings each of `others` up to the latest state. Returns whether each then has every value of it sound.
+async fn is_whole(step: &Step, others: ReplicaSet) -> Result<bool, Fault> {
+    let level_and_read = async {
         step.insist_on(step.reachable());
         step.hear_all().await;
-        let sound = step.heard().sound();
-        sound.iter().for_each(|replica| step.ask_record(replica, false));
-        for replica in sound.iter() {
-            step.record(replica, false).await?;
+        level(step, others).await?;
+        others.iter().for_each(|replica| step.ask_record(replica, true));
+        for replica in others.iter() {
+            step.summary(replica).ok_or(Fault::Silent)?;
+            let record = step.record(replica, true).await?;
+            if !step.read_blobs(replica, &record.header.state.entries, None).await?.is_empty() {
+                return Ok(false);
+            }
         }
-        let (holder, record) = step.record_at(step.heard().latest()?, true).await?;
-        step.fetch(holder, &record.header.state.entries, None).await
+        Ok(true)
     };
-    match read_all.await {
+    match level_and_read.await {
         Err(_) if !step.heard().damaged().is_empty() => Ok(false),
-        outcome => outcome.map(|()| true),
+        outcome => outcome,
     }
+}
+
+/// Commits the latest state, and raises those of `others` that lag.
+async fn level(step: &Step, others: ReplicaSet) -> Result<(), Fault> {
+    let rank = match step.heard().read()? {
+        Read::Committed(rank) => rank,
+        _ => {
+            let rank = Box::pin(write::reach(step, step.heard().latest()?)).await?.rank;
+            step.hear(step.asked()).await;
+            rank
+        }
+    };
+    for replica in others.iter() {
+        let vote = step.summary(replica).ok_or(Fault::Silent)?.vote;
+        if vote.rank < rank {
+            Box::pin(recover::raise(step, replica, vote.raised_to(rank), Tier::Repair, u64::MAX)).await?;
+        }
+    }
+    Ok(())
 }

@@ -155,6 +155,7 @@ pub fn label() -> Label {
         region_bytes: 1 << 30,
         boot,
         draining: boot == 2,
+        lowest_stamp: Stamp { term: Term(3), round: boot },
     };
     let site = |box_id| Site { box_id: BoxId(box_id), array: Array(4), birth: 6 };
     let mut partitions = vec![Partition::new([0, 2, 3].map(site)); 3];
@@ -174,5 +175,5 @@ pub fn label() -> Label {
 
 /// The table of the last of `count` boxes, which all have this stamp.
 pub fn stamp_table(count: usize, stamp: Stamp) -> StampTable {
-    StampTable { pool: u64::MAX, box_id: BoxId(count as u8 - 1), stamps: vec![stamp; count] }
+    StampTable { pool: layout::PoolId(u64::MAX), box_id: BoxId(count as u8 - 1), stamps: vec![stamp; count] }
 }

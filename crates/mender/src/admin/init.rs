@@ -55,6 +55,7 @@ pub async fn init_with(host: Rc<dyn Host>, boxes: &[BoxEntry], geometry: Geometr
             region_bytes: greeting.region_bytes,
             boot: greeting.boot.0,
             draining: false,
+            lowest_stamp: Stamp::default(),
         })
     };
     let members = boxes.iter().zip(&greetings).map(member).collect();
@@ -112,7 +113,7 @@ async fn write_pool(host: &dyn Host, boxes: &[BoxEntry], map: &Map) -> Result<()
             map.replicas_on(box_id).map(|(id, _, site)| (site.array, site.owner(id))).collect();
         session.create_arrays(&plan, &arrays).await?;
         let stamps = vec![Stamp { term: map.term, round: 1 }; boxes.len()];
-        session.write_stamps(&StampTable { pool: map.geometry.seed, box_id, stamps }).await
+        session.write_stamps(&StampTable { pool: map.pool(), box_id, stamps }).await
     };
     // Labels come last, so that an init that is cut short can nearly always be run again.
     let each = || BoxId::all().zip(&sessions);

@@ -81,6 +81,69 @@ fn an_old_disk_is_kept_while_it_has_the_only_sound_value() {
     });
 }
 
+/// Starts a mender whose scrub has just ended its one pass, so that only vetting looks at buckets.
+async fn start_idle_mender(pool: &Rc<Pool>) {
+    kill_all(pool, Role::Mender);
+    start_dogged_mender(pool, |config| config.patience = ms(1000));
+    pool.world.sleep(ms(500)).await;
+}
+
+/// A put is on two replicas, and one of them comes back on an old disk that still has it.
+#[test]
+fn an_old_disk_is_kept_until_two_other_replicas_have_its_writes() {
+    play_on(one_partition, async |pool, caller| {
+        let (world, (bucket, primary, [first, second])) = (&pool.world, lone_key(pool, &caller).await);
+        let [witness, old, lagging] = [primary, first, second].map(|it| box_of(pool, bucket, it));
+        start_idle_mender(pool).await;
+        pool.network.cut(Some(caller.process.clone()), Some(lagging.process()), world.now() + ms(5000));
+        done(put(pool, &caller, 0).await)?;
+        kill_all(pool, Role::Server);
+        pool.network.reset(ms(0), |node, _| Rc::ptr_eq(node, &caller.process));
+        let image = image_of(&old);
+        world.sleep(ms(500)).await;
+        let rank_on = |model| header_on(pool, model, bucket).map(|header| header.state.rank);
+        require(rank_on(&lagging) < rank_on(&witness), "the script has left no replica behind")?;
+        roll_back(pool, &old, image);
+        old.boot(world);
+        let is_given_up = async || require(keeps_its_replica(pool, &old).is_err(), "the old disk stays");
+        pool.eventually(ms(3000), is_given_up).await?;
+        require(rank_on(&lagging) == rank_on(&witness), "a write has been left with one copy")
+    });
+}
+
+/// Just after an old disk has been vetted, another replica is away for a while. It comes back damaged.
+#[test]
+fn a_vetting_ends_with_its_generation() {
+    let adjust = |recipe: &mut Recipe| {
+        one_partition(recipe);
+        recipe.boxes = 5;
+    };
+    play_on(adjust, async |pool, caller| {
+        let (world, (bucket, ..)) = (&pool.world, lone_key(pool, &caller).await);
+        let [old, away, third] = Replica::POSITIONS.map(|it| box_of(pool, bucket, it));
+        let image = image_of(&old);
+        start_idle_mender(pool).await;
+        roll_back(pool, &old, image);
+        old.boot(world);
+        let process = old.process();
+        upon(pool, move |pool, access, place| {
+            let vets = is_from(access, Role::Mender) && matches!(place, Place::Heap { .. });
+            vets.then(|| process.pause_until(pool.world.now() + ms(600))).is_some()
+        })
+        .await?;
+        world.sleep(ms(100)).await;
+        away.lose_power(world);
+        for model in [&away, &third] {
+            let header = header_on(pool, model, bucket).ok_or("no record")?;
+            spoil(model, span(header.state.entries[0].extent()).start);
+        }
+        world.sleep(ms(1000)).await;
+        away.boot(world);
+        world.sleep(ms(3000)).await;
+        keeps_its_replica(pool, &old)
+    });
+}
+
 /// The right disk may yet come back, and the partition would need it if the box that is away did not.
 #[test]
 fn an_empty_disk_is_not_let_in_while_another_replica_is_away() {
