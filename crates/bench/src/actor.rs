@@ -48,6 +48,8 @@ impl From<Wrong> for Miss {
 pub trait Actor: 'static {
     /// Whether there is anything to preload.
     const HOLDS_DATA: bool = true;
+    /// Whether its writes wait for each other.
+    const KEEPS_ORDER: bool = false;
 
     async fn perform(&self, operation: &Operation) -> Result<(), Miss>;
 

@@ -1,5 +1,6 @@
 //! The command line.
 
+use std::num::NonZeroU16;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::str::FromStr;
@@ -33,7 +34,7 @@ pub struct Args {
     pub limit_ms: Limit,
     /// Measure the bare ceiling: the same verbs to the same boxes, with no protocol and no checks. With
     /// --pool, the boxes must not have been formatted
-    #[arg(long, conflicts_with_all = ["gateways", "fault", "redis", "etcd"])]
+    #[arg(long, conflicts_with_all = ["gateways", "cluster", "fault", "redis", "etcd"])]
     pub ceiling: bool,
 
     /// A running pool, by its pool file
@@ -42,6 +43,16 @@ pub struct Args {
     /// A gateway, Redis or Valkey; several are shards. A password goes in REDISCLI_AUTH
     #[arg(long, value_name = "ADDR,..", value_delimiter = ',', help_heading = TARGET)]
     pub redis: Vec<String>,
+    /// Route by slot, as a client of Redis Cluster does, with reads and writes on one connection to each node.
+    /// Its own pool then gets gateways in cluster mode, as many as suit the cores
+    #[arg(long, conflicts_with_all = ["pool", "etcd"], help_heading = TARGET)]
+    pub cluster: bool,
+    /// Spread reads over a slot's primary and its replicas
+    #[arg(long, requires = "cluster", help_heading = TARGET)]
+    pub read_from_replicas: bool,
+    /// Acknowledge a write only once `WAIT 1` has seen it on a replica. Writes get connections of their own
+    #[arg(long, requires = "redis", conflicts_with = "wait_aof", help_heading = TARGET)]
+    pub wait: bool,
     /// Acknowledge a write only once WAITAOF has seen it on the primary and one replica
     #[arg(long, requires = "redis", help_heading = TARGET)]
     pub wait_aof: bool,
@@ -83,10 +94,14 @@ pub struct Args {
     #[arg(long, help_heading = CHANGE)]
     pub gets_and_puts: bool,
 
-    /// Threads that the servers share [default: one each, up to half the cores]
+    /// How many cores each role gets, such as load=8,gateways=16,boxes=7. Cores go to the roles in that order,
+    /// and the rest to meta and the mender [default: to suit the route]
+    #[arg(long, value_name = "ROLE=N,..", conflicts_with = "no_pin", help_heading = LOAD)]
+    pub cores: Option<Split>,
+    /// Threads that the servers share [default: one for each of the load's cores]
     #[arg(long, value_parser = value_parser!(u16).range(1..), help_heading = LOAD)]
     pub threads: Option<u16>,
-    /// Leave the threads to the scheduler. By default each of its own pool's, and of the load, gets a core
+    /// Leave the threads to the scheduler. By default the load and its own pool are pinned to cores
     #[arg(long, help_heading = LOAD)]
     pub no_pin: bool,
     /// Each server's cache, such as 64M
@@ -99,7 +114,7 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..), help_heading = LOAD)]
     pub connections: u16,
     /// Send writes on the connections of the reads
-    #[arg(long, conflicts_with = "wait_aof", help_heading = LOAD)]
+    #[arg(long, conflicts_with_all = ["wait", "wait_aof"], help_heading = LOAD)]
     pub mixed_pipelines: bool,
     /// Release arrivals at most this often. The wait counts as latency
     #[arg(long, value_name = "US", default_value_t = 50, help_heading = LOAD)]
@@ -116,6 +131,9 @@ pub struct Args {
 #[derive(Clone, Debug, clap::Args)]
 #[group(conflicts_with = "elsewhere")]
 pub struct OwnPool {
+    /// Run the pool with this binary, such as an older release. Only for runs through gateways
+    #[arg(long, value_name = "FILE")]
+    pub ppool: Option<PathBuf>,
     /// How many boxes
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u16).range(3..))]
     pub boxes: u16,
@@ -144,14 +162,22 @@ pub struct OwnPool {
     #[arg(long, value_name = "N")]
     pub gateway_threads: Option<usize>,
     /// The gateways' --order
-    #[arg(long, value_name = "ORDER", requires = "gateways")]
+    #[arg(long, value_name = "ORDER")]
     pub gateway_order: Option<String>,
-    /// Kill or freeze one box so long after the first phase begins, and bring it back so much later
-    #[arg(long, value_name = "kill|freeze@SECONDS[+SECONDS]", conflicts_with = "goodput")]
+    /// One more flag for the gateways, such as --gateway-flag=--cache-mib=64
+    #[arg(long, value_name = "FLAG", allow_hyphen_values = true)]
+    pub gateway_flag: Vec<String>,
+    /// Kill or freeze one box, or kill one gateway, so long after the first phase begins, and bring it back so
+    /// much later
+    #[arg(long, value_name = "kill|freeze|kill-gateway@SECONDS[+SECONDS]", conflicts_with = "goodput")]
     pub fault: Option<Fault>,
 }
 
 impl Args {
+    pub fn has_own_pool(&self) -> bool {
+        self.pool.is_none() && self.redis.is_empty() && self.etcd.is_empty()
+    }
+
     /// The workload, with the changes that were asked for.
     pub fn workload(&self) -> Result<Workload> {
         let mut workload = Workload::load(&self.workload)?;
@@ -184,6 +210,13 @@ impl Args {
         let seconds: f64 = workload.phases.iter().map(|phase| phase.seconds).sum();
         let in_time = |fault: Fault| (fault.at + fault.lasts.unwrap_or_default()).as_secs_f64() < seconds;
         ensure!(self.own.fault.is_none_or(in_time), "--fault must fall within the run's {seconds} seconds");
+        let for_gateways = self.own.ppool.is_some()
+            || self.own.gateway_order.is_some()
+            || self.own.fault.is_some_and(|fault| fault.role == "gateway");
+        ensure!(
+            !for_gateways || self.own.gateways > 0 || self.cluster,
+            "--ppool, --gateway-order and --fault kill-gateway need --gateways or --cluster"
+        );
         Ok(workload)
     }
 }
@@ -215,6 +248,32 @@ impl FromStr for Part {
     }
 }
 
+/// The cores that were asked for, by role.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Split {
+    pub load: Option<usize>,
+    pub gateways: Option<usize>,
+    pub boxes: Option<usize>,
+}
+
+impl FromStr for Split {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Split> {
+        let mut split = Split::default();
+        for pair in text.split(',') {
+            let (cores, count) = match pair.split_once('=') {
+                Some(("load", count)) => (&mut split.load, count),
+                Some(("gateways", count)) => (&mut split.gateways, count),
+                Some(("boxes", count)) => (&mut split.boxes, count),
+                _ => bail!("write it as load=8,gateways=16,boxes=7, or a part of that"),
+            };
+            *cores = Some(count.parse::<NonZeroU16>()?.get().into());
+        }
+        Ok(split)
+    }
+}
+
 #[derive(Clone, Copy, Debug, serde::Serialize)]
 pub struct Limit {
     pub read_us: f64,
@@ -234,6 +293,8 @@ impl FromStr for Limit {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Fault {
+    /// The first node with this role is the victim.
+    pub role: &'static str,
     pub kills: bool,
     pub at: Duration,
     pub lasts: Option<Duration>,
@@ -243,12 +304,15 @@ impl FromStr for Fault {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Fault> {
-        let Some((kind @ ("kill" | "freeze"), times)) = text.split_once('@') else {
-            bail!("write it as kill@5 or freeze@5+2")
+        let (role, kills, times) = match text.split_once('@') {
+            Some(("kill", times)) => ("box", true, times),
+            Some(("freeze", times)) => ("box", false, times),
+            Some(("kill-gateway", times)) => ("gateway", true, times),
+            _ => bail!("write it as kill@5, freeze@5+2 or kill-gateway@5"),
         };
         let seconds = |text: &str| Ok::<_, Self::Err>(Duration::try_from_secs_f32(text.parse()?)?);
         let (at, lasts) = times.split_once('+').map_or((times, None), |(at, lasts)| (at, Some(lasts)));
-        Ok(Fault { kills: kind == "kill", at: seconds(at)?, lasts: lasts.map(seconds).transpose()? })
+        Ok(Fault { role, kills, at: seconds(at)?, lasts: lasts.map(seconds).transpose()? })
     }
 }
 

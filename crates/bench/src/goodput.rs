@@ -61,7 +61,9 @@ pub fn search(
             _ => break,
         };
     }
-    for rate in good.iter().flat_map(|good| CURVE_SHARES.map(|share| good * share)) {
+    // Whoever asks for so short a phase is in a hurry.
+    let with_curve = good.filter(|_| phase.seconds > PROBE_S);
+    for rate in with_curve.iter().flat_map(|good| CURVE_SHARES.map(|share| good * share)) {
         probe(rate, probe_s)?;
     }
     for rate in good.iter().flat_map(|good| CONFIRM_SHARES.map(|share| good * share)) {

@@ -1,7 +1,7 @@
 //! The processes that take part, and what they use according to /proc.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::Deserialize;
@@ -21,31 +21,59 @@ pub fn load(path: &Path) -> Result<Vec<Node>> {
     load().with_context(|| format!("cannot read the list of nodes {}", path.display()))
 }
 
+/// What a thread has used since it began, in seconds.
+#[derive(Clone, Copy, Default)]
+struct Thread {
+    running_s: f64,
+    /// The part of `running_s` in which it polled and found nothing.
+    polling_s: f64,
+    /// Ready to run, while its core ran something else.
+    waiting_s: f64,
+}
+
 #[derive(Clone, Default)]
 struct Process {
     role: String,
-    cpu_s: f64,
+    threads: BTreeMap<String, Thread>,
     peak_rss_bytes: u64,
     peak_heap_bytes: u64,
 }
 
-/// The latest readings, by pid. A process that has died keeps its last.
+/// What the processes of one role have used in some span of time, in seconds.
+#[derive(Clone, Copy, Default)]
+pub struct Used {
+    pub running_s: f64,
+    /// Running, less the polls that found nothing.
+    pub working_s: f64,
+    pub busiest_thread_working_s: f64,
+    pub waiting_s: f64,
+}
+
+/// The latest readings, by pid. A process or thread that has ended keeps its last.
 #[derive(Clone, Default)]
-pub struct Usage(BTreeMap<u32, Process>);
+pub struct Usage {
+    processes: BTreeMap<u32, Process>,
+    /// Where pinned threads note how long they have polled in vain.
+    pub poll_reports: Option<PathBuf>,
+}
 
 impl Usage {
     pub fn watch(&mut self, role: &str, pid: u32) {
-        self.0.insert(pid, Process { role: role.to_owned(), ..Process::default() });
+        self.processes.insert(pid, Process { role: role.to_owned(), ..Process::default() });
     }
 
     pub fn refresh(&mut self) {
-        for (pid, process) in &mut self.0 {
-            let read = |file| std::fs::read_to_string(format!("/proc/{pid}/{file}")).unwrap_or_default();
-            let (stat, status) = (read("stat"), read("status"));
-            // User and system time are the 12th and 13th fields after the name, which may hold spaces.
-            let fields = stat.rsplit(") ").next().unwrap_or_default().split(' ');
-            let ticks: f64 = fields.skip(11).take(2).filter_map(|field| field.parse::<f64>().ok()).sum();
-            process.cpu_s = process.cpu_s.max(ticks / rustix::param::clock_ticks_per_second() as f64);
+        for (pid, process) in &mut self.processes {
+            for task in std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten() {
+                let id = task.file_name().to_string_lossy().into_owned();
+                let [running_s, waiting_s, ..] = seconds_in(&task.path().join("schedstat"))[..] else {
+                    continue;
+                };
+                let report = self.poll_reports.as_ref().map(|dir| dir.join(format!("polled-{id}")));
+                let polling_s = report.and_then(|report| seconds_in(&report).pop()).unwrap_or(0.0);
+                process.threads.insert(id, Thread { running_s, polling_s, waiting_s });
+            }
+            let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
             let bytes = |name| {
                 let line = status.lines().find_map(|line| line.strip_prefix(name));
                 line.and_then(|line| line.trim_end_matches("kB").trim().parse().ok()).unwrap_or(0) * 1024
@@ -55,12 +83,21 @@ impl Usage {
         }
     }
 
-    /// CPU seconds since `earlier`, in all for each role.
-    pub fn cpu_s_since(&self, earlier: &Usage) -> BTreeMap<String, f64> {
-        let mut roles = BTreeMap::new();
-        for (pid, process) in &self.0 {
-            let before = earlier.0.get(pid).map_or(0.0, |process| process.cpu_s);
-            *roles.entry(process.role.clone()).or_default() += process.cpu_s - before;
+    /// What each role has used since `earlier`.
+    pub fn since(&self, earlier: &Usage) -> BTreeMap<String, Used> {
+        let mut roles = BTreeMap::<String, Used>::new();
+        for (pid, process) in &self.processes {
+            let used = roles.entry(process.role.clone()).or_default();
+            for (id, now) in &process.threads {
+                let before = earlier.processes.get(pid).and_then(|process| process.threads.get(id));
+                let before = before.copied().unwrap_or_default();
+                let running_s = now.running_s - before.running_s;
+                let working_s = (running_s - (now.polling_s - before.polling_s)).max(0.0);
+                used.running_s += running_s;
+                used.working_s += working_s;
+                used.busiest_thread_working_s = used.busiest_thread_working_s.max(working_s);
+                used.waiting_s += now.waiting_s - before.waiting_s;
+            }
         }
         roles
     }
@@ -77,10 +114,16 @@ impl Usage {
 
     fn largest(&self, measure: impl Fn(&Process) -> u64) -> BTreeMap<String, u64> {
         let mut roles = BTreeMap::new();
-        for process in self.0.values() {
+        for process in self.processes.values() {
             let largest = roles.entry(process.role.clone()).or_default();
             *largest = measure(process).max(*largest);
         }
         roles
     }
+}
+
+/// Reads a file that lists nanoseconds.
+fn seconds_in(path: &Path) -> Vec<f64> {
+    let text = std::fs::read_to_string(path).unwrap_or_default();
+    text.split_whitespace().filter_map(|word| word.parse::<f64>().ok()).map(|ns| ns / 1e9).collect()
 }

@@ -7,7 +7,8 @@ use serde::Serialize;
 
 use crate::actor::Wrong;
 use crate::args::Limit;
-use crate::nodes::Usage;
+use crate::layout::Layout;
+use crate::nodes::{Usage, Used};
 use crate::store::{Counts, Failure};
 use crate::tally::{Findings, LATE_US, Percentiles, Second, Tally};
 use crate::workload::Phase;
@@ -41,6 +42,7 @@ pub struct Report {
     pub keys: u64,
     pub servers: usize,
     pub threads: usize,
+    pub layout: Layout,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub box_bytes: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -53,14 +55,18 @@ pub struct Report {
     pub search: Option<Search>,
     pub wrong: u64,
     pub phases: Vec<PhaseReport>,
-    /// What was done to a box, and how many seconds after the first phase began.
+    /// What was done to a node, and how many seconds after the first phase began.
     pub events: Vec<Event>,
+    /// How long after a gateway was killed the last call failed for want of it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub served_again_after_s: Option<f64>,
     pub peak_rss_bytes: BTreeMap<String, u64>,
     pub peak_heap_bytes: BTreeMap<String, u64>,
 }
 
 #[derive(Serialize)]
 pub struct Event {
+    pub role: &'static str,
     pub what: &'static str,
     pub at_s: f64,
 }
@@ -81,6 +87,10 @@ pub struct PhaseReport {
     pub findings: Findings,
     /// Of reads or of writes, whichever is worse.
     pub worst_second_p99_us: f64,
+    /// The same without the calls that went to a gateway or peer that is gone.
+    pub worst_second_reached_p99_us: f64,
+    #[serde(skip)]
+    pub last_unreached_s: Option<f64>,
     /// The longest that one server had calls waiting and finished none.
     pub longest_stall_ms: f64,
     pub server_ops_min: u64,
@@ -94,9 +104,32 @@ pub struct PhaseReport {
     /// Of all processes in `cpu_cores`, the generator and its checks included.
     pub cpu_us_per_op: f64,
     pub cpu_cores: BTreeMap<String, f64>,
+    pub roles: BTreeMap<String, RoleReport>,
     /// What the servers counted in this phase.
     pub counts: Counts,
     pub series: Vec<SecondReport>,
+}
+
+/// The work of one role's processes. Polls that found nothing do not count as work.
+#[derive(Serialize)]
+pub struct RoleReport {
+    pub cpu_us_per_op: f64,
+    pub busy_cores: f64,
+    /// The share of the time for which its busiest thread worked.
+    pub busiest_thread: f64,
+    /// How many of its threads were waiting for a core, on average.
+    pub waiting_threads: f64,
+}
+
+impl RoleReport {
+    fn new(used: &Used, seconds: f64, done: f64) -> RoleReport {
+        RoleReport {
+            cpu_us_per_op: rounded(used.working_s * 1e6 / done),
+            busy_cores: rounded(used.working_s / seconds),
+            busiest_thread: rounded(used.busiest_thread_working_s / seconds),
+            waiting_threads: rounded(used.waiting_s / seconds),
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -134,7 +167,9 @@ impl PhaseReport {
         }
         let done = total.done.max(1) as f64;
         let count = |name: &str| tally.counts.get(name).map(|&count| count as f64);
-        let cpu_s = after.cpu_s_since(before);
+        let used = after.since(before);
+        let all_latencies = tally.seconds.iter().flat_map(|second| [&second.read, &second.write]);
+        let reached_p99s = all_latencies.map(|latencies| latencies.reached_percentiles().p99_us);
         let p99s = series.iter().flat_map(|second| [second.read_p99_us, second.write_p99_us]);
         let swaps = count("primary_swaps").zip(count("writes"));
         let mut report = PhaseReport {
@@ -149,16 +184,22 @@ impl PhaseReport {
             wrong_kinds: BTreeMap::new(),
             findings: Findings::default(),
             worst_second_p99_us: p99s.fold(0.0, f64::max),
+            worst_second_reached_p99_us: reached_p99s.fold(0.0, f64::max),
+            last_unreached_s: tally.last_unreached_ns.map(|at_ns| at_ns as f64 / 1e9),
             longest_stall_ms: rounded(tally.longest_stall_ns as f64 / 1e6),
             server_ops_min: tally.done_by_server.iter().copied().min().unwrap_or(0),
             server_ops_max: tally.done_by_server.iter().copied().max().unwrap_or(0),
             exchanges_per_op: count("exchanges").map(|exchanges| rounded(exchanges / done)),
             cas_per_write: swaps.map(|(swaps, writes)| rounded(swaps / writes.max(1.0))),
             bytes_sent_per_s: count("bytes_sent").map(|bytes| (bytes / phase.seconds).round()),
-            cpu_us_per_op: rounded(cpu_s.values().sum::<f64>() * 1e6 / done),
-            cpu_cores: cpu_s
-                .into_iter()
-                .map(|(role, cpu_s)| (role, rounded(cpu_s / phase.seconds)))
+            cpu_us_per_op: rounded(used.values().map(|used| used.running_s).sum::<f64>() * 1e6 / done),
+            cpu_cores: used
+                .iter()
+                .map(|(role, used)| (role.clone(), rounded(used.running_s / phase.seconds)))
+                .collect(),
+            roles: used
+                .iter()
+                .map(|(role, used)| (role.clone(), RoleReport::new(used, phase.seconds, done)))
                 .collect(),
             counts: tally.counts.clone(),
             series,
@@ -174,7 +215,7 @@ impl PhaseReport {
     }
 }
 
-fn rounded(number: f64) -> f64 {
+pub fn rounded(number: f64) -> f64 {
     (number * 1e3).round() / 1e3
 }
 
@@ -211,8 +252,15 @@ impl fmt::Display for PhaseReport {
         let (worst, stall) = (latency(self.worst_second_p99_us), latency(self.longest_stall_ms * 1e3));
         let (least, most) = (self.server_ops_min, self.server_ops_max);
         writeln!(out, "  worst  second's p99 {worst}, stall {stall}; a server did {least} to {most} ops")?;
-        let cores = list(self.cpu_cores.iter().map(|(role, cores)| (role, format!("{cores:.2}"))));
-        writeln!(out, "  cpu    {:.2} us an op; cores: {cores}", self.cpu_us_per_op)?;
+        if self.last_unreached_s.is_some() {
+            let worst = latency(self.worst_second_reached_p99_us);
+            writeln!(out, "  worst  second's p99 {worst}, without the calls to a node that was gone")?;
+        }
+        writeln!(out, "  role     us an op  busy cores  busiest thread  threads waiting for a core")?;
+        for (name, RoleReport { cpu_us_per_op, busy_cores, busiest_thread, waiting_threads }) in &self.roles {
+            let figures = format!("{cpu_us_per_op:9.2}{busy_cores:12.2}{busiest_thread:16.2}");
+            writeln!(out, "  {name:8}{figures}{waiting_threads:28.2}")?;
+        }
         if let (Some(exchanges), Some(swaps), Some(bytes)) =
             (self.exchanges_per_op, self.cas_per_write, self.bytes_sent_per_s)
         {
@@ -237,17 +285,20 @@ impl fmt::Display for PhaseReport {
 
 impl fmt::Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let Report { workload, target, keys, servers, threads, preload_s, .. } = self;
-        write!(out, "{workload} on {target}: {keys} keys, {servers} servers on {threads} threads")?;
+        let Report { workload, target, keys, servers, layout, preload_s, .. } = self;
+        write!(out, "{workload} on {target}: {keys} keys, {servers} servers")?;
         if let Some(bytes) = self.box_bytes {
             write!(out, ", boxes of {} MiB", bytes >> 20)?;
         }
-        writeln!(out, ", preloaded in {preload_s:.1} s")?;
+        writeln!(out, ", preloaded in {preload_s:.1} s\n{layout}")?;
         self.caveat.iter().try_for_each(|caveat| writeln!(out, "note: {caveat}"))?;
         self.round_trip.iter().try_for_each(|round_trip| writeln!(out, "bare round trip: {round_trip}"))?;
-        self.events
-            .iter()
-            .try_for_each(|event| writeln!(out, "a box was {} at {:.2} s", event.what, event.at_s))?;
+        for Event { role, what, at_s } in &self.events {
+            writeln!(out, "a {role} was {what} at {at_s:.2} s")?;
+        }
+        if let Some(seconds) = self.served_again_after_s {
+            writeln!(out, "its keys were served again after {seconds:.2} s")?;
+        }
         for probe in self.search.iter().flat_map(|search| &search.probes) {
             let (read, write) = (latency(probe.read.p99_us), latency(probe.write.p99_us));
             let verdict = if probe.held { "held" } else { "late" };

@@ -1,6 +1,7 @@
 //! A pool of real processes that lasts for one run.
 
 use std::io::{self, BufRead, BufReader, Write};
+use std::net::{Ipv4Addr, TcpListener};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -10,12 +11,15 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-use crate::args::{Args, OwnPool};
+use crate::args::Args;
+use crate::layout::{Cores, Layout, core_set};
+use crate::needs::Needs;
 use crate::nodes::{self, Node};
-use crate::workload::{Phase, Workload};
+use crate::workload::Workload;
 
 const TMPFS: &str = "/dev/shm";
-const MIB: f64 = (1 << 20) as f64;
+/// Outgoing connections come from 127.0.0.1, so none can take the port of a gateway that is down.
+const GATEWAY_HOST: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 
 /// Waits for the end of its input, kills the process groups named in it, and removes the directory. Being a
 /// process of its own, it also does so when the benchmark is killed.
@@ -23,92 +27,129 @@ const JANITOR: &str =
     r#"trap '' INT TERM HUP; for group in $(cat); do kill -s KILL -- "-$group"; done; rm -rf -- "$1""#;
 
 pub struct Rig {
-    dir: PathBuf,
+    pub dir: PathBuf,
+    /// The binary that the nodes run.
+    pub program: PathBuf,
     janitor: Arc<Mutex<Child>>,
     children: Vec<Child>,
     pub nodes: Vec<Node>,
     pub box_bytes: u64,
-    pub pinned: bool,
-    /// The cores that no pinned thread has. Anything else would hold up a thread that cannot move away.
-    pub spare: CpuSet,
+    layout: Layout,
+    /// The system's numbers for the layout's cores.
+    allowed: Vec<usize>,
+    /// Whether nodes are going to die on purpose.
+    is_quiet: bool,
 }
 
 impl Rig {
-    pub fn start(args: &Args, workload: &Workload, cores: usize, pin_from: Option<usize>) -> Result<Rig> {
+    pub fn start(args: &Args, workload: &Workload, layout: &Layout, allowed: &[usize]) -> Result<Rig> {
         let options = &args.own;
         let in_memory = options.dir.is_none() && Path::new(TMPFS).is_dir();
         let parent =
             options.dir.clone().unwrap_or(if in_memory { TMPFS.into() } else { std::env::temp_dir() });
         std::fs::create_dir_all(&parent).with_context(|| format!("cannot make {}", parent.display()))?;
         let space = rustix::fs::statvfs(&parent)?;
-        let mut needs = Needs::of(workload, cores);
+        let mut needs = Needs::of(workload, allowed.len());
         needs.keys *= options.index_factor;
-        let box_bytes =
-            needs.box_bytes(options, workload.servers, (space.f_bavail * space.f_frsize) as f64)?;
+        let gateway_threads = layout.gateways * layout.gateway_threads;
+        let leases = if gateway_threads > 0 { gateway_threads } else { workload.servers };
+        let box_bytes = needs.box_bytes(options, leases, (space.f_bavail * space.f_frsize) as f64)?;
 
+        let program = options.ppool.clone().map_or_else(std::env::current_exe, std::path::absolute)?;
         let dir = tempfile::Builder::new().prefix("ppool-bench-").tempdir_in(&parent)?;
-        let mut janitor = Command::new("sh");
-        janitor.args(["-c", JANITOR, "sh"]).arg(dir.path()).process_group(0);
-        let janitor = janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
-        let janitor = Arc::new(Mutex::new(janitor));
-        let on_signal = janitor.clone();
-        ctrlc::set_handler(move || {
-            // The lock is held to the end, so that nothing is started afterwards.
-            let mut janitor = on_signal.lock().expect("not poisoned");
-            let _ = janitor.wait();
-            std::process::exit(130);
-        })?;
         let mut rig = Rig {
+            janitor: start_janitor(dir.path())?,
             dir: dir.keep(),
-            janitor,
+            program,
             children: Vec::new(),
             nodes: Vec::new(),
             box_bytes,
-            pinned: false,
-            spare: sched_getaffinity(None)?,
+            layout: layout.clone(),
+            allowed: allowed.to_vec(),
+            is_quiet: args.ceiling || options.fault.is_some(),
         };
+        let mut flags = vec![format!("--keys={}", needs.keys as u64)];
+        flags.extend(options.tls.then(|| "--tls".into()));
+        flags.extend(in_memory.then(|| "--populate".into()));
+        rig.start_pool(&flags)?;
 
-        // Half of the cores go to the servers, wherever they run. The boxes get most of what the load leaves.
-        let box_cores = cores * 3 / if options.gateways > 0 { 16 } else { 8 };
-        let box_threads = options.box_threads.unwrap_or((box_cores / usize::from(options.boxes)).max(1));
-        let gateway_threads = options.gateway_threads.unwrap_or((cores / 2 / options.gateways.max(1)).max(1));
-        let mut up = Command::new(std::env::current_exe()?);
-        up.args(["up", "--no-restart", "--port=0", "--dir"]).arg(&rig.dir).stdout(Stdio::piped());
+        let mut flags = options.gateway_flag.clone();
+        flags.extend(args.cluster.then(|| "--cluster".into()));
+        flags.extend(options.gateway_order.iter().map(|order| format!("--order={order}")));
+        rig.start_gateways(&flags)?;
+        Ok(rig)
+    }
+
+    /// Everything but the gateways, which `up` could pin only together with the boxes.
+    fn start_pool(&mut self, flags: &[String]) -> Result<()> {
+        let mut up = Command::new(&self.program);
+        up.args(["up", "--no-restart", "--gateways=0", "--dir"]).arg(&self.dir).args(flags);
         up.args([
-            format!("--boxes={}", options.boxes),
-            format!("--box-size={box_bytes}"),
-            format!("--box-threads={box_threads}"),
-            format!("--gateways={}", options.gateways),
-            format!("--gateway-threads={gateway_threads}"),
-            format!("--keys={}", needs.keys as u64),
+            format!("--boxes={}", self.layout.boxes),
+            format!("--box-size={}", self.box_bytes),
+            format!("--box-threads={}", self.layout.box_threads),
         ]);
-        // Only if every thread can have a core, with one left for meta and the mender.
-        let threads = box_threads * usize::from(options.boxes) + gateway_threads * options.gateways;
-        let pin_from = pin_from.filter(|first| first + threads < cores);
-        rig.pinned = pin_from.is_some();
-        up.args(pin_from.map(|first| format!("--pin-from={first}")));
-        up.args(options.tls.then_some("--tls")).args(in_memory.then_some("--populate"));
-        up.args(options.gateway_order.iter().flat_map(|order| ["--gateway-order", order]));
-        // The nodes that die do so on purpose.
-        up.envs((args.ceiling || options.fault.is_some()).then_some(("PPOOL_LOG", "error")));
-        let mut output = BufReader::new(rig.spawn(&mut up)?.stdout.take().expect("piped"));
+        let own_cores = self.layout.cores.as_ref().filter(|_| self.layout.pins_boxes());
+        up.args(own_cores.map(|cores| format!("--pin-from={}", cores.boxes.start)));
+        let up = self.spawn(up.stdout(Stdio::piped()))?;
+        let (up_pid, mut output) = (up.id(), BufReader::new(up.stdout.take().expect("piped")));
         let ready = (&mut output).lines().map_while(Result::ok).any(|line| line.starts_with("ready"));
         ensure!(ready, "the pool did not start; the reason is above");
         std::thread::spawn(move || io::copy(&mut output, &mut io::sink()));
-        rig.nodes = nodes::load(&rig.dir.join("nodes.json"))?;
-        if let Some(first) = pin_from {
-            let allowed = rig.spare;
-            let taken = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).take(first + threads);
-            taken.for_each(|core| rig.spare.unset(core));
-            rig.with_role("meta")
-                .chain(rig.with_role("mender"))
-                .try_for_each(|node| confine(node, &rig.spare))?;
+        self.nodes = nodes::load(&self.dir.join("nodes.json"))?;
+
+        let Some(cores) = &self.layout.cores else { return Ok(()) };
+        let keepers = self.with_role("meta").chain(self.with_role("mender")).map(|node| node.pid);
+        for pid in keepers.chain([up_pid]) {
+            confine(pid, &core_set(&self.allowed[cores.spare.clone()]))?;
         }
-        Ok(rig)
+        for (index, node) in self.with_role("box").enumerate() {
+            self.place_box(index, node.pid)?;
+        }
+        Ok(())
+    }
+
+    /// Neighbours get different cores, since they hold the same keys. A box with cores of its own pins itself.
+    fn place_box(&self, index: usize, pid: u32) -> Result<()> {
+        let Some(Cores { boxes, .. }) = self.layout.cores.as_ref().filter(|_| !self.layout.pins_boxes())
+        else {
+            return Ok(());
+        };
+        let threads = index * self.layout.box_threads..(index + 1) * self.layout.box_threads;
+        let cores = Vec::from_iter(threads.map(|thread| self.allowed[boxes.start + thread % boxes.len()]));
+        confine(pid, &core_set(&cores))
+    }
+
+    fn start_gateways(&mut self, flags: &[String]) -> Result<()> {
+        let Layout { gateways, gateway_threads, .. } = self.layout;
+        let free_ports = (0..gateways).map(|_| TcpListener::bind((GATEWAY_HOST, 0)));
+        let free_ports = free_ports.collect::<io::Result<Vec<_>>>()?;
+        let addresses =
+            free_ports.into_iter().map(|port| port.local_addr()).collect::<io::Result<Vec<_>>>()?;
+        for (index, address) in addresses.iter().enumerate() {
+            let mut argv = vec![
+                self.program.display().to_string(),
+                "gateway".into(),
+                format!("--pool={}", self.pool_file().display()),
+                format!("--listen={address}"),
+                format!("--threads={gateway_threads}"),
+            ];
+            let first_core = self.layout.cores.as_ref().map(|cores| cores.gateways.start);
+            argv.extend(first_core.map(|first| format!("--pin-from={}", first + index * gateway_threads)));
+            argv.extend_from_slice(flags);
+            let mut node = Node { role: "gateway".into(), pid: 0, argv, addr: Some(address.to_string()) };
+            node.pid = self.start_node(&node)?;
+            self.nodes.push(node);
+        }
+        Ok(())
     }
 
     fn spawn(&mut self, command: &mut Command) -> Result<&mut Child> {
         let mut janitor = self.janitor.lock().expect("not poisoned");
+        command.env(fabric::tcp::POLL_REPORT_VARIABLE, &self.dir);
+        if std::env::var_os("PPOOL_LOG").is_none() {
+            command.env("PPOOL_LOG", if self.is_quiet { "error" } else { "warn" });
+        }
         let child = command.process_group(0).stdin(Stdio::null()).spawn()?;
         writeln!(janitor.stdin.as_mut().expect("piped"), "{}", child.id())?;
         Ok(self.children.push_mut(child))
@@ -122,15 +163,51 @@ impl Rig {
         self.nodes.iter().filter(move |node| node.role == role)
     }
 
-    /// Starts a node again, and returns its pid.
+    /// Starts the first node of its role again, and returns its pid.
     pub fn restart(&mut self, node: &Node) -> Result<u32> {
+        let pid = self.start_node(node)?;
+        if node.role == "box" {
+            self.place_box(0, pid)?;
+        }
+        Ok(pid)
+    }
+
+    fn start_node(&mut self, node: &Node) -> Result<u32> {
         let (program, arguments) = node.argv.split_first().context("nodes.json has no argv")?;
-        Ok(self.spawn(Command::new(program).args(arguments).stdout(Stdio::null()))?.id())
+        // A child inherits this thread's cores, and counts --pin-from among them.
+        let own_cores = sched_getaffinity(None)?;
+        sched_setaffinity(None, &core_set(&self.allowed))?;
+        let child = self.spawn(Command::new(program).args(arguments).stdout(Stdio::null()));
+        sched_setaffinity(None, &own_cores)?;
+        Ok(child?.id())
+    }
+
+    /// Fails if a process that was started has ended.
+    pub fn require_running(&mut self) -> Result<()> {
+        for child in &mut self.children {
+            ensure!(child.try_wait()?.is_none(), "a node of the pool has exited; the reason is above");
+        }
+        Ok(())
     }
 }
 
-fn confine(node: &Node, cores: &CpuSet) -> Result<()> {
-    for thread in std::fs::read_dir(format!("/proc/{}/task", node.pid))? {
+fn start_janitor(dir: &Path) -> Result<Arc<Mutex<Child>>> {
+    let mut janitor = Command::new("sh");
+    janitor.args(["-c", JANITOR, "sh"]).arg(dir).process_group(0);
+    let janitor = janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+    let janitor = Arc::new(Mutex::new(janitor));
+    let on_signal = janitor.clone();
+    ctrlc::set_handler(move || {
+        // The lock is held to the end, so that nothing is started afterwards.
+        let mut janitor = on_signal.lock().expect("not poisoned");
+        let _ = janitor.wait();
+        std::process::exit(130);
+    })?;
+    Ok(janitor)
+}
+
+fn confine(pid: u32, cores: &CpuSet) -> Result<()> {
+    for thread in std::fs::read_dir(format!("/proc/{pid}/task"))? {
         // A thread may have ended meanwhile.
         let _ = sched_setaffinity(Pid::from_raw(thread?.file_name().to_string_lossy().parse()?), cores);
     }
@@ -148,88 +225,4 @@ impl Drop for Rig {
         let _ = self.janitor.lock().expect("not poisoned").wait();
         self.children.iter_mut().for_each(|child| drop(child.wait()));
     }
-}
-
-/// What a workload asks of one replica of the whole pool, roughly.
-struct Needs {
-    keys: f64,
-    /// Records that are reachable, at the most and at the end.
-    peak_bytes: f64,
-    end_bytes: f64,
-    /// What is overwritten while a few sweeps run.
-    garbage_bytes: f64,
-}
-
-impl Needs {
-    const INDEX_BYTES_PER_KEY: f64 = 70.0;
-    const GARBAGE_S: f64 = 4.0;
-
-    fn of(workload: &Workload, cores: usize) -> Needs {
-        let key_bytes = (workload.key_bytes.0 + workload.key_bytes.1) / 2;
-        let record = |size: usize| match 80 + key_bytes + size {
-            small @ ..=512 => small.next_multiple_of(64) as f64,
-            large => large as f64 * 1.06,
-        };
-        let all = workload.keys as f64;
-        let mut present = workload.preloaded().count() as f64;
-        let mut mean_bytes = workload.phases[0].mean(record);
-        let (mut inserted, mut inserted_bytes, mut counters) = (0.0, 0.0, 0.0);
-        let mut needs =
-            Needs { keys: 0.0, peak_bytes: present * mean_bytes, end_bytes: 0.0, garbage_bytes: 0.0 };
-        for phase in &workload.phases {
-            let (mix, bytes) = (&phase.mix, phase.mean(record));
-            let rate = expected_rate(phase, workload.servers, cores);
-            let count = |weight| rate * phase.seconds * mix.share(weight);
-            let overwrites = count(mix.put + mix.cas);
-            present = all.min(present + overwrites);
-            mean_bytes += (bytes - mean_bytes) * (overwrites / present.max(1.0)).min(1.0);
-            inserted += count(mix.insert);
-            inserted_bytes += count(mix.insert) * bytes;
-            counters = all.min(counters + count(mix.incr));
-            needs.end_bytes = present * mean_bytes + inserted_bytes + counters * record(8);
-            needs.peak_bytes = needs.peak_bytes.max(needs.end_bytes);
-            let written =
-                rate * (1.0 - mix.share(mix.get)) * bytes * Needs::GARBAGE_S.min(2.0 * phase.seconds);
-            needs.garbage_bytes = needs.garbage_bytes.max(written);
-        }
-        // Few counters of a skewed workload are ever used, and a fuller index is only slower.
-        Needs { keys: (present + inserted).max(counters).max(1024.0), ..needs }
-    }
-
-    fn box_bytes(&self, options: &OwnPool, servers: usize, available_bytes: f64) -> Result<u64> {
-        let boxes = f64::from(options.boxes);
-        let share = 3.0 / boxes;
-        let index = self.keys * Needs::INDEX_BYTES_PER_KEY * share * if boxes > 3.0 { 2.0 } else { 1.0 };
-        // Each server holds up to four segments of 128 KiB, or of a 16,384th of a larger box.
-        let with_held = |bytes: f64| {
-            (bytes + servers as f64 * MIB / 2.0).max(bytes / (1.0 - servers as f64 / 4096.0).max(0.5))
-        };
-        let bytes = match (options.box_size, options.fill) {
-            (Some(bytes), _) => bytes as f64,
-            (None, Some(fill)) => {
-                ensure!((0.01..=1.0).contains(&fill), "--fill must be from 0.01 to 1");
-                (index + self.end_bytes * share / fill).max(16.0 * MIB)
-            }
-            (None, None) => {
-                let least = with_held(index + self.peak_bytes * share * 1.25 + 32.0 * MIB);
-                // A box may keep a second copy of its region in memory, so leave room for that.
-                let roomy = least + self.garbage_bytes.max(self.peak_bytes / 4.0) * share;
-                roomy.min(available_bytes * 0.4 / boxes).max(least)
-            }
-        };
-        let (needed, available) = (bytes * boxes / MIB, available_bytes / MIB);
-        ensure!(
-            needed <= available,
-            "the pool needs {needed:.0} MiB and only {available:.0} are free; lower --keys or give another --dir"
-        );
-        Ok((bytes / MIB).ceil() as u64 * MIB as u64)
-    }
-}
-
-/// A generous guess at the operations a second that a phase will do.
-fn expected_rate(phase: &Phase, servers: usize, cores: usize) -> f64 {
-    let offered = if phase.rate > 0.0 { phase.rate } else { (servers * phase.depth) as f64 * 10_000.0 };
-    let cost_us =
-        6.0 + (1.0 - phase.mix.share(phase.mix.get)) * (8.0 + phase.mean(|size| size as f64) / 200.0);
-    offered.min(cores as f64 * 1e6 / cost_us)
 }

@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use rustix::process::Signal;
-use rustix::thread::{CpuSet, sched_setaffinity};
 
 use crate::args::Fault;
 use crate::clock::unix_ms;
@@ -48,10 +47,11 @@ impl Session {
     pub fn run(&mut self, phases: &[Phase], start: Instant) -> Result<Vec<PhaseReport>> {
         let start_unix_ms = unix_ms() + start.saturating_duration_since(Instant::now()).as_millis() as u64;
         let pending = self.crew.run(Plan { start, start_unix_ms, phases: phases.to_vec() });
-        let (sampled, spare) = (self.sampled.clone(), self.rig.as_ref().map(|rig| rig.spare));
+        let sampled = self.sampled.clone();
+        let program = &self.rig.as_ref().map_or_else(std::env::current_exe, |rig| Ok(rig.program.clone()))?;
         let (readings, states) = std::thread::scope(|scope| {
             let sampler =
-                sampled.as_ref().map(|pool| scope.spawn(move || sample(pool, phases, start, spare)));
+                sampled.as_ref().map(|pool| scope.spawn(move || sample(program, pool, phases, start)));
             let readings = self.watch(phases, start);
             (readings, sampler.map(|sampler| sampler.join().expect("the sampler panicked")))
         });
@@ -77,12 +77,12 @@ impl Session {
             while Instant::now() < end {
                 let fault_at = self.next_fault().map(|after| start + after);
                 sleep_until(end.min(Instant::now() + TICK).min(fault_at.unwrap_or(end)));
-                self.usage.refresh();
                 if fault_at.is_some_and(|at| at <= Instant::now()) {
                     let at_s = start.elapsed().as_millis() as f64 / 1e3;
-                    let what = self.inject()?;
-                    self.events.push(Event { what, at_s });
+                    let (role, what) = self.inject()?;
+                    self.events.push(Event { role, what, at_s });
                 }
+                self.usage.refresh();
                 bar.set_position(begin.elapsed().as_millis() as u64);
             }
             readings.push(self.usage.clone());
@@ -96,19 +96,20 @@ impl Session {
         [Some(fault.at), fault.lasts.map(|lasts| fault.at + lasts)].get(self.events.len()).copied()?
     }
 
-    /// Takes the fault's next step, and says what it was.
-    fn inject(&mut self) -> Result<&'static str> {
+    /// Takes the fault's next step, and says to what kind of node, and what it was.
+    fn inject(&mut self) -> Result<(&'static str, &'static str)> {
         let (rig, fault) = self.rig.as_mut().zip(self.fault).context("a fault needs a pool of its own")?;
-        let victim = rig.with_role("box").next().context("nodes.json has no box")?.clone();
-        match (fault.kills, self.events.is_empty()) {
+        let victim = rig.with_role(fault.role).next().context("the pool has no such node")?.clone();
+        let what = match (fault.kills, self.events.is_empty()) {
             (true, true) => rig::signal(&victim, Signal::KILL).map(|()| "killed"),
             (false, true) => rig::signal(&victim, Signal::STOP).map(|()| "frozen"),
             (false, false) => rig::signal(&victim, Signal::CONT).map(|()| "resumed"),
             (true, false) => {
-                self.usage.watch("box", rig.restart(&victim)?);
+                self.usage.watch(fault.role, rig.restart(&victim)?);
                 Ok("restarted")
             }
-        }
+        };
+        Ok((fault.role, what?))
     }
 }
 
@@ -117,16 +118,9 @@ fn sleep_until(at: Instant) {
 }
 
 /// The pool's state in the middle of each second. One that cannot be had in time is left out.
-fn sample(
-    pool: &Path,
-    phases: &[Phase],
-    mut begin: Instant,
-    cores: Option<CpuSet>,
-) -> Vec<Option<PoolState>> {
-    // The processes that this thread starts inherit its cores.
-    let _ = cores.map(|cores| sched_setaffinity(None, &cores));
+fn sample(program: &Path, pool: &Path, phases: &[Phase], mut begin: Instant) -> Vec<Option<PoolState>> {
     let status = || {
-        let mut command = Command::new(std::env::current_exe().ok()?);
+        let mut command = Command::new(program);
         let output = command.args(["status", "--json", "--pool"]).arg(pool).stderr(Stdio::null()).output();
         serde_json::from_slice(&output.ok()?.stdout).ok()
     };

@@ -17,6 +17,8 @@ pub struct Latencies {
     served_ns: Histogram<u32>,
     /// Not a whole number, since calls that were never drawn are split by the mix.
     pub failed: f64,
+    /// Those of the failed calls that went to a gateway or peer that is gone.
+    pub unreached: f64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -30,7 +32,7 @@ pub struct Percentiles {
 impl Default for Latencies {
     fn default() -> Latencies {
         let served_ns = Histogram::new_with_bounds(64, 60_000_000_000, 2).expect("valid bounds");
-        Latencies { served_ns, failed: 0.0 }
+        Latencies { served_ns, failed: 0.0, unreached: 0.0 }
     }
 }
 
@@ -42,11 +44,21 @@ impl Latencies {
     pub fn add(&mut self, other: &Latencies) {
         self.served_ns.add(&other.served_ns).expect("equal bounds");
         self.failed += other.failed;
+        self.unreached += other.unreached;
     }
 
     pub fn percentiles(&self) -> Percentiles {
+        self.percentiles_with(self.failed)
+    }
+
+    /// Without the calls that went to a gateway or peer that is gone.
+    pub fn reached_percentiles(&self) -> Percentiles {
+        self.percentiles_with(self.failed - self.unreached)
+    }
+
+    fn percentiles_with(&self, failed: f64) -> Percentiles {
         let served = self.served_ns.len() as f64;
-        let at = |quantile: f64| match quantile * (served + self.failed) {
+        let at = |quantile: f64| match quantile * (served + failed) {
             0.0 => 0.0,
             rank if rank > served => LATE_US,
             rank => (self.served_ns.value_at_quantile(rank / served) / 100) as f64 / 10.0,
@@ -99,6 +111,8 @@ pub struct Tally {
     pub findings: Findings,
     /// The longest that one server had calls waiting and finished none.
     pub longest_stall_ns: u64,
+    /// When the last call failed for want of a connection, from the start of the run.
+    pub last_unreached_ns: Option<u64>,
     pub done_by_server: Vec<u64>,
     pub counts: Counts,
 }
@@ -118,6 +132,7 @@ impl Tally {
         add_counts(&mut self.failures, &other.failures);
         self.findings.add(&other.findings);
         self.longest_stall_ns = self.longest_stall_ns.max(other.longest_stall_ns);
+        self.last_unreached_ns = self.last_unreached_ns.max(other.last_unreached_ns);
         self.done_by_server.extend(&other.done_by_server);
         add_counts(&mut self.counts, &other.counts);
     }

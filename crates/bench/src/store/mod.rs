@@ -2,14 +2,13 @@
 
 mod etcd;
 mod pool;
-mod redis;
+pub mod redis;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 pub use etcd::Etcd;
-pub use redis::{Redis, Writes};
 use serde::Serialize;
 
 /// How long a call to a peer or a gateway may take.
@@ -28,6 +27,10 @@ pub enum Failure {
     Full,
     Corrupt,
     Unknown,
+    /// Never sent: there was no connection to its gateway or peer.
+    Unreachable,
+    /// Its connection broke before the answer came.
+    Disconnected,
     /// An error that does not say what became of the call.
     Other,
 }
@@ -35,7 +38,12 @@ pub enum Failure {
 impl Failure {
     /// Whether the call certainly did not apply.
     pub fn is_certain(self) -> bool {
-        !matches!(self, Failure::Unknown | Failure::Other)
+        !matches!(self, Failure::Unknown | Failure::Disconnected | Failure::Other)
+    }
+
+    /// Whether the call went to a gateway or peer that is gone.
+    pub fn is_of_connection(self) -> bool {
+        matches!(self, Failure::Unreachable | Failure::Disconnected)
     }
 }
 
@@ -55,6 +63,8 @@ impl Found {
 pub trait Store: 'static {
     /// Whether a key is absent from its deadline on, and not merely soon after.
     const EXPIRES_ON_TIME: bool = true;
+    /// Whether one server's calls run in the order made, so that its writes wait for each other.
+    const KEEPS_ORDER: bool = false;
 
     async fn get(&self, key: &[u8]) -> Result<Option<Found>, Failure>;
 

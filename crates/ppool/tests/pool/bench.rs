@@ -103,6 +103,15 @@ fn answers_stay_right_while_a_box_is_killed_and_comes_back() {
 }
 
 #[test]
+fn servers_go_on_to_the_next_gateway_when_theirs_is_killed() {
+    let flags = ["--gateways=2", "--gateway-threads=1", "--fault=kill-gateway@0.3"];
+    let report = report(&mut Bench::new().on_own_pool(&flags));
+    assert_eq!([&report["events"][0]["role"], &report["events"][0]["what"]], ["gateway", "killed"]);
+    assert!(report["served_again_after_s"].is_number(), "{report}");
+    assert!(report["phases"][1]["server_ops_min"].as_u64().unwrap() > 0, "{report}");
+}
+
+#[test]
 fn runs_on_one_pool_through_the_library_and_then_through_its_gateway() {
     let (bench, pool) = (Bench::new(), Pool::start(&[]));
     report(&mut bench.command(&["--pool", &pool.path("pool.toml")]));

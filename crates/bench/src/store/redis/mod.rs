@@ -1,0 +1,142 @@
+//! Anything that speaks Redis's protocol: gateways, Redis or Valkey. Commands are pipelined, and all that a
+//! server has for one connection travels in one write.
+
+mod cluster;
+mod connection;
+mod node;
+mod wire;
+
+use std::rc::Rc;
+
+use anyhow::Result;
+use bytes::Bytes;
+use cluster::Cluster;
+pub use cluster::require_agreement;
+pub use connection::Wait;
+use node::{Access, Node};
+pub use node::{Options, Writes};
+use wire::Reply;
+
+use super::{Counts, Failure, Found, Store};
+use crate::keys::mix;
+
+/// Which of several addresses gets a call.
+#[derive(Clone, Copy)]
+pub enum Routing {
+    /// Any serves any key. A server keeps to one, and goes on to the next when that fails.
+    Nearest,
+    /// A hash of the key picks one.
+    Sharded,
+    /// They are members of a cluster, which tells who serves which keys.
+    Cluster,
+}
+
+pub struct Redis(Route);
+
+enum Route {
+    Shards(Vec<Node>),
+    Cluster(Rc<Cluster>),
+}
+
+impl Redis {
+    pub async fn connect(
+        addresses: &[String],
+        routing: Routing,
+        options: Options,
+        server: usize,
+    ) -> Result<Redis> {
+        let mut nearest_first = addresses.to_vec();
+        nearest_first.rotate_left(server % addresses.len());
+        Ok(Redis(match routing {
+            Routing::Nearest => Route::Shards(vec![Node::open(&nearest_first, options).await?]),
+            Routing::Sharded => {
+                let mut shards = Vec::new();
+                for address in addresses.chunks(1) {
+                    shards.push(Node::open(address, options).await?);
+                }
+                Route::Shards(shards)
+            }
+            Routing::Cluster => Route::Cluster(Cluster::connect(&nearest_first[0], options, server).await?),
+        }))
+    }
+
+    /// Sends a command whose second word is its key.
+    async fn call(&self, access: Access, words: &[&[u8]]) -> Result<Reply, Failure> {
+        let reply = match &self.0 {
+            Route::Shards(shards) => shard(shards, words[1]).connection(access).call(words).await?,
+            Route::Cluster(cluster) => cluster.call(access, words).await?,
+        };
+        let Reply::Error(text) = reply else { return Ok(reply) };
+        Err(match text.split(|&byte| byte == b' ').next().unwrap_or_default() {
+            b"UNAVAILABLE" | b"LOADING" | b"CLUSTERDOWN" | b"TRYAGAIN" => Failure::Unavailable,
+            b"OOM" => Failure::Full,
+            b"CORRUPT" => Failure::Corrupt,
+            b"UNKNOWN" => Failure::Unknown,
+            _ => Failure::Other,
+        })
+    }
+
+    async fn set(&self, words: &[&[u8]], expires_at_ms: Option<u64>) -> Result<bool, Failure> {
+        let reply = match expires_at_ms.map(|at_ms| at_ms.to_string()) {
+            Some(at_ms) => self.call(Access::Write, &[words, &[b"PXAT", at_ms.as_bytes()]].concat()).await,
+            None => self.call(Access::Write, words).await,
+        };
+        match reply? {
+            Reply::Ok => Ok(true),
+            Reply::Nil => Ok(false),
+            _ => Err(Failure::Other),
+        }
+    }
+}
+
+fn shard<'a>(shards: &'a [Node], key: &[u8]) -> &'a Node {
+    let hash = key.iter().take(16).fold(0, |hash: u64, &byte| hash.rotate_left(7) ^ u64::from(byte));
+    &shards[mix(hash) as usize % shards.len()]
+}
+
+impl Store for Redis {
+    const KEEPS_ORDER: bool = true;
+
+    async fn get(&self, key: &[u8]) -> Result<Option<Found>, Failure> {
+        match self.call(Access::Read, &[b"GET", key]).await? {
+            Reply::Bulk(value) => Ok(Some(Found { value, version: None })),
+            Reply::Nil => Ok(None),
+            _ => Err(Failure::Other),
+        }
+    }
+
+    async fn put(&self, key: Bytes, value: Bytes, expires_at_ms: Option<u64>) -> Result<(), Failure> {
+        self.set(&[b"SET", &key, &value], expires_at_ms).await?.then_some(()).ok_or(Failure::Other)
+    }
+
+    async fn put_if(
+        &self,
+        key: Bytes,
+        value: Bytes,
+        expires_at_ms: Option<u64>,
+        seen: Option<&Found>,
+    ) -> Result<bool, Failure> {
+        match seen {
+            Some(seen) => self.set(&[b"SET", &key, &value, b"IFEQ", &seen.value], expires_at_ms).await,
+            None => self.set(&[b"SET", &key, &value, b"NX"], expires_at_ms).await,
+        }
+    }
+
+    async fn delete(&self, key: Bytes) -> Result<(), Failure> {
+        self.call(Access::Write, &[b"DEL", &key]).await.map(drop)
+    }
+
+    async fn increment(&self, key: Bytes) -> Result<Option<u64>, Failure> {
+        match self.call(Access::Write, &[b"INCR", &key]).await? {
+            Reply::Integer(count) => Ok(count.try_into().ok()),
+            _ => Err(Failure::Other),
+        }
+    }
+
+    fn counts(&self) -> Counts {
+        match &self.0 {
+            Route::Shards(_) => Counts::new(),
+            Route::Cluster(cluster) => cluster.counts(),
+        }
+    }
+}
