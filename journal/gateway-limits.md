@@ -20,8 +20,9 @@ The draft also changes a value in place and writes only its last state, so 64 `A
 attack now peaks at 50 MB, all 100 transactions are done, and the `PING` takes 0.02 s (one run, on a busy machine). Replies are
 encoded only as fast as the client takes them.
 
-Reads are still charged when they arrive. The tests' worst case, 64 clients that each ask for 1,000 values of 1 MB and read none,
-peaked at 156 MiB of resident memory under `--memory-mib 64`. A get that takes a limit on the value's size would close that gap.
+Reads are charged when they arrive, because a value's size is not known before its record has been read. So the client library
+bounds what is on its way: of values above 8 KiB, a server asks for 4 MiB at a time (`large_reads.rs`). And the keys that `MGET`s have in
+flight are shared out among a thread's connections, as the reads of pipelines already were.
 
 ## Strangers
 

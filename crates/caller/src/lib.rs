@@ -1,4 +1,6 @@
-//! A recorded request, carried out through the client library: in the simulator and on real pools alike.
+//! A recorded request, carried out through the client library or a gateway: in the simulator and on real pools alike.
+
+pub mod redis;
 
 use bytes::Bytes;
 use client::internal::expiry_at_ms;

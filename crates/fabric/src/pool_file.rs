@@ -1,12 +1,12 @@
 //! The pool file: where the boxes are, and what it takes to be let in.
 
 use std::path::{Path, PathBuf};
-use std::{fmt, fs, io};
+use std::{fmt, io};
 
 use aws_lc_rs::digest;
 use serde::{Deserialize, Serialize};
 
-use crate::private_file::write_private;
+use crate::private_file::{read_private, write_private};
 use crate::tls::TlsFiles;
 
 /// An overheard handshake lets an attacker test guesses offline, so the secret must be too long to guess.
@@ -72,7 +72,7 @@ impl PoolFile {
     /// Relative paths in the file start from its directory.
     pub fn load(path: &Path) -> Result<PoolFile, PoolFileError> {
         let invalid = |reason: String| PoolFileError::Invalid(path.into(), reason);
-        let text = fs::read_to_string(path).map_err(|error| PoolFileError::Read(path.into(), error))?;
+        let text = read_private(path).map_err(|error| PoolFileError::Read(path.into(), error))?;
         // The parser's own rendering quotes the offending line, which may hold the secret.
         let mut pool: PoolFile = toml::from_str(&text).map_err(|error| {
             let offset = error.span().map_or(0, |span| span.start);
@@ -110,6 +110,7 @@ impl PoolFile {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
     use std::os::unix::fs::PermissionsExt;
 
     use super::*;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio_rustls::rustls;
 pub use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::private_file::write_private;
+use crate::private_file::{read_private, write_private};
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot use {path} for TLS: {reason}; check the PEM files that the pool file or the flags name")]
@@ -67,7 +67,10 @@ impl TlsFiles {
             let config = rustls::ServerConfig::builder_with_provider(provider())
                 .with_safe_default_protocol_versions()?
                 .with_no_client_auth()
-                .with_single_cert(chain, PrivateKeyDer::from_pem_file(&self.key)?)?;
+                .with_single_cert(
+                    chain,
+                    PrivateKeyDer::from_pem_slice(read_private(&self.key)?.as_bytes())?,
+                )?;
             Ok(Arc::new(config).into())
         })
     }

@@ -15,6 +15,8 @@ use crate::store::{Access, Footprint, Store};
 
 /// One MGET, MSET or DEL starts no further tag while this many of its keys are in flight.
 const KEYS_AT_ONCE: usize = 64;
+/// The same for all of a thread's busy connections together, so that they cannot use up the server's calls.
+const THREAD_KEYS_AT_ONCE: usize = 2048;
 /// A fold takes no further command into an update that has used this much.
 const FOLD_BYTES: usize = 512 << 10;
 
@@ -40,6 +42,7 @@ pub fn access_of(requests: &[Request]) -> Access {
 async fn alone(store: &Store, request: &Request) -> Answer {
     match (request.command.name, &request.words[..]) {
         ("get", [_, key]) => return Ok(store.find(key).await?.item().into()),
+        ("mget", [_, key]) => return Ok(Reply::Array(vec![store.find(key).await?.item().into()])),
         ("del" | "unlink", [_, key]) => return Ok(store.delete(key.clone()).await?.into()),
         ("set", words @ [_, key, value, ..]) => {
             if let Some(server) = store.worker.server.get()
@@ -187,7 +190,8 @@ pub async fn across_tags(store: &Store, request: Request) -> Answer {
     let mut in_flight = FuturesUnordered::new();
     let mut keys_in_flight = 0;
     loop {
-        while keys_in_flight < KEYS_AT_ONCE
+        let share = THREAD_KEYS_AT_ONCE / Rc::strong_count(&store.worker.busy);
+        while keys_in_flight < share.clamp(1, KEYS_AT_ONCE)
             && let Some(group) = unstarted.next()
         {
             keys_in_flight += groups[group].len();

@@ -311,6 +311,6 @@ impl Workload {
 }
 
 /// A time on the history's scale, which is the true wall clock's.
-fn stamp_ns(time: Duration) -> u64 {
+pub fn stamp_ns(time: Duration) -> u64 {
     Clock::TRUE.unix_ms(Duration::ZERO) * 1_000_000 + time.as_nanos() as u64
 }

@@ -14,6 +14,9 @@ pub const LARGE_BYTES: usize = 4000;
 pub const SEAT_EVERY_MS: u64 = 250;
 /// Keys that see every kind of call are busy only this long, so that porcupine can judge their histories.
 const GENERATION_MS: u64 = 100;
+/// Under [`Load::Holds`], so many seats are on sale for this long, and no deadline is further away.
+const SEATS_AT_ONCE: u64 = 64;
+pub const HOLD_MS_MAX: u64 = 40;
 const TOKEN_LARGE: u64 = 1 << 63;
 
 /// A key's number is `family 8 | tag 48 | member of the tag 8`.
@@ -78,6 +81,8 @@ pub enum Load {
     Fill,
     /// Put-if-absent of one seat after another, in step with all other callers
     Seats,
+    /// Put-if-absent of seats that come and go, half with a deadline that is only milliseconds away
+    Holds,
     /// Puts of one key
     HotPut,
     /// Gets of that key
@@ -136,6 +141,7 @@ impl Caller<'_> {
             Load::Read => Request::Get { key: cold },
             Load::Fill => self.tokens.put_large(cold),
             Load::Seats => self.put_if(Family::Seat.key(now_ms() / SEAT_EVERY_MS), Condition::Absent),
+            Load::Holds => self.hold(),
             Load::HotPut => self.tokens.put(Family::Hot.key(0)),
             Load::HotGet => Request::Get { key: Family::Hot.key(0) },
             Load::HotCount => count(Family::Counter.key(0)),
@@ -165,6 +171,17 @@ impl Caller<'_> {
             89..92 => self.any_call(Family::Tagged.key(passing) + few),
             92..98 => self.update(Family::Tagged.key(passing)),
             _ => self.put_if(Family::Seat.key(passing), Condition::Absent),
+        }
+    }
+
+    fn hold(&mut self) -> Request {
+        let seat = now_ms() / HOLD_MS_MAX * SEATS_AT_ONCE + self.random.random_range(0..SEATS_AT_ONCE);
+        let soon_ms = now_ms() + self.random.random_range(0..HOLD_MS_MAX);
+        Request::PutIf {
+            key: Family::Seat.key(seat),
+            value: self.tokens.next(0),
+            expires_at_ms: self.random.random::<bool>().then_some(soon_ms),
+            condition: Condition::Absent,
         }
     }
 

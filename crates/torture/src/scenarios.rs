@@ -5,13 +5,13 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use history::{Call, Key, Outcome, Refusal, Reply};
+use history::{Call, Key, Outcome, Refusal, Reply, Request};
 use protocol::Replica;
 use rand::prelude::*;
 use rustix::process::Signal;
 
 use crate::Settings;
-use crate::load::{COLD_KEYS, Family, LARGE_BYTES, Names};
+use crate::load::{COLD_KEYS, Family, HOLD_MS_MAX, LARGE_BYTES, Names};
 use crate::pool::Status;
 use crate::proxy::{Cut, Direction};
 use crate::record::{Rule, Tally, now_ns};
@@ -334,5 +334,34 @@ pub fn relay(run: &mut Run, settings: &Settings) -> Result<()> {
     );
     // An unknown outcome fits any history, and a fault explains only those that were in flight.
     run.verdicts.push(Verdict::new("8 relayed increments", relayed > 0 && unknown < done / 4, figures));
+    Ok(())
+}
+
+/// A gateway that is frozen between its read and its answer finds the deadline passed, and has nothing to write.
+pub fn deadlines(run: &mut Run, settings: &Settings) -> Result<()> {
+    let gateways = run.pool.names("gateway");
+    let mut buyers = Vec::new();
+    for name in &gateways {
+        let flags = format!("--load holds --gateways {} --servers 8 --pause-us 4000", run.pool.address(name));
+        buyers.extend(run.start_many(1, &flags, 200)?);
+    }
+    let rounds = settings.rounds.unwrap_or(400);
+    for name in gateways.iter().cycle().take(rounds as usize) {
+        run.pool.signal(name, Signal::STOP)?;
+        sleep(Duration::from_millis(HOLD_MS_MAX));
+        run.pool.signal(name, Signal::CONT)?;
+        sleep(Duration::from_millis(run.random.random_range(0..HOLD_MS_MAX)));
+    }
+    run.stop(&buyers)?;
+
+    let passed_meanwhile = |call: &&Call| {
+        let Request::PutIf { expires_at_ms: Some(at_ms), .. } = call.request else { return false };
+        (call.called_ns..call.returned_ns.unwrap_or(0)).contains(&(at_ms * 1_000_000))
+    };
+    let passed = run.record()?.calls_of(&buyers).filter(passed_meanwhile).count();
+    let figures = format!(
+        "{rounds} freezes; {passed} deadlines passed during their call, and are judged with the rest"
+    );
+    run.verdicts.push(Verdict::new("8 passing deadlines", passed >= rounds as usize, figures));
     Ok(())
 }

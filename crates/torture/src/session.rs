@@ -26,6 +26,7 @@ pub fn scenario(scenario: Scenario, seed: u64, settings: &Settings) -> Result<bo
         Scenario::TwoOut => (Shape { boxes: 5, proxies: true, ..plain }, scenarios::two_out),
         Scenario::Race => (Shape { box_mib: 256, ..plain }, scenarios::race),
         Scenario::Relay => (Shape { box_mib: 256, ..plain }, scenarios::relay),
+        Scenario::Deadlines => (Shape { gateways: 2, ..plain }, scenarios::deadlines),
     };
     let regions = settings.regions.as_deref().or(testkit::roomy_tmpfs()).unwrap_or(&settings.out);
     let mut run = Run::new(Pool::start(&shape, regions, &directory)?, seed, directory.clone())?;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use caller::redis;
 use client::Server;
 use fabric::{PoolFile, tcp};
 use futures::future::try_join_all;
@@ -18,7 +19,6 @@ use testkit::redis::Connection;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 
-use crate::gateway;
 use crate::load::{Caller, Load, Names, SEAT_EVERY_MS, Tokens, bytes_of, now_ms};
 use crate::order;
 use crate::record::{CLIENT_BITS, Event, Record, Recorder, Rule, Window, now_ns};
@@ -281,8 +281,8 @@ impl Worker<'_> {
             let requests = self.draw_pipeline(args, index, &mut caller);
             let record = |request: &Request| self.recorder.called(self.client(index), request.clone(), None);
             let calls = requests.iter().map(record).collect::<Result<Vec<_>>>()?;
-            let commands: Vec<_> =
-                requests.iter().map(|it| gateway::commands(&self.identity.names, it)).collect();
+            let name = |key| self.identity.names.of(key);
+            let commands: Vec<_> = requests.iter().map(|it| redis::commands(it, name, bytes_of)).collect();
             let mut alive =
                 matches!(timeout(GATEWAY_SILENCE_MAX, connection.send(&commands.concat())).await, Ok(Ok(())));
             for ((request, call), commands) in requests.iter().zip(calls).zip(commands) {
@@ -298,7 +298,7 @@ impl Worker<'_> {
                     }
                 }
                 let outcome =
-                    answer.map_or(Ok(Outcome::Unknown), |answer| gateway::outcome(request, &answer))?;
+                    answer.map_or(Ok(Outcome::Unknown), |answer| redis::outcome(request, &answer))?;
                 self.count(args, &outcome);
                 self.recorder.returned(call, outcome)?;
             }

@@ -112,6 +112,11 @@ fn relayed_increments_count_once() {
     torture("relay --rounds 4", &["8 relayed", "6 no needless refusal"]);
 }
 
+#[test]
+fn a_deadline_that_passes_during_its_call_makes_no_second_winner() {
+    torture("deadlines --rounds 80", &["8 passing deadlines"]);
+}
+
 /// Putting the whole pool back in time is beyond every promise, and loses acknowledged writes for certain.
 #[test]
 fn the_judge_notices_a_pool_that_lost_writes() {

@@ -32,6 +32,12 @@ impl Clock {
         }
     }
 
+    /// The time from which this clock counts. A call that asks for the present time and then writes nothing takes
+    /// one more round trip, so only a clock that needs it asks.
+    fn read(self, draft: &Draft) -> u64 {
+        if self.from_now { draft.unix_ms() } else { 0 }
+    }
+
     fn origin_ms(self, now_ms: u64) -> i64 {
         if self.from_now { now_ms as i64 } else { 0 }
     }
@@ -82,8 +88,10 @@ pub fn expire(draft: &mut Draft, words: &[Bytes], clock: Clock) -> Answer {
     } else if if_later && if_sooner {
         return Err(clash("GT and LT"));
     }
-    let new_ms = clock.deadline_ms(integer(&words[2])?, draft.unix_ms(), &words[0])?;
+    let time = integer(&words[2])?;
+    clock.deadline_ms(time, 0, &words[0])?;
     let Some(item) = draft.get(&words[1]) else { return Ok(false.into()) };
+    let new_ms = clock.deadline_ms(time, clock.read(draft), &words[0])?;
     let refused = match item.expires_at_ms {
         None => if_some || if_later,
         Some(old_ms) => if_none || (if_later && new_ms <= old_ms) || (if_sooner && new_ms >= old_ms),
@@ -99,7 +107,7 @@ pub fn tell(draft: &mut Draft, words: &[Bytes], clock: Clock) -> Answer {
         None => -2,
         Some(None) => -1,
         Some(Some(deadline_ms)) => {
-            let time_ms = (deadline_ms as i64 - clock.origin_ms(draft.unix_ms())).max(0);
+            let time_ms = (deadline_ms as i64 - clock.read(draft) as i64).max(0);
             (time_ms + clock.unit_ms / 2) / clock.unit_ms
         }
     }))

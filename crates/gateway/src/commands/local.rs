@@ -1,8 +1,7 @@
 //! Commands about the connection and the gateway, answered without the pool.
 
-use std::time::SystemTime;
-
 use bytes::Bytes;
+use client::Server;
 use subtle::ConstantTimeEq;
 
 use super::keyspace::{glob, pattern};
@@ -45,10 +44,15 @@ pub fn echo(_: &mut Session, words: &[Bytes]) -> Answer {
     Ok(Reply::Bulk(words[1].clone()))
 }
 
-pub fn time(_: &mut Session, _: &[Bytes]) -> Answer {
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    let parts = [now.as_secs(), now.subsec_micros().into()];
-    Ok(Reply::Array(parts.map(|part| Reply::bulk(part.to_string())).into()))
+/// The pool's time, by which keys expire. Before the pool has been reached, this machine's.
+pub fn time(session: &mut Session, _: &[Bytes]) -> Answer {
+    let worker = &session.store.worker;
+    Ok(time_at(worker.server.get().map_or_else(|| worker.host.unix_ms(), Server::unix_ms)))
+}
+
+/// Seconds and microseconds.
+pub fn time_at(unix_ms: u64) -> Reply {
+    Reply::Array([unix_ms / 1000, unix_ms % 1000 * 1000].map(|part| Reply::bulk(part.to_string())).into())
 }
 
 pub fn select(_: &mut Session, words: &[Bytes]) -> Answer {

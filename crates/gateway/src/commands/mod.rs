@@ -229,6 +229,14 @@ impl Request {
         if let Action::Keyed { writes, .. } = self.command.action { Some(writes) } else { None }
     }
 
+    /// Whether it reads one key, and its reply does not show the time. Only such reads may overlap and still seem
+    /// to be in order.
+    pub fn is_timeless_read(&self) -> bool {
+        self.writes() == Some(false)
+            && self.only_key().is_some()
+            && !matches!(self.command.name, "ttl" | "pttl")
+    }
+
     /// Runs a command on keys, all of which `draft` must cover.
     pub fn apply(&self, draft: &mut Draft) -> Reply {
         let Action::Keyed { run, .. } = self.command.action else { unreachable!("it names no keys") };

@@ -138,10 +138,13 @@ pub fn get_and_delete(draft: &mut Draft, words: &[Bytes]) -> Answer {
 
 pub fn get_and_expire(draft: &mut Draft, words: &[Bytes]) -> Answer {
     let options = Options::parse(&words[2..], false)?;
-    let deadline_ms = options.deadline_ms(draft.unix_ms(), &words[0])?;
+    options.deadline_ms(0, &words[0])?;
     let Some(item) = draft.get(&words[1]) else { return Ok(Reply::Nil) };
-    if options.lifetime.is_some() && deadline_ms != item.expires_at_ms {
-        set_deadline(draft, &words[1], deadline_ms);
+    if options.lifetime.is_some() {
+        let deadline_ms = options.deadline_ms(draft.unix_ms(), &words[0])?;
+        if deadline_ms != item.expires_at_ms {
+            set_deadline(draft, &words[1], deadline_ms);
+        }
     }
     Ok(Reply::Bulk(item.bytes))
 }

@@ -3,6 +3,7 @@
 //! One writer sends numbered writes to a few keys, and readers send pipelines of reads. `order` judges what they
 //! saw. With `SEED` set, only that seed runs, and its trace is printed.
 
+mod deadlines;
 mod order;
 
 use std::cell::{Cell, RefCell};
@@ -78,6 +79,27 @@ impl Client {
 }
 
 impl Scene {
+    async fn open(pool: Rc<Pool>) -> Result<Scene, String> {
+        pool.init().await?;
+        pool.network.set_weather(pool.recipe.weather);
+        let dice = &pool.world.dice;
+        let keys_per_tag = dice.pick(&[1, 1, 2]);
+        Ok(Scene {
+            keys: (0..dice.within(2..=5)).map(|key| format!("{{{}}}{key}", key / keys_per_tag)).collect(),
+            gateways: RefCell::new((0..GATEWAYS).map(|index| start_gateway(&pool, index)).collect()),
+            connections_made: Cell::new(0),
+            log: RefCell::default(),
+            ends_at: pool.world.now() + pool.recipe.storm,
+            pool,
+        })
+    }
+
+    async fn under_faults<T>(&self, clients: impl Future<Output = T>) -> Result<T, String> {
+        let everything = futures::future::join(clients, self.keep_striking());
+        let limit = self.pool.recipe.storm + ms(30_000);
+        Ok(self.pool.operator().timeout(limit, everything).await.ok_or("a command is never answered")?.0)
+    }
+
     fn goes_on(&self) -> bool {
         self.pool.world.now() < self.ends_at
     }
@@ -206,38 +228,28 @@ enum Step {
 }
 
 async fn storm(pool: Rc<Pool>) -> Result<(), String> {
-    pool.init().await?;
-    pool.network.set_weather(pool.recipe.weather);
-    let dice = &pool.world.dice;
-    let keys_per_tag = dice.pick(&[1, 1, 2]);
-    let scene = Scene {
-        keys: (0..dice.within(2..=5)).map(|key| format!("{{{}}}{key}", key / keys_per_tag)).collect(),
-        gateways: RefCell::new((0..GATEWAYS).map(|index| start_gateway(&pool, index)).collect()),
-        connections_made: Cell::new(0),
-        log: RefCell::default(),
-        ends_at: pool.world.now() + pool.recipe.storm,
-        pool: pool.clone(),
-    };
-    let clients = join_all((0..=READERS).map(|client| scene.keep_sending(client == 0)));
-    let everything = futures::future::join(clients, scene.keep_striking());
-    let limit = pool.recipe.storm + ms(30_000);
-    pool.operator().timeout(limit, everything).await.ok_or("a command is never answered")?;
+    let scene = Scene::open(pool).await?;
+    scene.under_faults(join_all((0..=READERS).map(|client| scene.keep_sending(client == 0)))).await?;
     scene.log.borrow().judge()
 }
 
-fn run_seed(seed: u64, traced: bool) -> Verdict {
+trait Script: AsyncFnOnce(Rc<Pool>) -> Result<(), String> + Copy + 'static {}
+
+impl<F: AsyncFnOnce(Rc<Pool>) -> Result<(), String> + Copy + 'static> Script for F {}
+
+fn run_seed(seed: u64, traced: bool, script: impl Script) -> Verdict {
     let world = World::new(seed, traced);
-    let recipe = Recipe::draw(&world.dice);
-    run(Pool::new(world, recipe), storm)
+    // The gateways' clocks are true, so the checker need allow for no skew.
+    let recipe = Recipe { wall_skew_ms: 0, ..Recipe::draw(&world.dice) };
+    run(Pool::new(world, recipe), script)
 }
 
-#[test]
-fn pipelines_take_effect_in_order() {
+fn run_seeds(script: impl Script) {
     let chosen = std::env::var("SEED").ok().map(|seed| seed.parse().expect("SEED is a number"));
     let mut done = 0;
     let mut failed = 0;
     for seed in chosen.map_or(0..SEEDS, |seed| seed..seed + 1) {
-        let verdict = run_seed(seed, chosen.is_some());
+        let verdict = run_seed(seed, chosen.is_some(), script);
         verdict.trace.iter().for_each(|line| println!("{line}"));
         assert_eq!(verdict.failure, None, "seed {seed}");
         done += verdict.counts.get("commands done").unwrap_or(&0);
@@ -248,8 +260,13 @@ fn pipelines_take_effect_in_order() {
 }
 
 #[test]
+fn pipelines_take_effect_in_order() {
+    run_seeds(storm);
+}
+
+#[test]
 fn a_seed_with_gateways_replays_exactly() {
     for seed in 0..4 {
-        assert!(run_seed(seed, true).trace == run_seed(seed, true).trace, "seed {seed}");
+        assert!(run_seed(seed, true, storm).trace == run_seed(seed, true, storm).trace, "seed {seed}");
     }
 }

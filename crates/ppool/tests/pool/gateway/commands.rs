@@ -80,6 +80,30 @@ fn watch_notices_a_key_that_came_and_went() {
 }
 
 #[test]
+fn watch_of_a_key_that_has_expired_lets_exec_run() {
+    let pool = Pool::start(&[]);
+    let mut wire = connect(&pool);
+    for seat in 0..10 {
+        wire.expect(&format!("SET seat{seat} held PX 5 => +OK"));
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        wire.expect(&format!("WATCH seat{seat} => +OK \n MULTI => +OK \n SET seat{seat} mine => +QUEUED"));
+        wire.expect("EXEC => *1 +OK");
+    }
+}
+
+#[test]
+fn time_in_a_transaction_is_the_instant_at_which_its_keys_were_seen() {
+    let pool = Pool::start(&[]);
+    let mut wire = connect(&pool);
+    wire.expect("SET seat held PXAT 9000000000000 => +OK");
+    for _ in 0..2000 {
+        let reply = wire.pipeline(&["MULTI", "PTTL seat", "TIME", "EXEC"]).remove(3);
+        let number = |index| reply.split([' ', ':']).nth(index).unwrap().parse::<u64>().unwrap();
+        assert_eq!(number(2) + number(5) * 1000 + number(7) / 1000, 9_000_000_000_000, "{reply}");
+    }
+}
+
+#[test]
 fn racing_transfers_through_two_gateways_keep_the_sum() {
     let pool = Pool::start(&["--gateways", "2"]);
     connect(&pool).expect("MSET {bank}a 1000 {bank}b 0 => +OK");

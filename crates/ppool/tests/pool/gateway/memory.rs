@@ -97,6 +97,22 @@ fn small_requests_with_large_replies_that_nobody_reads() {
 }
 
 #[test]
+fn large_values_are_fetched_a_few_at_a_time() {
+    let mut scene = Scene::start();
+    let keys = Vec::from_iter((0..32).map(|index| format!("big{index}")));
+    for key in &keys {
+        scene.bystander.expect(&format!("SETRANGE {key} {} v => :{VALUE_BYTES}", VALUE_BYTES - 1));
+    }
+    let gets = String::from_iter(keys.iter().map(|key| format!("GET {key}\r\n")));
+    for attack in [format!("MGET {}\r\n", keys.join(" ")), gets] {
+        let mut wires = Vec::from_iter((0..900).map(|_| Wire::connect(&scene.address)));
+        wires.iter_mut().for_each(|wire| wire.send(&attack).unwrap());
+        wires.iter().for_each(wait_for_any_answer);
+        scene.assert_within_limit();
+    }
+}
+
+#[test]
 fn commands_that_need_no_pool_take_bounded_work() {
     let pool = Pool::start(&[]);
     Wire::connect(&pool.node("gateway0").addr).expect(&format!(

@@ -1,6 +1,7 @@
 //! Passwords and TLS.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use fabric::TlsFiles;
@@ -62,4 +63,13 @@ fn redis_cli_works_over_tls_and_not_without() {
     assert_eq!(cli(&["SETRANGE", "k", "999999", "!"]), "1000000\n");
     assert_eq!(cli(&["GET", "k"]), "\0".repeat(999_999) + "!\n");
     assert!(!finish(Command::new("redis-cli").args(["-p", port(&address), "PING"])).status.success());
+}
+
+#[test]
+fn a_pool_file_that_all_can_read_is_warned_of() {
+    let pool = Pool::start(&["--gateways", "0"]);
+    let warnings = || String::from_utf8(finish(&mut pool.command(&["get", "k"])).stderr).unwrap();
+    assert!(!warnings().contains("chmod"));
+    fs::set_permissions(pool.path("pool.toml"), fs::Permissions::from_mode(0o644)).unwrap();
+    assert!(warnings().contains("chmod"));
 }

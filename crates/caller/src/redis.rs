@@ -5,15 +5,17 @@ use bytes::Bytes;
 use history::{Change, Condition, Item, Key, Outcome, Refusal, Reply, Request, Value};
 use testkit::Reply as Answer;
 
-use crate::load::{Names, bytes_of};
-
 fn text(word: impl ToString) -> Bytes {
     word.to_string().into()
 }
 
 /// The answer to the last of these commands is the request's.
-pub fn commands(names: &Names, request: &Request) -> Vec<Vec<Bytes>> {
-    let on = |verb, key, rest: &[Bytes]| [&[text(verb), names.of(key)], rest].concat();
+pub fn commands(
+    request: &Request,
+    name: impl Fn(Key) -> Bytes,
+    bytes_of: impl Fn(Key, Value) -> Bytes,
+) -> Vec<Vec<Bytes>> {
+    let on = |verb, key, rest: &[Bytes]| [&[text(verb), name(key)], rest].concat();
     let set = |key, value, expires_at_ms: Option<u64>, flag: Option<&str>| {
         let expiry = expires_at_ms.into_iter().flat_map(|at_ms| [text("PXAT"), text(at_ms)]);
         on(

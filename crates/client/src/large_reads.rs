@@ -1,0 +1,77 @@
+//! Bounds the bytes of large values that a server has asked for and not yet got.
+//!
+//! A call does not know the size of a value until it has read the record's header. Without this bound, a few
+//! thousand calls could ask for gigabytes at once. That would take as much memory, and every other call would
+//! queue behind it on the links.
+
+use std::rc::Rc;
+
+use layout::{Entry, Head};
+use protocol::Replica;
+use replica::{Fault, Record, Step};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+/// Reads of up to this much are not counted.
+const SMALL_BYTES: usize = 8 << 10;
+/// Enough to keep a link of 100 Gbit/s busy. A read of more than this runs alone.
+const IN_FLIGHT_BYTES_MAX: usize = 4 << 20;
+
+/// A permit is a byte.
+pub struct LargeReads(Semaphore);
+
+impl Default for LargeReads {
+    fn default() -> LargeReads {
+        LargeReads(Semaphore::new(IN_FLIGHT_BYTES_MAX))
+    }
+}
+
+/// The right to have one read in flight.
+pub struct Room<'a> {
+    _permit: Option<SemaphorePermit<'a>>,
+}
+
+impl LargeReads {
+    /// Room for a read, if there is some without a wait.
+    #[inline]
+    pub fn try_reserve(&self, bytes: usize) -> Option<Room<'_>> {
+        if bytes <= SMALL_BYTES {
+            return Some(Room { _permit: None });
+        }
+        Some(Room { _permit: Some(self.0.try_acquire_many(permits(bytes)).ok()?) })
+    }
+
+    /// A step must end soon, or it holds up grace. So after a while it gives up, and the call begins another.
+    async fn reserve(&self, step: &Step, bytes: usize) -> Result<Room<'_>, Fault> {
+        if let Some(room) = self.try_reserve(bytes) {
+            return Ok(room);
+        }
+        let context = step.context();
+        let wait = context.host.timeout(context.timing.step_limit / 2, self.0.acquire_many(permits(bytes)));
+        Ok(Room { _permit: Box::pin(wait).await.ok_or(Fault::Raced)?.ok() })
+    }
+
+    /// [`Step::record`]. The value that it holds comes along if that is `wanted`, and there is room.
+    pub async fn record(&self, step: &Step, source: Replica, wanted: bool) -> Result<Rc<Record>, Fault> {
+        let room = match Head::from_word(step.slot(source).head, step.geometry()) {
+            Some(Head::Record { extent, .. }) if wanted => self.try_reserve(extent.bytes as usize),
+            _ => None,
+        };
+        step.record(source, room.is_some()).await
+    }
+
+    /// [`Step::fetch`], once there is room.
+    pub async fn fetch(
+        &self,
+        step: &Step,
+        source: Replica,
+        entries: &[Entry],
+        key: Option<&[u8]>,
+    ) -> Result<(), Fault> {
+        let _room = self.reserve(step, entries.iter().map(Entry::blob_bytes).sum()).await?;
+        step.fetch(source, entries, key).await
+    }
+}
+
+fn permits(bytes: usize) -> u32 {
+    bytes.min(IN_FLIGHT_BYTES_MAX) as u32
+}
