@@ -6,11 +6,11 @@
 //! 4096    the label, twice
 //! ```
 
+use fabric::FORMAT_VERSION;
 use serde::{Deserialize, Serialize};
 
 use crate::geometry::{LABELS_START, PoolId, label_room_bytes};
 use crate::map::{BoxId, Map, Stamp, Term};
-use crate::seal::FORMAT_VERSION;
 
 /// The first word of a region. It is read only to explain why there is no label.
 pub const MAGIC: [u8; 8] = [b'p', b'p', b'o', b'o', b'l', FORMAT_VERSION, format_check(FORMAT_VERSION), 0];

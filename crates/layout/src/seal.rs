@@ -1,13 +1,11 @@
 //! `length 8 | checksum 8 | value`, for what is rare enough to be serialised: labels, stamps, maps and requests.
 
 use bytes::{Buf, BufMut};
+use fabric::FORMAT_VERSION;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::bits::checksum;
-
-/// The version of the bytes on a box.
-pub const FORMAT_VERSION: u8 = 3;
 
 pub fn seal(value: &impl Serialize) -> Vec<u8> {
     let body = postcard::to_stdvec(value).expect("plain data always serialises");

@@ -159,17 +159,14 @@ impl Slot {
             && Head::from_word(Head::toggle_quarantine(self.head), geometry).is_some()
     }
 
-    /// The head if it is sound. Otherwise what it was before it was quarantined, or before one of its bits flipped.
-    /// A sweep keeps what this names, so that damage to a head destroys no evidence.
+    /// The head if it is sound. Otherwise what it was before it was quarantined, or before one of its bits flipped,
+    /// or two if the summary still names it. A sweep keeps what this names, so that such damage destroys no evidence.
     pub fn readable_head(&self, geometry: &Geometry, bucket: Bucket) -> Option<u64> {
-        let is_sound = |word: &u64| Head::from_word(*word, geometry).is_some();
-        if is_sound(&self.head) {
-            return Some(self.head);
-        }
-        let tied = Some(self.tied_head(geometry, bucket)).filter(|tied| (tied ^ self.head).count_ones() == 1);
-        // The check of a folded head is long enough to tell which bit has flipped.
-        let folded = (0..64).map(|bit| self.head ^ 1 << bit).filter(|&word| Head::is_folded(word));
-        tied.into_iter().chain([Head::toggle_quarantine(self.head)]).chain(folded).find(is_sound)
+        Head::restore(self.head, geometry).or_else(|| {
+            let tied = Some(self.tied_head(geometry, bucket)).filter(|it| (it ^ self.head).count_ones() == 2);
+            let mut candidates = tied.into_iter().chain([Head::toggle_quarantine(self.head)]);
+            candidates.find(|&word| Head::from_word(word, geometry).is_some())
+        })
     }
 
     /// What this slot still tells of a replica whose head or record is not sound.

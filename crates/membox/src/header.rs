@@ -13,7 +13,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
-pub const FORMAT: u64 = 2;
+pub const FORMAT: u64 = fabric::FORMAT_VERSION as u64;
 pub const HEADER_BYTES: u64 = 4096;
 
 const MAGIC: &[u8; 8] = b"PPOOLREG";

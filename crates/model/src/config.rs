@@ -36,6 +36,8 @@ pub enum Left {
     AnyTrace,
     TrueTrace,
     Exactly,
+    /// One bit has flipped, and can be undone. A swap that lost may have left a trace of any rank beside it.
+    AllButOneBit,
 }
 
 /// What a step may have heard from a replica that has changed since. Swaps can land late in any case.
@@ -85,6 +87,13 @@ pub struct Config {
     pub mildest: Violation,
     /// The search fails unless it reaches each of these.
     pub must_reach: &'static [Branch],
+}
+
+impl Config {
+    /// Whether all damage can be undone.
+    pub fn has_only_flips(&self) -> bool {
+        self.remains.contains(&Left::AllButOneBit)
+    }
 }
 
 pub const BASE: Config = Config {

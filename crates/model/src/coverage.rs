@@ -25,7 +25,7 @@ branches! {
     WriteContinuesView, ViewChangeOnFences, ViewChangeWithOnePromise, ViewChangeWithMorePromises,
     CopyDone, CopySwaps, CopyRefused,
     FateApplied, FateDropped, FateUnknown,
-    CatchUpPasses, CatchUpRaises, CatchUpCommits, CatchUpQuarantines, CatchUpWaits,
+    CatchUpPasses, CatchUpRaises, CatchUpCommits, CatchUpQuarantines, CatchUpWaits, CatchUpRestores,
     RejoinEnds, MoveEnds, StampBelieved, RepairReplaces,
 }
 

@@ -111,7 +111,7 @@ pub fn remains(world: &World, vote: Vote, config: &Config) -> impl Iterator<Item
     config.remains.iter().flat_map(move |left| -> SmallVec<[Remains; 4]> {
         match left {
             Left::Nothing => smallvec![Remains::Nothing],
-            Left::AnyTrace => {
+            Left::AnyTrace | Left::AllButOneBit => {
                 world.ledger.states().map(|state| Remains::Trace(world.ledger.rank(state))).collect()
             }
             Left::Exactly if vote.promised == rank.view => smallvec![Remains::Exactly(rank)],

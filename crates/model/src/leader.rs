@@ -45,7 +45,7 @@ pub fn changes(world: &World, config: &Config, offer: &mut impl FnMut(Change)) {
             let differs = |&image: &StateId| image != disk.state || disk.quarantined.is_some();
             disk.images.iter().filter(differs).for_each(|image| offer(Change::OldDisk(replica, image)));
         }
-        if disk.flaky && disk.quarantined.is_none() {
+        if disk.flaky && disk.quarantined.is_none() && !config.has_only_flips() {
             for remains in remains(world, world.vote(map.disk(replica)), config) {
                 offer(Change::Quarantine(replica, Answer::Damaged(remains).shown_rank()));
             }

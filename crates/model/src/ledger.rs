@@ -24,6 +24,8 @@ pub enum Violation {
     RankGivenTwice,
     /// A swap took a replica back to a lower rank.
     WentBack,
+    /// Only single bits have flipped, and yet a replica is quarantined. That may take an operator to undo.
+    NeedlessQuarantine,
     /// A fresh step that hears two sound and active positions cannot read or cannot write.
     Unavailable,
 }

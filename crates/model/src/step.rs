@@ -27,6 +27,8 @@ pub enum Act {
     Copy(DiskId, StateId),
     Raise(DiskId, StateId, View),
     Quarantine(DiskId, Option<Rank>),
+    /// The disk gets back the bytes that it held before it was damaged.
+    Restore(DiskId),
     /// A repair that has lost its swap on the primary overwrites this disk with its state, made from this one.
     ReplaceWithLost(DiskId, Rank, StateId),
     /// The bucket passes, which finishes the catch-up of this replica.
@@ -50,6 +52,7 @@ impl Steps<'_> {
         Hearing::all(world, map, None, |hearing| {
             self.read(hearing);
             self.scrub(hearing);
+            self.restore(hearing);
             if world.ledger.writes() < config.writes {
                 self.write(hearing);
             }
@@ -134,6 +137,14 @@ impl Steps<'_> {
         }
     }
 
+    /// Damage that is not quarantined comes and goes as it likes here, so restoring it changes nothing. That is
+    /// why it is safe. This act shows only if the rules let a quarantined replica be restored.
+    fn restore(&mut self, hearing: &Hearing) {
+        for replica in (hearing.heard.restorable() & hearing.unchanged).iter() {
+            (self.offer)(Act::Restore(self.map.disk(replica)), &hearing.heard);
+        }
+    }
+
     fn write(&mut self, hearing: &Hearing) {
         let heard = &hearing.heard;
         if heard.latest().is_err() {
@@ -179,7 +190,14 @@ impl Steps<'_> {
         let (heard, target) = (&hearing.heard, catch_up.target());
         let Ok(need) = catch_up.need(&self.map.membership, heard) else { return };
         self.coverage.note(Branch::of_need(&need));
+        let can_restore = self.config.has_only_flips() && !heard.restorable().is_empty();
         let act = match need {
+            Need::Quarantine(_) | Need::Wait if can_restore => {
+                return self.coverage.note(Branch::CatchUpRestores);
+            }
+            Need::Quarantine(_) | Need::Wait if self.config.has_only_flips() => {
+                Act::Violate(Violation::NeedlessQuarantine)
+            }
             Need::Nothing(passed) => {
                 let mut catch_up = catch_up.clone();
                 catch_up.pass(passed);
@@ -210,6 +228,7 @@ pub fn apply(world: &mut World, act: Act, coverage: &Coverage) {
         Act::Copy(disk, state) => world.swap(disk, state, world.ledger.rank(state).view),
         Act::Raise(disk, state, promised) => world.swap(disk, state, promised),
         Act::Quarantine(disk, trace) => world.quarantine(disk, trace),
+        Act::Restore(disk) => world.swap(disk, world.disks[disk].state, world.disks[disk].promised),
         Act::ReplaceWithLost(disk, rank, base) => {
             let state = world.make(rank, base);
             world.swap(disk, state, rank.view);

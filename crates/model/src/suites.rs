@@ -14,6 +14,8 @@ const MOVE: Budget = Budget { moves: 1, ..NO_FAULTS };
 /// Two primaries in each generation, and steps that decide as soon as they have heard.
 const NARROW: Config = Config { views: 1, stale: Stale::Nothing, ..BASE };
 const DAMAGE: Config = Config { flaky: Flaky::AnyOne, remains: ANY_REMAINS, ..NARROW };
+/// Every replica may have a flipped bit, at any time.
+const FLIPS: Config = Config { flaky: Flaky::All, remains: &[Left::AllButOneBit, Left::Exactly], ..NARROW };
 const DAMAGE_AND_STAMPS: Config = Config { remains: TRUE_REMAINS, stamps: Stamps::Believed, ..DAMAGE };
 
 /// What the tests search, quickest first.
@@ -79,6 +81,9 @@ pub const SMALL: &[Config] = &[
         stale: Stale::States,
         ..DAMAGE_AND_STAMPS
     },
+    Config { name: "old-disk-flips", budget: OLD_DISK, must_reach: &[CatchUpRestores], ..FLIPS },
+    Config { name: "old-disk-flips-stamps", budget: OLD_DISK, stamps: Stamps::Believed, ..FLIPS },
+    Config { name: "move-flips", writes: 1, budget: MOVE, ..FLIPS },
     Config { name: "power-loss-damage", budget: Budget { power_losses: 1, ..NO_FAULTS }, ..DAMAGE },
     Config {
         name: "two-old-disks-damage",

@@ -59,6 +59,7 @@ fn describe_act(act: &Act, world: &World) -> String {
         Act::Copy(disk, state) => format!("copies {} to {}", rank(state), name(*disk, world)),
         Act::Raise(disk, state, _) => format!("raises {} to {}", name(*disk, world), rank(state)),
         Act::Quarantine(disk, _) => format!("quarantines {}", name(*disk, world)),
+        Act::Restore(disk) => format!("restores {}", name(*disk, world)),
         Act::ReplaceWithLost(disk, rank, _) => {
             format!("loses {rank}, but repairs {} with it", name(*disk, world))
         }

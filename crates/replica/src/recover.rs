@@ -5,6 +5,7 @@ use layout::{Entry, Slot, State, Tier};
 use protocol::{CatchUp, Need, Passed, Repair, Replica, Stuck, Vote};
 
 use crate::hear::Slots;
+use crate::restore::restore;
 use crate::step::{Fault, Route, Step};
 use crate::write::{Plan, advance, reach};
 
@@ -43,6 +44,7 @@ pub async fn catch_up(
             Need::Nothing(passed) => return Ok(Progress::Passed(passed)),
             Need::Raise(vote) => raise(step, target, vote, tier, bytes_max).await,
             Need::Commit => Box::pin(reach(step, Default::default())).await.map(|_| None),
+            Need::Quarantine(_) if Box::pin(restore(step)).await? => Ok(None),
             Need::Quarantine(replica) => quarantine(step, replica).await.map(|()| None),
             Need::Wait if Box::pin(repair(step)).await? => Ok(None),
             Need::Wait => return Ok(Progress::Waits),
@@ -106,26 +108,39 @@ pub async fn quarantine(step: &Step, replica: Replica) -> Result<(), Fault> {
     Ok(())
 }
 
-/// Repairs the replicas that the step has found damaged. Returns false, and changes nothing, if there are none, or
+/// Whether the sound replicas are a quorum, and every value of their latest state can be read.
+async fn has_whole_state(step: &Step) -> Result<bool, Fault> {
+    let latest = match step.heard().latest() {
+        Ok(latest) => latest,
+        Err(Stuck::NoQuorum) => return Ok(false),
+        Err(stuck) => return Err(stuck.into()),
+    };
+    let (holder, record) = step.record_at(latest, true).await?;
+    step.fetch(holder, &record.header.state.entries, None).await.map(|()| true)
+}
+
+/// Mends the replicas that the step has found damaged. Returns false, and changes nothing, if there are none, or
 /// if the others do not have what it takes.
 pub async fn repair(step: &Step) -> Result<bool, Fault> {
+    // Reading the others may find more damage, and there are only so many replicas.
     loop {
+        if restore(step).await? {
+            return Ok(true);
+        }
         let damaged = step.heard().damaged();
-        let latest = match step.heard().latest() {
-            Ok(latest) if !damaged.is_empty() => latest,
-            Ok(_) | Err(Stuck::NoQuorum) => return Ok(false),
-            Err(stuck) => return Err(stuck.into()),
-        };
-        let read_all = async {
-            let (holder, record) = step.record_at(latest, true).await?;
-            step.fetch(holder, &record.header.state.entries, None).await
-        };
-        match read_all.await {
-            Ok(()) if step.heard().damaged() == damaged => break,
-            Ok(()) | Err(Fault::Damaged) if step.heard().damaged() != damaged => {}
-            outcome => return outcome.map(|()| false),
+        if damaged.is_empty() {
+            return Ok(false);
+        }
+        let is_whole = has_whole_state(step).await;
+        let has_found_more = step.heard().damaged() != damaged;
+        if !has_found_more {
+            return if is_whole? { outvote(step).await.map(|()| true) } else { Ok(false) };
         }
     }
+}
+
+/// Quarantines the damaged replicas, commits a write without them, and gives them that state.
+async fn outvote(step: &Step) -> Result<(), Fault> {
     let damaged = step.heard().damaged();
     for replica in damaged.minus(step.heard().quarantined()).iter() {
         quarantine(step, replica).await?;
@@ -138,5 +153,5 @@ pub async fn repair(step: &Step) -> Result<bool, Fault> {
     for replica in damaged.iter() {
         step.replace(replica, &state, vote.promised, Tier::Repair, &[]).await?;
     }
-    Ok(true)
+    Ok(())
 }

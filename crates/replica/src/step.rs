@@ -186,10 +186,16 @@ impl Step {
             summary.map_or(Answer::Silent, |it| Answer::Sound(it.vote));
     }
 
-    /// A replica that has been found damaged stays so for the rest of the step, unless the step repairs it.
+    /// A replica that has been found damaged stays so for the rest of the step, unless the step mends it.
     pub(crate) fn note_damage(&self, replica: Replica, answer: Answer) {
         self.sights.borrow_mut()[replica].summary = None;
         self.heard.borrow_mut().answers[replica] = answer;
+    }
+
+    /// Makes a replica count as unheard again.
+    pub(crate) fn forget(&self, replica: Replica) {
+        self.sights.borrow_mut()[replica] = Sight::default();
+        self.heard.borrow_mut().answers[replica] = Answer::Silent;
     }
 
     #[inline]

@@ -33,6 +33,8 @@ pub struct Auditor {
     pub damaged: RefCell<Vec<String>>,
     /// Each bucket that has been damaged, with the box on which.
     pub damaged_buckets: RefCell<BTreeSet<(Bucket, String)>>,
+    /// The buckets in which some replica has had more damage than one flipped bit.
+    pub past_undoing: RefCell<BTreeSet<Bucket>>,
     /// The boxes whose label or stamps have been damaged.
     pub damaged_labels: RefCell<BTreeSet<String>>,
     /// Buckets that damage and a restart together have made impossible to show safe. They may answer with an error.
@@ -60,6 +62,7 @@ impl Auditor {
             plan,
             damaged: RefCell::default(),
             damaged_buckets: RefCell::default(),
+            past_undoing: RefCell::default(),
             damaged_labels: RefCell::default(),
             unprovable: RefCell::default(),
             one_lost: Cell::default(),

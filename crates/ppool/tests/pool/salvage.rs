@@ -25,11 +25,13 @@ pub fn with_server<T>(pool: &Pool, work: impl AsyncFnOnce(&Server) -> T) -> T {
 
 #[derive(Clone, Copy)]
 enum Part {
-    /// One bit of it can be undone, as long as the rest of the slot is whole.
+    /// One bit of it, which can be undone.
     Head,
     /// All of it turns to noise.
     Slot,
+    /// Two bits of it.
     Header,
+    /// Two bits of it.
     Value,
 }
 
@@ -55,7 +57,7 @@ fn damage(pool: &Pool, map: &Map, box_id: usize, key: &str, part: Part) {
         Part::Header => extent.address,
         Part::Value => extent.address + u64::from(extent.bytes / 2),
     };
-    let flipped = (word(address) ^ 1).to_le_bytes();
+    let flipped = (word(address) ^ if matches!(part, Part::Head) { 1 } else { 3 }).to_le_bytes();
     let bytes = if matches!(part, Part::Slot) { &[0x5a; layout::SLOT_BYTES][..] } else { &flipped };
     file.write_all_at(bytes, REGION_HEADER_BYTES + address).unwrap();
 }

@@ -77,7 +77,7 @@ impl GenerationAudit {
         Ok(())
     }
 
-    /// Only catching up may overwrite a damaged head that has not been quarantined.
+    /// Only catching up may overwrite a damaged head that has not been quarantined. To undo a flip is not that.
     fn judge_menders_swap(&self, access: &Access, bucket: Bucket, old: u64, new: u64) -> Result<(), String> {
         let anatomy = self.0.anatomy(access.target);
         let is_damaged =
@@ -86,6 +86,7 @@ impl GenerationAudit {
             map.replicas(bucket.partition).any(|it| it.boot == access.target.greeting().boot && !it.is_active)
         };
         if is_damaged
+            && (old ^ new).count_ones() > 1
             && !anatomy.is_quarantined(new)
             && !self.0.shown.borrow().values().any(has_caught_up_here)
         {

@@ -1,5 +1,5 @@
 //! When the mender may quarantine a replica that is sound. Its bucket then answers with an error until an operator
-//! salvages it, so the promises' fine print must allow for that.
+//! salvages it, so the promises' fine print must allow for that. For single flipped bits it may quarantine none at all.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -90,12 +90,18 @@ impl Observer for QuarantineAudit {
             && let Some(bucket) = anatomy.bucket(array, index)
             && target.word(address) == expected
             && anatomy.is_quarantined(new)
-            && anatomy.is_sound(bucket, address)
             && !self.auditor.unprovable.borrow().contains(&bucket)
             && !self.auditor.damaged.borrow().contains(&target.address)
         {
-            self.auditor.report(access, self.allows(&sender.name, target, bucket));
-            self.auditor.unprovable.borrow_mut().insert(bucket);
+            if !self.auditor.past_undoing.borrow().contains(&bucket) {
+                self.auditor.report(
+                    access,
+                    Err("quarantines a replica, though only single bits have flipped".into()),
+                );
+            } else if anatomy.is_sound(bucket, address) {
+                self.auditor.report(access, self.allows(&sender.name, target, bucket));
+                self.auditor.unprovable.borrow_mut().insert(bucket);
+            }
         }
         false
     }

@@ -173,11 +173,15 @@ impl Saboteur {
         if organ.vouches_for_the_box() {
             pool.auditor.damaged_labels.borrow_mut().insert(model.address.clone());
         }
-        if let Some((bucket, _)) = slot.filter(|_| organ.belongs_to_a_bucket()) {
+        let spoiled = self.spoil(model, organ, model.word(address));
+        if let Some((bucket, slot)) = slot.filter(|_| organ.belongs_to_a_bucket()) {
             pool.auditor.damaged_buckets.borrow_mut().insert((bucket, model.address.clone()));
+            if (spoiled ^ model.word(address)).count_ones() > 1 || !anatomy.is_sound(bucket, slot) {
+                pool.auditor.past_undoing.borrow_mut().insert(bucket);
+            }
         }
         let slots_before: Vec<_> = anatomy.slots().collect();
-        model.damage(address, self.spoil(model, organ, model.word(address)));
+        model.damage(address, spoiled);
         if !anatomy.slots().eq(slots_before) {
             pool.auditor.damaged.borrow_mut().push(model.address.clone());
         }
@@ -204,7 +208,8 @@ impl Saboteur {
             Organ::SegmentWord => self.pool.recipe.demands(Demand::SegmentNoise),
             _ => true,
         };
-        match dice.below(6) {
+        match dice.below(7) {
+            6 if takes_noise => word ^ (bit() | bit()),
             0 if takes_noise => word ^ (bit() | bit() | bit()),
             1 | 2 if takes_noise && organ == Organ::SegmentWord => {
                 self.pool.anatomy(model).plausible_segment_noise(dice)

@@ -14,7 +14,7 @@ fn a_disk_from_before_a_repair_is_old() {
         kill_all(pool, Role::Meta);
         tamper(&caller, bucket, primary, |header| header.state.rank.seq += 1).await;
         let slot = slot_on(pool, &target, bucket);
-        flip_head(pool, &target, bucket);
+        spoil_head(pool, &target, bucket);
         start_dogged_mender(pool, |config| (config.round_every, config.scrub_rest) = (ms(5000), ms(100)));
         let taken = image.clone();
         upon(pool, move |pool, access, place| {
@@ -26,7 +26,7 @@ fn a_disk_from_before_a_repair_is_old() {
         done(pool.workload.call(&caller, INCREMENT).await)?;
         kill_all(pool, Role::Mender);
         roll_back(pool, &target, image.take());
-        target.medium.borrow_mut().flip(slot, 0);
+        flip_two_bits(&target, slot);
         rejoins_and_counts_on(pool, &target, &caller).await
     });
 }
@@ -40,7 +40,7 @@ fn a_repair_leaves_alone_a_replica_that_votes_again() {
         kill_all(pool, Role::Meta);
         start_dogged_mender(pool, |config| config.patience = ms(500));
         world.sleep(ms(200)).await;
-        flip_head(pool, &target, bucket);
+        spoil_head(pool, &target, bucket);
         let repaired = lose_answer_of_repair(pool);
         report_damage(&target, bucket);
         repaired.await?;
@@ -79,7 +79,7 @@ fn a_repair_that_is_tried_again_gives_no_rank_twice() {
         kill_all(pool, Role::Meta);
         start_dogged_mender(pool, |config| config.patience = ms(500));
         world.sleep(ms(200)).await;
-        flip_head(pool, &target, bucket);
+        spoil_head(pool, &target, bucket);
         let repaired = lose_answer_of_repair(pool);
         report_damage(&target, bucket);
         repaired.await?;
@@ -89,7 +89,7 @@ fn a_repair_that_is_tried_again_gives_no_rank_twice() {
         let swapped = pause_next_swapper(pool);
         let meanwhile = async {
             swapped.await?;
-            flip_head(pool, &target, bucket);
+            spoil_head(pool, &target, bucket);
             let is_sound = async || require(header_on(pool, &target, bucket).is_some(), "it stays damaged");
             pool.eventually(ms(1000), is_sound).await?;
             let other = other.caller().ok_or("no second server")?;
@@ -121,7 +121,7 @@ fn disk_from_before_a_rejoin(primary_restarts: bool, misses_stamps: bool, is_ahe
                 let surveys = is_from(access, Role::Mender) && matches!(place, Place::Head { .. });
                 if surveys {
                     taken.set(image_of(&flipped));
-                    flip_head(pool, &flipped, bucket);
+                    spoil_head(pool, &flipped, bucket);
                 }
                 if surveys && misses_stamps {
                     pool.anatomy(&flipped).revoke_mender();
@@ -177,7 +177,7 @@ fn a_sound_summary_of_a_later_state_is_not_overruled() {
             let head = witness.word(slot_on(pool, &witness, bucket));
             let record = pool.anatomy(&witness).reach(bucket, head).next().ok_or("no record")?;
             pool.auditor.damaged.borrow_mut().push(witness.address.clone());
-            witness.medium.borrow_mut().flip(record.address, 0);
+            flip_two_bits(&witness, record.address);
             roll_back(pool, &old, image);
             [old, lagging].iter().for_each(|model| model.boot(world));
             pool.start(Role::Mender);
@@ -200,7 +200,7 @@ fn one_damaged_replica_costs_no_bucket_in_a_power_loss_on_all() {
     for damaged in Replica::POSITIONS {
         play(async move |pool, caller| {
             let (bucket, ..) = lone_key(pool, &caller).await;
-            flip_head(pool, &box_of(pool, bucket, damaged), bucket);
+            spoil_head(pool, &box_of(pool, bucket, damaged), bucket);
             restart(pool, &pool.network.boxes);
             pool.start(Role::Mender);
             pool.world.sleep(ms(100)).await;
@@ -216,7 +216,7 @@ fn a_damaged_witness_is_not_quarantined_while_the_others_are_silent() {
         let (bucket, ..) = lone_key(pool, &caller).await;
         let damaged = box_of(pool, bucket, Replica::A);
         let slot = slot_on(pool, &damaged, bucket);
-        flip_head(pool, &damaged, bucket);
+        spoil_head(pool, &damaged, bucket);
         restart(pool, &pool.network.boxes);
         start_dogged_mender(pool, |_| ());
         upon(pool, move |pool, access, _| {
@@ -259,7 +259,7 @@ fn salvage_keeps_a_key_that_only_an_uncommitted_state_has_lost() {
         futures::join!(power_loss, put(pool, &caller, 0)).0?;
         let entry = header_on(pool, &primary, bucket).ok_or("no record")?.state.entries[0];
         pool.auditor.damaged.borrow_mut().push(primary.address.clone());
-        primary.medium.borrow_mut().flip(entry.address, 0);
+        flip_two_bits(&primary, entry.address);
         restart(pool, [&primary]);
         followers.iter().for_each(|model| model.boot(&pool.world));
         pool.start(Role::Mender);

@@ -10,9 +10,9 @@ fn one_partition(recipe: &mut Recipe) {
     recipe.mender.rebuild_after = ms(60_000);
 }
 
-/// Flips a bit, and leaves the rest of the box under audit.
+/// Flips two bits, which is past undoing, and leaves the rest of the box under audit.
 fn spoil(model: &ModelBox, address: u64) {
-    model.damage(address & !7, model.word(address & !7) ^ 1 << (address % 8 * 8));
+    model.damage(address & !7, model.word(address & !7) ^ 3 << (address % 8 * 8));
 }
 
 fn keeps_its_replica(pool: &Pool, model: &ModelBox) -> Result<(), String> {

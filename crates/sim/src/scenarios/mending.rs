@@ -89,7 +89,7 @@ fn a_repair_outlasts_the_writes_that_the_damage_took() {
                 (swaps_head(access, place)).then(cut).is_some()
             })
             .await?;
-            flip_head(pool, &primary, bucket);
+            spoil_head(pool, &primary, bucket);
             pool.start(Role::Mender);
             let repaired = async || header_on(pool, &primary, bucket).ok_or("the head stays damaged".into());
             pool.eventually(ms(3000), repaired).await?;
@@ -162,7 +162,7 @@ fn a_writer_in_doubt_distrusts_a_primary_that_was_repaired_during_a_rejoin() {
             let swapped = pause_next_swapper(pool);
             let rejoin = async {
                 swapped.await?;
-                let damage = if leaves_evidence { flip_head } else { wipe_slot };
+                let damage = if leaves_evidence { spoil_head } else { wipe_slot };
                 damage(pool, &box_of(pool, bucket, primary), bucket);
                 restart(pool, &followers.map(|replica| box_of(pool, bucket, replica)));
                 start_dogged_mender(pool, |config| config.scrub_rest = ms(100));

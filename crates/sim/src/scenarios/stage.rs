@@ -47,11 +47,15 @@ pub fn header_on(pool: &Pool, model: &ModelBox, bucket: Bucket) -> Option<Header
     pool.anatomy(model).header(bucket, model.word(slot_on(pool, model, bucket)))
 }
 
+/// The least damage that the mender cannot undo. Doing it again undoes it.
+pub fn flip_two_bits(model: &ModelBox, address: u64) {
+    [0, 1].into_iter().for_each(|bit| model.medium.borrow_mut().flip(address, bit));
+}
+
 /// The slot still tells the rank.
-pub fn flip_head(pool: &Pool, model: &ModelBox, bucket: Bucket) {
+pub fn spoil_head(pool: &Pool, model: &ModelBox, bucket: Bucket) {
     pool.auditor.damaged.borrow_mut().push(model.address.clone());
-    let slot = slot_on(pool, model, bucket);
-    model.medium.borrow_mut().flip(slot, 0);
+    flip_two_bits(model, slot_on(pool, model, bucket));
 }
 
 /// The slot tells nothing any more.

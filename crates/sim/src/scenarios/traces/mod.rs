@@ -128,7 +128,7 @@ impl Stage {
             Command::Stop(names) => names.iter().for_each(|name| self.model(name).lose_power(world)),
             Command::Start(names) => names.iter().for_each(|name| self.model(name).boot(world)),
             Command::Wipe(name) => roll_back(pool, self.model(&name), empty_disk(pool)),
-            Command::Damage(name) => flip_head(pool, self.model(&name), Bucket::default()),
+            Command::Damage(name) => spoil_head(pool, self.model(&name), Bucket::default()),
             Command::Drain(address) => {
                 leave_request(self.model(&address), &Wish::Drain { address: address.clone() })
             }

@@ -1,0 +1,84 @@
+//! Undoing a flipped bit, which puts back the very bytes that a replica held. See [`Heard::restorable`].
+//!
+//! It needs no other replica and no space, so it comes before any quarantine. What it follows is still there,
+//! because a sweep looks through one flipped bit in a head or a header in the same way.
+
+use fabric::Flush;
+use layout::{Extent, Head, Header};
+use protocol::{Heard, Replica};
+
+use crate::step::{Fault, Step};
+
+/// A word in which a bit has flipped.
+struct Flip {
+    address: u64,
+    found: u64,
+    right: u64,
+}
+
+/// Restores each damaged replica that has only single bits flipped, and hears it again. False if there was none.
+pub async fn restore(step: &Step) -> Result<bool, Fault> {
+    let mut has_restored = false;
+    for replica in step.judge(Heard::restorable).iter() {
+        let Some(flips) = find_flips(step, replica).await? else { continue };
+        for Flip { address, found, right } in flips {
+            // If this loses, somebody else has dealt with the damage.
+            let cas = step.route(replica)?.lease.link.cas(address, found, right, Flush::Yes);
+            step.answer(replica, &cas).await?;
+        }
+        step.forget(replica);
+        step.ask(replica.into());
+        step.hear(replica.into()).await;
+        has_restored = true;
+    }
+    Ok(has_restored)
+}
+
+/// All that is wrong with a replica, with the head last. `None` if some of it is more than a flipped bit.
+async fn find_flips(step: &Step, replica: Replica) -> Result<Option<Vec<Flip>>, Fault> {
+    let (geometry, route) = (step.geometry(), step.route(replica)?);
+    let found = step.slot(replica).head;
+    let Some(right) = Head::restore(found, geometry) else { return Ok(None) };
+    let mut flips = Vec::new();
+    match Head::from_word(right, geometry) {
+        // No record can confirm a folded head. Noise that passes for one nearly always shows a generation to come.
+        Some(Head::Folded(rank)) if rank.view.generation <= step.group().generation() => {}
+        Some(Head::Record { extent, .. }) => {
+            let restore = |record: &mut [u8]| Header::restore(geometry, step.bucket, right, record);
+            let Some(header) = examine(step, replica, extent, &mut flips, restore).await? else {
+                return Ok(None);
+            };
+            for entry in &header.state.entries {
+                let restore = |blob: &mut [u8]| entry.restore(geometry, blob).then_some(());
+                if examine(step, replica, entry.extent(), &mut flips, restore).await?.is_none() {
+                    return Ok(None);
+                }
+            }
+        }
+        _ => return Ok(None),
+    }
+    flips.extend((found != right).then_some(Flip { address: route.address, found, right }));
+    Ok(Some(flips))
+}
+
+/// Reads `extent`, and adds to `flips` each word that `restore` changes.
+async fn examine<T>(
+    step: &Step,
+    replica: Replica,
+    extent: Extent,
+    flips: &mut Vec<Flip>,
+    restore: impl FnOnce(&mut [u8]) -> Option<T>,
+) -> Result<Option<T>, Fault> {
+    let lease = &step.route(replica)?.lease;
+    if lease.plan.segment_of(extent).is_none() {
+        return Ok(None);
+    }
+    let read = lease.link.read(extent.address, extent.bytes as usize, Flush::No);
+    let found = step.answer(replica, &read).await?;
+    let mut right = found.to_vec();
+    let restored = restore(&mut right);
+    let words = (extent.address..).step_by(8).zip(layout::words(found).zip(layout::words(&right)));
+    let changed = words.filter(|(_, (found, right))| found != right);
+    flips.extend(changed.map(|(address, (found, right))| Flip { address, found, right }));
+    Ok(restored)
+}

@@ -1,0 +1,98 @@
+//! One flipped bit, at the worst moment. None of these may need an operator.
+
+use super::*;
+use crate::anatomy::span;
+
+#[derive(Clone, Copy)]
+enum Part {
+    Head,
+    Header,
+    Value,
+}
+
+/// Flips one bit, and leaves the rest of the box under audit. The value is that of the key written last.
+fn flip(pool: &Pool, model: &ModelBox, bucket: Bucket, part: Part) -> Result<(), String> {
+    let (dice, slot) = (&pool.world.dice, slot_on(pool, model, bucket));
+    let state = header_on(pool, model, bucket).ok_or("no record")?.state;
+    let record = pool.anatomy(model).reach(bucket, model.word(slot)).next().ok_or("no record")?;
+    let address = match part {
+        Part::Head => slot + dice.below(8) as u64,
+        Part::Header => record.address + dice.below(state.header_bytes()) as u64,
+        Part::Value => state.entries[0].address + dice.below(state.entries[0].blob_bytes()) as u64,
+    };
+    let bit = address % 8 * 8 + dice.below(8) as u64;
+    pool.auditor.damaged_buckets.borrow_mut().insert((bucket, model.address.clone()));
+    model.damage(address & !7, model.word(address & !7) ^ 1 << bit);
+    Ok(())
+}
+
+/// A put loses its CAS to a flipped head. It has written its summary by then, which shows a rank that never existed,
+/// and no longer names the head. Sweeps run, and then a follower restarts.
+#[test]
+fn a_swap_that_loses_to_a_flipped_head_costs_no_bucket() {
+    for wait_for_third in [None, Some(ms(10))] {
+        let adjust = |recipe: &mut Recipe| recipe.mender.wait_for_third = wait_for_third;
+        play_on(adjust, async |pool, caller| {
+            let (bucket, _, [follower, _]) = lone_key(pool, &caller).await;
+            let flipped = upon(pool, move |pool, access, place| {
+                let stages = matches!((access.verb, place), (Verb::Write { .. }, Place::Heap { .. }));
+                stages && flip(pool, access.target, bucket, Part::Head).is_ok()
+            });
+            let restarted = async {
+                flipped.await?;
+                restart(pool, [&box_of(pool, bucket, follower)]);
+                Ok::<_, String>(())
+            };
+            futures::join!(restarted, put(pool, &caller, 0)).0?;
+            pool.world.sleep(ms(1000)).await;
+            pool.start(Role::Mender);
+            pool.world.sleep(ms(1000)).await;
+            recovers(pool).await
+        });
+    }
+}
+
+/// Two keys of one bucket are put on two replicas. One of those goes back to an old disk, and a bit flips on the other.
+/// Sweeps run before any mender does.
+#[test]
+fn a_flipped_bit_in_the_last_copy_of_a_write_is_undone() {
+    for part in [Part::Head, Part::Header, Part::Value] {
+        play(async move |pool, caller| {
+            let (world, (bucket, primary, [first, second])) = (&pool.world, lone_key(pool, &caller).await);
+            let [old, witness, lagging] = [primary, first, second].map(|it| box_of(pool, bucket, it));
+            let image = image_of(&old);
+            lagging.lose_power(world);
+            done(put(pool, &caller, 0).await)?;
+            done(put(pool, &caller, 1).await)?;
+            flip(pool, &witness, bucket, part)?;
+            roll_back(pool, &old, image);
+            [old, lagging].iter().for_each(|model| model.boot(world));
+            world.sleep(ms(2000)).await;
+            pool.start(Role::Mender);
+            world.sleep(ms(1000)).await;
+            recovers(pool).await
+        });
+    }
+}
+
+/// A put is on two replicas, and both are past undoing: one in its value, and the other in its head. The value behind
+/// that head is sound.
+#[test]
+fn a_value_is_read_behind_a_damaged_head() {
+    play(async |pool, caller| {
+        let (world, (bucket, primary, [first, second])) = (&pool.world, lone_key(pool, &caller).await);
+        let [primary, follower, lagging] = [primary, first, second].map(|it| box_of(pool, bucket, it));
+        pool.network.cut(Some(caller.process.clone()), Some(lagging.process()), world.now() + ms(1000));
+        done(put(pool, &caller, 0).await)?;
+        pool.network.reset(ms(0), |_, _| true);
+        world.sleep(ms(1500)).await;
+        let entry = header_on(pool, &primary, bucket).ok_or("no record")?.state.entries[0];
+        pool.auditor.damaged.borrow_mut().push(primary.address.clone());
+        flip_two_bits(&primary, span(entry.extent()).start);
+        spoil_head(pool, &follower, bucket);
+        pool.start(Role::Mender);
+        world.sleep(ms(3000)).await;
+        done(get(pool, &caller, 0).await)?;
+        recovers(pool).await
+    });
+}
