@@ -201,6 +201,12 @@ impl Anatomy<'_> {
             .map(move |segment| Segment::from_word(self.model.word(self.plan.segment_word(segment))))
     }
 
+    /// The bytes of the segments on the free list that are wholly free.
+    pub fn whole_segment_bytes(self) -> u64 {
+        let segment_bytes = u64::from(self.plan.geometry.segment_bytes);
+        self.segments().map(Segment::free_bytes).filter(|&it| it == segment_bytes).sum()
+    }
+
     /// The bytes that `word` offers in a segment.
     pub fn holes(self, segment: u32, word: Segment) -> Vec<Range<u64>> {
         let (geometry, start) = (&self.plan.geometry, self.plan.segment_start(segment));

@@ -66,7 +66,7 @@ pub async fn besiege(pool: &Rc<Pool>, saboteur: &Saboteur) -> Result<(), String>
     let is_served = async |key: Key| {
         let attempt = async || {
             if is_owed(pool, key, &third, has_mender, lets_boxes_in) {
-                serves(pool, key, &third).await
+                serves(pool, key, &third, has_meta).await
             } else {
                 Ok(())
             }
@@ -166,8 +166,7 @@ fn lacks_room(pool: &Pool, key: Key, third: &ModelBox) -> bool {
         let anatomy = pool.anatomy(model);
         let slot = anatomy.slots_of(bucket).next()?;
         let bytes: u32 = anatomy.reach(bucket, model.word(slot)).map(|extent| extent.bytes).sum();
-        let segment_bytes = u64::from(pool.plan.geometry.segment_bytes);
-        let room: u64 = anatomy.segments().map(Segment::free_bytes).filter(|&it| it == segment_bytes).sum();
+        let room = anatomy.whole_segment_bytes();
         Some((anatomy.rank_shown(bucket, slot, model.word(slot)), u64::from(bytes), room))
     };
     let looks: Vec<_> = others.filter_map(look).collect();
@@ -192,7 +191,7 @@ fn all_who_count_have_room(pool: &Pool, key: Key, third: &ModelBox) -> bool {
 }
 
 /// A get and a put, through any server. The two replicas themselves may lack room, and that is an answer.
-async fn serves(pool: &Pool, key: Key, third: &ModelBox) -> Result<(), String> {
+async fn serves(pool: &Pool, key: Key, third: &ModelBox, has_meta: bool) -> Result<(), String> {
     let callers: Vec<_> = pool.with_role(Role::Server).iter().filter_map(|node| node.caller()).collect();
     let caller = callers.get(pool.world.dice.below(callers.len())).ok_or("no server can connect")?;
     let put = Request::Put { key, value: pool.workload.fresh_value(), expires_at_ms: None };
@@ -203,9 +202,9 @@ async fn serves(pool: &Pool, key: Key, third: &ModelBox) -> Result<(), String> {
                 return Err("a put is refused for want of room on a replica that is not active".into());
             }
             Outcome::NotDone(Refusal::Full | Refusal::Invalid) => {}
-            // A get never says that the pool is full.
+            // A get that has to write may be refused, but only while meta is dead. It never says that the pool is full.
             Outcome::NotDone(Refusal::Unavailable)
-                if matches!(request, Request::Get { .. }) && lacks_room(pool, key, third) =>
+                if matches!(request, Request::Get { .. }) && !has_meta && lacks_room(pool, key, third) =>
             {
                 pool.count("gets excused in a siege", 1)
             }

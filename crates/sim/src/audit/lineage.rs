@@ -105,6 +105,10 @@ impl Lineage {
         replicas: &[ReplicaFacts],
         now: Time,
     ) -> Result<bool, String> {
+        // A new replica is empty from the start. A promise there is no copy of the bucket's first state.
+        if self.rank(state) == Rank::default() && !holder.is_active {
+            return Ok(false);
+        }
         let State { durable_on, first_position, .. } = &mut self.states[state];
         durable_on.insert(holder.address.into());
         let is_second = *first_position.get_or_insert(holder.position) != holder.position;

@@ -192,8 +192,21 @@ impl RejoinAudit {
     ) -> Result<(), String> {
         let others = || map.replicas(partition).filter(|it| !it.is_incoming && it.address != replica.address);
         if replica.is_incoming {
-            let fenced = others().filter(|it| Some(it.fence) >= replica.catching_up_since).count();
-            return if fenced < 2 { Err("ends a move before a quorum is fenced".into()) } else { Ok(()) };
+            // Catching up may have begun under an earlier map, with a fenced replica that has been given up since.
+            let has_fenced_quorum = |map: &Map| {
+                let is_fenced =
+                    |it: &ReplicaFacts| !it.is_incoming && Some(it.fence) >= replica.catching_up_since;
+                map.replicas(partition).filter(is_fenced).count() >= 2
+            };
+            let was_fenced = self
+                .auditor
+                .shown
+                .borrow()
+                .range(..map.version.0)
+                .map(|(_, it)| it)
+                .chain([map])
+                .any(has_fenced_quorum);
+            return was_fenced.then_some(()).ok_or("ends a move before a quorum is fenced".into());
         }
         let Some(model) = self.auditor.running_box(replica) else { return Ok(()) };
         let booted_at = model.booted_at.get();
