@@ -37,12 +37,13 @@ The seeds are those of the build on which each was found.
 - That a restarted replica gets in while the third box answers, has no room, and meta is dead.
 - That a get which has to write is served once the reserves are gone and meta is dead.
 - That a pool heals under `--require-third` beside a lost disk or lost stamps, before an operator has dropped the flag.
-- That damage on one box beside restarts never needs salvage. It does in 7% of seeds, most of them with `--require-third`. The first design healed some of those.
+- That damage on one box beside restarts never needs salvage. It did in 7% of seeds, most of them with `--require-third`. The first design healed some of those.
+  For [single flipped bits](flipped-bits.md) this is now demanded again.
 - Service under a map that a dying mender showed without raising the epoch.
 - Catching up with a bucket that takes a tenth of a box, or salvage on a full box, before an operator has deleted keys.
 - That a copy is kept which is only on an abandoned incoming replica, or in an array that an old disk brought back after it was given up.
 
 ## Result
 Seeds 0 to 99,999 passed at f3df24d with nothing waived. The fixes were made on those same seeds, and that flattered us: a million
-fresh ones, with a stricter audit, had 43 failures. [TESTING.md](../TESTING.md#a-million-seeds) lists those that are left. Of the next 40,000,
+fresh ones, with a stricter audit, had 43 failures. [earlier-test-runs.md](earlier-test-runs.md#a-million-seeds) lists them. Of the next 40,000,
 one failed: in 107299 a sweep freed what a damaged head named, just as the mender quarantined it. That is fixed too.

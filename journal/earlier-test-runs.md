@@ -1,0 +1,127 @@
+# What earlier test runs showed
+
+[TESTING.md](../TESTING.md) says how things are tested, and what is open now. This page keeps the figures of earlier runs. Each
+belongs to the commit that it names, and what it calls open may have been closed since.
+
+## The fault runs
+
+The figures are from the code of `3313604`, without the five fixes from `59b4eb3` to `07d7111`. It was a release build, with regions on tmpfs, and all commands side by side on a 32-core machine with a
+load of about 55. The seeds were chosen beforehand, each command ran once on this build, and every verdict was "kept". The same seeds had
+[failed on earlier builds](#earlier-runs-of-the-same-seeds). `chaos` stands for all seven: 106 rounds.
+
+    ppool-torture --seed 601
+    ppool-torture chaos --seed 602 --rounds 20 --etcd URL --boxes 6
+    ppool-torture chaos --seed 603 --rounds 12 --etcd URL --faults members,take-over
+    ppool-torture chaos --seed 604 --rounds 12 --pause-us 300 --faults kill,freeze,cut,split
+    ppool-torture chaos --seed 605 --rounds 18 --faults calm,third,flip
+    ppool-torture chaos --seed 606 --rounds 8 --boxes 5 --faults members
+    ppool-torture chaos --seed 607 --rounds 12 --boxes 5 --faults third
+
+**A repeat failed once.** At `2aa0fd8`, with seeds 701 to 707, no run gave a wrong answer, and six of the seven kept every promise.
+In seed 703, 60 calls were refused as unavailable. A box had been killed amid a drain, and both metas and both menders had been out for six seconds.
+Probably the reserves of space were used up. That is not traced, and is open. After the last fix, at `4ac9be9`, the same seeds kept every promise.
+That fix was to `salvage`, so it does not explain the difference.
+
+| promise | staged by | the run showed |
+|---|---|---|
+| **1.** An acknowledged put survives crashes, one box's loss, and power loss on all | `chaos`: `kill`, `wipe`, `blackout`, `blackout-and-loss` | None of 2,268,798 writes was lost. Every key was read back at the end, and without the lost box after each `blackout-and-loss`. |
+| **2.** Each key is linearizable, and what was read is not taken back | `chaos` | 2,150,539 reads; 142,362 keys or tags, all linearizable. Porcupine agreed on the 142,171 that it could take. |
+| **3.** Never a partial value, wrong bytes or a false "absent" | `chaos`: `flip` | 9,000 bytes changed; `check` found 2,024 damaged, and servers met damage 506 times. No wrong byte, no call failed for it, and all was repaired. |
+| **4.** Gets and puts go on without meta, until the free list is empty | `meta-down`, `chaos` | 19.7 MiB of values were written from a free list of 21.3. Then puts were refused as full and gets went on. Puts were back 1.2 s after meta. In `chaos`, 30 spells without meta had 303,894 calls done and none refused as full. |
+| **5.** With two of its boxes out a key is refused, and others carry on | `two-out`; `chaos`: `two-out`, `ambush` | Two of five out: their keys had 774 calls refused and none done; other keys had 1,964 done and none refused. Without a quorum on three boxes: 1,431 refused, none done. |
+| **6.** Faults cost time and never a right answer; old and empty disks catch up first | `chaos`: all, above all `roll-back`, `wipe`, `ambush` | 53 spells with a box out or damaged and other nodes hurt: 634,002 calls done, the library's slowest in 548 ms. 16 were refused and 12 ended unknown; no server was refused unless it was hurt itself. |
+| **7.** A call ends by its deadline, in one of three ways, and applies at most once | `chaos` | None of 3,397,152 calls with a deadline was 5 ms past it, frozen servers aside. None of 4,894 refused calls took effect, and none of 576 unknown ones did twice. |
+| **8.** Conditions, deletes, increments, expiry and tags are linearizable too | `chaos`, `race` | 1,415,071 such calls in `chaos`. 40 seats with up to 300 servers after each, and exactly one winner of each. |
+| **7, 8** for combined increments | `relay` | 150 servers with four increments each in flight on one counter, through 24 kills and freezes of 30 servers or a box. 787,442 writes were done, and the history was linearizable. None was refused, the slowest took 536 ms, and 1,140 ended unknown or died with their server. |
+| **9.** With no fault, no call fails | `chaos`: `calm`; `race` | 9 spells: all 148,971 calls were done, those through gateways too. So were all 136,539 of `race`. |
+| **9.** Two sound replicas serve whatever the third does | `chaos`: `third`, `flip`, `members` | 56 spells in which one box restarted, stuttered, was cut off, damaged or dead, or came back on an old or empty disk, often with no meta or mender: all 1,482,750 calls were done, the library's slowest in 1.3 s. |
+| **9.** At no step of a move does one box's death stop a key | `chaos`: `members` | 26 of those spells began with a kill while the map showed moves. 9 killed the box that was being added or drained, and in 14 no mender ran afterwards. No call failed. |
+| *Fine print:* an absorbed put | `chaos`, `race` | The checker makes no exception: a put that nobody saw must still fit in the order. |
+| *Fine print:* a paused or cut-off box counts again without help, a restarted one through the mender | `two-out` | With no mender or meta running, all keys were served 1.2 s after a thaw and 0.23 s after a cut. After a restart, with one box still dead, 3.7 s. |
+| *Fine print:* an old disk is known by its stamp | `chaos`: `ambush` | No ambush on three boxes got an answer. The image is 1.5 s old; younger ones were not tried with a second box out. |
+| **Hot keys:** retries do not multiply | `race` | With 300 servers, 0.43 swaps on the primary for a seat, and 0.04 for a put or an increment. None failed, and the slowest took 441 ms. |
+| **Hot keys:** a get's cost does not grow | `race` | It grows by a quarter: 3.0 exchanges a get beside 300 writers, and 2.3 beside 10. The test's limit is twice. |
+| **Reclamation:** no sleeper touches reused memory | `sleepers` | 32 gets and 32 puts slept while three times a box's size was written. Their verbs arrived afterwards and damaged nothing. |
+| **Half-finished writes** block no key and leak no space | `massacre` | Ten times 100 servers were killed, with 7,994 puts in flight. Every key then took a get and a put within 10 ms. Free space: 354.3 MiB before, 95.6 at worst, 353.2 after 2.9 s. No put was refused, but the slowest took 2.3 s of the 10 s that it was given. |
+| A connection's commands take effect in order | `chaos` | 385,660 pipelined reads, none out of order. |
+
+### Earlier runs of the same seeds
+
+None gave a wrong answer.
+
+| run | what happened | why | now |
+|---|---|---|---|
+| `relay --seed 601` at `ba785fe` | 53 increments were refused after 10 s. | An increment that no combiner took raced the combiner to its deadline. | It is posted again. With 60 simulated servers, nine restarts and a deadline of 600 ms, one seed in 12 still has a refusal. |
+| seed 603 | 7 puts of 70 KB were refused as full, with about 30 MiB live on boxes of 64 MiB. | Probably no large hole was left: compaction needs a mender that leads for some seconds, and menders were hurt every few. | **Open.** It did not recur, but nothing was changed for it. |
+| seed 605 | 29 increments ended unknown while one box was damaged or restarted. | They were posted on that box when its links ended, as when meta revokes every lease after damage. | **Open**, and against promise 9. The runs above allowed one increment in 50 to end so, and needed none. That allowance has been taken back. |
+| seed 606 | 7 calls seemed to end unknown. | The test was wrong: they were open when the next fault killed their worker. | The test waits for every worker first. |
+
+### Bugs planted by hand
+
+Five bugs were planted in the first design, once, and a short run found each:
+
+| planted bug | scenario | found as |
+|---|---|---|
+| a swap is not flushed | `chaos --faults blackout` | stale reads and false absents |
+| a get returns an uncommitted state | `chaos --faults split,kill,cut` | a stale read, a repeated version |
+| a write in doubt is simply repeated | `chaos --faults split,kill,freeze` | increments applied twice, declined writes that took effect |
+| stamps are not compared | `chaos --faults ambush` | answers without a majority, stale reads |
+| a box ignores revocation | `sleepers` | a damaged record |
+
+## Fuzzing
+
+At `25fa804`, ten minutes of one core for each run found nothing:
+
+| target | what must hold | inputs | a bug planted by hand was found after |
+|---|---|---|---|
+| `frames` | A box serves a frame, or refuses it and changes nothing | 2.8 million | 240,000: a bounds check that is one word too kind |
+| `decoders` | Records, slots, lists of holes, labels and maps decode to no more than their size, and encode back | 0.7 million, in two runs | 3,500: an overflow in a version |
+| `requests` | The gateway parses a stream alike however it is cut, and holds no more than it was sent | 2.7 million | 130,000: room made for an announced count |
+| `handshake` | With an attacker in the middle, each end succeeds exactly when what it checks came unchanged | 0.29 million, in 90 s at `4dc306a` | 2,400: the last byte of a proof is not compared |
+
+## The model
+
+Of 64 rules that were removed one at a time, 55 gave a counter-example and one tripped an assertion. Three serve only progress, and showed as a
+branch that is never reached. **Five were not noticed**: they repeat another check, or save needless work.
+
+## The simulator
+
+### A million seeds
+
+Seeds 0 to 999,999 at `2aa0fd8`: **43 fail.** Any change of the code changes what a seed does, so replay them at that commit. Each kind was traced in
+some seeds of this run or of one just before it. The rest are sorted by their message.
+
+| seeds | how they fail | what is known |
+|---|---|---|
+| 137001, 186518, 284351, 481882, 603489, 745398 | **A key expires early.** | A new server's clock is an hour fast, and it hears no other node for four beats, so it goes by that clock. |
+| 685988, 897331, 962848 | `salvage` dropped a key that two boxes still had. | **Fixed since.** An uncommitted state was on one replica alone, with a damaged value. Salvage took it, less that key. It now takes the state before. |
+| 46068, 98447, 174231, 200932, 210405, 595339, 621266 | Two sound replicas refuse a call. | Meta is dead in all. Those traced had used up a box's reserves, and the get had to write. The two refused puts are not traced. |
+| 447662, 547126, 708904, 882909 | One replica stays behind or damaged. | A box has no room to copy a very large bucket. The mender tries for ever. |
+| 134845, 179781, 180165, 208947, 230744, 292040, 428025, 436243, 452902, 650523, 848028, 889449 | The audit says that the last evidence of a state is destroyed. | In those traced, damage came between the mender's read and its swap, or three replicas were lost. Those that free an array are not traced. |
+| 121169, 228351, 259397, 366257, 675001 | The audit says that a sound replica is quarantined without need. | In those traced, the audit went by another step's reads. A correction was too loose, and was taken back. |
+| 620862, 625998, 722997 | The audit says that a move ends before a quorum is fenced. | Not explained. In the two looked at, a partition was left with one other replica, or with one other that was fenced. |
+| 16029, 379795, 746762 | The pool does not heal, or cannot be salvaged. | Not traced. |
+
+Readers later traced 25 of the 43. None loses a write within the promises. The moves that "end before a quorum is fenced" were the
+audit's mistake: it did not count a fenced replica that was given up later. Six of the "last evidence" seeds and 379795 are in [flipped-bits.md](flipped-bits.md).
+
+### Planted bugs
+
+At 490671f all 141 were caught. The random search found 113 by itself (80%), within 5,000 seeds. It was strengthened with these bugs in view.
+At 27e0963 it found 48 of the mender's 65. The other 28 failed a script.
+
+### At scale
+
+Measured on the first design, with 1,000 servers, 96 boxes and the default settings. Simulated boxes are infinitely fast, so the times show waiting
+for timers, and the frames show the load.
+
+| | time | on each box |
+|---|---|---|
+| The map, 1,536 partitions | | 20.7 kB |
+| All servers start at once | 10 ms | 3,450 frames; 1,001 of 2,048 lease slots |
+| An idle second | | 5,241 frames; 5.6 MiB, mostly meta reading the segment table |
+| Grace | 312 ms | |
+| Every server has written | | 971 of 16,659 segments held, and given back when idle |
+| Every connection breaks, and is made again | 65 ms | 3,833 frames |
+| A nearly empty box restarts, and rejoins | 446 ms | |
+| Grace after 100 servers die | 1,021 ms | |
