@@ -123,6 +123,14 @@ impl Partition {
         ReplicaSet::of(|replica| self.site(replica).is_some_and(|site| wanted(site.box_id)))
     }
 
+    /// The [birth](Owner::birth) of a replica that begins now. It is never that of one which it may replace.
+    pub fn next_birth(&self) -> u8 {
+        let mut births = (self.membership.generation().0 + 1..).map(|generation| generation as u8);
+        births
+            .find(|&birth| self.sites.0.iter().all(|site| site.birth != birth))
+            .expect("only four are taken")
+    }
+
     pub fn begin_move(&mut self, position: Replica, to: Site) {
         self.membership.begin_move(position);
         self.sites[Replica::Incoming] = to;
@@ -197,5 +205,20 @@ impl Map {
     pub fn successor(&self, term: Term) -> Map {
         let former = self.members().map(|(box_id, _)| box_id).collect();
         Map { term, version: MapVersion(self.version.0 + 1), former, ..self.clone() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Otherwise a replica that is rebuilt in the same array passes for the old one, and a write-off never ends.
+    #[test]
+    fn a_new_replica_never_has_the_birth_of_the_one_before() {
+        let mut partition = Partition::new([Site::default(); 3]);
+        for _ in 0..256 {
+            assert_ne!(partition.next_birth(), Site::default().birth);
+            partition.membership.begin_generation();
+        }
     }
 }
