@@ -1,0 +1,196 @@
+//! Many servers on a few hot keys, with the default settings and no fault. Simulated boxes and servers are
+//! infinitely fast, so whatever a call waits for here is the protocol's doing, and no lack of CPU.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::fmt;
+use std::rc::Rc;
+use std::time::Duration;
+
+use client::{Condition, Error, Expiry, Server, Stats};
+use futures::future::join_all;
+use layout::Geometry;
+
+use crate::machine::{Weather, World};
+use crate::pool::Pool;
+use crate::recipe::{Recipe, ms};
+use crate::run::run;
+
+/// What a caller does next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+pub enum Act {
+    Put,
+    /// A get, and then a put if the key is still at that version. Only the put is timed.
+    PutIf,
+    Increment,
+    /// Reads a value and replaces it. No other server can do that for it, and no other write can stand in for it.
+    Update,
+    /// The same, on another key of the counter's bucket.
+    UpdateBesideCounter,
+}
+
+/// Who calls, and how. Each caller makes one call after another.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Crowd {
+    #[arg(long, default_value_t = 300)]
+    pub servers: usize,
+    /// Callers on each server.
+    #[arg(long, default_value_t = 1)]
+    pub depth: usize,
+    /// Further servers, each with one caller that does only this.
+    #[arg(long, value_delimiter = ',')]
+    pub loners: Vec<Act>,
+    /// Each call is one of these. Name one several times to make it likelier.
+    #[arg(long, value_delimiter = ',', default_value = "increment")]
+    pub acts: Vec<Act>,
+    /// The key of rank n is drawn in proportion to 1 / n.
+    #[arg(long, default_value_t = 1)]
+    pub keys: usize,
+    /// The mean pause between two calls of a caller, in round trips. It stands for its calls on other keys.
+    #[arg(long, default_value_t = 0)]
+    pub rest_round_trips: u32,
+    /// The mean. Single ones take from 0.4 to 1.6 times as long.
+    #[arg(long, default_value_t = 200)]
+    pub round_trip_us: u64,
+    /// One frame in this many is up to ten round trips late, as when a thread loses its core.
+    #[arg(long, default_value_t = 0)]
+    pub late_one_in: usize,
+    #[arg(long, default_value_t = 3)]
+    pub boxes: usize,
+    /// How long calls are begun for, in round trips.
+    #[arg(long, default_value_t = 2000)]
+    pub round_trips: u32,
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+}
+
+/// How a crowd fared.
+#[derive(Default)]
+pub struct Fortunes {
+    /// For each act, how many round trips each call took, in rising order.
+    pub waits: BTreeMap<Act, Vec<f64>>,
+    pub failures: Vec<(Act, Error)>,
+    pub stats: Stats,
+}
+
+impl Fortunes {
+    /// The round trips within which this share of an act's calls ended.
+    pub fn wait(&self, act: Act, share: f64) -> f64 {
+        let waits = &self.waits[&act];
+        waits[((waits.len() - 1) as f64 * share) as usize]
+    }
+}
+
+impl fmt::Display for Fortunes {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        for (&act, waits) in &self.waits {
+            let [median, p99, longest] = [0.5, 0.99, 1.0].map(|share| self.wait(act, share));
+            let failed = |wanted: fn(Error) -> bool| {
+                self.failures.iter().filter(|&&(failed, error)| failed == act && wanted(error)).count()
+            };
+            let (unknown, refused) = (failed(|it| it == Error::Unknown), failed(|it| it != Error::Unknown));
+            write!(out, "{act:?}: {} calls, {unknown} unknown, {refused} refused; ", waits.len())?;
+            writeln!(out, "round trips: median {median:.1}, p99 {p99:.1}, longest {longest:.1}")?;
+        }
+        let Stats { exchanges, primary_swaps, view_changes, .. } = self.stats;
+        let each = |count| count as f64 / self.waits.values().map(Vec::len).sum::<usize>() as f64;
+        let (exchanges, swaps) = (each(exchanges), each(primary_swaps));
+        write!(out, "for each call {exchanges:.1} exchanges and {swaps:.2} swaps; {view_changes} view changes")
+    }
+}
+
+impl Crowd {
+    /// Runs the crowd on a pool of its own.
+    pub fn gather(&self) -> Result<Fortunes, String> {
+        let world = World::new(self.seed, false);
+        let recipe = self.recipe(Recipe::draw(&world.dice));
+        let fortunes = Rc::new(RefCell::new(Fortunes::default()));
+        let (crowd, noted) = (self.clone(), fortunes.clone());
+        let verdict = run(Pool::new(world, recipe), async move |pool| crowd.play(&pool, &noted).await);
+        let mut fortunes = fortunes.take();
+        fortunes.waits.values_mut().for_each(|waits| waits.sort_by(f64::total_cmp));
+        verdict.failure.map_or(Ok(fortunes), Err)
+    }
+
+    fn recipe(&self, drawn: Recipe) -> Recipe {
+        let (servers, partitions) = ((self.servers + self.loners.len()) as u64, self.boxes as u32);
+        Recipe {
+            boxes: self.boxes,
+            spares: 0,
+            region_bytes: (1 << 20) + (2048 + servers * 16) * (4096 + 136),
+            scratch_bytes: 1 << 20,
+            lease_slots: servers as u32 * 2 + 16,
+            geometry: Geometry {
+                partitions,
+                buckets_per_partition: 1024,
+                arrays: 8,
+                segment_bytes: 4096,
+                ..drawn.geometry
+            },
+            metas: 1,
+            menders: 1,
+            client: client::Config { cache_bytes: 0, ..Default::default() },
+            meta: Default::default(),
+            mender: Default::default(),
+            drift: false,
+            wall_skew_ms: 0,
+            ..drawn
+        }
+    }
+
+    async fn play(&self, pool: &Rc<Pool>, fortunes: &RefCell<Fortunes>) -> Result<(), String> {
+        let (world, round_trip) = (&pool.world, Duration::from_micros(self.round_trip_us));
+        pool.init().await?;
+        let calm = Weather { delay: round_trip * 4 / 5, ..Weather::CALM };
+        pool.network.set_weather(Weather { late_one_in: self.late_one_in, lag: round_trip * 10, ..calm });
+        let connect = async |_| {
+            let server = Server::connect(pool.operator(), &pool.addresses(), pool.recipe.client.clone()).await;
+            server.map_err(|error| error.to_string())
+        };
+        let servers = futures::future::try_join_all((0..self.servers + self.loners.len()).map(connect)).await?;
+        world.sleep(ms(50)).await;
+
+        let end = world.now() + round_trip * self.round_trips;
+        let keys: Vec<_> = (0..self.keys).map(|key| (key, 1_000_000 / (key + 1))).collect();
+        let keep_calling = async |(server, acts): (&Server, &[Act])| {
+            loop {
+                world.sleep(world.dice.up_to(round_trip * self.rest_round_trips * 2)).await;
+                if world.now() >= end {
+                    return;
+                }
+                let (act, key) = (world.dice.pick(acts), world.dice.weighted(&keys).expect("there is a key"));
+                let (waited, outcome) = call(world, server, act, key).await;
+                let mut fortunes = fortunes.borrow_mut();
+                fortunes.waits.entry(act).or_default().push(waited.div_duration_f64(round_trip));
+                fortunes.failures.extend(outcome.err().map(|error| (act, error)));
+            }
+        };
+        let (many, loners) = servers.split_at(self.servers);
+        let many = many.iter().flat_map(|server| std::iter::repeat_n((server, &self.acts[..]), self.depth));
+        join_all(many.chain(loners.iter().zip(self.loners.chunks(1))).map(keep_calling)).await;
+        servers.iter().for_each(|server| fortunes.borrow_mut().stats += server.stats());
+        Ok(())
+    }
+}
+
+/// How long the call took, and how it ended.
+async fn call(world: &World, server: &Server, act: Act, key: usize) -> (Duration, Result<(), Error>) {
+    let (value, counter) = (format!("{{value {key}}}"), format!("{{counter {key}}}"));
+    let update = |key: String| {
+        server.update([key.clone()], move |update| update.put(&key, update.value_bytes(&key).to_string()))
+    };
+    let seen = if act == Act::PutIf { server.get(&value).await } else { Ok(None) };
+    let began = world.now();
+    let outcome = match (act, seen) {
+        (_, Err(error)) => Err(error),
+        (Act::Put, _) => server.put(value, "put").await,
+        (Act::PutIf, Ok(seen)) => {
+            let condition = seen.map_or(Condition::Absent, |item| Condition::At(item.version));
+            server.put_if(value, "put if", Expiry::Never, condition).await.map(drop)
+        }
+        (Act::Increment, _) => server.increment(counter, 1, 0..=i64::MAX).await.map(drop),
+        (Act::Update, _) => update(value).await,
+        (Act::UpdateBesideCounter, _) => update(format!("{counter} neighbour")).await,
+    };
+    (world.now() - began, outcome)
+}
