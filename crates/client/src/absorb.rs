@@ -20,28 +20,45 @@ const SCORE_MAX: u8 = 8;
 /// A race for a bucket is won about every second round trip.
 const WATCH_ROUNDS: usize = 4;
 
-/// A score for each of a few buckets, which rises while more than two in three puts there are absorbed.
+/// A score for each of a few buckets, which rises while more than two in three batches there are absorbed.
 #[derive(Default)]
-pub struct Overtaking([Cell<(Bucket, u8)>; 32]);
+pub struct Overtaking([Cell<Score>; 32]);
+
+#[derive(Clone, Copy, Default)]
+struct Score {
+    bucket: Bucket,
+    points: u8,
+    /// The last batch that began was absorbed.
+    was_absorbed: bool,
+}
 
 impl Overtaking {
-    fn place(&self, bucket: Bucket) -> (&Cell<(Bucket, u8)>, u8) {
+    fn place(&self, bucket: Bucket) -> (&Cell<Score>, u8) {
         let place = &self.0[bucket.index as usize % self.0.len()];
-        (place, if place.get().0 == bucket { place.get().1 } else { 0 })
+        (place, if place.get().bucket == bucket { place.get().points } else { 0 })
     }
 
-    pub fn note(&self, bucket: Bucket, absorbed: bool) {
-        match self.place(bucket) {
-            (place, score) if absorbed => place.set((bucket, SCORE_MAX.min(score + 1))),
-            (_, 0) => {}
-            (place, score) => place.set((bucket, score.saturating_sub(2))),
+    fn note_absorbed(&self, bucket: Bucket) {
+        let (place, points) = self.place(bucket);
+        place.set(Score { bucket, points: SCORE_MAX.min(points + 1), was_absorbed: true });
+    }
+
+    fn note_not_absorbed(&self, bucket: Bucket) {
+        if let (place, points @ 1..) = self.place(bucket) {
+            place.set(Score { bucket, points: points.saturating_sub(2), was_absorbed: false });
         }
     }
 
-    /// Whether these calls are so likely to be overtaken that they should wait for it. Some server must
-    /// still write, so each leaves that to chance. A server whose frames leave anyway races, which is quicker.
+    /// Notes that a batch begins. Returns whether it is so likely to be overtaken that it should wait for that.
+    /// Some server must still write, so each leaves that to chance. A server whose frames leave anyway races, which
+    /// is quicker.
     #[inline]
-    pub fn is_likely(&self, step: &Step, batch: &Batch) -> bool {
+    pub fn begin(&self, step: &Step, batch: &Batch) -> bool {
+        match self.place(step.bucket) {
+            (_, 0) => return false,
+            (place, _) if place.get().was_absorbed => place.set(Score { was_absorbed: false, ..place.get() }),
+            _ => self.note_not_absorbed(step.bucket),
+        }
         let odds = self.place(step.bucket).1.saturating_sub(WATCH_FROM - 1);
         let has_open_frame =
             |replica| step.route(replica).is_ok_and(|route| route.lease.link.has_open_frame());
@@ -60,26 +77,22 @@ pub fn is_blind(batch: &Batch, state: &State) -> bool {
 }
 
 /// Hears a quorum, and then one replica again and again: about four exchanges, where a lost race takes ten.
-/// Returns whether every call has been overtaken. If not, the step has begun to hear the bucket anew.
-pub async fn watch(
-    overtaking: &Overtaking,
-    step: &Step,
-    batch: &mut Batch,
-    view: View,
-) -> Result<bool, Fault> {
+/// Unless every call has been overtaken, the step has begun to hear the bucket anew.
+pub async fn watch(overtaking: &Overtaking, step: &Step, batch: &mut Batch, view: View) -> Result<(), Fault> {
     step.hear_quorum(view).await?;
     note_ceiling(step, batch);
     for _ in 0..WATCH_ROUNDS {
         let (holder, _) = step.holder(step.heard().latest()?)?;
         step.ask(holder.into());
         step.hear(holder.into()).await;
-        if absorb(overtaking, step, batch).await? {
-            return Ok(true);
+        absorb(overtaking, step, batch).await?;
+        if batch.is_empty() {
+            return Ok(());
         }
     }
-    overtaking.note(step.bucket, false);
+    overtaking.note_not_absorbed(step.bucket);
     step.hear_all().await;
-    Ok(false)
+    Ok(())
 }
 
 fn note_ceiling(step: &Step, batch: &Batch) {
@@ -92,13 +105,13 @@ fn absorbs(other: &Summary, call: &Call) -> bool {
     call.needs == Needs::Nothing && has_overtaken && other.blind && other.subject == Some(call.keys[0].1)
 }
 
-/// Ends the puts without a condition that another such put of their key has overtaken. Returns whether that was all.
-pub async fn absorb(overtaking: &Overtaking, step: &Step, batch: &mut Batch) -> Result<bool, Fault> {
+/// Ends the puts without a condition that another such put of their key has overtaken, and drops them.
+pub async fn absorb(overtaking: &Overtaking, step: &Step, batch: &mut Batch) -> Result<(), Fault> {
     note_ceiling(step, batch);
     // Most batches have no put that could have been overtaken.
     let top = step.judge(Heard::top);
     if !batch.iter().any(|call| call.needs == Needs::Nothing && call.ceiling.get() < top) {
-        return Ok(false);
+        return Ok(());
     }
     let heard = step.heard();
     let absorb_into = |batch: &mut Batch, other: &Summary| {
@@ -121,7 +134,7 @@ pub async fn absorb(overtaking: &Overtaking, step: &Step, batch: &mut Batch) -> 
         }
     }
     if batch.is_empty() {
-        overtaking.note(step.bucket, true);
+        overtaking.note_absorbed(step.bucket);
     }
-    Ok(batch.is_empty())
+    Ok(())
 }

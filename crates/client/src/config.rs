@@ -15,8 +15,8 @@ pub struct Config {
     pub cache_bytes: usize,
     /// Calls beyond this many in flight are refused at once, as [`Error::Busy`](crate::Error::Busy).
     pub calls_max: usize,
-    /// Servers combine their increments of a counter once they must back off for this many round trips.
-    pub combine_from_round_trips: u32,
+    /// Servers combine their increments of a counter once one has lost this many races.
+    pub combine_after_races: u32,
     /// How long the server waits for boxes and for space.
     pub timing: Timing,
 }
@@ -27,7 +27,7 @@ impl Default for Config {
             timeout: Duration::from_secs(2),
             cache_bytes: 32 << 20,
             calls_max: 16 << 10,
-            combine_from_round_trips: 24,
+            combine_after_races: 2,
             timing: Timing::default(),
         }
     }

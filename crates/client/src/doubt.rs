@@ -37,7 +37,7 @@ async fn find_out(
         let step = retry.step();
         match reach(&step, state.rank).await {
             Ok(committed) => break committed,
-            Err(fault) => shared.pause(&mut retry, step, fault, false).await?,
+            Err(fault) => shared.pause(&mut retry, step, fault).await?,
         }
     };
     let fate = || match swap.won() {

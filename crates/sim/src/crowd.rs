@@ -16,6 +16,8 @@ use crate::pool::Pool;
 use crate::recipe::{Recipe, ms};
 use crate::run::run;
 
+const CALLS_AFTERWARDS: usize = 50;
+
 /// What a caller does next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Act {
@@ -30,7 +32,7 @@ pub enum Act {
 }
 
 /// Who calls, and how. Each caller makes one call after another.
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, clap::Parser)]
 pub struct Crowd {
     #[arg(long, default_value_t = 300)]
     pub servers: usize,
@@ -71,6 +73,8 @@ pub struct Fortunes {
     pub waits: BTreeMap<Act, Vec<f64>>,
     pub failures: Vec<(Act, Error)>,
     pub stats: Stats,
+    /// The round trips that one server then takes for [`CALLS_AFTERWARDS`] calls by itself.
+    pub afterwards: f64,
 }
 
 impl Fortunes {
@@ -92,10 +96,14 @@ impl fmt::Display for Fortunes {
             write!(out, "{act:?}: {} calls, {unknown} unknown, {refused} refused; ", waits.len())?;
             writeln!(out, "round trips: median {median:.1}, p99 {p99:.1}, longest {longest:.1}")?;
         }
+        writeln!(out, "{CALLS_AFTERWARDS} calls afterwards: {:.0} round trips", self.afterwards)?;
         let Stats { exchanges, primary_swaps, view_changes, .. } = self.stats;
         let each = |count| count as f64 / self.waits.values().map(Vec::len).sum::<usize>() as f64;
         let (exchanges, swaps) = (each(exchanges), each(primary_swaps));
-        write!(out, "for each call {exchanges:.1} exchanges and {swaps:.2} swaps; {view_changes} view changes")
+        write!(
+            out,
+            "for each call {exchanges:.1} exchanges and {swaps:.2} swaps; {view_changes} view changes"
+        )
     }
 }
 
@@ -144,10 +152,12 @@ impl Crowd {
         let calm = Weather { delay: round_trip * 4 / 5, ..Weather::CALM };
         pool.network.set_weather(Weather { late_one_in: self.late_one_in, lag: round_trip * 10, ..calm });
         let connect = async |_| {
-            let server = Server::connect(pool.operator(), &pool.addresses(), pool.recipe.client.clone()).await;
+            let server =
+                Server::connect(pool.operator(), &pool.addresses(), pool.recipe.client.clone()).await;
             server.map_err(|error| error.to_string())
         };
-        let servers = futures::future::try_join_all((0..self.servers + self.loners.len()).map(connect)).await?;
+        let servers =
+            futures::future::try_join_all((0..self.servers + self.loners.len()).map(connect)).await?;
         world.sleep(ms(50)).await;
 
         let end = world.now() + round_trip * self.round_trips;
@@ -169,6 +179,10 @@ impl Crowd {
         let many = many.iter().flat_map(|server| std::iter::repeat_n((server, &self.acts[..]), self.depth));
         join_all(many.chain(loners.iter().zip(self.loners.chunks(1))).map(keep_calling)).await;
         servers.iter().for_each(|server| fortunes.borrow_mut().stats += server.stats());
+        for _ in 0..CALLS_AFTERWARDS {
+            let (waited, _) = call(world, &servers[0], self.acts[0], 0).await;
+            fortunes.borrow_mut().afterwards += waited.div_duration_f64(round_trip);
+        }
         Ok(())
     }
 }
@@ -193,4 +207,44 @@ async fn call(world: &World, server: &Server, act: Act, key: usize) -> (Duration
         (Act::UpdateBesideCounter, _) => update(format!("{counter} neighbour")).await,
     };
     (world.now() - began, outcome)
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    fn gather(flags: &str) -> Fortunes {
+        let fortunes = Crowd::parse_from(format!("crowd {flags}").split(' ')).gather().unwrap();
+        assert!(fortunes.failures.is_empty(), "{fortunes}");
+        fortunes
+    }
+
+    /// The deadline is 330 round trips away.
+    #[test]
+    fn no_increment_fails_among_busy_servers_with_many_counters() {
+        gather(
+            "--servers 100 --depth 8 --keys 30 --rest-round-trips 25 --round-trip-us 6000 --round-trips 500",
+        );
+    }
+
+    #[test]
+    fn no_server_stalls_when_a_counter_suddenly_gets_hot() {
+        let fortunes = gather("--servers 300 --round-trips 300");
+        assert!(fortunes.wait(Act::Increment, 1.0) < 100.0, "{fortunes}");
+    }
+
+    /// A call takes five or six round trips, so a turn for each server takes about 1,700.
+    #[test]
+    fn no_server_waits_for_more_than_two_turns_of_all_the_others() {
+        let fortunes = gather("--servers 300 --acts update --round-trips 4000");
+        assert!(fortunes.wait(Act::Update, 1.0) < 3400.0, "{fortunes}");
+    }
+
+    #[test]
+    fn a_crowd_leaves_no_long_pause_behind() {
+        let fortunes = gather("--servers 300 --acts update --round-trips 100");
+        assert!(fortunes.afterwards < 1000.0, "{fortunes}");
+    }
 }

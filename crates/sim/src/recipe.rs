@@ -130,7 +130,7 @@ impl Recipe {
             timeout: ms(dice.pick(&[40, 200, 600])),
             cache_bytes: dice.pick(&[0, 2 << 10, 64 << 10, 64 << 10]),
             calls_max: 64,
-            combine_from_round_trips: dice.pick(&[0, 0, 24]),
+            combine_after_races: dice.pick(&[1, 1, 2]),
             timing: timing.clone(),
         };
         let meta = meta::Config {

@@ -230,7 +230,7 @@ fn no_increment_starves_beside_a_combiner() {
         make_roomy(recipe, 3, 1);
         recipe.lease_slots = 2 * SERVERS as u32;
         recipe.scratch_bytes *= 4;
-        recipe.client.combine_from_round_trips = 0;
+        recipe.client.combine_after_races = 1;
     };
     play_on_seeds(24, crowded, async |pool, _| {
         let world = &pool.world;

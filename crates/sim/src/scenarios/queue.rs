@@ -114,7 +114,7 @@ impl Host for Unlucky {
 fn an_increment_never_takes_the_receipt_of_the_one_before() {
     let adjust = |recipe: &mut Recipe| {
         make_roomy(recipe, 3, 1);
-        recipe.client.combine_from_round_trips = 0;
+        recipe.client.combine_after_races = 1;
     };
     play_on(adjust, async |pool, _| {
         let count = async |_| {
