@@ -9,6 +9,9 @@ Kill a box while it runs: its pid is in nodes.json, in the pool's directory.
 A seat is one key. It is absent while the seat is free, "held:BUYER" with an expiry during checkout, and
 "sold:BUYER" for good. Every step names its buyer and is conditional, so it is safe to send again when
 its outcome is unknown.
+
+Paying is one script: it sells the seat and books its price, both or neither. A script's keys must share
+a {tag}, so each row is one tag, with a hash of its own for the payments.
 """
 
 import argparse
@@ -26,6 +29,24 @@ from redis.retry import Retry
 
 HOLD_S = 0.5
 PATIENCE_S = 30
+SEATS_PER_ROW = 10
+PRICE = 45
+
+PAY = """
+local seat, payments, buyer, price = KEYS[1], KEYS[2], ARGV[1], ARGV[2]
+local state = redis.call('GET', seat)
+if state == 'held:' .. buyer then
+  redis.call('SET', seat, 'sold:' .. buyer)
+  redis.call('HINCRBY', payments, buyer, price)
+  return 1
+end
+-- An earlier attempt, whose answer was lost, may have done the job.
+return state == 'sold:' .. buyer and 1 or 0
+"""
+
+
+def payments_of(seat):
+    return seat.split("}")[0] + "}payments"
 
 
 class Buyer:
@@ -53,16 +74,14 @@ class Buyer:
             time.sleep(random.uniform(0, pause_s))
             pause_s = min(2 * pause_s, 0.5)
 
-    def set_if(self, seat, value, *condition):
-        # A refusal may mean that an earlier attempt, whose answer was lost, has done the job.
-        return bool(self.call("SET", seat, value, *condition)) or self.call("GET", seat) == value
-
     def hold(self, seat):
-        return self.set_if(seat, self.held, "NX", "PX", int(HOLD_S * 1000))
+        # A refusal may mean that an earlier attempt, whose answer was lost, has done the job.
+        taken = self.call("SET", seat, self.held, "NX", "PX", int(HOLD_S * 1000))
+        return bool(taken) or self.call("GET", seat) == self.held
 
-    def confirm(self, seat):
+    def pay(self, seat):
         """Succeeds only while the hold is still ours, and removes its expiry."""
-        return self.set_if(seat, self.sold, "IFEQ", self.held)
+        return self.call("EVAL", PAY, 2, seat, payments_of(seat), self.name, PRICE) == 1
 
     def visit(self, seat):
         """Whether this buyer went home with the seat."""
@@ -74,7 +93,7 @@ class Buyer:
             self.events["holds abandoned"] += 1
             return False
         time.sleep(1.2 * HOLD_S if mood < 0.2 else random.uniform(0, HOLD_S / 4))
-        bought = self.confirm(seat)
+        bought = self.pay(seat)
         self.events["seats bought" if bought else "holds expired at checkout"] += 1
         return bought
 
@@ -113,7 +132,7 @@ def main():
     except redis.RedisError as error:
         sys.exit(f"{error}\nStart a pool with `cargo run --release -- up`, or give --host and --port.")
     show = uuid.uuid4().hex[:8]
-    seats = [f"show:{show}:seat:{number}" for number in range(args.seats)]
+    seats = [f"{{show:{show}:row:{number // SEATS_PER_ROW}}}seat:{number}" for number in range(args.seats)]
     print(f"selling {len(seats)} seats to {args.buyers} buyers at a time", flush=True)
     with ThreadPoolExecutor(args.buyers) as threads:
         results = list(threads.map(lambda _: shop(pool, seats), range(args.buyers)))
@@ -127,6 +146,10 @@ def main():
     records = Buyer(pool).call("MGET", *seats)
     wrong = [f"{seat}: tickets {holders[seat]}, but the pool says {record}"
              for seat, record in zip(seats, records) if holders[seat] != [record]]
+    paid = {f"sold:{buyer}": int(amount) for row in set(map(payments_of, seats))
+            for buyer, amount in Buyer(pool).call("HGETALL", row).items()}
+    if paid != dict.fromkeys(records, PRICE):
+        wrong.append(f"the payments are not one for each ticket: {paid}")
     if wrong:
         sys.exit("\n".join(wrong))
     print(f"all {len(seats)} seats sold, none twice")

@@ -24,6 +24,20 @@ Reads are charged when they arrive, because a value's size is not known before i
 bounds what is on its way: of values above 8 KiB, a server asks for 4 MiB at a time (`large_reads.rs`). And the keys that `MGET`s have in
 flight are shared out among a thread's connections, as the reads of pipelines already were.
 
+**Wrong guess.** That a get could wait for room inside its step. A step keeps the buffers of all its replies, each shared with other calls' large
+values, so the peak did not fall at all. A get now ends its step before it waits.
+
+1,000 clients each ask for many large values at once and read none, under `--memory-mib 64`. An idle gateway has 33 MB. One run each, on a busy machine:
+
+| | peak before | after | a bystander's slowest `SET` before | after |
+|---|---|---|---|---|
+| `MGET`, 1 MB values | 153 MB | 178 MB | refused | 0.27 s |
+| `GET`s, 1 MB | 267 MB | 146 MB | 1.8 s | 0.15 s |
+| `MGET`, 30 KB | 264 MB | 157 MB | refused | 0.20 s |
+| `GET`s, 30 KB | 122 MB | 105 MB | 0.29 s | 0.21 s |
+
+What is left above the limit is not traced. Calls in flight are not charged, and the allocator never gives memory back.
+
 ## Strangers
 
 Refusing new connections once there are too many strangers would let them keep everybody out. So the oldest makes way.

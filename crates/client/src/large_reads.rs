@@ -6,6 +6,7 @@
 
 use std::rc::Rc;
 
+use fabric::{Host, Time};
 use layout::{Entry, Head};
 use protocol::Replica;
 use replica::{Fault, Record, Step};
@@ -40,14 +41,18 @@ impl LargeReads {
         Some(Room { _permit: Some(self.0.try_acquire_many(permits(bytes)).ok()?) })
     }
 
-    /// A step must end soon, or it holds up grace. So after a while it gives up, and the call begins another.
-    async fn reserve(&self, step: &Step, bytes: usize) -> Result<Room<'_>, Fault> {
+    /// Waits for room, in turn with other reads. `None` if there is none by the deadline.
+    pub async fn reserve_by(
+        &self,
+        host: &(dyn Host + 'static),
+        bytes: usize,
+        deadline: Time,
+    ) -> Option<Room<'_>> {
         if let Some(room) = self.try_reserve(bytes) {
-            return Ok(room);
+            return Some(room);
         }
-        let context = step.context();
-        let wait = context.host.timeout(context.timing.step_limit / 2, self.0.acquire_many(permits(bytes)));
-        Ok(Room { _permit: Box::pin(wait).await.ok_or(Fault::Raced)?.ok() })
+        let wait = host.timeout(deadline.saturating_sub(host.now()), self.0.acquire_many(permits(bytes)));
+        Some(Room { _permit: Box::pin(wait).await?.ok() })
     }
 
     /// [`Step::record`]. The value that it holds comes along if that is `wanted`, and there is room.
@@ -59,7 +64,8 @@ impl LargeReads {
         step.record(source, room.is_some()).await
     }
 
-    /// [`Step::fetch`], once there is room.
+    /// [`Step::fetch`], once there is room. A step must end soon, or it holds up grace. So after a while this gives
+    /// up, and the call begins another step.
     pub async fn fetch(
         &self,
         step: &Step,
@@ -67,7 +73,10 @@ impl LargeReads {
         entries: &[Entry],
         key: Option<&[u8]>,
     ) -> Result<(), Fault> {
-        let _room = self.reserve(step, entries.iter().map(Entry::blob_bytes).sum()).await?;
+        let context = step.context();
+        let bytes = entries.iter().map(Entry::blob_bytes).sum();
+        let deadline = context.tick_at.get() + context.timing.step_limit / 2;
+        let _room = self.reserve_by(&*context.host, bytes, deadline).await.ok_or(Fault::Raced)?;
         step.fetch(source, entries, key).await
     }
 }

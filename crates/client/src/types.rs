@@ -3,7 +3,7 @@
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use layout::{Entry, Version};
+use layout::{Entry, ValueKind, Version};
 use protocol::Rank;
 
 use crate::expiry::{from_unix_ms, to_unix_ms};
@@ -26,11 +26,18 @@ pub struct Item {
     pub version: Version,
     /// When the key expires, if ever.
     pub expires_at: Option<SystemTime>,
+    /// A string, unless a Redis client has made the key a hash.
+    pub kind: ValueKind,
 }
 
 impl Item {
     pub(crate) fn new(entry: &Entry, value: Bytes) -> Item {
-        Item { value, version: entry.version, expires_at: entry.expires_at_ms.map(from_unix_ms) }
+        Item {
+            value,
+            version: entry.version,
+            kind: entry.kind,
+            expires_at: entry.expires_at_ms.map(from_unix_ms),
+        }
     }
 
     /// The deadline in milliseconds since 1970.

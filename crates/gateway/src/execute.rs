@@ -4,14 +4,15 @@ use std::collections::HashMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use client::{Increment, Version};
+use client::{Increment, ValueKind, Version};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
 use crate::commands::{Action, Keys, Merge, Request, strings};
 use crate::draft::Draft;
 use crate::reply::{Answer, REPLY_BYTES_MAX, Reply};
-use crate::store::{Access, Footprint, Store};
+use crate::slow_lane;
+use crate::store::{Access, Footprint, Store, distinct};
 
 /// One MGET, MSET or DEL starts no further tag while this many of its keys are in flight.
 const KEYS_AT_ONCE: usize = 64;
@@ -42,7 +43,10 @@ pub fn access_of(requests: &[Request]) -> Access {
 async fn alone(store: &Store, request: &Request) -> Answer {
     match (request.command.name, &request.words[..]) {
         ("get", [_, key]) => return Ok(store.find(key).await?.item().into()),
-        ("mget", [_, key]) => return Ok(Reply::Array(vec![store.find(key).await?.item().into()])),
+        ("mget", [_, key]) => {
+            let string = store.find(key).await?.item().filter(|item| item.kind == ValueKind::STRING);
+            return Ok(Reply::Array(vec![string.into()]));
+        }
         ("del" | "unlink", [_, key]) => return Ok(store.delete(key.clone()).await?.into()),
         ("set", words @ [_, key, value, ..]) => {
             if let Some(server) = store.worker.server.get()
@@ -53,17 +57,26 @@ async fn alone(store: &Store, request: &Request) -> Answer {
             }
         }
         ("incr" | "decr" | "incrby" | "decrby", words @ [_, key, ..]) => {
-            return match store.increment(key.clone(), strings::step(words)?).await? {
-                Increment::Done(sum) => Ok(Reply::Integer(sum)),
-                Increment::OutOfBounds(_) => Err(strings::OVERFLOW),
-                Increment::NotANumber => Err(Reply::NOT_AN_INTEGER),
-            };
+            match store.increment(key.clone(), strings::step(words)?).await? {
+                Increment::Done(sum) => return Ok(Reply::Integer(sum)),
+                Increment::OutOfBounds(_) => return Err(strings::OVERFLOW),
+                // It has changed nothing, and an update tells a hash from a string that is no number.
+                Increment::NotANumber => {}
+            }
         }
         _ => {}
     }
-    let access = access_of(std::slice::from_ref(request));
+    Box::pin(in_own_update(store, request)).await
+}
+
+async fn in_own_update(store: &Store, request: &Request) -> Answer {
+    let requests = std::slice::from_ref(request);
+    let keys = distinct(request.keys());
     let owned = request.clone();
-    Box::pin(store.update(access, request.keys(), move |draft| owned.apply(draft))).await
+    match store.update_any(access_of(requests), &keys, move |draft| owned.apply(draft)).await? {
+        Reply::Deferred => Ok(Box::pin(slow_lane::run(store, requests, &keys, |_| Ok(()))).await?.remove(0)),
+        reply => Ok(reply),
+    }
 }
 
 /// Runs commands on one tag in their order, in as few calls as it can.
@@ -77,6 +90,8 @@ pub async fn folded(store: &Store, requests: Vec<Request>) -> Vec<Reply> {
             Box::pin(in_one_update(store, rest)).await
         };
         match leading {
+            // The first is a script for the slow lane.
+            Ok(leading) if leading.is_empty() => replies.push(Reply::of(alone(store, &rest[0]).await)),
             Ok(leading) => replies.extend(leading),
             // The pool did not answer, and would not answer the rest either.
             Err(error) if error.is_unavailable_or_unknown() => replies.resize(requests.len(), error),
@@ -90,14 +105,17 @@ pub async fn folded(store: &Store, requests: Vec<Request>) -> Vec<Reply> {
     replies
 }
 
-/// Answers one or more of the first commands.
+/// Answers some of the first commands.
 async fn in_one_update(store: &Store, requests: &[Request]) -> Result<Vec<Reply>, Reply> {
     let owned: Rc<[Request]> = requests.into();
     let apply_leading = move |draft: &mut Draft| {
         let spent_before = draft.spent_bytes();
         let mut replies = Vec::with_capacity(owned.len());
         for request in owned.iter() {
-            replies.push(request.apply(draft));
+            match request.apply(draft) {
+                Reply::Deferred => break,
+                reply => replies.push(reply),
+            }
             if draft.spent_bytes() - spent_before >= FOLD_BYTES {
                 break;
             }

@@ -8,10 +8,12 @@
 //! | `service` | One thread: joins the pool, and serves the byte streams that it is handed. |
 //! | `connection`, `input`, `output` | One client's bytes. |
 //! | `pipeline`, `read_batch` | Which of a client's commands may run together, and still take effect in order. |
-//! | `dispatch`, `transaction`, `execute`, `commands`, `session` | What each command does. |
+//! | `dispatch`, `transaction`, `execute` | How commands become calls. |
+//! | `slow_lane`, `helper_job` | Scripts that are too slow for a thread that serves. |
+//! | `commands`, `session`, `lua`, `script_cache` | What each command does. |
 //! | `store`, `draft` | Every call to the pool, with its deadline and the memory that it takes. |
 //! | `worker`, `budget`, `task`, `hot_keys` | What the connections of one thread share. |
-//! | `shared`, `meters`, `args` | What all threads share. |
+//! | `shared`, `helpers`, `meters`, `args` | What all threads share. |
 //! | `request`, `reply`, `words` | The wire format. |
 
 mod args;
@@ -22,19 +24,24 @@ mod dispatch;
 mod draft;
 mod execute;
 mod guesses;
+mod helper_job;
+mod helpers;
 mod hot_keys;
 mod input;
 mod listener;
 mod lobby;
+mod lua;
 mod meters;
 mod output;
 mod pipeline;
 mod read_batch;
 mod reply;
 mod request;
+mod script_cache;
 mod service;
 mod session;
 mod shared;
+mod slow_lane;
 mod store;
 mod task;
 mod transaction;
@@ -42,6 +49,9 @@ mod words;
 mod worker;
 
 pub use crate::args::{Args, Order};
+pub use crate::commands::hashes::{decode_hash, encode_hash};
+pub use crate::helper_job::run_helper;
+pub use crate::helpers::HELPER_COMMAND;
 pub use crate::listener::run;
 pub use crate::service::Service;
 

@@ -12,6 +12,9 @@ use metrics::prometheus_client::metrics::histogram::{Histogram, exponential_buck
 use crate::reply::Reply;
 
 const HOT_BUCKETS_MAX: usize = 8;
+/// A script can begin its error with any word, and each would be a series for good.
+const ERROR_WORDS: &str =
+    "UNAVAILABLE UNKNOWN OOM CORRUPT CROSSSLOT ERR EXECABORT MOVED NOAUTH NOSCRIPT WRONGPASS WRONGTYPE";
 
 type Labels<const N: usize> = [(&'static str, String); N];
 type Field = fn(&Stats) -> u64;
@@ -37,6 +40,7 @@ const SERVER_COUNTERS: [(&str, &str, Field); 15] = [
 pub struct Meters {
     pub clients: Gauge,
     pub evictions: Counter,
+    pub slow_scripts: Counter,
     pub wrong_passwords: Counter,
     buffer_bytes: Gauge,
     clock_disagrees: Gauge,
@@ -52,6 +56,7 @@ impl Meters {
         let meters = Meters {
             clients: Gauge::default(),
             evictions: Counter::default(),
+            slow_scripts: Counter::default(),
             wrong_passwords: Counter::default(),
             buffer_bytes: Gauge::default(),
             clock_disagrees: Gauge::default(),
@@ -67,6 +72,7 @@ impl Meters {
         gateway.register("clients", "Connections that are authenticated", meters.clients.clone());
         gateway.register("evictions", "Connections closed for their memory", meters.evictions.clone());
         gateway.register("wrong_passwords", "Wrong passwords of strangers", meters.wrong_passwords.clone());
+        gateway.register("slow_scripts", "Scripts that had to run in a process", meters.slow_scripts.clone());
         gateway.register("buffer_bytes", "Memory that connections hold", meters.buffer_bytes.clone());
         gateway.register("command_seconds", "Time from a command to its reply", meters.latency.clone());
         gateway.register("errors", "Error replies, by their first word", meters.errors.clone());
@@ -109,7 +115,9 @@ impl ThreadMeters {
         };
         latency.observe(took.as_secs_f64());
         if let Reply::Error(text) = reply {
-            self.errors.get_or_create(&[("word", text.split(' ').next().unwrap_or_default().into())]).inc();
+            let first_word = text.split(' ').next();
+            let word = ERROR_WORDS.split(' ').find(|&word| Some(word) == first_word).unwrap_or("other");
+            self.errors.get_or_create(&[("word", word.into())]).inc();
         }
     }
 }

@@ -9,7 +9,7 @@ use std::io;
 use bytes::Bytes;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
-use crate::reply::{Protocol, Reply, put_number};
+use crate::reply::{Protocol, Reply, put_map_header, put_number};
 
 /// Encoding stops while this much waits to be written.
 pub const WRITE_BYTES: usize = 128 << 10;
@@ -115,6 +115,10 @@ impl<W: AsyncWrite + Unpin> Output<W> {
                 None => {}
                 Some(Piece::Reply(Reply::Array(items))) => {
                     put_number(&mut self.buffer, b"*", items.len());
+                    pieces.push(Piece::Items(items.into_iter()));
+                }
+                Some(Piece::Reply(Reply::Pairs(items))) => {
+                    put_map_header(&mut self.buffer, items.len() / 2, *protocol);
                     pieces.push(Piece::Items(items.into_iter()));
                 }
                 Some(Piece::Reply(Reply::Bulk(bytes))) if bytes.len() > PIECE_BYTES => {

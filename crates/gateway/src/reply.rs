@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
-use client::Error;
+use client::{Error, ValueKind};
 
 use crate::words::parse_integer;
 
@@ -20,6 +20,8 @@ pub enum Protocol {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Reply {
     Status(&'static str),
+    /// A status that a script has made up. It holds no line break.
+    Line(String),
     /// Begins with a word in capitals that says what became of the command.
     Error(Cow<'static, str>),
     Integer(i64),
@@ -30,6 +32,10 @@ pub enum Reply {
     NilArray,
     Array(Vec<Reply>),
     Map(Vec<(&'static str, Reply)>),
+    /// A map, as each name followed by its value.
+    Pairs(Vec<Reply>),
+    /// Never sent. A script has been undone because it was too slow, and must run again in the slow lane.
+    Deferred,
 }
 
 /// Both sides go to the client. The split lets a command give up with `?`.
@@ -39,6 +45,8 @@ impl Reply {
     pub const OK: Reply = Reply::Status("OK");
     pub const SYNTAX: Reply = Reply::fixed_error("ERR syntax error");
     pub const NOT_AN_INTEGER: Reply = Reply::fixed_error("ERR value is not an integer or out of range");
+    pub const WRONG_TYPE: Reply =
+        Reply::fixed_error("WRONGTYPE Operation against a key holding the wrong kind of value");
     pub const TOO_LARGE: Reply = Reply::fixed_error("ERR reply exceeds 64 MiB; ask for less at a time");
 
     pub const fn fixed_error(text: &'static str) -> Reply {
@@ -78,10 +86,10 @@ impl Reply {
             + match self {
                 Reply::Status(text) => text.len(),
                 Reply::Error(text) => text.len(),
-                Reply::Text(text) => text.len(),
+                Reply::Text(text) | Reply::Line(text) => text.len(),
                 Reply::Bulk(bytes) => bytes.len(),
-                Reply::Integer(_) | Reply::Nil | Reply::NilArray => 0,
-                Reply::Array(items) => items.iter().map(Reply::footprint_bytes).sum(),
+                Reply::Integer(_) | Reply::Nil | Reply::NilArray | Reply::Deferred => 0,
+                Reply::Array(items) | Reply::Pairs(items) => items.iter().map(Reply::footprint_bytes).sum(),
                 Reply::Map(pairs) => pairs.iter().map(|(_, value)| 64 + value.footprint_bytes()).sum(),
             }
     }
@@ -90,6 +98,8 @@ impl Reply {
         let resp3 = protocol == Protocol::Resp3;
         match self {
             Reply::Status(text) => put_line(out, b"+", text.as_bytes()),
+            Reply::Line(text) => put_line(out, b"+", text.as_bytes()),
+            Reply::Deferred => unreachable!("whoever runs a script sends it on to the slow lane"),
             Reply::Error(text) => put_line(out, b"-", text.as_bytes()),
             Reply::Integer(number) => put_number(out, b":", *number),
             Reply::Bulk(bytes) => put_bulk(out, bytes),
@@ -105,9 +115,12 @@ impl Reply {
                 put_number(out, b"*", items.len());
                 items.iter().for_each(|item| item.encode(protocol, out));
             }
+            Reply::Pairs(items) => {
+                put_map_header(out, items.len() / 2, protocol);
+                items.iter().for_each(|item| item.encode(protocol, out));
+            }
             Reply::Map(pairs) => {
-                let (marker, count) = if resp3 { (b"%", pairs.len()) } else { (b"*", 2 * pairs.len()) };
-                put_number(out, marker, count);
+                put_map_header(out, pairs.len(), protocol);
                 for (name, value) in pairs {
                     put_bulk(out, name.as_bytes());
                     value.encode(protocol, out);
@@ -139,7 +152,11 @@ impl From<bool> for Reply {
 
 impl From<Option<client::Item>> for Reply {
     fn from(item: Option<client::Item>) -> Reply {
-        item.map_or(Reply::Nil, |item| Reply::Bulk(item.value))
+        match item {
+            None => Reply::Nil,
+            Some(item) if item.kind == ValueKind::STRING => Reply::Bulk(item.value),
+            Some(_) => Reply::WRONG_TYPE,
+        }
     }
 }
 
@@ -163,6 +180,10 @@ fn put_line(out: &mut Vec<u8>, marker: &[u8], text: &[u8]) {
 #[inline]
 pub fn put_number(out: &mut Vec<u8>, marker: &[u8], number: impl itoa::Integer) {
     put_line(out, marker, itoa::Buffer::new().format(number).as_bytes());
+}
+
+pub fn put_map_header(out: &mut Vec<u8>, pairs: usize, protocol: Protocol) {
+    if protocol == Protocol::Resp3 { put_number(out, b"%", pairs) } else { put_number(out, b"*", 2 * pairs) }
 }
 
 #[inline]

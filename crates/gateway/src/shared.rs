@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use crate::args::Order;
+use crate::helpers::Helpers;
 use crate::meters::Meters;
 
 pub struct Shared {
@@ -13,6 +14,7 @@ pub struct Shared {
     pub clients_max: usize,
     pub thread_memory_bytes: usize,
     pub meters: Meters,
+    pub helpers: Helpers,
 }
 
 /// Counts a client against `--clients-max` for as long as it lives. Strangers have none.

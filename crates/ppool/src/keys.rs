@@ -35,6 +35,12 @@ pub fn get(KeyArgs { pool, key }: KeyArgs) -> Result<ExitCode> {
         return Ok(ExitCode::FAILURE);
     };
     let mut output = io::stdout();
+    if item.kind == client::ValueKind::HASH {
+        for (field, value) in gateway::decode_hash(item.value) {
+            writeln!(output, "{} {}", field.escape_ascii(), value.escape_ascii())?;
+        }
+        return Ok(ExitCode::SUCCESS);
+    }
     output.write_all(&item.value)?;
     // A file or a pipe gets the exact bytes.
     if io::IsTerminal::is_terminal(&output) {

@@ -1,7 +1,6 @@
 //! Commands about the connection and the gateway, answered without the pool.
 
 use bytes::Bytes;
-use client::Server;
 use subtle::ConstantTimeEq;
 
 use super::keyspace::{glob, pattern};
@@ -44,10 +43,8 @@ pub fn echo(_: &mut Session, words: &[Bytes]) -> Answer {
     Ok(Reply::Bulk(words[1].clone()))
 }
 
-/// The pool's time, by which keys expire. Before the pool has been reached, this machine's.
 pub fn time(session: &mut Session, _: &[Bytes]) -> Answer {
-    let worker = &session.store.worker;
-    Ok(time_at(worker.server.get().map_or_else(|| worker.host.unix_ms(), Server::unix_ms)))
+    Ok(time_at(session.store.unix_ms()))
 }
 
 /// Seconds and microseconds.

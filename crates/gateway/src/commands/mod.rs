@@ -4,9 +4,12 @@
 //! neighbours in a pipeline, or inside MULTI. It may run several times, so it touches nothing else.
 
 pub mod expiry;
+pub mod hashes;
 pub mod keyspace;
 pub mod local;
+pub mod scripts;
 pub mod strings;
+mod unsupported;
 
 use std::collections::HashMap;
 use std::sync::LazyLock;
@@ -15,7 +18,7 @@ use bytes::Bytes;
 
 use self::expiry::Clock;
 use crate::draft::Draft;
-use crate::reply::{Answer, Reply, quoted};
+use crate::reply::{Answer, REPLY_BYTES_MAX, Reply};
 use crate::session::Session;
 use crate::words::{WORD_OVERHEAD_BYTES, lowercase};
 
@@ -52,6 +55,8 @@ pub enum Action {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Keys {
     First,
+    /// As in EVAL: the third word says how many of those after it are keys. They must share a tag.
+    Counted,
     /// Every `step`th. Without a way to `merge` the replies for each tag, the keys must share one.
     Every {
         step: usize,
@@ -76,6 +81,10 @@ const fn read(name: &'static str, arity: i64, run: OnKeys) -> Command {
 
 const fn write(name: &'static str, arity: i64, run: OnKeys) -> Command {
     command(name, arity, Action::Keyed { keys: Keys::First, writes: true, run })
+}
+
+const fn script(name: &'static str, writes: bool, run: OnKeys) -> Command {
+    command(name, -3, Action::Keyed { keys: Keys::Counted, writes, run })
 }
 
 impl Command {
@@ -126,6 +135,27 @@ pub static COMMANDS: &[Command] = &[
     read("expiretime", 2, |draft, words| expiry::tell(draft, words, Clock::UNIX_SECONDS)),
     read("pexpiretime", 2, |draft, words| expiry::tell(draft, words, Clock::UNIX_MILLISECONDS)),
     write("persist", 2, expiry::persist),
+    write("hset", -4, hashes::set),
+    write("hmset", -4, |draft, words| hashes::set(draft, words).map(|_| Reply::OK)),
+    write("hsetnx", 4, hashes::set_if_absent),
+    write("hdel", -3, hashes::delete),
+    write("hincrby", 4, hashes::increment),
+    write("hincrbyfloat", 4, hashes::increment_float),
+    read("hget", 3, hashes::get),
+    read("hmget", -3, hashes::get_many),
+    read("hgetall", 2, hashes::get_all),
+    read("hkeys", 2, hashes::names),
+    read("hvals", 2, hashes::values),
+    read("hlen", 2, hashes::count),
+    read("hexists", 3, hashes::exists),
+    read("hstrlen", 3, hashes::length),
+    read("hscan", -3, hashes::scan),
+    script("eval", true, |draft, words| scripts::eval(draft, words, call_from_script)),
+    script("evalsha", true, |draft, words| scripts::eval_by_digest(draft, words, call_from_script)),
+    script("eval_ro", false, |draft, words| scripts::eval(draft, words, read_from_script)),
+    script("evalsha_ro", false, |draft, words| scripts::eval_by_digest(draft, words, read_from_script)),
+    command("script", -2, Action::Local(scripts::script)),
+    command("function", -2, Action::Local(scripts::function)),
     command("scan", -2, Action::Keyspace(keyspace::Walk::Page)),
     command("keys", 2, Action::Keyspace(keyspace::Walk::List)),
     command("dbsize", 1, Action::Keyspace(keyspace::Walk::Count)),
@@ -176,6 +206,7 @@ fn describe_commands(_: &mut Session, words: &[Bytes]) -> Answer {
 /// Name, arity, flags, and the first key, last key and step. The four later fields of Redis 7 are empty.
 fn describe(command: &Command) -> Reply {
     let (flag, positions) = match command.action {
+        Action::Keyed { keys: Keys::Counted, .. } => (Some("movablekeys"), [0; 3]),
         Action::Keyed { keys, writes, .. } => {
             let last = if command.arity > 0 { command.arity - 1 } else { -1 };
             let positions = if let Keys::Every { step, .. } = keys { [1, last, step as i64] } else { [1; 3] };
@@ -199,7 +230,7 @@ pub struct Request {
 
 impl Request {
     pub fn new(words: Vec<Bytes>) -> Result<Request, Reply> {
-        let command = find(&words[0]).ok_or_else(|| unknown(&words))?;
+        let command = find(&words[0]).ok_or_else(|| unsupported::error(&words))?;
         let count = words.len() as i64;
         if matches!(command.action, Action::Local(_)) && words.len() > LOCAL_WORDS_MAX {
             Err(Reply::wrong_arity(command.name))
@@ -211,12 +242,15 @@ impl Request {
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
-        let (end, step) = match self.command.action {
-            Action::Keyed { keys: Keys::First, .. } => (2, 1),
-            Action::Keyed { keys: Keys::Every { step, .. }, .. } => (self.words.len(), step),
-            _ => (1, 1),
+        let (range, step) = match self.command.action {
+            Action::Keyed { keys: Keys::First, .. } => (1..2, 1),
+            Action::Keyed { keys: Keys::Counted, .. } => {
+                (3..3 + scripts::key_count(&self.words).unwrap_or(0), 1)
+            }
+            Action::Keyed { keys: Keys::Every { step, .. }, .. } => (1..self.words.len(), step),
+            _ => (0..0, 1),
         };
-        self.words[1..end].iter().step_by(step)
+        self.words[range].iter().step_by(step)
     }
 
     pub fn only_key(&self) -> Option<&Bytes> {
@@ -232,14 +266,22 @@ impl Request {
     /// Whether it reads one key, and its reply does not show the time. Only such reads may overlap and still seem
     /// to be in order.
     pub fn is_timeless_read(&self) -> bool {
-        self.writes() == Some(false)
-            && self.only_key().is_some()
-            && !matches!(self.command.name, "ttl" | "pttl")
+        let shows_time = self.is_script() || matches!(self.command.name, "ttl" | "pttl");
+        self.writes() == Some(false) && self.only_key().is_some() && !shows_time
     }
 
-    /// Runs a command on keys, all of which `draft` must cover.
+    fn is_script(&self) -> bool {
+        matches!(self.command.action, Action::Keyed { keys: Keys::Counted, .. })
+    }
+
+    /// Whether a transaction or a script runs it on its draft. TIME must tell the instant at which keys were seen.
+    pub fn runs_on_draft(&self) -> bool {
+        self.writes().is_some() || self.command.name == "time"
+    }
+
+    /// Runs a command that [runs on a draft](Request::runs_on_draft), which must cover all its keys.
     pub fn apply(&self, draft: &mut Draft) -> Reply {
-        let Action::Keyed { run, .. } = self.command.action else { unreachable!("it names no keys") };
+        let Action::Keyed { run, .. } = self.command.action else { return local::time_at(draft.unix_ms()) };
         // Each word may name a key, which takes a search and a place in the reply.
         if !draft.spend(self.words.len() * WORD_OVERHEAD_BYTES) {
             return Reply::Nil;
@@ -248,16 +290,45 @@ impl Request {
     }
 }
 
-fn unknown(words: &[Bytes]) -> Reply {
-    let mut arguments = String::new();
-    for word in &words[1..] {
-        let Some(room @ 1..) = 128usize.checked_sub(arguments.len()) else { break };
-        arguments += &format!("'{}' ", quoted(&word[..word.len().min(room)]));
+/// Runs those of `requests` that run on a draft, in order. After an error the draft has no changes.
+pub fn apply_all(requests: &[Request], draft: &mut Draft) -> Result<Vec<Reply>, Reply> {
+    let mut replies = Vec::with_capacity(requests.len());
+    let mut reply_bytes = 0;
+    for request in requests.iter().filter(|request| request.runs_on_draft()) {
+        let reply = request.apply(draft);
+        reply_bytes += reply.footprint_bytes();
+        if reply_bytes > REPLY_BYTES_MAX || reply == Reply::Deferred {
+            draft.discard_changes();
+            return Err(if reply == Reply::Deferred { reply } else { Reply::TOO_LARGE });
+        }
+        replies.push(reply);
     }
-    Reply::error(format!(
-        "ERR unknown command '{}', with args beginning with: {arguments}",
-        quoted(&words[0])
-    ))
+    Ok(replies)
+}
+
+fn call_from_script(draft: &mut Draft, declared: &[Bytes], words: Vec<Bytes>) -> Answer {
+    if words.iter().any(|word| word.len() > client::VALUE_BYTES_MAX) {
+        return Err(Reply::fixed_error("ERR too large: a value may have 1 MiB"));
+    }
+    let request = Request::new(words)?;
+    match (request.command.name, &request.words[..]) {
+        ("ping", [_]) => Ok(Reply::Status("PONG")),
+        ("ping" | "echo", [_, message]) => Ok(Reply::Bulk(message.clone())),
+        _ if request.is_script() || !request.runs_on_draft() => {
+            Err(Reply::fixed_error("ERR This Redis command is not allowed from script"))
+        }
+        _ if !request.keys().all(|key| declared.contains(key)) => {
+            Err(Reply::fixed_error("ERR a script may use only the keys that it is given in KEYS"))
+        }
+        _ => Ok(request.apply(draft)),
+    }
+}
+
+fn read_from_script(draft: &mut Draft, declared: &[Bytes], words: Vec<Bytes>) -> Answer {
+    if let Some(Action::Keyed { writes: true, .. }) = find(&words[0]).map(|command| command.action) {
+        return Err(Reply::fixed_error("ERR Write commands are not allowed from read-only scripts."));
+    }
+    call_from_script(draft, declared, words)
 }
 
 #[test]

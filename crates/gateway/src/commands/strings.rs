@@ -1,7 +1,7 @@
 //! Commands on strings, counters and keys.
 
 use bytes::Bytes;
-use client::VALUE_BYTES_MAX;
+use client::{VALUE_BYTES_MAX, ValueKind};
 
 use super::expiry::{Clock, set_deadline};
 use crate::draft::{Draft, Value};
@@ -87,13 +87,16 @@ fn bulk_or_nil(value: Option<Value>) -> Reply {
 }
 
 pub fn get(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    Ok(bulk_or_nil(draft.get(&words[1])))
+    Ok(bulk_or_nil(draft.get_string(&words[1])?))
 }
 
 pub fn set(draft: &mut Draft, words: &[Bytes]) -> Answer {
     let options = Options::parse(&words[3..], true)?;
     // A bad time is an error in any case. But a SET that loses needs no clock, and is answered sooner without.
     options.deadline_ms(0, &words[0])?;
+    if options.get || matches!(options.only, Some(Only::Equal(_))) {
+        draft.require_kind(&words[1], ValueKind::STRING)?;
+    }
     let old = draft.get(&words[1]);
     let allowed = options.only.is_none_or(|only| match only {
         Only::Absent => old.is_none(),
@@ -125,13 +128,13 @@ pub fn set_expiring(draft: &mut Draft, words: &[Bytes], clock: Clock) -> Answer 
 }
 
 pub fn get_and_set(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    let old = draft.get(&words[1]);
+    let old = draft.get_string(&words[1])?;
     draft.put(&words[1], words[2].clone(), None);
     Ok(bulk_or_nil(old))
 }
 
 pub fn get_and_delete(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    let old = draft.get(&words[1]);
+    let old = draft.get_string(&words[1])?;
     draft.delete(&words[1]);
     Ok(bulk_or_nil(old))
 }
@@ -139,7 +142,7 @@ pub fn get_and_delete(draft: &mut Draft, words: &[Bytes]) -> Answer {
 pub fn get_and_expire(draft: &mut Draft, words: &[Bytes]) -> Answer {
     let options = Options::parse(&words[2..], false)?;
     options.deadline_ms(0, &words[0])?;
-    let Some(item) = draft.get(&words[1]) else { return Ok(Reply::Nil) };
+    let Some(item) = draft.get_string(&words[1])? else { return Ok(Reply::Nil) };
     if options.lifetime.is_some() {
         let deadline_ms = options.deadline_ms(draft.unix_ms(), &words[0])?;
         if deadline_ms != item.expires_at_ms {
@@ -153,7 +156,9 @@ pub fn get_many(draft: &mut Draft, words: &[Bytes]) -> Answer {
     if words[1..].iter().map(|key| draft.value_bytes(key)).sum::<usize>() > REPLY_BYTES_MAX {
         return Err(Reply::TOO_LARGE);
     }
-    Ok(Reply::Array(words[1..].iter().map(|key| bulk_or_nil(draft.get(key))).collect()))
+    Ok(Reply::Array(
+        words[1..].iter().map(|key| bulk_or_nil(draft.get_string(key).unwrap_or(None))).collect(),
+    ))
 }
 
 pub fn pairs(words: &[Bytes]) -> Result<&[[Bytes; 2]], Reply> {
@@ -178,6 +183,7 @@ pub fn set_if_absent(draft: &mut Draft, words: &[Bytes]) -> Answer {
 }
 
 pub fn length(draft: &mut Draft, words: &[Bytes]) -> Answer {
+    draft.require_kind(&words[1], ValueKind::STRING)?;
     Ok(Reply::Integer(draft.value_bytes(&words[1]) as i64))
 }
 
@@ -195,6 +201,7 @@ pub fn set_range(draft: &mut Draft, words: &[Bytes]) -> Answer {
 }
 
 fn overwrite(draft: &mut Draft, key: &[u8], offset: usize, patch: &[u8]) -> Answer {
+    draft.require_kind(key, ValueKind::STRING)?;
     offset.checked_add(patch.len()).filter(|&end| end <= VALUE_BYTES_MAX).ok_or(TOO_LONG)?;
     draft.overwrite(key, offset, patch);
     Ok(Reply::Integer(draft.value_bytes(key) as i64))
@@ -203,7 +210,7 @@ fn overwrite(draft: &mut Draft, key: &[u8], offset: usize, patch: &[u8]) -> Answ
 pub fn get_range(draft: &mut Draft, words: &[Bytes]) -> Answer {
     let first = integer(&words[2])?;
     let last = integer(&words[3])?;
-    let value = draft.get(&words[1]).unwrap_or_default().bytes;
+    let value = draft.get_string(&words[1])?.unwrap_or_default().bytes;
     let position = |index: i64| if index < 0 { (index + value.len() as i64).max(0) } else { index } as usize;
     let start = position(first);
     let end = (position(last) + 1).min(value.len());
@@ -226,30 +233,35 @@ pub fn step(words: &[Bytes]) -> Result<i64, Reply> {
 
 pub fn increment(draft: &mut Draft, words: &[Bytes]) -> Answer {
     let step = step(words)?;
-    let old = draft.get(&words[1]);
+    let old = draft.get_string(&words[1])?;
     let sum = old.as_ref().map_or(Ok(0), |old| integer(&old.bytes))?.checked_add(step).ok_or(OVERFLOW)?;
     draft.put(&words[1], sum.to_string().into(), old.and_then(|old| old.expires_at_ms));
     Ok(Reply::Integer(sum))
 }
 
 pub fn increment_float(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    let float = |word: &[u8]| {
-        let short = Some(word).filter(|word| word.len() <= FLOAT_BYTES_MAX);
-        let number = short.and_then(|word| str::from_utf8(word).ok()?.parse::<f64>().ok());
-        number.filter(|number| !number.is_nan()).ok_or(Reply::fixed_error("ERR value is not a valid float"))
-    };
-    let old = draft.get(&words[1]);
+    let old = draft.get_string(&words[1])?;
     let before = old.as_ref().map_or(Ok(0.0), |old| float(&old.bytes))?;
-    let step = float(&words[2])?;
+    let sum = add_floats(before, float(&words[2])?)?;
+    draft.put(&words[1], sum.clone(), old.and_then(|old| old.expires_at_ms));
+    Ok(Reply::Bulk(sum))
+}
+
+pub fn float(word: &[u8]) -> Result<f64, Reply> {
+    let short = Some(word).filter(|word| word.len() <= FLOAT_BYTES_MAX);
+    let number = short.and_then(|word| str::from_utf8(word).ok()?.parse::<f64>().ok());
+    number.filter(|number| !number.is_nan()).ok_or(Reply::fixed_error("ERR value is not a valid float"))
+}
+
+/// The sum, as text.
+pub fn add_floats(before: f64, step: f64) -> Result<Bytes, Reply> {
     // Redis's wider floats hide the binary rounding in 0.1 + 0.2. Here, a sum is rounded to the decimal
     // places of its terms instead.
     let places = |term: f64| term.to_string().split_once('.').map_or(0, |(_, fraction)| fraction.len());
     let sum = float(format!("{:.*}", places(before).max(places(step)).min(17), before + step).as_bytes());
     let not_finite = Reply::fixed_error("ERR increment would produce NaN or Infinity");
     let sum = sum.ok().filter(|sum| sum.is_finite()).ok_or(not_finite)?;
-    let text = Bytes::from(if sum == 0.0 { "0".to_string() } else { sum.to_string() });
-    draft.put(&words[1], text.clone(), old.and_then(|old| old.expires_at_ms));
-    Ok(Reply::Bulk(text))
+    Ok(Bytes::from(if sum == 0.0 { "0".to_string() } else { sum.to_string() }))
 }
 
 pub fn delete(draft: &mut Draft, words: &[Bytes]) -> Answer {
@@ -257,7 +269,7 @@ pub fn delete(draft: &mut Draft, words: &[Bytes]) -> Answer {
 }
 
 pub fn delete_if_equal(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    let equal = draft.get(&words[1]).is_some_and(|item| item.bytes == words[2]);
+    let equal = draft.get_string(&words[1])?.is_some_and(|item| item.bytes == words[2]);
     Ok((equal && draft.delete(&words[1])).into())
 }
 
@@ -266,14 +278,23 @@ pub fn exists(draft: &mut Draft, words: &[Bytes]) -> Answer {
 }
 
 pub fn kind(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    Ok(Reply::Status(if draft.contains(&words[1]) { "string" } else { "none" }))
+    Ok(Reply::Status(kind_name(draft.kind(&words[1]))))
+}
+
+pub fn kind_name(kind: Option<ValueKind>) -> &'static str {
+    match kind {
+        None => "none",
+        Some(ValueKind::STRING) => "string",
+        Some(ValueKind::HASH) => "hash",
+        Some(_) => "unknown",
+    }
 }
 
 pub fn rename(draft: &mut Draft, words: &[Bytes]) -> Answer {
     let item = draft.get(&words[1]).ok_or(Reply::fixed_error("ERR no such key"))?;
     if words[1] != words[2] {
         draft.delete(&words[1]);
-        draft.put(&words[2], item.bytes, item.expires_at_ms);
+        draft.store(&words[2], item);
     }
     Ok(Reply::OK)
 }

@@ -52,6 +52,27 @@ fn node_redis() {
 }
 
 #[test]
+fn django_redis() {
+    run_script("django-redis", &["python3", "-c", "import django_redis"], "with_django.py");
+}
+
+#[test]
+fn limits() {
+    run_script("limits", &["python3", "-c", "import limits, redis"], "with_limits.py");
+}
+
+#[test]
+fn redlock() {
+    run_script("redlock", &["node", "-e", "require('redlock')"], "with_redlock.js");
+}
+
+#[test]
+fn rate_limiter_flexible() {
+    let probe = ["node", "-e", "require('rate-limiter-flexible')"];
+    run_script("rate-limiter-flexible", &probe, "with_rate_limiter.js");
+}
+
+#[test]
 fn the_ticket_sale_runs_to_its_end_while_a_box_is_killed() {
     let Some(_) = installed("redis-py", &["python3", "-c", "import redis"]) else { return };
     let pool = Pool::start(&[]);

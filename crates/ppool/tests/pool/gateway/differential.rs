@@ -17,13 +17,35 @@ const TEMPLATES: &str = "GET K; get K; GET K; SET K V; SET K V; SET K V O; SET K
     EXPIREAT K T; PEXPIREAT K M; EXPIREAT K T F; PEXPIREAT K M F; PEXPIREAT K M F F; EXPIRE K P; PEXPIRE K P F; \
     SETEX K P V; PSETEX K P V; EXPIRETIME K; PEXPIRETIME K; PERSIST K; MGET K K K; MSET K V K V; MSET K V K; \
     DEL K K; EXISTS K K K; TOUCH K K; MSETNX H V H V; RENAME H H; RENAMENX H H; PING; PING V; ECHO V; \
-    INCRBYFLOAT X R; GET; SET K; INCR K K; NOSUCH V K";
+    INCRBYFLOAT X R; GET; SET K; INCR K K; NOSUCH V K; \
+    HSET K D V; HSET K D V D V; HMSET K D V; HSET K D V D; HSETNX K D V; HGET K D; HMGET K D D; HDEL K D; HDEL K D D; \
+    HGETALL K; HKEYS K; HVALS K; HLEN K; HEXISTS K D; HSTRLEN K D; HINCRBY K D N; HINCRBYFLOAT Y D R; \
+    HSCAN K 0; HSCAN K 0 MATCH [fg]; EVAL L 1 K V; EVAL L 1 K V; EVAL L 1 K N";
+/// They have no spaces, which part the words of a test's command. A tab does as well.
+const SCRIPTS: [&str; 12] = [
+    "return{redis.pcall('get',KEYS[1])}",
+    "return(redis.call('set',KEYS[1],ARGV[1],'nx'))",
+    "return{tonumber(redis.pcall('incrby',KEYS[1],ARGV[1]))==1,redis.pcall('type',KEYS[1])}",
+    "return{redis.pcall('hset',KEYS[1],'f',7),redis.pcall('hgetall',KEYS[1])}",
+    "return{1,2.9,-2.9,'3',true,false,{{}},nil,4}",
+    "return{{ok='FINE'},{err='MINE\tbad'},redis.status_reply('GOOD')}",
+    "return{tonumber(ARGV[1])==nil,#KEYS,#ARGV,KEYS[1],redis.sha1hex(ARGV[1])}",
+    "return(cjson.encode({ARGV[1],0.1,1e20,{a={}},true,cjson.null,'/\\n\\1'}))",
+    "return(cjson.decode('{\"a\":[1,\"x\",null,{\"b\":2}]}').a)",
+    "local\tt={3,1,2}table.sort(t)table.insert(t,1,9)table.remove(t)return{table.concat(t,':'),unpack(t)}",
+    "return{ARGV[1]:match('^(%d+)%.?'),(ARGV[1]:gsub('l+','%0%0')),string.format('%5.2f',math.pi)}",
+    "return{pcall(error,{1}),xpcall(function()error({2})end,function(e)return\te[1]end)}",
+];
 const TAGGED: &str = "{t}a,{t}b,{t}c";
 const MIXED: &str = "a,b,c,d,,{t}a,{t}b";
 
 fn fill(random: &mut SmallRng, template: &str, keys: &str) -> String {
     let words = template.trim().split(' ').map(|word| {
         let choices = match word {
+            "L" => return *SCRIPTS.choose(random).unwrap(),
+            "D" => "f,g,,1",
+            "Y" if keys == MIXED || keys == TAGGED => "{t}reals",
+            "Y" => "reals",
             "K" => keys,
             "H" if keys == MIXED => TAGGED,
             "H" => keys,

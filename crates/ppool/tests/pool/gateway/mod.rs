@@ -7,6 +7,7 @@ mod differential;
 mod hostile;
 mod memory;
 mod order;
+mod scripts;
 mod security;
 mod strangers;
 

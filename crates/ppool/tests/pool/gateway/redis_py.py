@@ -29,4 +29,16 @@ with client.pipeline() as transaction:
     except redis.WatchError:
         pass
 assert client.pipeline().decrby("{ann}balance", 3).incrby("{ann}spent", 3).execute() == [7, 3]
+
+with client.lock("lock:seat", timeout=500) as lock:
+    assert lock.owned() and not client.lock("lock:seat").acquire(blocking=False)
+    assert lock.extend(500) and client.ttl("lock:seat") > 500
+    assert lock.reacquire()
+assert not lock.locked()
+
+add_seat = client.register_script("return redis.call('HINCRBY', KEYS[1], ARGV[1], 1)")
+pipeline = client.pipeline()
+add_seat(keys=["{ann}cart"], args=["stalls"], client=pipeline)
+assert pipeline.hgetall("{ann}cart").execute() == [1, {b"stalls": b"1"}]
+assert list(client.scan_iter(_type="hash", count=1000)) == [b"{ann}cart"]
 print("done")

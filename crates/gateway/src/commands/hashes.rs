@@ -1,0 +1,195 @@
+//! Commands on hashes. A hash is one value, so every change rewrites it, and it holds at most 1 MiB.
+//!
+//! ```text
+//! hash   (field | value)*, in the order in which the fields were first set
+//! word   0xff | length u32, little-endian | bytes
+//! ```
+//!
+//! The first byte keeps a hash from ever looking like a number to an increment.
+
+use bytes::{Buf, BufMut, Bytes};
+use client::{VALUE_BYTES_MAX, ValueKind};
+use indexmap::IndexMap;
+
+use super::keyspace::{glob, pattern};
+use super::strings::{OVERFLOW, add_floats, float};
+use crate::draft::{Draft, Value};
+use crate::reply::{Answer, REPLY_BYTES_MAX, Reply, integer, quoted};
+use crate::words::{WORD_OVERHEAD_BYTES, lowercase, parse_integer};
+
+const MARKER: u8 = 0xff;
+const WORD_HEADER_BYTES: usize = 5;
+
+type Fields = IndexMap<Bytes, Bytes>;
+
+/// The stored form of a hash. No field may come twice.
+pub fn encode_hash<Word: AsRef<[u8]>>(fields: impl IntoIterator<Item = (Word, Word)>) -> Bytes {
+    let mut encoded = Vec::new();
+    for word in fields.into_iter().flat_map(|(field, value)| [field, value]) {
+        encoded.put_u8(MARKER);
+        encoded.put_u32_le(word.as_ref().len() as u32);
+        encoded.put_slice(word.as_ref());
+    }
+    encoded.into()
+}
+
+/// The fields of a stored hash, with their values.
+pub fn decode_hash(mut encoded: Bytes) -> impl Iterator<Item = (Bytes, Bytes)> {
+    let take_word = |encoded: &mut Bytes| {
+        encoded.try_get_u8().ok()?;
+        let length = encoded.try_get_u32_le().ok()? as usize;
+        (length <= encoded.len()).then(|| encoded.split_to(length))
+    };
+    std::iter::from_fn(move || take_word(&mut encoded).zip(take_word(&mut encoded)))
+}
+
+/// An absent key is a hash without fields.
+fn read(draft: &mut Draft, key: &[u8]) -> Result<impl Iterator<Item = (Bytes, Bytes)> + use<>, Reply> {
+    let stored = draft.get_kind(key, ValueKind::HASH)?.unwrap_or_default().bytes;
+    // This stands for the time that it takes to go through the hash.
+    Ok(decode_hash(if draft.spend(stored.len()) { stored } else { Bytes::new() }))
+}
+
+fn read_all(draft: &mut Draft, key: &[u8]) -> Result<Fields, Reply> {
+    Ok(read(draft, key)?.take_while(|_| draft.spend(WORD_OVERHEAD_BYTES)).collect())
+}
+
+fn read_one(draft: &mut Draft, words: &[Bytes]) -> Result<Option<Bytes>, Reply> {
+    Ok(read(draft, &words[1])?.find(|(field, _)| *field == words[2]).map(|(_, value)| value))
+}
+
+/// Keeps the key's deadline. A hash that has lost its last field is deleted.
+fn write(draft: &mut Draft, key: &[u8], fields: &Fields) -> Result<(), Reply> {
+    let length = fields.iter().map(|(field, value)| 2 * WORD_HEADER_BYTES + field.len() + value.len()).sum();
+    if length > VALUE_BYTES_MAX {
+        return Err(Reply::fixed_error("ERR a hash holds at most 1 MiB; split it over several keys"));
+    } else if fields.is_empty() {
+        draft.delete(key);
+    } else if draft.spend(length) {
+        let expires_at_ms = draft.get(key).and_then(|old| old.expires_at_ms);
+        draft.store(key, Value { bytes: encode_hash(fields), kind: ValueKind::HASH, expires_at_ms });
+    }
+    Ok(())
+}
+
+/// A copy, so that a short reply does not keep a large hash in memory.
+fn bulk_or_nil(draft: &mut Draft, word: Option<&Bytes>) -> Reply {
+    let affordable = word.filter(|word| draft.spend(word.len()));
+    affordable.map_or(Reply::Nil, |word| Reply::Bulk(Bytes::copy_from_slice(word)))
+}
+
+/// Answers with the number of new fields.
+pub fn set(draft: &mut Draft, words: &[Bytes]) -> Answer {
+    let (pairs, []) = words[2..].as_chunks::<2>() else {
+        return Err(Reply::wrong_arity(&quoted(&lowercase(&words[0]))));
+    };
+    let mut fields = read_all(draft, &words[1])?;
+    let count_before = fields.len();
+    fields.extend(pairs.iter().map(|[field, value]| (field.clone(), value.clone())));
+    write(draft, &words[1], &fields)?;
+    Ok(Reply::Integer((fields.len() - count_before) as i64))
+}
+
+pub fn set_if_absent(draft: &mut Draft, words: &[Bytes]) -> Answer {
+    if read_one(draft, words)?.is_some() { Ok(false.into()) } else { set(draft, words) }
+}
+
+pub fn get(draft: &mut Draft, words: &[Bytes]) -> Answer {
+    let value = read_one(draft, words)?;
+    Ok(bulk_or_nil(draft, value.as_ref()))
+}
+
+pub fn get_many(draft: &mut Draft, words: &[Bytes]) -> Answer {
+    let fields = read_all(draft, &words[1])?;
+    let values = words[2..].iter().map(|field| fields.get(field));
+    if values.clone().flatten().map(Bytes::len).sum::<usize>() > REPLY_BYTES_MAX {
+        return Err(Reply::TOO_LARGE);
+    }
+    Ok(Reply::Array(values.map(|value| bulk_or_nil(draft, value)).collect()))
+}
+
+pub fn get_all(draft: &mut Draft, words: &[Bytes]) -> Answer {
+    Ok(Reply::Pairs(flatten(read_all(draft, &words[1])?)))
+}
+
+fn flatten(fields: impl IntoIterator<Item = (Bytes, Bytes)>) -> Vec<Reply> {
+    fields.into_iter().flat_map(|(field, value)| [field, value]).map(Reply::Bulk).collect()
+}
+
+pub fn names(draft: &mut Draft, words: &[Bytes]) -> Answer {
+    let fields = read_all(draft, &words[1])?;
+    Ok(Reply::Array(fields.keys().map(|field| bulk_or_nil(draft, Some(field))).collect()))
+}
+
+pub fn values(draft: &mut Draft, words: &[Bytes]) -> Answer {
+    let fields = read_all(draft, &words[1])?;
+    Ok(Reply::Array(fields.values().map(|value| bulk_or_nil(draft, Some(value))).collect()))
+}
+
+pub fn count(draft: &mut Draft, words: &[Bytes]) -> Answer {
+    Ok(Reply::Integer(read(draft, &words[1])?.count() as i64))
+}
+
+pub fn exists(draft: &mut Draft, words: &[Bytes]) -> Answer {
+    Ok(read_one(draft, words)?.is_some().into())
+}
+
+pub fn length(draft: &mut Draft, words: &[Bytes]) -> Answer {
+    Ok(Reply::Integer(read_one(draft, words)?.map_or(0, |value| value.len() as i64)))
+}
+
+pub fn delete(draft: &mut Draft, words: &[Bytes]) -> Answer {
+    let mut fields = read_all(draft, &words[1])?;
+    let count_before = fields.len();
+    let doomed: std::collections::HashSet<_> = words[2..].iter().collect();
+    fields.retain(|field, _| !doomed.contains(field));
+    if fields.len() < count_before {
+        write(draft, &words[1], &fields)?;
+    }
+    Ok(Reply::Integer((count_before - fields.len()) as i64))
+}
+
+pub fn increment(draft: &mut Draft, words: &[Bytes]) -> Answer {
+    let step = integer(&words[3])?;
+    let mut fields = read_all(draft, &words[1])?;
+    let old = fields.get(&words[2]).map_or(Some(0), |old| parse_integer(old));
+    let old = old.ok_or(Reply::fixed_error("ERR hash value is not an integer"))?;
+    let sum = old.checked_add(step).ok_or(OVERFLOW)?;
+    fields.insert(words[2].clone(), sum.to_string().into());
+    write(draft, &words[1], &fields)?;
+    Ok(Reply::Integer(sum))
+}
+
+pub fn increment_float(draft: &mut Draft, words: &[Bytes]) -> Answer {
+    let step = float(&words[3])?;
+    if step.is_infinite() {
+        return Err(Reply::fixed_error("ERR value is NaN or Infinity"));
+    }
+    let mut fields = read_all(draft, &words[1])?;
+    let old = fields.get(&words[2]).map_or(Ok(0.0), |old| float(old));
+    let sum = add_floats(old.map_err(|_| Reply::fixed_error("ERR hash value is not a float"))?, step)?;
+    fields.insert(words[2].clone(), sum.clone());
+    write(draft, &words[1], &fields)?;
+    Ok(Reply::Bulk(sum))
+}
+
+/// The whole hash is one page, as a small one is in Redis.
+pub fn scan(draft: &mut Draft, words: &[Bytes]) -> Answer {
+    quoted(&words[2]).parse::<u64>().map_err(|_| Reply::fixed_error("ERR invalid cursor"))?;
+    let mut fields = read_all(draft, &words[1])?;
+    for option in words[3..].chunks(2) {
+        let [name, operand] = option else { return Err(Reply::SYNTAX) };
+        match &lowercase(name)[..] {
+            b"count" if integer(operand)? > 0 => {}
+            b"match" => {
+                let wanted = pattern(operand)?;
+                // Matching can take the pattern's length times the field's, which is charged like memory.
+                fields.retain(|field, _| draft.spend(wanted.len() * field.len() / 4) && glob(wanted, field));
+            }
+            _ => return Err(Reply::SYNTAX),
+        }
+    }
+    let page = fields.iter().flat_map(|(field, value)| [field, value]);
+    let page = page.map(|word| bulk_or_nil(draft, Some(word))).collect();
+    Ok(Reply::Array(vec![Reply::bulk("0"), Reply::Array(page)]))
+}

@@ -1,0 +1,132 @@
+//! EVAL, EVALSHA and SCRIPT.
+//!
+//! A script is a command on keys like any other: one function over a [`Draft`]. So it is atomic, and however often a
+//! lost race runs it, only its last run counts.
+//!
+//! It runs on a thread that serves others, so its limits are [`TIGHT`]. One that reaches them is undone and answers
+//! [`Reply::Deferred`]. Then the slow lane runs it again in a process of its own, under [`WIDE`] limits.
+
+use std::cell::OnceCell;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::local::bad_subcommand;
+use crate::draft::Draft;
+use crate::lua::{Ending, Interpreter, Limits, Run};
+use crate::reply::{Answer, REPLY_BYTES_MAX, Reply, integer};
+use crate::script_cache::{self, Script};
+use crate::session::Session;
+use crate::words::{footprint_bytes, lowercase};
+
+const TIGHT: Limits = Limits {
+    time: Duration::from_millis(1),
+    memory_bytes: 1 << 20,
+    source_bytes: 8 << 10,
+    library_steps: 250e3,
+    json_bytes: 64 << 10,
+};
+
+/// The operating system limits the time.
+const WIDE: Limits = Limits {
+    time: Duration::MAX,
+    memory_bytes: REPLY_BYTES_MAX,
+    source_bytes: usize::MAX,
+    library_steps: f64::INFINITY,
+    json_bytes: 2 << 20,
+};
+
+thread_local! {
+    static INTERPRETER: OnceCell<Interpreter> = const { OnceCell::new() };
+}
+
+/// For a thread that serves nobody else. Call it before any script has run there.
+pub fn widen_limits() {
+    INTERPRETER.with(|interpreter| _ = interpreter.set(Interpreter::new(WIDE)));
+}
+
+fn with_interpreter<T>(work: impl FnOnce(&Interpreter) -> T) -> T {
+    INTERPRETER.with(|interpreter| work(interpreter.get_or_init(|| Interpreter::new(TIGHT))))
+}
+
+/// Answers one command of a script, which has declared these keys.
+pub type Call = fn(draft: &mut Draft, declared: &[Bytes], words: Vec<Bytes>) -> Answer;
+
+/// How many of the words after the first three are keys.
+pub fn key_count(words: &[Bytes]) -> Result<usize, Reply> {
+    match usize::try_from(integer(&words[2])?) {
+        Err(_) => Err(Reply::fixed_error("ERR Number of keys can't be negative")),
+        Ok(count) if count > words.len() - 3 => {
+            Err(Reply::fixed_error("ERR Number of keys can't be greater than number of args"))
+        }
+        Ok(count) => Ok(count),
+    }
+}
+
+pub fn eval(draft: &mut Draft, words: &[Bytes], call: Call) -> Answer {
+    if !draft.spend(words[1].len()) {
+        return Ok(Reply::Nil);
+    }
+    let script = Script::new(&words[1]);
+    script_cache::remember(&script);
+    run(draft, &script, words, call)
+}
+
+pub fn eval_by_digest(draft: &mut Draft, words: &[Bytes], call: Call) -> Answer {
+    let unknown = Reply::fixed_error("NOSCRIPT No matching script. Please use EVAL.");
+    run(draft, &script_cache::find(&words[1]).ok_or(unknown)?, words, call)
+}
+
+fn run(draft: &mut Draft, script: &Script, words: &[Bytes], call: Call) -> Answer {
+    let (keys, arguments) = words[3..].split_at(key_count(words)?);
+    let before = draft.savepoint();
+    let mut time_used = draft.script_time;
+    let run = Run { script, keys, arguments, time_used: &mut time_used };
+    let answer_command = |words: Vec<Bytes>| {
+        draft.spend(footprint_bytes(&words));
+        let reply = Reply::of(call(draft, keys, words));
+        draft.spend(0).then_some(reply)
+    };
+    let ending = with_interpreter(|interpreter| interpreter.run(run, answer_command));
+    draft.script_time = time_used;
+    let error = match ending {
+        Ending::Returned(reply) => {
+            draft.spend(reply.footprint_bytes());
+            return Ok(reply);
+        }
+        Ending::Failed(error) => error,
+        Ending::Stopped => Reply::Deferred,
+    };
+    draft.roll_back(before);
+    Err(error)
+}
+
+pub fn script(_: &mut Session, words: &[Bytes]) -> Answer {
+    match (&lowercase(&words[1])[..], &words[2..]) {
+        (b"load", [source]) => {
+            let script = Script::new(source);
+            with_interpreter(|interpreter| interpreter.check_syntax(&script))?;
+            script_cache::remember(&script);
+            Ok(Reply::bulk(script.digest.to_string()))
+        }
+        (b"exists", names @ [_, ..]) => {
+            Ok(Reply::Array(names.iter().map(|name| script_cache::find(name).is_some().into()).collect()))
+        }
+        (b"flush", [] | [_]) => {
+            script_cache::flush();
+            Ok(Reply::OK)
+        }
+        // No script keeps a gateway busy.
+        (b"kill", []) => Err(Reply::fixed_error("NOTBUSY No scripts in execution right now.")),
+        _ => Err(bad_subcommand("script", &words[1], &["load", "exists", "flush", "kill"])),
+    }
+}
+
+/// There are no functions, so there are none to list or to flush. Tools ask all the same.
+pub fn function(_: &mut Session, words: &[Bytes]) -> Answer {
+    match &lowercase(&words[1])[..] {
+        b"flush" => Ok(Reply::OK),
+        b"list" => Ok(Reply::Array(Vec::new())),
+        _ => Err(Reply::fixed_error("ERR functions are not supported; use EVAL or EVALSHA")),
+    }
+}

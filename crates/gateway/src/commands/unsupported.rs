@@ -1,0 +1,52 @@
+//! The error for a command that this gateway lacks. Where a whole family is left out on purpose, it says so.
+
+use bytes::Bytes;
+
+use crate::reply::{Reply, quoted};
+use crate::words::lowercase;
+
+const FAMILIES: [(&str, &str); 6] = [
+    (
+        "lists",
+        "blmove blmpop blpop brpop brpoplpush lindex linsert llen lmove lmpop lpop lpos lpush lpushx lrange lrem \
+         lset ltrim rpop rpoplpush rpush rpushx",
+    ),
+    (
+        "sets",
+        "sadd scard sdiff sdiffstore sinter sintercard sinterstore sismember smembers smismember smove spop \
+         srandmember srem sscan sunion sunionstore",
+    ),
+    (
+        "sorted sets",
+        "bzmpop bzpopmax bzpopmin zadd zcard zcount zdiff zdiffstore zincrby zinter zintercard zinterstore \
+         zlexcount zmpop zmscore zpopmax zpopmin zrandmember zrange zrangebylex zrangebyscore zrangestore zrank \
+         zrem zremrangebylex zremrangebyrank zremrangebyscore zrevrange zrevrangebylex zrevrangebyscore zrevrank \
+         zscan zscore zunion zunionstore",
+    ),
+    (
+        "streams",
+        "xack xadd xautoclaim xclaim xdel xgroup xinfo xlen xpending xrange xread xreadgroup xrevrange xtrim",
+    ),
+    (
+        "publish and subscribe",
+        "psubscribe publish pubsub punsubscribe spublish ssubscribe subscribe sunsubscribe unsubscribe",
+    ),
+    ("functions", "fcall fcall_ro"),
+];
+
+pub fn error(words: &[Bytes]) -> Reply {
+    let name = quoted(&words[0]);
+    let lowercase = lowercase(&words[0]);
+    let has_it = |names: &str| names.split(' ').any(|known| known.as_bytes() == &lowercase[..]);
+    if let Some((family, _)) = FAMILIES.iter().find(|(_, names)| has_it(names)) {
+        return Reply::error(format!(
+            "ERR unknown command '{name}': Passive Pool has strings, hashes and scripts, and {family} are not a goal"
+        ));
+    }
+    let mut arguments = String::new();
+    for word in &words[1..] {
+        let Some(room @ 1..) = 128usize.checked_sub(arguments.len()) else { break };
+        arguments += &format!("'{}' ", quoted(&word[..word.len().min(room)]));
+    }
+    Reply::error(format!("ERR unknown command '{name}', with args beginning with: {arguments}"))
+}

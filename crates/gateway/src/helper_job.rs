@@ -1,0 +1,167 @@
+//! What a gateway sends to a helper process, what the helper does with it, and what it sends back.
+
+use bytes::Bytes;
+use client::ValueKind;
+use serde::{Deserialize, Serialize};
+
+use crate::commands::{self, Request, scripts};
+use crate::draft::{Changes, Draft, Snapshot, Value};
+use crate::helpers;
+use crate::reply::Reply;
+use crate::script_cache;
+
+/// How much the commands of one job may read, copy and write in all.
+const WORK_BYTES_MAX: usize = 256 << 20;
+/// The gateway must decode this much without a pause, and hold it.
+const OUTCOME_BYTES_MAX: usize = 16 << 20;
+
+const TOO_MUCH_MEMORY: &str =
+    "ERR the script needs more than 64 MiB, or returns more than 16; nothing was changed, make it do less";
+
+#[derive(Serialize, Deserialize)]
+pub struct Job {
+    /// The sources that the commands name by their digests.
+    scripts: Vec<Word>,
+    commands: Vec<Vec<Word>>,
+    keys: Vec<Word>,
+    values: Vec<Option<SentValue>>,
+    unix_ms: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Outcome {
+    Done { replies: Vec<SentReply>, changes: Vec<(usize, Option<SentValue>)> },
+    Failed(SentReply),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SentValue(Word, u8, Option<u64>);
+
+#[derive(Serialize, Deserialize)]
+pub enum SentReply {
+    Status(String),
+    Error(String),
+    Integer(i64),
+    Bulk(Word),
+    Nil,
+    Array(Vec<SentReply>),
+    Pairs(Vec<SentReply>),
+}
+
+/// Bytes that are sent in one piece, where a `Vec` would go byte by byte.
+pub struct Word(Bytes);
+
+impl Serialize for Word {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for Word {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Word, D::Error> {
+        <&[u8]>::deserialize(deserializer).map(|bytes| Word(Bytes::copy_from_slice(bytes)))
+    }
+}
+
+impl Job {
+    pub fn new(requests: &[Request], keys: &[Bytes], snapshot: &Snapshot) -> Job {
+        let send = |words: &[Bytes]| words.iter().cloned().map(Word).collect();
+        let by_digest = requests.iter().filter(|request| request.command.name.starts_with("evalsha"));
+        let names: std::collections::BTreeSet<_> = by_digest.map(|request| &request.words[1]).collect();
+        Job {
+            scripts: names.iter().filter_map(|name| Some(Word(script_cache::find(name)?.source))).collect(),
+            commands: requests.iter().map(|request| send(&request.words)).collect(),
+            keys: send(keys),
+            values: snapshot.values.iter().map(|value| value.clone().map(Into::into)).collect(),
+            unix_ms: snapshot.unix_ms,
+        }
+    }
+
+    fn run(self) -> Result<Outcome, Reply> {
+        scripts::widen_limits();
+        self.scripts.iter().for_each(|source| script_cache::remember(&script_cache::Script::new(&source.0)));
+        let receive = |words: Vec<Word>| Vec::from_iter(words.into_iter().map(|word| word.0));
+        let requests = self.commands.into_iter().map(|words| Request::new(receive(words)));
+        let requests = requests.collect::<Result<Vec<_>, _>>()?;
+        let values = self.values.into_iter().map(|value| value.map(Into::into)).collect();
+        let snapshot = Snapshot { values, unix_ms: self.unix_ms };
+
+        let apply = |draft: &mut Draft| commands::apply_all(&requests, draft);
+        let too_much = Reply::fixed_error(TOO_MUCH_MEMORY);
+        let ran = Draft::run_on_snapshot(snapshot, &receive(self.keys), WORK_BYTES_MAX, apply);
+        let (replies, changes) = ran.ok_or(too_much.clone())?;
+        let replies =
+            replies.map_err(|error| if error == Reply::Deferred { too_much.clone() } else { error })?;
+        let changed_bytes =
+            changes.iter().filter_map(|(_, value)| value.as_ref()).map(|value| value.bytes.len());
+        if changed_bytes.chain(replies.iter().map(Reply::footprint_bytes)).sum::<usize>() > OUTCOME_BYTES_MAX
+        {
+            return Err(too_much);
+        }
+        let changes = changes.into_iter().map(|(index, value)| (index, value.map(Into::into))).collect();
+        Ok(Outcome::Done { replies: convert(replies), changes })
+    }
+}
+
+/// The whole life of a helper process.
+pub fn run_helper() -> anyhow::Result<()> {
+    helpers::serve(|job: Job| job.run().unwrap_or_else(|error| Outcome::Failed(error.into())))
+}
+
+impl Outcome {
+    pub fn open(self) -> Result<(Vec<Reply>, Changes), Reply> {
+        match self {
+            Outcome::Failed(error) => Err(error.into()),
+            Outcome::Done { replies, changes } => {
+                let changes = changes.into_iter().map(|(index, value)| (index, value.map(Into::into)));
+                Ok((convert(replies), changes.collect()))
+            }
+        }
+    }
+}
+
+fn convert<From: Into<To>, To>(items: Vec<From>) -> Vec<To> {
+    items.into_iter().map(Into::into).collect()
+}
+
+impl From<Value> for SentValue {
+    fn from(value: Value) -> SentValue {
+        SentValue(Word(value.bytes), value.kind.0, value.expires_at_ms)
+    }
+}
+
+impl From<SentValue> for Value {
+    fn from(SentValue(Word(bytes), kind, expires_at_ms): SentValue) -> Value {
+        Value { bytes, kind: ValueKind(kind), expires_at_ms }
+    }
+}
+
+impl From<Reply> for SentReply {
+    fn from(reply: Reply) -> SentReply {
+        match reply {
+            Reply::Status(text) => SentReply::Status(text.into()),
+            Reply::Line(text) => SentReply::Status(text),
+            Reply::Error(text) => SentReply::Error(text.into()),
+            Reply::Integer(number) => SentReply::Integer(number),
+            Reply::Bulk(bytes) => SentReply::Bulk(Word(bytes)),
+            Reply::Array(items) => SentReply::Array(convert(items)),
+            Reply::Pairs(items) => SentReply::Pairs(convert(items)),
+            // No command on keys answers with any other kind.
+            _ => SentReply::Nil,
+        }
+    }
+}
+
+impl From<SentReply> for Reply {
+    fn from(reply: SentReply) -> Reply {
+        match reply {
+            SentReply::Status(text) => Reply::Line(text),
+            SentReply::Error(text) => Reply::error(text),
+            SentReply::Integer(number) => Reply::Integer(number),
+            SentReply::Bulk(Word(bytes)) => Reply::Bulk(bytes),
+            SentReply::Nil => Reply::Nil,
+            SentReply::Array(items) => Reply::Array(convert(items)),
+            SentReply::Pairs(items) => Reply::Pairs(convert(items)),
+        }
+    }
+}

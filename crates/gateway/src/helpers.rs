@@ -1,0 +1,116 @@
+//! Processes that each do one job for a gateway, and end.
+//!
+//! A script can keep a library function busy for years, or overflow its stack, and no thread can be stopped from
+//! outside. A process can: the operating system ends a helper once it has used a second of processor time.
+
+use std::io::{self, Read, Write};
+use std::process::{Command, Stdio};
+use std::sync::{Arc, Mutex, mpsc};
+
+use rustix::process::{Resource, Rlimit, setrlimit};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+
+use crate::reply::Reply;
+
+/// The subcommand under which this program must call [`crate::run_helper`].
+pub const HELPER_COMMAND: &str = "script-helper";
+const HELPERS_AT_ONCE: usize = 2;
+const PROCESSOR_SECONDS_MAX: u64 = 1;
+
+const CANNOT_START: Reply = Reply::fixed_error(
+    "UNAVAILABLE this gateway cannot start a process for a slow script; nothing was changed, see its log",
+);
+const STOPPED: Reply = Reply::fixed_error(
+    "ERR the script ran for a whole second, or overflowed its stack; nothing was changed, make it do less",
+);
+
+struct Order {
+    job: Vec<u8>,
+    result: oneshot::Sender<Result<Vec<u8>, Reply>>,
+    /// It is held until the process has ended, even if nobody waits for that any more.
+    _turn: OwnedSemaphorePermit,
+}
+
+pub struct Helpers {
+    /// Each order has a turn, which bounds this queue.
+    orders: mpsc::Sender<Order>,
+    turns: Arc<Semaphore>,
+}
+
+impl Helpers {
+    /// For a gateway that must start no process.
+    pub fn none() -> Helpers {
+        Helpers { orders: mpsc::channel().0, turns: Arc::new(Semaphore::new(HELPERS_AT_ONCE)) }
+    }
+
+    /// Starts the threads that start the processes. Those inherit the cores of the caller, who must not be pinned.
+    pub fn start() -> io::Result<Helpers> {
+        let (orders, queue) = mpsc::channel::<Order>();
+        let queue = Arc::new(Mutex::new(queue));
+        for _ in 0..HELPERS_AT_ONCE {
+            let queue = queue.clone();
+            let next = move || queue.lock().ok()?.recv().ok();
+            std::thread::Builder::new().name("slow-scripts".into()).spawn(move || {
+                while let Some(order) = next() {
+                    let _ = order.result.send(run_process(&order.job));
+                }
+            })?;
+        }
+        Ok(Helpers { orders, ..Helpers::none() })
+    }
+
+    /// Waits for a turn, makes the job, and has it done.
+    pub async fn run<Job: Serialize, Output: DeserializeOwned>(
+        &self,
+        job: impl FnOnce() -> Job,
+    ) -> Result<Output, Reply> {
+        let _turn = self.turns.clone().acquire_owned().await.map_err(|_| CANNOT_START)?;
+        let job = postcard::to_stdvec(&job()).map_err(|_| CANNOT_START)?;
+        let (result, answer) = oneshot::channel();
+        self.orders.send(Order { job, result, _turn }).map_err(|_| CANNOT_START)?;
+        postcard::from_bytes(&answer.await.map_err(|_| CANNOT_START)??).map_err(|_| STOPPED)
+    }
+}
+
+fn run_process(job: &[u8]) -> Result<Vec<u8>, Reply> {
+    // This is the running program even if its file has been replaced by another release.
+    let mut command = Command::new("/proc/self/exe");
+    // The environment may hold the password.
+    command
+        .arg(HELPER_COMMAND)
+        .env_clear()
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .stderr(Stdio::null());
+    let output = command.spawn().and_then(|mut child| {
+        // If the helper dies meanwhile, its status says so.
+        let _ = child.stdin.take().map(|mut input| input.write_all(job));
+        child.wait_with_output()
+    });
+    match output {
+        Ok(output) if output.status.success() => Ok(output.stdout),
+        Ok(_) => Err(STOPPED),
+        Err(error) => {
+            tracing::warn!(%error, "cannot start a process for a slow script");
+            Err(CANNOT_START)
+        }
+    }
+}
+
+/// The helper's side: limits this process, reads a job, and writes what `work` makes of it.
+pub fn serve<Job: DeserializeOwned, Output: Serialize>(
+    work: impl FnOnce(Job) -> Output,
+) -> anyhow::Result<()> {
+    for (resource, limit) in
+        [(Resource::Cpu, PROCESSOR_SECONDS_MAX), (Resource::Core, 0), (Resource::Nofile, 0)]
+    {
+        setrlimit(resource, Rlimit { current: Some(limit), maximum: Some(limit) })?;
+    }
+    let mut job = Vec::new();
+    io::stdin().read_to_end(&mut job)?;
+    let mut output = io::stdout();
+    output.write_all(&postcard::to_stdvec(&work(postcard::from_bytes(&job)?))?)?;
+    Ok(output.flush()?)
+}

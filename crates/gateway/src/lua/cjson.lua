@@ -1,0 +1,66 @@
+-- The cjson library. Encoding is in Lua, so that the limits on a script's time and memory cover it.
+
+local host = ...
+local byte, concat, format, gsub, huge = string.byte, table.concat, string.format, string.gsub, math.huge
+
+local DEPTH_MAX = 100
+local ESCAPES = { ['"'] = '\\"', ["\\"] = "\\\\", ["/"] = "\\/", ["\b"] = "\\b", ["\f"] = "\\f", ["\n"] = "\\n",
+  ["\r"] = "\\r", ["\t"] = "\\t" }
+
+local function escape(character)
+  return ESCAPES[character] or format("\\u%04x", byte(character))
+end
+
+local function quote(text)
+  return '"' .. gsub(text, '[%c"\\/]', escape) .. '"'
+end
+
+-- The length of a table whose keys are all whole numbers from 1 up. For any other, 0.
+local function array_length(subject)
+  local length, count = 0, 0
+  for key in pairs(subject) do
+    if type(key) ~= "number" or key < 1 or key % 1 ~= 0 then return 0 end
+    if key > length then length = key end
+    count = count + 1
+  end
+  if length > 10 and length > 2 * count then error("Cannot serialise table: excessively sparse array", 0) end
+  return length
+end
+
+local function encode(value, depth)
+  local kind = type(value)
+  if value == nil or value == host.null then
+    return "null"
+  elseif kind == "boolean" then
+    return tostring(value)
+  elseif kind == "string" then
+    return quote(value)
+  elseif kind == "number" and -huge < value and value < huge then
+    return format("%.14g", value)
+  elseif kind ~= "table" then
+    error("Cannot serialise " .. tostring(value), 0)
+  elseif depth > DEPTH_MAX then
+    error("Cannot serialise, excessive nesting", 0)
+  end
+
+  local parts = {}
+  for index = 1, array_length(value) do parts[index] = encode(value[index], depth + 1) end
+  if #parts > 0 then return "[" .. concat(parts, ",") .. "]" end
+  for key, item in pairs(value) do
+    if type(key) ~= "string" and type(key) ~= "number" then
+      error("Cannot serialise table: a key must be a number or a string", 0)
+    end
+    parts[#parts + 1] = quote(tostring(key)) .. ":" .. encode(item, depth + 1)
+  end
+  return "{" .. concat(parts, ",") .. "}"
+end
+
+return {
+  null = host.null,
+  encode = function(value) return encode(value, 1) end,
+  decode = function(text)
+    local value, problem = host.decode_json(tostring(text))
+    if problem then error(problem, 2) end
+    return value
+  end,
+}

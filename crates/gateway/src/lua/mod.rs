@@ -1,0 +1,186 @@
+//! Runs scripts on Lua 5.1, within limits. It knows nothing of keys: a script's commands go to a callback.
+//!
+//! Each thread has one interpreter, which keeps the scripts that it has compiled. `sandbox.lua` decides what a
+//! script can see and do.
+
+mod values;
+
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use mlua::chunk::ChunkMode;
+use mlua::{Function, HookTriggers, Lua, LuaOptions, LuaString, MultiValue, StdLib, Table, Value, VmState};
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::reply::Reply;
+use crate::script_cache::{Digest, Script};
+
+/// A script that calls `string.gsub` from within `string.gsub`, as deep as Lua allows, takes about 2 MiB.
+pub const STACK_BYTES: usize = 16 << 20;
+const INSTRUCTIONS_PER_CHECK: u32 = 100;
+/// With more, the interpreter forgets them all, and compiles them again as they are needed.
+const COMPILED_MAX: usize = 256;
+
+#[derive(Clone, Copy)]
+pub struct Limits {
+    /// Of the processor, so that a busy machine does not make a script seem slow.
+    pub time: Duration,
+    pub memory_bytes: usize,
+    /// The compiler cannot be interrupted, and its time can grow with the square of this.
+    pub source_bytes: usize,
+    /// For one call of a library function, at worst. A step is about a nanosecond or two.
+    pub library_steps: f64,
+    pub json_bytes: usize,
+}
+
+/// How a run ended.
+pub enum Ending {
+    Returned(Reply),
+    /// It did not compile, or raised an error.
+    Failed(Reply),
+    /// It reached a limit, or the callback stopped it.
+    Stopped,
+}
+
+pub struct Run<'a> {
+    pub script: &'a Script,
+    pub keys: &'a [Bytes],
+    pub arguments: &'a [Bytes],
+    /// What earlier scripts have used of [`Limits::time`]. This one's is added.
+    pub time_used: &'a mut Duration,
+}
+
+pub struct Interpreter {
+    lua: Lua,
+    limits: Limits,
+    globals: Table,
+    runner: Function,
+    compiled: RefCell<HashMap<Digest, Function>>,
+    /// On [`processor_time`].
+    stop_at: Rc<Cell<Duration>>,
+}
+
+impl Interpreter {
+    pub fn new(limits: Limits) -> Interpreter {
+        Interpreter::build(limits).expect("the sandbox is valid Lua")
+    }
+
+    fn build(limits: Limits) -> mlua::Result<Interpreter> {
+        let lua = Lua::new_with(StdLib::STRING | StdLib::TABLE | StdLib::MATH, LuaOptions::new())?;
+        let host = lua.create_table()?;
+        host.set("null", Value::NULL)?;
+        host.set("steps_max", limits.library_steps)?;
+        host.set("give_up", lua.create_function(|_, ()| Err::<(), _>(stop()))?)?;
+        let sha1hex = |_: &Lua, text: LuaString| Ok(Digest::of(&text.as_bytes()).to_string());
+        host.set("sha1hex", lua.create_function(sha1hex)?)?;
+        let decode = move |lua: &Lua, text: LuaString| values::decode_json(lua, &text, limits.json_bytes);
+        host.set("decode_json", lua.create_function(decode)?)?;
+        let cjson: Table = lua.load(include_str!("cjson.lua")).set_name("@cjson").call(&host)?;
+        let (globals, runner) =
+            lua.load(include_str!("sandbox.lua")).set_name("@sandbox").call((host, cjson))?;
+
+        let stop_at = Rc::new(Cell::new(Duration::MAX));
+        let deadline = stop_at.clone();
+        lua.set_global_hook(
+            HookTriggers::new().every_nth_instruction(INSTRUCTIONS_PER_CHECK),
+            move |_, _| {
+                if processor_time() < deadline.get() { Ok(VmState::Continue) } else { Err(stop()) }
+            },
+        )?;
+        Ok(Interpreter { lua, limits, globals, runner, compiled: RefCell::default(), stop_at })
+    }
+
+    /// The error, if `script` does not compile. One that is beyond the limits is not looked at.
+    pub fn check_syntax(&self, script: &Script) -> Result<(), Reply> {
+        match self.within_memory(|| self.compile(script)) {
+            Ok(Err(error)) => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// `call` answers one of the script's commands, or stops the script by returning `None`.
+    pub fn run(&self, run: Run, call: impl FnMut(Vec<Bytes>) -> Option<Reply>) -> Ending {
+        let Some(time_left) = self.limits.time.checked_sub(*run.time_used) else { return Ending::Stopped };
+        let began_at = processor_time();
+        self.stop_at.set(began_at.saturating_add(time_left));
+        let ending = self.within_memory(|| self.try_run(&run, call));
+        *run.time_used += processor_time() - began_at;
+        ending.unwrap_or(Ending::Stopped)
+    }
+
+    fn within_memory<T>(&self, work: impl FnOnce() -> mlua::Result<T>) -> mlua::Result<T> {
+        self.lua.set_memory_limit(self.lua.used_memory() + self.limits.memory_bytes)?;
+        let outcome = work();
+        self.lua.set_memory_limit(0)?;
+        if outcome.is_err() {
+            // It may have left as much garbage as its limit allows, and the next limit is counted from here.
+            self.lua.gc_collect()?;
+        }
+        outcome
+    }
+
+    /// The outer error is a limit, and the inner one is the script's own fault.
+    fn compile(&self, script: &Script) -> mlua::Result<Result<Function, Reply>> {
+        let mut compiled = self.compiled.borrow_mut();
+        if let Some(function) = compiled.get(&script.digest) {
+            return Ok(Ok(function.clone()));
+        } else if script.source.len() > self.limits.source_bytes {
+            return Err(stop());
+        }
+        // Lua does not check bytecode, which could therefore do anything.
+        let chunk = self.lua.load(&script.source[..]).set_mode(ChunkMode::Text).set_name("@user_script");
+        let function = match chunk.set_environment(self.globals.clone()).into_function() {
+            Err(mlua::Error::SyntaxError { message, .. }) => {
+                return Ok(Err(Reply::error(format!(
+                    "ERR Error compiling script (new function): {message}"
+                ))));
+            }
+            function => function?,
+        };
+        if compiled.len() == COMPILED_MAX {
+            compiled.clear();
+        }
+        compiled.insert(script.digest, function.clone());
+        Ok(Ok(function))
+    }
+
+    fn try_run(&self, run: &Run, mut call: impl FnMut(Vec<Bytes>) -> Option<Reply>) -> mlua::Result<Ending> {
+        let function = match self.compile(run.script)? {
+            Ok(function) => function,
+            Err(error) => return Ok(Ending::Failed(error)),
+        };
+        let room_bytes = self.limits.memory_bytes;
+        let keys = values::list(&self.lua, run.keys)?;
+        let arguments = values::list(&self.lua, run.arguments)?;
+        let (succeeded, result): (bool, Value) = self.lua.scope(|scope| {
+            let call = scope.create_function_mut(|lua, words: MultiValue| {
+                let reply = match values::command(&words, room_bytes).ok_or_else(stop)? {
+                    Ok(words) => call(words).ok_or_else(stop)?,
+                    Err(error) => error,
+                };
+                values::from_reply(lua, &reply)
+            })?;
+            self.runner.call((function, call, keys, arguments))
+        })?;
+        Ok(if succeeded {
+            Ending::Returned(values::to_reply(&result, room_bytes).ok_or_else(stop)?)
+        } else {
+            Ending::Failed(Reply::error(format!(
+                "{} script: {}",
+                values::error_text(&result),
+                run.script.digest
+            )))
+        })
+    }
+}
+
+fn stop() -> mlua::Error {
+    mlua::Error::runtime("the script has reached a limit")
+}
+
+fn processor_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}

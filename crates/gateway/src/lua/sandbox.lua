@@ -1,0 +1,165 @@
+-- Builds the only globals that a script can see. Returns them, and the function that runs a script among them.
+--
+-- Two rules keep a script in its bounds:
+--
+-- 1. The gateway looks at the clock every hundred instructions, but cannot interrupt a function that is written
+--    in C. So those that can run for long on little memory are wrapped, and say beforehand how long at worst.
+-- 2. A script cannot catch the error that stops it.
+
+local host, cjson = ...
+local error, pcall, rawset, select, tostring, type = error, pcall, rawset, select, tostring, type
+local abs, gsub, insert, remove, rep, sort, sub =
+  math.abs, string.gsub, table.insert, table.remove, string.rep, table.sort, string.sub
+
+-- Scripts share one interpreter, so nothing that they share can be changed.
+
+local frozen = {}
+
+local function refuse_change()
+  error("Attempt to modify a readonly table", 2)
+end
+
+local function freeze(contents)
+  local proxy = setmetatable({}, { __index = contents, __newindex = refuse_change, __metatable = false })
+  frozen[proxy] = true
+  return proxy
+end
+
+local function changeable(subject)
+  if frozen[subject] then refuse_change() end
+  return subject
+end
+
+local function pick(library, names)
+  local picked = {}
+  for name in names:gmatch("%S+") do picked[name] = library[name] end
+  return picked
+end
+
+-- Rule 1.
+
+local function afford(steps)
+  if not (steps <= host.steps_max) then host.give_up() end
+end
+
+-- Each repetition in a pattern may be tried at every length, and the whole pattern at every position.
+local function guard_pattern(search, can_be_anchored)
+  return function(subject, pattern, ...)
+    local text = tostring(pattern)
+    local _, repetitions = gsub(text, "[*+?-]", "")
+    local _, rescans = gsub(text, "%%[b1-9]", "")
+    local starts = (can_be_anchored and sub(text, 1, 1) == "^") and 0 or 1
+    afford(#text * (#tostring(subject) + 2) ^ (repetitions + rescans + starts))
+    return search(subject, pattern, ...)
+  end
+end
+
+local strings = pick(string, "byte char format len lower reverse sub upper")
+strings.find = guard_pattern(string.find, true)
+strings.match = guard_pattern(string.match, true)
+strings.gsub = guard_pattern(gsub, true)
+strings.gmatch = guard_pattern(string.gmatch, false)
+
+function strings.rep(text, count)
+  afford(abs(count))
+  return rep(text, count)
+end
+
+local tables = pick(table, "concat getn maxn")
+
+function tables.insert(list, ...)
+  if select("#", ...) > 1 then afford(abs(#list - ...)) end
+  return insert(changeable(list), ...)
+end
+
+function tables.remove(list, position)
+  if position then afford(abs(#list - position)) end
+  return remove(changeable(list), position)
+end
+
+-- With a comparison in Lua, the clock is looked at meanwhile.
+function tables.sort(list, is_before)
+  return sort(changeable(list), function(one, other)
+    if is_before then return is_before(one, other) end
+    return one < other
+  end)
+end
+
+-- Rule 2. Whatever error the gateway raises is a userdata, which a script cannot make.
+
+local function pass_on_fatal(succeeded, ...)
+  local problem = ...
+  if not succeeded and (type(problem) == "userdata" or problem == "not enough memory") then error(problem, 0) end
+  return succeeded, ...
+end
+
+local function try(...)
+  return pass_on_fatal(pcall(...))
+end
+
+-- Lua would run the handler of rule 1's error with the clock switched off.
+local function handle(handler, succeeded, ...)
+  if succeeded then return true, ... end
+  local _, handled = try(handler, ...)
+  return false, handled
+end
+
+-- The redis library.
+
+local call_command
+
+local redis = {
+  LOG_DEBUG = 0, LOG_VERBOSE = 1, LOG_NOTICE = 2, LOG_WARNING = 3,
+  REDIS_VERSION = "7.2.0", REDIS_VERSION_NUM = 0x070200,
+}
+
+function redis.pcall(...) return call_command(...) end
+
+function redis.call(...)
+  local reply = call_command(...)
+  if type(reply) == "table" and reply.err then error(reply) end
+  return reply
+end
+
+function redis.error_reply(text) return { err = text } end
+function redis.status_reply(text) return { ok = text } end
+function redis.sha1hex(text) return host.sha1hex(tostring(text)) end
+function redis.replicate_commands() return true end
+-- A script may run several times, so what it logged would mislead.
+function redis.log() end
+
+function redis.setresp(version)
+  if version ~= 2 then error("scripts see replies only as in RESP2", 2) end
+end
+
+local globals = pick(_G, [[_VERSION assert error getmetatable ipairs next pairs rawequal rawget select setmetatable
+  tonumber tostring type unpack]])
+globals.pcall = try
+function globals.xpcall(body, handler) return handle(handler, try(body)) end
+function globals.rawset(subject, key, value) return rawset(changeable(subject), key, value) end
+globals.cjson = freeze(cjson)
+globals.math = freeze(math)
+globals.redis = freeze(redis)
+globals.server = globals.redis
+globals.string = freeze(strings)
+globals.table = freeze(tables)
+globals._G = freeze(globals)
+
+setmetatable(globals, {
+  __index = function(_, name)
+    error("Script attempted to access nonexistent global variable '" .. tostring(name) .. "'", 2)
+  end,
+})
+local string_metatable = getmetatable("")
+string_metatable.__index = strings
+string_metatable.__metatable = false
+
+local function finish(...)
+  call_command, globals.KEYS, globals.ARGV = nil, nil, nil
+  return pass_on_fatal(...)
+end
+
+return globals._G, function(script, call, keys, arguments)
+  call_command, globals.KEYS, globals.ARGV = call, keys, arguments
+  return finish(pcall(script))
+end

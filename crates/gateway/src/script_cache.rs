@@ -1,0 +1,80 @@
+//! The scripts that this process has been sent, by their SHA-1. When there are too many the oldest are forgotten,
+//! and a client that is told NOSCRIPT sends its script again.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
+use std::sync::RwLock;
+
+use aws_lc_rs::digest::{SHA1_FOR_LEGACY_USE_ONLY, digest};
+use bytes::Bytes;
+
+const BYTES_MAX: usize = 16 << 20;
+/// What a script costs beyond its source.
+const OVERHEAD_BYTES: usize = 256;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Digest([u8; 20]);
+
+impl Digest {
+    pub fn of(bytes: &[u8]) -> Digest {
+        Digest(digest(&SHA1_FOR_LEGACY_USE_ONLY, bytes).as_ref().try_into().expect("SHA-1 has 20 bytes"))
+    }
+
+    fn parse(text: &[u8]) -> Option<Digest> {
+        hex::FromHex::from_hex(text).ok().map(Digest)
+    }
+}
+
+impl fmt::Display for Digest {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str(&hex::encode(self.0))
+    }
+}
+
+pub struct Script {
+    pub digest: Digest,
+    pub source: Bytes,
+}
+
+impl Script {
+    pub fn new(source: &Bytes) -> Script {
+        Script { digest: Digest::of(source), source: source.clone() }
+    }
+}
+
+struct Cache {
+    sources: BTreeMap<Digest, Bytes>,
+    oldest_first: VecDeque<Digest>,
+    held_bytes: usize,
+}
+
+const EMPTY: Cache = Cache { sources: BTreeMap::new(), oldest_first: VecDeque::new(), held_bytes: 0 };
+const NO_PANICS: &str = "nothing panics with the lock held";
+
+static CACHE: RwLock<Cache> = RwLock::new(EMPTY);
+
+/// `name` is a digest in hexadecimal.
+pub fn find(name: &[u8]) -> Option<Script> {
+    let digest = Digest::parse(name)?;
+    Some(Script { digest, source: CACHE.read().expect(NO_PANICS).sources.get(&digest)?.clone() })
+}
+
+pub fn remember(script: &Script) {
+    if CACHE.read().expect(NO_PANICS).sources.contains_key(&script.digest) {
+        return;
+    }
+    let cache = &mut *CACHE.write().expect(NO_PANICS);
+    if cache.sources.insert(script.digest, script.source.clone()).is_none() {
+        cache.oldest_first.push_back(script.digest);
+        cache.held_bytes += script.source.len() + OVERHEAD_BYTES;
+    }
+    while cache.held_bytes > BYTES_MAX
+        && let Some(source) = cache.oldest_first.pop_front().and_then(|oldest| cache.sources.remove(&oldest))
+    {
+        cache.held_bytes -= source.len() + OVERHEAD_BYTES;
+    }
+}
+
+pub fn flush() {
+    *CACHE.write().expect(NO_PANICS) = EMPTY;
+}

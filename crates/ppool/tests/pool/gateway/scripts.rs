@@ -1,0 +1,162 @@
+//! Scripts: what they can do, that they are atomic, and that a hostile one harms nobody.
+
+use std::thread;
+
+use testkit::{Pool, Redis, Reply, Wire, free_address, metric};
+
+use super::spawn_gateway;
+
+/// Too much for a serving thread on any machine, so a script that has it goes to the slow lane.
+const SLOWLY: &str = "local ballast = string.rep('x', 2e6) ";
+
+struct Scene {
+    _pool: Pool,
+    address: String,
+    metrics: String,
+    redis: Redis,
+}
+
+impl Scene {
+    /// The timeout is long, so that on a busy machine a script still reaches its own limit first.
+    fn start() -> Scene {
+        let mut pool = Pool::start(&["--gateways", "0"]);
+        let metrics = free_address();
+        let address = spawn_gateway(&mut pool, &["--timeout-ms", "80000", "--metrics", &metrics]);
+        Scene { _pool: pool, redis: Redis::connect(&address), address, metrics }
+    }
+
+    fn eval(&mut self, script: &str, keys: &[&str]) -> Reply {
+        self.redis.call(&[&["EVAL", script, &keys.len().to_string()], keys].concat())
+    }
+
+    #[track_caller]
+    fn assert_fails(&mut self, script: &str, keys: &[&str], complaint: &str) {
+        let reply = self.eval(script, keys);
+        assert!(matches!(&reply, Reply::Error(text) if text.contains(complaint)), "{script} gave {reply:?}");
+    }
+
+    fn slow_scripts(&self) -> f64 {
+        metric(&self.metrics, "ppool_gateway_slow_scripts_total").unwrap()
+    }
+}
+
+#[test]
+fn a_script_that_raises_an_error_changes_nothing() {
+    let mut scene = Scene::start();
+    for lane in ["", SLOWLY] {
+        let write_then = |rest| format!("{lane} redis.call('SET', KEYS[1], 'text') {rest}");
+        scene.assert_fails(&write_then("error('sold out')"), &["k"], "ERR user_script:1: sold out");
+        scene.assert_fails(&write_then("redis.call('INCR', KEYS[1])"), &["k"], "not an integer");
+        scene.assert_fails(&write_then("redis.call('GET', 'other')"), &["k"], "given in KEYS");
+        scene.assert_fails(&write_then("redis.call('FLUSHALL')"), &["k"], "not allowed from script");
+        scene.assert_fails(&write_then(""), &["k", "other"], "CROSSSLOT");
+        assert_eq!(scene.redis.call(&["EXISTS", "k", "other"]), Reply::Integer(0));
+    }
+}
+
+#[test]
+fn scripts_see_nothing_outside_and_leave_nothing_behind() {
+    let mut scene = Scene::start();
+    let outside =
+        "os io debug package require load loadstring loadfile dofile newproxy coroutine getfenv print";
+    for name in outside.split(' ') {
+        scene.assert_fails(&format!("return {name}"), &[], "nonexistent global variable");
+    }
+    for change in [
+        "leak = 1",
+        "redis.call = nil",
+        "string.rep = nil",
+        "rawset(_G, 'leak', 1)",
+        "table.insert(math, 1)",
+        "setmetatable(_G, nil)",
+        "getmetatable('').__index = {}",
+        "return string.dump(function() end)",
+        "\x1bLuaQ",
+    ] {
+        scene.assert_fails(change, &[], "ERR");
+    }
+    assert_eq!(scene.eval("return ('ab'):rep(2) .. type(redis.call)", &[]), Reply::text("ababfunction"));
+}
+
+#[test]
+fn hostile_scripts_end_with_an_error_and_never_keep_the_serving_thread() {
+    let mut scene = Scene::start();
+    let hostile = [
+        "while true do pcall(function() while true do end end) end",
+        "xpcall(function() while true do end end, function() while true do end end)",
+        "return ('a'):rep(100):find(('a*'):rep(30) .. 'b')",
+        "return ('a'):rep(1e6):find(('a?'):rep(1e6))",
+        "while true do string.rep('', 2^31 - 1) end",
+        "while true do table.insert({}, -2^31 + 9, 1) end",
+        "local text = 'x' while true do pcall(function() text = text .. text end) end",
+        "local twice = {1} for _ = 1, 60 do twice = {twice, twice} end return twice",
+        "local twice = {1} for _ = 1, 60 do twice = {twice, twice} end return cjson.encode(twice)",
+    ];
+    for attack in hostile {
+        // The only serving thread would answer nothing more if it were left with one of these.
+        scene.assert_fails(&format!("redis.call('SET', KEYS[1], 1) {attack}"), &["k"], "ERR the script");
+    }
+    assert_eq!(scene.slow_scripts(), hostile.len() as f64);
+    assert_eq!(scene.redis.call(&["EXISTS", "k"]), Reply::Integer(0));
+
+    let deep = "local function deeper() return (('a'):gsub('a', deeper)) end return deeper()";
+    scene.assert_fails(deep, &[], "stack overflow");
+    scene.assert_fails("return redis.error_reply('FORGED\\r\\n+OK')", &[], "FORGED  +OK");
+    assert!(!testkit::scrape(&scene.metrics).unwrap().contains("FORGED"));
+}
+
+#[test]
+fn a_slow_script_works_alone_in_a_pipeline_and_in_a_transaction() {
+    let mut scene = Scene::start();
+    let slow =
+        format!("{SLOWLY} redis.call('HSET', KEYS[2], 'f', ARGV[1]) return redis.call('INCR', KEYS[1])");
+    let Reply::Text(digest) = scene.redis.call(&["SCRIPT", "LOAD", &slow]) else { panic!("no digest") };
+    let run = format!("EVALSHA {} 2 {{t}}n {{t}}h", String::from_utf8(digest).unwrap());
+    let mut wire = Wire::connect(&scene.address);
+    wire.expect(&format!(
+        "SET {{t}}n 0 PXAT 9000000000000 => +OK
+         {run} alone => :1
+         INCR {{t}}n => :2
+         WATCH {{t}}n => +OK
+         MULTI => +OK
+         INCR {{t}}n => +QUEUED
+         {run} queued => +QUEUED
+         HGETALL {{t}}h => +QUEUED
+         EXEC => *3 :3 :4 *2 $1 f $6 queued
+         PEXPIRETIME {{t}}n => :9000000000000
+         TYPE {{t}}h => +hash"
+    ));
+    let one_key = format!("{SLOWLY} return redis.call('INCR', KEYS[1])");
+    let words = |words: &[&str]| Vec::from_iter(words.iter().map(|word| word.as_bytes().to_vec()));
+    let fold = [words(&["INCR", "n"]), words(&["EVAL", &one_key, "1", "n"]), words(&["INCR", "n"])];
+    assert_eq!(scene.redis.pipeline(fold), [1, 2, 3].map(Reply::Integer));
+    assert_eq!(scene.slow_scripts(), 3.0);
+}
+
+/// Lost races run a script again, in both lanes.
+#[test]
+fn racing_scripts_through_two_gateways_each_count_once() {
+    let pool = Pool::start(&["--gateways", "2"]);
+    let transfer = "local from = tonumber(redis.call('GET', KEYS[1]))
+        assert(from + (redis.call('HGET', KEYS[2], 'balance') or 0) == 1000)
+        redis.call('SET', KEYS[1], from - 1)
+        return redis.call('HINCRBY', KEYS[2], 'balance', 1)";
+    assert!(pool.redis().call(&["SET", "{bank}a", "1000"]).is_ok());
+    let transfers = |gateway: &str, lane: &str, count: usize| {
+        let mut redis = Redis::connect(&pool.node(gateway).addr);
+        let script = format!("{lane}{transfer}");
+        let replies = std::iter::repeat_with(|| redis.call(&["EVAL", &script, "2", "{bank}a", "{bank}b"]));
+        // A slow script may be overtaken too often. It says so, and has then changed nothing.
+        let done = replies.filter(|reply| lane.is_empty() || !reply.is_error("UNAVAILABLE"));
+        Vec::from_iter(done.take(count))
+    };
+    let racers =
+        [("gateway0", "", 300), ("gateway1", "", 300), ("gateway0", SLOWLY, 20), ("gateway1", SLOWLY, 20)];
+    let replies = thread::scope(|scope| {
+        let threads =
+            racers.map(|(gateway, lane, count)| scope.spawn(move || transfers(gateway, lane, count)));
+        threads.map(|thread| thread.join().unwrap()).concat()
+    });
+    assert!((1..=640).all(|balance| replies.contains(&Reply::Integer(balance))), "{replies:?}");
+    assert_eq!(pool.redis().call(&["GET", "{bank}a"]), Reply::text("360"));
+}

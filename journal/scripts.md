@@ -1,0 +1,24 @@
+# Scripts that stall nobody
+
+**Problem.** Every common lock and rate limiter for Redis is a Lua script, so without `EVAL` they all failed. A script must be atomic, and
+an endless one must not hold up the other clients of its thread. Redis gives up the second: it blocks, and answers `BUSY`.
+
+An update's closure runs on the serving thread, in the middle of a step, and may run again after a lost race. That is the right place for a
+short script: it shares a swap with the other calls on a hot key. It is the wrong place for a long one.
+
+| option | fault |
+|---|---|
+| Run every script in the closure, with a count of instructions | A limit that suits real scripts stalls the thread. And Lua cannot interrupt its C functions: one `string.find` can take years, `string.rep("", 2^31)` seconds, and a long pattern overflows the stack. |
+| Run every script on another thread, on a snapshot, and write if nothing has changed | A rate limiter's key is hot, so its scripts would keep losing. A thread cannot be stopped either. |
+| Estimate what each library call costs, and refuse the dear ones | The estimate for a pattern is far too high for most subjects, so good scripts would fail. |
+| A millisecond in the closure, and then a process on a snapshot (kept) | Two ways to run a command. A slow script on a hot key may never win. |
+
+With two lanes, the estimates can be as pessimistic as they like: a wrong one costs the start of a process, and no error. Both lanes run the
+same commands on the same `Draft`, so a transaction with a slow script in it needs no code of its own.
+
+The first lane counts processor time and not wall time. Otherwise a busy machine would send a hot key's scripts to the slow lane.
+
+**An error undoes the script.** Redis keeps what a script wrote before it raised an error. Here the first word of an error says whether the
+command was applied, and undoing costs nothing. A script that counts on Redis's way will notice.
+
+The options were argued, and only the kept one was built. `gateway::scripts` has the attacks.
