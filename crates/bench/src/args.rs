@@ -93,6 +93,9 @@ pub struct Args {
     /// Turn all other writes into puts
     #[arg(long, help_heading = CHANGE)]
     pub gets_and_puts: bool,
+    /// Over Redis's protocol, increment with INCRBYFLOAT, which stands for any other read-modify-write
+    #[arg(long, help_heading = CHANGE)]
+    pub float_increments: bool,
 
     /// How many cores each role gets, such as load=8,gateways=16,boxes=7. Cores go to the roles in that order,
     /// and the rest to meta and the mender [default: to suit the route]

@@ -79,6 +79,9 @@ pub struct PhaseReport {
     pub ops_per_s: f64,
     pub read: Percentiles,
     pub write: Percentiles,
+    /// In a phase with a hotspot: the reads and the writes that were served for all other keys.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub other_keys: Option<[Percentiles; 2]>,
     pub errors: u64,
     pub error_kinds: BTreeMap<Failure, u64>,
     pub wrong: u64,
@@ -165,6 +168,7 @@ impl PhaseReport {
                 pool: None,
             });
         }
+        let others = &tally.other_keys;
         let done = total.done.max(1) as f64;
         let count = |name: &str| tally.counts.get(name).map(|&count| count as f64);
         let used = after.since(before);
@@ -178,6 +182,7 @@ impl PhaseReport {
             ops_per_s: (total.done as f64 / phase.seconds).round(),
             read: total.read.percentiles(),
             write: total.write.percentiles(),
+            other_keys: (others.done > 0).then(|| [others.read.percentiles(), others.write.percentiles()]),
             errors: tally.failures.values().sum(),
             error_kinds: tally.failures.clone(),
             wrong: 0,
@@ -248,6 +253,14 @@ impl fmt::Display for PhaseReport {
             if percentiles.max_us > 0.0 {
                 writeln!(out, "  {name:7}{percentiles}")?;
             }
+        }
+        if let Some([read, write]) = self.other_keys {
+            writeln!(
+                out,
+                "  other  keys' p99: read {}, write {}",
+                latency(read.p99_us),
+                latency(write.p99_us)
+            )?;
         }
         let (worst, stall) = (latency(self.worst_second_p99_us), latency(self.longest_stall_ms * 1e3));
         let (least, most) = (self.server_ops_min, self.server_ops_max);

@@ -7,6 +7,7 @@ use serde::Serialize;
 
 use crate::actor::Wrong;
 use crate::store::{Counts, Failure};
+use crate::traffic::Kind;
 
 /// What a call that failed or was refused is taken to have waited.
 pub const LATE_US: f64 = 10e6;
@@ -76,6 +77,10 @@ pub struct Second {
 }
 
 impl Second {
+    pub fn latencies(&mut self, kind: Kind) -> &mut Latencies {
+        if kind == Kind::Get { &mut self.read } else { &mut self.write }
+    }
+
     pub fn add(&mut self, other: &Second) {
         self.done += other.done;
         self.read.add(&other.read);
@@ -107,6 +112,8 @@ impl Findings {
 #[derive(Clone, Default)]
 pub struct Tally {
     pub seconds: Vec<Second>,
+    /// The calls that were served for keys outside a hotspot.
+    pub other_keys: Second,
     pub failures: BTreeMap<Failure, u64>,
     pub findings: Findings,
     /// The longest that one server had calls waiting and finished none.
@@ -129,6 +136,7 @@ impl Tally {
     pub fn add(&mut self, other: &Tally) {
         self.seconds.resize_with(self.seconds.len().max(other.seconds.len()), Second::default);
         self.seconds.iter_mut().zip(&other.seconds).for_each(|(sum, second)| sum.add(second));
+        self.other_keys.add(&other.other_keys);
         add_counts(&mut self.failures, &other.failures);
         self.findings.add(&other.findings);
         self.longest_stall_ns = self.longest_stall_ns.max(other.longest_stall_ns);

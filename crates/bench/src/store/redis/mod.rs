@@ -31,7 +31,10 @@ pub enum Routing {
     Cluster,
 }
 
-pub struct Redis(Route);
+pub struct Redis {
+    route: Route,
+    float_increments: bool,
+}
 
 enum Route {
     Shards(Vec<Node>),
@@ -47,7 +50,7 @@ impl Redis {
     ) -> Result<Redis> {
         let mut nearest_first = addresses.to_vec();
         nearest_first.rotate_left(server % addresses.len());
-        Ok(Redis(match routing {
+        let route = match routing {
             Routing::Nearest => Route::Shards(vec![Node::open(&nearest_first, options).await?]),
             Routing::Sharded => {
                 let mut shards = Vec::new();
@@ -57,12 +60,13 @@ impl Redis {
                 Route::Shards(shards)
             }
             Routing::Cluster => Route::Cluster(Cluster::connect(&nearest_first[0], options, server).await?),
-        }))
+        };
+        Ok(Redis { route, float_increments: options.float_increments })
     }
 
     /// Sends a command whose second word is its key.
     async fn call(&self, access: Access, words: &[&[u8]]) -> Result<Reply, Failure> {
-        let reply = match &self.0 {
+        let reply = match &self.route {
             Route::Shards(shards) => shard(shards, words[1]).connection(access).call(words).await?,
             Route::Cluster(cluster) => cluster.call(access, words).await?,
         };
@@ -127,14 +131,17 @@ impl Store for Redis {
     }
 
     async fn increment(&self, key: Bytes) -> Result<Option<u64>, Failure> {
-        match self.call(Access::Write, &[b"INCR", &key]).await? {
+        let words: &[&[u8]] =
+            if self.float_increments { &[b"INCRBYFLOAT", &key, b"1"] } else { &[b"INCR", &key] };
+        match self.call(Access::Write, words).await? {
+            Reply::Bulk(value) => Ok(Found { value, version: None }.number()),
             Reply::Integer(count) => Ok(count.try_into().ok()),
             _ => Err(Failure::Other),
         }
     }
 
     fn counts(&self) -> Counts {
-        match &self.0 {
+        match &self.route {
             Route::Shards(_) => Counts::new(),
             Route::Cluster(cluster) => cluster.counts(),
         }

@@ -17,18 +17,20 @@ pub enum Access {
 }
 
 /// A write holds up what follows it on its connection: in a gateway always, and in Valkey if it is waited for.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub enum Writes {
+    #[default]
     AmongReads,
     Apart(Option<Wait>),
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Options {
     /// For reads, and as many again for writes that are apart.
     pub connections: u16,
     pub writes: Writes,
     pub read_from_replicas: bool,
+    pub float_increments: bool,
 }
 
 pub struct Node {
