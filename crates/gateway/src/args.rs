@@ -9,6 +9,12 @@ pub struct Args {
     /// Where to listen. Any address beyond loopback needs a password
     #[arg(long, default_value = "127.0.0.1:6379")]
     pub listen: SocketAddr,
+    /// Answer Redis Cluster's protocol, and share the keys out with the pool's other gateways that do
+    #[arg(long)]
+    pub cluster: bool,
+    /// Where cluster clients reach this gateway [default: --listen]
+    #[arg(long, value_name = "HOST:PORT", requires = "cluster")]
+    pub advertise: Option<String>,
     /// Threads that serve clients, each a compute server of its own
     #[arg(long, default_value = "1")]
     pub threads: NonZeroUsize,

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use client::{Increment, ValueKind, Version};
@@ -47,17 +48,17 @@ async fn alone(store: &Store, request: &Request) -> Answer {
             let string = store.find(key).await?.item().filter(|item| item.kind == ValueKind::STRING);
             return Ok(Reply::Array(vec![string.into()]));
         }
-        ("del" | "unlink", [_, key]) => return Ok(store.delete(key.clone()).await?.into()),
+        ("del" | "unlink", [_, key]) => return Ok(store.delete(key).await?.into()),
         ("set", words @ [_, key, value, ..]) => {
             if let Some(server) = store.worker.server.get()
                 && let Some(deadline_ms) = strings::plain_set(words, server.unix_ms())
             {
-                store.put(key.clone(), value.clone(), deadline_ms).await?;
+                store.put(key, value.clone(), deadline_ms).await?;
                 return Ok(Reply::OK);
             }
         }
         ("incr" | "decr" | "incrby" | "decrby", words @ [_, key, ..]) => {
-            match store.increment(key.clone(), strings::step(words)?).await? {
+            match store.increment(key, strings::step(words)?).await? {
                 Increment::Done(sum) => return Ok(Reply::Integer(sum)),
                 Increment::OutOfBounds(_) => return Err(strings::OVERFLOW),
                 // It has changed nothing, and an update tells a hash from a string that is no number.
@@ -107,7 +108,7 @@ pub async fn folded(store: &Store, requests: Vec<Request>) -> Vec<Reply> {
 
 /// Answers some of the first commands.
 async fn in_one_update(store: &Store, requests: &[Request]) -> Result<Vec<Reply>, Reply> {
-    let owned: Rc<[Request]> = requests.into();
+    let owned: Arc<[Request]> = requests.into();
     let apply_leading = move |draft: &mut Draft| {
         let spent_before = draft.spent_bytes();
         let mut replies = Vec::with_capacity(owned.len());
@@ -142,7 +143,7 @@ async fn gets_and_sets(store: &Store, requests: &[Request]) -> Result<Vec<Reply>
         return Ok(vec![store.find(key).await?.item().into(); leading_gets]);
     }
     let last_value = requests.iter().rev().find_map(value_set_by).expect("the first is a SET");
-    store.put(key.clone(), last_value, None).await?;
+    store.put(key, last_value, None).await?;
     let mut current = Reply::Nil;
     let reply_to = |request| match value_set_by(request) {
         Some(value) => {

@@ -14,10 +14,13 @@
 //! | `store`, `draft` | Every call to the pool, with its deadline and the memory that it takes. |
 //! | `worker`, `budget`, `task`, `hot_keys` | What the connections of one thread share. |
 //! | `shared`, `helpers`, `meters`, `args` | What all threads share. |
+//! | `cluster` | Which gateway a cluster client should ask for a key. |
+//! | `homes`, `post` | Which thread makes a key's calls, and how they get there. |
 //! | `request`, `reply`, `words` | The wire format. |
 
 mod args;
 mod budget;
+mod cluster;
 mod commands;
 mod connection;
 mod dispatch;
@@ -26,6 +29,7 @@ mod execute;
 mod guesses;
 mod helper_job;
 mod helpers;
+mod homes;
 mod hot_keys;
 mod input;
 mod listener;
@@ -34,6 +38,7 @@ mod lua;
 mod meters;
 mod output;
 mod pipeline;
+mod post;
 mod read_batch;
 mod reply;
 mod request;

@@ -18,7 +18,7 @@ use std::task::{Context, Poll};
 
 use client::internal::Watermark;
 use futures::FutureExt;
-use futures::future::{MaybeDone, OptionFuture, maybe_done};
+use futures::future::{MaybeDone, maybe_done};
 
 use crate::commands::Request;
 use crate::execute::{self, Witnessed};
@@ -57,8 +57,7 @@ impl Source for Store {
     }
 
     fn watermark(&self, key: &[u8], followers: usize) -> impl Future<Output = Option<Watermark>> + Unpin {
-        let query = self.worker.server.get().map(|server| server.glance(key, followers));
-        OptionFuture::from(query).map(Option::flatten)
+        Store::watermark(self, key, followers)
     }
 
     fn hot_keys(&self) -> &HotKeys {

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use crate::args::Order;
+use crate::cluster::Cluster;
 use crate::helpers::Helpers;
+use crate::homes::Homes;
 use crate::meters::Meters;
 
 pub struct Shared {
@@ -15,6 +17,16 @@ pub struct Shared {
     pub thread_memory_bytes: usize,
     pub meters: Meters,
     pub helpers: Helpers,
+    pub homes: Homes,
+    /// Present with `--cluster`.
+    pub cluster: Option<Cluster>,
+}
+
+impl Shared {
+    /// As Redis names it.
+    pub fn mode(&self) -> &'static str {
+        if self.cluster.is_some() { "cluster" } else { "standalone" }
+    }
 }
 
 /// Counts a client against `--clients-max` for as long as it lives. Strangers have none.

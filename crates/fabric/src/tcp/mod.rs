@@ -33,4 +33,4 @@ pub use self::runtime::block_on;
 pub use self::strangers::{StrangerBudget, accept_strangers};
 pub use self::stream::Stream;
 pub use self::tasks::spawn;
-pub use self::timer::{sleep_until, stay_awake};
+pub use self::timer::{is_polling, sleep_until, stay_awake};

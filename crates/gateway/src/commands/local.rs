@@ -167,7 +167,7 @@ pub fn hello(session: &mut Session, words: &[Bytes]) -> Answer {
         ("version", Reply::bulk(REDIS_VERSION)),
         ("proto", Reply::Integer(protocol as i64)),
         ("id", Reply::Integer(session.id as i64)),
-        ("mode", Reply::bulk("standalone")),
+        ("mode", Reply::bulk(session.shared().mode())),
         ("role", Reply::bulk("master")),
         ("modules", Reply::Array(Vec::new())),
     ]))
@@ -219,7 +219,7 @@ pub fn info(session: &mut Session, words: &[Bytes]) -> Answer {
     let server = [
         format!("redis_version:{REDIS_VERSION}"),
         format!("ppool_version:{}", env!("CARGO_PKG_VERSION")),
-        "redis_mode:standalone".into(),
+        format!("redis_mode:{}", shared.mode()),
         format!("os:{}", std::env::consts::OS),
         format!("arch_bits:{}", usize::BITS),
         format!("process_id:{}", std::process::id()),
@@ -236,7 +236,7 @@ pub fn info(session: &mut Session, words: &[Bytes]) -> Answer {
         ("Persistence", &["loading:0".into()]),
         ("Stats", &[format!("evicted_clients:{}", meters.evictions.get())]),
         ("Replication", &["role:master".into(), "connected_slaves:0".into()]),
-        ("Cluster", &["cluster_enabled:0".into()]),
+        ("Cluster", &[format!("cluster_enabled:{}", u8::from(shared.cluster.is_some()))]),
         ("Keyspace", &[]),
     ];
     let asked = |name: &str| words[1..].iter().any(|word| word.eq_ignore_ascii_case(name.as_bytes()));

@@ -3,6 +3,7 @@
 //! A command on keys is one function over a [`Draft`], whether it runs alone, folded with its
 //! neighbours in a pipeline, or inside MULTI. It may run several times, so it touches nothing else.
 
+pub mod cluster;
 pub mod expiry;
 pub mod hashes;
 pub mod keyspace;
@@ -176,6 +177,10 @@ pub static COMMANDS: &[Command] = &[
     command("client", -2, Action::Local(local::client)),
     command("config", -2, Action::Local(local::config)),
     command("command", -1, Action::Local(describe_commands)),
+    command("cluster", -2, Action::Local(cluster::cluster)),
+    command("readonly", 1, Action::Local(cluster::acknowledge)),
+    command("readwrite", 1, Action::Local(cluster::acknowledge)),
+    command("asking", 1, Action::Local(cluster::acknowledge)),
     command("reset", 1, Action::Reset),
     command("quit", -1, Action::Local(local::quit)),
 ];

@@ -4,6 +4,7 @@ mod directory;
 mod plan;
 mod supervisor;
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -15,7 +16,7 @@ use bytes::Bytes;
 use client::{Expiry, Server};
 use fabric::{Host, PoolFile, tcp};
 use mender::admin::{self, BoxState};
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
@@ -57,6 +58,9 @@ pub struct Args {
     /// Gateways, on consecutive ports
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(..=256))]
     gateways: u16,
+    /// Let the gateways answer Redis Cluster's protocol, and share the keys out
+    #[arg(long)]
+    cluster: bool,
     /// The first gateway's port; 0 picks free ports, which nodes.json lists
     #[arg(long, default_value_t = 6379)]
     port: u16,
@@ -171,6 +175,11 @@ async fn start(args: &Args, directory: &Directory, plan: &Plan, supervisor: &Sup
         until_ok(&node.name, async || timeout(COMPLAINT_INTERVAL, probe_gateway(node.addr, &key)).await?)
             .await;
     }
+    if args.cluster {
+        let gateways: Vec<_> = plan.nodes(Role::Gateway).map(|node| node.addr).collect();
+        let agree = async || timeout(COMPLAINT_INTERVAL, probe_cluster(&gateways)).await?;
+        until_ok("the gateways to find each other", agree).await;
+    }
     Ok(())
 }
 
@@ -206,11 +215,30 @@ async fn is_mostly_used(host: Rc<dyn Host>, pool: &PoolFile) -> Result<bool> {
 }
 
 async fn probe_gateway(address: SocketAddr, key: &str) -> Result<()> {
-    let mut stream = BufReader::new(TcpStream::connect(address).await?);
-    stream.write_all(format!("*2\r\n$3\r\nGET\r\n${}\r\n{key}\r\n", key.len()).as_bytes()).await?;
-    let mut reply = String::new();
-    stream.read_line(&mut reply).await?;
+    let reply = ask_gateway(address, &format!("GET {key}")).await?;
     // With a password from the environment this shows only that it listens. Its first commands wait for the pool.
-    ensure!(reply.starts_with('$') || reply.starts_with("-NOAUTH"), "it answers {:?}", reply.trim_end());
+    let is_serving = ["$", "-MOVED", "-NOAUTH"].iter().any(|start| reply.starts_with(start));
+    ensure!(is_serving, "it answers {:?}", reply.trim_end());
     Ok(())
+}
+
+/// Succeeds once all gateways have the same map of hash slots, in which each of them has some.
+async fn probe_cluster(gateways: &[SocketAddr]) -> Result<()> {
+    let mut maps = BTreeSet::new();
+    for &address in gateways {
+        let map = ask_gateway(address, "CLUSTER SLOTS").await?;
+        let has_all = map.starts_with(&format!("*{}\r\n", gateways.len())) || map.starts_with("-NOAUTH");
+        ensure!(has_all, "{address} does not know them all");
+        maps.insert(map);
+    }
+    ensure!(maps.len() <= 1, "their maps differ");
+    Ok(())
+}
+
+async fn ask_gateway(address: SocketAddr, command: &str) -> Result<String> {
+    let mut stream = TcpStream::connect(address).await?;
+    stream.write_all(format!("{command}\r\nQUIT\r\n").as_bytes()).await?;
+    let mut replies = String::new();
+    stream.read_to_string(&mut replies).await?;
+    Ok(replies)
 }

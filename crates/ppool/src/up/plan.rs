@@ -196,6 +196,7 @@ impl Planner<'_> {
                 args.gateway_threads.unwrap_or_else(|| share_of_cores(2 * args.gateways)),
             );
             node.argv.extend(args.gateway_order.iter().flat_map(|order| ["--order".into(), order.clone()]));
+            node.argv.extend(args.cluster.then(|| "--cluster".into()));
             node.argv.extend(args.allow_flush.then(|| "--allow-flush".into()));
             nodes.push(node);
         }

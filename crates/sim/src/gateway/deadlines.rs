@@ -3,8 +3,6 @@
 //! The deadlines are so near that many pass during their call. A gateway then answers without writing, and that
 //! answer must still be right at one instant, for the state and the time together. The history's checker judges.
 
-use std::rc::Rc;
-
 use bytes::Bytes;
 use futures::future::join_all;
 use history::{Change, Condition, Key, Outcome, Refusal, Request, Value};
@@ -85,13 +83,12 @@ async fn keep_pausing(scene: &Scene) {
     let world = &scene.pool.world;
     while scene.goes_on() {
         world.sleep(world.dice.up_to(ms(20))).await;
-        let index = world.dice.below(super::GATEWAYS);
-        scene.gateways.borrow()[index].process.pause_until(world.now() + world.dice.up_to(ms(20)));
+        let index = world.dice.below(scene.threads.borrow().len());
+        scene.threads.borrow()[index].process.pause_until(world.now() + world.dice.up_to(ms(20)));
     }
 }
 
-async fn sale(pool: Rc<Pool>) -> Result<(), String> {
-    let scene = Scene::open(pool).await?;
+async fn sale(scene: Scene) -> Result<(), String> {
     let buyers = join_all((0..BUYERS).map(|buyer| keep_buying(&scene, buyer)));
     let (outcomes, ()) = scene.under_faults(futures::future::join(buyers, keep_pausing(&scene))).await?;
     outcomes.into_iter().collect()

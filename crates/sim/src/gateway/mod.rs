@@ -10,6 +10,7 @@ use std::cell::{Cell, RefCell};
 use std::io;
 use std::rc::Rc;
 
+use fabric::Host;
 use futures::future::join_all;
 use gateway::{Order, Service};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, DuplexStream};
@@ -25,7 +26,8 @@ const GATEWAYS: usize = 2;
 const READERS: usize = 3;
 const PIPELINE_DEPTH_MAX: usize = 12;
 
-struct Gateway {
+/// One thread of a gateway. It counts as a process, so that it can be paused or cut off by itself.
+struct Thread {
     process: Rc<Process>,
     service: Rc<Service>,
 }
@@ -33,20 +35,26 @@ struct Gateway {
 struct Scene {
     pool: Rc<Pool>,
     keys: Vec<String>,
-    gateways: RefCell<Vec<Gateway>>,
+    threads_per_gateway: usize,
+    /// Gateway by gateway.
+    threads: RefCell<Vec<Thread>>,
     connections_made: Cell<u64>,
     log: RefCell<Log>,
     ends_at: fabric::Time,
 }
 
-fn start_gateway(pool: &Pool, index: usize) -> Gateway {
-    let process = Process::new(format!("gateway{index}"), Clock::TRUE);
-    let host = pool.network.host(&process);
-    let service = Rc::new(Service::standalone(host.clone(), pool.recipe.client.clone(), Order::Strict));
-    let running = service.clone();
-    let addresses = pool.addresses();
-    host.spawn(Box::pin(async move { panic!("{}", running.run(&addresses).await) }));
-    Gateway { process, service }
+fn start_gateway(pool: &Pool, index: usize, threads: usize) -> Vec<Thread> {
+    let process = |thread| Process::new(format!("gateway{index}.{thread}"), Clock::TRUE);
+    let processes: Vec<_> = (0..threads).map(process).collect();
+    let hosts: Vec<_> = processes.iter().map(|process| pool.network.host(process)).collect();
+    let services = Service::standalone(&hosts, &pool.recipe.client, Order::Strict);
+    let start = |((process, host), service): ((_, Rc<dyn Host>), _)| {
+        let service: Rc<Service> = Rc::new(service);
+        let (running, addresses) = (service.clone(), pool.addresses());
+        host.spawn(Box::pin(async move { panic!("{}", running.run(&addresses).await) }));
+        Thread { process, service }
+    };
+    processes.into_iter().zip(hosts).zip(services).map(start).collect()
 }
 
 /// A client's end of a connection.
@@ -79,14 +87,17 @@ impl Client {
 }
 
 impl Scene {
-    async fn open(pool: Rc<Pool>) -> Result<Scene, String> {
+    async fn open(pool: Rc<Pool>, threads_per_gateway: usize) -> Result<Scene, String> {
         pool.init().await?;
         pool.network.set_weather(pool.recipe.weather);
         let dice = &pool.world.dice;
         let keys_per_tag = dice.pick(&[1, 1, 2]);
         Ok(Scene {
             keys: (0..dice.within(2..=5)).map(|key| format!("{{{}}}{key}", key / keys_per_tag)).collect(),
-            gateways: RefCell::new((0..GATEWAYS).map(|index| start_gateway(&pool, index)).collect()),
+            threads_per_gateway,
+            threads: RefCell::new(
+                (0..GATEWAYS).flat_map(|index| start_gateway(&pool, index, threads_per_gateway)).collect(),
+            ),
             connections_made: Cell::new(0),
             log: RefCell::default(),
             ends_at: pool.world.now() + pool.recipe.storm,
@@ -106,7 +117,7 @@ impl Scene {
 
     fn connect(&self) -> Client {
         let dice = &self.pool.world.dice;
-        let service = self.gateways.borrow()[dice.below(GATEWAYS)].service.clone();
+        let service = self.threads.borrow()[dice.below(GATEWAYS * self.threads_per_gateway)].service.clone();
         // A small buffer cuts requests and replies at any byte.
         let (ours, theirs) = tokio::io::duplex(dice.pick(&[7, 100, 10_000]));
         self.connections_made.update(|count| count + 1);
@@ -183,14 +194,21 @@ impl Scene {
         log.add_pipeline(acknowledged, sightings);
     }
 
+    fn restart_gateway(&self, index: usize) {
+        let places = index * self.threads_per_gateway..(index + 1) * self.threads_per_gateway;
+        self.threads.borrow()[places.clone()].iter().for_each(|thread| self.pool.world.kill(&thread.process));
+        let new = start_gateway(&self.pool, index, self.threads_per_gateway);
+        self.threads.borrow_mut().splice(places, new);
+    }
+
     /// Faults that hold up some commands of a pipeline and not others, or cut one short.
     async fn keep_striking(&self) {
         let Pool { world, network, recipe, .. } = &*self.pool;
         let dice = &world.dice;
         while self.goes_on() {
             world.sleep(dice.any_scale(recipe.fault_gap)).await;
-            let index = dice.below(GATEWAYS);
-            let gateway = self.gateways.borrow()[index].process.clone();
+            let index = dice.below(GATEWAYS * self.threads_per_gateway);
+            let gateway = self.threads.borrow()[index].process.clone();
             let model = dice.pick(&network.boxes);
             let length = dice.any_scale(recipe.fault_length);
             let until = world.now() + length;
@@ -201,10 +219,7 @@ impl Scene {
                 10..12 => network.stall(gateway, until),
                 12 => network.reset(length, |from, _| Rc::ptr_eq(from, &gateway)),
                 13 => gateway.pause_until(until),
-                14 => {
-                    world.kill(&gateway);
-                    self.gateways.borrow_mut()[index] = start_gateway(&self.pool, index);
-                }
+                14 => self.restart_gateway(index / self.threads_per_gateway),
                 _ => {
                     model.lose_power(world);
                     world.sleep(length).await;
@@ -227,29 +242,37 @@ enum Step {
     WriteAside,
 }
 
-async fn storm(pool: Rc<Pool>) -> Result<(), String> {
-    let scene = Scene::open(pool).await?;
+async fn storm(scene: Scene) -> Result<(), String> {
     scene.under_faults(join_all((0..=READERS).map(|client| scene.keep_sending(client == 0)))).await?;
     scene.log.borrow().judge()
 }
 
-trait Script: AsyncFnOnce(Rc<Pool>) -> Result<(), String> + Copy + 'static {}
+trait Script: AsyncFnOnce(Scene) -> Result<(), String> + Copy + 'static {}
 
-impl<F: AsyncFnOnce(Rc<Pool>) -> Result<(), String> + Copy + 'static> Script for F {}
+impl<F: AsyncFnOnce(Scene) -> Result<(), String> + Copy + 'static> Script for F {}
 
-fn run_seed(seed: u64, traced: bool, script: impl Script) -> Verdict {
+fn run_seed(seed: u64, threads_per_gateway: usize, traced: bool, script: impl Script) -> Verdict {
     let world = World::new(seed, traced);
     // The gateways' clocks are true, so the checker need allow for no skew.
     let recipe = Recipe { wall_skew_ms: 0, ..Recipe::draw(&world.dice) };
-    run(Pool::new(world, recipe), script)
+    run(Pool::new(world, recipe), async move |pool| {
+        script(Scene::open(pool, threads_per_gateway).await?).await
+    })
 }
 
+/// With several threads, most calls are handed to another one, their key's home.
+const THREADS_PER_GATEWAY: [usize; 2] = [1, 3];
+
 fn run_seeds(script: impl Script) {
+    THREADS_PER_GATEWAY.into_iter().for_each(|threads| run_seeds_with(threads, script));
+}
+
+fn run_seeds_with(threads_per_gateway: usize, script: impl Script) {
     let chosen = std::env::var("SEED").ok().map(|seed| seed.parse().expect("SEED is a number"));
     let mut done = 0;
     let mut failed = 0;
     for seed in chosen.map_or(0..SEEDS, |seed| seed..seed + 1) {
-        let verdict = run_seed(seed, chosen.is_some(), script);
+        let verdict = run_seed(seed, threads_per_gateway, chosen.is_some(), script);
         verdict.trace.iter().for_each(|line| println!("{line}"));
         assert_eq!(verdict.failure, None, "seed {seed}");
         done += verdict.counts.get("commands done").unwrap_or(&0);
@@ -266,7 +289,10 @@ fn pipelines_take_effect_in_order() {
 
 #[test]
 fn a_seed_with_gateways_replays_exactly() {
-    for seed in 0..4 {
-        assert!(run_seed(seed, true, storm).trace == run_seed(seed, true, storm).trace, "seed {seed}");
+    for (seed, threads) in (0..4).flat_map(|seed| THREADS_PER_GATEWAY.map(|threads| (seed, threads))) {
+        assert!(
+            run_seed(seed, threads, true, storm).trace == run_seed(seed, threads, true, storm).trace,
+            "seed {seed}"
+        );
     }
 }

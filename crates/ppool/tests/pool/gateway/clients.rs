@@ -6,7 +6,7 @@ use std::thread;
 use super::{Wire, installed, port};
 use crate::common::{Pool, eventually, succeeds};
 
-const SCRIPTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/pool/gateway");
+pub const SCRIPTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/pool/gateway");
 const TICKET_SALE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/ticket_sale.py");
 
 #[test]

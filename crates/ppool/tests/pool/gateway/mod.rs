@@ -1,6 +1,7 @@
 //! The gateway, as Redis clients meet it.
 
 mod clients;
+mod cluster;
 mod commands;
 mod deadlines;
 mod differential;

@@ -1,0 +1,95 @@
+//! Redis Cluster's protocol, by which clients send each key to the gateway that is its home.
+//!
+//! Gateways hold no data, so a hash slot moves from one to another at no cost, and nobody has to agree on anything.
+//! Each gateway shows the others a [`Card`] that says where its run of hash slots begins. From the cards each makes
+//! a [`SlotMap`] for its clients. While the maps differ, every gateway serves whatever it is sent.
+
+mod slot_map;
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use client::internal::Roster;
+use client::{HashSlot, Server};
+use fabric::{Host, Time};
+
+pub use self::slot_map::{Card, SlotMap};
+use crate::homes::Homes;
+
+/// The beats between two moves of a boundary by load. Each move makes every client fetch the map again.
+const BEATS_PER_BALANCE: u64 = 16;
+/// A connection keeps its map this long, so that threads do not meet at the lock for every command.
+const MAP_AGE_MAX: Duration = Duration::from_millis(20);
+/// It has to fit on a card.
+pub const HOST_BYTES_MAX: usize = 100;
+
+pub struct Cluster {
+    latest: Mutex<Arc<SlotMap>>,
+}
+
+impl Cluster {
+    /// Until it has found the others, a gateway has every hash slot.
+    pub fn new(host: String, port: u16, threads: u16) -> Cluster {
+        let alone = SlotMap::new(Card { host, port, threads, ..Card::default() }, []);
+        Cluster { latest: Mutex::new(Arc::new(alone)) }
+    }
+
+    pub fn map(&self) -> Arc<SlotMap> {
+        self.latest.lock().expect("not poisoned").clone()
+    }
+
+    /// Shows this gateway to the others, and keeps its map up to date.
+    pub async fn take_part(&self, host: &(dyn Host + 'static), server: Server, homes: &Homes) -> ! {
+        let mut roster = Roster::new(server);
+        let mut card = self.map().own().clone();
+        let mut steady_beats = 0;
+        loop {
+            if let Some(others) = roster.beat(&card).await {
+                let others: Vec<Card> = others.into_iter().cloned().collect();
+                let seen = SlotMap::new(card.clone(), others.clone());
+                steady_beats = if seen.has_same_gateways(&self.map()) { steady_beats + 1 } else { 0 };
+                match steady_beats % BEATS_PER_BALANCE {
+                    0 if steady_beats == 0 => {
+                        tracing::info!(gateways = seen.gateways().len(), "the cluster has changed");
+                        card.first_slot = seen.start_by_threads();
+                    }
+                    0 => card.first_slot = seen.start_by_load(),
+                    _ => {}
+                }
+                card.describe_load(&homes.loads());
+                let map = SlotMap::new(card.clone(), others);
+                card.map_digest = map.digest();
+                *self.latest.lock().expect("not poisoned") = Arc::new(map);
+            }
+            host.sleep(Roster::<Card>::BEAT).await;
+        }
+    }
+}
+
+/// Decides which of one connection's commands belong to another gateway.
+#[derive(Default)]
+pub struct Redirector {
+    /// `None` unless this gateway is in a cluster.
+    map: Option<Arc<SlotMap>>,
+    map_taken_at: Time,
+    /// The client has sent READONLY. It may then read any key here.
+    pub reads_anything: bool,
+}
+
+impl Redirector {
+    /// Call it only between pipelines. If one command of a pipeline were sent away and a later one on the same key
+    /// were served, they would take effect in the wrong order.
+    pub fn follow(&mut self, cluster: &Cluster, now: Time) {
+        if self.map.is_none() || now > self.map_taken_at + MAP_AGE_MAX {
+            (self.map, self.map_taken_at) = (Some(cluster.map()), now);
+        }
+    }
+
+    /// The error that sends a command on `keys` elsewhere. One that spans hash slots is served here.
+    pub fn redirect<'a>(&self, mut keys: impl Iterator<Item = &'a [u8]>, writes: bool) -> Option<String> {
+        let map = self.map.as_ref().filter(|_| writes || !self.reads_anything)?;
+        let slot = HashSlot::of(keys.next()?);
+        let home = map.redirect(slot).filter(|_| keys.all(|key| HashSlot::of(key) == slot))?;
+        Some(format!("MOVED {} {}:{}", slot.0, home.host, home.port))
+    }
+}

@@ -1,0 +1,211 @@
+//! Which gateway has which hash slots. Pure functions of the gateways' cards.
+
+use std::hash::BuildHasher;
+use std::ops::Range;
+
+use client::HashSlot;
+use foldhash::fast::FixedState;
+use serde::{Deserialize, Serialize};
+
+use crate::homes::LOAD_PER_HOME_MIN;
+
+/// A card describes its gateway's load in this many equal parts.
+const LOAD_PARTS: usize = 24;
+/// A boundary moves only if it comes nearer its right place by this much of a gateway's share of the load.
+const GAIN_MIN: f64 = 0.15;
+
+/// What a gateway tells the others.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Card {
+    /// Where clients reach it.
+    pub host: String,
+    pub port: u16,
+    pub threads: u16,
+    /// Its run begins here, and ends where the next gateway's begins.
+    pub first_slot: u16,
+    /// Of the map that it goes by.
+    pub map_digest: u64,
+    /// Its recent calls, in the unit of [`Homes::loads`](crate::homes::Homes::loads).
+    pub load: u64,
+    /// The hash slots that cut its load into equal parts, from the first that had a call to the last.
+    pub load_cuts: Vec<u16>,
+}
+
+impl Card {
+    fn address(&self) -> (&str, u16) {
+        (&self.host, self.port)
+    }
+
+    /// A name of 40 hexadecimal digits, as clients expect. It stays the same when the gateway restarts.
+    pub fn name(&self) -> String {
+        (0..5)
+            .map(|seed| format!("{:08x}", FixedState::with_seed(seed).hash_one(self.address()) as u32))
+            .collect()
+    }
+
+    /// `loads` has the load of each hash slot.
+    pub fn describe_load(&mut self, loads: &[u64]) {
+        self.load = loads.iter().sum();
+        self.load_cuts.clear();
+        let mut so_far = 0;
+        for (slot, &load) in (0..).zip(loads).filter(|&(_, &load)| load > 0) {
+            so_far += load;
+            let parts_done = (so_far * LOAD_PARTS as u64 / self.load) as usize;
+            self.load_cuts.resize(parts_done + 1, slot);
+        }
+    }
+}
+
+/// The gateways that one of them knows to be alive, in the order of their runs.
+#[derive(Debug)]
+pub struct SlotMap {
+    cards: Vec<Card>,
+    /// The first hash slot of each, and then the count of hash slots.
+    starts: Vec<usize>,
+    own_index: usize,
+    digest: u64,
+}
+
+impl SlotMap {
+    pub fn new(own: Card, others: impl IntoIterator<Item = Card>) -> SlotMap {
+        // The sort is stable. So of this gateway and an earlier one at the same address, this one stays.
+        let mut cards: Vec<Card> = std::iter::once(own.clone()).chain(others).collect();
+        cards.sort_by(|one, other| one.address().cmp(&other.address()));
+        cards.dedup_by(|one, other| one.address() == other.address());
+        let mut starts = vec![0];
+        for card in &cards[1..] {
+            starts.push(usize::from(card.first_slot).clamp(starts[starts.len() - 1], HashSlot::COUNT));
+        }
+        starts.push(HashSlot::COUNT);
+        let own_index = cards.iter().position(|card| card.address() == own.address()).expect("it was put in");
+        let digest =
+            FixedState::default().hash_one((Vec::from_iter(cards.iter().map(Card::address)), &starts));
+        SlotMap { cards, starts, own_index, digest }
+    }
+
+    pub fn own(&self) -> &Card {
+        &self.cards[self.own_index]
+    }
+
+    pub fn is_first(&self) -> bool {
+        self.own_index == 0
+    }
+
+    /// Each gateway, and its hash slots. It may have none.
+    pub fn gateways(&self) -> impl ExactSizeIterator<Item = (&Card, Range<usize>)> {
+        self.cards.iter().zip(self.starts.windows(2).map(|pair| pair[0]..pair[1]))
+    }
+
+    pub fn digest(&self) -> u64 {
+        self.digest
+    }
+
+    pub fn has_same_gateways(&self, other: &SlotMap) -> bool {
+        self.cards.iter().map(Card::address).eq(other.cards.iter().map(Card::address))
+    }
+
+    /// The other gateway that a client should ask for `slot`. It is named only if it goes by this same map, so it
+    /// will not send the client back.
+    pub fn redirect(&self, slot: HashSlot) -> Option<&Card> {
+        let index = self.starts.partition_point(|&start| start <= slot.index()) - 1;
+        Some(&self.cards[index]).filter(|card| index != self.own_index && card.map_digest == self.digest)
+    }
+
+    /// The share of all threads that the gateways before the one at `index` have.
+    fn share_before(&self, index: usize) -> f64 {
+        let threads = |cards: &[Card]| cards.iter().map(|card| f64::from(card.threads)).sum::<f64>();
+        threads(&self.cards[..index]) / threads(&self.cards)
+    }
+
+    /// Where this gateway's run begins if every thread has as many hash slots.
+    pub fn start_by_threads(&self) -> u16 {
+        (self.share_before(self.own_index) * HashSlot::COUNT as f64).round() as u16
+    }
+
+    /// Where it begins if every thread has as many calls. That is where it begins now, unless that is far off.
+    pub fn start_by_load(&self) -> u16 {
+        let present = self.starts[self.own_index];
+        let load: u64 = self.cards.iter().map(|card| card.load).sum();
+        if self.is_first() || load < LOAD_PER_HOME_MIN * self.cards.len() as u64 {
+            return present as u16;
+        }
+        let wanted = self.share_before(self.own_index);
+        let own_share = self.share_before(self.own_index + 1) - wanted;
+        let mut loads_before = vec![0.0];
+        for slot_load in self.loads() {
+            loads_before.push(loads_before[loads_before.len() - 1] + slot_load);
+        }
+        let error = |start: usize| (loads_before[start] / load as f64 - wanted).abs();
+        let best = (0..HashSlot::COUNT).min_by(|&one, &other| error(one).total_cmp(&error(other)));
+        best.filter(|&best| error(present) - error(best) > GAIN_MIN * own_share).unwrap_or(present) as u16
+    }
+
+    /// The load of each hash slot, as far as the cards tell.
+    fn loads(&self) -> Vec<f64> {
+        let mut loads = vec![0.0; HashSlot::COUNT];
+        for card in &self.cards {
+            for part in card.load_cuts.windows(2) {
+                let Some(slots) = loads.get_mut(usize::from(part[0])..=usize::from(part[1])) else {
+                    continue;
+                };
+                let each = card.load as f64 / (LOAD_PARTS * slots.len()) as f64;
+                slots.iter_mut().for_each(|load| *load += each);
+            }
+        }
+        loads
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn cards(first_slots: &[u16]) -> Vec<Card> {
+        let card = |(port, &first_slot)| Card { port, threads: 1, first_slot, ..Card::default() };
+        (0..).zip(first_slots).map(card).collect()
+    }
+
+    fn map_of(cards: &[Card], own: usize) -> SlotMap {
+        SlotMap::new(cards[own].clone(), cards.to_vec())
+    }
+
+    /// Gives each card its part of `loads`, and returns where each gateway would then begin.
+    fn balance(cards: &mut [Card], loads: &[u64]) -> Vec<u16> {
+        let runs: Vec<_> = map_of(cards, 0).gateways().map(|(_, run)| run).collect();
+        for (card, run) in cards.iter_mut().zip(runs) {
+            let own = |(slot, &load): (usize, &u64)| if run.contains(&slot) { load } else { 0 };
+            card.describe_load(&Vec::from_iter(loads.iter().enumerate().map(own)));
+        }
+        (0..cards.len()).map(|own| map_of(cards, own).start_by_load()).collect()
+    }
+
+    #[test]
+    fn every_hash_slot_has_one_gateway_whatever_the_cards_say() {
+        let map = map_of(&cards(&[500, 9000, 100, 60_000]), 0);
+        let runs: Vec<_> = map.gateways().map(|(_, run)| run).collect();
+        assert_eq!(runs, [0..9000, 9000..9000, 9000..16_384, 16_384..16_384]);
+    }
+
+    #[test]
+    fn a_client_is_sent_only_to_a_gateway_that_has_the_same_map() {
+        let mut cards = cards(&[0, 8192]);
+        assert!(map_of(&cards, 0).redirect(HashSlot(9000)).is_none());
+        cards[1].map_digest = map_of(&cards, 1).digest();
+        assert_eq!(map_of(&cards, 0).redirect(HashSlot(9000)).map(|card| card.port), Some(1));
+        assert!(map_of(&cards, 0).redirect(HashSlot(8191)).is_none());
+    }
+
+    #[test]
+    fn an_even_load_moves_no_boundary() {
+        let starts = [0, 4096, 8192, 12_288];
+        assert_eq!(balance(&mut cards(&starts), &[1000; HashSlot::COUNT]), starts);
+    }
+
+    #[test]
+    fn the_gateway_of_a_hot_key_gives_up_other_hash_slots() {
+        let mut loads = [1000; HashSlot::COUNT];
+        loads[100] = 4_000_000;
+        let starts = balance(&mut cards(&[0, 4096, 8192, 12_288]), &loads);
+        assert!((900..1300).contains(&starts[1]) && (6000..6400).contains(&starts[2]), "{starts:?}");
+    }
+}

@@ -1,0 +1,82 @@
+//! What cluster clients ask to learn which gateway has which hash slots. Every gateway is a primary with no replica.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use client::HashSlot;
+
+use super::local::bad_subcommand;
+use crate::cluster::{Card, Cluster, SlotMap};
+use crate::reply::{Answer, Reply};
+use crate::session::Session;
+use crate::words::lowercase;
+
+fn cluster_of(session: &Session) -> Result<&Cluster, Reply> {
+    // Clients know the first sentence.
+    let disabled = "ERR This instance has cluster support disabled";
+    session.shared().cluster.as_ref().ok_or(Reply::fixed_error(disabled))
+}
+
+/// READONLY, READWRITE and ASKING. The connection has acted on them as it read them.
+pub fn acknowledge(session: &mut Session, _: &[Bytes]) -> Answer {
+    cluster_of(session).map(|_| Reply::OK)
+}
+
+pub fn cluster(session: &mut Session, words: &[Bytes]) -> Answer {
+    let map = cluster_of(session)?.map();
+    let serving = || map.gateways().filter(|(_, run)| !run.is_empty());
+    match (&lowercase(&words[1])[..], &words[2..]) {
+        (b"slots", []) => Ok(Reply::Array(serving().map(describe_run).collect())),
+        (b"shards", []) => Ok(Reply::Array(serving().map(describe_shard).collect())),
+        (b"nodes", []) => {
+            Ok(Reply::Text(map.gateways().map(|gateway| describe_node(&map, gateway)).collect()))
+        }
+        (b"info", []) => Ok(Reply::Text(describe_cluster(map.gateways().len(), serving().count()))),
+        (b"myid", []) => Ok(Reply::bulk(map.own().name())),
+        (b"keyslot", [key]) => Ok(Reply::Integer(HashSlot::of(key).0.into())),
+        _ => Err(bad_subcommand(
+            "cluster",
+            &words[1],
+            &["slots", "shards", "nodes", "info", "myid", "keyslot"],
+        )),
+    }
+}
+
+fn first_and_last(run: Range<usize>) -> Vec<Reply> {
+    vec![Reply::Integer(run.start as i64), Reply::Integer(run.end as i64 - 1)]
+}
+
+fn describe_run((card, run): (&Card, Range<usize>)) -> Reply {
+    let mut fields = first_and_last(run);
+    let node = [Reply::bulk(card.host.clone()), Reply::Integer(card.port.into()), Reply::bulk(card.name())];
+    fields.push(Reply::Array(node.into()));
+    Reply::Array(fields)
+}
+
+fn describe_shard((card, run): (&Card, Range<usize>)) -> Reply {
+    let node = Reply::Map(vec![
+        ("id", Reply::bulk(card.name())),
+        ("port", Reply::Integer(card.port.into())),
+        ("ip", Reply::bulk(card.host.clone())),
+        ("endpoint", Reply::bulk(card.host.clone())),
+        ("role", Reply::bulk("master")),
+        ("replication-offset", Reply::Integer(0)),
+        ("health", Reply::bulk("online")),
+    ]);
+    Reply::Map(vec![("slots", Reply::Array(first_and_last(run))), ("nodes", Reply::Array(vec![node]))])
+}
+
+/// Gateways have no port on which they talk to each other, no pings and no epochs, so those fields are 0.
+fn describe_node(map: &SlotMap, (card, run): (&Card, Range<usize>)) -> String {
+    let flags = if std::ptr::eq(card, map.own()) { "myself,master" } else { "master" };
+    let slots = if run.is_empty() { String::new() } else { format!(" {}-{}", run.start, run.end - 1) };
+    format!("{} {}:{}@0 {flags} - 0 0 0 connected{slots}\n", card.name(), card.host, card.port)
+}
+
+fn describe_cluster(known: usize, serving: usize) -> String {
+    let slots = HashSlot::COUNT;
+    format!(
+        "cluster_state:ok\r\ncluster_slots_assigned:{slots}\r\ncluster_slots_ok:{slots}\r\ncluster_slots_pfail:0\r\n\
+         cluster_slots_fail:0\r\ncluster_known_nodes:{known}\r\ncluster_size:{serving}\r\n"
+    )
+}
