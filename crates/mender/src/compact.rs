@@ -144,6 +144,10 @@ impl OnBox {
 }
 
 impl Victims {
+    pub fn of(box_id: BoxId, plan: Plan, held: Vec<u32>) -> Victims {
+        Victims([(box_id, OnBox { held, ..OnBox::new(plan) })].into())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.values().all(|on_box| on_box.held.is_empty())
     }

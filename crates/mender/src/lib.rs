@@ -19,6 +19,7 @@ pub mod admin;
 mod admit;
 pub mod catalog;
 mod catch_up;
+mod clean;
 mod compact;
 mod config;
 mod council;
@@ -139,6 +140,7 @@ impl Mender {
             catch_up::run(leader).boxed_local(),
             relocate::run(leader).boxed_local(),
             requests::run(leader).boxed_local(),
+            clean::run(leader).boxed_local(),
             scrub::mend_reported(leader).boxed_local(),
             scrub::run(leader, Depth::Light).boxed_local(),
             scrub::run(leader, Depth::Deep).boxed_local(),
