@@ -33,7 +33,7 @@ pub async fn call_with(
         Err(Error::Unknown) => return Outcome::Unknown,
         Err(Error::Unavailable) => Refusal::Unavailable,
         Err(Error::Busy) => Refusal::Busy,
-        Err(Error::Full) => Refusal::Full,
+        Err(Error::Full | Error::Reclaiming) => Refusal::Full,
         Err(Error::Corrupt) => Refusal::Corrupt,
         Err(Error::CrossTag | Error::Invalid(_)) => Refusal::Invalid,
     })

@@ -14,6 +14,9 @@ pub enum Error {
     /// once space has been freed or a box added.
     #[error("the pool has no free space; delete keys, add a box, or check that meta is running")]
     Full,
+    /// The pool has room, but meta did not collect it in time. Writes outrun the sweeps: slow down, and try again.
+    #[error("the pool has room, but it was still being reclaimed; nothing was changed, try again")]
+    Reclaiming,
     /// The write was sent, and no answer settled it in time. It has been applied once or not at all, and it may
     /// yet take effect after this error, so a get that finds nothing proves nothing.
     ///
@@ -39,6 +42,7 @@ impl From<replica::Error> for Error {
         match error {
             replica::Error::Unavailable => Error::Unavailable,
             replica::Error::Full => Error::Full,
+            replica::Error::Reclaiming => Error::Reclaiming,
             replica::Error::Corrupt => Error::Corrupt,
         }
     }

@@ -133,7 +133,7 @@ impl Reply {
 impl From<Error> for Reply {
     fn from(error: Error) -> Reply {
         let word = match error {
-            Error::Unavailable | Error::Busy => "UNAVAILABLE",
+            Error::Unavailable | Error::Busy | Error::Reclaiming => "UNAVAILABLE",
             Error::Full => "OOM",
             Error::Unknown => "UNKNOWN",
             Error::Corrupt => "CORRUPT",

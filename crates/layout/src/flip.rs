@@ -11,7 +11,11 @@ use crate::record::{Entry, FIXED_BYTES, Header, Parsed};
 const SEARCHED_BYTES_MAX: usize = 8 << 10;
 
 /// Flips each bit within `range` in turn, and leaves flipped the first that makes `bytes` sound.
-fn undo_flip<T>(bytes: &mut [u8], range: Range<usize>, open: impl Fn(&[u8]) -> Option<T>) -> Option<T> {
+pub(crate) fn undo_flip<T>(
+    bytes: &mut [u8],
+    range: Range<usize>,
+    open: impl Fn(&[u8]) -> Option<T>,
+) -> Option<T> {
     if range.end > SEARCHED_BYTES_MAX.min(bytes.len()) {
         return None;
     }

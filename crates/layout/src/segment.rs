@@ -1,7 +1,7 @@
 //! The segment table: who may write where in the heap.
 //!
 //! ```text
-//! ready    2 | tier 2 | free bytes / 8: 21 | size class of the largest hole 9 | nonce 10 | check 20
+//! ready    2 | tier 2 | free bytes / 8: 21 | size class of the listed room 9 | nonce 10 | check 20
 //! held     1 | slot 14 | low bits of the key 28                                          | check 20
 //! closed   0 | zero 10 | nonce 32                                                        | check 20
 //! list     checksum | a word for each hole, the largest first | zero, if there is room
@@ -20,6 +20,7 @@ use fabric::Pass;
 
 use crate::bits::{bits, checksum, checksum_words, class_bytes, size_class, words};
 use crate::geometry::Geometry;
+use crate::pieces::room_in;
 
 const CHECK_BITS: u32 = 20;
 const CHECK_PRIME: u64 = 1_000_003;
@@ -30,25 +31,26 @@ const KEY_BITS: u32 = 28;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Tier {
     Put,
-    /// The mender's catch-up, repair and compaction. They may fill it for good.
+    /// The mender's catch-up and repair. They may fill it for good.
     Repair,
     /// Only changes that shrink a bucket, so that a full pool can be emptied. Each frees more than it takes.
     Delete,
-    /// Whoever must copy a state or change a view before it can answer, and compaction that restores the reserves.
+    /// Whoever must copy a state or change a view before it can answer.
     Settle,
 }
 
 impl Tier {
     pub const ALL: [Tier; 4] = [Tier::Put, Tier::Repair, Tier::Delete, Tier::Settle];
 
-    /// The free bytes that are kept back for this tier, on a box with this many segments.
+    /// The room that is kept back for this tier, on a box with this many segments.
     pub fn reserve_bytes(self, geometry: &Geometry, segments: u32) -> u64 {
         let reserved = match self {
             Tier::Put => 0,
             Tier::Repair | Tier::Delete => (segments / 128).max(2),
             Tier::Settle => (segments / 128).max(4),
         };
-        u64::from(reserved) * u64::from(geometry.segment_bytes)
+        // An empty segment has a little less room than bytes.
+        u64::from(reserved) * u64::from(geometry.segment_bytes) * 15 / 16
     }
 }
 
@@ -61,8 +63,9 @@ pub struct Hole {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Segment {
-    /// On the free list. `free_bytes` includes holes too small to be listed; `largest_bytes` is rounded down.
-    Ready { tier: Tier, free_bytes: u32, largest_bytes: u32, nonce: u32 },
+    /// On the free list. `free_bytes` counts every hole. `room_bytes` is the [room](room_in) in those that are
+    /// listed, rounded down.
+    Ready { tier: Tier, free_bytes: u32, room_bytes: u32, nonce: u32 },
     /// The word keeps only a part of the key. If the next lease in that slot has the same, the segment waits for
     /// that one to end as well.
     Held(Pass),
@@ -80,17 +83,21 @@ impl Segment {
         holes: &mut [Hole],
     ) -> (Segment, Vec<u8>) {
         holes.sort_unstable_by_key(|hole| (std::cmp::Reverse(hole.bytes), hole.offset));
-        let Some(largest) = holes.first() else { return (Segment::Closed { nonce: 0 }, Vec::new()) };
-        let largest_bytes = class_bytes(class_within(largest.bytes));
+        if holes.is_empty() {
+            return (Segment::Closed { nonce: 0 }, Vec::new());
+        }
+        let words_max = geometry.holes_bytes() / 8 - 1;
+        let room_bytes: u64 = holes.iter().take(words_max).map(|hole| room_in(hole.bytes)).sum();
+        let room_bytes = class_bytes(class_within(room_bytes as u32));
         let free_bytes = holes.iter().map(|hole| hole.bytes).sum();
         if free_bytes == geometry.segment_bytes {
             let nonce = whole_nonce(segment);
-            return (Segment::Ready { tier, free_bytes, largest_bytes, nonce }, Vec::new());
+            return (Segment::Ready { tier, free_bytes, room_bytes, nonce }, Vec::new());
         }
         let nonce = nonce % (1 << NONCE_BITS);
-        let ready = Segment::Ready { tier, free_bytes, largest_bytes, nonce };
+        let ready = Segment::Ready { tier, free_bytes, room_bytes, nonce };
         let words = holes.iter().map(|hole| u64::from(hole.offset) << 32 | u64::from(hole.bytes)).chain([0]);
-        let listed: Vec<u8> = words.take(geometry.holes_bytes() / 8 - 1).flat_map(u64::to_le_bytes).collect();
+        let listed: Vec<u8> = words.take(words_max).flat_map(u64::to_le_bytes).collect();
         let sum = list_checksum(geometry, segment, nonce, free_bytes, &listed);
         (ready, [&sum.to_le_bytes()[..], &listed].concat())
     }
@@ -124,20 +131,18 @@ impl Segment {
         if let Segment::Ready { free_bytes, .. } = self { free_bytes.into() } else { 0 }
     }
 
-    pub fn largest_bytes(self) -> u32 {
-        if let Segment::Ready { largest_bytes, .. } = self { largest_bytes } else { 0 }
-    }
-
-    /// The size of the largest hole, if that has room for any record. Otherwise 0.
-    pub fn roomy_bytes(self, geometry: &Geometry) -> u64 {
-        let is_roomy = self.largest_bytes() >= geometry.record_bytes_max();
-        if is_roomy { self.largest_bytes().into() } else { 0 }
+    /// The room that this segment offers in exactly that tier.
+    pub fn room_in(self, wanted: Tier) -> u64 {
+        match self {
+            Segment::Ready { tier, room_bytes, .. } if tier == wanted => room_bytes.into(),
+            _ => 0,
+        }
     }
 
     pub fn to_word(self) -> u64 {
         let fields = match self {
-            Segment::Ready { tier, free_bytes, largest_bytes, nonce } => {
-                let sizes = u64::from(free_bytes / 8) << 9 | class_within(largest_bytes);
+            Segment::Ready { tier, free_bytes, room_bytes, nonce } => {
+                let sizes = u64::from(free_bytes / 8) << 9 | class_within(room_bytes);
                 2 << 42 | (tier as u64) << 40 | sizes << NONCE_BITS | u64::from(nonce)
             }
             Segment::Held(pass) => 1 << 42 | u64::from(pass.slot) << KEY_BITS | bits(pass.key, 0, KEY_BITS),
@@ -154,7 +159,7 @@ impl Segment {
             (2, Some(&tier)) if is_sound => Segment::Ready {
                 tier,
                 free_bytes: bits(fields, 19, 21) as u32 * 8,
-                largest_bytes: class_bytes(bits(fields, NONCE_BITS, 9)),
+                room_bytes: class_bytes(bits(fields, NONCE_BITS, 9)),
                 nonce: bits(fields, 0, NONCE_BITS) as u32,
             },
             (1, _) if is_sound => Segment::Held(Pass {
@@ -168,8 +173,8 @@ impl Segment {
     /// False for a word that nobody can have written: its check fails, or a field is out of range.
     pub fn is_plausible(word: u64, geometry: &Geometry, lease_slots: u32) -> bool {
         match Segment::from_word(word) {
-            Segment::Ready { free_bytes, largest_bytes, .. } => {
-                largest_bytes <= free_bytes && free_bytes <= geometry.segment_bytes
+            Segment::Ready { free_bytes, room_bytes, .. } => {
+                room_bytes <= free_bytes && free_bytes <= geometry.segment_bytes
             }
             Segment::Held(pass) => pass.slot < lease_slots,
             closed => closed.to_word() == word,
@@ -183,7 +188,7 @@ fn checked(fields: u64) -> u64 {
     unchecked | ((CHECK_PRIME + 1 - unchecked % CHECK_PRIME) % CHECK_PRIME)
 }
 
-/// The largest size class that fits. The hole that a record leaves must be seen to fit another like it.
+/// The largest size class that fits.
 fn class_within(bytes: u32) -> u64 {
     let class = size_class(bytes);
     class - u64::from(class_bytes(class) > bytes)

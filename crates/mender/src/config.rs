@@ -48,7 +48,6 @@ pub struct Report {
     pub replicas_joined: u64,
     pub repaired: u64,
     pub expired: u64,
-    pub compacted_bytes: u64,
     /// Passes that have read every value.
     pub scrub_passes: u64,
 }

@@ -9,7 +9,7 @@
 //! | `activate` | fences old generations, and activates replicas |
 //! | `catch_up` | takes restarted and new replicas through their buckets |
 //! | `relocate`, `placement` | starts and abandons moves, which also rebuild lost replicas |
-//! | `scrub`, `compact` | finds and repairs damage, expires keys, and makes large holes |
+//! | `scrub` | finds and repairs damage, raises replicas that lag, and expires keys |
 //! | `requests`, `salvage` | does what operators ask |
 //!
 //! The mender changes a bucket only through the steps of the `replica` crate, as a server does.
@@ -19,8 +19,6 @@ pub mod admin;
 mod admit;
 pub mod catalog;
 mod catch_up;
-mod clean;
-mod compact;
 mod config;
 mod council;
 mod jobs;
@@ -140,7 +138,6 @@ impl Mender {
             catch_up::run(leader).boxed_local(),
             relocate::run(leader).boxed_local(),
             requests::run(leader).boxed_local(),
-            clean::run(leader).boxed_local(),
             scrub::mend_reported(leader).boxed_local(),
             scrub::run(leader, Depth::Light).boxed_local(),
             scrub::run(leader, Depth::Deep).boxed_local(),

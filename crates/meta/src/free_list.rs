@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use fabric::{Broken, Flush, Link};
-use layout::{Geometry, Plan, Segment, Tier};
+use layout::{Plan, Segment, Tier, room_in};
 
 use crate::sweep::{Marks, segment_table};
 
@@ -11,14 +11,8 @@ const SEGMENTS_PER_EXCHANGE: usize = 64;
 
 pub struct Harvest {
     pub gained_bytes: u64,
-    /// The largest hole for puts in the segments that were swept.
-    pub hole_bytes: u32,
-}
-
-/// What a segment counts for in a reserve. Small holes count for a quarter, because not all of them can be joined.
-/// So puts leave enough of them for compaction to make the reserve whole again.
-fn worth_bytes(segment: Segment, geometry: &Geometry) -> u64 {
-    segment.roomy_bytes(geometry).max(segment.free_bytes() / 4)
+    /// See [`replica::Outlook`].
+    pub unused_bytes: u64,
 }
 
 /// Call it only after grace.
@@ -26,6 +20,7 @@ pub async fn restock(link: &Link, plan: &Plan, mut marks: Marks) -> Result<Harve
     let geometry = &plan.geometry;
     let table = segment_table(link, plan).await?;
     let mut lacking = Tier::ALL.map(|tier| tier.reserve_bytes(geometry, plan.segments));
+    let mut unused_bytes = plan.capacity_bytes().saturating_sub(marks.live_bytes);
     let mut found = Vec::new();
     for (segment, &word) in (0u32..).zip(&table) {
         let aside =
@@ -35,32 +30,30 @@ pub async fn restock(link: &Link, plan: &Plan, mut marks: Marks) -> Result<Harve
             (Some(mut aside), _) if aside.word == word => {
                 let mut holes = aside.holes(geometry.segment_bytes);
                 let free_bytes = holes.iter().map(|hole| hole.bytes).sum();
+                let room_bytes: u64 = holes.iter().map(|hole| room_in(hole.bytes)).sum();
+                unused_bytes = unused_bytes.saturating_sub(u64::from(free_bytes) - room_bytes);
                 let nonce = Segment::from_word(word).nonce_after_sweep(free_bytes);
                 let (ready, list) = Segment::offering(geometry, segment, Tier::Put, nonce, &mut holes);
                 found.push((segment, word, ready, list));
             }
             (_, ready @ Segment::Ready { tier, .. }) => {
-                lacking[tier as usize] = lacking[tier as usize].saturating_sub(worth_bytes(ready, geometry));
+                lacking[tier as usize] = lacking[tier as usize].saturating_sub(ready.room_in(tier));
             }
             _ => {}
         }
     }
 
-    let merit = |segment: Segment| match segment {
-        Segment::Ready { tier, largest_bytes, .. } => (largest_bytes, tier),
-        _ => (0, Tier::Put),
-    };
-    found.sort_by_key(|&(_, word, ready, _)| Reverse((merit(ready).0, merit(Segment::from_word(word)).1)));
+    // Among equals, a segment stays in the tier that it is in.
+    let tier_of =
+        |word| if let Segment::Ready { tier, .. } = Segment::from_word(word) { tier } else { Tier::Put };
+    found.sort_by_key(|&(_, word, ready, _)| Reverse((ready.room_in(Tier::Put), tier_of(word))));
     for (_, _, ready, _) in &mut found {
-        let worth_bytes = worth_bytes(*ready, geometry);
-        let Segment::Ready { tier, .. } = ready else { break };
+        let Segment::Ready { tier, room_bytes, .. } = ready else { break };
         let Some(short) = Tier::ALL.into_iter().rfind(|&tier| lacking[tier as usize] > 0) else { break };
         *tier = short;
-        lacking[short as usize] = lacking[short as usize].saturating_sub(worth_bytes);
+        lacking[short as usize] = lacking[short as usize].saturating_sub((*room_bytes).into());
     }
 
-    let for_puts = found.iter().map(|&(_, _, ready, _)| merit(ready)).find(|&(_, tier)| tier == Tier::Put);
-    let hole_bytes = for_puts.map_or(0, |(bytes, _)| bytes);
     found.retain(|&(_, word, ready, _)| ready.to_word() != word);
     let mut gained_bytes = 0;
     for batch in found.chunks(SEGMENTS_PER_EXCHANGE) {
@@ -74,5 +67,5 @@ pub async fn restock(link: &Link, plan: &Plan, mut marks: Marks) -> Result<Harve
             }
         }
     }
-    Ok(Harvest { gained_bytes, hole_bytes })
+    Ok(Harvest { gained_bytes, unused_bytes })
 }

@@ -113,7 +113,6 @@ pub fn of_mender(report: &mender::Report) -> Vec<Family> {
         one("replicas_joined", Counter, "Replicas caught up, rebuilt or moved", report.replicas_joined),
         one("repairs", Counter, "Damaged buckets repaired", report.repaired),
         one("expired_keys", Counter, "Keys that the mender expired", report.expired),
-        one("compacted_bytes", Counter, "Bytes moved out of fragmented segments", report.compacted_bytes),
         one("scrub_passes", Counter, "Walks of the whole pool", report.scrub_passes),
     ]
 }

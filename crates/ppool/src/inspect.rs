@@ -102,8 +102,19 @@ fn write_status(output: &mut impl Write, status: &Status) -> io::Result<()> {
             "DRAINING  {address} still holds {held} replicas; `ppool drain-box {address}` follows it"
         )?;
     }
+    for admin::BoxStatus { address, .. } in status.boxes.iter().filter(|entry| entry.room_bytes == Some(0)) {
+        writeln!(
+            output,
+            "FULL      {address} has no room for puts, so its replicas fall behind; delete keys or add a box"
+        )?;
+    }
     let (free, capacity) = (HumanBytes(status.free_bytes), HumanBytes(status.capacity_bytes));
-    writeln!(output, "space     {free} free of {capacity}, in which each value is stored three times\n")?;
+    writeln!(output, "space     {free} free of {capacity}, in which each value is stored three times")?;
+    writeln!(
+        output,
+        "writable  {} more of keys, values and their headers\n",
+        HumanBytes(status.writable_bytes)
+    )?;
 
     let mut rows =
         vec![["box", "rack", "state", "active", "capacity", "free", "for puts", "leases"].map(String::from)];

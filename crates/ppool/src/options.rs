@@ -82,10 +82,10 @@ pub async fn patiently<T, F>(mut call: impl FnMut() -> F) -> Result<T, client::E
 where
     F: Future<Output = Result<T, client::Error>>,
 {
-    use client::Error::{Busy, Full, Unavailable, Unknown};
+    use client::Error::{Busy, Full, Reclaiming, Unavailable, Unknown};
     for attempt in 0..8 {
         match call().await {
-            Err(Unavailable | Busy | Unknown | Full) => {
+            Err(Unavailable | Busy | Unknown | Full | Reclaiming) => {
                 tokio::time::sleep(Duration::from_millis(25 << attempt)).await;
             }
             outcome => return outcome,

@@ -1,77 +1,17 @@
 //! The holes that one lease holds in its box's heap. `space` fills and empties this.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
-use fabric::wire::lease_address;
 use fabric::{Ticket, Time};
-use layout::{META_SLOT, Tier};
+use layout::{HOLE_BYTES_MIN, Piece, Tier, room_in};
 
-/// How many times the usual patience writes have with an empty free list, while meta says that space is coming.
-const HOPEFUL_PATIENCES: u32 = 4;
+use crate::drought::Drought;
 
-/// Meta's heartbeat, in the second word of its lease slot. It tells a sweep that is held up, as by the leases of
-/// dead servers, from a box that is full or has no meta.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Outlook {
-    pub beat: u32,
-    /// The largest hole that the last sweep found for puts.
-    pub hole_bytes: u32,
-}
-
-impl Outlook {
-    pub const ADDRESS: u64 = lease_address(META_SLOT) + 8;
-
-    pub fn to_word(self) -> u64 {
-        u64::from(self.beat) << 32 | u64::from(self.hole_bytes)
-    }
-
-    pub fn from_word(word: u64) -> Outlook {
-        Outlook { beat: (word >> 32) as u32, hole_bytes: word as u32 }
-    }
-}
-
-/// The space that a swap needs.
+/// The room that a swap needs, and the last tier that it may take it from.
 #[derive(Clone, Copy, Debug)]
 pub struct Demand {
-    pub largest_bytes: u32,
-    pub total_bytes: u64,
+    pub bytes: u64,
     pub tier: Tier,
-}
-
-impl Demand {
-    /// Extents of mixed sizes do not pack tightly. At worst each takes as much as the largest, and best fit
-    /// leaves at most one hole half empty.
-    #[inline]
-    pub fn of(sizes: impl Iterator<Item = u32>, tier: Tier) -> Demand {
-        let mut count = 0;
-        let mut sum = 0;
-        let mut largest = 0;
-        for bytes in sizes.filter(|&bytes| bytes > 0).map(u64::from) {
-            count += 1;
-            sum += bytes;
-            largest = largest.max(bytes);
-        }
-        Demand { largest_bytes: largest as u32, total_bytes: (count * largest).min(2 * sum + largest), tier }
-    }
-}
-
-/// The free list was searched in vain for a hole of this size.
-#[derive(Clone, Copy)]
-pub struct Drought {
-    pub largest_bytes: u32,
-    pub since: Time,
-    pub searched_at: Time,
-    pub outlook: Outlook,
-    /// When meta was last seen alive with such a hole in view, or else `since`.
-    pub hoped_at: Time,
-}
-
-impl Drought {
-    pub fn outlasts(self, patience: Duration) -> bool {
-        self.searched_at - self.hoped_at >= patience
-            || self.searched_at - self.since >= patience * HOPEFUL_PATIENCES
-    }
 }
 
 /// A segment that a lease holds.
@@ -82,14 +22,49 @@ pub struct Taken {
     pub nonce: u32,
     /// The number of the refill that took it.
     pub refill: u64,
+    pub at: Time,
 }
 
+/// What a lease holds of one tier.
 #[derive(Default)]
 pub struct Pile {
     /// By size and then address, for best fit.
-    pub holes: BTreeSet<(u32, u64)>,
+    holes: BTreeSet<(u32, u64)>,
+    /// In all of `holes`.
+    room_bytes: u64,
     pub segments: Vec<Taken>,
     pub drought: Option<Drought>,
+}
+
+impl Pile {
+    pub fn add(&mut self, bytes: u32, address: u64) {
+        if bytes >= HOLE_BYTES_MIN {
+            self.holes.insert((bytes, address));
+            self.room_bytes += room_in(bytes);
+        }
+    }
+
+    /// Keeps only the holes that `stays` accepts, given their size and address.
+    pub fn retain(&mut self, mut stays: impl FnMut(u32, u64) -> bool) {
+        // Building a set from sorted holes is much quicker than removing from one.
+        let holes = std::mem::take(&mut self.holes).into_iter();
+        self.holes = holes.filter(|&(bytes, address)| stays(bytes, address)).collect();
+        self.room_bytes = self.holes.iter().map(|&(bytes, _)| room_in(bytes)).sum();
+    }
+
+    #[inline]
+    fn best_fit(&self, bytes: u32) -> Option<(u32, u64)> {
+        self.holes.range((bytes, 0)..).next().copied()
+    }
+
+    /// Takes the first `bytes` of a hole, and returns their address.
+    #[inline]
+    fn cut(&mut self, hole @ (hole_bytes, address): (u32, u64), bytes: u32) -> u64 {
+        self.holes.remove(&hole);
+        self.room_bytes -= room_in(hole_bytes);
+        self.add(hole_bytes - bytes, address + u64::from(bytes));
+        address
+    }
 }
 
 #[derive(Default)]
@@ -109,28 +84,47 @@ pub struct Heap {
 }
 
 impl Heap {
-    /// The bytes in holes that allocations of this size can fill, counted no further than `enough`.
-    pub fn usable_bytes(&self, largest_bytes: u32, tier: Tier, enough: u64) -> u64 {
-        let mut usable = 0;
-        for pile in &self.piles[..=tier as usize] {
-            for &(bytes, _) in pile.holes.iter().rev().take_while(|&&(bytes, _)| bytes >= largest_bytes) {
-                usable += u64::from(bytes - bytes % largest_bytes.max(1));
-                if usable >= enough {
-                    return usable;
-                }
-            }
-        }
-        usable
+    /// The room in `tier` and in those before it.
+    #[inline]
+    pub fn room_bytes(&self, tier: Tier) -> u64 {
+        self.piles[..=tier as usize].iter().map(|pile| pile.room_bytes).sum()
     }
 
+    #[inline]
     pub fn has_room(&self, demand: Demand) -> bool {
-        let needed = demand.total_bytes + self.earmarked_bytes;
-        self.usable_bytes(demand.largest_bytes, demand.tier, needed) >= needed
+        self.room_bytes(demand.tier) >= demand.bytes + self.earmarked_bytes
     }
 
-    pub fn drought(&self, demand: Demand) -> Option<Drought> {
-        self.piles[demand.tier as usize]
-            .drought
-            .filter(|drought| drought.largest_bytes <= demand.largest_bytes)
+    /// The room for puts, in which holes that recent values would not fit count for half. So a refill comes before
+    /// the large holes run out, as long as the box has any.
+    pub fn stock_bytes(&self) -> u64 {
+        let pile = &self.piles[Tier::Put as usize];
+        let small = pile.holes.range(..(self.largest_recent_bytes, 0));
+        pile.room_bytes - small.map(|&(bytes, _)| room_in(bytes)).sum::<u64>() / 2
+    }
+
+    /// The address of `bytes`, which are a multiple of 8, in the smallest hole that fits.
+    #[inline]
+    pub fn allocate(&mut self, bytes: u32, tier: Tier) -> Option<u64> {
+        self.piles[..=tier as usize].iter_mut().find_map(|pile| Some(pile.cut(pile.best_fit(bytes)?, bytes)))
+    }
+
+    pub fn has_hole(&self, bytes: u32, tier: Tier) -> bool {
+        self.piles[..=tier as usize].iter().any(|pile| pile.best_fit(bytes).is_some())
+    }
+
+    /// As few pieces as possible: the largest holes, and then the best fit for the rest.
+    pub fn allocate_pieces(&mut self, mut bytes: u32, tier: Tier) -> Option<Vec<Piece>> {
+        let mut pieces = Vec::new();
+        loop {
+            if let Some(address) = self.allocate(bytes.next_multiple_of(8), tier) {
+                pieces.push(Piece { address, bytes });
+                return Some(pieces);
+            }
+            let pile = self.piles[..=tier as usize].iter_mut().find(|pile| !pile.holes.is_empty())?;
+            let hole @ (hole_bytes, _) = *pile.holes.last()?;
+            pieces.push(Piece { address: pile.cut(hole, hole_bytes), bytes: hole_bytes });
+            bytes -= hole_bytes;
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! Carrying out what [`protocol::recovery`] decides, for one bucket.
 
 use fabric::Flush;
-use layout::{Entry, Slot, State, Tier};
+use layout::{Slot, Tier};
 use protocol::{CatchUp, Need, Passed, Repair, Replica, Stuck, Vote};
 
 use crate::hear::Slots;
@@ -76,21 +76,16 @@ pub async fn raise(
     if bytes > bytes_max {
         return Ok(Some(bytes));
     }
-    // A replica that has missed a delete must get it, however full its box is.
-    let is_sound = step.summary(replica).is_some();
-    let shrinks = is_sound && is_shrunk_from(state, &step.record(replica, false).await?.header.state);
-    let tier = if shrinks { tier.max(Tier::Delete) } else { tier };
+    if step.summary(replica).is_some() {
+        step.record(replica, false).await?;
+    }
     step.prepare(replica, state, holder).await?;
     if step.slot(replica).head != head {
         return Err(Fault::Raced);
     }
-    step.replace(replica, state, vote.promised, tier, &[]).await.map(|()| None)
-}
-
-/// Whether `state` has fewer blobs than `old`, and no others.
-fn is_shrunk_from(state: &State, old: &State) -> bool {
-    let is_kept = |entry: &Entry| old.entries.iter().any(|own| own.same_blob(entry));
-    state.entries.len() < old.entries.len() && state.entries.iter().all(is_kept)
+    step.replace(replica, state, vote.promised, step.copy_tier(replica, state, tier), &[])
+        .await
+        .map(|()| None)
 }
 
 /// Makes a replica count as damaged until it is repaired. What it holds stays readable.

@@ -7,6 +7,7 @@ use fabric::Flush;
 use layout::{Extent, Head, Header};
 use protocol::{Heard, Replica};
 
+use crate::pieces::PieceReader;
 use crate::step::{Fault, Step};
 
 /// A word in which a bit has flipped.
@@ -45,12 +46,15 @@ async fn find_flips(step: &Step, replica: Replica) -> Result<Option<Vec<Flip>>, 
         Some(Head::Folded(rank)) if rank.view.generation <= step.group().generation() => {}
         Some(Head::Record { extent, .. }) => {
             let restore = |record: &mut [u8]| Header::restore(geometry, step.bucket, right, record);
-            let Some(header) = examine(step, replica, extent, &mut flips, restore).await? else {
+            let Some(header) = examine(step, replica, extent, true, &mut flips, restore).await? else {
                 return Ok(None);
             };
             for entry in &header.state.entries {
                 let restore = |blob: &mut [u8]| entry.restore(geometry, blob).then_some(());
-                if examine(step, replica, entry.extent(), &mut flips, restore).await?.is_none() {
+                if examine(step, replica, entry.extent(), entry.is_in_pieces(), &mut flips, restore)
+                    .await?
+                    .is_none()
+                {
                     return Ok(None);
                 }
             }
@@ -61,11 +65,12 @@ async fn find_flips(step: &Step, replica: Replica) -> Result<Option<Vec<Flip>>, 
     Ok(Some(flips))
 }
 
-/// Reads `extent`, and adds to `flips` each word that `restore` changes.
+/// Reads `extent`, or the pieces that it lists, and adds to `flips` each word that `restore` changes.
 async fn examine<T>(
     step: &Step,
     replica: Replica,
     extent: Extent,
+    may_be_list: bool,
     flips: &mut Vec<Flip>,
     restore: impl FnOnce(&mut [u8]) -> Option<T>,
 ) -> Result<Option<T>, Fault> {
@@ -73,11 +78,18 @@ async fn examine<T>(
     if lease.plan.segment_of(extent).is_none() {
         return Ok(None);
     }
-    let read = lease.link.read(extent.address, extent.bytes as usize, Flush::No);
-    let found = step.answer(replica, &read).await?;
+    let wait = async |ticket| step.shared_answer(replica, ticket).await;
+    let reader = PieceReader { link: &lease.link, plan: &lease.plan, wait };
+    let mut extents = vec![extent];
+    let mut found = reader.join(&[extent.into()]).await?;
+    if may_be_list && let Some(pieces) = reader.follow(&found, drop).await? {
+        extents = pieces.iter().map(|piece| piece.extent()).collect();
+        found = reader.join(&Vec::from_iter(extents.iter().map(|&extent| extent.into()))).await?;
+    }
     let mut right = found.to_vec();
     let restored = restore(&mut right);
-    let words = (extent.address..).step_by(8).zip(layout::words(found).zip(layout::words(&right)));
+    let addresses = extents.iter().flat_map(|it| (it.address..it.address + u64::from(it.bytes)).step_by(8));
+    let words = addresses.zip(layout::words(&found).zip(layout::words(&right)));
     let changed = words.filter(|(_, (found, right))| found != right);
     flips.extend(changed.map(|(address, (found, right))| Flip { address, found, right }));
     Ok(restored)

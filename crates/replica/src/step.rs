@@ -83,7 +83,7 @@ pub struct Step {
     deadline: Time,
     routes: PerReplica<Option<Route>>,
     /// Replicas that have no room. They are heard, but not swapped.
-    roomless: ReplicaSet,
+    roomless: Cell<ReplicaSet>,
     /// Replicas that are waited for even if their box is suspect.
     insisted_on: Cell<ReplicaSet>,
     given_up: Cell<ReplicaSet>,
@@ -114,7 +114,7 @@ impl Step {
             node: node.clone(),
             deadline: node.begin_step(deadline),
             routes: PerReplica(Replica::ALL.map(route)),
-            roomless,
+            roomless: roomless.into(),
             insisted_on: Cell::default(),
             given_up: Cell::default(),
             heard: RefCell::new(Heard::new(era.group(bucket))),
@@ -226,13 +226,23 @@ impl Step {
             return reachable;
         };
         let others = reachable.without(latest);
-        if self.group().is_quorum(others.minus(self.judge(Heard::damaged))) { others } else { reachable }
+        let useless = self.judge(Heard::damaged) | self.roomless.get();
+        if self.group().is_quorum(others.minus(useless)) { others } else { reachable }
     }
 
     /// The replicas that the step may swap in the course of agreement.
     #[inline]
     pub fn usable(&self) -> ReplicaSet {
-        self.willing().minus(self.roomless).minus(self.judge(Heard::damaged))
+        self.willing().minus(self.roomless.get()).minus(self.judge(Heard::damaged))
+    }
+
+    pub(crate) fn skipped(&self) -> ReplicaSet {
+        self.roomless.get()
+    }
+
+    /// Leaves `replicas` as they are for the rest of the step, for want of room.
+    pub(crate) fn skip(&self, replicas: ReplicaSet) {
+        self.roomless.update(|roomless| roomless | replicas);
     }
 
     /// Whether `ticket` has its answer. Giving up on it gives up on the replica for the rest of the step.

@@ -12,7 +12,8 @@ use std::ops::Range;
 
 use fabric::wire::{LEASE_SLOT_BYTES, SCRATCH, Verb};
 use layout::{
-    Array, Bucket, Extent, Head, Header, Parsed, Plan, SLOT_BYTES, Scratch, Segment, Shown, Slot, StampTable,
+    Array, Bucket, Entry, Extent, Head, Header, Parsed, Piece, PieceList, Plan, SLOT_BYTES, Scratch, Segment,
+    Shown, Slot, StampTable,
 };
 
 pub use self::chances::Chances;
@@ -57,6 +58,13 @@ impl Place {
 pub struct Anatomy<'a> {
     pub model: &'a ModelBox,
     pub plan: &'a Plan,
+}
+
+/// A header or a blob, with the pieces that it was joined from.
+#[derive(Default)]
+pub struct Behind {
+    pub bytes: Vec<u8>,
+    pub pieces: Vec<Piece>,
 }
 
 pub fn span(extent: Extent) -> Range<u64> {
@@ -173,27 +181,81 @@ impl Anatomy<'_> {
 
     /// The header that the word `head` names, if both are sound.
     pub fn header(self, bucket: Bucket, head: u64) -> Option<Header> {
-        let extent = match Head::from_word(head, &self.plan.geometry)? {
-            Head::Folded(rank) => return Some(Header::folded(rank)),
-            Head::Record { extent, .. } => self.plan.segment_of(extent).map(|_| extent)?,
+        self.header_and_pieces(bucket, head).0
+    }
+
+    fn header_and_pieces(self, bucket: Bucket, head: u64) -> (Option<Header>, Vec<Piece>) {
+        let extent = match Head::from_word(head, &self.plan.geometry) {
+            Some(Head::Folded(rank)) => return (Some(Header::folded(rank)), Vec::new()),
+            Some(Head::Record { extent, .. }) if self.plan.segment_of(extent).is_some() => extent,
+            _ => return (None, Vec::new()),
         };
-        let parse = |bytes: &[u8]| Header::parse(&self.plan.geometry, bucket, head, bytes);
-        match self.model.peek(extent.address, extent.bytes as usize, parse) {
+        let parse = |bytes: &[u8]| match Header::parse(&self.plan.geometry, bucket, head, bytes) {
             Parsed::Sound(header) => Some(header),
             Parsed::Longer(_) | Parsed::Damaged => None,
+        };
+        if let whole @ Some(_) = self.model.peek(extent.address, extent.bytes as usize, parse) {
+            return (whole, Vec::new());
+        }
+        let Behind { bytes, pieces } = self.behind(extent);
+        (parse(&bytes), pieces)
+    }
+
+    /// What the list at `list` leads to. Nothing, if that is no list.
+    fn behind(self, list: Extent) -> Behind {
+        let mut behind = Behind::default();
+        if list.bytes as usize > PieceList::OUTERMOST_BYTES_MAX || self.plan.segment_of(list).is_none() {
+            return behind;
+        }
+        let mut bytes = self.model.peek(list.address, list.bytes as usize, <[u8]>::to_vec);
+        while let Some(PieceList { pieces, nested }) = PieceList::parse(self.plan, &bytes) {
+            let read = |piece: &Piece| self.model.peek(piece.address, piece.bytes as usize, <[u8]>::to_vec);
+            bytes = pieces.iter().flat_map(read).collect();
+            behind.pieces.extend(pieces);
+            if !nested {
+                return Behind { bytes, ..behind };
+            }
+        }
+        behind
+    }
+
+    /// An entry's blob, and the pieces that it and its nested lists lie in.
+    pub fn blob(self, entry: &Entry) -> Behind {
+        if entry.is_in_pieces() {
+            return self.behind(entry.extent());
+        }
+        Behind {
+            bytes: self.model.peek(entry.address, entry.blob_bytes(), <[u8]>::to_vec),
+            pieces: Vec::new(),
         }
     }
 
-    /// The record that `head` names, and the blobs outside it.
+    /// The record that `head` names, and the blobs and pieces outside it.
     pub fn reach(self, bucket: Bucket, head: u64) -> impl Iterator<Item = Extent> {
-        let (record, header) = match Head::from_word(head, &self.plan.geometry) {
-            Some(Head::Record { extent, external, .. }) => {
-                (Some(extent), external.then(|| self.header(bucket, head)).flatten())
+        let mut extents = Vec::new();
+        if let Some(Head::Record { extent, external, .. }) = Head::from_word(head, &self.plan.geometry) {
+            extents.push(extent);
+            if external {
+                let (header, mut pieces) = self.header_and_pieces(bucket, head);
+                for entry in header.iter().flat_map(|header| &header.state.entries) {
+                    extents.push(entry.extent());
+                    if entry.is_in_pieces() {
+                        pieces.extend(self.behind(entry.extent()).pieces);
+                    }
+                }
+                extents.extend(pieces.into_iter().map(Piece::extent));
             }
-            _ => (None, None),
-        };
-        let entries = header.into_iter().flat_map(|header| header.state.entries);
-        record.into_iter().chain(entries.map(|entry| entry.extent()))
+        }
+        extents.into_iter()
+    }
+
+    /// All that the heads reach.
+    pub fn live_bytes(self) -> u64 {
+        let live = self.slots().flat_map(|(bucket, slot)| self.reach(bucket, self.model.word(slot)));
+        let mut live: Vec<_> = live.map(span).collect();
+        live.sort_by_key(|span| (span.start, std::cmp::Reverse(span.end)));
+        live.dedup_by(|inner, outer| inner.end <= outer.end);
+        live.iter().map(|span| span.end - span.start).sum()
     }
 
     pub fn segments(self) -> impl Iterator<Item = Segment> {

@@ -41,6 +41,9 @@ pub struct Auditor {
     pub unprovable: RefCell<BTreeSet<Bucket>>,
     /// A box has lost its disk, and that has not been made good yet.
     pub one_lost: Cell<bool>,
+    /// While this is set, what is written or freed is not held against all live bytes, which takes too long in
+    /// a full pool. Whoever sets it reads the values back, or has `check` do so.
+    pub is_hasty: Cell<bool>,
     /// The highest seq that a box had of a bucket when it lost its disk.
     lost_seqs: RefCell<BTreeMap<(Bucket, String), u64>>,
     pub boxes: Vec<Rc<ModelBox>>,
@@ -66,6 +69,7 @@ impl Auditor {
             damaged_labels: RefCell::default(),
             unprovable: RefCell::default(),
             one_lost: Cell::default(),
+            is_hasty: Cell::default(),
             lost_seqs: RefCell::default(),
             boxes,
             shown: RefCell::default(),
@@ -240,6 +244,11 @@ impl Observer for Auditor {
             (Verb::Read { .. }, Place::Heap { segment, .. }) if by_server && !excused => {
                 let freed = anatomy.holes(segment, word_of(segment)).iter().any(|hole| overlap(hole, &bytes));
                 if freed { Err("reads bytes that have been freed".into()) } else { Ok(()) }
+            }
+            (Verb::Write { .. }, Place::Heap { .. }) | (Verb::Cas { .. }, Place::SegmentWord { .. })
+                if self.is_hasty.get() =>
+            {
+                Ok(())
             }
             (Verb::Write { .. }, Place::Heap { segment, .. }) => {
                 if matches!(word_of(segment), Segment::Held(_)) || is_damaged(self.plan.segment_word(segment))

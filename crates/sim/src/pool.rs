@@ -226,6 +226,8 @@ impl Pool {
                     ("lost races", stats.lost_races),
                     ("writes in doubt", stats.doubts),
                     ("cache hits", stats.cache_hits),
+                    ("writes in pieces", stats.scattered),
+                    ("copies skipped", stats.copies_skipped),
                     ("leases lost", stats.leases_lost),
                     ("damage met by servers", stats.damage_found),
                 ]
@@ -237,7 +239,6 @@ impl Pool {
                     ("replicas rejoined", report.replicas_joined),
                     ("repairs", report.repaired),
                     ("keys expired by the mender", report.expired),
-                    ("bytes compacted", report.compacted_bytes),
                 ]
             }
         };

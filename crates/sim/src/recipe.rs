@@ -65,6 +65,10 @@ pub struct Recipe {
     pub scans: bool,
     pub ends_in_siege: bool,
     pub fills_up: bool,
+    /// The storm meets a pool that is as full as it may be, with values that have changed size.
+    pub has_ballast: bool,
+    /// During the storm the free lists offer only small holes.
+    pub perforates: bool,
     pub waived: Vec<Demand>,
 }
 
@@ -201,6 +205,8 @@ impl Recipe {
             scans: false,
             ends_in_siege: false,
             fills_up: false,
+            has_ballast: false,
+            perforates: false,
             waived: Vec::new(),
         }
     }
@@ -227,8 +233,10 @@ impl Recipe {
             23 if recipe.demands(Demand::DamagedLabels) => recipe.aim_at_labels(dice),
             24 if recipe.demands(Demand::DrainsEnd) => recipe.aim_at_drains(),
             25..29 => recipe.aim_at_space(dice),
+            29 if dice.one_in(3) => recipe.make_room_for_ballast(),
             _ => {}
         }
+        recipe.perforates = dice.one_in(4);
         if dice.one_in(8) {
             recipe.age = Some(Age::draw(dice));
         }
@@ -381,6 +389,27 @@ impl Recipe {
         self.region_bytes = (48 << 10) + 28 * (1024 + 136);
         self.mix.value_bytes_max = 16;
         self.storm = ms(100);
+    }
+
+    /// So many segments that the reserves are a small part of a box, and the usual patience.
+    pub fn make_room_for_ballast(&mut self) {
+        self.has_ballast = true;
+        self.geometry = Geometry {
+            partitions: 1,
+            buckets_per_partition: 128,
+            arrays: 2,
+            segment_bytes: 2048,
+            ..self.geometry
+        };
+        self.region_bytes = (48 << 10) + 128 * (2048 + 136);
+        self.mix.keys = self.mix.keys.min(5);
+        self.mix.value_bytes_max = self.mix.value_bytes_max.min(1024);
+        self.client.timeout = ms(2000);
+        self.client.timing.space_patience = ms(1200);
+        self.meta.marks_max = 10_000;
+        self.meta.idle_sweep_every = ms(300);
+        self.mender.scrub_rest = ms(600);
+        self.storm = ms(300);
     }
 
     pub fn demands(&self, demand: Demand) -> bool {

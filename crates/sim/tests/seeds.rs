@@ -4,8 +4,7 @@ use ppool_sim::{run_seed, scale, search};
 fn random_faults_break_no_promise_and_reach_the_rare_paths() {
     let findings = search(0..300, &[], std::thread::available_parallelism().map_or(2, usize::from), 1);
     assert_eq!(findings.failures, [], "see why with `cargo run --release -p ppool-sim -- --trace SEED`");
-    let never: Vec<_> =
-        findings.counts.iter().filter(|&(what, &times)| times == 0 && what != "bytes compacted").collect();
+    let never: Vec<_> = findings.counts.iter().filter(|&(_, &times)| times == 0).collect();
     assert!(never.is_empty(), "the search has gone blunt: {never:?}");
     assert!(findings.seeds_with["reads done"].min(findings.seeds_with["writes done"]) > 280);
 }

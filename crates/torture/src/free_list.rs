@@ -21,8 +21,8 @@ pub const REGION_HEADER_BYTES: u64 = 4096;
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// A server that has found a free list empty does not look again for each call.
 const MEMORY_NS: u64 = 200_000_000;
-/// No call of a run needs more holes at once than this.
-const HOLES_A_CALL_MAX: usize = 3;
+/// No call of a run writes more values or parts at once than this.
+const PARTS_A_CALL_MAX: u64 = 3;
 const PART_BYTES: usize = 32 << 10;
 /// The key, the header, and the rounding of a record's size.
 const OVERHEAD_BYTES: usize = 1024;
@@ -38,10 +38,10 @@ impl Watch {
         let thread = thread::spawn(move || {
             let (mut windows, mut from_ns) = (Vec::<Window>::new(), now_ns());
             while stopped.recv_timeout(LOOK_EVERY) == Err(RecvTimeoutError::Timeout) {
-                let least = regions.iter().filter_map(|region| hole_bytes(&geometry, region)).min();
+                let least = regions.iter().filter_map(|region| room_bytes(&geometry, region)).min();
                 let at_ns = now_ns();
-                if let Some(hole_bytes) = least.filter(|&bytes| bytes < room_for(PART_BYTES)) {
-                    let (rule, to_ns) = (Rule::FreeListEmpty { hole_bytes }, at_ns + MEMORY_NS);
+                if let Some(room_bytes) = least.filter(|&bytes| bytes < room_for(PART_BYTES)) {
+                    let (rule, to_ns) = (Rule::FreeListEmpty { room_bytes }, at_ns + MEMORY_NS);
                     match windows.last_mut().filter(|last| last.rule == rule && last.to_ns >= from_ns) {
                         Some(last) => last.to_ns = to_ns,
                         None => windows.push(Window { label: "free list".into(), from_ns, to_ns, rule }),
@@ -61,26 +61,22 @@ impl Watch {
     }
 }
 
-/// The size of hole that a box has enough of for any put. `None` for a disk that is gone or not formatted.
-fn hole_bytes(geometry: &Geometry, region: &Path) -> Option<u32> {
+/// The room that a box has for each part of a put. `None` for a disk that is gone or not formatted.
+fn room_bytes(geometry: &Geometry, region: &Path) -> Option<u32> {
     let file = File::open(region).ok()?;
     let plan = geometry.plan(file.metadata().ok()?.len().checked_sub(REGION_HEADER_BYTES)?)?;
     let mut table = vec![0; plan.segments as usize * 8];
     file.read_exact_at(&mut table, REGION_HEADER_BYTES + plan.segment_table).ok()?;
-    let largest = |word| match Segment::from_word(word) {
-        Segment::Ready { tier: Tier::Put, largest_bytes, .. } => largest_bytes,
-        _ => 0,
-    };
-    let mut holes: Vec<u32> = layout::words(&table).map(largest).collect();
-    holes.sort_unstable();
-    holes.into_iter().nth_back(HOLES_A_CALL_MAX - 1).filter(|_| table.iter().any(|&byte| byte != 0))
+    let room_bytes: u64 = layout::words(&table).map(|word| Segment::from_word(word).room_in(Tier::Put)).sum();
+    let is_formatted = table.iter().any(|&byte| byte != 0);
+    is_formatted.then(|| (room_bytes / PARTS_A_CALL_MAX).try_into().unwrap_or(u32::MAX))
 }
 
 fn room_for(value_bytes: usize) -> u32 {
     (value_bytes.min(PART_BYTES) * 9 / 8 + OVERHEAD_BYTES) as u32
 }
 
-/// The largest hole that a call may need. A get must be served whatever is left.
+/// The room that the largest part of a call needs. A get must be served whatever is left.
 pub fn needed_bytes(request: &Request) -> u32 {
     let length = |key, value| bytes_of(key, value).len();
     match request {

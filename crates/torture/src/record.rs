@@ -66,8 +66,8 @@ pub enum Rule {
     ThirdOut,
     /// No meta runs, and reads and writes complete all the same.
     MetaDown,
-    /// Since meta went down, some box has run out of holes larger than this. Nothing else excuses `Full`.
-    FreeListEmpty { hole_bytes: u32 },
+    /// Since meta went down, some box has had only this much room for each part of a call. Nothing else excuses `Full`.
+    FreeListEmpty { room_bytes: u32 },
     /// No key has two replicas, so no call completes.
     Refuse,
     /// Calls may be refused: those of one worker or of all, for any reason but lack of space.

@@ -182,7 +182,7 @@ fn full(record: &Record) -> Option<Verdict> {
     let windows = inside(record, Rule::Steady);
     let calls = windows.iter().flat_map(|(_, calls)| calls.clone());
     let is_rightful = |call: &&Call| {
-        let lacks = |rule| matches!(rule, Rule::FreeListEmpty { hole_bytes } if hole_bytes < free_list::needed_bytes(&call.request));
+        let lacks = |rule| matches!(rule, Rule::FreeListEmpty { room_bytes } if room_bytes < free_list::needed_bytes(&call.request));
         record.windows.iter().any(|window| window.overlaps(call) && lacks(window.rule))
     };
     let (rightful, needless): (Vec<_>, Vec<_>) =
@@ -291,9 +291,9 @@ mod tests {
 
         let refused =
             |request: &Request, rule| broken_by(&[(request.clone(), full.clone())], &[Rule::Steady, rule]);
-        assert!(refused(&put, Rule::FreeListEmpty { hole_bytes: 64 }).is_empty());
-        assert_eq!(refused(&put, Rule::FreeListEmpty { hole_bytes: 4096 }), ["4 full only when full"]);
-        assert_eq!(refused(&get, Rule::FreeListEmpty { hole_bytes: 0 }), ["4 full only when full"]);
+        assert!(refused(&put, Rule::FreeListEmpty { room_bytes: 64 }).is_empty());
+        assert_eq!(refused(&put, Rule::FreeListEmpty { room_bytes: 4096 }), ["4 full only when full"]);
+        assert_eq!(refused(&get, Rule::FreeListEmpty { room_bytes: 0 }), ["4 full only when full"]);
         assert_eq!(refused(&put, Rule::Excuse { worker: None }), ["4 full only when full"]);
     }
 }

@@ -25,6 +25,7 @@ pub enum Failure {
     Busy,
     Unavailable,
     Full,
+    Reclaiming,
     Corrupt,
     Unknown,
     /// Never sent: there was no connection to its gateway or peer.

@@ -103,7 +103,7 @@ pub fn holes(free_bytes: u32, room: &[u8]) {
     let seed = checksum(GEOMETRY.seed, [7, 5, free_bytes.into()].map(u64::to_le_bytes).as_flattened());
     let sum = checksum(seed, &room[..room.len().min(count * 8 + 8)]);
     let list = [&sum.to_le_bytes(), room].concat();
-    let ready = Segment::Ready { tier: layout::Tier::Put, free_bytes, largest_bytes: 8, nonce: 5 };
+    let ready = Segment::Ready { tier: layout::Tier::Put, free_bytes, room_bytes: 8, nonce: 5 };
     assert_eq!(ready.holes(&GEOMETRY, 7, &list).map(|holes| holes.len()), Some(count));
 }
 

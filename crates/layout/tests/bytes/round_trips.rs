@@ -55,11 +55,12 @@ proptest! {
         let (ready, list) = Segment::offering(&GEOMETRY, 7, tier, 5, &mut holes);
         prop_assert_eq!(Segment::from_word(ready.to_word()), ready);
         prop_assert_eq!(ready.free_bytes(), holes.iter().map(|hole| u64::from(hole.bytes)).sum::<u64>());
-        let Segment::Ready { largest_bytes, .. } = ready else { panic!("{ready:?} has holes") };
-        prop_assert!((holes[0].bytes * 4 / 5..=holes[0].bytes).contains(&largest_bytes));
+        let Segment::Ready { room_bytes, .. } = ready else { panic!("{ready:?} has holes") };
 
         let room = room_with(list);
         holes.truncate(room.len() / 8 - 1);
+        let listed_bytes: u64 = holes.iter().map(|hole| layout::room_in(hole.bytes)).sum();
+ prop_assert!((listed_bytes * 15 / 16..=listed_bytes).contains(&room_bytes.into()));
         prop_assert_eq!(ready.holes(&GEOMETRY, 7, &room), Some(holes));
         prop_assert_eq!(ready.holes(&GEOMETRY, 8, &room), None);
     }

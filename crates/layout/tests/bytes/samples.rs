@@ -104,11 +104,12 @@ fn entry() -> impl Strategy<Value = Entry> {
                 version: Version(version),
                 checksum,
                 expires_at_ms: (deadline != 0).then_some(deadline),
-                kind: layout::ValueKind(write as u8),
+                kind: layout::ValueKind(write as u8 % 16),
                 part,
                 key_bytes: key_bytes as u16,
                 value_bytes: value_bytes as u16,
                 address: units * 8,
+                list_bytes: (units % 32) as u8 * 8,
             }
         },
     )

@@ -5,9 +5,9 @@ use std::rc::Rc;
 
 use fabric::{ConnectError, Host, Link};
 use futures::future::join_all;
-use layout::{BoxId, Map, Member, Partition, SERVER_SLOTS_START, Segment};
+use layout::{BoxId, META_SLOT, Map, Member, Partition, SERVER_SLOTS_START, Segment, Tier};
 use meta::sweep::segment_table;
-use replica::board;
+use replica::{Outlook, board};
 use serde::Serialize;
 
 use super::common::{Error, PATIENCE, visit};
@@ -20,6 +20,8 @@ pub struct Status {
     pub healthy: bool,
     pub capacity_bytes: u64,
     pub free_bytes: u64,
+    /// How much more can be written before the first box is full: keys, values and their headers, counted once.
+    pub writable_bytes: u64,
     pub map_version: u64,
     pub partitions: u32,
     pub partitions_at_risk: u32,
@@ -43,6 +45,9 @@ pub struct BoxStatus {
     pub free_bytes: u64,
     /// The part of that which puts may use.
     pub free_list_bytes: u64,
+    /// What puts can still take, counting garbage that meta is yet to collect. At zero the box is full: writes do
+    /// without it where they can, and its replicas fall behind. `None` if its space could not be read.
+    pub room_bytes: Option<u64>,
     pub leases: u32,
 }
 
@@ -83,10 +88,12 @@ pub async fn status(host: Rc<dyn Host>, addresses: &[String]) -> Result<Status, 
     let moving = map.partitions.iter().filter(|it| it.membership.moving().is_some()).count();
     let leaving: u32 = boxes.iter().filter(|it| it.draining).map(|it| it.replicas + 1).sum();
     let joining: usize = map.partitions.iter().map(|it| 3 - it.membership.active().len()).sum();
+    let writable = |it: &BoxStatus| (it.room_bytes? * u64::from(partitions)).checked_div(it.replicas.into());
     Ok(Status {
         healthy: whole == partitions,
         capacity_bytes: boxes.iter().map(|it| it.capacity_bytes).sum(),
         free_bytes: boxes.iter().map(|it| it.free_bytes).sum(),
+        writable_bytes: boxes.iter().filter_map(writable).min().unwrap_or(0),
         map_version: map.version.0,
         partitions,
         partitions_at_risk: serving - whole,
@@ -119,6 +126,7 @@ async fn box_status(host: &(dyn Host + 'static), map: &Map, box_id: BoxId, membe
         capacity_bytes: map.geometry.plan(member.region_bytes).map_or(0, |plan| plan.capacity_bytes()),
         free_bytes: 0,
         free_list_bytes: 0,
+        room_bytes: None,
         leases: 0,
     };
     let look = async |link: Link| {
@@ -132,7 +140,7 @@ async fn box_status(host: &(dyn Host + 'static), map: &Map, box_id: BoxId, membe
             Err(Error::Refused(_)) => Vec::new(),
             table => table.ok()?,
         };
-        Some(Some((holders, table)))
+        Some(Some((plan, holders, table)))
     };
     let link = match host.timeout(PATIENCE, host.connect(&member.address)).await {
         Some(Ok(link)) => link,
@@ -142,7 +150,7 @@ async fn box_status(host: &(dyn Host + 'static), map: &Map, box_id: BoxId, membe
     match host.timeout(PATIENCE, look(link)).await.flatten() {
         None => {}
         Some(None) => status.state = BoxState::Restarted,
-        Some(Some((holders, table))) => {
+        Some(Some((plan, holders, table))) => {
             status.state = BoxState::Up;
             status.replicas_active = map
                 .replicas_on(box_id)
@@ -150,12 +158,15 @@ async fn box_status(host: &(dyn Host + 'static), map: &Map, box_id: BoxId, membe
                 .count() as u32;
             status.leases =
                 holders[SERVER_SLOTS_START as usize..].iter().filter(|it| it.pass.key != 0).count() as u32;
-            for segment in table.into_iter().map(Segment::from_word) {
+            for segment in table.iter().map(|&word| Segment::from_word(word)) {
                 status.free_bytes += segment.free_bytes();
-                if let Segment::Ready { tier: layout::Tier::Put, free_bytes, .. } = segment {
-                    status.free_list_bytes += u64::from(free_bytes);
-                }
+                status.free_list_bytes += segment.room_in(Tier::Put);
             }
+            // Where no meta has ever said otherwise, the free list is all there is.
+            let outlook = Outlook::from_word(holders[META_SLOT as usize].acknowledged.0);
+            let room_bytes =
+                if outlook.beat == 0 { status.free_list_bytes } else { outlook.room_bytes(&plan, Tier::Put) };
+            status.room_bytes = (outlook.beat != 0 || !table.is_empty()).then_some(room_bytes);
         }
     }
     status

@@ -38,6 +38,7 @@ fn a_full_pool_refuses_writes_serves_gets_and_deletes_reopens_and_recovers() {
         .expect("40 MB fitted in 32 MiB");
     assert!(refusal.is_error("OOM"), "{refusal:?}");
     assert!(stored > 5000, "full after only {stored} values");
+    eventually("status says so", || pool.status()["writable_bytes"] == 0);
     assert_eq!(redis.read(stored..stored + 1), [Reply::Nil]);
     redis.verify(0..stored, 0, 4000);
 
@@ -55,21 +56,21 @@ fn a_full_pool_refuses_writes_serves_gets_and_deletes_reopens_and_recovers() {
 fn values_grow_from_64_bytes_to_4_kilobytes_among_keys_that_stay() {
     let pool = Pool::start(&["--box-size", "16M", "--keys", "15000"]);
     let mut redis = pool.redis();
-    // Survivors are scattered over so much of the heap that the large values fit only if it is compacted.
+    // Survivors are scattered over so much of the heap that the large values fit only in pieces.
     let (small_keys, stride) = (30_000, 12);
-    redis.write_through(&["OOM"], 0..small_keys, 0, 64);
+    redis.write(0..small_keys, 0, 64);
     redis.delete((0..small_keys).filter(|index| index % stride != 0));
+    // It has no part in making room.
+    pool.kill("mender0");
     let growing = small_keys..small_keys + 2100;
     for length in [64, 256, 1024, 4096] {
-        redis.write_through(&["OOM"], growing.clone(), 1, length);
+        redis.write(growing.clone(), 1, length);
     }
     redis.verify(growing, 1, 4096);
     for index in (0..small_keys).step_by(stride as usize) {
         redis.verify(index..index + 1, 0, 64);
     }
     pool.assert_sound();
-    let mender = pool.node("mender0").addr;
-    eventually("the mender reports it", || metric(&mender, "ppool_compacted_bytes_total") > Some(0.0));
 }
 
 #[test]
@@ -172,8 +173,6 @@ fn the_reserve_for_deletes_comes_back_after_small_deletes_have_cut_it_up() {
 #[test]
 fn buckets_that_grow_long_leave_holes_that_can_be_used() {
     let pool = Pool::start(&["--box-size", "16M", "--gateway-order", "key"]);
-    // Compaction would hide it, some of the time.
-    pool.kill("mender0");
     let mut redis = pool.redis();
     // In the end the keys take a third of the pool.
     for round in 0..200 {

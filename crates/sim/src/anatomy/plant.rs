@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use fabric::wire::lease_address;
 use layout::{
-    Array, Bucket, Epoch, Extent, Geometry, Head, Header, MENDER_SLOT, MapVersion, SERVER_SLOTS_START,
+    Array, Bucket, Epoch, Extent, Geometry, Head, Header, Hole, MENDER_SLOT, MapVersion, SERVER_SLOTS_START,
     SLOT_BYTES, Scratch, Segment, Stamp, StampTable, Term,
 };
 use protocol::{Generation, Membership, Rank, View};
@@ -139,6 +139,38 @@ impl Anatomy<'_> {
         free.for_each(|(segment, _)| self.close_segment(segment));
     }
 
+    /// Lists each ready segment's holes as many small ones, as if a server had used one word of it and given it back.
+    pub fn perforate(self, dice: &Dice) {
+        let geometry = &self.plan.geometry;
+        let listed_max = geometry.holes_bytes() / 8 - 1;
+        for (segment, ready) in (0..).zip(self.segments()) {
+            let Segment::Ready { tier, nonce, free_bytes, .. } = ready else { continue };
+            let word = self.plan.segment_word(segment);
+            let holes = self.holes(segment, ready);
+            let step = (free_bytes as usize / listed_max + dice.below(64)).next_multiple_of(8).max(32);
+            let is_damaged = self.model.is_damaged(word..word + 8);
+            if is_damaged
+                || holes.len() * 2 > listed_max
+                || holes.iter().all(|it| it.end - it.start < 2 * step as u64)
+            {
+                continue;
+            }
+            let start = self.plan.segment_start(segment);
+            let cut = |hole: Range<u64>| {
+                let end = hole.end;
+                hole.step_by(step).map(move |at| Hole {
+                    offset: (at - start) as u32,
+                    bytes: (end - at).min(step as u64) as u32,
+                })
+            };
+            let mut holes: Vec<_> = holes.into_iter().flat_map(cut).collect();
+            holes[0].bytes -= 8;
+            let (ready, list) = Segment::offering(geometry, segment, tier, nonce, &mut holes);
+            self.store_durably(self.plan.holes(segment), &list);
+            self.store_durably(word, &ready.to_word().to_le_bytes());
+        }
+    }
+
     /// Noise that passes for a segment's word, if ten thousand tries find any.
     pub fn plausible_segment_noise(self, dice: &Dice) -> u64 {
         let passes =
@@ -171,7 +203,9 @@ impl Anatomy<'_> {
         Some(match organ {
             Organ::Head => slot?.1..slot?.1 + 8,
             Organ::Summary => slot?.1 + 8..slot?.1 + SLOT_BYTES as u64,
-            Organ::Header => reach()?.first().map(|record| record.start..record.start + 56)?,
+            Organ::Header => {
+                reach()?.first().map(|record| record.start..record.end.min(record.start + 56))?
+            }
             Organ::Record => dice.pick(&reach().filter(|spans| !spans.is_empty())?),
             Organ::SegmentWord if !held.is_empty() && !dice.one_in(4) => dice.pick(&held),
             Organ::SegmentWord => plan.segment_table..plan.holes(0),

@@ -1,10 +1,9 @@
 //! What the audit needs to know of a bucket's states, with the layout left behind.
 
-use bytes::Bytes;
-use layout::{Bucket, Fingerprint, Head, Header, Slot, Summary, Version};
+use layout::{Bucket, Fingerprint, Head, Header, Piece, Slot, Summary, Version};
 use protocol::Rank;
 
-use super::Anatomy;
+use super::{Anatomy, Behind};
 
 /// One state of a bucket. It is the same on every replica that holds it.
 #[derive(Clone, Debug)]
@@ -33,7 +32,7 @@ impl StateFacts {
             [first, base, ..] if first == state.mark() => Some((base.rank, known(base.author))),
             _ => None,
         };
-        let entries = state.entries.iter().map(|&entry| layout::Entry { address: 0, ..entry }).collect();
+        let entries = state.entries.iter().map(layout::Entry::unplaced).collect();
         StateFacts { rank: state.rank, author: known(state.author), entries, base }
     }
 
@@ -88,8 +87,7 @@ impl Anatomy<'_> {
     /// Whether a replica's head, record and values are all free of damage.
     pub fn is_sound(self, bucket: Bucket, slot: u64) -> bool {
         let opens = |entry: &layout::Entry| {
-            let bytes = self.model.peek(entry.address, entry.blob_bytes(), Bytes::copy_from_slice);
-            entry.open(&self.plan.geometry, bytes, None).is_some()
+            entry.open(&self.plan.geometry, self.blob(entry).bytes.into(), None).is_some()
         };
         self.header(bucket, self.model.word(slot))
             .is_some_and(|header| header.state.entries.iter().all(opens))
@@ -106,20 +104,25 @@ impl Anatomy<'_> {
         let geometry = &self.plan.geometry;
         let medium = self.model.medium.borrow();
         let header = self.header(bucket, head).ok_or("publishes an unsound record")?;
+        let is_durable =
+            |it: &Piece| medium.is_durable(it.address as usize..it.address as usize + it.bytes as usize);
         if let Some(Head::Record { extent, .. }) = Head::from_word(head, geometry) {
-            let start = extent.address as usize;
-            if !medium.is_durable(start..start + header.state.header_bytes()) {
+            let first = Piece {
+                address: extent.address,
+                bytes: extent.bytes.min(header.state.header_bytes() as u32),
+            };
+            if !is_durable(&first) || !self.header_and_pieces(bucket, head).1.iter().all(is_durable) {
                 return Err("publishes an unflushed record".into());
             }
         }
         for entry in &header.state.entries {
-            let blob = entry.address as usize..entry.address as usize + entry.blob_bytes();
-            let bytes = Bytes::copy_from_slice(&medium.visible()[blob.clone()]);
-            let is_sound = entry.open(geometry, bytes, None).is_some();
-            if !is_sound && !self.model.is_damaged(super::span(entry.extent())) {
+            let Behind { bytes, mut pieces } = self.blob(entry);
+            pieces.push(Piece { address: entry.address, bytes: entry.stored_bytes() as u32 });
+            let is_sound = entry.open(geometry, bytes.into(), None).is_some();
+            if !is_sound && !pieces.iter().any(|piece| self.model.is_damaged(super::span(piece.extent()))) {
                 return Err("publishes an unsound value".into());
             }
-            if !medium.is_durable(blob) {
+            if !pieces.iter().all(is_durable) {
                 return Err("publishes an unflushed value".into());
             }
         }

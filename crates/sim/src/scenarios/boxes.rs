@@ -67,7 +67,7 @@ fn a_box_whose_disk_hangs_blocks_no_election() {
     });
 }
 
-/// With few buckets, each holds many values. Compaction once stalled on that.
+/// With few buckets, each holds many values.
 fn make_crowded(recipe: &mut Recipe, boxes: usize, partitions: u32) {
     make_roomy(recipe, boxes, partitions);
     recipe.geometry.buckets_per_partition = 32;
@@ -147,10 +147,8 @@ fn a_catch_up_that_fills_its_box_leaves_the_reserve_for_deletes() {
         kill_all(pool, Role::Meta);
         restart(pool, boxes);
         is_served(pool, &caller, &key).await?;
-        let is_for_deletes = |it: &Segment| matches!(it, Segment::Ready { tier: Tier::Delete, .. });
-        let reserve = pool.anatomy(&boxes[0]).segments().filter(is_for_deletes);
-        let roomy_bytes: u64 = reserve.map(|it| it.roomy_bytes(&pool.plan.geometry)).sum();
-        require(roomy_bytes > 0, "the catch-up has used the reserve for deletes")
+        let room_bytes: u64 = pool.anatomy(&boxes[0]).segments().map(|it| it.room_in(Tier::Delete)).sum();
+        require(room_bytes > 0, "the catch-up has used the reserve for deletes")
     });
 }
 

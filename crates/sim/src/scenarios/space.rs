@@ -273,49 +273,6 @@ async fn race_for_key(
     done(pool.workload.call(&rival, Request::Update { changes: vec![(1, Change::Keep)] }).await)
 }
 
-/// As above, but noise makes the word look like a perforated segment's, and the mender sees it before meta does.
-#[test]
-fn compaction_takes_no_segment_whose_word_is_damaged() {
-    play_on(
-        |recipe| (recipe.mix.value_bytes_max, recipe.client.timing.release_after) = (0, ms(5000)),
-        async |pool, caller| {
-            let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(0));
-            let model = box_of(pool, bucket, first_primary(pool, bucket));
-            let (rival, mut spared) = (pool.start(Role::Server), false);
-            hog(pool, &caller, &model, |tier| tier != Tier::Put || !std::mem::replace(&mut spared, true));
-            lone_key(pool, &caller).await;
-            kill_all(pool, Role::Meta);
-            let mut reach = pool.anatomy(&model).reach(bucket, model.word(slot_on(pool, &model, bucket)));
-            let (segment, _) = reach.next().and_then(|it| pool.plan.segment_of(it)).ok_or("no record")?;
-            let mut segments = (0..).zip(pool.anatomy(&model).segments());
-            let (other, _) = segments
-                .find(|&(index, it)| index != segment && matches!(it, Segment::Held(_)))
-                .ok_or("no hog")?;
-            let hogged = model.word(pool.plan.segment_word(other));
-            pool.auditor.damaged.borrow_mut().push(model.address.clone());
-            // Compaction takes the emptier half of what it finds, so it must find two.
-            for (index, free_bytes) in [(segment, 8 << 20), (other, 4 << 20)] {
-                let noise = Segment::Ready { tier: Tier::Put, free_bytes, largest_bytes: 64, nonce: 1 };
-                model.store(pool.plan.segment_word(index), &noise.to_word().to_le_bytes());
-            }
-            pool.start(Role::Mender);
-            // If it does take one, it dies before it has moved anything.
-            let takes = |_: &Rc<Pool>, access: &Access, place| {
-                is_from(access, Role::Mender) && is_cas(access) && matches!(place, Place::SegmentWord { .. })
-            };
-            let _ = upon(pool, takes).await;
-            kill_all(pool, Role::Mender);
-            pool.start(Role::Mender);
-            pool.world.sleep(ms(25)).await;
-            kill_all(pool, Role::Mender);
-            model.store(pool.plan.segment_word(other), &hogged.to_le_bytes());
-            pool.start(Role::Meta);
-            pool.world.sleep(ms(1500)).await;
-            race_for_key(pool, &caller, &rival, &model).await
-        },
-    );
-}
-
 /// A bit of a held word flips, the server fails to give that segment back, and the bit flips again.
 #[test]
 fn a_segment_that_could_not_be_given_back_is_not_lost() {

@@ -1,0 +1,140 @@
+//! What a write does when its box's free list has no room for it. That is a **drought**.
+//!
+//! Meta says how much room its last sweep saw, counting garbage that is not on the free list yet. If that is enough,
+//! room is on its way and the write waits until its deadline. If not, or if meta is silent, the box is full.
+
+use std::rc::Rc;
+
+use fabric::wire::lease_address;
+use fabric::{Broken, Flush, Time};
+use layout::{META_SLOT, Plan, Tier};
+
+use crate::board;
+use crate::heap::Demand;
+use crate::lease::Lease;
+
+/// The longest rest between two searches in a drought. After twice as long, what the last one found is forgotten.
+const REST_TICKS_MAX: u32 = 50;
+
+/// Meta's heartbeat, in the second word of its lease slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Outlook {
+    pub beat: u16,
+    /// The room in all that the last sweep did not find live.
+    pub unused_bytes: u64,
+}
+
+impl Outlook {
+    pub const ADDRESS: u64 = lease_address(META_SLOT) + 8;
+
+    pub fn to_word(self) -> u64 {
+        self.unused_bytes << 16 | u64::from(self.beat)
+    }
+
+    pub fn from_word(word: u64) -> Outlook {
+        Outlook { beat: word as u16, unused_bytes: word >> 16 }
+    }
+
+    /// The room that sweeps are sure to bring to `tier`. The reserves beyond it count twice, because they are made of
+    /// whole segments, and because some space is always in the hands of other servers.
+    pub fn room_bytes(self, plan: &Plan, tier: Tier) -> u64 {
+        let beyond = Tier::ALL.into_iter().filter(|&other| other > tier);
+        let reserved_bytes: u64 = beyond.map(|it| it.reserve_bytes(&plan.geometry, plan.segments)).sum();
+        self.unused_bytes.saturating_sub(2 * reserved_bytes)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Drought {
+    /// The smallest demand that was not met.
+    pub bytes: u64,
+    since: Time,
+    searched_at: Time,
+    outlook: Outlook,
+    /// When meta's beat was last seen to change, or else `since`.
+    beat_at: Time,
+    /// When it last did so with enough room in view, or else `since`.
+    hoped_at: Time,
+}
+
+impl Lease {
+    fn drought(&self, demand: Demand) -> Option<Drought> {
+        let age = |it: &Drought| self.context.host.now() - it.searched_at;
+        let drought = self.heap.borrow().piles[demand.tier as usize].drought;
+        drought
+            .filter(|it| it.bytes <= demand.bytes && age(it) < self.context.timing.tick * REST_TICKS_MAX * 2)
+    }
+
+    /// The free list has been searched in vain. Until then, a write is only waiting for the network.
+    pub(crate) fn is_dry(&self, demand: Demand) -> bool {
+        self.drought(demand).is_some()
+    }
+
+    /// It is dry, and no room is on its way.
+    pub(crate) fn is_full(&self, demand: Demand) -> bool {
+        self.drought(demand).is_some_and(|it| {
+            it.outlook.room_bytes(&self.plan, demand.tier) < demand.bytes
+                || it.searched_at - it.beat_at >= self.context.timing.space_patience / 4
+        })
+    }
+
+    /// Whether a write should do without this box if it can. A short wait for a sweep is better than a replica that lags.
+    pub(crate) fn is_worth_skipping(&self, demand: Demand) -> bool {
+        let has_lasted = |it: Drought| it.searched_at - it.since >= self.context.timing.space_patience / 8;
+        self.is_full(demand) || self.drought(demand).is_some_and(has_lasted)
+    }
+
+    /// Whether the free list was searched in vain so lately that another search would be a waste.
+    pub(crate) fn is_resting(&self, demand: Demand) -> bool {
+        let tick = self.context.timing.tick;
+        self.drought(demand).is_some_and(|it| {
+            let rest = ((it.searched_at - it.since) / 8).clamp(tick * 4, tick * REST_TICKS_MAX);
+            self.context.host.now() < it.searched_at + rest
+        })
+    }
+
+    /// Asks for a sweep, and notes that `tiers` have no room for `bytes`.
+    pub(crate) async fn note_drought(&self, bytes: u64, tiers: &[Tier]) -> Result<(), Broken> {
+        board::ask_for_sweep(&self.link);
+        let outlook = Outlook::from_word(self.link.read(Outlook::ADDRESS, 8, Flush::No).word().await?);
+        let now = self.context.host.now();
+        let new = Drought { bytes, since: now, searched_at: now, outlook, beat_at: now, hoped_at: now };
+        for &tier in tiers {
+            let drought = &mut self.heap.borrow_mut().piles[tier as usize].drought;
+            // Writes of different sizes share one drought, or each would wait out its own.
+            let is_recent = |it: &Drought| now - it.searched_at < self.context.timing.space_patience / 8;
+            let old = drought.filter(|it| it.bytes <= bytes || is_recent(it)).unwrap_or(new);
+            let bytes = old.bytes.min(bytes);
+            let has_beaten = outlook.beat != old.outlook.beat;
+            let has_hope = has_beaten && outlook.room_bytes(&self.plan, tier) >= bytes.max(1);
+            let beat_at = if has_beaten { now } else { old.beat_at };
+            let hoped_at = if has_hope { now } else { old.hoped_at };
+            *drought = Some(Drought { bytes, since: old.since, beat_at, hoped_at, ..new });
+        }
+        Ok(())
+    }
+
+    /// Waits, outside any step, until another attempt is worth making. False if the box has been full for long.
+    pub(crate) async fn await_space(self: &Rc<Lease>, demand: Demand, deadline: Time) -> bool {
+        let timing = &self.context.timing;
+        let prospects = || (self.is_dry(demand), self.is_worth_skipping(demand), self.is_full(demand));
+        let before = prospects();
+        loop {
+            let now = self.context.host.now();
+            if self.heap.borrow().has_room(demand) || self.link.broken().is_some() || now >= deadline {
+                return true;
+            }
+            // It is called only while it rests, so that the verdict is that of a fresh search.
+            let is_hopeless = |it: Drought| it.searched_at - it.hoped_at >= timing.space_patience;
+            if self.is_resting(demand) && self.drought(demand).is_some_and(is_hopeless) {
+                return false;
+            }
+            self.start_refill(demand);
+            self.nudge_by(deadline.min(now + timing.tick * 8));
+            self.context.host.timeout((timing.tick * 16).min(deadline - now), self.refilled.next()).await;
+            if self.lateness().is_some() || prospects() != before {
+                return true;
+            }
+        }
+    }
+}

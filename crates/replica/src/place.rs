@@ -1,0 +1,198 @@
+//! Where a swap puts its record and its blobs, how much room that takes, and which reserve it may come from.
+
+use std::rc::Rc;
+
+use layout::{Blob, Entry, Extent, Head, Header, State, Tier, room_for};
+use protocol::Replica;
+use smallvec::SmallVec;
+
+use crate::heap::Demand;
+use crate::lease::Lease;
+use crate::step::{Fault, Record, Step};
+
+/// The entry under which a replica's record has the blob of `entry`.
+pub(crate) fn shared<'a>(own: &'a Option<Rc<Record>>, entry: &Entry) -> Option<&'a Entry> {
+    own.as_ref()?.header.state.entries.iter().find(|own| own.same_blob(entry))
+}
+
+/// What an entry's address will hold.
+enum Stored<'a> {
+    Whole(&'a Blob),
+    /// The list of a blob's pieces, which have been written.
+    List(Vec<u8>),
+}
+
+impl Stored<'_> {
+    #[inline]
+    fn append_to(&self, out: &mut Vec<u8>) {
+        match self {
+            Stored::Whole(blob) => {
+                out.extend_from_slice(&blob.key);
+                out.extend_from_slice(&blob.value);
+            }
+            Stored::List(list) => out.extend_from_slice(list),
+        }
+    }
+}
+
+/// The room for a header and some blobs, whatever the holes are.
+#[inline]
+fn room_for_swap<'a>(state: &State, fresh: impl Iterator<Item = &'a Entry>) -> u64 {
+    let header_bytes = Head::round_up(state.header_bytes()) as usize;
+    room_for(header_bytes) + fresh.map(|entry| room_for(entry.whole_bytes() as usize)).sum::<u64>()
+}
+
+impl Step {
+    /// The record whose blobs a replica's next record may point to. Nothing of a damaged replica is used again.
+    pub(crate) fn own_record(&self, replica: Replica) -> Option<Rc<Record>> {
+        self.sights.borrow()[replica].record.clone().filter(|_| !self.is_damaged(replica))
+    }
+
+    /// The space that `state` takes on a replica: the blobs that this step has, less those that the replica is
+    /// known to hold. What was fetched for one that lags must not be charged to one that is full.
+    pub(crate) fn demand(&self, replica: Replica, state: &State, tier: Tier) -> Demand {
+        let own = self.own_record(replica);
+        let is_fresh = |entry: &&Entry| self.has_blob(entry) && shared(&own, entry).is_none();
+        Demand { bytes: room_for_swap(state, state.entries.iter().filter(is_fresh)), tier }
+    }
+
+    /// The tier for giving a prepared replica a state that another has already. It is `least`, but a copy that frees
+    /// more than it takes may use the reserve for deletes. So a full box that lags gets its deletes first.
+    #[inline]
+    pub(crate) fn copy_tier(&self, replica: Replica, state: &State, least: Tier) -> Tier {
+        let own = self.own_record(replica);
+        let shrinks = own.is_some_and(|own| state.total_bytes() < own.header.state.total_bytes());
+        if shrinks { least.max(Tier::Delete) } else { least }
+    }
+
+    /// Whether a prepared replica needs only a new header, which frees as much as it takes.
+    #[inline]
+    pub(crate) fn has_all_blobs(&self, replica: Replica, state: &State) -> bool {
+        let own = self.own_record(replica);
+        state.entries.iter().all(|entry| shared(&own, entry).is_some())
+    }
+
+    /// Whether a write should do without a replica that has no room at hand, if the others are enough.
+    /// Nobody waits for the sake of one that is still catching up.
+    pub(crate) fn may_skip(&self, replica: Replica, lease: &Lease, demand: Demand) -> bool {
+        !self.group().active().contains(replica) || lease.is_worth_skipping(demand)
+    }
+
+    /// Writes the record and the blobs that it needs, fills in their addresses, and returns the head.
+    pub(crate) fn stage(
+        &self,
+        replica: Replica,
+        header: &mut Header,
+        tier: Tier,
+        renew: &[Entry],
+    ) -> Result<u64, Fault> {
+        let lease = &self.route(replica)?.lease;
+        let own = self.own_record(replica);
+        let blobs = self.blobs.borrow();
+        let mut fresh = SmallVec::<[(usize, &Blob); 1]>::new();
+        for (index, entry) in header.state.entries.iter_mut().enumerate() {
+            let kept = shared(&own, entry).filter(|_| !renew.iter().any(|renewed| renewed.same_blob(entry)));
+            match (kept, blobs.iter().find(|(held, _)| held.same_blob(entry))) {
+                (Some(kept), _) => (entry.address, entry.list_bytes) = (kept.address, kept.list_bytes),
+                (None, Some((_, blob))) => fresh.push((index, blob)),
+                // The replica has moved on since it was prepared.
+                (None, None) => return Err(Fault::Raced),
+            }
+        }
+        let fresh_entries = fresh.iter().map(|&(index, _)| &header.state.entries[index]);
+        let bytes = room_for_swap(&header.state, fresh_entries.clone());
+        let largest_bytes = fresh_entries.map(Entry::whole_bytes).max().unwrap_or(0);
+        let largest_bytes = Head::round_up(header.state.header_bytes() + largest_bytes as usize);
+
+        // A reserve is not touched for the sake of its larger holes.
+        let is_enough = |&least: &Tier| least <= tier && lease.heap.borrow().room_bytes(least) >= bytes;
+        let least = Tier::ALL.into_iter().find(is_enough);
+        let Some(head) = least.and_then(|least| self.place(replica, lease, header, &fresh, least)) else {
+            // A caller that does not wait for space would otherwise never learn that some has come.
+            let demand = Demand { bytes, tier };
+            lease.start_refill(demand);
+            return Err(Fault::NoSpace { replica, lease: lease.clone(), demand });
+        };
+        lease.note_use(bytes, largest_bytes);
+        Ok(head)
+    }
+
+    /// Writes the `fresh` blobs, each given with the index of its entry, and then the record. Returns the head.
+    #[inline]
+    fn place(
+        &self,
+        replica: Replica,
+        lease: &Lease,
+        header: &mut Header,
+        fresh: &[(usize, &Blob)],
+        tier: Tier,
+    ) -> Option<u64> {
+        let header_bytes = header.state.header_bytes();
+        let may_inline = header.state.inlines();
+        let entries = &mut header.state.entries;
+        let has_hole = |bytes| lease.heap.borrow().has_hole(bytes, tier);
+        let record_bytes = |first: &Entry| Head::round_up(header_bytes + first.extent().bytes as usize);
+        let mut inline = None;
+        // The first comes last, so that the hole which it finds is still there for the record.
+        for &(index, blob) in fresh.iter().rev() {
+            let entry = &mut entries[index];
+            let fits_inline = |entry: &Entry| index == 0 && may_inline && has_hole(record_bytes(entry));
+            entry.list_bytes = 0;
+            let mut stored = Stored::Whole(blob);
+            if fits_inline(entry) {
+                inline = Some(stored);
+                break;
+            }
+            if !has_hole(entry.whole_bytes()) {
+                let scattered = lease.scatter(entry.blob_bytes(), tier)?;
+                lease.stage_pieces(&scattered.pieces, &[&blob.key[..], &blob.value].concat());
+                entry.list_bytes = scattered.list.len() as u8;
+                stored = Stored::List(scattered.list);
+                if fits_inline(entry) {
+                    inline = Some(stored);
+                    break;
+                }
+            }
+            entry.address = lease.heap.borrow_mut().allocate(entry.extent().bytes, tier)?;
+            lease.link.stage(entry.address, entry.stored_bytes(), |out| stored.append_to(out));
+        }
+
+        let external =
+            entries.len() > usize::from(inline.is_some()) || entries.iter().any(Entry::is_in_pieces);
+        let expires = entries.iter().any(|entry| entry.expires_at_ms.is_some());
+        let whole_bytes =
+            if inline.is_some() { record_bytes(&entries[0]) } else { Head::round_up(header_bytes) };
+        let scattered = match inline.is_some() || has_hole(whole_bytes) {
+            true => None,
+            false => Some(lease.scatter(header_bytes, tier)?),
+        };
+        let bytes = scattered.as_ref().map_or(whole_bytes, |it| it.list.len() as u32);
+        let external = external || scattered.is_some();
+        let (address, head) = loop {
+            let extent = Extent { address: lease.heap.borrow_mut().allocate(bytes, tier)?, bytes };
+            let head = Head::Record { extent, external, expires }.to_word(self.geometry());
+            // A summary left over from an earlier record at this address must not come true again.
+            if !self.slot(replica).may_vouch_for(head) {
+                break (extent.address, head);
+            }
+        };
+        let mut length = header_bytes;
+        if inline.is_some() {
+            entries[0].address = address + header_bytes as u64;
+            length += entries[0].stored_bytes();
+        }
+        let encode = |out: &mut Vec<u8>| {
+            header.encode(self.geometry(), self.bucket, head, out);
+            inline.iter().for_each(|stored| stored.append_to(out));
+        };
+        let Some(scattered) = scattered else {
+            lease.link.stage(address, length, encode);
+            return Some(head);
+        };
+        let mut encoded = Vec::with_capacity(length);
+        encode(&mut encoded);
+        lease.stage_pieces(&scattered.pieces, &encoded);
+        lease.link.stage(address, scattered.list.len(), |out| out.extend_from_slice(&scattered.list));
+        Some(head)
+    }
+}

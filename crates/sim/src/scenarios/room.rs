@@ -1,0 +1,197 @@
+//! A lack of room in one place must not stop calls that have room enough.
+
+use client::Error;
+
+use super::*;
+use crate::ballast::Ballast;
+
+/// The default timings, on three roomy boxes.
+fn adjust(recipe: &mut Recipe) {
+    make_roomy(recipe, 3, 1);
+    (recipe.client.timing.space_patience, recipe.client.timeout) = (ms(1200), ms(2000));
+    (recipe.client.timing.tick, recipe.client.timing.release_after) = (ms(1), ms(3000));
+    recipe.meta.idle_sweep_every = ms(300);
+}
+
+/// Puts values under new keys until the pool is full. Returns the keys that were stored.
+async fn fill(pool: &Pool, caller: &Caller, prefix: &str) -> Result<Vec<String>, String> {
+    pool.auditor.is_hasty.set(true);
+    let mut keys = Vec::new();
+    loop {
+        let key = format!("{prefix}{}", keys.len());
+        match caller.server.put(key.clone(), vec![0; 900]).await {
+            Ok(()) => keys.push(key),
+            Err(Error::Full) => return Ok(keys),
+            Err(error) => return Err(format!("a put into a pool that fills up ends as {error:?}")),
+        }
+    }
+}
+
+async fn delete_all(caller: &Caller, keys: &[String]) -> Result<(), String> {
+    for key in keys {
+        caller
+            .server
+            .delete(key.clone())
+            .await
+            .map_err(|it| format!("the delete of {key} ends as {it:?}"))?;
+    }
+    Ok(())
+}
+
+fn room_on(pool: &Pool, model: &ModelBox, tier: Tier) -> u64 {
+    pool.anatomy(model).segments().map(|segment| segment.room_in(tier)).sum()
+}
+
+/// Each delete rewrites a long header, so together they use the reserve up many times over.
+#[test]
+fn a_full_pool_deletes_the_keys_of_large_tags_while_puts_are_refused() {
+    for length in [900, 30_000] {
+        play_on_seeds(2, adjust, async move |pool, caller| {
+            let carts = Vec::from_iter((0..160).map(|index| format!("{{cart{}}}{}", index / 40, index % 40)));
+            for key in &carts {
+                assert_eq!(caller.server.put(key.clone(), "x").await, Ok(()));
+            }
+            fill(pool, &caller, "filler").await?;
+            let is_over = Cell::new(false);
+            let puts = async {
+                for index in (0..).take_while(|_| !is_over.get()) {
+                    let _ = caller.server.put(format!("new{index}"), vec![0; length]).await;
+                    pool.world.sleep(ms(5)).await;
+                }
+            };
+            let deletes = async {
+                pool.world.sleep(ms(2000)).await;
+                let outcome = delete_all(&caller, &carts).await;
+                is_over.set(true);
+                outcome
+            };
+            futures::join!(puts, deletes).1?;
+            recovers(pool).await
+        });
+    }
+}
+
+/// Its server would take every segment that has a hole, again and again. Garbage in those would never be swept.
+#[test]
+fn a_put_that_is_too_large_holds_no_segment() {
+    play_on_seeds(2, adjust, async |pool, caller| {
+        let keys = fill(pool, &caller, "filler").await?;
+        delete_all(&caller, &keys[..10]).await?;
+        pool.world.sleep(ms(5000)).await;
+        let held = || {
+            pool.anatomy(&pool.network.boxes[0])
+                .segments()
+                .filter(|it| matches!(it, Segment::Held(_)))
+                .count()
+        };
+        let before = held();
+        assert_eq!(caller.server.put("large", vec![0; 30_000]).await, Err(Error::Full));
+        require(held() <= before, "the put has taken segments that were no use to it")?;
+        recovers(pool).await
+    });
+}
+
+/// A paused box misses the deletes that empty a full pool. It stays full until a mender runs.
+#[test]
+fn a_box_that_has_missed_deletes_costs_only_its_vote() {
+    play_on_seeds(2, adjust, async |pool, caller| {
+        let full = &pool.network.boxes[2];
+        kill_all(pool, Role::Mender);
+        let old = fill(pool, &caller, "old").await?;
+        full.process().pause_until(pool.world.now() + ms(8000));
+        delete_all(&caller, &old).await?;
+        pool.world.sleep(ms(10_000)).await;
+
+        let status =
+            mender::admin::status(pool.operator(), &pool.addresses()).await.map_err(|it| it.to_string())?;
+        let shown: Vec<_> = status.boxes.iter().map(|it| it.room_bytes == Some(0)).collect();
+        require(shown == [false, false, true], "status does not name the box that is full")?;
+
+        let new = Vec::from_iter((0..100).map(|index| format!("new{index}")));
+        for key in &new {
+            let outcome = caller.server.put(key.clone(), vec![1; 3000]).await;
+            require(outcome.is_ok(), &format!("two boxes have room, and a put ends as {outcome:?}"))?;
+        }
+        // The full box lacks the new values, so its copies of these states would be large.
+        for key in &new {
+            assert_eq!(caller.server.put(format!("{{{key}}}beside"), "x").await, Ok(()));
+            assert_eq!(caller.server.delete(format!("{{{key}}}beside")).await, Ok(true));
+        }
+        pool.world.sleep(ms(1000)).await;
+        let reserve_bytes = Tier::Settle.reserve_bytes(&pool.plan.geometry, pool.plan.segments);
+        require(room_on(pool, full, Tier::Settle) >= reserve_bytes, "copies have used the last reserve")?;
+        require(room_on(pool, full, Tier::Delete) > 0, "copies have used the reserve for deletes")?;
+
+        pool.start(Role::Mender);
+        recovers(pool).await
+    });
+}
+
+/// While a box is paused, half of the values of a full pool grow and the others shrink by as much.
+#[test]
+fn a_full_box_that_lags_first_gets_the_states_that_shrink() {
+    play_on_seeds(2, adjust, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        let keys = fill(pool, &caller, "key").await?;
+        pool.network.boxes[2].process().pause_until(pool.world.now() + ms(20_000));
+        let is_early = |key: &&String| pool.plan.geometry.locate(key.as_bytes()).0.index < 64;
+        let (growing, shrinking): (Vec<_>, Vec<_>) = keys.iter().partition(is_early);
+        delete_all(&caller, &Vec::from_iter(shrinking.iter().map(|&key| key.clone()))).await?;
+        pool.world.sleep(ms(1000)).await;
+        for (keys, length) in [(shrinking, 10), (growing, 1300)] {
+            for key in keys {
+                assert_eq!(caller.server.put(key.clone(), vec![1; length]).await, Ok(()));
+            }
+        }
+        pool.world.sleep(ms(20_000)).await;
+        pool.start(Role::Mender);
+        recovers(pool).await
+    });
+}
+
+/// Meta reaches two boxes, and the servers all three.
+#[test]
+fn a_box_that_meta_cannot_reach_stops_no_put() {
+    play_on_seeds(2, adjust, async |pool, caller| {
+        let meta = pool.with_role(Role::Meta)[0].process.clone();
+        pool.network.cut(Some(meta), Some(pool.network.boxes[2].process()), pool.world.now() + ms(600_000));
+        for count in 0..1000 {
+            let outcome = caller.server.put(format!("key{}", count % 9), vec![0; 900]).await;
+            require(outcome.is_ok(), &format!("put {count} ends as {outcome:?}"))?;
+        }
+        require(caller.server.stats().copies_skipped > 0, "the box was to run out of room")
+    });
+}
+
+#[test]
+fn a_pool_that_has_room_takes_values_of_any_size() {
+    play_on_seeds(3, Recipe::make_room_for_ballast, async |pool, _| {
+        let mut ballast = Ballast::default();
+        for percent in [80, 50, 50] {
+            ballast.pour(pool, percent).await?;
+        }
+        ballast.discard(pool).await?;
+        recovers(pool).await
+    });
+}
+
+/// A lease that never acknowledges holds up the sweeps for longer than the put may wait.
+#[test]
+fn a_put_whose_room_is_on_its_way_is_not_told_that_the_pool_is_full() {
+    let adjust = |recipe: &mut Recipe| {
+        adjust(recipe);
+        (recipe.meta.grace_patience, recipe.client.timeout) = (ms(12_000), ms(6000));
+    };
+    play_on_seeds(2, adjust, async |pool, caller| {
+        let sleeper = pool.start(Role::Server);
+        pool.world.sleep(ms(200)).await;
+        sleeper.process.pause_until(pool.world.now() + ms(10_000));
+        pool.world.sleep(ms(1000)).await;
+        pool.network.boxes.iter().for_each(|model| pool.anatomy(model).use_up_free_space());
+        let began = pool.world.now();
+        let outcome = caller.server.put("key", "value").await;
+        require(outcome == Err(Error::Reclaiming), &format!("the put ends as {outcome:?}"))?;
+        require(pool.world.now() - began > ms(5900), "the put has not waited until its deadline")?;
+        require(caller.server.put("key", "value").await.is_ok(), "the room has not come")
+    });
+}
