@@ -57,6 +57,8 @@ pub struct PoolFile {
     /// Public. Tells this pool's boxes and region files from another's.
     pub id: String,
     pub secret: Secret,
+    /// Present while the secret is being changed. Nodes that know only this one are still let in, and used.
+    pub former_secret: Option<Secret>,
     pub tls: Option<TlsFiles>,
     #[serde(default)]
     pub boxes: Vec<BoxEntry>,
@@ -66,26 +68,32 @@ impl PoolFile {
     /// A new pool, with a random id and secret.
     pub fn generate(boxes: Vec<BoxEntry>) -> PoolFile {
         let id = hex::encode(rand::random::<[u8; 16]>());
-        PoolFile { id, secret: Secret::generate(), tls: None, boxes }
+        PoolFile { id, secret: Secret::generate(), former_secret: None, tls: None, boxes }
     }
 
     /// Relative paths in the file start from its directory.
     pub fn load(path: &Path) -> Result<PoolFile, PoolFileError> {
-        let invalid = |reason: String| PoolFileError::Invalid(path.into(), reason);
-        let text = read_private(path).map_err(|error| PoolFileError::Read(path.into(), error))?;
-        // The parser's own rendering quotes the offending line, which may hold the secret.
-        let mut pool: PoolFile = toml::from_str(&text).map_err(|error| {
-            let offset = error.span().map_or(0, |span| span.start);
-            let line = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
-            invalid(format!("line {line}: {}", error.message()))
-        })?;
-        if pool.secret.0.len() < SECRET_BYTES_MIN {
-            return Err(invalid(format!("the secret needs at least {SECRET_BYTES_MIN} random characters")));
-        }
+        let mut pool = PoolFile::load_as_written(path)?;
         if let (Some(tls), Some(directory)) = (&mut pool.tls, path.parent()) {
             for file in [&mut tls.authority, &mut tls.certificate, &mut tls.key] {
                 *file = directory.join(&file);
             }
+        }
+        Ok(pool)
+    }
+
+    /// For whoever edits the file, and saves it again.
+    pub fn load_as_written(path: &Path) -> Result<PoolFile, PoolFileError> {
+        let invalid = |reason: String| PoolFileError::Invalid(path.into(), reason);
+        let text = read_private(path).map_err(|error| PoolFileError::Read(path.into(), error))?;
+        // The parser's own rendering quotes the offending line, which may hold the secret.
+        let pool: PoolFile = toml::from_str(&text).map_err(|error| {
+            let offset = error.span().map_or(0, |span| span.start);
+            let line = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+            invalid(format!("line {line}: {}", error.message()))
+        })?;
+        if pool.former_secret.iter().chain([&pool.secret]).any(|secret| secret.0.len() < SECRET_BYTES_MIN) {
+            return Err(invalid(format!("the secret needs at least {SECRET_BYTES_MIN} random characters")));
         }
         Ok(pool)
     }

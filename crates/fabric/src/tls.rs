@@ -5,13 +5,20 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::{DigitallySignedStruct, SignatureScheme};
 use serde::{Deserialize, Serialize};
 use tokio_rustls::rustls;
 pub use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::private_file::{read_private, write_private};
+
+/// A certificate with this name is good for a box at any address, so a pool can grow without a new one. Which box
+/// it is, the handshake proves.
+const ANY_BOX: &str = "any-box.ppool.invalid";
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot use {path} for TLS: {reason}; check the PEM files that the pool file or the flags name")]
@@ -26,14 +33,14 @@ pub struct TlsError {
 pub struct TlsFiles {
     /// Who may sign a listener's certificate.
     pub authority: PathBuf,
-    /// A listener's chain. It must name the host by which others reach the listener.
+    /// A listener's chain. It must name the host by which others reach the listener, or `any-box.ppool.invalid`.
     pub certificate: PathBuf,
     pub key: PathBuf,
 }
 
 impl TlsFiles {
     /// Writes `ca.pem`, `cert.pem` and `key.pem` into `directory`: a new authority, and one certificate
-    /// for loopback and `hosts`. The authority's key is not kept, so it signs nothing else.
+    /// for any box, for loopback and for `hosts`. The authority's key is not kept, so it signs nothing else.
     pub fn generate(directory: &Path, hosts: &[String]) -> Result<TlsFiles, TlsError> {
         about(directory, || {
             let mut authority = CertificateParams::default();
@@ -42,8 +49,8 @@ impl TlsFiles {
             authority.distinguished_name.push(DnType::CommonName, "Passive Pool authority");
             let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate()?)?;
 
-            let loopback = ["localhost", "127.0.0.1", "::1"].map(String::from);
-            let mut node = CertificateParams::new([&loopback, hosts].concat())?;
+            let always = [ANY_BOX, "localhost", "127.0.0.1", "::1"].map(String::from);
+            let mut node = CertificateParams::new([&always, hosts].concat())?;
             node.distinguished_name.push(DnType::CommonName, "Passive Pool node");
             node.use_authority_key_identifier_extension = true;
             let key = KeyPair::generate()?;
@@ -79,12 +86,54 @@ impl TlsFiles {
         about(&self.authority, || {
             let mut roots = rustls::RootCertStore::empty();
             certificates(&self.authority)?.into_iter().try_for_each(|root| roots.add(root))?;
+            let standard = WebPkiServerVerifier::builder_with_provider(roots.into(), provider()).build()?;
             let config = rustls::ClientConfig::builder_with_provider(provider())
                 .with_safe_default_protocol_versions()?
-                .with_root_certificates(roots)
+                .dangerous()
+                .with_custom_certificate_verifier(Arc::new(BoxVerifier(standard)))
                 .with_no_client_auth();
             Ok(Arc::new(config).into())
         })
+    }
+}
+
+/// The standard checks, with [`ANY_BOX`] as a second name that will do.
+#[derive(Debug)]
+struct BoxVerifier(Arc<WebPkiServerVerifier>);
+
+impl ServerCertVerifier for BoxVerifier {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer,
+        chain: &[CertificateDer],
+        host: &ServerName,
+        ocsp: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        let verify_as = |name: &ServerName| self.0.verify_server_cert(certificate, chain, name, ocsp, now);
+        verify_as(&ServerName::try_from(ANY_BOX).expect("it is a name")).or_else(|_| verify_as(host))
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.0.verify_tls12_signature(message, certificate, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.0.verify_tls13_signature(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.0.supported_verify_schemes()
     }
 }
 

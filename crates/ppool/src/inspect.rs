@@ -1,6 +1,7 @@
 //! `status` and `check`. Both ask the boxes alone, so they work while meta and the mender are down.
 
 use std::io::{self, IsTerminal, Write};
+use std::net::SocketAddr;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use mender::admin::{self, CheckReport, Status};
 
 use crate::diagnosis::{self, Trouble};
 use crate::options::PoolPath;
+use crate::traffic::Traffic;
 
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
@@ -20,9 +22,12 @@ pub struct StatusArgs {
     /// Print one JSON object (with --watch, one a line)
     #[arg(long)]
     json: bool,
-    /// Refresh every second until interrupted
+    /// Refresh every second and show traffic too. Press q to quit
     #[arg(long)]
     watch: bool,
+    /// Where gateways serve their --metrics [default: those of `ppool up`]
+    #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',', value_parser = metrics::parse_address, requires = "watch")]
+    gateway: Vec<SocketAddr>,
 }
 
 #[derive(clap::Args)]
@@ -36,14 +41,20 @@ pub struct CheckArgs {
 
 pub fn status(args: StatusArgs) -> Result<()> {
     args.pool.operate(async |host, addresses| {
-        let mut output = io::stdout();
+        let mut traffic = Traffic::new(&args.gateway, &args.pool.path);
+        let is_on_screen = args.watch && !args.json && io::stdout().is_terminal();
+        if is_on_screen {
+            std::thread::spawn(exit_on_q);
+        }
         loop {
+            // One write for a whole screen, which would otherwise flicker.
+            let mut output = Vec::new();
             let status = admin::status(host.clone(), addresses).await;
             let troubles = match &status {
                 Ok(status) => diagnosis::troubles(&host, status).await,
                 Err(_) => Vec::new(),
             };
-            if args.watch && !args.json && output.is_terminal() {
+            if is_on_screen {
                 write!(output, "{CLEAR_SCREEN}")?;
             }
             match &status {
@@ -62,12 +73,26 @@ pub fn status(args: StatusArgs) -> Result<()> {
                 Err(error) if args.watch => writeln!(output, "{error}")?,
                 Err(_) => {}
             }
+            if args.watch && !args.json {
+                writeln!(output)?;
+                traffic.write(&mut output).await?;
+                writeln!(output, "{}", if is_on_screen { "\npress q to quit" } else { "" })?;
+            }
+            io::stdout().write_all(&output)?;
             if !args.watch {
                 return Ok(status.map(drop)?);
             }
             host.sleep(Duration::from_secs(1)).await;
         }
     })
+}
+
+fn exit_on_q() {
+    while let Ok(key) = console::Term::stdout().read_key() {
+        if key == console::Key::Char('q') {
+            std::process::exit(0);
+        }
+    }
 }
 
 /// Each box that does not serve gains a `problem`.
@@ -84,22 +109,25 @@ fn status_as_json(status: &Status, troubles: &[Trouble]) -> Result<serde_json::V
 fn write_status(output: &mut impl Write, status: &Status) -> io::Result<()> {
     let Status { partitions, partitions_down, partitions_at_risk, replicas_active, moves_left, .. } = status;
     if status.healthy {
-        writeln!(output, "healthy   all {partitions} partitions have three active replicas")?;
+        writeln!(output, "healthy   every key has three copies, on three boxes")?;
     } else if *partitions_down > 0 {
-        writeln!(output, "DOWN      {partitions_down} of {partitions} partitions have no majority")?;
-    } else {
         writeln!(
             output,
-            "AT RISK   {partitions_at_risk} of {partitions} partitions are down to two replicas"
+            "DOWN      {partitions_down} in {partitions} keys cannot be used: two of their three boxes are out"
         )?;
+    } else {
+        writeln!(output, "AT RISK   {partitions_at_risk} in {partitions} keys have only two copies")?;
     }
-    let (replicas, map) = (3 * partitions, status.map_version);
-    writeln!(output, "replicas  {replicas_active} of {replicas} active, {moves_left} moves left, map {map}")?;
+    let replicas = 3 * partitions;
+    writeln!(
+        output,
+        "copies    the keys are in {partitions} groups; {replicas_active} of their {replicas} copies are up to date, {moves_left} moves left"
+    )?;
     for entry in status.boxes.iter().filter(|entry| entry.draining) {
         let admin::BoxStatus { address, replicas: held, .. } = entry;
         writeln!(
             output,
-            "DRAINING  {address} still holds {held} replicas; `ppool drain-box {address}` follows it"
+            "DRAINING  {address} still holds {held} copies; `ppool drain-box {address}` follows it"
         )?;
     }
     for admin::BoxStatus { address, .. } in status.boxes.iter().filter(|entry| entry.room_bytes == Some(0)) {
@@ -116,8 +144,10 @@ fn write_status(output: &mut impl Write, status: &Status) -> io::Result<()> {
         HumanBytes(status.writable_bytes)
     )?;
 
-    let mut rows =
-        vec![["box", "rack", "state", "active", "capacity", "free", "for puts", "leases"].map(String::from)];
+    let mut rows = vec![
+        ["box", "rack", "state", "up to date", "capacity", "free", "ready for writes", "connections"]
+            .map(String::from),
+    ];
     rows.extend(status.boxes.iter().map(|entry| {
         [
             entry.address.clone(),

@@ -37,6 +37,20 @@ impl Connector {
     }
 
     pub async fn connect(&self, address: &str) -> Result<(Connection, Welcome), Failure> {
+        let outcome = self.connect_as(&self.credentials, address).await;
+        if let Err(Failure::Rejected(_)) = outcome
+            && let Some(former) = self.credentials.former()
+        {
+            return Box::pin(self.connect_as(&former, address)).await;
+        }
+        outcome
+    }
+
+    async fn connect_as(
+        &self,
+        credentials: &Credentials,
+        address: &str,
+    ) -> Result<(Connection, Welcome), Failure> {
         let mut socket = TcpStream::connect(address).await?;
         // While a box on this machine is down, the kernel may pick its port for our end, and so connect the
         // socket to itself.
@@ -45,7 +59,7 @@ impl Connector {
             return Err(io::Error::from(io::ErrorKind::ConnectionRefused).into());
         }
         tune_for_latency(&socket)?;
-        let mut handshake = self.credentials.exchange_hellos(&mut socket, Role::Server).await?;
+        let mut handshake = credentials.exchange_hellos(&mut socket, Role::Server).await?;
         let mut stream: Box<dyn Stream> = match &self.tls {
             None => Box::new(socket),
             Some(tls) => {

@@ -26,7 +26,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::mac::{Key, Signer, Verifier};
 use super::stream::Stream;
-use crate::pool_file::PoolFile;
+use crate::pool_file::{PoolFile, Secret};
 use crate::wire::{self, BootId, Greeting};
 
 const MAGIC: &[u8; 8] = b"PPOOLBOX";
@@ -99,13 +99,24 @@ pub(super) enum Role {
 pub(super) struct Credentials {
     pool: [u8; 16],
     secret: hmac::Key,
+    former_secret: Option<hmac::Key>,
     tls: bool,
 }
 
 impl Credentials {
     pub fn new(pool: &PoolFile) -> Credentials {
-        let secret = hmac::Key::new(hmac::HMAC_SHA256, pool.secret.as_bytes());
-        Credentials { pool: pool.id_digest(), secret, tls: pool.tls.is_some() }
+        let key = |secret: &Secret| hmac::Key::new(hmac::HMAC_SHA256, secret.as_bytes());
+        Credentials {
+            pool: pool.id_digest(),
+            secret: key(&pool.secret),
+            former_secret: pool.former_secret.as_ref().map(key),
+            tls: pool.tls.is_some(),
+        }
+    }
+
+    /// What to try on a box that has not been given the new secret yet.
+    pub fn former(&self) -> Option<Credentials> {
+        Some(Credentials { secret: self.former_secret.clone()?, former_secret: None, ..*self })
     }
 
     pub async fn exchange_hellos(
@@ -123,7 +134,8 @@ impl Credentials {
             Role::Server => [ours, theirs].concat(),
             Role::Box => [theirs, ours].concat(),
         };
-        Ok(Handshake { secret: &self.secret, transcript })
+        let other_secret = self.former_secret.as_ref().filter(|_| matches!(role, Role::Box));
+        Ok(Handshake { secret: &self.secret, other_secret, transcript })
     }
 
     /// This only makes for good error messages. Nothing in a hello is proved yet.
@@ -147,6 +159,8 @@ impl Credentials {
 /// A handshake whose hellos have been exchanged.
 pub(super) struct Handshake<'a> {
     secret: &'a hmac::Key,
+    /// A box goes on with this one, if the server has used it.
+    other_secret: Option<&'a hmac::Key>,
     transcript: Vec<u8>,
 }
 
@@ -217,7 +231,10 @@ impl Handshake<'_> {
     fn check_proof<'m>(&mut self, label: &[u8], message: &'m [u8]) -> Result<&'m [u8], Failure> {
         let (fields, proof) = message.split_at(message.len() - PROOF_BYTES);
         self.transcript.extend(fields);
-        require(hmac::verify(self.secret, &self.labelled(label), proof).is_ok(), OTHER_SECRET)?;
+        let proved = self.labelled(label);
+        let mut secrets = [self.secret].into_iter().chain(self.other_secret);
+        let secret = secrets.find(|secret| hmac::verify(secret, &proved, proof).is_ok());
+        self.secret = secret.ok_or_else(|| Failure::Rejected(OTHER_SECRET.into()))?;
         Ok(fields)
     }
 

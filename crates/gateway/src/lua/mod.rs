@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use mlua::chunk::ChunkMode;
-use mlua::{Function, HookTriggers, Lua, LuaOptions, LuaString, MultiValue, StdLib, Table, Value, VmState};
+use mlua::{Function, HookTriggers, Lua, LuaOptions, LuaString, StdLib, Table, Value, VmState};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::reply::Reply;
@@ -156,8 +156,8 @@ impl Interpreter {
         let keys = values::list(&self.lua, run.keys)?;
         let arguments = values::list(&self.lua, run.arguments)?;
         let (succeeded, result): (bool, Value) = self.lua.scope(|scope| {
-            let call = scope.create_function_mut(|lua, words: MultiValue| {
-                let reply = match values::command(&words, room_bytes).ok_or_else(stop)? {
+            let call = scope.create_function_mut(|lua, (words, count): (Table, usize)| {
+                let reply = match values::command(&words, count, room_bytes).ok_or_else(stop)? {
                     Ok(words) => call(words).ok_or_else(stop)?,
                     Err(error) => error,
                 };

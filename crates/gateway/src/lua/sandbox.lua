@@ -113,10 +113,10 @@ local redis = {
   REDIS_VERSION = "7.2.0", REDIS_VERSION_NUM = 0x070200,
 }
 
-function redis.pcall(...) return call_command(...) end
+function redis.pcall(...) return call_command({ ... }, select("#", ...)) end
 
 function redis.call(...)
-  local reply = call_command(...)
+  local reply = redis.pcall(...)
   if type(reply) == "table" and reply.err then error(reply) end
   return reply
 end

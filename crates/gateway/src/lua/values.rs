@@ -4,7 +4,7 @@
 //! is counted against some room, and `None` means that it did not fit.
 
 use bytes::Bytes;
-use mlua::{IntoLua, Lua, LuaString, MultiValue, Table, Value};
+use mlua::{IntoLua, Lua, LuaString, Table, Value};
 
 use crate::reply::Reply;
 
@@ -20,10 +20,12 @@ pub fn list(lua: &Lua, words: &[Bytes]) -> mlua::Result<Table> {
 }
 
 /// The words of a `redis.call`, or the error that it is answered with.
-pub fn command(arguments: &MultiValue, mut room_bytes: usize) -> Option<Result<Vec<Bytes>, Reply>> {
-    let mut words = Vec::with_capacity(arguments.len());
-    for argument in arguments {
-        let word = match argument {
+///
+/// They come in a table, because Rust cannot hold as many of Lua's strings at once as a call can have.
+pub fn command(arguments: &Table, count: usize, mut room_bytes: usize) -> Option<Result<Vec<Bytes>, Reply>> {
+    let mut words = Vec::with_capacity(count);
+    for index in 1..=count {
+        let word = match arguments.raw_get(index).ok()? {
             Value::String(text) => Bytes::copy_from_slice(&text.as_bytes()),
             Value::Integer(number) => number.to_string().into(),
             Value::Number(number) => number.to_string().into(),

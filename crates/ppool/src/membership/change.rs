@@ -162,10 +162,7 @@ async fn refuse_other_name(host: &Rc<dyn Host>, status: &Status, address: &str) 
 }
 
 fn edit_boxes(file: &PoolPath, edit: impl FnOnce(&mut Vec<BoxEntry>)) -> Result<()> {
-    // Not `load`, which would turn the relative paths in the file into this machine's.
-    let mut pool: PoolFile = toml::from_str(&std::fs::read_to_string(&file.path)?).map_err(|_| {
-        anyhow!("{} is no longer valid; correct it, and run the command again", file.path.display())
-    })?;
+    let mut pool = PoolFile::load_as_written(&file.path)?;
     edit(&mut pool.boxes);
     Ok(pool.save(&file.path)?)
 }

@@ -1,10 +1,12 @@
-//! `init`, `add-box`, `drain-box` and `replace-box`: which boxes make up the pool.
+//! `init`, `add-box`, `drain-box`, `replace-box` and `change-secret`: who belongs to the pool.
 //!
 //! The map on the boxes is the truth. The pool file only tells a new process where to find it.
 
 mod change;
 mod init;
 mod names;
+mod secret;
 
 pub use self::change::{AddArgs, DrainArgs, ReplaceArgs, add, drain, replace};
 pub use self::init::{BOXES_MAX, BOXES_MIN, CERTIFICATES, InitArgs, init, wait_for_boxes, write_pool_file};
+pub use self::secret::{SecretArgs, change_secret};

@@ -17,6 +17,7 @@ use crate::options::PoolPath;
 const STATE: &str = "up.json";
 const POOL: &str = "pool.toml";
 const LOGS: &str = "logs";
+const LOG_BYTES_MAX: u64 = 16 << 20;
 pub const NODES: &str = "nodes.json";
 
 /// What a reopened pool must remember.
@@ -81,6 +82,18 @@ impl Directory {
     pub fn open_log(&self, name: &str) -> std::io::Result<File> {
         fs::create_dir_all(self.join(LOGS))?;
         File::options().create(true).append(true).open(self.log(name))
+    }
+
+    /// Moves what a long log holds to `NAME.log.1`. The node keeps the file open, so it is copied and emptied, and
+    /// a line that is written in between is lost.
+    pub fn rotate_log(&self, name: &str) -> std::io::Result<()> {
+        let log = self.log(name);
+        if fs::metadata(&log)?.len() > LOG_BYTES_MAX {
+            // On a full disk, emptying it matters more than keeping it.
+            let _ = fs::copy(&log, log.with_extension("log.1"));
+            self.open_log(name)?.set_len(0)?;
+        }
+        Ok(())
     }
 
     pub fn state(&self) -> Result<Option<State>> {

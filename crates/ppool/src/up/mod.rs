@@ -22,6 +22,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 
 use self::directory::Directory;
+pub use self::directory::NODES;
 use self::plan::{Plan, Role};
 use self::supervisor::Supervisor;
 pub use self::supervisor::end_with_supervisor;

@@ -83,6 +83,7 @@ impl<'a> Supervisor<'a> {
                     let (node, log) = (&supervised.node.name, self.directory.log(&supervised.node.name));
                     tracing::warn!(node, %status, log = %log.display(), "a node died");
                 }
+                let _ = self.directory.rotate_log(&supervised.node.name);
                 list_is_stale |= restart && self.restart_if_due(supervised);
             }
             list_is_stale = list_is_stale && self.write_list().is_err();

@@ -21,5 +21,7 @@ mod operator;
 mod outages;
 mod recovery;
 mod salvage;
+mod secrets;
 mod space;
 mod up;
+mod watching;
