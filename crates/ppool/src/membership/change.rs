@@ -5,7 +5,7 @@
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use fabric::{BoxEntry, Host, PoolFile};
 use indicatif::HumanBytes;
 use mender::admin::{self, BoxState, BoxStatus, Request, Status};
