@@ -4,7 +4,7 @@
 //! boxes'. The rest are **spare**, and run meta, the mender and the benchmark's own main thread.
 //!
 //! A thread that has a core to itself is pinned there, and busy-polls. Boxes that outnumber their cores
-//! are dealt out among them, and sleep between frames.
+//! are dealt out among them, and poll in turn.
 
 use std::fmt;
 use std::ops::Range;
@@ -41,9 +41,10 @@ impl Layout {
         let mut layout = Layout::default();
         let (mut gateway_cores, mut box_cores) = (0, 0);
         if args.has_own_pool() {
-            // Half, if that leaves one each for the load and the boxes, and a spare one.
-            let half = (cores / 2).min(cores.saturating_sub(3));
-            gateway_cores = layout.add_gateways(args, asked.gateways.unwrap_or(half));
+            // What the boxes, the spare core and the load leave. Cluster clients have more to do than plain ones.
+            let usual_load = if args.cluster { cores * 9 / 32 } else { cores / 4 };
+            let usual = cores.saturating_sub(usual_load.max(1) + box_cores_behind_gateways(cores) + 1);
+            gateway_cores = layout.add_gateways(args, asked.gateways.unwrap_or(usual));
             let left = cores.saturating_sub(asked_load.unwrap_or(1) + gateway_cores + 1);
             box_cores = layout.add_boxes(args, cores, left);
         }
@@ -71,7 +72,8 @@ impl Layout {
     fn add_gateways(&mut self, args: &Args, cores: usize) -> usize {
         let threads = args.own.gateway_threads;
         self.gateways = match args.own.gateways {
-            0 if args.cluster => (cores / threads.unwrap_or(1)).max(1),
+            // A few large gateways have fuller frames than many small ones.
+            0 if args.cluster => threads.map_or(cores.min(2), |threads| cores / threads).max(1),
             gateways => gateways,
         };
         self.gateway_threads = threads.unwrap_or((cores / self.gateways.max(1)).max(1));
@@ -80,12 +82,7 @@ impl Layout {
 
     /// Returns how many cores they take: no more than `left`, unless that was asked for.
     fn add_boxes(&mut self, args: &Args, cores: usize, left: usize) -> usize {
-        // The fewer servers talk to each box, the fuller are its frames, and the less it has to do.
-        let usual = match (self.gateways, args.cluster) {
-            (0, _) => cores * 3 / 8,
-            (_, false) => cores / 4,
-            (_, true) => cores * 3 / 16,
-        };
+        let usual = if self.gateways == 0 { cores * 3 / 8 } else { box_cores_behind_gateways(cores) };
         self.boxes = usize::from(args.own.boxes);
         let threads = args.own.box_threads;
         let wanted = threads.map_or(usual, |threads| threads * self.boxes).min(left).max(1);
@@ -98,6 +95,11 @@ impl Layout {
     pub fn pins_boxes(&self) -> bool {
         self.cores.as_ref().is_some_and(|cores| cores.boxes.len() == self.boxes * self.box_threads)
     }
+}
+
+/// The fewer servers talk to each box, the fuller are its frames, and the less it has to do.
+fn box_cores_behind_gateways(cores: usize) -> usize {
+    (cores * 3 / 16).max(1)
 }
 
 /// The system's numbers for the cores that this thread may use.
@@ -164,6 +166,8 @@ mod tests {
             text("--boxes 24 --gateways 2 --cores load=8,gateways=16,boxes=7", 400),
             "threads: load 8, gateways 2 x 8, boxes 24 x 1; cores: load 8, gateways 16, boxes 7, spare 1"
         );
+        assert!(text("--boxes 24 --gateways 1", 400).ends_with("load 8, gateways 17, boxes 6, spare 1"));
+        assert!(text("--boxes 24 --cluster", 400).contains("load 9, gateways 2 x 8, boxes 24 x 1"));
         assert!(text("--cluster --gateway-threads 4", 400).contains("gateways 4 x 4"));
         assert!(text("--threads 40", 400).ends_with("not pinned"));
         assert!(text("--redis localhost:1", 400).ends_with("not pinned"));

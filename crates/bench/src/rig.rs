@@ -17,6 +17,7 @@ use crate::needs::Needs;
 use crate::nodes::{self, Node};
 use crate::workload::Workload;
 
+const SHARE_CORES_FLAG: &str = "--boxes-share-cores";
 const TMPFS: &str = "/dev/shm";
 /// Outgoing connections come from 127.0.0.1, so none can take the port of a gateway that is down.
 const GATEWAY_HOST: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
@@ -91,6 +92,9 @@ impl Rig {
         ]);
         let own_cores = self.layout.cores.as_ref().filter(|_| self.layout.pins_boxes());
         up.args(own_cores.map(|cores| format!("--pin-from={}", cores.boxes.start)));
+        if self.layout.cores.is_some() && own_cores.is_none() && self.up_has_flag(SHARE_CORES_FLAG)? {
+            up.arg(SHARE_CORES_FLAG);
+        }
         let up = self.spawn(up.stdout(Stdio::piped()))?;
         let (up_pid, mut output) = (up.id(), BufReader::new(up.stdout.take().expect("piped")));
         let ready = (&mut output).lines().map_while(Result::ok).any(|line| line.starts_with("ready"));
@@ -109,13 +113,21 @@ impl Rig {
         Ok(())
     }
 
-    /// Neighbours get different cores, since they hold the same keys. A box with cores of its own pins itself.
+    /// An older release may not.
+    fn up_has_flag(&self, flag: &str) -> Result<bool> {
+        let help = Command::new(&self.program).args(["up", "--help"]).output();
+        let help = help.with_context(|| format!("cannot run {}", self.program.display()))?;
+        Ok(String::from_utf8_lossy(&help.stdout).contains(flag))
+    }
+
+    /// The three boxes that hold the same keys get different cores. A box with cores of its own pins itself.
     fn place_box(&self, index: usize, pid: u32) -> Result<()> {
         let Some(Cores { boxes, .. }) = self.layout.cores.as_ref().filter(|_| !self.layout.pins_boxes())
         else {
             return Ok(());
         };
-        let threads = index * self.layout.box_threads..(index + 1) * self.layout.box_threads;
+        let place = place_by_triple(index, self.layout.boxes);
+        let threads = place * self.layout.box_threads..(place + 1) * self.layout.box_threads;
         let cores = Vec::from_iter(threads.map(|thread| self.allowed[boxes.start + thread % boxes.len()]));
         confine(pid, &core_set(&cores))
     }
@@ -189,6 +201,14 @@ impl Rig {
         }
         Ok(())
     }
+}
+
+/// Where a box comes if those of each triple are put side by side. `init` sorts the boxes by the names of their
+/// racks, which `up` numbers, and makes each triple of one box from each third of that list.
+fn place_by_triple(index: usize, boxes: usize) -> usize {
+    let rank = (0..boxes).filter(|other| other.to_string() < index.to_string()).count();
+    let third = boxes.div_ceil(3);
+    rank % third * 3 + rank / third
 }
 
 fn start_janitor(dir: &Path) -> Result<Arc<Mutex<Child>>> {

@@ -25,6 +25,8 @@ pub struct Config {
     pub busy_poll: bool,
     /// Give each thread a core of its own, from this one on.
     pub pin_from: Option<usize>,
+    /// Busy-poll whenever frames come, and let the other threads of the core run between two looks.
+    pub shared_core: bool,
 }
 
 impl Config {
@@ -40,6 +42,7 @@ impl Config {
             populate: false,
             busy_poll: true,
             pin_from: None,
+            shared_core: false,
         }
     }
 }

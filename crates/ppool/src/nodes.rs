@@ -45,6 +45,10 @@ pub struct BoxArgs {
     /// Give each thread a core of its own, from this one on
     #[arg(long, value_name = "CORE")]
     pin_from: Option<usize>,
+    /// For boxes that share a core with each other and with nothing else: under load, poll in turn instead of
+    /// sleeping between frames, so that servers need not wake them
+    #[arg(long, conflicts_with = "no_busy_poll")]
+    shared_core: bool,
 }
 
 #[derive(clap::Args)]
@@ -102,6 +106,7 @@ pub fn run_box(args: BoxArgs) -> Result<()> {
         populate: args.populate,
         busy_poll: !args.no_busy_poll,
         pin_from: args.pin_from,
+        shared_core: args.shared_core,
         ..defaults
     })?;
     Err(running.wait().into())

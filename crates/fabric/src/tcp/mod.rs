@@ -23,7 +23,7 @@ mod tasks;
 mod timer;
 
 pub use self::connection::{Accepted, AcceptedSocket, Acceptor, Connection};
-pub use self::cores::{expect_more, pin_thread};
+pub use self::cores::{expect_more, pin_thread, share_core};
 pub use self::handshake::Welcome;
 pub use self::host::host;
 pub use self::inbox::{Frames, Inbox};

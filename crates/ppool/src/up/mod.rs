@@ -83,6 +83,9 @@ pub struct Args {
     /// Give each thread of the boxes and gateways a core of its own, from this one on
     #[arg(long, value_name = "CORE")]
     pin_from: Option<usize>,
+    /// The boxes' --shared-core, for when you confine several of them to each core
+    #[arg(long)]
+    boxes_share_cores: bool,
     /// Rebuild a box's replicas elsewhere once it has been away this long [default: 60]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     rebuild_after: Option<Duration>,

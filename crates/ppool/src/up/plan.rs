@@ -170,6 +170,7 @@ impl Planner<'_> {
             node.flag("--file", file.display()).flag("--size", state.box_size_bytes).listen();
             give_threads(&mut node, args.box_threads.unwrap_or_else(|| share_of_cores(2 * state.boxes)));
             node.argv.extend(args.populate.then(|| "--populate".into()));
+            node.argv.extend(args.boxes_share_cores.then(|| "--shared-core".into()));
             nodes.push(Node { file: Some(file), ..node });
         }
         for index in 0..args.metas {

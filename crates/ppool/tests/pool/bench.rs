@@ -112,6 +112,12 @@ fn servers_go_on_to_the_next_gateway_when_theirs_is_killed() {
 }
 
 #[test]
+fn cluster_clients_find_each_keys_gateway() {
+    let report = report(&mut Bench::new().on_own_pool(&["--cluster", "--gateways=2", "--gateway-threads=1"]));
+    assert!(report["phases"][0]["counts"]["redirects"].is_number(), "{report}");
+}
+
+#[test]
 fn runs_on_one_pool_through_the_library_and_then_through_its_gateway() {
     let (bench, pool) = (Bench::new(), Pool::start(&[]));
     report(&mut bench.command(&["--pool", &pool.path("pool.toml")]));
