@@ -7,10 +7,11 @@
 //! ```
 
 use fabric::FORMAT_VERSION;
+use protocol::{BoxId, Stamp, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::geometry::{LABELS_START, PoolId, label_room_bytes};
-use crate::map::{BoxId, Map, Stamp, Term};
+use crate::map::Map;
 
 /// The first word of a region. It is read only to explain why there is no label.
 pub const MAGIC: [u8; 8] = [b'p', b'p', b'o', b'o', b'l', FORMAT_VERSION, format_check(FORMAT_VERSION), 0];

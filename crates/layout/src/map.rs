@@ -3,38 +3,11 @@
 use std::fmt;
 
 use fabric::BootId;
-use protocol::{CaughtUp, Group, Membership, PerReplica, Replica, ReplicaSet};
+use protocol::{Ballot, BoxId, BoxSet, CaughtUp, Group, Membership, PerReplica, Replica, ReplicaSet};
+use protocol::{Stamp, Term, Voters};
 use serde::{Deserialize, Serialize};
 
 use crate::geometry::{Array, Bucket, Geometry, Owner, PartitionId, PoolId};
-
-pub const BOXES_MAX: usize = 128;
-
-/// A box's place in [`Map::boxes`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct BoxId(pub u8);
-
-impl BoxId {
-    pub fn all() -> impl Iterator<Item = BoxId> + Clone {
-        (0..BOXES_MAX as u8).map(BoxId)
-    }
-
-    #[inline]
-    pub fn index(self) -> usize {
-        self.0.into()
-    }
-}
-
-/// One spell of one mender's leadership.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Term(pub u64);
-
-/// Rises several times a second while a mender leads. The default is no stamp at all.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Stamp {
-    pub term: Term,
-    pub round: u64,
-}
 
 /// One more than that of the map before. The first is 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,8 +26,8 @@ pub struct Map {
     pub version: MapVersion,
     pub geometry: Geometry,
     pub boxes: Vec<Option<Member>>,
-    /// The members of the map before. A majority of each list must hold this one.
-    pub former: Vec<BoxId>,
+    /// This map is agreed once a majority of these holds it.
+    pub voters: Voters,
     pub partitions: Vec<Partition>,
 }
 
@@ -116,6 +89,11 @@ impl Partition {
     /// The replicas that exist.
     pub fn replicas(&self) -> impl Iterator<Item = (Replica, Site)> + Clone {
         self.membership.members().iter().map(|replica| (replica, self.sites[replica]))
+    }
+
+    /// The boxes of the replicas that have caught up.
+    pub fn active_boxes(&self) -> impl Iterator<Item = BoxId> {
+        self.membership.active().iter().map(|replica| self.sites[replica].box_id)
     }
 
     /// The replicas whose box is as `wanted`.
@@ -194,17 +172,18 @@ impl Map {
         })
     }
 
-    /// Whether the boxes that `agree` are a majority of the members, and of the former members.
-    pub fn is_majority(&self, agree: impl Fn(BoxId) -> bool) -> bool {
-        let majority =
-            |boxes: &[BoxId]| boxes.iter().filter(|&&box_id| agree(box_id)).count() > boxes.len() / 2;
-        majority(&self.former) && majority(&self.members().map(|(box_id, _)| box_id).collect::<Vec<_>>())
+    /// The members that are as `wanted`.
+    pub fn members_that(&self, wanted: impl Fn(BoxId, &Member) -> bool) -> BoxSet {
+        self.members().filter(|&(box_id, member)| wanted(box_id, member)).map(|(box_id, _)| box_id).collect()
+    }
+
+    pub fn to_ballot(&self) -> Ballot {
+        Ballot { term: self.term, version: self.version.0 }
     }
 
     /// The next map, so far unchanged.
     pub fn successor(&self, term: Term) -> Map {
-        let former = self.members().map(|(box_id, _)| box_id).collect();
-        Map { term, version: MapVersion(self.version.0 + 1), former, ..self.clone() }
+        Map { term, version: MapVersion(self.version.0 + 1), ..self.clone() }
     }
 }
 

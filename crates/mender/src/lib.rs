@@ -1,6 +1,6 @@
 //! The mender: a compute-side worker that is never on the path of a get or a put.
 //!
-//! One mender leads for a **term**, which begins with an election on the boxes' labels (`council`, `session`).
+//! One mender leads for a **term**, which begins with an election on the boxes' labels (`council`, `canvass`, `session`).
 //! It then runs these duties side by side, until it loses its majority:
 //!
 //! | module | duty |
@@ -8,15 +8,17 @@
 //! | `admit`, `vet` | finds boxes that are back, and lets them in |
 //! | `activate` | fences old generations, and activates replicas |
 //! | `catch_up` | takes restarted and new replicas through their buckets |
-//! | `relocate`, `placement` | starts and abandons moves, which also rebuild lost replicas |
+//! | `relocate`, `placement` | starts and abandons moves, which also rebuild lost replicas, and changes the voters |
 //! | `scrub` | finds and repairs damage, raises replicas that lag, and expires keys |
 //! | `requests`, `salvage` | does what operators ask |
 //!
 //! The mender changes a bucket only through the steps of the `replica` crate, as a server does.
 
+mod absence;
 mod activate;
 pub mod admin;
 mod admit;
+mod canvass;
 pub mod catalog;
 mod catch_up;
 mod config;
@@ -93,9 +95,9 @@ impl Mender {
     }
 
     /// A leader that reaches its catalog but not its boxes would keep every standby out. It resigns, and stays
-    /// out until it reaches most boxes again, or for a while, because its list of them may be old.
+    /// out until it reaches most voters again, or for a while, because its list of them may be old.
     async fn stand_aside(&self) {
-        let addresses = self.memory.members();
+        let addresses = self.memory.voters();
         let until = self.host.now() + self.config.patience * 10;
         while self.host.now() < until {
             let links: FuturesUnordered<_> =

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use fabric::{BootId, Time};
 use layout::{Bucket, Map, PartitionId, PoolId, Stamp};
-use protocol::{CatchUp, Replica};
+use protocol::{CatchUp, Replica, Wait};
 
+use crate::absence::{Absence, Attempt};
 use crate::config::Report;
 
 /// The part that the catalog keeps too.
@@ -15,6 +16,7 @@ use crate::config::Report;
 struct Memo {
     pool: PoolId,
     addresses: Vec<String>,
+    voters: Vec<String>,
     stamps: Vec<Stamp>,
 }
 
@@ -27,8 +29,7 @@ pub struct Memory {
     memo: RefCell<Memo>,
     /// When each box's current boot was first seen.
     booted: RefCell<BTreeMap<String, (BootId, Time)>>,
-    /// For each box that does not answer, when the first and the last failed attempt began.
-    absent: RefCell<BTreeMap<String, (Time, Time)>>,
+    absent: RefCell<BTreeMap<String, Absence>>,
     pub report: RefCell<Report>,
     /// The pool that the two fields below speak of.
     pool_of_jobs: Cell<PoolId>,
@@ -48,9 +49,9 @@ impl Memory {
         self.seeds.iter().chain(&self.memo.borrow().addresses).cloned().collect()
     }
 
-    /// The members of the last known map, or else the seeds.
-    pub fn members(&self) -> Vec<String> {
-        let known = &self.memo.borrow().addresses;
+    /// The voters of the last known map, or else the seeds.
+    pub fn voters(&self) -> Vec<String> {
+        let known = &self.memo.borrow().voters;
         if known.is_empty() { self.seeds.clone() } else { known.clone() }
     }
 
@@ -63,7 +64,8 @@ impl Memory {
     /// Returns the bytes for the catalog to keep.
     pub fn note_down(&self, map: &Map, stamps: Vec<Stamp>) -> Vec<u8> {
         let addresses = map.members().map(|(_, member)| member.address.clone()).collect();
-        self.memo.replace(Memo { pool: map.pool(), addresses, stamps });
+        let voters = map.voters.all().iter().filter_map(|it| Some(map.member(it)?.address.clone())).collect();
+        self.memo.replace(Memo { pool: map.pool(), addresses, voters, stamps });
         layout::seal(&*self.memo.borrow())
     }
 
@@ -96,17 +98,38 @@ impl Memory {
         self.booted.borrow().get(address).map_or(Time::ZERO, |&(_, at)| at)
     }
 
-    pub fn note_presence(&self, address: &str) {
+    /// The box has answered. Its absences so far still count.
+    pub fn note_presence(&self, address: &str, now: Time) {
+        self.absent.borrow_mut().get_mut(address).into_iter().for_each(|absence| absence.note_answer(now));
+    }
+
+    /// The box serves, and all of its replicas are active.
+    pub fn note_recovery(&self, address: &str) {
         self.absent.borrow_mut().remove(address);
     }
 
-    /// An attempt to reach the box, which began at `tried_at`, has failed.
-    pub fn note_absence(&self, address: &str, tried_at: Time) {
-        self.absent.borrow_mut().entry(address.into()).or_insert((tried_at, tried_at)).1 = tried_at;
+    pub fn note_absence(&self, address: &str, failed: Attempt, now: Time) {
+        self.absent.borrow_mut().entry(address.into()).or_default().note_failure(failed, now);
     }
 
-    /// Whether every attempt to reach a box has failed for `span`, counted from no earlier than `from`.
+    /// Whether a box is out now, and has been for `span` in all, counted from no earlier than `from`.
     pub fn has_been_absent(&self, address: &str, from: Time, span: Duration) -> bool {
-        self.absent.borrow().get(address).is_some_and(|&(first, last)| last >= first.max(from) + span)
+        self.absent.borrow().get(address).is_some_and(|absence| absence.has_lasted(from, span))
+    }
+
+    /// How the wait stands for the `absent` boxes, which could show that a `restarted` one has an old disk.
+    /// An election and the partitions all go by this one count, so nobody waits twice.
+    pub fn wait<'a>(
+        &self,
+        restarted: impl Iterator<Item = &'a str>,
+        mut absent: impl Iterator<Item = &'a str>,
+        limit: Option<Duration>,
+    ) -> Wait {
+        let from = restarted.map(|address| self.booted_at(address)).max().unwrap_or_default();
+        match limit {
+            None => Wait::ForEver,
+            Some(limit) if absent.all(|address| self.has_been_absent(address, from, limit)) => Wait::IsOver,
+            Some(_) => Wait::GoesOn,
+        }
     }
 }

@@ -158,10 +158,9 @@ async fn add_box(leader: &Leader<'_>, address: &str, rack: &str) -> Result<(), S
         return Err(Setback::Changed("the new box holds data"));
     }
     council.format(&session).await?;
-    // A box that has just left keeps its place until no majority counts it any more.
-    let is_free = |&box_id: &BoxId| map.member(box_id).is_none() && !map.former.contains(&box_id);
+    let is_free = |&box_id: &BoxId| map.member(box_id).is_none() && council.session(box_id).is_none();
     let box_id = BoxId::all().find(is_free).ok_or(Setback::Changed("the map has no free place"))?;
-    // It counts in the majorities of the next map, so it must be able to vote after a power loss.
+    // It has no vote until it has an active replica.
     session.is_believed.set(true);
     let session = council.seat(box_id, session, |map| map.member(box_id).is_none()).await?;
     let add = async {

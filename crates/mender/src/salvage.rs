@@ -6,6 +6,7 @@
 //! One that was never committed is passed over if it would cost a key.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::fmt;
 
 use fabric::Flush;
@@ -16,9 +17,6 @@ use serde::Serialize;
 
 use crate::leader::Leader;
 use crate::setback::Setback;
-
-/// More steps than the states that are gone can be ahead of the survivor.
-const SEQ_LEAP: u64 = 1 << 32;
 
 /// What can be said of a lost bucket.
 #[derive(Clone, Debug, Serialize)]
@@ -176,7 +174,8 @@ pub async fn salvage(leader: &Leader<'_>, buckets: impl Iterator<Item = Bucket>)
         }
     }
     let begin_generations = |map: &mut Map| {
-        lost.iter().for_each(|bucket| map.partition_mut(bucket.partition).membership.begin_generation());
+        let partitions: BTreeSet<_> = lost.iter().map(|bucket| bucket.partition).collect();
+        partitions.into_iter().for_each(|id| map.partition_mut(id).membership.begin_salvage());
         !lost.is_empty()
     };
     leader.publish(begin_generations).await?;
@@ -225,10 +224,9 @@ async fn restart(step: &Step) -> Result<(), Fault> {
         shown.clone().map(|rank| rank.view).filter(|view| view.generation == group.generation());
     let first = in_generation.fold(heard.lowest_open_view(), View::max).next();
     let view = if group.can_be_primary(group.primary(first)) { first } else { first.next() };
-    // With no survivor, only the clock keeps this salvage's versions above those after an earlier one.
     let host = &step.context().host;
-    #[expect(clippy::disallowed_methods, reason = "it is a number that rises, and no deadline")]
-    let seq = (survivor.as_ref().map_or(0, |(_, state)| state.rank.seq) + SEQ_LEAP).max(host.unix_ms());
+    let seq =
+        step.partition().membership.seq_after_loss(survivor.as_ref().map_or(0, |(_, state)| state.rank.seq));
     // New versions, so that no condition from before the loss holds.
     let entries = readable.iter().map(|&entry| Entry { version: Version::first_of(seq), ..entry }).collect();
     let state = State { rank: Rank { view, seq }, author: host.random().max(1), entries, ..State::default() };

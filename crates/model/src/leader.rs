@@ -3,7 +3,7 @@
 //! A fault and the map that notices it happen at once here. In between, the box only seems dead, and every step
 //! may ignore a box anyway.
 
-use protocol::{Answer, Generation, PerReplica, Rank, Replica, ReplicaSet, Stamps, Status};
+use protocol::{Answer, Belief, Generation, PerReplica, Rank, Replica, ReplicaSet, Stamps, Third, Wait};
 
 use crate::config::Config;
 use crate::coverage::{Branch, Coverage};
@@ -29,7 +29,8 @@ pub enum Change {
     /// Grace, begun under a map of this generation, ends on the replica's box.
     Fence(Replica, Generation),
     Activate(Replica),
-    BelieveStamp(Replica),
+    /// The other two positions are believed by their stamps, because this one stays out.
+    BelieveWithout(Replica),
 }
 
 /// Everything that can happen to the map now.
@@ -61,9 +62,11 @@ pub fn changes(world: &World, config: &Config, offer: &mut impl FnMut(Change)) {
         if world.caught_up[replica].is_some() {
             offer(Change::Activate(replica));
         }
-        let is_catching_up = matches!(membership.status(replica), Status::CatchingUp { .. });
-        if budget.beliefs > 0 && is_catching_up && replica != Replica::Incoming && !disk.forgot {
-            offer(Change::BelieveStamp(replica));
+    }
+    for third in Replica::POSITIONS.into_iter().filter(|_| budget.beliefs > 0) {
+        let remembers = |replica| !world.disks[map.disk(replica)].forgot;
+        if belief(&map, third).is_some_and(|belief| belief.replicas().iter().all(remembers)) {
+            offer(Change::BelieveWithout(third));
         }
     }
     if budget.power_losses > 0 {
@@ -75,6 +78,10 @@ pub fn changes(world: &World, config: &Config, offer: &mut impl FnMut(Change)) {
     if budget.generations > 0 {
         offer(Change::BeginGeneration);
     }
+}
+
+fn belief(map: &Map, third: Replica) -> Option<Belief> {
+    Belief::shown_by(&map.membership, ReplicaSet::ALL.without(third), |_| (Third::Absent, Wait::IsOver))
 }
 
 /// The protocol's assumption: at most one replica has forgotten something and not caught up.
@@ -140,10 +147,10 @@ pub fn apply(world: &mut World, change: Change, config: &Config, coverage: &Cove
             world.maps.pop();
         }
         Change::Activate(replica) => activate(world, &mut map, replica, coverage),
-        Change::BelieveStamp(replica) => {
+        Change::BelieveWithout(third) => {
             world.budget.beliefs -= 1;
             coverage.note(Branch::StampBelieved);
-            map.membership.believe_stamp(replica);
+            belief(&map, third).expect("it was offered").activate(&mut map.membership);
         }
     }
     world.maps.push(map);

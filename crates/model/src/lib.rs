@@ -20,9 +20,10 @@
 //! - **Heads that come again.** Every swap and every quarantine makes a new head. An empty bucket's head depends
 //!   on its rank alone, but it cannot come again either, because no replica goes back, which is checked.
 //! - **Agreement on the map, and grace.** The map is one linearizable register, and a fence always holds.
+//!   [`council`] is a model of its own, which shows the first.
 //! - **Other buckets.** A catch-up has one bucket to pass.
 //! - **Faults beyond the promise.** No second replica forgets before the first is active again. An old disk holds
-//!   what this same replica once held, and never what an earlier replica held on that box. `believe_stamp` is
+//!   what this same replica once held, and never what an earlier replica held on that box. A `Belief` is
 //!   never used on an old disk. Where stamps are believed beside damage, the damage shows its true rank, and no
 //!   disk goes back while a replica is lost or quarantined. Salvage is not here.
 //! - **Progress.** The model shows that two sound replicas can serve, and that each kind of recovery can end. It
@@ -33,6 +34,7 @@
 
 mod action;
 mod config;
+pub mod council;
 mod coverage;
 mod hearing;
 mod leader;

@@ -58,7 +58,12 @@ pub async fn explain(error: Error, host: &Rc<dyn Host>, addresses: &[String]) ->
         }
     };
     let lines = troubles.iter().map(|trouble| format!("\n  {trouble}"));
-    anyhow!("{summary}{}", String::from_iter(lines))
+    let lines = String::from_iter(lines);
+    let is_untold = !troubles.is_empty() && !summary.contains("no mender can be elected");
+    match if is_untold { admin::deadlock(host.clone(), addresses).await } else { None } {
+        Some(deadlock) => anyhow!("{summary}{lines}\n{deadlock}"),
+        None => anyhow!("{summary}{lines}"),
+    }
 }
 
 fn general_advice(troubles: &[Trouble]) -> &'static str {

@@ -54,14 +54,19 @@ pub fn status(args: StatusArgs) -> Result<()> {
                 Ok(status) => diagnosis::troubles(&host, status).await,
                 Err(_) => Vec::new(),
             };
+            let deadlock =
+                if troubles.is_empty() { None } else { admin::deadlock(host.clone(), addresses).await };
             if is_on_screen {
                 write!(output, "{CLEAR_SCREEN}")?;
             }
             match &status {
-                Ok(status) if args.json => writeln!(output, "{}", status_as_json(status, &troubles)?)?,
+                Ok(status) if args.json => {
+                    writeln!(output, "{}", status_as_json(status, &troubles, deadlock)?)?
+                }
                 Ok(status) => {
                     write_status(&mut output, status)?;
                     troubles.iter().try_for_each(|trouble| writeln!(output, "\n{trouble}"))?;
+                    deadlock.iter().try_for_each(|deadlock| writeln!(output, "\n{deadlock}"))?;
                 }
                 Err(error) if args.json => {
                     writeln!(
@@ -96,8 +101,13 @@ fn exit_on_q() {
 }
 
 /// Each box that does not serve gains a `problem`.
-fn status_as_json(status: &Status, troubles: &[Trouble]) -> Result<serde_json::Value> {
+fn status_as_json(
+    status: &Status,
+    troubles: &[Trouble],
+    deadlock: Option<String>,
+) -> Result<serde_json::Value> {
     let mut object = serde_json::to_value(status)?;
+    object["no_election"] = deadlock.into();
     for (index, entry) in status.boxes.iter().enumerate() {
         if let Some(trouble) = troubles.iter().find(|trouble| trouble.address == entry.address) {
             object["boxes"][index]["problem"] = trouble.to_string().into();

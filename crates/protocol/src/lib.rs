@@ -14,6 +14,9 @@
 //! 5. [`doubt`]: what became of a write whose answer was lost.
 //! 6. [`recovery`]: catching up, activation and repair.
 //!
+//! The map itself is agreed on by the rules of [`term`], [`voters`] and [`election`]. [`belief`] says when a stamp
+//! stands in for catching up.
+//!
 //! # Why no acknowledged write is lost
 //!
 //! **A rank is given once.** Only the primary of a view makes its states, each by one CAS. A replica that may
@@ -32,17 +35,25 @@
 #![warn(missing_docs)]
 
 pub mod agreement;
+pub mod belief;
 pub mod doubt;
+pub mod election;
 pub mod group;
 pub mod membership;
 pub mod rank;
 pub mod recovery;
 mod replica;
+pub mod term;
+pub mod voters;
 
 pub use agreement::{Answer, Copying, Heard, Read, Remains, Stuck, Vote, Write};
+pub use belief::{Belief, Third};
 pub use doubt::Fate;
+pub use election::{Deadlock, Disk, Found, Labelled, Roll, Wait, Welcome};
 pub use group::Group;
 pub use membership::{Membership, Move, Status};
 pub use rank::{Generation, Mark, Rank, View};
 pub use recovery::{CatchUp, CaughtUp, Fenced, Need, Outvoted, Passed, Repair, Stamps};
 pub use replica::{PerReplica, Replica, ReplicaSet};
+pub use term::{Ballot, Stamp, Term};
+pub use voters::{BOXES_MAX, BoxId, BoxSet, Census, Voters};

@@ -43,13 +43,15 @@ pub struct Membership {
     /// No step of a generation below this can reach the replica.
     fenced: PerReplica<Generation>,
     moving: Option<Move>,
+    /// How often an operator has had buckets salvaged.
+    salvages: u32,
 }
 
 impl Membership {
     /// Three active replicas that no step has used yet.
     pub fn new(generation: Generation) -> Membership {
         let status = PerReplica([Status::Active, Status::Active, Status::Active, Status::Lost]);
-        Membership { generation, status, fenced: PerReplica([generation; 4]), moving: None }
+        Membership { generation, status, fenced: PerReplica([generation; 4]), moving: None, salvages: 0 }
     }
 
     /// The only generation in which a step under this map makes or commits states.
@@ -93,6 +95,24 @@ impl Membership {
         self.generation = Generation(self.generation.0 + 1);
     }
 
+    /// Ends every view, also those of up to `forgotten` generations that this map does not know of.
+    pub fn leap_generations(&mut self, forgotten: u64) {
+        self.generation = Generation(self.generation.0 + forgotten);
+        self.begin_generation();
+    }
+
+    /// Begins the generation in which lost buckets get new states. Those are then above whatever may turn up later.
+    pub fn begin_salvage(&mut self) {
+        self.begin_generation();
+        self.salvages += 1;
+    }
+
+    /// The seq of a salvaged state, given that of the highest state that can still be read. It leaps, so that no
+    /// version of a key comes twice: not one of the states that are gone, nor one from after an earlier salvage.
+    pub fn seq_after_loss(&self, survivor: u64) -> u64 {
+        (survivor + (1 << 32)).max(u64::from(self.salvages) << 40)
+    }
+
     /// Lets a replica back in after its box has restarted.
     pub fn restart(&mut self, replica: Replica) {
         assert!(self.members().contains(replica), "a lost replica comes back only through a move");
@@ -134,15 +154,7 @@ impl Membership {
         }
     }
 
-    /// Takes a restarted replica at its word, without catching up, because the third replica is out and so
-    /// cannot be heard. This is the one change that rests on the stamp of the replica's disk. It loses writes
-    /// if that disk is an image from after its last stamp.
-    pub fn believe_stamp(&mut self, replica: Replica) {
-        assert!(replica != Replica::Incoming && self.members().contains(replica));
-        self.status[replica] = Status::Active;
-    }
-
-    /// Only for [`CaughtUp::activate`](crate::CaughtUp::activate).
+    /// Only for the proofs [`CaughtUp`](crate::CaughtUp) and [`Belief`](crate::Belief).
     pub(crate) fn activate(&mut self, replica: Replica) {
         let position = match self.moving {
             Some(Move { position }) if replica == Replica::Incoming => {

@@ -125,8 +125,12 @@ impl Auditor {
             self.damaged_labels.borrow().contains(&model.address)
                 || self.anatomy(model).label().is_some_and(|label| label.map.ballot().1 >= version)
         };
-        let labels = self.boxes.iter().filter(holds).count() + usize::from(self.one_lost.get());
-        if labels < map.majority() && self.damaged.borrow().is_empty() {
+        let is_on_most = |voters: &Vec<&str>| {
+            let labels =
+                self.boxes.iter().filter(holds).filter(|model| voters.contains(&&*model.address)).count();
+            (labels + usize::from(self.one_lost.get())) * 2 > voters.len()
+        };
+        if !map.voter_lists().iter().all(is_on_most) && self.damaged.borrow().is_empty() {
             return Err(format!("shows map {version}, which no majority holds"));
         }
         Ok(())

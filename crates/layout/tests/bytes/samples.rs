@@ -169,7 +169,7 @@ pub fn label() -> Label {
         version: MapVersion(8),
         geometry: GEOMETRY,
         boxes: vec![Some(member(1)), None, Some(member(2)), Some(member(3))],
-        former: [0, 1, 2, 3].map(BoxId).to_vec(),
+        voters: protocol::Voters::first([0, 2, 3].map(BoxId).into_iter().collect()),
         partitions,
     };
     Label { box_id: BoxId(2), boot: 2, promised: Term(9), map }

@@ -59,13 +59,13 @@ pub async fn init_with(host: Rc<dyn Host>, boxes: &[BoxEntry], geometry: Geometr
         })
     };
     let members = boxes.iter().zip(&greetings).map(member).collect();
-    let former = BoxId::all().take(boxes.len()).collect();
+    let voters = protocol::Voters::first(BoxId::all().take(boxes.len()).collect());
     let mut map = Map {
         term: Term(1),
         version: MapVersion(1),
         geometry,
         boxes: members,
-        former,
+        voters,
         partitions: Vec::new(),
     };
     let racks: std::collections::BTreeSet<_> = boxes.iter().map(|entry| &entry.rack).collect();

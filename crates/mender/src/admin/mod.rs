@@ -2,6 +2,7 @@
 
 mod check;
 mod common;
+mod deadlock;
 mod init;
 mod request;
 mod salvage;
@@ -9,6 +10,7 @@ mod status;
 
 pub use check::{CheckReport, check};
 pub use common::{Error, require_empty};
+pub use deadlock::{deadlock, recover_map};
 pub use init::{init, init_with};
 pub use request::request;
 pub use salvage::salvage;

@@ -38,6 +38,8 @@ pub struct BoxStatus {
     pub rack: String,
     pub state: BoxState,
     pub draining: bool,
+    /// It has a vote on the map.
+    pub votes: bool,
     pub replicas: u32,
     pub replicas_active: u32,
     pub capacity_bytes: u64,
@@ -121,6 +123,7 @@ async fn box_status(host: &(dyn Host + 'static), map: &Map, box_id: BoxId, membe
         rack: member.rack.clone(),
         state: BoxState::Unreachable,
         draining: member.draining,
+        votes: map.voters.all().contains(box_id),
         replicas: map.replicas_on(box_id).count() as u32,
         replicas_active: 0,
         capacity_bytes: map.geometry.plan(member.region_bytes).map_or(0, |plan| plan.capacity_bytes()),

@@ -1,6 +1,8 @@
 //! The catalog in a redb file. Whoever holds the file's lock leads.
 
+use std::fs::{File, Permissions};
 use std::io::ErrorKind;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -17,28 +19,48 @@ const MEMOS: TableDefinition<&str, &[u8]> = TableDefinition::new("memos");
 const LEAD: Duration = Duration::from_secs(365 * 24 * 3600);
 
 pub fn embedded(path: &Path, pool_id: &str) -> Result<impl Catalog + use<>, OpenError> {
-    std::fs::File::options().create(true).append(true).open(path).map_err(|error| {
+    create_private(path).map_err(|error| {
         OpenError(format!("cannot open the catalog {}: {error}; name another with --catalog", path.display()))
     })?;
-    Ok(Worker::start(Embedded { path: path.into(), pool_id: pool_id.into(), database: None }))
+    Ok(Worker::start(Embedded {
+        path: path.into(),
+        pool_id: pool_id.into(),
+        database: None,
+        has_stood_by: false,
+    }))
+}
+
+/// Whoever can read the file can lock it, and so keep every mender from leading.
+fn create_private(path: &Path) -> std::io::Result<()> {
+    let file = File::options().create(true).append(true).mode(0o600).open(path)?;
+    file.set_permissions(Permissions::from_mode(0o600))
 }
 
 struct Embedded {
     path: PathBuf,
     pool_id: String,
     database: Option<Database>,
+    /// It has said that somebody else has the lock.
+    has_stood_by: bool,
 }
 
 impl Store for Embedded {
     fn hold_lead(&mut self) -> Result<Option<Duration>, Failure> {
         if self.database.is_none() {
             self.database = match Database::create(&self.path) {
-                Err(DatabaseError::DatabaseAlreadyOpen) => return Ok(None),
+                Err(DatabaseError::DatabaseAlreadyOpen) => {
+                    if !std::mem::replace(&mut self.has_stood_by, true) {
+                        let catalog = self.path.display();
+                        tracing::warn!(%catalog, "standing by, because another process has locked the catalog; it should be a mender");
+                    }
+                    return Ok(None);
+                }
                 // The boxes hold all that the catalog does, so a damaged one is not worth an outage.
                 Err(DatabaseError::Storage(error)) if is_damage(&error) => {
                     let aside = self.path.with_added_extension("damaged");
                     tracing::warn!(%error, moved_to = %aside.display(), "starting a new catalog");
                     std::fs::rename(&self.path, aside)?;
+                    create_private(&self.path)?;
                     Some(Database::create(&self.path)?)
                 }
                 opened => Some(opened?),
@@ -88,6 +110,7 @@ mod tests {
         block_on(async {
             let (first, second) = (embedded(&path, "pool").unwrap(), embedded(&path, "pool").unwrap());
             first.campaign().await;
+            assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600, "others could lock it");
             assert_eq!(first.load().await, None);
             first.store(b"memo".to_vec()).await;
             assert_eq!(first.load().await.unwrap(), b"memo");

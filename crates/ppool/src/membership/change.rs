@@ -76,12 +76,11 @@ fn change(common: &Common, new: Option<BoxEntry>, old: Option<String>, lost: boo
     let file = &common.pool;
     file.operate(async |host, addresses| {
         let before = admin::status(host.clone(), addresses).await?;
-        let answering = before.boxes.iter().filter(|entry| entry.state != BoxState::Unreachable).count();
-        ensure!(
-            2 * answering > before.boxes.len(),
-            "no mender can change the map while only {answering} of {} boxes answer; bring more back first",
-            before.boxes.len()
-        );
+        if before.boxes.iter().any(|entry| entry.state != BoxState::Up)
+            && let Some(deadlock) = admin::deadlock(host.clone(), addresses).await
+        {
+            bail!("{deadlock}");
+        }
         let mut old_in_file = Vec::new();
         if let Some(old) = &old {
             check_old(&host, &before, addresses, old, lost).await?;

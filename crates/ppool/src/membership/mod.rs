@@ -5,8 +5,10 @@
 mod change;
 mod init;
 mod names;
+mod recover;
 mod secret;
 
 pub use self::change::{AddArgs, DrainArgs, ReplaceArgs, add, drain, replace};
 pub use self::init::{BOXES_MAX, BOXES_MIN, CERTIFICATES, InitArgs, init, wait_for_boxes, write_pool_file};
+pub use self::recover::{RecoverArgs, recover_map};
 pub use self::secret::{SecretArgs, change_secret};

@@ -122,3 +122,30 @@ fn damage_in_a_region_is_found_by_check_and_repaired() {
     pool.kill("box1");
     redis.verify(0..200, 0, 1000);
 }
+
+#[test]
+fn status_names_damaged_labels_and_the_command_that_makes_a_new_map() {
+    let mut pool = Pool::start(&[]);
+    let mut redis = pool.redis();
+    redis.write(0..100, 0, 100);
+    for name in ["box0", "box1"] {
+        pool.kill(name);
+        let region = fs::File::options().write(true).open(pool.node(name).file.unwrap()).unwrap();
+        // The file begins with a header of its own.
+        for address in layout::Label::place(64 << 20).addresses {
+            region.write_all_at(&[0xff; 32], 4096 + address + 16).unwrap();
+        }
+    }
+    ["box0", "box1"].into_iter().for_each(|name| pool.revive(name));
+    eventually("status names the cause", || {
+        let said = pool.status()["no_election"].to_string();
+        said.contains("label are damaged") && said.contains("ppool recover-map")
+    });
+    refuses(&mut pool.command(&["recover-map"]), "--accept-loss");
+
+    pool.run(&["recover-map", "--accept-loss"]);
+    pool.wait_until_healthy();
+    eventually("gets are served", || redis.read(0..100).iter().all(|reply| !reply.is_error("UNAVAILABLE")));
+    redis.verify(0..100, 0, 100);
+    refuses(&mut pool.command(&["recover-map", "--accept-loss"]), "can be elected");
+}

@@ -43,8 +43,8 @@ pub trait MapFacts {
     fn addresses(&self) -> impl Iterator<Item = &str>;
     /// The address of a box that is still being drained.
     fn draining(&self) -> Option<&str>;
-    /// How many labels must hold this map before it is shown.
-    fn majority(&self) -> usize;
+    /// The addresses of its voters and of the former ones. Most of each must hold this map before it is shown.
+    fn voter_lists(&self) -> [Vec<&str>; 2];
     /// What is wrong with this map by itself.
     fn flaw(&self) -> Option<&'static str>;
     /// What is wrong with this map as one that comes after `before`.
@@ -99,15 +99,18 @@ impl MapFacts for Map {
         self.members().find(|(_, member)| member.draining).map(|(_, member)| &*member.address)
     }
 
-    fn majority(&self) -> usize {
-        self.members().count().max(self.former.len()) / 2 + 1
+    fn voter_lists(&self) -> [Vec<&str>; 2] {
+        self.voters
+            .lists()
+            .map(|list| list.iter().filter_map(|it| Some(&*self.member(it)?.address)).collect())
     }
 
     fn flaw(&self) -> Option<&'static str> {
-        // An election asks only the newest map's members, who must include a witness of every later map.
-        let changed = |&box_id: &BoxId| self.member(box_id).is_some() != self.former.contains(&box_id);
-        if BoxId::all().filter(changed).count() > 1 {
-            return Some("adds or removes several boxes");
+        let is_sound = |(list, addresses): (protocol::BoxSet, Vec<&str>)| {
+            list.len() == addresses.len() && list.len() >= 3 && list.len() % 2 == 1
+        };
+        if !self.voters.lists().into_iter().zip(self.voter_lists()).all(is_sound) {
+            return Some("has voters that are no members, or are not an odd number");
         }
         for (id, partition) in self.each_partition() {
             let replicas: Vec<_> = self.replicas(id).collect();
@@ -134,6 +137,20 @@ impl MapFacts for Map {
 
     fn flaw_after(&self, before: &Map) -> Option<&'static str> {
         let is_next = before.version.0 + 1 == self.version.0;
+        let ([current, former], [current_before, former_before]) =
+            (self.voters.lists(), before.voters.lists());
+        if is_next && self.voters != before.voters {
+            if former != current_before || (current != former && current_before != former_before) {
+                return Some("changes the voters without a joint map");
+            }
+            let holds = |box_id: BoxId| {
+                let address = self.member(box_id).map(|member| &*member.address);
+                self.all_replicas().any(|it| it.is_active && Some(it.address) == address)
+            };
+            if !current.minus(former).iter().all(holds) {
+                return Some("gives a vote to a box that has no active replica");
+            }
+        }
         for (id, partition) in self.each_partition() {
             let generation_before = before.partition(id).membership.generation();
             if partition.membership.generation() < generation_before {

@@ -219,27 +219,26 @@ fn boxes_leave_one_at_a_time() {
     });
 }
 
-/// Of four boxes, the one that is leaving is down, and another fails just before the map that removes it.
-/// The two that are left are a majority of the new members alone. The audit demands one of both lists.
+/// Of four boxes, the voter that is leaving is down, and another fails just before the map that takes its vote.
+/// The two that are left are a majority of the new voters alone. The audit demands one of both lists.
 #[test]
-fn a_box_leaves_only_with_a_majority_of_those_before() {
-    play_on(
-        |recipe| (recipe.boxes, recipe.geometry.partitions) = (4, 1),
-        async |pool, caller| {
-            let map = caller.server.node().map();
-            let idle = idle_box(&map)?;
-            let (leaving, process) =
-                (&pool.network.boxes[idle], pool.network.boxes[(idle + 1) % 4].process());
-            leaving.lose_power(&pool.world);
-            let removing = upon(pool, move |pool, access, _| {
-                let removes = map_written(access).is_some_and(|map| map.member(id(idle)).is_none());
-                removes.then(|| process.pause_until(pool.world.now() + ms(1500))).is_some()
-            });
-            ask(pool, Wish::Drain { address: leaving.address.clone() }).await.and(removing.await)?;
-            pool.world.sleep(ms(1500)).await;
-            recovers(pool).await
-        },
-    );
+fn a_voter_leaves_only_with_a_majority_of_those_before() {
+    let adjust = |recipe: &mut Recipe| {
+        (recipe.boxes, recipe.geometry.partitions, recipe.mender.rebuild_after) = (4, 1, ms(60_000));
+    };
+    play_on(adjust, async |pool, caller| {
+        let voters = caller.server.node().map().voters;
+        let (leaving, process) = (&pool.network.boxes[0], pool.network.boxes[1].process());
+        leaving.lose_power(&pool.world);
+        let removing = upon(pool, move |pool, access, _| {
+            let removes = map_written(access).is_some_and(|map| map.voters != voters);
+            removes.then(|| process.pause_until(pool.world.now() + ms(1500))).is_some()
+        });
+        ask(pool, Wish::Drain { address: leaving.address.clone() }).await.and(removing.await)?;
+        pool.world.sleep(ms(1500)).await;
+        has_left(pool, leaving).await?;
+        recovers(pool).await
+    });
 }
 
 /// Formats have had 26 or 32 bits for a term, and 32 for an epoch. The script skips the years before.

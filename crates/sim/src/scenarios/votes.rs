@@ -1,4 +1,6 @@
-//! Who has a vote on the map: not a disk that is not believed.
+//! Who has a vote on the map, how long an election waits, and what an operator can do when there is none.
+
+use layout::Label;
 
 use super::*;
 
@@ -58,4 +60,153 @@ fn an_empty_disk_votes_on_no_map() {
 #[test]
 fn an_empty_disk_votes_in_no_election() {
     boots_once_without_its_disk(true);
+}
+
+/// One box of three has died with its disk, and so does its replacement before it holds anything. Both come back
+/// empty, so all four answer, and the other two have every write.
+#[test]
+fn a_pool_outlives_a_replacement_that_loses_its_disk() {
+    let adjust = |recipe: &mut Recipe| {
+        (recipe.spares, recipe.mender.wait_for_third) = (1, Some(ms(10)));
+        recipe.mender.rebuild_after = ms(60_000);
+    };
+    play_on(adjust, async |pool, caller| {
+        let (world, boxes) = (&pool.world, &pool.network.boxes);
+        put_all(pool, &caller).await?;
+        roll_back(pool, &boxes[2], empty_disk(pool));
+        ask(pool, Wish::Add { address: boxes[3].address.clone(), rack: String::new() }).await?;
+        roll_back(pool, &boxes[3], empty_disk(pool));
+        world.sleep(ms(500)).await;
+        boxes[2..].iter().for_each(|model| model.boot(world));
+        world.sleep(ms(500)).await;
+        restart(pool, [&boxes[0]]);
+        world.sleep(ms(10_000)).await;
+        done(get(pool, &caller, 0).await)
+    });
+}
+
+/// One of three voters has died, and has been rebuilt on the fourth box. Then a second voter dies.
+#[test]
+fn a_dead_voter_hands_its_vote_to_the_box_that_has_its_replicas() {
+    let adjust = |recipe: &mut Recipe| {
+        (recipe.boxes, recipe.geometry.partitions) = (4, 1);
+        (recipe.mender.wait_for_third, recipe.mender.rebuild_after) = (Some(ms(10)), ms(30));
+    };
+    play_on(adjust, async |pool, caller| {
+        let (world, boxes) = (&pool.world, &pool.network.boxes);
+        put_all(pool, &caller).await?;
+        boxes[0].lose_power(world);
+        await_map(pool, "the dead box keeps its vote", |map| !map.voters.all().contains(id(0))).await?;
+        let report = mender::admin::check(pool.operator(), &pool.addresses()).await;
+        require(report.is_ok_and(|it| it.unreachable_boxes == 0), "`check` misses a box that holds nothing")?;
+        boxes[1].lose_power(world);
+        restart(pool, &boxes[2..]);
+        world.sleep(ms(5000)).await;
+        done(get(pool, &caller, 0).await)
+    });
+}
+
+/// After a power loss one box dies whenever a bucket of it is read, and is restarted a second later.
+#[test]
+fn a_third_box_that_keeps_crashing_is_not_waited_for() {
+    let adjust = |recipe: &mut Recipe| recipe.mender.wait_for_third = Some(ms(3000));
+    play_on(adjust, async |pool, caller| {
+        let (world, sick) = (&pool.world, &pool.network.boxes[2]);
+        done(put(pool, &caller, 0).await)?;
+        restart(pool, &pool.network.boxes);
+        for _ in 0..5 {
+            upon(pool, |pool, access, place| {
+                let strikes =
+                    Rc::ptr_eq(access.target, &pool.network.boxes[2]) && matches!(place, Place::Head { .. });
+                strikes.then(|| access.target.process().pause_until(pool.world.now() + ms(5000))).is_some()
+            })
+            .await?;
+            sick.lose_power(world);
+            world.sleep(ms(1000)).await;
+            if done(get(pool, &caller, 0).await).is_ok() {
+                return Ok(());
+            }
+            sick.boot(world);
+        }
+        Err("two sound boxes go on refusing a key".into())
+    });
+}
+
+/// The leader finds out that its term is over only when the boxes are back, and holds a new election.
+#[test]
+fn the_third_box_is_waited_for_only_once() {
+    let adjust = |recipe: &mut Recipe| recipe.mender.wait_for_third = Some(ms(3000));
+    play_on(adjust, async |pool, caller| {
+        let (world, boxes) = (&pool.world, &pool.network.boxes);
+        done(put(pool, &caller, 0).await)?;
+        kill_all(pool, Role::Mender);
+        boxes[2].lose_power(world);
+        restart(pool, &boxes[..2]);
+        pool.start(Role::Mender);
+        world.sleep(ms(2500)).await;
+        require(pool.map().is_none(), "the third box has not been waited for")?;
+        world.sleep(ms(2500)).await;
+        done(get(pool, &caller, 0).await)
+    });
+}
+
+/// Recovery is set to wait for the third box. After a power loss, a voter that has no replica stays down.
+#[test]
+fn an_election_waits_for_no_box_that_it_can_do_without() {
+    let adjust = |recipe: &mut Recipe| (recipe.boxes, recipe.geometry.partitions) = (5, 1);
+    play_on(adjust, async |pool, caller| {
+        let idle = &pool.network.boxes[idle_box(&caller.server.node().map())?];
+        done(put(pool, &caller, 0).await)?;
+        restart(pool, &pool.network.boxes);
+        idle.lose_power(&pool.world);
+        pool.world.sleep(ms(5000)).await;
+        done(get(pool, &caller, 0).await)
+    });
+}
+
+/// Nothing is served until the operator runs the command that the diagnosis names. Then no write is missing.
+async fn is_rescued(pool: &Rc<Pool>, caller: &Caller, cause: &str) -> Result<(), String> {
+    pool.world.sleep(ms(2000)).await;
+    require(pool.map().is_none(), "a mender has been elected without a majority")?;
+    let said = mender::admin::deadlock(pool.operator(), &pool.addresses()).await.unwrap_or_default();
+    require(
+        said.contains(cause) && said.contains("ppool recover-map"),
+        &format!("the diagnosis is {said:?}"),
+    )?;
+    mender::admin::recover_map(pool.operator(), &pool.addresses()).await.map_err(|it| it.to_string())?;
+    pool.eventually(ms(20_000), async || done(get(pool, caller, 0).await)).await?;
+    let again = mender::admin::recover_map(pool.operator(), &pool.addresses()).await;
+    require(again.is_err(), "a map has been forced on a pool that has a leader")
+}
+
+#[test]
+fn one_command_ends_the_loss_of_most_labels() {
+    play(async |pool, caller| {
+        put_all(pool, &caller).await?;
+        pool.network.boxes.iter().for_each(|model| model.lose_power(&pool.world));
+        for model in &pool.network.boxes[..2] {
+            pool.auditor.damaged.borrow_mut().push(model.address.clone());
+            for address in Label::place(pool.recipe.region_bytes).addresses {
+                model.medium.borrow_mut().flip(address + 20, 0);
+            }
+        }
+        pool.network.boxes.iter().for_each(|model| model.boot(&pool.world));
+        is_rescued(pool, &caller, "label are damaged").await?;
+        recovers(pool).await
+    });
+}
+
+/// Three boxes of five are gone, and the other two have the only partition.
+#[test]
+fn one_command_ends_the_loss_of_most_voters() {
+    let adjust = |recipe: &mut Recipe| {
+        (recipe.boxes, recipe.geometry.partitions, recipe.mender.wait_for_third) = (5, 1, Some(ms(10)));
+    };
+    play_on(adjust, async |pool, caller| {
+        let pair = [Replica::A, Replica::B].map(|it| box_of(pool, Bucket::default(), it));
+        put_all(pool, &caller).await?;
+        pool.network.boxes.iter().for_each(|model| model.lose_power(&pool.world));
+        pair.iter().for_each(|model| model.boot(&pool.world));
+        is_rescued(pool, &caller, "does not answer").await
+    });
 }

@@ -1,0 +1,157 @@
+//! When no mender can be elected: saying why, and making a new map from what the boxes hold.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use fabric::Host;
+use futures::future::try_join_all;
+use layout::{Map, MapVersion, Term};
+use protocol::{Deadlock, Disk, Voters, Wait};
+use replica::board;
+
+use super::common::{Error, PATIENCE, visit};
+use crate::canvass::{self, Answer, Canvass, STRANGER};
+use crate::session::{Identity, Session};
+
+/// More terms and maps than the boxes that are given up can be ahead.
+const MAPS_LEAP: u64 = 1 << 24;
+/// The same for a partition's generations. A larger leap would make each rank take more room.
+const GENERATIONS_LEAP: u64 = 1 << 12;
+/// A mender that runs keeps opening sessions of its own, which ends ours.
+const ATTEMPTS_MAX: u32 = 20;
+
+/// A box that has been looked at without a session, which would depose a leader.
+struct Glance {
+    address: String,
+    identity: Identity,
+}
+
+impl Answer for Glance {
+    fn address(&self) -> &str {
+        &self.address
+    }
+
+    fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    fn identity_mut(&mut self) -> &mut Identity {
+        &mut self.identity
+    }
+}
+
+/// Looks at the boxes. Also returns the addresses of all that took a connection.
+async fn glance_at_all(host: &(dyn Host + 'static), addresses: &[String]) -> (Vec<Glance>, Vec<String>) {
+    let running = RefCell::new(Vec::new());
+    let glance = async |address: &str| {
+        let link = host.connect(address).await.ok()?;
+        running.borrow_mut().push(address.to_string());
+        let identity = visit(host, &link, Identity::read(&link)).await.ok()?;
+        Some(Glance { address: address.into(), identity })
+    };
+    let patiently = async |address: &str| host.timeout(PATIENCE, glance(address)).await.flatten();
+    (canvass::gather(addresses.iter().cloned().collect(), patiently).await, running.take())
+}
+
+/// Why no mender can be elected however long it waits, and what to do. `None` if one can, or if no box answers.
+pub async fn deadlock(host: Rc<dyn Host>, addresses: &[String]) -> Option<String> {
+    diagnose(glance_at_all(&*host, addresses).await.0)
+}
+
+fn diagnose(answers: Vec<Glance>) -> Option<String> {
+    if answers.is_empty() {
+        return None;
+    }
+    match Canvass::of(answers, |_| Vec::new()) {
+        Ok(canvass) => is_deadlocked(&canvass).then(|| explain(&canvass)),
+        Err(why) => Some(format!("no mender can be elected: {why}")),
+    }
+}
+
+fn is_deadlocked(canvass: &Canvass<impl Answer>) -> bool {
+    canvass.roll().count(canvass.map.voters, Wait::IsOver) == Err(Deadlock::TooFew)
+}
+
+fn rescuers(canvass: &Canvass<impl Answer>) -> Option<Voters> {
+    Voters::rescue(canvass.roll().believed(), canvass.map.members_that(|_, _| true))
+}
+
+fn explain(canvass: &Canvass<Glance>) -> String {
+    let mut text =
+        "no mender can be elected, because too few of the boxes that vote on the map count:".to_string();
+    for (box_id, member) in canvass.map.members().filter(|&(it, _)| canvass.map.voters.all().contains(it)) {
+        let flaw = match canvass.members.iter().find(|answered| answered.0 == box_id).map(|it| it.1) {
+            Some(Disk::Fresh | Disk::Restarted) => continue,
+            Some(Disk::Unlabelled) => "has its data, but both copies of its label are damaged",
+            Some(Disk::Old) => "runs on an old disk",
+            Some(Disk::Empty) => "runs on an empty disk",
+            None if canvass.strangers.contains(&member.address) => STRANGER,
+            None => "does not answer",
+        };
+        text += &format!("\n  {} {flaw}", member.address);
+    }
+    text += "\nStart those boxes on their right disks.";
+    if rescuers(canvass).is_some() {
+        text += " If that cannot be done, `ppool recover-map` makes a new map from the other boxes.";
+    }
+    text
+}
+
+/// Ends a deadlock. The newest map on the boxes that answer gets voters of which they are a majority. Later maps are
+/// forgotten, and with them any write that is only where those maps had moved it. Returns the version of the map
+/// that was found.
+pub async fn recover_map(host: Rc<dyn Host>, addresses: &[String]) -> Result<MapVersion, Error> {
+    // Looking first spares a leader that is at work.
+    let (glances, running) = glance_at_all(&*host, addresses).await;
+    if diagnose(glances).is_none() {
+        return Err(Error::Refused(NOT_DEADLOCKED.into()));
+    }
+    let mut begun_from = None;
+    for _ in 0..ATTEMPTS_MAX {
+        // No box that runs may be left out, or it would be given up for no reason.
+        let opened = try_join_all(running.iter().map(|address| Session::open(&*host, address)));
+        if let Some(Ok(sessions)) = host.timeout(PATIENCE, opened).await {
+            let canvass = Canvass::of(sessions, |_| Vec::new()).map_err(|why| Error::Refused(why.into()))?;
+            if let Some(found) = rewrite_labels(&*host, &canvass, &mut begun_from).await? {
+                return Ok(found);
+            }
+        }
+        host.sleep(host.jitter(PATIENCE / 20)).await;
+    }
+    Err(Error::Refused(
+        "a mender keeps taking the boxes over, or a box hangs; stop those, and try again".into(),
+    ))
+}
+
+const NOT_DEADLOCKED: &str = "a mender can be elected as it is, or no box answers; see `ppool status`";
+
+/// `None` if a session was lost. `begun_from` is the map that the first attempt to write has found.
+async fn rewrite_labels(
+    host: &(dyn Host + 'static),
+    canvass: &Canvass<Session>,
+    begun_from: &mut Option<MapVersion>,
+) -> Result<Option<MapVersion>, Error> {
+    let believed = || canvass.members.iter().filter(|(_, disk, _)| disk.is_believed());
+    // A box that has not restarted may show a later map than any label that is left.
+    let staged = try_join_all(believed().map(|(.., session)| board::fetch_staged_map(&session.link)));
+    let Some(Ok(staged)) = host.timeout(PATIENCE, staged).await else { return Ok(None) };
+    if !is_deadlocked(canvass) {
+        // An attempt that was cut short may have written enough labels.
+        return begun_from.map(Some).ok_or_else(|| Error::Refused(NOT_DEADLOCKED.into()));
+    }
+    let voters = rescuers(canvass).ok_or_else(|| {
+        Error::Refused(
+            "fewer than two boxes have their disks, so no key could be served; see `ppool status`".into(),
+        )
+    })?;
+    let has_voters = |map: &&Map| voters.all().iter().all(|it| map.member(it).is_some());
+    let maps = staged.iter().flatten().filter(has_voters).chain([&canvass.map]);
+    let found = maps.max_by_key(|map| map.to_ballot()).unwrap_or(&canvass.map);
+    let term = Term(canvass.term().0 + MAPS_LEAP);
+    let mut map = Map { term, version: MapVersion(found.version.0 + MAPS_LEAP), voters, ..found.clone() };
+    map.partitions.iter_mut().for_each(|partition| partition.membership.leap_generations(GENERATIONS_LEAP));
+    begun_from.get_or_insert(found.version);
+    let written =
+        try_join_all(believed().map(|(box_id, _, session)| session.write_label(*box_id, term, &map)));
+    Ok(host.timeout(PATIENCE, written).await.and_then(Result::ok).and(*begun_from))
+}

@@ -1,0 +1,280 @@
+//! What leaders do, and what happens to boxes.
+
+use protocol::{Ballot, BoxId, BoxSet, Census, Stamp, Term, Voters, Welcome};
+
+use super::suites::{Changes, Config, OldRule, Wrong};
+use super::world::{BEHIND, Contents, LEADERS, Label, Leader, LeaderId, Map, Session, Standing, Violation};
+use super::world::{World, first_boxes};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// A new leader takes this place, opens sessions on these boxes, and finds that their labels are enough.
+    Elect(LeaderId, BoxSet),
+    /// It writes its term and its map on a label.
+    Write(LeaderId, BoxId),
+    /// It opens a session on a box where it has none.
+    Reconnect(LeaderId, BoxId),
+    Propose(LeaderId, Change),
+    Format(LeaderId, BoxId),
+    Restart(BoxId),
+    PowerLoss,
+    /// The box restarts on an empty disk, and its own is gone.
+    LoseDisk(BoxId),
+    LoseLabel(BoxId),
+    /// A wrong disk is made ready for the box. An image is of its disk as it is now.
+    Prepare(BoxId),
+    /// The box restarts on its other disk.
+    SwapDisk(BoxId),
+}
+
+/// How a map differs from the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    Nothing,
+    /// Gives up the replicas of a box that is not believed, so that it can be formatted.
+    GiveUp(BoxId),
+    Add(BoxId),
+    /// A member that had no active replica has caught up.
+    Activate(BoxId),
+    /// The last replica has left a box.
+    Drain(BoxId),
+    Voters(Voters),
+    Remove(BoxId),
+}
+
+pub fn offer_all(world: &World, config: &Config, actions: &mut Vec<Action>) {
+    let budget = world.budget;
+    let boxes = first_boxes(config.boxes);
+    for id in (0..LEADERS as u8).filter(|&id| world.leaders[usize::from(id)].is_some()) {
+        offer_leading(world, config, id, actions);
+    }
+    if budget.elections > 0 {
+        // With no place free, either leader may die.
+        let free = (0..LEADERS as u8).find(|&id| world.leaders[usize::from(id)].is_none());
+        for bits in 1..1 << config.boxes {
+            let reached: BoxSet = boxes.iter().filter(|it| bits >> it.0 & 1 == 1).collect();
+            let count = |map| world.count(world.map(map), reached, config.wait, config);
+            if world.newest(reached).and_then(count).is_some() {
+                let places = (0..LEADERS as u8).filter(|&id| free.is_none_or(|free| free == id));
+                actions.extend(places.map(|id| Action::Elect(id, reached)));
+            }
+        }
+    }
+    let has_spare = |box_id: BoxId| world.boxes[box_id.index()].spare.is_some();
+    for box_id in boxes.iter().filter(|&it| world.disk(it) != Contents::default() || has_spare(it)) {
+        let faults = [
+            (budget.restarts > 0, Action::Restart(box_id)),
+            (budget.lost_disks > 0, Action::LoseDisk(box_id)),
+            (budget.lost_labels > 0, Action::LoseLabel(box_id)),
+            (budget.swaps > 0 && has_spare(box_id), Action::SwapDisk(box_id)),
+            // The boxes of a new pool are alike, but for the last.
+            (budget.swaps > 0 && box_id == BoxId(0) && !has_spare(box_id), Action::Prepare(box_id)),
+        ];
+        actions.extend(faults.into_iter().filter(|it| it.0).map(|it| it.1));
+    }
+    actions.extend((budget.power_losses > 0).then_some(Action::PowerLoss));
+}
+
+fn offer_leading(world: &World, config: &Config, id: LeaderId, actions: &mut Vec<Action>) {
+    let leader = world.leader(id);
+    let map = world.map(leader.map);
+    let has_own_map = map.ballot.term == leader.term;
+    let label = Label { promised: leader.term, map: leader.map, is_of_this_boot: true };
+    // It confirms its term only between two maps.
+    let is_confirmed =
+        has_own_map && leader.taken_by.is_none() && world.is_majority(map, world.seated(id), config);
+    for box_id in map.members.iter() {
+        let action = match world.standing(id, box_id) {
+            Some(Standing::Seated) if world.disk(box_id).label == Some(label) => continue,
+            Some(Standing::Seated | Standing::Believed) => Action::Write(id, box_id),
+            Some(Standing::Uncounted) if has_own_map => Action::Write(id, box_id),
+            Some(Standing::ToBeFormatted) if is_confirmed => Action::Format(id, box_id),
+            None if has_own_map && world.budget.reconnections > 0 => {
+                let promised = world.disk(box_id).label.map_or(Term::default(), |label| label.promised);
+                match world.judge(map, box_id).welcome(promised, leader.term) {
+                    Welcome::AtOnce => Action::Reconnect(id, box_id),
+                    Welcome::AfterConfirming if is_confirmed => Action::Reconnect(id, box_id),
+                    Welcome::AfterConfirming | Welcome::Resign => continue,
+                }
+            }
+            _ => continue,
+        };
+        actions.push(action);
+    }
+    if leader.taken_by.is_none() && world.budget.maps > 0 {
+        let changes = changes(world, config, id, is_confirmed);
+        actions.extend(changes.into_iter().map(|change| Action::Propose(id, change)));
+    }
+}
+
+fn changes(world: &World, config: &Config, id: LeaderId, is_confirmed: bool) -> Vec<Change> {
+    let leader = world.leader(id);
+    let map = world.map(leader.map);
+    // Where the voters may change, a map that changes nothing adds little, unless it is a term's first.
+    let is_wanted = config.changes == Changes::Nothing || map.ballot.term != leader.term;
+    let mut changes = Vec::from_iter(is_wanted.then_some(Change::Nothing));
+    let is_unbelieved = |&box_id: &BoxId| world.standing(id, box_id) == Some(Standing::Unbelieved);
+    changes.extend(map.members.iter().filter(is_unbelieved).map(Change::GiveUp));
+    if config.changes == Changes::Nothing {
+        return changes;
+    }
+    let serving = world.seated(id);
+    // Any one box may be drained, or be out for long. A box that has been drained stays so.
+    let drained = first_boxes(config.members).minus(map.holding);
+    for leaving in map.members.iter().map(|it| drained.with(it)).chain([drained]) {
+        let voters =
+            map.voters.next(map.ballot, leader.term, Census { serving, holding: map.holding, leaving });
+        if voters != map.voters && !changes.contains(&Change::Voters(voters)) {
+            changes.push(Change::Voters(voters));
+        }
+    }
+    if is_confirmed && config.changes == Changes::VotersAndMembers {
+        let is_new = |&it: &BoxId| world.maps.iter().all(|map| !map.members.contains(it));
+        changes.extend(first_boxes(config.boxes).iter().find(is_new).map(Change::Add));
+        changes.extend(serving.minus(map.holding).minus(drained).iter().map(Change::Activate));
+        changes.extend(
+            (map.holding.len() > 3 && map.holding.contains(BoxId(0))).then_some(Change::Drain(BoxId(0))),
+        );
+        changes.extend((map.members & drained).minus(map.voters.all()).iter().map(Change::Remove));
+    }
+    changes
+}
+
+pub fn apply(world: &mut World, action: Action, config: &Config) {
+    match action {
+        Action::Elect(id, reached) => elect(world, id, reached, config),
+        Action::Write(id, box_id) => write(world, id, box_id, config),
+        Action::Reconnect(id, box_id) => {
+            world.budget.reconnections -= 1;
+            let disk = world.judge(world.map(world.leader(id).map), box_id);
+            let is_believed = disk.is_believed() || config.old_rule == Some(OldRule::WrongDiskVotes);
+            open(world, id, box_id, if is_believed { Standing::Believed } else { Standing::Unbelieved });
+        }
+        Action::Propose(id, change) => propose(world, id, change),
+        Action::Format(id, box_id) => {
+            world.boxes[box_id.index()].disk.stamp = None;
+            open(world, id, box_id, Standing::Believed);
+        }
+        Action::Restart(box_id) => {
+            world.budget.restarts -= 1;
+            restart(world, box_id);
+        }
+        Action::PowerLoss => {
+            world.budget.power_losses -= 1;
+            first_boxes(config.boxes).iter().for_each(|box_id| restart(world, box_id));
+        }
+        Action::LoseDisk(box_id) => {
+            world.budget.lost_disks -= 1;
+            restart_on(world, box_id, Contents::default());
+        }
+        Action::LoseLabel(box_id) => {
+            world.budget.lost_labels -= 1;
+            restart_on(world, box_id, Contents { label: None, ..world.disk(box_id) });
+        }
+        Action::Prepare(box_id) => {
+            let label = world.disk(box_id).label.map(|label| Label { is_of_this_boot: false, ..label });
+            world.boxes[box_id.index()].spare = Some(match config.wrong {
+                Wrong::Empty => Contents::default(),
+                Wrong::OldStamp => Contents { label, stamp: Some(BEHIND) },
+                Wrong::GoodStamp => Contents { label, ..world.disk(box_id) },
+            });
+        }
+        Action::SwapDisk(box_id) => {
+            world.budget.swaps -= 1;
+            restart(world, box_id);
+            let machine = &mut world.boxes[box_id.index()];
+            let other = machine.spare.replace(machine.disk).expect("it was offered");
+            restart_on(world, box_id, other);
+        }
+    }
+}
+
+fn open(world: &mut World, leader: LeaderId, box_id: BoxId, standing: Standing) {
+    world.boxes[box_id.index()].session = Some(Session { leader, standing });
+}
+
+fn restart(world: &mut World, box_id: BoxId) {
+    let machine = &mut world.boxes[box_id.index()];
+    machine.session = None;
+    machine.disk.label.iter_mut().for_each(|label| label.is_of_this_boot = false);
+}
+
+fn restart_on(world: &mut World, box_id: BoxId, disk: Contents) {
+    world.hurt = world.hurt.with(box_id);
+    world.boxes[box_id.index()].disk = disk;
+    restart(world, box_id);
+}
+
+fn elect(world: &mut World, id: LeaderId, reached: BoxSet, config: &Config) {
+    world.budget.elections -= 1;
+    let newest = world.newest(reached).expect("it was offered");
+    let map = *world.map(newest);
+    let counted = world.count(&map, reached, config.wait, config).expect("it was offered");
+    let promised = (reached & map.members).iter().filter_map(|it| world.disk(it).label).map(|it| it.promised);
+    let term = Term::after(promised.chain([map.ballot.term]));
+    for (box_id, machine) in BoxId::all().zip(&mut world.boxes) {
+        machine.session.take_if(|session| session.leader == id || reached.contains(box_id));
+    }
+    for box_id in (reached & map.members).iter() {
+        let is_believed =
+            world.judge(&map, box_id).is_believed() || config.old_rule == Some(OldRule::WrongDiskVotes);
+        let standing = match (counted.contains(box_id), is_believed) {
+            (true, _) => Standing::Believed,
+            (false, true) => Standing::Uncounted,
+            (false, false) => Standing::Unbelieved,
+        };
+        open(world, id, box_id, standing);
+    }
+    world.leaders[usize::from(id)] = Some(Leader { term, map: newest, taken_by: Some(BoxSet::EMPTY) });
+}
+
+fn write(world: &mut World, id: LeaderId, box_id: BoxId, config: &Config) {
+    let mut leader = world.leader(id);
+    let map = *world.map(leader.map);
+    let disk = &mut world.boxes[box_id.index()].disk;
+    disk.label = Some(Label { promised: leader.term, map: leader.map, is_of_this_boot: true });
+    // A box that has been formatted is stamped once it has its label.
+    let lowest = map.lowest_stamps[box_id.index()];
+    disk.stamp = disk.stamp.or((lowest > Stamp::default()).then_some(lowest));
+    open(world, id, box_id, Standing::Seated);
+    leader.taken_by = leader.taken_by.map(|boxes| boxes.with(box_id));
+    let has_majority = leader.taken_by.take_if(|boxes| world.is_majority(&map, *boxes, config)).is_some();
+    if has_majority && map.ballot.term == leader.term {
+        world.agree(leader.map);
+    }
+    world.leaders[usize::from(id)] = Some(leader);
+}
+
+fn propose(world: &mut World, id: LeaderId, change: Change) {
+    world.budget.maps -= 1;
+    let leader = world.leader(id);
+    let before = *world.map(leader.map);
+    let ballot = Ballot { term: leader.term, version: before.ballot.version + 1 };
+    let mut map = Map { ballot, parent: leader.map, ..before };
+    let next_stamp = Stamp { term: leader.term, round: ballot.version + 1 };
+    match change {
+        Change::Nothing => {}
+        Change::GiveUp(box_id) => {
+            map.holding = map.holding.without(box_id);
+            map.lowest_stamps[box_id.index()] = next_stamp;
+            open(world, id, box_id, Standing::ToBeFormatted);
+        }
+        Change::Add(box_id) => {
+            map.members = map.members.with(box_id);
+            map.lowest_stamps[box_id.index()] = next_stamp;
+            let label = Label { promised: leader.term, map: leader.map, is_of_this_boot: true };
+            world.boxes[box_id.index()].disk = Contents { label: Some(label), stamp: Some(next_stamp) };
+            open(world, id, box_id, Standing::Seated);
+        }
+        Change::Activate(box_id) => map.holding = map.holding.with(box_id),
+        Change::Drain(box_id) => map.holding = map.holding.without(box_id),
+        Change::Voters(voters) => map.voters = voters,
+        Change::Remove(box_id) => map.members = map.members.without(box_id),
+    }
+    if world.maps.iter().any(|other| other.ballot == ballot) {
+        world.broken = Some(Violation::BallotGivenTwice);
+    }
+    let proposing = Leader { map: world.maps.len() as u8, taken_by: Some(BoxSet::EMPTY), ..leader };
+    world.leaders[usize::from(id)] = Some(proposing);
+    world.maps.push(map);
+}

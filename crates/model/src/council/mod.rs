@@ -1,0 +1,93 @@
+//! A model of the agreement on the map. It runs [`protocol::election`] and [`protocol::voters`] with two leaders at a
+//! time, boxes that join and leave, and disks that come back old, empty, or empty and then right.
+//!
+//! [`Violation`] lists what is checked, and [`suites`] the bounds.
+//!
+//! # What this model leaves out
+//!
+//! - **The code that drives the rules.** An election opens its sessions in one step. The mender gets the same by
+//!   asking each box again at the end. A box that is down or cut off is one that nobody happens to write to.
+//! - **Notes of stamps.** A disk is either behind every note, or no note exposes it. A formatted disk's stamp is
+//!   never noted, so only the map can disown the disk before it.
+//! - **Partitions.** The map has only the set of boxes that hold an active replica.
+//! - **What a rescue costs.** It is checked to end a deadlock. It may forget maps, and says so.
+
+mod action;
+pub mod suites;
+mod world;
+
+use std::fmt::Write as _;
+use std::time::Instant;
+
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use self::action::Action;
+pub use self::suites::Config;
+pub use self::world::Violation;
+use self::world::World;
+
+const SAFE: &str = "no promise is broken";
+const GOAL: &str = "the configuration's goal is reached";
+
+impl Model for Config {
+    type State = World;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<World> {
+        vec![World::new(self)]
+    }
+
+    fn actions(&self, world: &World, actions: &mut Vec<Action>) {
+        action::offer_all(world, self, actions);
+    }
+
+    fn next_state(&self, before: &World, action: Action) -> Option<World> {
+        let mut world = before.clone();
+        action::apply(&mut world, action, self);
+        world.tidy();
+        Some(world)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(SAFE, |config, world: &World| world.violation(config).is_none()),
+            Property::sometimes(GOAL, |config: &Config, world: &World| world.has_reached(config.goal)),
+        ]
+    }
+}
+
+/// What a search has found.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Passed,
+    /// A search that never gets there shows little.
+    GoalNotReached,
+    Broken(Violation),
+}
+
+/// Visits every world within the bounds, and prints the outcome.
+pub fn exhaust(config: &Config, threads: usize) -> Verdict {
+    let start = Instant::now();
+    let checker =
+        config.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+    let (worlds, seconds) = (checker.unique_state_count(), start.elapsed().as_secs_f64());
+    let mut text = format!("{:<28} {worlds:>11} worlds {seconds:>7.1} s  ", config.name);
+    let verdict = match checker.discovery(SAFE) {
+        Some(path) => {
+            let violation = path.last_state().violation(config).expect("the path ends in a violation");
+            write!(text, "FAILED: {violation:?}").expect("a string has room");
+            text.extend(path.into_actions().iter().map(|action| format!("\n    {action:?}")));
+            Verdict::Broken(violation)
+        }
+        None if checker.discovery(GOAL).is_none() => {
+            write!(text, "FAILED: never reached {:?}", config.goal).expect("a string has room");
+            Verdict::GoalNotReached
+        }
+        None => {
+            text += "passed";
+            Verdict::Passed
+        }
+    };
+    println!("{text}");
+    verdict
+}

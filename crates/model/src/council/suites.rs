@@ -1,0 +1,190 @@
+//! What a search may vary, and the configurations that are searched.
+
+use protocol::Wait;
+
+/// How often each thing may happen. Labels are written without a bound.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Budget {
+    pub elections: u8,
+    pub maps: u8,
+    pub reconnections: u8,
+    pub restarts: u8,
+    pub power_losses: u8,
+    pub lost_disks: u8,
+    pub lost_labels: u8,
+    /// The first takes a box to its wrong disk, and the second back to its right one.
+    pub swaps: u8,
+}
+
+/// The wrong disk that a box may restart on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wrong {
+    Empty,
+    OldStamp,
+    /// An image from after the last stamp.
+    GoodStamp,
+}
+
+/// Rules that the mender once had, in place of those of the protocol crate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OldRule {
+    /// An old or empty disk gets a label as soon as a majority has confirmed the leader.
+    WrongDiskVotes,
+    /// A box votes from the map that adds it.
+    EveryMemberVotes,
+}
+
+/// What maps may change, besides giving up a disk that is not believed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Changes {
+    Nothing,
+    Voters,
+    VotersAndMembers,
+}
+
+/// What some run of a search must get to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Goal {
+    SecondTerm,
+    ThirdTerm,
+    Formatted,
+    NewcomerVotes,
+    VotersChanged,
+    VoterRemoved,
+}
+
+/// The bounds of one search.
+#[derive(Clone, Copy, Debug)]
+pub struct Config {
+    pub name: &'static str,
+    pub members: usize,
+    /// The members, and the empty boxes that may be added.
+    pub boxes: usize,
+    pub changes: Changes,
+    pub budget: Budget,
+    pub wrong: Wrong,
+    pub wait: Wait,
+    pub old_rule: Option<OldRule>,
+    pub goal: Goal,
+}
+
+const CALM: Budget = Budget {
+    elections: 2,
+    maps: 3,
+    reconnections: 1,
+    restarts: 0,
+    power_losses: 0,
+    lost_disks: 0,
+    lost_labels: 0,
+    swaps: 0,
+};
+const THREE: Config = Config {
+    name: "",
+    members: 3,
+    boxes: 3,
+    changes: Changes::Nothing,
+    budget: CALM,
+    wrong: Wrong::Empty,
+    wait: Wait::IsOver,
+    old_rule: None,
+    goal: Goal::ThirdTerm,
+};
+const FOUR: Config =
+    Config { members: 4, boxes: 4, changes: Changes::Voters, goal: Goal::VotersChanged, ..THREE };
+const FIVE: Config = Config { members: 5, boxes: 5, ..FOUR };
+
+const EMPTY_THEN_RIGHT: Config = Config {
+    name: "map-empty-then-right",
+    budget: Budget { swaps: 2, ..CALM },
+    goal: Goal::Formatted,
+    ..THREE
+};
+const REPLACEMENT: Config = Config {
+    name: "map-replacement",
+    members: 3,
+    budget: Budget { elections: 1, reconnections: 0, lost_disks: 2, ..CALM },
+    changes: Changes::VotersAndMembers,
+    goal: Goal::NewcomerVotes,
+    ..FOUR
+};
+
+/// What the tests search.
+pub const SMALL: &[Config] = &[
+    Config { name: "map-two-leaders", budget: Budget { restarts: 1, power_losses: 1, ..CALM }, ..THREE },
+    EMPTY_THEN_RIGHT,
+    Config { name: "map-old-then-right", wrong: Wrong::OldStamp, ..EMPTY_THEN_RIGHT },
+    Config {
+        name: "map-good-stamp",
+        budget: Budget { swaps: 1, restarts: 1, maps: 2, ..CALM },
+        wrong: Wrong::GoodStamp,
+        wait: Wait::ForEver,
+        ..THREE
+    },
+    Config { name: "map-lost-labels", budget: Budget { lost_labels: 2, maps: 2, ..CALM }, ..THREE },
+    REPLACEMENT,
+    Config { name: "map-new-voters", budget: Budget { maps: 2, reconnections: 0, ..CALM }, ..FOUR },
+    Config {
+        name: "map-voter-removed",
+        budget: Budget { elections: 1, maps: 4, reconnections: 0, ..CALM },
+        changes: Changes::VotersAndMembers,
+        goal: Goal::VoterRemoved,
+        ..FOUR
+    },
+];
+
+/// Searched to the end as well, in minutes each.
+pub const LARGE: &[Config] = &[
+    Config {
+        name: "map-new-voters-large",
+        budget: Budget { elections: 3, reconnections: 0, ..CALM },
+        ..FOUR
+    },
+    Config { name: "map-new-voters-empty", budget: Budget { swaps: 2, ..CALM }, ..FOUR },
+    Config { name: "map-five-to-three", budget: Budget { reconnections: 0, ..CALM }, ..FIVE },
+    Config {
+        name: "map-five-good-stamp",
+        changes: Changes::Nothing,
+        budget: Budget { elections: 1, maps: 2, swaps: 1, power_losses: 1, ..CALM },
+        wrong: Wrong::GoodStamp,
+        wait: Wait::ForEver,
+        goal: Goal::SecondTerm,
+        ..FIVE
+    },
+];
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::council::{Verdict, Violation, exhaust};
+
+    fn search(config: Config) -> Verdict {
+        exhaust(&config, std::thread::available_parallelism().map_or(1, usize::from))
+    }
+
+    #[test]
+    fn the_rules_of_the_map_hold_at_small_bounds() {
+        for &config in SMALL {
+            assert_eq!(search(config), Verdict::Passed);
+        }
+    }
+
+    #[test]
+    fn a_map_is_forgotten_if_an_empty_disk_votes() {
+        let verdict = search(Config { old_rule: Some(OldRule::WrongDiskVotes), ..EMPTY_THEN_RIGHT });
+        assert!(matches!(verdict, Verdict::Broken(Violation::MapForgotten | Violation::BallotGivenTwice)));
+    }
+
+    #[test]
+    fn no_leader_is_elected_again_if_a_newcomer_votes_at_once() {
+        let verdict = search(Config { old_rule: Some(OldRule::EveryMemberVotes), ..REPLACEMENT });
+        assert_eq!(verdict, Verdict::Broken(Violation::NoElection));
+    }
+
+    /// The limit that the guarantees state.
+    #[test]
+    fn an_image_from_after_the_last_stamp_misleads_an_election_that_does_not_wait() {
+        let budget = Budget { swaps: 1, ..CALM };
+        let verdict = search(Config { name: "no waiting", budget, wrong: Wrong::GoodStamp, ..THREE });
+        assert!(matches!(verdict, Verdict::Broken(Violation::MapForgotten | Violation::BallotGivenTwice)));
+    }
+}

@@ -1,0 +1,33 @@
+//! `recover-map`.
+
+use anyhow::{Result, bail};
+use mender::admin;
+
+use crate::options::PoolPath;
+
+const COST: &str = "\
+The new map is made from the newest one that the boxes which answer still have. If a later map had moved replicas, writes \
+since then may be lost. If only labels are damaged, and every box was up until the fault, nothing is lost.
+The boxes that do not answer must be down, and not merely cut off: with a mender of their own they would be a second pool.";
+
+#[derive(clap::Args)]
+#[command(after_long_help = COST)]
+pub struct RecoverArgs {
+    #[command(flatten)]
+    pool: PoolPath,
+    /// Go ahead. Without this, the command only says what is wrong and what it may cost
+    #[arg(long)]
+    accept_loss: bool,
+}
+
+pub fn recover_map(args: RecoverArgs) -> Result<()> {
+    args.pool.with_host(async |host, addresses| {
+        if !args.accept_loss && let Some(deadlock) = admin::deadlock(host.clone(), addresses).await {
+            bail!("{deadlock}\n\n{COST}\nTo go ahead, add --accept-loss.");
+        }
+        anyhow::ensure!(args.accept_loss, "a mender can be elected as it is, or no box answers; see `ppool status`");
+        let version = admin::recover_map(host, addresses).await?;
+        println!("made a new map from map {version}; a mender can now be elected. Run `ppool check` once the pool serves");
+        Ok(())
+    })
+}
