@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
+use std::ops::Range;
 use std::path::PathBuf;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -15,9 +16,13 @@ pub struct Args {
     /// Where cluster clients reach this gateway [default: --listen]
     #[arg(long, value_name = "HOST:PORT", requires = "cluster")]
     pub advertise: Option<String>,
-    /// Threads that serve clients, each a compute server of its own
+    /// Threads that serve commands
     #[arg(long, default_value = "1")]
     pub threads: NonZeroUsize,
+    /// How many of them talk to the boxes, each for a share of the keys. The others talk to clients. If it is all of
+    /// them, each does both [default: half]
+    #[arg(long, value_name = "N")]
+    pub home_threads: Option<NonZeroUsize>,
     /// Give each thread a core of its own, from this one on
     #[arg(long, value_name = "CORE")]
     pub pin_from: Option<usize>,
@@ -51,6 +56,19 @@ pub struct Args {
     /// The deadline of one call to the pool
     #[arg(long, default_value_t = 2000)]
     pub timeout_ms: u64,
+}
+
+impl Args {
+    /// The threads that are [homes](crate::homes).
+    pub(crate) fn homes(&self) -> Range<usize> {
+        let threads = self.threads.get();
+        0..self.home_threads.map_or(threads / 2, NonZeroUsize::get).clamp(1, threads)
+    }
+
+    /// The threads that are given connections.
+    pub(crate) fn fronts(&self) -> Range<usize> {
+        self.homes().end % self.threads..self.threads.get()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]

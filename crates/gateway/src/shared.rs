@@ -8,13 +8,36 @@ use crate::helpers::Helpers;
 use crate::homes::Homes;
 use crate::meters::Meters;
 
+/// Enough for any command on one or two keys.
+const WORKSPACE_BYTES_MIN: usize = 6 << 20;
+/// One step of the server may fill the whole workspace without a pause, so this also bounds how long that takes.
+const WORKSPACE_BYTES_MAX: usize = 64 << 20;
+pub const THREAD_MEMORY_BYTES_MIN: usize = 16 << 20;
+
+#[derive(Clone, Copy)]
+pub struct ThreadMemory {
+    /// For the updates that a thread runs.
+    pub workspace_bytes: usize,
+    /// For its connections, if it has any.
+    pub budget_bytes: usize,
+}
+
+impl ThreadMemory {
+    /// Divides a gateway's memory among its `threads`, of which `fronts` have connections.
+    pub fn share(total_bytes: usize, threads: usize, fronts: usize) -> ThreadMemory {
+        let each_bytes = (total_bytes / threads).max(THREAD_MEMORY_BYTES_MIN);
+        let workspace_bytes = (each_bytes / 3).clamp(WORKSPACE_BYTES_MIN, WORKSPACE_BYTES_MAX);
+        ThreadMemory { workspace_bytes, budget_bytes: (each_bytes - workspace_bytes) * threads / fronts }
+    }
+}
+
 pub struct Shared {
     pub password: Option<String>,
     pub allow_flush: bool,
     pub order: Order,
     pub port: u16,
     pub clients_max: usize,
-    pub thread_memory_bytes: usize,
+    pub thread_memory: ThreadMemory,
     pub meters: Meters,
     pub helpers: Helpers,
     pub homes: Homes,

@@ -170,7 +170,8 @@ impl Accepted {
     }
 }
 
-fn tune_for_latency(socket: &TcpStream) -> io::Result<()> {
+/// For a socket that carries small messages which somebody waits for.
+pub fn tune_for_latency(socket: &TcpStream) -> io::Result<()> {
     // BBR paces its packets with timers, which holds up small frames and costs up to a tenth of the throughput.
     if sockopt::tcp_congestion(socket).is_ok_and(|name| name == "bbr") {
         let _ = sockopt::set_tcp_congestion(socket, "cubic")

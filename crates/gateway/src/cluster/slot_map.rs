@@ -87,6 +87,10 @@ impl SlotMap {
         &self.cards[self.own_index]
     }
 
+    pub fn own_run(&self) -> Range<usize> {
+        self.starts[self.own_index]..self.starts[self.own_index + 1]
+    }
+
     pub fn is_first(&self) -> bool {
         self.own_index == 0
     }
