@@ -1,4 +1,4 @@
-//! From a record to a verdict on each promise. The numbers are those of the README's list.
+//! From a record to a verdict on each promise. The numbers are those of docs/guarantees.md.
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
