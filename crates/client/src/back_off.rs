@@ -18,6 +18,10 @@ const LEVEL_MAX: u32 = 56;
 const IDLE_ROUND_TRIPS: u32 = 16;
 /// Its pause is then cut to a quarter.
 const IDLE_LEVELS: u32 = 8;
+/// How long a server makes no [chain](crate::chain) once it has lost a race, or a rival has knocked.
+const RIVALS_ROUND_TRIPS: u32 = 32;
+/// The longest pause after a knock.
+const GAP_ROUND_TRIPS: u32 = 8;
 const HOT_BUCKETS_MAX: usize = 16;
 const COMBINE_MEMORY: Duration = Duration::from_millis(500);
 
@@ -34,6 +38,7 @@ struct Hot {
     met: Option<(u64, Time)>,
     courteous_until: Time,
     combine_until: Time,
+    rivals_until: Time,
 }
 
 /// The buckets on which this server has lost most races.
@@ -60,6 +65,22 @@ impl HotBuckets {
 
     pub fn note_loss(&self, bucket: Bucket) {
         self.with_place(bucket, |hot| hot.losses += 1);
+    }
+
+    pub fn note_rival(&self, context: &Context, bucket: Bucket) {
+        let until = context.host.now() + context.round_trip.get() * RIVALS_ROUND_TRIPS;
+        self.with_place(bucket, |hot| hot.rivals_until = until);
+    }
+
+    /// A server that writes back to back must leave a gap in which the rival can look, read and swap.
+    pub fn note_knock(&self, context: &Context, bucket: Bucket) {
+        self.note_rival(context, bucket);
+        let until = context.host.now() + context.round_trip.get() * GAP_ROUND_TRIPS;
+        self.with(bucket, |hot| hot.courteous_until = hot.courteous_until.max(until));
+    }
+
+    pub fn has_rivals(&self, context: &Context, bucket: Bucket) -> bool {
+        self.with(bucket, |hot| hot.rivals_until > context.host.now()).unwrap_or(false)
     }
 
     /// The advice for the next writer, from one that has lost this many races. `state` still has that of its base,

@@ -13,7 +13,10 @@ use crate::shared::Shared;
 pub async fn give_way(shared: &Shared, bucket: Bucket, batch: &Batch, races: u32) {
     if races > 0 {
         shared.hot.note_loss(bucket);
-        send_back(shared, bucket, batch, |call| has_raced_enough(shared, call));
+        if !batch.iter().any(|call| call.origin == Origin::Combined) {
+            shared.hot.note_rival(shared.context(), bucket);
+        }
+        send_back(shared, bucket, batch, |call| has_raced_enough(shared, call, batch));
     }
     let Some(window) = shared.hot.window(shared.context(), bucket) else { return };
     let open = batch.iter().filter(|call| call.is_open());
@@ -28,6 +31,10 @@ pub async fn give_way(shared: &Shared, bucket: Bucket, batch: &Batch, races: u32
 
 /// Like [`write::look`], but it ends the puts that another server's put stands in for, and drops them from `batch`.
 pub async fn look(shared: &Shared, step: &Step, batch: &mut Batch, races: u32) -> Result<(), Fault> {
+    if step.has_inherited() {
+        // States above those that it has heard of may have been committed before its calls began.
+        return write::look(step).await;
+    }
     if races == 0 && shared.overtaking.begin(step, batch) {
         Box::pin(absorb::watch(&shared.overtaking, step, batch, shared.views.guess(step.bucket))).await?;
         if batch.is_empty() {
@@ -59,9 +66,10 @@ pub fn advise(
 }
 
 /// Whether an increment should stop racing. Nobody may start to wait for a combiner too late to be served.
-fn has_raced_enough(shared: &Shared, call: &Call) -> bool {
+fn has_raced_enough(shared: &Shared, call: &Call, batch: &Batch) -> bool {
     let enough = match call.origin {
-        Origin::Counter => shared.combine_after_races,
+        // A race that serves many calls is worth running more often.
+        Origin::Counter => shared.combine_after_races.saturating_add(batch.len().ilog2()),
         // A combiner never backs off, so an increment that went on racing one could starve.
         Origin::Unserved => 3,
         // Its own server must have the receipt before it gives up, or it could only say "unknown".

@@ -87,6 +87,7 @@ pub struct Step {
     /// Replicas that are waited for even if their box is suspect.
     insisted_on: Cell<ReplicaSet>,
     given_up: Cell<ReplicaSet>,
+    pub(crate) has_inherited: Cell<bool>,
     heard: RefCell<Heard>,
     pub(crate) sights: RefCell<PerReplica<Sight>>,
 }
@@ -117,6 +118,7 @@ impl Step {
             roomless: roomless.into(),
             insisted_on: Cell::default(),
             given_up: Cell::default(),
+            has_inherited: Cell::new(false),
             heard: RefCell::new(Heard::new(era.group(bucket))),
             sights: RefCell::default(),
             era,

@@ -242,6 +242,19 @@ mod tests {
         assert!(fortunes.wait(Act::Update, 1.0) < 3400.0, "{fortunes}");
     }
 
+    /// It waits for the swap before its own, and then takes two round trips.
+    #[test]
+    fn a_busy_server_swaps_at_every_round_trip() {
+        let fortunes = gather("--servers 1 --depth 50 --acts increment --rest-round-trips 5");
+        assert!(fortunes.wait(Act::Increment, 0.5) < 3.5, "{fortunes}");
+    }
+
+    #[test]
+    fn a_busy_server_lets_a_rival_in() {
+        let fortunes = gather("--servers 1 --depth 50 --rest-round-trips 5 --loners update-beside-counter");
+        assert!(fortunes.wait(Act::UpdateBesideCounter, 1.0) < 250.0, "{fortunes}");
+    }
+
     #[test]
     fn a_crowd_leaves_no_long_pause_behind() {
         let fortunes = gather("--servers 300 --acts update --round-trips 100");

@@ -1,0 +1,71 @@
+//! A speed-up: a batch that has waited for its bucket's turn builds on the state that the batch before it has just
+//! swapped in. It needs no look and no record, so a hot bucket takes a batch at every round trip.
+//!
+//! ```text
+//! batch 1    look    record    swap    copy
+//! batch 2                              swap    copy
+//! batch 3                                      swap    copy
+//! ```
+//!
+//! A batch copies only once the batch before it has, so that the two do not race on the followers. Why all this is
+//! safe is in [`replica::Legacy`]'s file.
+
+use futures::channel::oneshot;
+use replica::{Knock, Legacy, Step};
+
+use crate::shared::Shared;
+
+/// What a batch leaves to the next.
+pub struct Handover {
+    legacy: Legacy,
+    /// What it knows once it has made its copies.
+    copied: oneshot::Receiver<Legacy>,
+}
+
+/// A step's place in a chain of batches.
+#[derive(Default)]
+pub struct Link {
+    before: Option<oneshot::Receiver<Legacy>>,
+    knock: Option<Knock>,
+    after: Option<oneshot::Sender<Legacy>>,
+}
+
+impl Link {
+    /// Lets a new step begin with what the batch before has left, unless other servers want the bucket too.
+    #[inline]
+    pub fn new(shared: &Shared, step: &Step, handover: Option<Box<Handover>>) -> Link {
+        let Some(handover) = handover else { return Link::default() };
+        let knock = step.listen_for_knock(&handover.legacy);
+        if shared.hot.has_rivals(shared.context(), step.bucket) {
+            return Link { knock, ..Link::default() };
+        }
+        step.inherit(handover.legacy);
+        Link { before: Some(handover.copied), knock, after: None }
+    }
+
+    /// Waits until the batch before has made its copies, and tells `step` where they are.
+    pub async fn await_copies(&mut self, shared: &Shared, step: &Step) {
+        if let Some(copied) = self.before.take()
+            && let Ok(legacy) = copied.await
+        {
+            step.catch_up_with(legacy);
+        }
+        if self.knock.as_ref().is_some_and(Knock::was_heard) {
+            shared.hot.note_knock(shared.context(), step.bucket);
+        }
+    }
+
+    pub fn hand_over(&mut self, step: &Step) -> Box<Handover> {
+        let (after, copied) = oneshot::channel();
+        self.after = Some(after);
+        Box::new(Handover { legacy: step.legacy(), copied })
+    }
+
+    /// Lets the next batch make its copies. So does dropping the link, but that batch must then look for itself.
+    #[inline]
+    pub fn end(self, step: &Step) {
+        if let Some(after) = self.after {
+            let _ = after.send(step.legacy());
+        }
+    }
+}
