@@ -9,7 +9,8 @@ use crate::error::Error;
 use crate::shared::Shared;
 
 /// Ends the calls of `batch`, but for those that certainly have not happened. Those it returns, to be run again.
-pub async fn resolve(shared: &Shared, retry: Retry, mut batch: Batch, proposal: Proposal) -> Batch {
+pub async fn resolve(shared: &Shared, retry: Retry, mut batch: Batch, mut proposal: Box<Proposal>) -> Batch {
+    proposal.give_up_copying();
     shared.context().stats().doubts += 1;
     let fate = find_out(shared, retry, &proposal).await;
     for call in &batch {
