@@ -14,10 +14,8 @@ use replica::Context;
 use crate::call::{Batch, Origin};
 
 const LEVEL_MAX: u32 = 56;
-/// A bucket that is written less often than once in this many round trips has nobody waiting for it.
-const IDLE_ROUND_TRIPS: u32 = 16;
-/// Its pause is then cut to a quarter.
-const IDLE_LEVELS: u32 = 8;
+/// With the right pause, a crowd makes a write about once in this many round trips.
+const WRITE_ROUND_TRIPS: u32 = 4;
 /// How long a server makes no [chain](crate::chain) once it has lost a race, or a rival has knocked.
 const RIVALS_ROUND_TRIPS: u32 = 32;
 /// The longest pause after a knock.
@@ -28,6 +26,16 @@ const COMBINE_MEMORY: Duration = Duration::from_millis(500);
 /// Attempts are spread over this long. It doubles with every fourth level.
 fn window(level: u32) -> Duration {
     Duration::from_micros((u64::from(4 + level % 4) << (level / 4)) * 4 - 16)
+}
+
+/// By how many levels the pause is too long, if a bucket has had only this many `writes` in all that `time`.
+fn idle_levels(context: &Context, writes: u64, time: Duration) -> u32 {
+    let needed_ns = (context.round_trip.get() * WRITE_ROUND_TRIPS).as_nanos() * u128::from(writes);
+    match time.as_nanos() / needed_ns.max(1) {
+        // That may be chance.
+        ..4 => 0,
+        times_too_long => 4 * times_too_long.ilog2(),
+    }
 }
 
 #[derive(Default)]
@@ -98,13 +106,13 @@ impl HotBuckets {
         if level > 0 {
             let now = context.host.now();
             self.with_place(bucket, |hot| {
-                let has_idled = |(seq, then): (u64, Time)| {
-                    let writes = state.rank.seq.saturating_sub(seq).min(1 << 16) as u32;
-                    now - then > context.round_trip.get() * IDLE_ROUND_TRIPS * writes
-                };
                 // One step a write would leave a long pause in force long after the crowd has gone.
-                if hot.met.replace((state.rank.seq, now)).is_some_and(has_idled) && races == 0 {
-                    level = level.saturating_sub(IDLE_LEVELS);
+                if let Some((seq, then)) = hot.met.replace((state.rank.seq, now)).filter(|_| races == 0) {
+                    level = level.saturating_sub(idle_levels(
+                        context,
+                        state.rank.seq.saturating_sub(seq),
+                        now - then,
+                    ));
                 }
                 hot.courteous_until = now + window(level);
             });
