@@ -20,9 +20,11 @@ use slab::Slab;
 
 type Outcome = Box<dyn Any + Send>;
 
-/// `C` is what an errand is given by the thread that runs it.
+/// Starts an errand's task. `C` is what an errand is given by the thread that runs it.
+type Begin<C> = Box<dyn FnOnce(&Rc<Post<C>>, &C) + Send>;
+
 enum Letter<C> {
-    Errand(Box<dyn FnOnce(&Rc<Post<C>>, &C) + Send>),
+    Errand(Begin<C>),
     Outcome { ticket: usize, outcome: Outcome },
 }
 
