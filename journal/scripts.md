@@ -21,4 +21,8 @@ The first lane counts processor time and not wall time. Otherwise a busy machine
 **An error undoes the script.** Redis keeps what a script wrote before it raised an error. Here the first word of an error says whether the
 command was applied, and undoing costs nothing. A script that counts on Redis's way will notice.
 
+**Wrong guess.** That Lua's own functions are safe to hand out. `unpack({}, 0, 2^31 - 1)` overflowed its check of the range, and ended the gateway.
+It was found by trying the weaknesses that are known from Redis, and the sandbox now checks the range itself. The first lane shares its process with
+the gateway, so another such bug in Lua would do the same. Whoever has the password is trusted that far.
+
 The options were argued, and only the kept one was built. `gateway::scripts` has the attacks.

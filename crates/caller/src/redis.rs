@@ -5,6 +5,14 @@ use bytes::Bytes;
 use history::{Change, Condition, Item, Key, Outcome, Refusal, Reply, Request, Value};
 use testkit::Reply as Answer;
 
+/// Runs the commands in ARGV, each preceded by its number of words, and returns their replies as EXEC would.
+const RUN_ALL: &str = "local replies, at = {}, 1
+    while ARGV[at] do
+        replies[#replies + 1] = redis.pcall(unpack(ARGV, at + 1, at + ARGV[at]))
+        at = at + ARGV[at] + 1
+    end
+    return replies";
+
 fn text(word: impl ToString) -> Bytes {
     word.to_string().into()
 }
@@ -44,12 +52,18 @@ pub fn commands(
                 Change::Delete => Some(on("DEL", key, &[])),
                 Change::Add(by) => Some(on("INCRBY", key, &[text(by)])),
             });
-            return [vec![text("MULTI")]]
+            let steps = reads.chain(writes);
+            // Transactions and scripts promise the same, so each gets about half of the updates.
+            if changes.first().is_some_and(|(key, _)| key.count_ones().is_multiple_of(2)) {
+                return [vec![text("MULTI")]].into_iter().chain(steps).chain([vec![text("EXEC")]]).collect();
+            }
+            let keys = changes.iter().map(|&(key, _)| name(key));
+            let arguments = steps.flat_map(|words| [text(words.len())].into_iter().chain(words));
+            [text("EVAL"), text(RUN_ALL), text(changes.len())]
                 .into_iter()
-                .chain(reads)
-                .chain(writes)
-                .chain([vec![text("EXEC")]])
-                .collect();
+                .chain(keys)
+                .chain(arguments)
+                .collect()
         }
         _ => unreachable!("Redis has no command for {request:?}"),
     }]

@@ -13,11 +13,12 @@
 //! | `commands`, `session`, `lua`, `script_cache` | What each command does. |
 //! | `store`, `draft` | Every call to the pool, with its deadline and the memory that it takes. |
 //! | `worker`, `budget`, `task`, `hot_keys` | What the connections of one thread share. |
-//! | `shared`, `helpers`, `meters`, `args` | What all threads share. |
+//! | `shared`, `helpers`, `activity`, `meters`, `args` | What all threads share. |
 //! | `cluster` | Which gateway a cluster client should ask for a key. |
 //! | `homes`, `post` | Which thread makes a key's calls, and how they get there. |
 //! | `request`, `reply`, `words` | The wire format. |
 
+mod activity;
 mod args;
 mod budget;
 mod cluster;

@@ -75,6 +75,10 @@ pub fn remember(script: &Script) {
     }
 }
 
+pub fn count() -> usize {
+    CACHE.read().expect(NO_PANICS).sources.len()
+}
+
 pub fn flush() {
     *CACHE.write().expect(NO_PANICS) = EMPTY;
 }

@@ -2,14 +2,14 @@
 
 use bytes::Bytes;
 
+use crate::activity::{Client, Registration};
 use crate::reply::Protocol;
 use crate::shared::Shared;
 use crate::store::Store;
 
 pub struct Session {
     pub store: Store,
-    pub id: u64,
-    pub name: Bytes,
+    registration: Registration,
     pub protocol: Protocol,
     /// False until the command that the lobby checked has run, and after a RESET.
     pub authenticated: bool,
@@ -17,15 +17,18 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(store: Store, id: u64) -> Session {
+    pub fn new(store: Store, registration: Registration) -> Session {
         Session {
             authenticated: store.worker.shared.password.is_none(),
             store,
-            id,
-            name: Bytes::new(),
+            registration,
             protocol: Protocol::default(),
             quitting: false,
         }
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.registration.client
     }
 
     pub fn shared(&self) -> &Shared {
@@ -34,7 +37,7 @@ impl Session {
 
     pub fn reset(&mut self) {
         self.authenticated = self.shared().password.is_none();
-        self.name = Bytes::new();
+        self.client().set_name(Bytes::new());
         self.protocol = Protocol::default();
     }
 }

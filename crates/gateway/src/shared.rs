@@ -1,7 +1,9 @@
 //! What the threads of a gateway share: settings, metrics and the count of clients.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
+use crate::activity::Activity;
 use crate::args::Order;
 use crate::cluster::Cluster;
 use crate::helpers::Helpers;
@@ -39,6 +41,9 @@ pub struct Shared {
     pub clients_max: usize,
     pub thread_memory: ThreadMemory,
     pub meters: Meters,
+    pub activity: Activity,
+    /// Set once the gateway has been told to stop. Connections then answer what they have been sent, and close.
+    pub stopping: AtomicBool,
     pub helpers: Helpers,
     pub homes: Homes,
     /// Present with `--cluster`.
@@ -46,6 +51,11 @@ pub struct Shared {
 }
 
 impl Shared {
+    #[inline]
+    pub fn is_stopping(&self) -> bool {
+        self.stopping.load(Ordering::Relaxed)
+    }
+
     /// As Redis names it.
     pub fn mode(&self) -> &'static str {
         if self.cluster.is_some() { "cluster" } else { "standalone" }

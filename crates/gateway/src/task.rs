@@ -55,6 +55,10 @@ impl Task {
 
     pub fn close(&self, reason: Closed) {
         self.closed.update(|earlier| earlier.or(Some(reason)));
+        self.wake();
+    }
+
+    fn wake(&self) {
         self.waker.take().into_iter().for_each(Waker::wake);
     }
 
@@ -101,6 +105,10 @@ impl Tasks {
 
     pub fn remove(&self, id: u64) {
         self.all.borrow_mut().remove(&id);
+    }
+
+    pub fn wake_all(&self) {
+        self.all.borrow().values().for_each(|task| task.wake());
     }
 
     pub fn close_those_past_deadline(&self, now: Time) {

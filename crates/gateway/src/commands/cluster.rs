@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use client::HashSlot;
 
-use super::local::bad_subcommand;
+use super::subcommand::bad_subcommand;
 use crate::cluster::{Card, Cluster, SlotMap};
 use crate::reply::{Answer, Reply};
 use crate::session::Session;

@@ -4,12 +4,16 @@
 //! neighbours in a pipeline, or inside MULTI. It may run several times, so it touches nothing else.
 
 pub mod cluster;
+mod config;
 pub mod expiry;
 pub mod hashes;
+mod info;
+mod inspect;
 pub mod keyspace;
 pub mod local;
 pub mod scripts;
 pub mod strings;
+mod subcommand;
 mod unsupported;
 
 use std::collections::HashMap;
@@ -18,6 +22,7 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 
 use self::expiry::Clock;
+use crate::activity::Label;
 use crate::draft::Draft;
 use crate::reply::{Answer, REPLY_BYTES_MAX, Reply};
 use crate::session::Session;
@@ -56,6 +61,8 @@ pub enum Action {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Keys {
     First,
+    /// The one after a subcommand.
+    Second,
     /// As in EVAL: the third word says how many of those after it are keys. They must share a tag.
     Counted,
     /// Every `step`th. Without a way to `merge` the replies for each tag, the keys must share one.
@@ -125,6 +132,7 @@ pub static COMMANDS: &[Command] = &[
     read("exists", -2, strings::exists).on_keys(1, Some(Merge::Sum)),
     read("touch", -2, strings::exists).on_keys(1, Some(Merge::Sum)),
     read("type", 2, strings::kind),
+    command("memory", -3, Action::Keyed { keys: Keys::Second, writes: false, run: strings::memory_usage }),
     write("rename", 3, strings::rename).on_keys(1, None),
     write("renamenx", 3, strings::rename_if_absent).on_keys(1, None),
     write("expire", -3, |draft, words| expiry::expire(draft, words, Clock::SECONDS)),
@@ -170,12 +178,14 @@ pub static COMMANDS: &[Command] = &[
     command("ping", -1, Action::Local(local::ping)),
     command("echo", 2, Action::Local(local::echo)),
     command("time", 1, Action::Local(local::time)),
-    command("info", -1, Action::Local(local::info)),
+    command("info", -1, Action::Local(info::info)),
     command("hello", -1, Action::Local(local::hello)),
     command("auth", -2, Action::Local(local::auth)),
     command("select", 2, Action::Local(local::select)),
-    command("client", -2, Action::Local(local::client)),
-    command("config", -2, Action::Local(local::config)),
+    command("client", -2, Action::Local(inspect::client)),
+    command("slowlog", -2, Action::Local(inspect::slow_log)),
+    command("hotkeys", -1, Action::Local(inspect::hot_keys)),
+    command("config", -2, Action::Local(config::config)),
     command("command", -1, Action::Local(describe_commands)),
     command("cluster", -2, Action::Local(cluster::cluster)),
     command("readonly", 1, Action::Local(cluster::acknowledge)),
@@ -194,6 +204,11 @@ pub fn find(name: &[u8]) -> Option<&'static Command> {
     BY_NAME.get(&lowercase(name)[..]).copied()
 }
 
+/// The name of the command at a [`Label`]'s place in the table.
+fn name_at(place: u8) -> Option<&'static str> {
+    Some(COMMANDS.get(usize::from(place))?.name)
+}
+
 fn describe_commands(_: &mut Session, words: &[Bytes]) -> Answer {
     let (subcommand, names) = words[1..].split_first().map_or((&b"info"[..], &[][..]), |(a, b)| (a, b));
     match (&lowercase(subcommand)[..], names) {
@@ -204,13 +219,14 @@ fn describe_commands(_: &mut Session, words: &[Bytes]) -> Answer {
         (b"info", _) => {
             Ok(Reply::Array(names.iter().map(|name| find(name).map_or(Reply::Nil, describe)).collect()))
         }
-        _ => Err(local::bad_subcommand("command", subcommand, &["count", "list", "docs", "info"])),
+        _ => Err(subcommand::bad_subcommand("command", subcommand, &["count", "list", "docs", "info"])),
     }
 }
 
 /// Name, arity, flags, and the first key, last key and step. The four later fields of Redis 7 are empty.
 fn describe(command: &Command) -> Reply {
     let (flag, positions) = match command.action {
+        Action::Keyed { keys: Keys::Second, .. } => (Some("readonly"), [2, 2, 1]),
         Action::Keyed { keys: Keys::Counted, .. } => (Some("movablekeys"), [0; 3]),
         Action::Keyed { keys, writes, .. } => {
             let last = if command.arity > 0 { command.arity - 1 } else { -1 };
@@ -249,6 +265,7 @@ impl Request {
     pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
         let (range, step) = match self.command.action {
             Action::Keyed { keys: Keys::First, .. } => (1..2, 1),
+            Action::Keyed { keys: Keys::Second, .. } => (2..3, 1),
             Action::Keyed { keys: Keys::Counted, .. } => {
                 (3..3 + scripts::key_count(&self.words).unwrap_or(0), 1)
             }
@@ -256,6 +273,11 @@ impl Request {
             _ => (0..0, 1),
         };
         self.words[range].iter().step_by(step)
+    }
+
+    pub fn label(&self) -> Label {
+        let place = COMMANDS.element_offset(self.command).expect("every command is in the table");
+        Label::new(place as u8, self.keys().next().map(|key| &key[..]))
     }
 
     pub fn only_key(&self) -> Option<&Bytes> {
@@ -268,11 +290,14 @@ impl Request {
         if let Action::Keyed { writes, .. } = self.command.action { Some(writes) } else { None }
     }
 
-    /// Whether it reads one key, and its reply does not show the time. Only such reads may overlap and still seem
-    /// to be in order.
+    /// Whether it reads one key, which is its first argument, and its reply does not show the time. Only such reads
+    /// may overlap and still seem to be in order.
     pub fn is_timeless_read(&self) -> bool {
-        let shows_time = self.is_script() || matches!(self.command.name, "ttl" | "pttl");
-        self.writes() == Some(false) && self.only_key().is_some() && !shows_time
+        let is_read = matches!(
+            self.command.action,
+            Action::Keyed { keys: Keys::First | Keys::Every { .. }, writes: false, .. }
+        );
+        is_read && self.only_key().is_some() && !matches!(self.command.name, "ttl" | "pttl")
     }
 
     fn is_script(&self) -> bool {
@@ -338,6 +363,7 @@ fn read_from_script(draft: &mut Draft, declared: &[Bytes], words: Vec<Bytes>) ->
 
 #[test]
 fn every_command_is_documented() {
+    assert!(COMMANDS.len() <= usize::from(Label::INVALID.command), "a label cannot tell so many apart");
     let page = include_str!("../../../../docs/redis.md");
     for Command { name, .. } in COMMANDS {
         assert!(page.contains(&format!("`{}`", name.to_uppercase())), "docs/redis.md lacks {name}");

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::local::bad_subcommand;
+use super::subcommand::bad_subcommand;
 use crate::draft::Draft;
 use crate::lua::{Ending, Interpreter, Limits, Run};
 use crate::reply::{Answer, REPLY_BYTES_MAX, Reply, integer};

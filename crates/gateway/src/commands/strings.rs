@@ -4,6 +4,7 @@ use bytes::Bytes;
 use client::{VALUE_BYTES_MAX, ValueKind};
 
 use super::expiry::{Clock, set_deadline};
+use super::subcommand::bad_subcommand;
 use crate::draft::{Draft, Value};
 use crate::reply::{Answer, REPLY_BYTES_MAX, Reply, integer, quoted};
 use crate::words::lowercase;
@@ -279,6 +280,19 @@ pub fn exists(draft: &mut Draft, words: &[Bytes]) -> Answer {
 
 pub fn kind(draft: &mut Draft, words: &[Bytes]) -> Answer {
     Ok(Reply::Status(kind_name(draft.kind(&words[1]))))
+}
+
+/// MEMORY USAGE: the bytes of a key and its value.
+pub fn memory_usage(draft: &mut Draft, words: &[Bytes]) -> Answer {
+    if &lowercase(&words[1])[..] != b"usage" {
+        return Err(bad_subcommand("memory", &words[1], &["usage"]));
+    }
+    let key = &words[2];
+    Ok(if draft.contains(key) {
+        Reply::Integer((key.len() + draft.value_bytes(key)) as i64)
+    } else {
+        Reply::Nil
+    })
 }
 
 pub fn kind_name(kind: Option<ValueKind>) -> &'static str {

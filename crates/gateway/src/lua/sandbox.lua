@@ -133,10 +133,18 @@ function redis.setresp(version)
 end
 
 local globals = pick(_G, [[_VERSION assert error getmetatable ipairs next pairs rawequal rawget select setmetatable
-  tonumber tostring type unpack]])
+  tonumber tostring type]])
 globals.pcall = try
 function globals.xpcall(body, handler) return handle(handler, try(body)) end
 function globals.rawset(subject, key, value) return rawset(changeable(subject), key, value) end
+
+-- Lua's own check of the range overflows, and it then writes beyond its stack.
+function globals.unpack(list, first, last)
+  first, last = first or 1, last or #list
+  if not (abs(first) < 2^29 and abs(last) < 2^29) then error("too many results to unpack", 2) end
+  return unpack(list, first, last)
+end
+
 globals.cjson = freeze(cjson)
 globals.math = freeze(math)
 globals.redis = freeze(redis)

@@ -7,6 +7,7 @@ mod deadlines;
 mod differential;
 mod hostile;
 mod memory;
+mod operators;
 mod order;
 mod scripts;
 mod security;

@@ -102,6 +102,7 @@ fn hostile_scripts_end_with_an_error_and_never_keep_the_serving_thread() {
     let many = "local words = {} for index = 1, 7900 do words[index] = 'w' .. index end";
     let with_many = |call: &str| format!("{many} return redis.call({call}, unpack(words))");
     assert_eq!(scene.eval(&with_many("'HSET', KEYS[1]"), &["k"]), Reply::Integer(3950));
+    scene.assert_fails("return unpack({1}, 0, 2^31 - 1)", &[], "too many results");
     let deep = "local function deeper() return (('a'):gsub('a', deeper)) end return deeper()";
     scene.assert_fails(deep, &[], "stack overflow");
     scene.assert_fails("return redis.error_reply('FORGED\\r\\n+OK')", &[], "FORGED  +OK");

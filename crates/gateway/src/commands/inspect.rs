@@ -1,0 +1,95 @@
+//! CLIENT, SLOWLOG and HOTKEYS: who is connected to this gateway, and what they do.
+
+use bytes::Bytes;
+use fabric::Time;
+
+use super::local::client_name;
+use super::name_at;
+use super::subcommand::bad_subcommand;
+use crate::activity::{Client, SlowCommand};
+use crate::reply::{Answer, Reply, integer};
+use crate::session::Session;
+use crate::words::lowercase;
+
+/// How many entries SLOWLOG GET and HOTKEYS give unless asked for another number.
+const ENTRIES_BY_DEFAULT: usize = 10;
+
+pub fn client(session: &mut Session, words: &[Bytes]) -> Answer {
+    let own = session.client();
+    let now = session.store.worker.now();
+    match (&lowercase(&words[1])[..], &words[2..]) {
+        (b"id", []) => Ok(Reply::Integer(own.id as i64)),
+        (b"getname", []) => {
+            Ok(Some(own.name()).filter(|name| !name.is_empty()).map_or(Reply::Nil, Reply::Bulk))
+        }
+        (b"setname", [name]) => {
+            own.set_name(client_name(name)?);
+            Ok(Reply::OK)
+        }
+        (b"setinfo", [_, _]) => Ok(Reply::OK),
+        (b"info", []) => Ok(Reply::Text(describe_client(own, now))),
+        (b"list", []) => {
+            let clients = session.shared().activity.clients.list();
+            Ok(Reply::Text(clients.iter().map(|client| describe_client(client, now)).collect()))
+        }
+        _ => {
+            Err(bad_subcommand("client", &words[1], &["id", "getname", "setname", "setinfo", "info", "list"]))
+        }
+    }
+}
+
+fn describe_client(client: &Client, now: Time) -> String {
+    format!(
+        "id={} addr={} name={} age={} idle={} flags=N db=0 cmd={} user=default\n",
+        client.id,
+        client.address,
+        String::from_utf8_lossy(&client.name()),
+        now.saturating_sub(client.connected_at).as_secs(),
+        client.idle_for(now).as_secs(),
+        name_at(client.last_command()).unwrap_or("NULL"),
+    )
+}
+
+/// A negative count asks for all.
+fn entry_count(word: Option<&Bytes>) -> Result<usize, Reply> {
+    word.map_or(Ok(ENTRIES_BY_DEFAULT), |word| Ok(integer(word)?.try_into().unwrap_or(usize::MAX)))
+}
+
+pub fn slow_log(session: &mut Session, words: &[Bytes]) -> Answer {
+    let log = &session.shared().activity.slow_log;
+    match (&lowercase(&words[1])[..], &words[2..]) {
+        (b"get", [] | [_]) => {
+            let entries = log.newest(entry_count(words.get(2))?);
+            Ok(Reply::Array(entries.into_iter().map(describe_slow_command).collect()))
+        }
+        (b"len", []) => Ok(Reply::Integer(log.newest(usize::MAX).len() as i64)),
+        (b"reset", []) => {
+            log.clear();
+            Ok(Reply::OK)
+        }
+        _ => Err(bad_subcommand("slowlog", &words[1], &["get", "len", "reset"])),
+    }
+}
+
+fn describe_slow_command(entry: SlowCommand) -> Reply {
+    let name = Reply::bulk(name_at(entry.label.command).unwrap_or("(invalid)"));
+    let key = entry.label.first_key.map(|key| Reply::bulk(key.into_vec()));
+    Reply::Array(vec![
+        Reply::Integer(entry.number as i64),
+        Reply::Integer((entry.unix_ms / 1000) as i64),
+        Reply::Integer(entry.microseconds as i64),
+        Reply::Array([name].into_iter().chain(key).collect()),
+        Reply::bulk(entry.address),
+        Reply::Bulk(entry.client_name),
+    ])
+}
+
+pub fn hot_keys(session: &mut Session, words: &[Bytes]) -> Answer {
+    if words.len() > 2 {
+        return Err(Reply::wrong_arity("hotkeys"));
+    }
+    let hottest = session.shared().activity.hottest_keys().into_iter().take(entry_count(words.get(1))?);
+    let pairs =
+        hottest.flat_map(|(key, commands)| [Reply::bulk(key.into_vec()), Reply::Integer(commands as i64)]);
+    Ok(Reply::Pairs(pairs.collect()))
+}

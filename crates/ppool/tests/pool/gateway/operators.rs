@@ -1,0 +1,95 @@
+//! What an operator can ask a gateway, and how one is stopped.
+
+use std::process::Command;
+
+use rustix::process::Signal;
+use testkit::{Pool, Wire, eventually, finish, free_address, installed, is_running, metric, signal};
+
+use super::{port, spawn_gateway};
+
+#[test]
+fn info_the_client_list_and_the_slow_log_cover_all_threads() {
+    let pool = Pool::start(&["--gateway-threads", "2"]);
+    let address = pool.node("gateway0").addr;
+    let mut shop = Wire::connect(&address);
+    shop.expect("CLIENT SETNAME shop => +OK");
+    let mut operator = Wire::connect(&address);
+    operator.expect("CONFIG SET slowlog-log-slower-than 0 => +OK");
+    shop.expect("SETNX seat secret => :1 \n HGET seat f => -WRONGTYPE ... \n HGET cart f => $-1");
+
+    let slow = operator.call("SLOWLOG GET 3");
+    assert!(
+        slow.starts_with("*3 *6 ") && slow.contains("*2 $5 setnx $4 seat") && slow.ends_with("$4 shop"),
+        "{slow}"
+    );
+    operator
+        .expect("CONFIG SET slowlog-log-slower-than -1 => +OK \n SLOWLOG RESET => +OK \n SLOWLOG LEN => :0");
+    let info = operator.call("INFO all");
+    let hget = info.lines().find(|line| line.starts_with("cmdstat_hget:calls=2,"));
+    assert!(hget.is_some_and(|line| line.ends_with("failed_calls=1")), "{info}");
+
+    operator.expect("MEMORY USAGE seat => :10 \n MEMORY USAGE nobody => $-1");
+
+    let list = operator.call("CLIENT LIST");
+    let own_address = format!("addr={}", shop.0.get_ref().local_addr().unwrap());
+    let line = list.lines().find(|line| line.contains(&own_address));
+    assert!(line.is_some_and(|line| line.contains("name=shop") && line.contains("cmd=hget")), "{list}");
+    drop(shop);
+    eventually("the client is off the list", || !operator.call("CLIENT LIST").contains("name=shop"));
+}
+
+#[test]
+fn the_hottest_key_is_named() {
+    let pool = Pool::start(&[]);
+    let mut wire = Wire::connect(&pool.node("gateway0").addr);
+    let key = |index| if index % 4 == 0 { "front-row".into() } else { format!("seat{index}") };
+    wire.pipeline(&Vec::from_iter((0..20_000).map(|index| format!("GET {}", key(index)))));
+    wire.expect("HOTKEYS => *2 $9 front-row :...");
+}
+
+#[test]
+fn redis_exporter_and_redis_cli_read_the_figures() {
+    let exporter = "prometheus-redis-exporter";
+    let Some(_) = installed(exporter, &[exporter, "--version"]) else { return };
+    let mut pool = Pool::start(&[]);
+    let gateway = pool.node("gateway0").addr;
+    Wire::connect(&gateway).pipeline(&vec!["GET nobody"; 500]);
+    let address = free_address();
+    pool.spawn(
+        "exporter",
+        Command::new(exporter).args(["--redis.addr", &gateway, "--web.listen-address", &address]),
+    );
+    eventually("the exporter reaches the gateway", || metric(&address, "redis_up") == Some(1.0));
+    for name in ["redis_commands_processed_total", "redis_keyspace_misses_total", "redis_memory_used_bytes"] {
+        assert!(metric(&address, name) >= Some(500.0), "{name}");
+    }
+
+    let first_figures =
+        format!("stdbuf -oL redis-cli -p {} --stat -i 0.1 | sed -n '3{{p;q}}'", port(&gateway));
+    let line = String::from_utf8(finish(Command::new("sh").args(["-c", &first_figures])).stdout).unwrap();
+    let requests = line.split_whitespace().nth(4).and_then(|word| word.parse::<u64>().ok());
+    assert!(requests >= Some(500) && !line.contains('-'), "{line}");
+}
+
+#[test]
+fn a_gateway_that_is_stopped_answers_what_it_has_been_sent() {
+    let mut pool = Pool::start(&[]);
+    let address = spawn_gateway(&mut pool, &["--timeout-ms", "60000", "--threads", "2"]);
+    let pid = pool.pid(&format!("gateway-{}", port(&address)));
+    let mut idle = Wire::connect(&address);
+    idle.expect("SET warm 1 => +OK");
+    let mut busy = Wire::connect(&address);
+    busy.expect("SET warm 2 => +OK");
+
+    let boxes = ["box0", "box1", "box2"];
+    boxes.iter().for_each(|name| pool.freeze(name));
+    busy.send(&String::from_iter((0..300).map(|index| format!("INCR n{}\r\n", index % 2)))).unwrap();
+    signal(pid, Signal::TERM);
+    assert!(idle.is_closed());
+    assert!(std::net::TcpStream::connect(&address).is_err());
+    boxes.iter().for_each(|name| pool.thaw(name));
+
+    (0..300).for_each(|index| assert_eq!(busy.reply(), format!(":{}", index / 2 + 1)));
+    assert!(busy.is_closed());
+    eventually("the gateway has ended", || !is_running(pid));
+}
