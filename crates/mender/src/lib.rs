@@ -9,7 +9,8 @@
 //! | `activate` | fences old generations, and activates replicas |
 //! | `catch_up` | takes restarted and new replicas through their buckets |
 //! | `relocate`, `placement` | starts and abandons moves, which also rebuild lost replicas, and changes the voters |
-//! | `scrub` | finds and repairs damage, raises replicas that lag, and expires keys |
+//! | `scrub` | finds and repairs damage, and raises replicas that lag |
+//! | `reap` | deletes keys that have expired |
 //! | `requests`, `salvage` | does what operators ask |
 //!
 //! The mender changes a bucket only through the steps of the `replica` crate, as a server does.
@@ -27,6 +28,7 @@ mod jobs;
 mod leader;
 mod memory;
 mod placement;
+mod reap;
 mod relocate;
 mod requests;
 mod salvage;
@@ -140,6 +142,7 @@ impl Mender {
             catch_up::run(leader).boxed_local(),
             relocate::run(leader).boxed_local(),
             requests::run(leader).boxed_local(),
+            reap::run(leader).boxed_local(),
             scrub::mend_reported(leader).boxed_local(),
             scrub::run(leader, Depth::Light).boxed_local(),
             scrub::run(leader, Depth::Deep).boxed_local(),

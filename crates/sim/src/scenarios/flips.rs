@@ -64,10 +64,15 @@ fn a_flipped_bit_in_the_last_copy_of_a_write_is_undone() {
             lagging.lose_power(world);
             done(put(pool, &caller, 0).await)?;
             done(put(pool, &caller, 1).await)?;
+            let anatomy = pool.anatomy(&witness);
+            let kept: Vec<_> = anatomy.reach(bucket, witness.word(slot_on(pool, &witness, bucket))).collect();
             flip(pool, &witness, bucket, part)?;
             roll_back(pool, &old, image);
             [old, lagging].iter().for_each(|model| model.boot(world));
             world.sleep(ms(2000)).await;
+            let mut holes = (0..).zip(anatomy.segments()).flat_map(|(index, it)| anatomy.holes(index, it));
+            let is_freed = holes.any(|hole| kept.iter().any(|extent| hole.contains(&extent.address)));
+            require(!is_freed, "a sweep has freed part of the last copy")?;
             pool.start(Role::Mender);
             world.sleep(ms(1000)).await;
             recovers(pool).await

@@ -1,6 +1,6 @@
 //! A lack of room in one place must not stop calls that have room enough.
 
-use client::Error;
+use client::{Error, Expiry};
 
 use super::*;
 use crate::ballast::Ballast;
@@ -149,6 +149,30 @@ fn a_full_box_that_lags_first_gets_the_states_that_shrink() {
     });
 }
 
+/// The box has nothing left but the reserves for deletes and for gets.
+#[test]
+fn a_box_without_room_gets_a_value_that_has_shrunk() {
+    play_on_seeds(2, adjust, async |pool, caller| {
+        let (key, lagging) = (pool.workload.name(0), &pool.network.boxes[2]);
+        [Role::Meta, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
+        assert_eq!(caller.server.put(&key, vec![0; 900]).await, Ok(()));
+        let writer = pool.start(Role::Server);
+        pool.network.cut(
+            Some(writer.process.clone()),
+            Some(lagging.process()),
+            pool.world.now() + ms(60_000),
+        );
+        pool.world.sleep(ms(4000)).await;
+        assert_eq!(writer.caller().ok_or("no writer")?.server.put(&key, vec![1; 100]).await, Ok(()));
+        hog(pool, &caller, lagging, |tier| tier >= Tier::Delete);
+        pool.start(Role::Mender);
+        let (bucket, _) = pool.plan.geometry.locate(&key);
+        let has_it =
+            || header_on(pool, lagging, bucket).is_some_and(|it| it.state.entries[0].value_bytes == 100);
+        pool.eventually(ms(5000), async || require(has_it(), "the replica lags for good")).await
+    });
+}
+
 /// Meta reaches two boxes, and the servers all three.
 #[test]
 fn a_box_that_meta_cannot_reach_stops_no_put() {
@@ -193,5 +217,34 @@ fn a_put_whose_room_is_on_its_way_is_not_told_that_the_pool_is_full() {
         require(outcome == Err(Error::Reclaiming), &format!("the put ends as {outcome:?}"))?;
         require(pool.world.now() - began > ms(5900), "the put has not waited until its deadline")?;
         require(caller.server.put("key", "value").await.is_ok(), "the room has not come")
+    });
+}
+
+/// At the scrub's pace a pass would take longer than it takes the holds to fill the pool.
+#[test]
+fn holds_that_lapse_unread_never_fill_the_pool() {
+    let adjust = |recipe: &mut Recipe| {
+        adjust(recipe);
+        recipe.geometry.buckets_per_partition = 2048;
+        recipe.region_bytes += 144 << 10;
+        (recipe.mender.scrub_bytes_per_s, recipe.mender.scrub_rest) = (128 << 10, ms(30));
+        recipe.wall_skew_ms = 0;
+    };
+    play_on_seeds(2, adjust, async |pool, caller| {
+        pool.auditor.is_hasty.set(true);
+        // The first holds come slowly, until a pass has met some.
+        for batch in 0..400 {
+            let hold = |index| {
+                caller.server.put_expiring(
+                    format!("hold{batch}.{index}"),
+                    vec![0; 900],
+                    Expiry::After(ms(50)),
+                )
+            };
+            let outcome = futures::future::try_join_all((0..if batch < 200 { 1 } else { 8 }).map(hold)).await;
+            require(outcome.is_ok(), &format!("batch {batch} ends as {outcome:?}"))?;
+            pool.world.sleep(ms(10)).await;
+        }
+        Ok(())
     });
 }

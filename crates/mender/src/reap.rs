@@ -1,0 +1,156 @@
+//! Reaping: deleting the keys that have expired, and that nobody names again.
+//!
+//! A survey reads a run of slots on one replica, and then the headers of those that have a deadline, all in bulk.
+//! Only a bucket with an expired key gets a step of its own. Surveys are paced like the scrub, but what they free pays
+//! for more of them, and pays more as the box fills. So a pool without expired keys is walked slowly however full it is,
+//! and one with many is walked without a pause.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use fabric::Flush;
+use futures::{StreamExt, stream};
+use layout::{Bucket, Entry, Head, Header, Parsed, PartitionId, SLOT_BYTES, Tier};
+use protocol::Replica;
+use replica::{Fault, Node, Outlook, Retry, Step, write};
+
+use crate::config::Config;
+use crate::leader::Leader;
+use crate::setback::Setback;
+
+const SLOTS_PER_SURVEY: u32 = 1024;
+const SURVEYS_AT_ONCE: usize = 4;
+const STEPS_PER_SURVEY_MAX: usize = 64;
+/// On a box that is full, each byte that is freed pays for reading this many. On an empty one it pays for one.
+const PAY_MAX: u64 = 64;
+
+struct Survey {
+    /// The buckets that may have an expired key.
+    due: Vec<Bucket>,
+    read_bytes: u64,
+    /// The bytes of reading that each freed byte pays for.
+    pay: u64,
+}
+
+/// What one step has deleted.
+#[derive(Default)]
+struct Reaped {
+    keys: u64,
+    bytes: u64,
+}
+
+pub async fn run(leader: &Leader<'_>) -> Setback {
+    let geometry = leader.node.geometry;
+    let count = |keys| leader.memory.report.borrow_mut().expired += keys;
+    loop {
+        // Leaders that change often must not all begin at the same place.
+        let first = (leader.host().random() % u64::from(geometry.partitions)) as u32;
+        let partitions = (first..geometry.partitions).chain(0..first).map(PartitionId);
+        let has_paid = pass(&leader.node, leader.config, partitions, count).await;
+        leader
+            .host()
+            .sleep(if has_paid { leader.config.round_every } else { leader.config.scrub_rest })
+            .await;
+    }
+}
+
+/// Reaps some partitions once, and tells `count` of the keys as they go. Returns whether that has paid for itself.
+async fn pass(
+    node: &Rc<Node>,
+    config: &Config,
+    partitions: impl Iterator<Item = PartitionId>,
+    count: impl Fn(u64),
+) -> bool {
+    let host = &node.context.host;
+    let reap_run = async |first: Bucket| {
+        let Ok(survey) = Retry::mending(node, first, config.timeout).run(survey).await else { return -1 };
+        let steps = survey
+            .due
+            .into_iter()
+            .map(|bucket| Retry::new(node, bucket, host.now() + config.timeout).run(reap));
+        let mut steps = stream::iter(steps).buffer_unordered(STEPS_PER_SURVEY_MAX);
+        let mut profit_bytes = -(survey.read_bytes as i64);
+        while let Some(outcome) = steps.next().await {
+            // What fails is met again in the next pass.
+            let reaped = outcome.unwrap_or_default();
+            count(reaped.keys);
+            profit_bytes += (reaped.bytes * survey.pay) as i64;
+        }
+        if profit_bytes < 0 {
+            let bytes_per_s = config.scrub_bytes_per_s.max(1) as f64 / SURVEYS_AT_ONCE as f64;
+            host.sleep(Duration::from_secs_f64(-profit_bytes as f64 / bytes_per_s)).await;
+        }
+        profit_bytes
+    };
+    let runs = partitions.flat_map(|partition| {
+        let indexes = (0..node.geometry.buckets_per_partition).step_by(SLOTS_PER_SURVEY as usize);
+        indexes.map(move |index| Bucket { partition, index })
+    });
+    let profits = stream::iter(runs).map(reap_run).buffer_unordered(SURVEYS_AT_ONCE);
+    profits.fold(0, async |sum, profit_bytes| sum + profit_bytes).await > 0
+}
+
+/// Looks over the buckets from the step's on. Any active replica will do: the steps that follow judge for themselves.
+async fn survey(step: &Step) -> Result<Survey, Fault> {
+    let (geometry, first) = (step.geometry(), step.bucket);
+    let choices: Vec<Replica> = (step.willing() & step.group().active()).iter().collect();
+    let choice = step.context().host.random() as usize % choices.len().max(1);
+    let Some(&replica) = choices.get(choice) else {
+        return Ok(Survey { due: Vec::new(), read_bytes: 1, pay: 1 });
+    };
+    let lease = &step.route(replica)?.lease;
+    let outlook = lease.link.read(Outlook::ADDRESS, 8, Flush::No);
+    let count = SLOTS_PER_SURVEY.min(geometry.buckets_per_partition - first.index);
+    let slots = step.read_slots(replica.into(), count).await;
+
+    let mut headers = Vec::new();
+    for offset in 0..count {
+        let (_, slot) = slots.at(offset).next().ok_or(Fault::Silent)?;
+        if !Head::is_folded(slot.head)
+            && let Some(Head::Record { extent, expires: true, .. }) = Head::from_word(slot.head, geometry)
+            && lease.plan.segment_of(extent).is_some()
+        {
+            let length = Header::GUESS_BYTES.min(extent.bytes as usize);
+            let bucket = Bucket { index: first.index + offset, ..first };
+            headers.push((bucket, slot.head, lease.link.read(extent.address, length, Flush::No)));
+        }
+    }
+    let now = step.context().clock.now();
+    let mut due = Vec::new();
+    let mut read_bytes = u64::from(count) * SLOT_BYTES as u64;
+    for (bucket, head, ticket) in &headers {
+        let start = step.answer(replica, ticket).await?;
+        read_bytes += start.len() as u64;
+        match Header::parse(geometry, *bucket, *head, start) {
+            Parsed::Sound(it) if !it.state.entries.iter().any(|it| now.has_passed(it.expires_at_ms)) => {}
+            Parsed::Sound(_) => due.push(*bucket),
+            // It takes a step to read this one. That may be in vain, so it is charged.
+            Parsed::Longer(_) | Parsed::Damaged => {
+                read_bytes += 4 * Header::GUESS_BYTES as u64;
+                due.push(*bucket);
+            }
+        }
+    }
+    let outlook = layout::words(step.answer(replica, &outlook).await?).map(Outlook::from_word).next();
+    let room_bytes = outlook.map_or(0, |it| it.room_bytes(&lease.plan, Tier::Put));
+    let shortage = lease.plan.capacity_bytes() as f64 / room_bytes.max(1) as f64;
+    Ok(Survey { due, read_bytes, pay: ((shortage * shortage) as u64).min(PAY_MAX) })
+}
+
+/// Deletes the expired keys of the step's bucket, by an ordinary write.
+async fn reap(step: &Step) -> Result<Reaped, Fault> {
+    write::look(step).await?;
+    let plan = write::plan(step, Default::default())?;
+    let (_, record) = step.record_at(plan.write.base, false).await?;
+    let now = step.context().clock.now();
+    let is_expired = |entry: &Entry| now.has_passed(entry.expires_at_ms);
+    let expired = record.header.state.entries.iter().filter(|entry| is_expired(entry));
+    let keys = expired.filter(|entry| entry.part == 0).count() as u64;
+    if keys == 0 {
+        return Ok(Reaped::default());
+    }
+    let left =
+        write::advance(step, plan, Tier::Delete, |state| state.entries.retain(|entry| !is_expired(entry)))
+            .await?;
+    Ok(Reaped { keys, bytes: record.header.state.total_bytes().saturating_sub(left.total_bytes()) as u64 })
+}
