@@ -9,7 +9,7 @@ use history::{Change, Condition, Key, Outcome, Refusal, Request, Value};
 use testkit::redis::{Frame, Limits, Reply, write_command};
 use tokio::io::AsyncWriteExt;
 
-use super::{Client, Scene, run_seeds};
+use super::{Client, Clocks, Scene, run_seeds};
 use crate::machine::Clock;
 use crate::pool::Pool;
 use crate::recipe::ms;
@@ -96,5 +96,5 @@ async fn sale(scene: Scene) -> Result<(), String> {
 
 #[test]
 fn deadlines_that_pass_during_their_call_are_linearizable() {
-    run_seeds(sale);
+    run_seeds(Clocks::True, sale);
 }

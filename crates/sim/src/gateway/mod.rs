@@ -251,10 +251,25 @@ trait Script: AsyncFnOnce(Scene) -> Result<(), String> + Copy + 'static {}
 
 impl<F: AsyncFnOnce(Scene) -> Result<(), String> + Copy + 'static> Script for F {}
 
-fn run_seed(seed: u64, threads_per_gateway: usize, traced: bool, script: impl Script) -> Verdict {
+#[derive(Clone, Copy)]
+enum Clocks {
+    /// The checker then allows for no skew.
+    True,
+    Skewed,
+}
+
+fn run_seed(
+    seed: u64,
+    threads_per_gateway: usize,
+    traced: bool,
+    clocks: Clocks,
+    script: impl Script,
+) -> Verdict {
     let world = World::new(seed, traced);
-    // The gateways' clocks are true, so the checker need allow for no skew.
-    let recipe = Recipe { wall_skew_ms: 0, ..Recipe::draw(&world.dice) };
+    let mut recipe = Recipe::draw(&world.dice);
+    if let Clocks::True = clocks {
+        recipe.wall_skew_ms = 0;
+    }
     run(Pool::new(world, recipe), async move |pool| {
         script(Scene::open(pool, threads_per_gateway).await?).await
     })
@@ -263,16 +278,16 @@ fn run_seed(seed: u64, threads_per_gateway: usize, traced: bool, script: impl Sc
 /// With several threads, most calls are handed to another one, their key's home.
 const THREADS_PER_GATEWAY: [usize; 2] = [1, 3];
 
-fn run_seeds(script: impl Script) {
-    THREADS_PER_GATEWAY.into_iter().for_each(|threads| run_seeds_with(threads, script));
+fn run_seeds(clocks: Clocks, script: impl Script) {
+    THREADS_PER_GATEWAY.into_iter().for_each(|threads| run_seeds_with(threads, clocks, script));
 }
 
-fn run_seeds_with(threads_per_gateway: usize, script: impl Script) {
+fn run_seeds_with(threads_per_gateway: usize, clocks: Clocks, script: impl Script) {
     let chosen = std::env::var("SEED").ok().map(|seed| seed.parse().expect("SEED is a number"));
     let mut done = 0;
     let mut failed = 0;
     for seed in chosen.map_or(0..SEEDS, |seed| seed..seed + 1) {
-        let verdict = run_seed(seed, threads_per_gateway, chosen.is_some(), script);
+        let verdict = run_seed(seed, threads_per_gateway, chosen.is_some(), clocks, script);
         verdict.trace.iter().for_each(|line| println!("{line}"));
         assert_eq!(verdict.failure, None, "seed {seed}");
         done += verdict.counts.get("commands done").unwrap_or(&0);
@@ -284,14 +299,15 @@ fn run_seeds_with(threads_per_gateway: usize, script: impl Script) {
 
 #[test]
 fn pipelines_take_effect_in_order() {
-    run_seeds(storm);
+    run_seeds(Clocks::Skewed, storm);
 }
 
 #[test]
 fn a_seed_with_gateways_replays_exactly() {
     for (seed, threads) in (0..4).flat_map(|seed| THREADS_PER_GATEWAY.map(|threads| (seed, threads))) {
         assert!(
-            run_seed(seed, threads, true, storm).trace == run_seed(seed, threads, true, storm).trace,
+            run_seed(seed, threads, true, Clocks::Skewed, storm).trace
+                == run_seed(seed, threads, true, Clocks::Skewed, storm).trace,
             "seed {seed}"
         );
     }
