@@ -4,7 +4,7 @@ use std::fmt;
 
 use fabric::BootId;
 use protocol::{Ballot, BoxId, BoxSet, CaughtUp, Group, Membership, PerReplica, Replica, ReplicaSet};
-use protocol::{Stamp, Term, Voters};
+use protocol::{Stamp, Stamps, Term, Voters};
 use serde::{Deserialize, Serialize};
 
 use crate::geometry::{Array, Bucket, Geometry, Owner, PartitionId, PoolId};
@@ -28,7 +28,19 @@ pub struct Map {
     pub boxes: Vec<Option<Member>>,
     /// This map is agreed once a majority of these holds it.
     pub voters: Voters,
+    pub mending: Mending,
     pub partitions: Vec<Partition>,
+}
+
+/// What all workers go by, whichever mender they belong to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mending {
+    /// The leader's setting.
+    pub stamps: Stamps,
+    /// The leader's setting: a replica is cut into ranges of at least this many buckets.
+    pub range_buckets: u32,
+    /// The operator's cap on what all of them together read and copy.
+    pub bytes_per_s: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

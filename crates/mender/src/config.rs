@@ -10,6 +10,8 @@ pub struct Config {
     pub rebuild_after: Duration,
     /// How long restarted replicas wait for the third, before their stamps are believed. `None` is for ever.
     pub wait_for_third: Option<Duration>,
+    /// Workers share a replica out in ranges of at least this many buckets.
+    pub range_buckets: u32,
     pub scrub_bytes_per_s: u64,
     /// The rest between two passes of the scrub.
     pub scrub_rest: Duration,
@@ -23,11 +25,19 @@ pub struct Config {
     pub timing: Timing,
 }
 
+impl Config {
+    /// How often a worker looks for a new map, and the leader for finished ranges.
+    pub(crate) fn look_every(&self) -> Duration {
+        (self.round_every / 10).min(self.timing.poll_every)
+    }
+}
+
 impl Default for Config {
     fn default() -> Config {
         Config {
             rebuild_after: Duration::from_secs(60),
             wait_for_third: Some(Duration::from_secs(3)),
+            range_buckets: 2048,
             scrub_bytes_per_s: 32 << 20,
             scrub_rest: Duration::from_secs(1),
             round_every: Duration::from_millis(100),
@@ -46,6 +56,8 @@ pub struct Report {
     pub clock_disagrees: bool,
     /// Replicas that have caught up after a restart, a rebuild or a move.
     pub replicas_joined: u64,
+    /// Ranges that its first worker has finished, as a leader or a standby.
+    pub ranges_finished: u64,
     pub repaired: u64,
     pub expired: u64,
     /// Passes that have read every value.

@@ -6,14 +6,15 @@ use std::rc::Rc;
 
 use fabric::{Host, Time};
 use layout::{BoxId, Bucket, Map, Partition};
-use protocol::ReplicaSet;
+use protocol::{CaughtUp, ReplicaSet};
 use replica::{Node, Retry, Signal};
 
 use crate::catalog::Catalog;
 use crate::config::Config;
 use crate::council::Council;
-use crate::memory::{Memory, Target};
+use crate::memory::Memory;
 use crate::setback::Setback;
+use crate::tasks::Target;
 
 /// Labels and array tables are looked over for damage this often.
 pub const SCRUB_EVERY_ROUNDS: u32 = 32;
@@ -31,6 +32,8 @@ pub struct Leader<'a> {
     pub overflowed: RefCell<BTreeMap<BoxId, Time>>,
     /// Replicas that cannot catch up for now: see [`protocol::Need::Wait`].
     pub waiting: RefCell<BTreeSet<Target>>,
+    /// Replicas whose ranges have all been finished.
+    pub caught_up: RefCell<BTreeMap<Target, CaughtUp>>,
     /// Raised when some duty may have new work.
     pub changed: Signal,
 }
@@ -43,8 +46,8 @@ impl<'a> Leader<'a> {
         council: Council,
         node: Rc<Node>,
     ) -> Leader<'a> {
-        let (damaged, overflowed, waiting, changed) = Default::default();
-        Leader { config, memory, catalog, council, node, damaged, overflowed, waiting, changed }
+        let (damaged, overflowed, waiting, caught_up, changed) = Default::default();
+        Leader { config, memory, catalog, council, node, damaged, overflowed, waiting, caught_up, changed }
     }
 
     pub fn host(&self) -> &(dyn Host + 'static) {

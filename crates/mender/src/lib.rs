@@ -7,11 +7,14 @@
 //! |---|---|
 //! | `admit`, `vet` | finds boxes that are back, and lets them in |
 //! | `activate` | fences old generations, and activates replicas |
-//! | `catch_up` | takes restarted and new replicas through their buckets |
+//! | `tally` | gathers the proofs of the workers, and reports on their progress |
 //! | `relocate`, `placement` | starts and abandons moves, which also rebuild lost replicas, and changes the voters |
 //! | `scrub` | finds and repairs damage, and raises replicas that lag |
 //! | `reap` | deletes keys that have expired |
 //! | `requests`, `salvage` | does what operators ask |
+//!
+//! Leading or not, each of its threads is a [`Worker`], which takes restarted and new replicas through their buckets
+//! (`worker`, `tasks`, `catch_up`, `window`).
 //!
 //! The mender changes a bucket only through the steps of the `replica` crate, as a server does.
 
@@ -35,7 +38,11 @@ mod salvage;
 mod scrub;
 mod session;
 mod setback;
+mod tally;
+mod tasks;
 mod vet;
+mod window;
+mod worker;
 
 use std::convert::Infallible;
 use std::rc::Rc;
@@ -43,7 +50,6 @@ use std::rc::Rc;
 use fabric::Host;
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
-use replica::Node;
 
 pub use crate::catalog::Catalog;
 pub use crate::config::{Config, Report};
@@ -52,26 +58,38 @@ use crate::leader::Leader;
 use crate::memory::Memory;
 use crate::scrub::Depth;
 use crate::setback::Setback;
+pub use crate::worker::Worker;
 
 pub struct Mender {
     host: Rc<dyn Host>,
     catalog: Rc<dyn Catalog>,
     config: Config,
     memory: Memory,
+    /// That of this thread. Its node also runs the leader's steps, and keeps its leases from term to term.
+    worker: Worker,
 }
 
 impl Mender {
     pub fn new(host: Rc<dyn Host>, addresses: &[String], catalog: Rc<dyn Catalog>, config: Config) -> Mender {
-        Mender { host, catalog, config, memory: Memory::new(addresses) }
+        let worker = Worker::new(host.clone(), addresses, config.clone());
+        Mender { host, catalog, config, memory: Memory::new(addresses), worker }
     }
 
     pub fn report(&self) -> Report {
-        self.memory.report.borrow().clone()
+        Report { ranges_finished: self.worker.ranges_finished(), ..self.memory.report.borrow().clone() }
     }
 
     /// Runs for ever.
     pub async fn run(&self) {
-        let mut node = None;
+        // A leader gets the map from its election.
+        let find_pool = self.worker.find_pool(|| !self.catalog.leads());
+        let parts =
+            [self.campaign().boxed_local(), find_pool.boxed_local(), self.worker.work().boxed_local()];
+        FuturesUnordered::from_iter(parts).next().await;
+    }
+
+    /// Leads whenever the catalog says so.
+    async fn campaign(&self) {
         loop {
             self.catalog.campaign().await;
             if let Some(memo) = self.catalog.load().await {
@@ -79,7 +97,7 @@ impl Mender {
             }
             let mut said = String::new();
             while self.catalog.leads() {
-                let Err(setback) = self.lead(&mut node).await;
+                let Err(setback) = self.lead().await;
                 self.memory.report.borrow_mut().leading = false;
                 self.memory.report.borrow_mut().clock_disagrees = false;
                 if std::mem::replace(&mut said, setback.to_string()) != said {
@@ -89,9 +107,6 @@ impl Mender {
                     self.stand_aside().await;
                 }
                 self.host.sleep(self.host.jitter(self.config.round_every)).await;
-            }
-            if let Some(node) = node.take() {
-                node.leave().await;
             }
         }
     }
@@ -114,20 +129,14 @@ impl Mender {
         }
     }
 
-    /// Leads for one term. The node that runs the steps is kept from term to term, with its leases.
-    async fn lead(&self, node: &mut Option<Rc<Node>>) -> Result<Infallible, Setback> {
+    /// Leads for one term.
+    async fn lead(&self) -> Result<Infallible, Setback> {
         let council = Council::elect(&self.host, &self.config, &self.memory).await?;
         admit::begin_term(&council, &self.config, &self.memory, &*self.catalog).await?;
         let map = council.map();
         tracing::info!(term = council.term.0, map = map.version.0, "leading");
-        // A node is bound to one pool, and the boxes may have been emptied and formatted anew.
-        if let Some(old) = node.take_if(|node| node.map().pool() != map.pool()) {
-            old.close();
-        }
         self.memory.keep_only_jobs_of(map.pool());
-        let start = || replica::start(self.host.clone(), self.config.timing.clone(), (*map).clone());
-        let node = node.get_or_insert_with(start).clone();
-        node.adopt((*map).clone());
+        let node = self.worker.node_with((*map).clone());
 
         let leader = &Leader::new(&self.config, &self.memory, &*self.catalog, council, node);
         let duties = [
@@ -139,7 +148,7 @@ impl Mender {
             vet::run(leader).boxed_local(),
             activate::keep_fencing(leader).boxed_local(),
             activate::run(leader).boxed_local(),
-            catch_up::run(leader).boxed_local(),
+            tally::run(leader).boxed_local(),
             relocate::run(leader).boxed_local(),
             requests::run(leader).boxed_local(),
             reap::run(leader).boxed_local(),

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fabric::{BootId, Time};
-use layout::{Bucket, Map, PartitionId, PoolId, Stamp};
-use protocol::{CatchUp, Replica, Wait};
+use layout::{Bucket, Map, PoolId, Stamp};
+use protocol::Wait;
 
 use crate::absence::{Absence, Attempt};
 use crate::config::Report;
@@ -20,9 +20,6 @@ struct Memo {
     stamps: Vec<Stamp>,
 }
 
-/// One replica of one partition.
-pub type Target = (PartitionId, Replica);
-
 #[derive(Default)]
 pub struct Memory {
     seeds: Vec<String>,
@@ -31,12 +28,10 @@ pub struct Memory {
     booted: RefCell<BTreeMap<String, (BootId, Time)>>,
     absent: RefCell<BTreeMap<String, Absence>>,
     pub report: RefCell<Report>,
-    /// The pool that the two fields below speak of.
+    /// The pool that the cursors speak of.
     pool_of_jobs: Cell<PoolId>,
     /// Where the light and the deep scrub go on.
     pub scrub_cursors: [Cell<Bucket>; 2],
-    /// How far each replica has caught up. Only a restart of its own box voids that.
-    pub catch_ups: RefCell<BTreeMap<Target, CatchUp>>,
 }
 
 impl Memory {
@@ -78,10 +73,9 @@ impl Memory {
         self.memo.replace(memo);
     }
 
-    /// A proof of catching up names only a generation, and the next pool on these boxes has the same ones.
+    /// The next pool on these boxes may be smaller.
     pub fn keep_only_jobs_of(&self, pool: PoolId) {
         if self.pool_of_jobs.replace(pool) != pool {
-            self.catch_ups.take();
             self.scrub_cursors.iter().for_each(|cursor| cursor.set(Bucket::default()));
         }
     }

@@ -32,6 +32,10 @@ pub enum Request {
     WriteOff {
         address: String,
     },
+    /// Caps what all workers together read and copy, or lifts the cap.
+    Pace {
+        bytes_per_s: Option<u64>,
+    },
 }
 
 impl Request {
@@ -39,6 +43,7 @@ impl Request {
     pub(crate) fn is_granted(&self, asked: &Map, map: &Map) -> bool {
         match self {
             Request::Salvage { .. } => false,
+            Request::Pace { bytes_per_s } => map.mending.bytes_per_s == *bytes_per_s,
             Request::WriteOff { address } => {
                 // The box may have been formatted and given new replicas before anybody looks.
                 let mut old = asked.find(address).into_iter().flat_map(|it| asked.replicas_on(it));
@@ -51,7 +56,7 @@ impl Request {
 
     pub(crate) fn objection(&self, map: &Map) -> Option<String> {
         match self {
-            Request::Salvage { .. } => None,
+            Request::Salvage { .. } | Request::Pace { .. } => None,
             Request::WriteOff { address } => {
                 let can_spare =
                     |(id, replica, _)| map.partition(id).membership.can_spare(replica, ReplicaSet::ALL);
@@ -115,6 +120,11 @@ async fn grant(leader: &Leader<'_>, request: Request) -> Result<(), Setback> {
     match &request {
         _ if !is_open(&leader.council.map()) => Ok(()),
         Request::Add { address, rack } => add_box(leader, address, rack).await,
+        &Request::Pace { bytes_per_s } => {
+            leader
+                .publish(|map| std::mem::replace(&mut map.mending.bytes_per_s, bytes_per_s) != bytes_per_s)
+                .await
+        }
         Request::Salvage { buckets } => {
             salvage::salvage(leader, buckets.iter().copied().map(Bucket::from_word)).await
         }

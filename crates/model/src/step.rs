@@ -65,7 +65,7 @@ impl Steps<'_> {
                 .extend(Fenced::shown_by(&shown.membership, target).filter(|proof| !proofs.contains(proof)));
         }
         for fenced in proofs {
-            let catch_up = CatchUp::begin(fenced, config.stamps, 1);
+            let catch_up = CatchUp::begin(fenced, config.stamps, 0..1);
             // Only a catch-up tells a replica that is damaged from one that is silent.
             Hearing::all(world, map, Some(config), |hearing| self.catch_up(&catch_up, hearing));
         }
@@ -201,7 +201,7 @@ impl Steps<'_> {
             Need::Nothing(passed) => {
                 let mut catch_up = catch_up.clone();
                 catch_up.pass(passed);
-                let proof = catch_up.finished().expect("the partition has one bucket");
+                let proof = CaughtUp::of(catch_up.finished(), 1).expect("the partition has one bucket");
                 if !self.world.would_activate(&proof) {
                     return;
                 }

@@ -133,6 +133,14 @@ fn write_status(output: &mut impl Write, status: &Status) -> io::Result<()> {
         output,
         "copies    the keys are in {partitions} groups; {replicas_active} of their {replicas} copies are up to date, {moves_left} moves left"
     )?;
+    status.jobs.iter().try_for_each(|job| write_job(output, job))?;
+    if let Some(cap) = status.pace_bytes_per_s {
+        writeln!(
+            output,
+            "pace      catching up and moves are capped at {}/s; `ppool pace off` lifts that",
+            HumanBytes(cap)
+        )?;
+    }
     for entry in status.boxes.iter().filter(|entry| entry.draining) {
         let admin::BoxStatus { address, replicas: held, .. } = entry;
         writeln!(
@@ -177,6 +185,24 @@ fn write_status(output: &mut impl Write, status: &Status) -> io::Result<()> {
         writeln!(output, "{}", line.trim_end())?;
     }
     Ok(())
+}
+
+fn write_job(output: &mut impl Write, job: &admin::JobStatus) -> io::Result<()> {
+    let admin::JobStatus { replicas_left, buckets_left, buckets_per_s, .. } = job;
+    let kind = match job.kind {
+        admin::JobKind::CatchUp => "catch-up",
+        admin::JobKind::Move => "moves",
+    };
+    write!(output, "{kind:10}{replicas_left} replicas and {buckets_left} buckets left")?;
+    if let Some(seconds) = job.seconds_left {
+        write!(
+            output,
+            ", {buckets_per_s} buckets a second, about {}",
+            indicatif::HumanDuration(Duration::from_secs(seconds))
+        )?;
+    }
+    job.obstacle.iter().try_for_each(|obstacle| write!(output, "; {obstacle}"))?;
+    writeln!(output)
 }
 
 pub fn check(args: CheckArgs) -> Result<ExitCode> {

@@ -91,6 +91,9 @@ pub struct MenderArgs {
     /// Never serve such a partition without its third box
     #[arg(long, conflicts_with = "wait_for_third")]
     require_third: bool,
+    /// Threads that take replicas through catching up, moves and rebuilds. Those of all menders share the work
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=64))]
+    threads: u16,
     /// How much the scrub reads each second [default: 32M]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     scrub_rate: Option<u64>,
@@ -143,6 +146,17 @@ pub fn run_mender(args: MenderArgs) -> Result<()> {
     config.rebuild_after = args.rebuild_after.unwrap_or(config.rebuild_after);
     config.wait_for_third = args.wait_for_third.or(config.wait_for_third).filter(|_| !args.require_third);
     config.scrub_bytes_per_s = args.scrub_rate.unwrap_or(config.scrub_bytes_per_s);
+    for index in 1..args.threads {
+        let (pool, config) = (PoolPath { path: args.pool.path.clone() }, config.clone());
+        let work = move || {
+            let run = async |host, addresses: &[String]| {
+                mender::Worker::new(host, addresses, config).run().await;
+                Ok(())
+            };
+            pool.with_host(run).expect("the first thread can use the same pool file");
+        };
+        std::thread::Builder::new().name(format!("worker{index}")).spawn(work)?;
+    }
     args.pool.with_host(async |host, addresses| {
         let mender = Rc::new(Mender::new(host, addresses, catalog, config));
         let observed = mender.clone();

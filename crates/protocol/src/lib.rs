@@ -53,7 +53,7 @@ pub use election::{Deadlock, Disk, Found, Labelled, Roll, Wait, Welcome};
 pub use group::Group;
 pub use membership::{Membership, Move, Status};
 pub use rank::{Generation, Mark, Rank, View};
-pub use recovery::{CatchUp, CaughtUp, Fenced, Need, Outvoted, Passed, Repair, Stamps};
+pub use recovery::{CatchUp, CaughtUp, Covered, Fenced, Need, Outvoted, Passed, Repair, Stamps};
 pub use replica::{PerReplica, Replica, ReplicaSet};
 pub use term::{Ballot, Stamp, Term};
 pub use voters::{BOXES_MAX, BoxId, BoxSet, Census, Voters};

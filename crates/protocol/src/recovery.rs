@@ -3,12 +3,17 @@
 //! Each stage returns a proof that the next one takes, so they cannot be run in another order:
 //!
 //! ```text
-//! a whole replica    Fenced -> CatchUp -> (Passed, for each bucket) -> CaughtUp -> activate
+//! a whole replica    Fenced -> CatchUp -> (Passed, for each bucket) -> Covered, for each range -> CaughtUp
 //! one bucket         (quarantine) -> Repair -> (an ordinary write) -> Outvoted -> replace the damaged state
 //! ```
 //!
 //! Catching up copies only committed states, and never lowers a rank or a promise. So it can lose no write at
-//! any time, not even in the hands of a leader that has been deposed.
+//! any time, not even in the hands of a leader that has been deposed. So any number of workers may share the ranges
+//! of one replica, and it does no harm if two of them take the same.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
 
 use crate::agreement::{Answer, Heard, Remains, Stuck, Vote, Write};
 use crate::group::Group;
@@ -37,11 +42,12 @@ impl Fenced {
 }
 
 /// Whether a restarted replica is taken at its word when a third replica cannot be heard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Stamps {
     /// It is, since the stamp of its disk was good.
     Believed,
     /// It is not. The operator has set recovery to wait for the third box.
+    #[default]
     NotEnough,
 }
 
@@ -68,19 +74,30 @@ pub struct Passed {
     bucket: u32,
 }
 
-/// One replica's way through the buckets of its partition.
+/// One replica's way through a range of its partition's buckets.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct CatchUp {
     fenced: Fenced,
     stamps: Stamps,
     next: u32,
-    buckets: u32,
+    range: Range<u32>,
 }
 
 impl CatchUp {
-    /// Starts at the first of a partition's `buckets`.
-    pub fn begin(fenced: Fenced, stamps: Stamps, buckets: u32) -> CatchUp {
-        CatchUp { fenced, stamps, next: 0, buckets }
+    /// Starts at the first bucket of `range`.
+    pub fn begin(fenced: Fenced, stamps: Stamps, range: Range<u32>) -> CatchUp {
+        CatchUp { fenced, stamps, next: range.start, range }
+    }
+
+    /// Its buckets.
+    pub fn range(&self) -> Range<u32> {
+        self.range.clone()
+    }
+
+    /// All that tells this catch-up from any other of its partition, however far it has got.
+    pub fn identity(&self) -> [u64; 5] {
+        let Fenced { target, since } = self.fenced;
+        [target as u64, since.0, self.stamps as u64, self.range.start.into(), self.range.end.into()]
     }
 
     /// The replica that catches up.
@@ -162,9 +179,29 @@ impl CatchUp {
     }
 
     /// `None` until every bucket has been passed.
-    pub fn finished(&self) -> Option<CaughtUp> {
-        (self.next == self.buckets).then(|| CaughtUp(self.fenced.clone()))
+    pub fn finished(&self) -> Option<Covered> {
+        (self.next == self.range.end).then(|| self.clone().finished_elsewhere())
     }
+
+    /// Goes on at `next`, on a worker's word that it has passed the buckets before in a catch-up of the same
+    /// partition and [identity](CatchUp::identity).
+    pub fn resumed_at(self, next: u32) -> CatchUp {
+        assert!(self.range.contains(&next));
+        CatchUp { next, ..self }
+    }
+
+    /// Takes a worker's word that it has [finished](CatchUp::finished) a catch-up of the same partition and
+    /// [identity](CatchUp::identity). This is how a proof gets from one thread or machine to another.
+    pub fn finished_elsewhere(self) -> Covered {
+        Covered { fenced: self.fenced, range: self.range }
+    }
+}
+
+/// Proof that a replica has passed every bucket of a range.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Covered {
+    fenced: Fenced,
+    range: Range<u32>,
 }
 
 /// Proof that a replica has passed every bucket.
@@ -172,6 +209,15 @@ impl CatchUp {
 pub struct CaughtUp(Fenced);
 
 impl CaughtUp {
+    /// `None` unless `ranges` are of one catching up, and follow each other through all of the partition's `buckets`.
+    pub fn of(ranges: impl IntoIterator<Item = Covered>, buckets: u32) -> Option<CaughtUp> {
+        let mut ranges = ranges.into_iter();
+        let Covered { fenced, range } = ranges.next().filter(|first| first.range.start == 0)?;
+        let follow =
+            |end, next: Covered| (next.fenced == fenced && next.range.start == end).then_some(next.range.end);
+        (ranges.try_fold(range.end, follow)? == buckets).then_some(CaughtUp(fenced))
+    }
+
     /// Makes the replica active. An incoming replica takes over its position.
     /// Returns false, and changes nothing, if the replica has restarted or gone since it began to catch up.
     pub fn activate(self, membership: &mut Membership) -> bool {
@@ -225,4 +271,23 @@ impl Outvoted {
     pub fn replacement(&self) -> Vote {
         Vote { rank: self.0, promised: self.0.view }
     }
+}
+
+#[test]
+fn ranges_make_a_proof_only_without_a_gap_and_within_one_catching_up() {
+    let mut membership = Membership::new(Generation(0));
+    let mut restart = || {
+        membership.restart(Replica::A);
+        Replica::POSITIONS.into_iter().for_each(|it| membership.fence(it, membership.generation()));
+        Fenced::shown_by(&membership, Replica::A).expect("all are fenced")
+    };
+    let (earlier, later) = (restart(), restart());
+    let covered =
+        |fenced: &Fenced, range| CatchUp::begin(fenced.clone(), Stamps::Believed, range).finished_elsewhere();
+    let proves = |first, second| CaughtUp::of([first, second], 8).is_some();
+    assert!(proves(covered(&later, 0..4), covered(&later, 4..8)));
+    assert!(!proves(covered(&later, 1..4), covered(&later, 4..8)));
+    assert!(!proves(covered(&later, 0..3), covered(&later, 4..8)));
+    assert!(!proves(covered(&later, 0..4), covered(&later, 4..7)));
+    assert!(!proves(covered(&later, 0..4), covered(&earlier, 4..8)));
 }

@@ -41,6 +41,8 @@ pub enum Place {
     Epoch,
     Shown,
     StagedMap,
+    WorkBoard,
+
     Scratch { offset: u64 },
 }
 
@@ -85,6 +87,8 @@ impl Anatomy<'_> {
             Place::StagedMap
         } else if address > scratch.epoch {
             Place::Scratch { offset: address - scratch.epoch }
+        } else if address >= fabric::wire::lease_address(self.model.greeting().lease_slots) {
+            Place::WorkBoard
         } else if let Some(offset) = address.checked_sub(SCRATCH) {
             let slot = offset / LEASE_SLOT_BYTES;
             if offset % LEASE_SLOT_BYTES == 0 { Place::LeaseKey { slot } } else { Place::LeaseEpoch { slot } }

@@ -237,6 +237,7 @@ impl Pool {
                 let report = mender.report();
                 vec![
                     ("replicas rejoined", report.replicas_joined),
+                    ("ranges caught up", report.ranges_finished),
                     ("repairs", report.repaired),
                     ("keys expired by the mender", report.expired),
                 ]

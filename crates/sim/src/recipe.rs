@@ -149,6 +149,7 @@ impl Recipe {
         let mender = mender::Config {
             rebuild_after: ms(dice.pick(&[30, 200, 60_000, 60_000])),
             wait_for_third: dice.pick(&[None, Some(ms(10)), Some(ms(80))]),
+            range_buckets: [1, 4, 2048][(geometry.seed % 3) as usize],
             scrub_bytes_per_s: dice.pick(&[100 << 10, 1 << 20]),
             scrub_rest: ms(dice.pick(&[30, 150, 600])),
             round_every: ms(dice.pick(&[15, 30])),

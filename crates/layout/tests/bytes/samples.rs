@@ -169,6 +169,7 @@ pub fn label() -> Label {
         version: MapVersion(8),
         geometry: GEOMETRY,
         boxes: vec![Some(member(1)), None, Some(member(2)), Some(member(3))],
+        mending: layout::Mending { bytes_per_s: Some(9), ..Default::default() },
         voters: protocol::Voters::first([0, 2, 3].map(BoxId).into_iter().collect()),
         partitions,
     };

@@ -66,6 +66,7 @@ pub async fn init_with(host: Rc<dyn Host>, boxes: &[BoxEntry], geometry: Geometr
         geometry,
         boxes: members,
         voters,
+        mending: Default::default(),
         partitions: Vec::new(),
     };
     let racks: std::collections::BTreeSet<_> = boxes.iter().map(|entry| &entry.rack).collect();

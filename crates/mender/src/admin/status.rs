@@ -11,6 +11,7 @@ use replica::{Outlook, board};
 use serde::Serialize;
 
 use super::common::{Error, PATIENCE, visit};
+use super::jobs::{JobStatus, jobs};
 use crate::placement::{self, Presence};
 
 /// Bytes are those on the boxes, so a value counts three times.
@@ -29,6 +30,9 @@ pub struct Status {
     pub replicas_active: u32,
     /// Replicas that are yet to be rebuilt or moved, and drained boxes that are yet to leave.
     pub moves_left: u32,
+    pub jobs: Vec<JobStatus>,
+    /// The cap that `ppool pace` has set on those jobs.
+    pub pace_bytes_per_s: Option<u64>,
     pub boxes: Vec<BoxStatus>,
 }
 
@@ -91,7 +95,10 @@ pub async fn status(host: Rc<dyn Host>, addresses: &[String]) -> Result<Status, 
     let leaving: u32 = boxes.iter().filter(|it| it.draining).map(|it| it.replicas + 1).sum();
     let joining: usize = map.partitions.iter().map(|it| 3 - it.membership.active().len()).sum();
     let writable = |it: &BoxStatus| (it.room_bytes? * u64::from(partitions)).checked_div(it.replicas.into());
+    let open: Vec<_> = boxes.iter().filter(|it| it.state == BoxState::Up).map(|it| &*it.address).collect();
     Ok(Status {
+        jobs: jobs(&*host, &map, &open, to_begin.max((leaving as usize).saturating_sub(moving + 1))).await,
+        pace_bytes_per_s: map.mending.bytes_per_s,
         healthy: whole == partitions,
         capacity_bytes: boxes.iter().map(|it| it.capacity_bytes).sum(),
         free_bytes: boxes.iter().map(|it| it.free_bytes).sum(),

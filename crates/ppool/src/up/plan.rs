@@ -178,13 +178,15 @@ impl Planner<'_> {
             node.serve_metrics(node.addr);
             nodes.push(node);
         }
-        let mut node = self.node(Role::Mender, "mender", "mender0".into(), None)?;
-        node.serve_metrics(node.addr);
-        node.flag("--catalog", self.directory.join("catalog.redb").display());
-        if let Some(delay) = args.rebuild_after {
-            node.flag("--rebuild-after", delay.as_secs_f64());
+        for index in 0..args.menders {
+            let mut node = self.node(Role::Mender, "mender", format!("mender{index}"), None)?;
+            node.serve_metrics(node.addr);
+            node.flag("--catalog", self.directory.join("catalog.redb").display());
+            if let Some(delay) = args.rebuild_after {
+                node.flag("--rebuild-after", delay.as_secs_f64());
+            }
+            nodes.push(node);
         }
-        nodes.push(node);
         for index in 0..args.gateways {
             let port =
                 args.port.checked_add(index).context("the gateways' ports pass 65535; lower --port")?;

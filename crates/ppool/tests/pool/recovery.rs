@@ -149,3 +149,27 @@ fn status_names_damaged_labels_and_the_command_that_makes_a_new_map() {
     redis.verify(0..100, 0, 100);
     refuses(&mut pool.command(&["recover-map", "--accept-loss"]), "can be elected");
 }
+
+#[test]
+fn menders_share_a_rebuild_that_status_follows_and_an_operator_paces() {
+    let pool = Pool::start(&["--boxes", "4", "--menders", "2", "--rebuild-after", "0.5"]);
+    let mut redis = pool.redis();
+    redis.write(0..3000, 0, 1000);
+    pool.run(&["pace", "256K"]);
+    pool.kill("box0");
+    let buckets_left = || {
+        let status = pool.status();
+        let job = &status["jobs"][0];
+        job["buckets_left"].as_u64().filter(|_| job["kind"] == "move" && job["seconds_left"].is_u64())
+    };
+    eventually("status shows the rebuild's rate", || buckets_left().is_some());
+    assert_eq!(pool.status()["pace_bytes_per_s"], 256 << 10);
+
+    // Whichever of them leads, the other goes on.
+    pool.kill("mender0");
+    pool.run(&["pace", "off"]);
+    pool.wait_until_healthy();
+    pool.assert_sound();
+    pool.kill("box1");
+    redis.verify(0..3000, 0, 1000);
+}

@@ -168,6 +168,7 @@ fn disturb_catch_up(disturbed: usize, restarts: bool) {
     let adjust = |recipe: &mut Recipe| {
         make_roomy(recipe, 3, 1);
         recipe.geometry.buckets_per_partition = 8 * SURVEY_BUCKETS;
+        recipe.mender.range_buckets = 8 * SURVEY_BUCKETS;
         recipe.mender.wait_for_third = None;
     };
     play_on(adjust, async move |pool, caller| {

@@ -81,6 +81,32 @@ fn an_old_disk_is_kept_while_it_has_the_only_sound_value() {
     });
 }
 
+/// The table of arrays has lost one of two replicas, and that one has the only sound copy of a value.
+#[test]
+fn a_replica_is_vetted_even_if_a_damaged_table_does_not_name_it() {
+    let adjust = |recipe: &mut Recipe| {
+        one_partition(recipe);
+        (recipe.geometry.partitions, recipe.geometry.arrays) = (2, 3);
+    };
+    play_on(adjust, async |pool, caller| {
+        let (world, boxes) = (&pool.world, &pool.network.boxes);
+        let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(0));
+        done(put(pool, &caller, 0).await)?;
+        world.sleep(ms(100)).await;
+        boxes[0].lose_power(world);
+        let map = caller.server.node().map();
+        let (.., site) = map.replicas_on(id(0)).find(|it| it.0 == bucket.partition).ok_or("no replica")?;
+        pool.auditor.damaged.borrow_mut().extend(boxes.iter().map(|it| it.address.clone()));
+        boxes[0].damage(pool.plan.array_word(site.array), 0);
+        for model in &boxes[1..] {
+            spoil(model, header_on(pool, model, bucket).ok_or("no record")?.state.entries[0].address);
+        }
+        boxes[0].boot(world);
+        world.sleep(ms(2000)).await;
+        keeps_its_replica(pool, &boxes[0])
+    });
+}
+
 /// Starts a mender whose scrub has just ended its one pass, so that only vetting looks at buckets.
 async fn start_idle_mender(pool: &Rc<Pool>) {
     kill_all(pool, Role::Mender);

@@ -1,0 +1,90 @@
+//! The work that a map implies. Each replica that is catching up is cut into ranges of buckets, and each range is a
+//! **task** with a word on the [work board](layout::WorkBoard) of that replica's box.
+//!
+//! Nobody hands tasks out: every worker, and the leader, derives the same ones from the map.
+
+use fabric::{Broken, Flush, Link};
+use layout::{BoxId, Map, Partition, PartitionId, Site, TaskState, TaskTag, WorkBoard};
+use protocol::{CatchUp, Fenced, Group, Replica, ReplicaSet};
+
+/// One replica of one partition.
+pub type Target = (PartitionId, Replica);
+
+/// A replica that is catching up.
+pub struct Laggard {
+    pub target: Target,
+    pub site: Site,
+    /// `None` until a quorum is fenced.
+    fenced: Option<Fenced>,
+    /// It is present, and so is a quorum.
+    pub is_in_reach: bool,
+}
+
+/// One range of one laggard, as the board showed it.
+#[derive(Clone)]
+pub struct Task {
+    pub partition: PartitionId,
+    /// As far as it has got.
+    pub catch_up: CatchUp,
+    pub box_id: BoxId,
+    pub address: u64,
+    pub tag: TaskTag,
+    pub word: u64,
+}
+
+impl Task {
+    pub fn state(&self) -> TaskState {
+        self.tag.state_in(self.word)
+    }
+}
+
+/// The replicas that are catching up, those of the weakest partitions first.
+pub fn laggards(map: &Map, present: impl Fn(&Partition) -> ReplicaSet) -> Vec<Laggard> {
+    let mut laggards = Vec::new();
+    for (id, partition) in map.each_partition() {
+        let membership = &partition.membership;
+        for (replica, site) in partition.replicas().filter(|&(it, _)| !membership.active().contains(it)) {
+            let present = present(partition);
+            let is_in_reach = present.contains(replica) && Group::new(membership, 0).is_quorum(present);
+            let fenced = Fenced::shown_by(membership, replica);
+            // A partition's replicas take turns, so that each partition soon has two that are active.
+            let urgency = ((membership.active() & present).len(), replica);
+            laggards.push((urgency, Laggard { target: (id, replica), site, fenced, is_in_reach }));
+        }
+    }
+    laggards.sort_by_key(|&(urgency, _)| urgency);
+    laggards.into_iter().map(|(_, laggard)| laggard).collect()
+}
+
+impl Laggard {
+    /// Its tasks, in the order of their buckets. There are none before the fence. `link` leads to its box.
+    pub async fn read_tasks(&self, map: &Map, link: &Link) -> Result<Vec<Task>, Broken> {
+        let Some(fenced) = &self.fenced else { return Ok(Vec::new()) };
+        let (partition, board) = (self.target.0, WorkBoard::of(link.greeting(), &map.geometry));
+        let buckets = buckets_of(map, partition);
+        let length = map.mending.range_buckets.max(buckets.div_ceil(board.ranges_max));
+        let row = board.row(self.site.array);
+        let words = link.read(row, buckets.div_ceil(length) as usize * 8, Flush::No).await?;
+        let task = |(index, word): (u32, u64)| {
+            let range = index * length..buckets.min((index * length).saturating_add(length));
+            let catch_up = CatchUp::begin(fenced.clone(), map.mending.stamps, range.clone());
+            let tag = TaskTag::of(&map.geometry, partition, &catch_up);
+            let passed = range.len() as u64 * u64::from(tag.progress_in(word)) / 256;
+            let catch_up = catch_up.resumed_at(range.start + passed as u32);
+            Task {
+                partition,
+                catch_up,
+                box_id: self.site.box_id,
+                address: row + u64::from(index) * 8,
+                tag,
+                word,
+            }
+        };
+        Ok((0..).zip(layout::words(&words)).map(task).collect())
+    }
+}
+
+/// How many buckets a partition has.
+pub fn buckets_of(map: &Map, _partition: PartitionId) -> u32 {
+    map.geometry.buckets_per_partition
+}

@@ -1,0 +1,239 @@
+//! A **worker** is one thread of one mender, leading or not. It claims [tasks](crate::tasks) and carries them out.
+//!
+//! It has leases of its own and follows the map as a server does, so it needs no leader, and each of its steps
+//! checks that the map still wants its task. A claim is only a hint that saves work: a worker changes its word while
+//! it lives, and any other may take over a word that has stood still. Two workers on one range do no harm.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+
+use fabric::{Flush, Host, Time};
+use futures::FutureExt;
+use futures::future::join_all;
+use layout::{Map, MapVersion, TaskState, TaskTag};
+use replica::{Error, Lease, Node, board};
+
+use crate::catch_up::{Stop, Walk};
+use crate::config::Config;
+use crate::jobs::Jobs;
+use crate::tasks::{self, Task};
+use crate::window::Window;
+
+/// Enough to keep the window full, and few enough to leave tasks for the other workers.
+const TASKS_AT_ONCE_MAX: usize = 4;
+/// Tasks of about the same urgency are taken in a random order. That spreads the load over the boxes, and keeps the
+/// workers from all reaching for the same one.
+const SHUFFLED_TASKS: usize = 64;
+
+pub struct Worker {
+    host: Rc<dyn Host>,
+    addresses: Vec<String>,
+    config: Config,
+    node: RefCell<Option<Rc<Node>>>,
+    ranges_finished: Cell<u64>,
+}
+
+/// What a worker has last read on the boards.
+#[derive(Default)]
+struct Outlook {
+    /// When, and with what in reach.
+    read: Option<(Time, Reach)>,
+    /// The tasks that it may try to claim, the most urgent first.
+    open: VecDeque<Task>,
+    /// How many tasks all workers together have claimed.
+    claimed: usize,
+    /// The words of the tasks that are neither free nor finished, and since when each has stood still.
+    watched: BTreeMap<TaskTag, (u64, Time)>,
+}
+
+/// A map's version, and how many boxes have been leased. A change of either may bring new tasks within reach.
+type Reach = (MapVersion, usize);
+
+fn reach_of(node: &Node) -> Reach {
+    (node.map().version, node.era().leases().count())
+}
+
+impl Worker {
+    pub fn new(host: Rc<dyn Host>, addresses: &[String], config: Config) -> Worker {
+        Worker {
+            host,
+            addresses: addresses.to_vec(),
+            config,
+            node: RefCell::default(),
+            ranges_finished: Cell::new(0),
+        }
+    }
+
+    pub fn ranges_finished(&self) -> u64 {
+        self.ranges_finished.get()
+    }
+
+    /// Runs for ever, on a thread that has no [`Mender`](crate::Mender).
+    pub async fn run(&self) {
+        futures::join!(self.find_pool(|| true), self.work());
+    }
+
+    /// The node that runs this thread's steps, once it has taken an agreed map.
+    pub(crate) fn node_with(&self, map: Map) -> Rc<Node> {
+        let mut node = self.node.borrow_mut();
+        // A node is bound to one pool, and the boxes may have been emptied and formatted anew.
+        if let Some(old) = node.take_if(|node| node.map().pool() != map.pool()) {
+            old.close();
+        }
+        let start = || replica::start(self.host.clone(), self.config.timing.clone(), map.clone());
+        let node = node.get_or_insert_with(start).clone();
+        node.adopt(map);
+        node
+    }
+
+    /// Asks the boxes for the map whenever no box is in reach, as long as `has_to` says so.
+    pub(crate) async fn find_pool(&self, has_to: impl Fn() -> bool) {
+        loop {
+            self.host.sleep(self.config.round_every).await;
+            let is_lost = self.node.borrow().as_ref().is_none_or(|node| node.era().leases().next().is_none());
+            if is_lost && has_to() {
+                match board::discover(&*self.host, &self.addresses, self.config.patience).await {
+                    Ok(map) => drop(self.node_with(map)),
+                    Err(error) => tracing::debug!(%error, "a worker has no map"),
+                }
+                self.host.sleep(self.config.patience).await;
+            }
+        }
+    }
+
+    pub(crate) async fn work(&self) {
+        loop {
+            let node = self.node.borrow().clone();
+            match node {
+                Some(node) => self.work_with(&node).await,
+                None => self.host.sleep(self.config.look_every()).await,
+            }
+        }
+    }
+
+    async fn work_with(&self, node: &Rc<Node>) {
+        let mut running = Jobs::new();
+        let mut window = Window::new(node);
+        let mut outlook = Outlook::default();
+        while !node.is_closed() {
+            let is_current =
+                |(at, reach)| reach == reach_of(node) && self.host.now() < at + self.config.round_every;
+            if !outlook.read.is_some_and(is_current) {
+                // The tasks go on meanwhile.
+                let mut reading = std::pin::pin!(self.read_boards(node, &mut outlook).fuse());
+                while running.run_until(reading.as_mut()).await.is_some() {}
+            }
+            if running.count() == 0 && !outlook.open.is_empty() {
+                window = Window::new(node);
+            }
+            while running.count() < TASKS_AT_ONCE_MAX
+                && let Some(task) = outlook.open.pop_front()
+            {
+                if !running.has(task.tag) {
+                    running.start(task.tag, self.take(node, task, window.clone()));
+                }
+            }
+            let own = running.count().max(1);
+            window.share.set(own as f64 / outlook.claimed.max(own) as f64);
+            running.run_until(self.host.sleep(self.config.look_every())).await;
+        }
+    }
+
+    async fn read_boards(&self, node: &Node, outlook: &mut Outlook) {
+        let (map, reach) = (node.map(), reach_of(node));
+        let is_leased = |box_id| node.era().lease(box_id).is_some_and(|lease| lease.link.broken().is_none());
+        let mut laggards = tasks::laggards(&map, |partition| partition.on(is_leased));
+        laggards.retain(|laggard| laggard.is_in_reach);
+        let read = async |laggard: &tasks::Laggard| {
+            let lease = node.era().lease(laggard.site.box_id)?.clone();
+            self.host.timeout(self.config.patience, laggard.read_tasks(&map, &lease.link)).await?.ok()
+        };
+        let rows = join_all(laggards.iter().map(read)).await;
+        let now = self.host.now();
+        let watched = std::mem::take(&mut outlook.watched);
+        let mut open = Vec::new();
+        outlook.claimed = 0;
+        for task in rows.into_iter().flatten().flatten().filter(|task| task.state() != TaskState::Finished) {
+            if task.state() != TaskState::Free {
+                let still = watched.get(&task.tag).filter(|&&(word, _)| word == task.word);
+                let since = still.map_or(now, |&(_, since)| since);
+                outlook.watched.insert(task.tag, (task.word, since));
+                if now < since + self.config.patience {
+                    outlook.claimed += usize::from(task.state() == TaskState::Claimed);
+                    continue;
+                }
+            }
+            open.push(task);
+        }
+        open.chunks_mut(SHUFFLED_TASKS).for_each(|tasks| tasks.sort_by_cached_key(|_| self.host.random()));
+        outlook.open = open.into();
+        outlook.read = Some((now, reach));
+    }
+
+    /// Claims a task, unless another worker has been quicker. Then carries it out, and says how that ended.
+    async fn take(&self, node: &Rc<Node>, task: Task, window: Rc<Window>) {
+        let walk = Walk::new(node, &self.config, &task, &window);
+        let claim = Claim { node, task: &task, walk: &walk, word: Cell::new(task.word) };
+        if claim.change(TaskState::Claimed).await != Some(true) {
+            return;
+        }
+        let keep_claim = async {
+            // If the word has been taken over, both workers go on, and the first to finish stops the other.
+            while claim.stands() {
+                self.host.sleep(self.config.patience / 4).await;
+                claim.change(TaskState::Claimed).await;
+            }
+        };
+        let outcome = futures::select_biased! {
+            outcome = walk.run().fuse() => outcome,
+            () = keep_claim.fuse() => return,
+        };
+        let state = match &outcome {
+            Ok(_covered) => TaskState::Finished,
+            Err(Stop::Waits) => TaskState::Waits,
+            Err(Stop::Failed(Error::Full)) => TaskState::Full,
+            Err(Stop::Unwanted) => return,
+            Err(Stop::Failed(Error::Unavailable)) => TaskState::Free,
+            // Its claim then keeps everybody from trying again at once.
+            Err(Stop::Failed(_)) => TaskState::Claimed,
+        };
+        match outcome {
+            Ok(_) => self.ranges_finished.update(|count| count + 1),
+            Err(stop) => {
+                tracing::warn!(partition = task.partition.0, %stop, "catching up will be tried again")
+            }
+        }
+        // The lease may have been lost, or a change of the beat may have been under way.
+        let until = self.host.now() + self.config.patience;
+        while claim.change(state).await != Some(true) && claim.stands() && self.host.now() < until {
+            self.host.sleep(self.config.look_every()).await;
+        }
+    }
+}
+
+/// A task's word, as a worker has last seen it.
+struct Claim<'a> {
+    node: &'a Node,
+    task: &'a Task,
+    walk: &'a Walk<'a>,
+    word: Cell<u64>,
+}
+
+impl Claim<'_> {
+    /// Whether the task was still claimed, by this worker or another.
+    fn stands(&self) -> bool {
+        self.task.tag.state_in(self.word.get()) == TaskState::Claimed
+    }
+
+    /// Returns whether the word was still the same, and so has been changed. `None` if the box is out of reach.
+    async fn change(&self, state: TaskState) -> Option<bool> {
+        let lease: Rc<Lease> = self.node.era().lease(self.task.box_id)?.clone();
+        let old = self.word.get();
+        let progress = self.walk.progress().max(self.task.tag.progress_in(old));
+        let new = self.task.tag.word(state, progress, (old as u8).wrapping_add(1));
+        let found = lease.link.cas(self.task.address, old, new, Flush::No).word().await.ok()?;
+        self.word.set(if found == old { new } else { found });
+        Some(found == old)
+    }
+}

@@ -1,0 +1,34 @@
+//! `pace`.
+
+use anyhow::Result;
+use mender::admin::{self, Request};
+
+use crate::options::{PoolPath, parse_size};
+
+/// A worker pays for a value before it looks at the cap again, so under a lower one it would sleep for minutes.
+const BYTES_PER_S_MIN: u64 = 64 << 10;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    pool: PoolPath,
+    /// Bytes a second for all menders together, like 50M, or `off`. The pool remembers it
+    #[arg(value_name = "SIZE", value_parser = parse_cap)]
+    cap: Cap,
+}
+
+#[derive(Clone)]
+struct Cap(Option<u64>);
+
+fn parse_cap(text: &str) -> Result<Cap, String> {
+    match parse_size(text) {
+        _ if text == "off" => Ok(Cap(None)),
+        Ok(bytes_per_s) if bytes_per_s >= BYTES_PER_S_MIN => Ok(Cap(Some(bytes_per_s))),
+        _ => Err("give a size of at least 64K, or `off`".into()),
+    }
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let request = Request::Pace { bytes_per_s: args.cap.0 };
+    args.pool.operate(async |host, addresses| Ok(admin::request(host, addresses, request).await?))
+}
