@@ -17,6 +17,7 @@ With two lanes, the estimates can be as pessimistic as they like: a wrong one co
 same commands on the same `Draft`, so a transaction with a slow script in it needs no code of its own.
 
 The first lane counts processor time and not wall time. Otherwise a busy machine would send a hot key's scripts to the slow lane.
+A page fault still can, so a script that loses its race in the slow lane begins again in the first.
 
 **An error undoes the script.** Redis keeps what a script wrote before it raised an error. Here the first word of an error says whether the
 command was applied, and undoing costs nothing. A script that counts on Redis's way will notice.

@@ -9,7 +9,7 @@ use client::{Increment, ValueKind, Version};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
-use crate::commands::{Action, Keys, Merge, Request, strings};
+use crate::commands::{Action, Keys, Merge, Request, access_of, strings};
 use crate::draft::Draft;
 use crate::reply::{Answer, REPLY_BYTES_MAX, Reply};
 use crate::slow_lane;
@@ -32,11 +32,6 @@ pub fn group_by_tag<'a>(keys: impl Iterator<Item = &'a Bytes>) -> Vec<Vec<usize>
         groups[group].push(position);
     }
     groups
-}
-
-pub fn access_of(requests: &[Request]) -> Access {
-    let writes = requests.iter().any(|request| request.writes() == Some(true));
-    if writes { Access::Write } else { Access::Read }
 }
 
 /// Runs a command whose keys share a tag. The commonest have a call of their own, which is cheaper than
@@ -75,7 +70,9 @@ async fn in_own_update(store: &Store, request: &Request) -> Answer {
     let keys = distinct(request.keys());
     let owned = request.clone();
     match store.update_any(access_of(requests), &keys, move |draft| owned.apply(draft)).await? {
-        Reply::Deferred => Ok(Box::pin(slow_lane::run(store, requests, &keys, |_| Ok(()))).await?.remove(0)),
+        Reply::Deferred => {
+            Ok(Box::pin(slow_lane::run(store, &requests.into(), &keys, |_| Ok(()))).await?.remove(0))
+        }
         reply => Ok(reply),
     }
 }

@@ -72,7 +72,11 @@ impl Meters {
         gateway.register("clients", "Connections that are authenticated", meters.clients.clone());
         gateway.register("evictions", "Connections closed for their memory", meters.evictions.clone());
         gateway.register("wrong_passwords", "Wrong passwords of strangers", meters.wrong_passwords.clone());
-        gateway.register("slow_scripts", "Scripts that had to run in a process", meters.slow_scripts.clone());
+        gateway.register(
+            "slow_scripts",
+            "Runs of scripts in a process of their own",
+            meters.slow_scripts.clone(),
+        );
         gateway.register("buffer_bytes", "Memory that connections hold", meters.buffer_bytes.clone());
         gateway.register("command_seconds", "Time from a command to its reply", meters.latency.clone());
         gateway.register("errors", "Error replies, by their first word", meters.errors.clone());

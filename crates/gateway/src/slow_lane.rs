@@ -1,14 +1,17 @@
-//! Runs commands whose scripts need more than a serving thread can spare.
+//! Runs commands as one atomic step, even if their scripts need more than a serving thread can spare.
 //!
-//! It reads their keys, has a [helper process](crate::helpers) run them on that snapshot, and writes what they
-//! changed if the keys are still the same. If not, it begins again. So no key is locked meanwhile, and a script that
-//! never ends changes nothing.
+//! It tries them in an update first. If a script is too slow for that, the update takes a snapshot instead. A
+//! [helper process](crate::helpers) runs the commands on that, and a second update writes what they changed if the keys
+//! are still the same. So no key is locked meanwhile, and a script that never ends changes nothing.
+//!
+//! If the keys have changed it begins again, with the first try. A short script may have seemed slow by bad luck, and
+//! on a hot key it could never win from a snapshot.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::commands::Request;
+use crate::commands::{Request, access_of, apply_all};
 use crate::draft::{Draft, Snapshot};
 use crate::helper_job::{Job, Outcome};
 use crate::reply::Reply;
@@ -23,10 +26,31 @@ const OVERTAKEN: Reply = Reply::fixed_error(
     "UNAVAILABLE the keys of a slow script kept changing while it ran; nothing was changed, try again",
 );
 
-impl Footprint for Snapshot {
+enum FirstTry {
+    Done(Vec<Reply>),
+    TooSlow(Snapshot),
+}
+
+impl Footprint for FirstTry {
     fn footprint_bytes(&self) -> usize {
-        // The job has a copy.
-        2 * self.values.iter().flatten().map(|value| value.bytes.len()).sum::<usize>()
+        match self {
+            FirstTry::Done(replies) => replies.footprint_bytes(),
+            // The job has a copy.
+            FirstTry::TooSlow(snapshot) => {
+                2 * snapshot.values.iter().flatten().map(|value| value.bytes.len()).sum::<usize>()
+            }
+        }
+    }
+}
+
+fn first_try(requests: &[Request], draft: &mut Draft) -> Result<FirstTry, Reply> {
+    let before = draft.savepoint();
+    match apply_all(requests, draft) {
+        Err(Reply::Deferred) => {
+            draft.roll_back(before);
+            Ok(FirstTry::TooSlow(draft.snapshot()))
+        }
+        outcome => outcome.map(FirstTry::Done),
     }
 }
 
@@ -34,18 +58,24 @@ impl Footprint for Snapshot {
 /// ends it, and is the answer.
 pub async fn run(
     store: &Store,
-    requests: &[Request],
+    requests: &Arc<[Request]>,
     keys: &[Bytes],
     precondition: impl Fn(&Draft) -> Result<(), Reply> + Clone + Send + Sync + 'static,
 ) -> Result<Vec<Reply>, Reply> {
     let began_at = store.worker.now();
     let shared = &store.worker.shared;
-    shared.meters.slow_scripts.inc();
     for _ in 0..ATTEMPTS_MAX {
         let check = precondition.clone();
-        let read = move |draft: &mut Draft| check(draft).map(|()| draft.snapshot());
-        let snapshot = store.update_any(Access::Read, keys, read).await??;
+        let owned = requests.clone();
+        let change = move |draft: &mut Draft| check(draft).and_then(|()| first_try(&owned, draft));
+        let tried = store.update_any(access_of(requests), keys, change).await??;
+        let snapshot_bytes = tried.footprint_bytes();
+        let snapshot = match tried {
+            FirstTry::Done(replies) => return Ok(replies),
+            FirstTry::TooSlow(snapshot) => snapshot,
+        };
 
+        shared.meters.slow_scripts.inc();
         let job = || Job::new(requests, keys, &snapshot);
         let outcome: Outcome = store.wait(began_at, shared.helpers.run(job), NO_TURN).await??;
         let (replies, changes) = outcome.open()?;
@@ -56,7 +86,6 @@ pub async fn run(
         }
 
         let check = precondition.clone();
-        let snapshot_bytes = snapshot.footprint_bytes();
         let seen = Arc::new((snapshot, changes));
         let commit = move |draft: &mut Draft| {
             check(draft)?;

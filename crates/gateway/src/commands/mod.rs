@@ -26,6 +26,7 @@ use crate::activity::Label;
 use crate::draft::Draft;
 use crate::reply::{Answer, REPLY_BYTES_MAX, Reply};
 use crate::session::Session;
+use crate::store::Access;
 use crate::words::{WORD_OVERHEAD_BYTES, lowercase};
 
 /// `words[0]` is the command's name, and the number of words suits its arity.
@@ -318,6 +319,11 @@ impl Request {
         }
         Reply::of(run(draft, &self.words))
     }
+}
+
+pub fn access_of(requests: &[Request]) -> Access {
+    let writes = requests.iter().any(|request| request.writes() == Some(true));
+    if writes { Access::Write } else { Access::Read }
 }
 
 /// Runs those of `requests` that run on a draft, in order. After an error the draft has no changes.
