@@ -27,6 +27,9 @@ const CHECK_PRIME: u64 = 1_000_003;
 const NONCE_BITS: u32 = 10;
 const KEY_BITS: u32 = 28;
 
+/// How full a box may be, in live bytes, for no call to be refused for lack of room.
+pub const FULL_PERCENT: u64 = 80;
+
 /// Who may take a segment. Each tier may also use those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Tier {

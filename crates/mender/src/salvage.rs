@@ -9,10 +9,11 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::fmt;
 
-use fabric::Flush;
+use bytes::Bytes;
+use fabric::Ticket;
 use layout::{Bucket, Entry, Map, State, Tier, Version};
 use protocol::{Answer, Rank, Remains, Replica, View};
-use replica::{Fault, Step, recover, write};
+use replica::{Fault, PieceReader, Step, recover, write};
 use serde::Serialize;
 
 use crate::leader::Leader;
@@ -157,8 +158,14 @@ pub async fn survey(step: &Step) -> Result<Option<LostBucket>, Fault> {
             lost.readable_keys.push(name(&blob.key));
             continue;
         }
-        let asked = step.route(holder)?.lease.link.read(entry.address, entry.key_bytes.into(), Flush::No);
-        let key = step.answer(holder, &asked).await?;
+        let lease = &step.route(holder)?.lease;
+        let wait = async |ticket: Ticket| step.answer(holder, &ticket).await.map(Bytes::copy_from_slice);
+        let reader = PieceReader { link: &lease.link, plan: &lease.plan, wait };
+        let mut blob = reader.join(&[entry.extent().into()]).await?;
+        if entry.is_in_pieces() {
+            blob = reader.read(&blob, drop).await?;
+        }
+        let key = blob.get(..entry.key_bytes.into()).unwrap_or_default();
         let is_sound = step.geometry().fingerprint(key) == entry.fingerprint;
         lost.unreadable_keys.push(if is_sound { name(key) } else { "?".into() });
     }

@@ -151,7 +151,7 @@ fn write_status(output: &mut impl Write, status: &Status) -> io::Result<()> {
     for admin::BoxStatus { address, .. } in status.boxes.iter().filter(|entry| entry.room_bytes == Some(0)) {
         writeln!(
             output,
-            "FULL      {address} has no room for puts, so its replicas fall behind; delete keys or add a box"
+            "FULL      {address} has no room for puts; unless it is catching up on deletes, delete keys or add a box"
         )?;
     }
     let (free, capacity) = (HumanBytes(status.free_bytes), HumanBytes(status.capacity_bytes));

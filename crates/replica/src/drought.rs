@@ -5,8 +5,8 @@
 
 use std::rc::Rc;
 
+use fabric::Time;
 use fabric::wire::lease_address;
-use fabric::{Broken, Flush, Time};
 use layout::{META_SLOT, Plan, Tier};
 
 use crate::board;
@@ -19,6 +19,7 @@ const REST_TICKS_MAX: u32 = 50;
 /// Meta's heartbeat, in the second word of its lease slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Outlook {
+    /// 0 until a meta has taken the box.
     pub beat: u16,
     /// The room in all that the last sweep did not find live.
     pub unused_bytes: u64,
@@ -94,9 +95,8 @@ impl Lease {
     }
 
     /// Asks for a sweep, and notes that `tiers` have no room for `bytes`.
-    pub(crate) async fn note_drought(&self, bytes: u64, tiers: &[Tier]) -> Result<(), Broken> {
+    pub(crate) fn note_drought(&self, bytes: u64, tiers: &[Tier], outlook: Outlook) {
         board::ask_for_sweep(&self.link);
-        let outlook = Outlook::from_word(self.link.read(Outlook::ADDRESS, 8, Flush::No).word().await?);
         let now = self.context.host.now();
         let new = Drought { bytes, since: now, searched_at: now, outlook, beat_at: now, hoped_at: now };
         for &tier in tiers {
@@ -111,7 +111,6 @@ impl Lease {
             let hoped_at = if has_hope { now } else { old.hoped_at };
             *drought = Some(Drought { bytes, since: old.since, beat_at, hoped_at, ..new });
         }
-        Ok(())
     }
 
     /// Waits, outside any step, until another attempt is worth making. False if the box has been full for long.
@@ -124,7 +123,7 @@ impl Lease {
             if self.heap.borrow().has_room(demand) || self.link.broken().is_some() || now >= deadline {
                 return true;
             }
-            // It is called only while it rests, so that the verdict is that of a fresh search.
+            // While it rests, the verdict is that of a fresh search.
             let is_hopeless = |it: Drought| it.searched_at - it.hoped_at >= timing.space_patience;
             if self.is_resting(demand) && self.drought(demand).is_some_and(is_hopeless) {
                 return false;

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use layout::{Blob, Entry, Extent, Head, Header, State, Tier, room_for};
+use layout::{Blob, Entry, Extent, FULL_PERCENT, Head, Header, State, Tier, room_for};
 use protocol::Replica;
 use smallvec::SmallVec;
 
@@ -75,7 +75,20 @@ impl Step {
     /// Whether a write should do without a replica that has no room at hand, if the others are enough.
     /// Nobody waits for the sake of one that is still catching up.
     pub(crate) fn may_skip(&self, replica: Replica, lease: &Lease, demand: Demand) -> bool {
-        !self.group().active().contains(replica) || lease.is_worth_skipping(demand)
+        let adds_nothing = demand.tier >= Tier::Delete;
+        !self.group().active().contains(replica)
+            || (lease.is_worth_skipping(demand) && (adds_nothing || self.could_catch_up(lease)))
+    }
+
+    /// Whether a box would have room if it held only current states, judging by the boxes of the other replicas.
+    /// One that is simply too small must not be skipped. It would lag for good, and after the loss of another box
+    /// its keys could be neither read nor deleted.
+    fn could_catch_up(&self, lease: &Lease) -> bool {
+        let replicas_on = |lease: &Lease| self.map().replicas_on(lease.box_id).count().max(1) as u64;
+        let routes = self.group().active().iter().filter_map(|replica| self.route(replica).ok());
+        let others = routes.map(|route| &route.lease).filter(|other| other.box_id != lease.box_id);
+        let replica_bytes = others.map(|other| other.used_bytes.get() / replicas_on(other)).max();
+        replica_bytes.unwrap_or(0) * replicas_on(lease) <= lease.plan.capacity_bytes() * FULL_PERCENT / 100
     }
 
     /// Writes the record and the blobs that it needs, fills in their addresses, and returns the head.

@@ -11,6 +11,7 @@ use std::time::Duration;
 use fabric::{Broken, Flush, Ticket, Time};
 use layout::{Extent, Hole, Segment, Tier};
 
+use crate::drought::Outlook;
 use crate::heap::{Demand, Taken};
 use crate::lease::Lease;
 
@@ -81,7 +82,12 @@ impl Lease {
         let tiers = &Tier::ALL[..=demand.tier as usize];
         self.give_back_reserves(&tiers[1..], self.context.host.now());
         let needed = Demand { bytes: demand.bytes + self.heap.borrow().earmarked_bytes, ..demand };
+        let outlook = self.link.read(Outlook::ADDRESS, 8, Flush::No);
         self.search(needed, needed.bytes + target_bytes).await?;
+        let outlook = Outlook::from_word(outlook.word().await?);
+        if outlook.beat != 0 {
+            self.used_bytes.set(self.plan.capacity_bytes().saturating_sub(outlook.unused_bytes));
+        }
 
         let mut dry_tiers = Vec::new();
         {
@@ -99,7 +105,10 @@ impl Lease {
                 }
             }
         }
-        if dry_tiers.is_empty() { Ok(()) } else { self.note_drought(demand.bytes, &dry_tiers).await }
+        if !dry_tiers.is_empty() {
+            self.note_drought(demand.bytes, &dry_tiers, outlook);
+        }
+        Ok(())
     }
 
     /// Fits the target to the rate of writing. Returns it, and the first refill whose segments are kept.

@@ -13,7 +13,7 @@ use std::ops::Range;
 use fabric::wire::{LEASE_SLOT_BYTES, SCRATCH, Verb};
 use layout::{
     Array, Bucket, Entry, Extent, Head, Header, Parsed, Piece, PieceList, Plan, SLOT_BYTES, Scratch, Segment,
-    Shown, Slot, StampTable,
+    Shown, Slot, StampTable, Tier,
 };
 
 pub use self::chances::Chances;
@@ -267,10 +267,10 @@ impl Anatomy<'_> {
             .map(move |segment| Segment::from_word(self.model.word(self.plan.segment_word(segment))))
     }
 
-    /// The bytes of the segments on the free list that are wholly free.
-    pub fn whole_segment_bytes(self) -> u64 {
-        let segment_bytes = u64::from(self.plan.geometry.segment_bytes);
-        self.segments().map(Segment::free_bytes).filter(|&it| it == segment_bytes).sum()
+    /// The room on the free list, in `last_tier` and those before it.
+    pub fn room_bytes(self, last_tier: Tier) -> u64 {
+        let tiers = &Tier::ALL[..=last_tier as usize];
+        self.segments().flat_map(|segment| tiers.iter().map(move |&tier| segment.room_in(tier))).sum()
     }
 
     /// The bytes that `word` offers in a segment.

@@ -5,13 +5,12 @@ use std::cell::Cell;
 use bytes::Bytes;
 use client::{Error, Server};
 use futures::future::{join_all, try_join_all};
+use layout::FULL_PERCENT;
 
 use crate::endings::{RECOVERY_LIMIT, any_caller};
 use crate::pool::Pool;
 use crate::recipe::ms;
 
-/// The operator's guide says that up to this share of live bytes no call is refused for lack of room.
-const FULL_PERCENT: u64 = 80;
 const SIZES: [usize; 6] = [100, 130, 300, 500, 1500, 4000];
 const BATCH: usize = 8;
 

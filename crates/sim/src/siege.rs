@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use history::{Key, Outcome, Refusal, Request};
-use layout::{Segment, Tier};
+use layout::{Tier, room_for};
 
 use crate::anatomy::{MapFacts, ReplicaFacts};
 use crate::demands::Demand;
@@ -158,32 +158,29 @@ fn is_open(pool: &Pool, address: &str) -> bool {
     running.any(|model| model.address == address && pool.map_on(model).is_some())
 }
 
-/// Whether one of the two other replicas lags, and its box's whole segments could not take the latest state.
+/// Whether one of the two other replicas lags, and the room on its box could not take the latest state.
 fn lacks_room(pool: &Pool, key: Key, third: &ModelBox) -> bool {
     let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(key));
     let others = pool.network.boxes.iter().filter(|model| model.address != third.address);
     let look = |model: &Rc<ModelBox>| {
         let anatomy = pool.anatomy(model);
         let slot = anatomy.slots_of(bucket).next()?;
-        let bytes: u32 = anatomy.reach(bucket, model.word(slot)).map(|extent| extent.bytes).sum();
-        let room = anatomy.whole_segment_bytes();
-        Some((anatomy.rank_shown(bucket, slot, model.word(slot)), u64::from(bytes), room))
+        let bytes: u64 = anatomy.reach(bucket, model.word(slot)).map(|it| room_for(it.bytes as usize)).sum();
+        let room = anatomy.room_bytes(Tier::Settle);
+        Some((anatomy.rank_shown(bucket, slot, model.word(slot)), bytes, room))
     };
     let looks: Vec<_> = others.filter_map(look).collect();
     let Some(&(latest, needed, _)) = looks.iter().max() else { return false };
     looks.iter().any(|&(rank, _, room)| rank < latest && room < needed)
 }
 
-/// Whether the third box has no active replica of a key, and the others have whole segments to spare for its values.
+/// Whether the boxes of a key's other replicas have room to spare for its values.
 fn all_who_count_have_room(pool: &Pool, key: Key, third: &ModelBox) -> bool {
     let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(key));
-    let segment_bytes = pool.plan.geometry.segment_bytes;
-    let has_room = |model: &Rc<ModelBox>| {
-        let is_whole = |it: &Segment| matches!(*it, Segment::Ready { tier: Tier::Put, free_bytes, .. } if free_bytes == segment_bytes);
-        pool.anatomy(model).segments().filter(is_whole).count() >= 8
-    };
+    let spare_bytes = 8 * u64::from(pool.plan.geometry.segment_bytes);
+    let has_room = |model: &Rc<ModelBox>| pool.anatomy(model).room_bytes(Tier::Put) >= spare_bytes;
     let is_no_obstacle = |replica: ReplicaFacts| match pool.auditor.running_box(&replica) {
-        _ if replica.address == third.address => !replica.is_active,
+        _ if replica.address == third.address => true,
         model => model.is_some_and(has_room),
     };
     pool.recipe.mix.value_bytes_max <= 100
@@ -199,7 +196,7 @@ async fn serves(pool: &Pool, key: Key, third: &ModelBox, has_meta: bool) -> Resu
         match pool.workload.call(caller, request.clone()).await {
             Outcome::Done(_) => pool.count("calls served in a siege", 1),
             Outcome::NotDone(Refusal::Full) if all_who_count_have_room(pool, key, third) => {
-                return Err("a put is refused for want of room on a replica that is not active".into());
+                return Err("a put is refused for want of room on the third box alone".into());
             }
             Outcome::NotDone(Refusal::Full | Refusal::Invalid) => {}
             // A get that has to write may be refused, but only while meta is dead. It never says that the pool is full.

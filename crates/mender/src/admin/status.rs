@@ -51,8 +51,8 @@ pub struct BoxStatus {
     pub free_bytes: u64,
     /// The part of that which puts may use.
     pub free_list_bytes: u64,
-    /// What puts can still take, counting garbage that meta is yet to collect. At zero the box is full: writes do
-    /// without it where they can, and its replicas fall behind. `None` if its space could not be read.
+    /// What puts can still take, counting garbage that meta is yet to collect. At zero the box is full.
+    /// `None` if its space could not be read.
     pub room_bytes: Option<u64>,
     pub leases: u32,
 }

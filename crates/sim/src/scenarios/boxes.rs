@@ -148,7 +148,9 @@ fn a_catch_up_that_fills_its_box_leaves_the_reserve_for_deletes() {
         restart(pool, boxes);
         is_served(pool, &caller, &key).await?;
         let room_bytes: u64 = pool.anatomy(&boxes[0]).segments().map(|it| it.room_in(Tier::Delete)).sum();
-        require(room_bytes > 0, "the catch-up has used the reserve for deletes")
+        // That is the longest header.
+        let needed_bytes = layout::room_for(pool.plan.geometry.segment_bytes as usize * 3 / 4);
+        require(room_bytes >= needed_bytes, "the catch-up has used the reserve for deletes")
     });
 }
 

@@ -127,6 +127,28 @@ fn a_box_that_has_missed_deletes_costs_only_its_vote() {
     });
 }
 
+/// One box has two replicas and the others one, so it is full when they are half empty. Then another box is lost.
+#[test]
+fn a_box_that_is_full_of_current_values_is_not_skipped() {
+    let adjust = |recipe: &mut Recipe| {
+        adjust(recipe);
+        make_roomy(recipe, 5, 2);
+    };
+    play_on_seeds(2, adjust, async |pool, caller| {
+        let map = caller.server.node().map();
+        let only_one =
+            (0..5).find(|&it| map.replicas_on(id(it)).count() == 1).ok_or("no box has one replica")?;
+        require((0..5).any(|it| map.replicas_on(id(it)).count() == 2), "no box has two replicas")?;
+        let keys = fill(pool, &caller, "key").await?;
+        pool.network.boxes[only_one].lose_power(&pool.world);
+        for key in &keys {
+            let outcome = caller.server.get(key).await.map(|item| item.is_some());
+            require(outcome == Ok(true), &format!("two sound replicas run, and a get ends as {outcome:?}"))?;
+        }
+        delete_all(&caller, &keys).await
+    });
+}
+
 /// While a box is paused, half of the values of a full pool grow and the others shrink by as much.
 #[test]
 fn a_full_box_that_lags_first_gets_the_states_that_shrink() {
