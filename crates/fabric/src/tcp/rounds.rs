@@ -32,9 +32,7 @@ struct Rounds {
 
 /// From now on this thread's links send in rounds. That suits a thread whose calls go to the same few boxes.
 pub fn send_in_rounds() {
-    if std::env::var("TRIAL_NO_ROUNDS").is_err() {
-        ROUNDS.set(Some(Rounds::default()));
-    }
+    ROUNDS.set(Some(Rounds::default()));
 }
 
 /// One link's part in the rounds.
