@@ -88,3 +88,41 @@ impl Drop for Turn {
         self.end();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tcp::block_on;
+
+    const START: Time = Time::from_secs(1);
+
+    fn take(turn: &mut Turn, now: Time) -> bool {
+        turn.take(now, !turn.is_awaited, Waker::noop())
+    }
+
+    #[test]
+    fn a_link_sends_again_once_all_have_been_answered() {
+        block_on(async {
+            send_in_rounds();
+            let [mut quick, mut slow] = <[Turn; 2]>::default();
+            assert!(take(&mut quick, START) && take(&mut slow, START));
+            quick.end();
+            assert!(!take(&mut quick, START));
+            slow.end();
+            assert!(take(&mut quick, START));
+        });
+    }
+
+    #[test]
+    fn a_silent_box_holds_up_one_round_only() {
+        block_on(async {
+            send_in_rounds();
+            let [mut quick, mut silent] = <[Turn; 2]>::default();
+            assert!(take(&mut quick, START) && take(&mut silent, START));
+            quick.end();
+            assert!(take(&mut quick, START + ROUND_MAX) && take(&mut silent, START + ROUND_MAX));
+            quick.end();
+            assert!(take(&mut quick, START + ROUND_MAX));
+        });
+    }
+}
