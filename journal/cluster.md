@@ -23,6 +23,9 @@ equals the sender's. Otherwise it is served where it is.
 
 A second trap: if `SET k 1` is redirected and the `SET k 2` behind it is served, they take effect in the wrong order. So a connection takes a new map only between pipelines.
 
+A third, which a reader found. Cluster clients send `SCAN` and `DBSIZE` to every node and add up the answers. We let only the first gateway answer, and the others find nothing. But a client
+whose map is old, or lacks that gateway, then finds an empty pool. Any rule that leaves keys to another gateway has that fault, so now each answers for all. Repeats are allowed by `SCAN`, and gaps are not.
+
 ## Load
 
 A card also has the 24 quantiles of its gateway's load. From all cards each gateway works out where its own run should begin, and moves that boundary if it is off by 15% of its share.

@@ -91,10 +91,6 @@ impl SlotMap {
         self.starts[self.own_index]..self.starts[self.own_index + 1]
     }
 
-    pub fn is_first(&self) -> bool {
-        self.own_index == 0
-    }
-
     /// Each gateway, and its hash slots. It may have none.
     pub fn gateways(&self) -> impl ExactSizeIterator<Item = (&Card, Range<usize>)> {
         self.cards.iter().zip(self.starts.windows(2).map(|pair| pair[0]..pair[1]))
@@ -130,7 +126,7 @@ impl SlotMap {
     pub fn start_by_load(&self) -> u16 {
         let present = self.starts[self.own_index];
         let load: u64 = self.cards.iter().map(|card| card.load).sum();
-        if self.is_first() || load < LOAD_PER_HOME_MIN * self.cards.len() as u64 {
+        if self.own_index == 0 || load < LOAD_PER_HOME_MIN * self.cards.len() as u64 {
             return present as u16;
         }
         let wanted = self.share_before(self.own_index);

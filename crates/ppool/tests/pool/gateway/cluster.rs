@@ -43,7 +43,7 @@ fn a_client_is_sent_to_the_home_of_its_key() {
     assert_eq!(first.call("INCR foo"), moved);
 
     let sizes: Vec<_> = addresses.iter().map(|address| Wire::connect(address).call("DBSIZE")).collect();
-    assert_eq!(sizes, [":3", ":0", ":0"]);
+    assert_eq!(sizes, [":3"; 3], "a gateway hides keys");
 }
 
 #[test]

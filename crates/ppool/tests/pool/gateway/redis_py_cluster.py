@@ -12,7 +12,7 @@ pipeline = client.pipeline()
 for key in keys:
     pipeline.set(key, 0)
 assert pipeline.execute() == [True] * len(keys)
-assert sorted(client.scan_iter("counter:*")) == sorted(key.encode() for key in keys)
+assert sorted(client.scan_iter("counter:*")) == sorted(3 * [key.encode() for key in keys]), "each gateway lists all"
 assert client.mget_nonatomic(keys) == [b"0"] * len(keys)
 
 
