@@ -130,6 +130,24 @@ impl<A: Answer> Canvass<A> {
         self.members.iter().map(|&(box_id, disk, _)| (box_id, disk)).collect()
     }
 
+    /// Names each voter whose label does not count, and says why.
+    pub fn flaws(&self) -> Vec<String> {
+        let describe = |box_id| {
+            let address = &self.map.member(box_id)?.address;
+            let flaw = match self.members.iter().find(|answered| answered.0 == box_id).map(|it| it.1) {
+                Some(Disk::Fresh | Disk::Restarted) => return None,
+                Some(Disk::Unlabelled) => "has its data, but both copies of its label are damaged",
+                Some(Disk::Unstamped) => "has its label, but both copies of its stamps are damaged",
+                Some(Disk::Old) => "runs on an old disk",
+                Some(Disk::Empty) => "runs on an empty disk",
+                None if self.strangers.contains(address) => STRANGER,
+                None => "does not answer",
+            };
+            Some(format!("{address} {flaw}"))
+        };
+        self.map.voters.all().iter().filter_map(describe).collect()
+    }
+
     /// The term of the next leader.
     pub fn term(&self) -> Term {
         let promised = self.members.iter().map(|(.., answer)| answer.identity().promised());

@@ -38,8 +38,16 @@ pub enum Stop {
 /// What its slots say of one bucket.
 enum Finding {
     Passed(Passed),
-    /// It needs a step of its own. Its values probably take this many bytes.
-    Lags(u64),
+    /// It needs a step of its own.
+    Lags(Size),
+}
+
+/// What a bucket's heads tell of its size.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Size {
+    record_bytes: u64,
+    /// Some of its values lie outside its record.
+    has_external: bool,
 }
 
 /// One worker's way through one task.
@@ -96,10 +104,8 @@ impl<'a> Walk<'a> {
     async fn pass_run(&self, first: u32, count: u32) -> Result<Vec<Passed>, Stop> {
         let mut findings = self.survey(first, count).await?;
         let lagging = (first..).zip(&mut findings).filter_map(|(index, finding)| {
-            let Finding::Lags(bytes) = *finding else { return None };
-            Some(
-                async move { self.pass(index, bytes).await.map(|passed| *finding = Finding::Passed(passed)) },
-            )
+            let Finding::Lags(size) = *finding else { return None };
+            Some(async move { self.pass(index, size).await.map(|passed| *finding = Finding::Passed(passed)) })
         });
         try_join_all(lagging).await?;
         let proof = |finding| match finding {
@@ -120,7 +126,7 @@ impl<'a> Walk<'a> {
             }
             let judge = |offset| match recover::pass_by_slots(step, catch_up, &slots, offset) {
                 Some(passed) => Finding::Passed(passed),
-                None => Finding::Lags(likely_bytes(step.geometry(), &slots, offset)),
+                None => Finding::Lags(size_of_bucket(step.geometry(), &slots, offset)),
             };
             Ok((0..count).map(judge).collect())
         };
@@ -130,9 +136,11 @@ impl<'a> Walk<'a> {
         self.in_steps(first, read).await
     }
 
-    /// Passes one bucket, whose values probably take `bytes`.
-    async fn pass(&self, index: u32, mut bytes: u64) -> Result<Passed, Stop> {
-        self.window.pay(bytes).await;
+    async fn pass(&self, index: u32, Size { record_bytes, has_external }: Size) -> Result<Passed, Stop> {
+        // The window must have room for a guess that is generous. The cap is paid for the likely case: one more such value.
+        let mut bytes = record_bytes + if has_external { EXTERNAL_BYTES_GUESS } else { 0 };
+        let mut paid_bytes = record_bytes + if has_external { record_bytes } else { 0 };
+        self.window.pay(paid_bytes).await;
         loop {
             let _room = self.window.enter(BUCKET_BYTES + bytes).await;
             let attempt = async |step: &Step| {
@@ -142,8 +150,8 @@ impl<'a> Walk<'a> {
                 Progress::Passed(passed) => return Ok(passed),
                 Progress::Waits => return Err(Stop::Waits),
                 Progress::TooLarge(true_bytes) => {
-                    self.window.pay(true_bytes.saturating_sub(bytes)).await;
-                    bytes = true_bytes;
+                    self.window.pay(true_bytes.saturating_sub(paid_bytes)).await;
+                    (bytes, paid_bytes) = (true_bytes, true_bytes);
                 }
             }
         }
@@ -156,12 +164,12 @@ impl<'a> Walk<'a> {
     }
 }
 
-/// What a bucket's values take, as far as its heads tell.
-fn likely_bytes(geometry: &Geometry, slots: &Slots, offset: u32) -> u64 {
-    let bytes = |(_, slot): (Replica, layout::Slot)| match Head::from_word(slot.head, geometry) {
-        Some(Head::Record { extent, external: true, .. }) => u64::from(extent.bytes) + EXTERNAL_BYTES_GUESS,
-        Some(Head::Record { extent, .. }) => extent.bytes.into(),
-        _ => 0,
+fn size_of_bucket(geometry: &Geometry, slots: &Slots, offset: u32) -> Size {
+    let size = |(_, slot): (Replica, layout::Slot)| match Head::from_word(slot.head, geometry) {
+        Some(Head::Record { extent, external, .. }) => {
+            Size { record_bytes: extent.bytes.into(), has_external: external }
+        }
+        _ => Size::default(),
     };
-    slots.at(offset).map(bytes).max().unwrap_or(0)
+    slots.at(offset).map(size).max().unwrap_or_default()
 }

@@ -103,7 +103,7 @@ impl Mender {
                 if std::mem::replace(&mut said, setback.to_string()) != said {
                     tracing::info!(%setback, "holding a new election");
                 }
-                if matches!(setback, Setback::NoMajority(_)) {
+                if matches!(setback, Setback::NoMajority(_) | Setback::NoElection(_)) {
                     self.stand_aside().await;
                 }
                 self.host.sleep(self.host.jitter(self.config.round_every)).await;

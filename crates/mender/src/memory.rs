@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fabric::{BootId, Time};
-use layout::{Bucket, Map, PoolId, Stamp};
+use layout::{Bucket, Map, MapVersion, PoolId, Stamp};
 use protocol::Wait;
 
 use crate::absence::{Absence, Attempt};
@@ -17,6 +17,8 @@ struct Memo {
     pool: PoolId,
     addresses: Vec<String>,
     voters: Vec<String>,
+    /// Of the latest map that is known to have been agreed.
+    version: MapVersion,
     stamps: Vec<Stamp>,
 }
 
@@ -56,11 +58,17 @@ impl Memory {
         if memo.pool == pool { memo.stamps.clone() } else { Vec::new() }
     }
 
+    /// The latest map of this pool that is known to have been agreed.
+    pub fn agreed(&self, pool: PoolId) -> MapVersion {
+        let memo = self.memo.borrow();
+        if memo.pool == pool { memo.version } else { MapVersion::default() }
+    }
+
     /// Returns the bytes for the catalog to keep.
     pub fn note_down(&self, map: &Map, stamps: Vec<Stamp>) -> Vec<u8> {
         let addresses = map.members().map(|(_, member)| member.address.clone()).collect();
         let voters = map.voters.all().iter().filter_map(|it| Some(map.member(it)?.address.clone())).collect();
-        self.memo.replace(Memo { pool: map.pool(), addresses, voters, stamps });
+        self.memo.replace(Memo { pool: map.pool(), addresses, voters, version: map.version, stamps });
         layout::seal(&*self.memo.borrow())
     }
 
@@ -70,6 +78,7 @@ impl Memory {
         for (stamp, known) in memo.stamps.iter_mut().zip(self.stamps(memo.pool)) {
             *stamp = known.max(*stamp);
         }
+        memo.version = memo.version.max(self.agreed(memo.pool));
         self.memo.replace(memo);
     }
 

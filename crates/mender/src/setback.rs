@@ -4,6 +4,8 @@
 pub enum Setback {
     #[error("no majority of the boxes' labels: {0}")]
     NoMajority(&'static str),
+    #[error("no mender can be elected: {0}")]
+    NoElection(String),
     #[error("{0}")]
     Changed(&'static str),
     #[error(transparent)]

@@ -66,9 +66,12 @@ impl Meter {
         if self.samples.len() > RATE_ROUNDS {
             self.samples.pop_front();
         }
-        let (then, before) = self.samples[0];
-        let seconds = (now - then).as_secs_f64().max(1e-3);
-        [0, 1].map(|kind| ((self.sums[kind] - before[kind]) as f64 / seconds) as u64)
+        [0, 1].map(|kind| {
+            // The time before a job began does not count.
+            let oldest = self.samples[0].1[kind];
+            let began = self.samples.iter().rfind(|(_, sums)| sums[kind] == oldest).map_or(now, |it| it.0);
+            ((self.sums[kind] - oldest) as f64 / (now - began).as_secs_f64().max(1e-3)) as u64
+        })
     }
 }
 
@@ -111,6 +114,7 @@ async fn read_boards(leader: &Leader<'_>, map: &Map, laggards: &[Laggard], meter
     let mut tallies = [Tally::default(); 2];
     let mut passed = BTreeMap::new();
     let mut caught_up = BTreeMap::new();
+    let mut is_busy = false;
     for (laggard, tasks) in laggards.iter().zip(rows) {
         let (target, tasks) = (laggard.target, tasks.unwrap_or_default());
         let buckets = tasks::buckets_of(map, target.0);
@@ -121,6 +125,7 @@ async fn read_boards(leader: &Leader<'_>, map: &Map, laggards: &[Laggard], meter
         if has(TaskState::Full) && laggard.is_in_reach {
             leader.overflowed.borrow_mut().insert(laggard.site.box_id, leader.host().now());
         }
+        is_busy |= has(TaskState::Claimed) || (has(TaskState::Free) && laggard.is_in_reach);
         let done: u64 = tasks.iter().map(buckets_passed).sum();
         passed.insert(target, done);
         let tally = &mut tallies[kind(target)];
@@ -135,8 +140,9 @@ async fn read_boards(leader: &Leader<'_>, map: &Map, laggards: &[Laggard], meter
     }
     meter.note(passed);
     // Activations share a map, which waits for the next round unless nothing else is left to do.
-    let is_all = caught_up.len() == laggards.len() && !laggards.is_empty();
-    if leader.caught_up.replace(caught_up) != *leader.caught_up.borrow() && is_all {
+    let is_due = !caught_up.is_empty() && !is_busy;
+    leader.caught_up.replace(caught_up);
+    if is_due {
         leader.changed.raise();
     }
     tallies

@@ -57,6 +57,9 @@ impl Window {
         let host = &self.node.context.host;
         let cost = Duration::from_secs_f64(bytes as f64 / (cap.max(1) as f64 * self.share.get()));
         *paid_until = host.now().saturating_sub(BURST).max(*paid_until) + cost;
-        host.sleep(paid_until.saturating_sub(host.now())).await;
+        // Many short sleeps would cost more than the work, and leave the frames empty.
+        if *paid_until > host.now() + BURST / 2 {
+            host.sleep(paid_until.saturating_sub(host.now())).await;
+        }
     }
 }

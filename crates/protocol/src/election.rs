@@ -50,7 +50,9 @@ pub enum Disk {
     Unlabelled,
     /// Its stamp is behind.
     Old,
-    /// It has no stamp. The box may only have started without its disk.
+    /// It has a label, but no stamp. So nothing says how old it is.
+    Unstamped,
+    /// It has neither. The box may only have started without its disk.
     Empty,
 }
 
@@ -63,7 +65,8 @@ impl Disk {
             Labelled::EarlierBoot if is_believed => Disk::Restarted,
             Labelled::Never if is_believed => Disk::Unlabelled,
             _ if found.stamp.is_some() => Disk::Old,
-            _ => Disk::Empty,
+            Labelled::EarlierBoot => Disk::Unstamped,
+            Labelled::Never => Disk::Empty,
         }
     }
 
@@ -132,7 +135,7 @@ impl FromIterator<(BoxId, Disk)> for Roll {
             roll.believed = add_if(roll.believed, disk.is_believed());
             roll.fresh = add_if(roll.fresh, disk == Disk::Fresh);
             roll.restarted = add_if(roll.restarted, disk == Disk::Restarted);
-            roll.empty = add_if(roll.empty, disk == Disk::Empty);
+            roll.empty = add_if(roll.empty, matches!(disk, Disk::Unstamped | Disk::Empty));
         }
         roll
     }

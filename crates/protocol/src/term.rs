@@ -22,6 +22,14 @@ pub struct Ballot {
     pub version: u64,
 }
 
+impl Ballot {
+    /// Whether an election that finds this map the newest has missed one of the version that is known to have been
+    /// `agreed`. A true majority never does. The voters that an operator has given up can be a false one.
+    pub fn is_behind(self, agreed: u64) -> bool {
+        self.version < agreed
+    }
+}
+
 /// Rises several times a second while a mender leads. The default is no stamp at all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Stamp {

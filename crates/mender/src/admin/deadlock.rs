@@ -5,12 +5,12 @@ use std::rc::Rc;
 
 use fabric::Host;
 use futures::future::try_join_all;
-use layout::{Map, MapVersion, Term};
+use layout::{BoxId, Map, MapVersion, Stamp, StampTable, Term};
 use protocol::{Deadlock, Disk, Voters, Wait};
 use replica::board;
 
 use super::common::{Error, PATIENCE, visit};
-use crate::canvass::{self, Answer, Canvass, STRANGER};
+use crate::canvass::{self, Answer, Canvass};
 use crate::session::{Identity, Session};
 
 /// More terms and maps than the boxes that are given up can be ahead.
@@ -72,27 +72,25 @@ fn is_deadlocked(canvass: &Canvass<impl Answer>) -> bool {
     canvass.roll().count(canvass.map.voters, Wait::IsOver) == Err(Deadlock::TooFew)
 }
 
+/// The boxes that a new map is made from. The operator's word stands in for stamps that are damaged. But a box
+/// that has no replica is left out, for it may have lost its stamps to a format that was cut short.
+fn vouched_for<A>(canvass: &Canvass<A>) -> impl Iterator<Item = &(BoxId, Disk, A)> {
+    canvass.members.iter().filter(|&&(box_id, disk, _)| {
+        disk.is_believed() || (disk == Disk::Unstamped && canvass.map.replicas_on(box_id).next().is_some())
+    })
+}
+
 fn rescuers(canvass: &Canvass<impl Answer>) -> Option<Voters> {
-    Voters::rescue(canvass.roll().believed(), canvass.map.members_that(|_, _| true))
+    Voters::rescue(vouched_for(canvass).map(|it| it.0).collect(), canvass.map.members_that(|_, _| true))
 }
 
 fn explain(canvass: &Canvass<Glance>) -> String {
     let mut text =
         "no mender can be elected, because too few of the boxes that vote on the map count:".to_string();
-    for (box_id, member) in canvass.map.members().filter(|&(it, _)| canvass.map.voters.all().contains(it)) {
-        let flaw = match canvass.members.iter().find(|answered| answered.0 == box_id).map(|it| it.1) {
-            Some(Disk::Fresh | Disk::Restarted) => continue,
-            Some(Disk::Unlabelled) => "has its data, but both copies of its label are damaged",
-            Some(Disk::Old) => "runs on an old disk",
-            Some(Disk::Empty) => "runs on an empty disk",
-            None if canvass.strangers.contains(&member.address) => STRANGER,
-            None => "does not answer",
-        };
-        text += &format!("\n  {} {flaw}", member.address);
-    }
+    text.extend(canvass.flaws().iter().map(|flaw| format!("\n  {flaw}")));
     text += "\nStart those boxes on their right disks.";
     if rescuers(canvass).is_some() {
-        text += " If that cannot be done, `ppool recover-map` makes a new map from the other boxes.";
+        text += " If that cannot be done, `ppool recover-map` makes a new map from what is left.";
     }
     text
 }
@@ -131,7 +129,7 @@ async fn rewrite_labels(
     canvass: &Canvass<Session>,
     begun_from: &mut Option<MapVersion>,
 ) -> Result<Option<MapVersion>, Error> {
-    let believed = || canvass.members.iter().filter(|(_, disk, _)| disk.is_believed());
+    let believed = || vouched_for(canvass);
     // A box that has not restarted may show a later map than any label that is left.
     let staged = try_join_all(believed().map(|(.., session)| board::fetch_staged_map(&session.link)));
     let Some(Ok(staged)) = host.timeout(PATIENCE, staged).await else { return Ok(None) };
@@ -151,7 +149,14 @@ async fn rewrite_labels(
     let mut map = Map { term, version: MapVersion(found.version.0 + MAPS_LEAP), voters, ..found.clone() };
     map.partitions.iter_mut().for_each(|partition| partition.membership.leap_generations(GENERATIONS_LEAP));
     begun_from.get_or_insert(found.version);
-    let written =
-        try_join_all(believed().map(|(box_id, _, session)| session.write_label(*box_id, term, &map)));
+    let write = async |&(box_id, disk, ref session): &(BoxId, Disk, Session)| {
+        if disk == Disk::Unstamped {
+            let mut stamps = canvass.stamps[..map.boxes.len()].to_vec();
+            stamps[box_id.index()] = Stamp { term: canvass.term(), round: 0 };
+            session.write_stamps(&StampTable { pool: map.pool(), box_id, stamps }).await?;
+        }
+        session.write_label(box_id, term, &map).await
+    };
+    let written = try_join_all(believed().map(write));
     Ok(host.timeout(PATIENCE, written).await.and_then(Result::ok).and(*begun_from))
 }

@@ -21,6 +21,7 @@ pub enum Action {
     /// The box restarts on an empty disk, and its own is gone.
     LoseDisk(BoxId),
     LoseLabel(BoxId),
+    LoseStamps(BoxId),
     /// A wrong disk is made ready for the box. An image is of its disk as it is now.
     Prepare(BoxId),
     /// The box restarts on its other disk.
@@ -66,6 +67,7 @@ pub fn offer_all(world: &World, config: &Config, actions: &mut Vec<Action>) {
             (budget.restarts > 0, Action::Restart(box_id)),
             (budget.lost_disks > 0, Action::LoseDisk(box_id)),
             (budget.lost_labels > 0, Action::LoseLabel(box_id)),
+            (budget.lost_labels > 0, Action::LoseStamps(box_id)),
             (budget.swaps > 0 && has_spare(box_id), Action::SwapDisk(box_id)),
             // The boxes of a new pool are alike, but for the last.
             (budget.swaps > 0 && box_id == BoxId(0) && !has_spare(box_id), Action::Prepare(box_id)),
@@ -170,6 +172,10 @@ pub fn apply(world: &mut World, action: Action, config: &Config) {
         Action::LoseLabel(box_id) => {
             world.budget.lost_labels -= 1;
             restart_on(world, box_id, Contents { label: None, ..world.disk(box_id) });
+        }
+        Action::LoseStamps(box_id) => {
+            world.budget.lost_labels -= 1;
+            restart_on(world, box_id, Contents { stamp: None, ..world.disk(box_id) });
         }
         Action::Prepare(box_id) => {
             let label = world.disk(box_id).label.map(|label| Label { is_of_this_boot: false, ..label });

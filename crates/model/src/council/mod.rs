@@ -10,7 +10,8 @@
 //! - **Notes of stamps.** A disk is either behind every note, or no note exposes it. A formatted disk's stamp is
 //!   never noted, so only the map can disown the disk before it.
 //! - **Partitions.** The map has only the set of boxes that hold an active replica.
-//! - **What a rescue costs.** It is checked to end a deadlock. It may forget maps, and says so.
+//! - **What a rescue costs.** It is checked to end a deadlock, and no run goes on after one. The simulator has scripts
+//!   for that.
 
 mod action;
 pub mod suites;

@@ -11,6 +11,7 @@ pub struct Budget {
     pub restarts: u8,
     pub power_losses: u8,
     pub lost_disks: u8,
+    /// Or tables of stamps.
     pub lost_labels: u8,
     /// The first takes a box to its wrong disk, and the second back to its right one.
     pub swaps: u8,

@@ -8,7 +8,8 @@ use crate::options::PoolPath;
 const COST: &str = "\
 The new map is made from the newest one that the boxes which answer still have. If a later map had moved replicas, writes \
 since then may be lost. If only labels are damaged, and every box was up until the fault, nothing is lost.
-The boxes that do not answer must be down, and not merely cut off: with a mender of their own they would be a second pool.";
+The boxes that do not answer must be down, and not merely cut off: with a mender of their own they would be a second pool. \
+Later, start them only while the others are up, or on empty disks. A disk whose stamps are damaged is taken to be up to date.";
 
 #[derive(clap::Args)]
 #[command(after_long_help = COST)]

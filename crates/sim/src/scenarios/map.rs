@@ -202,7 +202,7 @@ fn an_image_from_another_place_in_the_map_is_an_empty_disk() {
 
 /// Two boxes that hold nothing are drained in the same round.
 #[test]
-fn boxes_leave_one_at_a_time() {
+fn two_voters_that_are_drained_at_once_both_leave() {
     let adjust = |recipe: &mut Recipe| {
         (recipe.boxes, recipe.geometry.partitions, recipe.mender.round_every) = (5, 1, ms(300));
     };

@@ -1,6 +1,6 @@
 //! Who has a vote on the map, how long an election waits, and what an operator can do when there is none.
 
-use layout::Label;
+use layout::{Label, StampTable, Twin};
 
 use super::*;
 
@@ -179,21 +179,31 @@ async fn is_rescued(pool: &Rc<Pool>, caller: &Caller, cause: &str) -> Result<(),
     require(again.is_err(), "a map has been forced on a pool that has a leader")
 }
 
-#[test]
-fn one_command_ends_the_loss_of_most_labels() {
-    play(async |pool, caller| {
+/// Both copies of something are damaged on two boxes of three, while the power is off.
+fn loses_twins(place: fn(&Pool) -> Twin, cause: &'static str) {
+    play(async move |pool, caller| {
         put_all(pool, &caller).await?;
         pool.network.boxes.iter().for_each(|model| model.lose_power(&pool.world));
         for model in &pool.network.boxes[..2] {
             pool.auditor.damaged.borrow_mut().push(model.address.clone());
-            for address in Label::place(pool.recipe.region_bytes).addresses {
+            for address in place(pool).addresses {
                 model.medium.borrow_mut().flip(address + 20, 0);
             }
         }
         pool.network.boxes.iter().for_each(|model| model.boot(&pool.world));
-        is_rescued(pool, &caller, "label are damaged").await?;
+        is_rescued(pool, &caller, cause).await?;
         recovers(pool).await
     });
+}
+
+#[test]
+fn one_command_ends_the_loss_of_most_labels() {
+    loses_twins(|pool| Label::place(pool.recipe.region_bytes), "label are damaged");
+}
+
+#[test]
+fn one_command_ends_the_loss_of_most_stamps() {
+    loses_twins(|_| StampTable::PLACE, "stamps are damaged");
 }
 
 /// Three boxes of five are gone, and the other two have the only partition.
@@ -208,5 +218,27 @@ fn one_command_ends_the_loss_of_most_voters() {
         pool.network.boxes.iter().for_each(|model| model.lose_power(&pool.world));
         pair.iter().for_each(|model| model.boot(&pool.world));
         is_rescued(pool, &caller, "does not answer").await
+    });
+}
+
+/// After a rescue the power fails, and the three boxes that were given up come back first.
+#[test]
+fn voters_that_were_given_up_elect_nobody_by_themselves() {
+    let adjust = |recipe: &mut Recipe| {
+        (recipe.boxes, recipe.geometry.partitions, recipe.mender.wait_for_third) = (5, 1, Some(ms(10)));
+    };
+    play_on(adjust, async |pool, caller| {
+        let (world, boxes) = (&pool.world, &pool.network.boxes);
+        let pair = [Replica::A, Replica::B].map(|it| box_of(pool, Bucket::default(), it));
+        boxes.iter().for_each(|model| model.lose_power(world));
+        pair.iter().for_each(|model| model.boot(world));
+        is_rescued(pool, &caller, "does not answer").await?;
+        put_all(pool, &caller).await?;
+        pair.iter().for_each(|model| model.lose_power(world));
+        boxes.iter().filter(|it| !pair.iter().any(|own| Rc::ptr_eq(it, own))).for_each(|it| it.boot(world));
+        world.sleep(ms(3000)).await;
+        require(pool.map().is_none(), "the pool has forked")?;
+        pair.iter().for_each(|model| model.boot(world));
+        recovers(pool).await
     });
 }
