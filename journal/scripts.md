@@ -26,4 +26,7 @@ command was applied, and undoing costs nothing. A script that counts on Redis's 
 It was found by trying the weaknesses that are known from Redis, and the sandbox now checks the range itself. The first lane shares its process with
 the gateway, so another such bug in Lua would do the same. Whoever has the password is trusted that far.
 
+**Wrong guess.** That counting instructions sees all that a script does. A reader stalled a thread for seconds with `gsub`: by an empty pattern, whose
+estimate was zero, and by a replacement that was itself a C function. The clock is now read at every call too, also from C to C.
+
 The options were argued, and only the kept one was built. `gateway::scripts` has the attacks.

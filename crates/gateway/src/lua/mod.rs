@@ -8,7 +8,7 @@ mod values;
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mlua::chunk::ChunkMode;
@@ -59,8 +59,22 @@ pub struct Interpreter {
     globals: Table,
     runner: Function,
     compiled: RefCell<HashMap<Digest, Function>>,
+    /// Present while a script runs.
+    deadline: Rc<Cell<Option<Deadline>>>,
+}
+
+#[derive(Clone, Copy)]
+struct Deadline {
     /// On [`processor_time`].
-    stop_at: Rc<Cell<Duration>>,
+    at: Duration,
+    /// It cannot pass before this. The ordinary clock is much cheaper to read.
+    not_before: Instant,
+}
+
+impl Deadline {
+    fn has_passed(self) -> bool {
+        Instant::now() >= self.not_before && processor_time() >= self.at
+    }
 }
 
 impl Interpreter {
@@ -82,15 +96,13 @@ impl Interpreter {
         let (globals, runner) =
             lua.load(include_str!("sandbox.lua")).set_name("@sandbox").call((host, cjson))?;
 
-        let stop_at = Rc::new(Cell::new(Duration::MAX));
-        let deadline = stop_at.clone();
-        lua.set_global_hook(
-            HookTriggers::new().every_nth_instruction(INSTRUCTIONS_PER_CHECK),
-            move |_, _| {
-                if processor_time() < deadline.get() { Ok(VmState::Continue) } else { Err(stop()) }
-            },
-        )?;
-        Ok(Interpreter { lua, limits, globals, runner, compiled: RefCell::default(), stop_at })
+        let deadline = Rc::new(Cell::new(None));
+        let watched = deadline.clone();
+        let triggers = HookTriggers::new().on_calls().every_nth_instruction(INSTRUCTIONS_PER_CHECK);
+        lua.set_global_hook(triggers, move |_, _| {
+            if watched.get().is_some_and(Deadline::has_passed) { Err(stop()) } else { Ok(VmState::Continue) }
+        })?;
+        Ok(Interpreter { lua, limits, globals, runner, compiled: RefCell::default(), deadline })
     }
 
     /// The error, if `script` does not compile. One that is beyond the limits is not looked at.
@@ -105,8 +117,13 @@ impl Interpreter {
     pub fn run(&self, run: Run, call: impl FnMut(Vec<Bytes>) -> Option<Reply>) -> Ending {
         let Some(time_left) = self.limits.time.checked_sub(*run.time_used) else { return Ending::Stopped };
         let began_at = processor_time();
-        self.stop_at.set(began_at.saturating_add(time_left));
-        let ending = self.within_memory(|| self.try_run(&run, call));
+        let ending = self.within_memory(|| {
+            let not_before = Instant::now().checked_add(time_left);
+            self.deadline.set(not_before.map(|not_before| Deadline { at: began_at + time_left, not_before }));
+            let ending = self.try_run(&run, call);
+            self.deadline.set(None);
+            ending
+        });
         *run.time_used += processor_time() - began_at;
         ending.unwrap_or(Ending::Stopped)
     }

@@ -2,8 +2,9 @@
 --
 -- Two rules keep a script in its bounds:
 --
--- 1. The gateway looks at the clock every hundred instructions, but cannot interrupt a function that is written
---    in C. So those that can run for long on little memory are wrapped, and say beforehand how long at worst.
+-- 1. The gateway looks at the clock at every call of a function, and every hundred instructions. It cannot interrupt
+--    a function that is written in C. So those that can run for long on little memory are wrapped, and say
+--    beforehand how long at worst.
 -- 2. A script cannot catch the error that stops it.
 
 local host, cjson = ...
@@ -43,22 +44,36 @@ local function afford(steps)
 end
 
 -- Each repetition in a pattern may be tried at every length, and the whole pattern at every position.
-local function guard_pattern(search, can_be_anchored)
-  return function(subject, pattern, ...)
-    local text = tostring(pattern)
-    local _, repetitions = gsub(text, "[*+?-]", "")
-    local _, rescans = gsub(text, "%%[b1-9]", "")
-    local starts = (can_be_anchored and sub(text, 1, 1) == "^") and 0 or 1
-    afford(#text * (#tostring(subject) + 2) ^ (repetitions + rescans + starts))
-    return search(subject, pattern, ...)
-  end
+local function search_steps(subject, pattern, can_be_anchored)
+  local text = tostring(pattern)
+  local _, repetitions = gsub(text, "[*+?-]", "")
+  local _, rescans = gsub(text, "%%[b1-9]", "")
+  local starts = (can_be_anchored and sub(text, 1, 1) == "^") and 0 or 1
+  return (#text + 1) * (#tostring(subject) + 2) ^ (repetitions + rescans + starts)
 end
 
 local strings = pick(string, "byte char format len lower reverse sub upper")
-strings.find = guard_pattern(string.find, true)
-strings.match = guard_pattern(string.match, true)
-strings.gsub = guard_pattern(gsub, true)
-strings.gmatch = guard_pattern(string.gmatch, false)
+
+function strings.find(subject, pattern, start, is_plain)
+  afford(search_steps(subject, pattern, not is_plain))
+  return string.find(subject, pattern, start, is_plain)
+end
+
+function strings.match(subject, pattern, start)
+  afford(search_steps(subject, pattern, true))
+  return string.match(subject, pattern, start)
+end
+
+function strings.gmatch(subject, pattern)
+  afford(search_steps(subject, pattern, false))
+  return string.gmatch(subject, pattern)
+end
+
+function strings.gsub(subject, pattern, replacement, count)
+  -- The replacement is read at each match, even if it comes to nothing.
+  afford(search_steps(subject, pattern, true) + (#tostring(subject) + 1) * #tostring(replacement))
+  return gsub(subject, pattern, replacement, count)
+end
 
 function strings.rep(text, count)
   afford(abs(count))

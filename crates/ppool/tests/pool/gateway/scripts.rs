@@ -86,6 +86,9 @@ fn hostile_scripts_end_with_an_error_and_never_keep_the_serving_thread() {
         "xpcall(function() while true do end end, function() while true do end end)",
         "return ('a'):rep(100):find(('a*'):rep(30) .. 'b')",
         "return ('a'):rep(1e6):find(('a?'):rep(1e6))",
+        "local text = ('a'):rep(500):rep(400) while true do text:gsub('', ('%0'):rep(500):rep(200)) end",
+        "local slow = setmetatable({('a'):rep(7000):byte(1, -1)}, {__index = table.maxn})
+         while true do ('a'):rep(7000):gsub('', slow) end",
         "while true do string.rep('', 2^31 - 1) end",
         "while true do table.insert({}, -2^31 + 9, 1) end",
         "local text = 'x' while true do pcall(function() text = text .. text end) end",
@@ -98,6 +101,17 @@ fn hostile_scripts_end_with_an_error_and_never_keep_the_serving_thread() {
     }
     assert_eq!(scene.slow_scripts(), hostile.len() as f64);
     assert_eq!(scene.redis.call(&["EXISTS", "k"]), Reply::Integer(0));
+
+    // Each of these ends by itself, but only after far more time than a serving thread may give.
+    for unseen in [
+        "local text = ('a'):rep(100):rep(40) text:gsub('', ('%0'):rep(100):rep(20))",
+        "('a'):rep(2000):gsub('', setmetatable({('a'):rep(2000):byte(1, -1)}, {__index = table.maxn}))",
+        "local text = ('^'):rep(200):rep(200) text:find(text:sub(1, 20000) .. 'b', 1, true)",
+    ] {
+        let before = scene.slow_scripts();
+        assert_eq!(scene.eval(unseen, &[]), Reply::Nil);
+        assert_eq!(scene.slow_scripts(), before + 1.0, "{unseen}");
+    }
 
     let many = "local words = {} for index = 1, 7900 do words[index] = 'w' .. index end";
     let with_many = |call: &str| format!("{many} return redis.call({call}, unpack(words))");
