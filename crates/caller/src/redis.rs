@@ -17,13 +17,26 @@ fn text(word: impl ToString) -> Bytes {
     word.to_string().into()
 }
 
-/// The answer to the last of these commands is the request's.
+/// The Redis key in a name, and the field if there is one. `cart#3` is field 3 of the hash `cart`.
+pub fn split(name: Bytes) -> (Bytes, Option<Bytes>) {
+    match name.iter().position(|&byte| byte == b'#') {
+        Some(at) => (name.slice(..at), Some(name.slice(at + 1..))),
+        None => (name, None),
+    }
+}
+
+/// The answer to the last of these commands is the request's. A field of a hash takes no condition or expiry.
 pub fn commands(
     request: &Request,
     name: impl Fn(Key) -> Bytes,
     bytes_of: impl Fn(Key, Value) -> Bytes,
 ) -> Vec<Vec<Bytes>> {
-    let on = |verb, key, rest: &[Bytes]| [&[text(verb), name(key)], rest].concat();
+    let on = |verb, key, rest: &[Bytes]| match split(name(key)) {
+        (key, None) => [&[text(verb), key], rest].concat(),
+        // Unlike HSET, HMSET answers as SET does.
+        (hash, Some(field)) if verb == "SET" => [&[text("HMSET"), hash, field], rest].concat(),
+        (hash, Some(field)) => [&[text(format!("H{verb}")), hash, field], rest].concat(),
+    };
     let set = |key, value, expires_at_ms: Option<u64>, flag: Option<&str>| {
         let expiry = expires_at_ms.into_iter().flat_map(|at_ms| [text("PXAT"), text(at_ms)]);
         on(
@@ -57,7 +70,7 @@ pub fn commands(
             if changes.first().is_some_and(|(key, _)| key.count_ones().is_multiple_of(2)) {
                 return [vec![text("MULTI")]].into_iter().chain(steps).chain([vec![text("EXEC")]]).collect();
             }
-            let keys = changes.iter().map(|&(key, _)| name(key));
+            let keys = changes.iter().map(|&(key, _)| split(name(key)).0);
             let arguments = steps.flat_map(|words| [text(words.len())].into_iter().chain(words));
             [text("EVAL"), text(RUN_ALL), text(changes.len())]
                 .into_iter()

@@ -4,7 +4,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::ValueEnum;
 use rand::prelude::*;
 use rustix::process::Signal;
@@ -12,7 +12,7 @@ use rustix::process::Signal;
 use crate::free_list::Watch;
 use crate::pool::{Shape, Status, until};
 use crate::proxy::{Cut, Direction};
-use crate::record::{Rule, now_ns};
+use crate::record::{Rule, Tally, now_ns};
 use crate::run::Run;
 use crate::verdict::Verdict;
 use crate::{Settings, word};
@@ -62,6 +62,8 @@ pub fn shape(settings: &Settings) -> Shape {
         boxes: settings.boxes,
         box_mib: 64,
         gateways: 2,
+        cluster: if settings.homes { 3 } else { 0 },
+        menders: if settings.homes { 2 } else { 1 },
         proxies: true,
         rebuild_after_s: 3,
         etcd: settings.etcd.clone(),
@@ -83,10 +85,13 @@ pub struct Chaos<'a> {
 pub fn chaos(run: &mut Run, settings: &Settings) -> Result<()> {
     let worker_flags = format!("--servers 2 --depth 4 --pause-us {}", settings.pause_us);
     let workers = run.start_many(WORKERS, &worker_flags, 100)?;
-    let gateways: Vec<_> =
-        run.pool.names("gateway").iter().map(|name| run.pool.address(name).to_owned()).collect();
-    let flags = format!("--gateways {} --servers 6 --pause-us {}", gateways.join(","), 4 * settings.pause_us);
-    run.start_many(1, &flags, 100)?;
+    let gateways = run.pool.addresses("gateway");
+    run.start_many(
+        1,
+        &format!("--gateways {gateways} --servers 6 --pause-us {}", 4 * settings.pause_us),
+        100,
+    )?;
+    let cluster_clients = if settings.homes { contend(run, settings.pause_us)? } else { Vec::new() };
 
     let (boxes, geometry) = ((0..settings.boxes.into()).collect(), run.pool.map()?.geometry);
     let mut chaos =
@@ -109,7 +114,29 @@ pub fn chaos(run: &mut Run, settings: &Settings) -> Result<()> {
             format!("{flipped} bytes changed; `ppool check` found {damaged} damaged, and later none");
         run.verdicts.push(Verdict::new("3 damage is repaired", damaged > 0, figures));
     }
+    if settings.homes {
+        run.stop(&cluster_clients)?;
+        let record = run.record()?;
+        let (redirects, tally) =
+            (record.counter("redirects", None), Tally::of(record.calls_of(&cluster_clients)));
+        let figures = format!("{tally}; they followed MOVED {redirects} times");
+        run.verdicts.push(Verdict::new("cluster clients", redirects > 0, figures));
+    }
     Ok(())
+}
+
+/// A few keys are written through one gateway, through a cluster and through the library. Returns the cluster's
+/// clients. Its last gateway joins under their load.
+fn contend(run: &mut Run, pause_us: u64) -> Result<Vec<u32>> {
+    let (cluster, load) = (run.pool.names("cluster"), format!("--load contended --pause-us {pause_us}"));
+    let (last, others) = cluster.split_last().context("the pool has no cluster")?;
+    others.iter().try_for_each(|name| run.pool.revive(name))?;
+    run.start_many(1, &format!("{load} --servers 2 --depth 1"), 100)?;
+    run.start_many(1, &format!("{load} --servers 6 --gateways {}", run.pool.address("gateway0")), 100)?;
+    let flags = format!("--servers 6 --cluster --gateways {}", run.pool.addresses("cluster"));
+    let mut clients = run.start_many(1, &format!("{load} {flags}"), 100)?;
+    clients.extend(run.start_many(1, &format!("--pause-us {pause_us} {flags}"), 100)?);
+    run.pool.revive(last).map(|()| clients)
 }
 
 impl Chaos<'_> {
@@ -163,6 +190,11 @@ impl Chaos<'_> {
         }
         if self.run.random.random() {
             self.hurt("gateway0")?;
+        }
+        for name in self.run.pool.names("cluster") {
+            if self.run.random.random_bool(0.4) {
+                self.hurt(&name)?;
+            }
         }
         let victim = self.hurt_worker()?;
 

@@ -18,6 +18,7 @@ const GENERATION_MS: u64 = 100;
 const SEATS_AT_ONCE: u64 = 64;
 pub const HOLD_MS_MAX: u64 = 40;
 const TOKEN_LARGE: u64 = 1 << 63;
+const TOKEN_ANY_SIZE: u64 = 1 << 62;
 
 /// A key's number is `family 8 | tag 48 | member of the tag 8`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +32,8 @@ pub enum Family {
     Seat,
     /// Written by the one gateway connection whose number is the tag's upper part, to test its order.
     Ladder,
+    /// The members of a tag are the fields of one hash, which only gateways can read.
+    Field,
 }
 
 impl Family {
@@ -54,7 +57,11 @@ pub struct Names {
 impl Names {
     pub fn of(&self, key: Key) -> Bytes {
         let tag = format!("{}:{:x}", self.prefix, key >> 8);
-        if Family::Tagged.has(key) { format!("{{{tag}}}{}", key & 0xff) } else { tag }.into()
+        match key {
+            _ if Family::Tagged.has(key) => format!("{{{tag}}}{}", key & 0xff).into(),
+            _ if Family::Field.has(key) => format!("{tag}#{}", key & 0xff).into(),
+            _ => tag.into(),
+        }
     }
 }
 
@@ -62,6 +69,8 @@ impl Names {
 pub fn bytes_of(key: Key, value: Value) -> Bytes {
     let size_bytes = match value {
         Value::Token(token) if token & TOKEN_LARGE != 0 => LARGE_BYTES,
+        // From 57 bytes to 73 KiB, and 12 KiB on average.
+        Value::Token(token) if token & TOKEN_ANY_SIZE != 0 => ((73 - token % 17) << (token % 11)) as usize,
         Value::Token(token) if token % 997 == 0 => 70_000,
         Value::Token(token) => (64 << (token % 7)) - (token % 47) as usize,
         Value::Number(_) | Value::Garbage => 0,
@@ -89,6 +98,10 @@ pub enum Load {
     HotGet,
     /// Increments of one key
     HotCount,
+    /// Puts, increments, transactions and scripts on a few keys at a time, and through gateways on a hash too
+    Contended,
+    /// Gets of the cold keys, and puts of any size up to 73 KiB
+    Resize,
 }
 
 /// Values that no other worker writes, rising in the order they are made.
@@ -105,6 +118,10 @@ impl Tokens {
 
     pub fn put(&self, key: Key) -> Request {
         Request::Put { key, value: self.next(0), expires_at_ms: None }
+    }
+
+    fn put_any_size(&self, key: Key) -> Request {
+        Request::Put { key, value: self.next(TOKEN_ANY_SIZE), expires_at_ms: None }
     }
 
     pub fn put_large(&self, key: Key) -> Request {
@@ -145,6 +162,28 @@ impl Caller<'_> {
             Load::HotPut => self.tokens.put(Family::Hot.key(0)),
             Load::HotGet => Request::Get { key: Family::Hot.key(0) },
             Load::HotCount => count(Family::Counter.key(0)),
+            Load::Contended => self.contend(),
+            Load::Resize if self.random.random() => Request::Get { key: cold },
+            Load::Resize => self.tokens.put_any_size(cold),
+        }
+    }
+
+    /// All but the hash are keys that [`Load::Everything`] uses too.
+    fn contend(&mut self) -> Request {
+        let few = self.random.random_range(0..2);
+        let age = if self.random.random_bool(0.1) { self.random.random_range(0..50) } else { 0 };
+        let passing = (now_ms() / GENERATION_MS - age) * 4;
+        let field = Family::Field.key(passing) + self.random.random_range(0..3);
+        match self.random.random_range(0..if self.through_gateway { 14 } else { 8 }) {
+            0..3 => self.get_or_put(Family::Hot.key(few)),
+            3..5 => count(Family::Counter.key(few)),
+            5 => Request::Update { changes: vec![(Family::Counter.key(few), Change::Add(1))] },
+            6 => self.update(Family::Tagged.key(passing)),
+            7 => self.any_call(Family::Mixed.key(passing)),
+            8..11 => self.get_or_put(field),
+            11 => Request::Delete { key: field, condition: Condition::Present },
+            12 => count(field),
+            _ => self.update(Family::Field.key(passing)),
         }
     }
 

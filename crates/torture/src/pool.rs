@@ -86,6 +86,9 @@ pub struct Shape {
     pub boxes: u16,
     pub box_mib: u64,
     pub gateways: u16,
+    /// More gateways, with `--cluster`. Their role is `cluster`, and they are not started with the pool.
+    pub cluster: u16,
+    pub menders: u16,
     pub proxies: bool,
     pub rebuild_after_s: u64,
     pub etcd: Option<String>,
@@ -113,18 +116,30 @@ fn replace_flag(node: &mut Node, flag: &str, with: &[&str]) -> Result<()> {
 impl Pool {
     pub fn start(shape: &Shape, regions: &Path, logs: &Path) -> Result<Pool> {
         let directory = tempfile::Builder::new().prefix("ppool-torture-").tempdir_in(regions)?;
-        let Shape { boxes, box_mib, gateways, rebuild_after_s, .. } = shape;
+        let Shape { boxes, box_mib, menders, rebuild_after_s, .. } = shape;
+        let gateways = shape.gateways + shape.cluster;
         // Few buckets, so that most keys have neighbours.
         let flags = format!(
             "up --no-restart --boxes {boxes} --box-size {box_mib}M --keys 2000 --metas 2 --gateways {gateways} \
-             --port 0 --box-threads 2 --gateway-threads 2 --rebuild-after {rebuild_after_s} --dir"
+             --port 0 --box-threads 2 --gateway-threads 4 --menders {menders} --rebuild-after {rebuild_after_s} --dir"
         );
         let mut command = testkit::ppool(&Vec::from_iter(flags.split(' ')));
         let mut up = testkit::start_up(supervised(command.arg(directory.path())), &logs.join("up.log"))?;
-        let nodes = Node::list(directory.path())?;
+        let mut nodes = Node::list(directory.path())?;
         up.signal(Signal::TERM)?;
         until("`up` has ended", || Ok(up.ended()?))?;
 
+        for node in nodes.iter_mut().filter(|node| node.role == "mender") {
+            node.argv.extend(["--threads", "3"].map(String::from));
+        }
+        for (index, node) in (0..).zip(nodes.iter_mut().filter(|node| node.role == "gateway")) {
+            // In every other gateway, each thread both has connections and is a home.
+            node.argv.extend(["--home-threads", ["2", "4"][usize::from(index % 2)]].map(String::from));
+            if index >= shape.gateways {
+                node.argv.push("--cluster".into());
+                node.role = "cluster".into();
+            }
+        }
         let claims = nodes.iter().flat_map(Node::addresses).flat_map(UdpSocket::bind).collect();
         let nodes = nodes.into_iter().map(|node| (node.name.clone(), node)).collect();
         let (running, network, logs) = (BTreeMap::new(), Network::new(), logs.to_owned());
@@ -205,6 +220,11 @@ impl Pool {
 
     pub fn address(&self, name: &str) -> &str {
         &self.nodes[name].addr
+    }
+
+    /// Of all nodes with this role, as `--gateways` takes them.
+    pub fn addresses(&self, role: &str) -> String {
+        Vec::from_iter(self.names(role).iter().map(|name| self.address(name))).join(",")
     }
 
     pub fn pid(&self, name: &str) -> u32 {

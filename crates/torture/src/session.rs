@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use crate::pool::{Pool, Shape};
 use crate::run::Run;
 use crate::verdict::{self, Verdict};
-use crate::{Scenario, Settings, chaos, scenarios, word};
+use crate::{Scenario, Settings, chaos, pieces, scenarios, word};
 
 /// Runs a scenario, prints its verdicts, and says whether every promise was kept.
 pub fn scenario(scenario: Scenario, seed: u64, settings: &Settings) -> Result<bool> {
@@ -16,8 +16,16 @@ pub fn scenario(scenario: Scenario, seed: u64, settings: &Settings) -> Result<bo
     let directory = tempfile::Builder::new().prefix(&prefix).tempdir_in(&settings.out)?.keep();
     println!("{}, seed {seed}, recorded in {}", word(scenario), directory.display());
 
-    let plain =
-        Shape { boxes: 3, box_mib: 32, gateways: 0, proxies: false, rebuild_after_s: 3600, etcd: None };
+    let plain = Shape {
+        boxes: 3,
+        box_mib: 32,
+        gateways: 0,
+        cluster: 0,
+        menders: 1,
+        proxies: false,
+        rebuild_after_s: 3600,
+        etcd: None,
+    };
     let (shape, script): (_, fn(&mut Run, &Settings) -> Result<()>) = match scenario {
         Scenario::Chaos => (chaos::shape(settings), chaos::chaos),
         Scenario::Sleepers => (Shape { proxies: true, ..plain }, scenarios::sleepers),
@@ -27,6 +35,7 @@ pub fn scenario(scenario: Scenario, seed: u64, settings: &Settings) -> Result<bo
         Scenario::Race => (Shape { box_mib: 256, ..plain }, scenarios::race),
         Scenario::Relay => (Shape { box_mib: 256, ..plain }, scenarios::relay),
         Scenario::Deadlines => (Shape { gateways: 2, ..plain }, scenarios::deadlines),
+        Scenario::Pieces => (Shape { gateways: 1, menders: 2, ..plain }, pieces::pieces),
     };
     let regions = settings.regions.as_deref().or(testkit::roomy_tmpfs()).unwrap_or(&settings.out);
     let mut run = Run::new(Pool::start(&shape, regions, &directory)?, seed, directory.clone())?;

@@ -19,15 +19,16 @@ use testkit::redis::Connection;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 
-use crate::load::{Caller, Load, Names, SEAT_EVERY_MS, Tokens, bytes_of, now_ms};
+use crate::cluster::Router;
+use crate::load::{Caller, Family, Load, Names, SEAT_EVERY_MS, Tokens, bytes_of, now_ms};
 use crate::order;
 use crate::record::{CLIENT_BITS, Event, Record, Recorder, Rule, Window, now_ns};
 
 /// How long a pool gets for anything that it must do sooner or later.
 pub const PATIENCE: Duration = Duration::from_secs(60);
-const RETRY_PAUSE: Duration = Duration::from_millis(20);
+pub const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const PIPELINE_COMMANDS_MAX: usize = 16;
-const GATEWAY_SILENCE_MAX: Duration = Duration::from_secs(5);
+pub const GATEWAY_SILENCE_MAX: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 struct Identity {
@@ -65,6 +66,9 @@ pub struct Args {
     /// Send pipelines to these gateways instead of using the library. PPOOL_PASSWORD is their password
     #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',')]
     gateways: Vec<String>,
+    /// Be a cluster client of those gateways: send one call at a time, and follow MOVED
+    #[arg(long, requires = "gateways")]
+    cluster: bool,
     /// Stop after this long [default: on SIGTERM or Ctrl-C]
     #[arg(long)]
     seconds: Option<u64>,
@@ -112,6 +116,7 @@ pub fn work(args: &Args) -> Result<()> {
         };
         let client = async |index| match args.gateways.is_empty() {
             true => worker.serve(args, index).await,
+            false if args.cluster => worker.follow(args, index).await,
             false => worker.pipeline(args, index).await,
         };
         tokio::select! {
@@ -135,7 +140,8 @@ pub fn interrupted() -> Result<impl Future<Output = ()>> {
 pub fn audit(args: &AuditArgs) -> Result<()> {
     const CALLS_IN_FLIGHT: usize = 32;
     let record = Record::load(&args.records)?;
-    let keys: BTreeSet<Key> = record.history.calls.iter().flat_map(|call| call.request.keys()).collect();
+    let keys = record.history.calls.iter().flat_map(|call| call.request.keys());
+    let keys: BTreeSet<Key> = keys.filter(|&key| !Family::Field.has(key)).collect();
     tcp::block_on(async {
         let worker = Worker::new(&args.identity)?;
         let server = worker.connect().await?;
@@ -306,6 +312,19 @@ impl Worker<'_> {
             kept = (alive && caller.random.random_bool(0.98)).then_some(connection);
         }
         Ok(())
+    }
+
+    async fn follow(&self, args: &Args, index: u32) -> Result<()> {
+        let (mut caller, mut router) = (self.caller(args, index, 0), Router::new(&args.gateways));
+        while self.pace(args, &mut caller).await {
+            let request = caller.next(args.load);
+            let call = self.recorder.called(self.client(index), request.clone(), None)?;
+            let outcome = router.call(&request, &self.identity.names).await?;
+            self.count(args, &outcome);
+            self.recorder.returned(call, outcome)?;
+        }
+        let counters = [("redirects".into(), router.redirects)].into();
+        self.recorder.write(&Event::Counters { worker: self.identity.id, counters })
     }
 
     /// Ordinary load, or a climb on this connection's ladder, or a look at another's.

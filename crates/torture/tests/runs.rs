@@ -83,6 +83,16 @@ fn a_standby_takes_over_from_a_mender_that_is_cut_off() {
 }
 
 #[test]
+fn hot_keys_hashes_and_cluster_clients_outlast_their_gateways() {
+    torture("chaos --homes --rounds 2 --faults kill,freeze", &["cluster clients", "8 conditions"]);
+}
+
+#[test]
+fn values_in_pieces_outlast_a_lost_box_and_damage() {
+    torture("pieces --rounds 2", &["3 values in pieces", "9 with no fault", "9 two sound replicas"]);
+}
+
+#[test]
 fn sleepers_touch_no_reused_memory() {
     torture("sleepers", &["reclamation"]);
 }
