@@ -36,7 +36,7 @@ impl Link {
     pub fn new(shared: &Shared, step: &Step, handover: Option<Box<Handover>>) -> Link {
         let Some(handover) = handover else { return Link::default() };
         let knock = step.listen_for_knock(&handover.legacy);
-        if shared.hot.has_rivals(shared.context(), step.bucket) {
+        if crate::trial("no-chain") || shared.hot.has_rivals(shared.context(), step.bucket) {
             return Link { knock, ..Link::default() };
         }
         step.inherit(handover.legacy);

@@ -18,6 +18,9 @@ pub async fn give_way(shared: &Shared, bucket: Bucket, batch: &Batch, races: u32
         }
         send_back(shared, bucket, batch, |call| has_raced_enough(shared, call, batch));
     }
+    if crate::trial("no-back-off") {
+        return;
+    }
     let Some(window) = shared.hot.window(shared.context(), bucket) else { return };
     let open = batch.iter().filter(|call| call.is_open());
     // Others wait for a combined increment, and a get is never made to wait.
@@ -35,13 +38,20 @@ pub async fn look(shared: &Shared, step: &Step, batch: &mut Batch, races: u32) -
         // States above those that it has heard of may have been committed before its calls began.
         return write::look(step).await;
     }
-    if races == 0 && shared.overtaking.begin(step, batch) {
+    if races == 0
+        && !crate::trial("no-watch")
+        && !crate::trial("no-absorb")
+        && shared.overtaking.begin(step, batch)
+    {
         Box::pin(absorb::watch(&shared.overtaking, step, batch, shared.views.guess(step.bucket))).await?;
         if batch.is_empty() {
             return Ok(());
         }
     }
     write::look(step).await?;
+    if crate::trial("no-absorb") {
+        return Ok(());
+    }
     absorb::absorb(&shared.overtaking, step, batch).await
 }
 
@@ -81,7 +91,7 @@ fn has_raced_enough(shared: &Shared, call: &Call, batch: &Batch) -> bool {
 
 /// Ends some increments as `Busy`, which has them posted for a combiner. Returns whether there were any.
 fn send_back(shared: &Shared, bucket: Bucket, batch: &Batch, goes: impl Fn(&Call) -> bool) -> bool {
-    let leaving = batch.iter().filter(|call| call.is_open() && goes(call));
+    let leaving = batch.iter().filter(|call| call.is_open() && goes(call) && !crate::trial("no-combine"));
     let are_any = leaving.map(|call| call.fail(Error::Busy)).count() > 0;
     if are_any {
         shared.hot.keep_combining(bucket, true, shared.host().now());
