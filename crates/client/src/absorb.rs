@@ -69,11 +69,17 @@ impl Overtaking {
     }
 }
 
-/// Whether `state` can stand in for other puts of its subject. The batch must be in the order in which it ran.
-pub fn is_blind(batch: &Batch, state: &State) -> bool {
+/// Lets `state` stand in for other puts, if the batch began with one. The batch must be in the order in which it ran.
+pub fn offer(batch: &Batch, state: &mut State) {
+    // Only puts of the subject can be absorbed, so a write of another key in the batch must not take its place.
+    if let [first, _, ..] = &batch[..]
+        && first.needs == Needs::Nothing
+    {
+        state.entries.sort_by_key(|entry| entry.fingerprint != first.keys[0].1);
+    }
     let subject = state.entries.first().map(|entry| entry.fingerprint);
     let has_put_subject = |call: &Rc<Call>| Some(call.keys[0].1) == subject && call.has_changed();
-    batch.iter().take_while(|call| call.needs == Needs::Nothing).any(has_put_subject)
+    state.blind = batch.iter().take_while(|call| call.needs == Needs::Nothing).any(has_put_subject);
 }
 
 /// Hears a quorum, and then one replica again and again: about four exchanges, where a lost race takes ten.
@@ -117,7 +123,7 @@ pub async fn absorb(overtaking: &Overtaking, step: &Step, batch: &mut Batch) -> 
     let absorb_into = |batch: &mut Batch, other: &Summary| {
         for call in batch.iter().filter(|call| absorbs(other, call)) {
             step.context().stats().absorbed += 1;
-            call.absorb();
+            call.succeed();
         }
         batch.retain(|call| call.is_open());
     };

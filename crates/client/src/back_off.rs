@@ -16,10 +16,8 @@ use crate::call::{Batch, Origin};
 const LEVEL_MAX: u32 = 56;
 /// With the right pause, a crowd makes a write about once in this many round trips.
 const WRITE_ROUND_TRIPS: u32 = 4;
-/// How long a server makes no [chain](crate::chain) once it has lost a race, or a rival has knocked.
+/// How long a server looks out for claims, and makes no [chain](crate::chain), once it has met a rival.
 const RIVALS_ROUND_TRIPS: u32 = 32;
-/// The longest pause after a knock.
-const GAP_ROUND_TRIPS: u32 = 8;
 const HOT_BUCKETS_MAX: usize = 16;
 const COMBINE_MEMORY: Duration = Duration::from_millis(500);
 
@@ -78,13 +76,6 @@ impl HotBuckets {
     pub fn note_rival(&self, context: &Context, bucket: Bucket) {
         let until = context.host.now() + context.round_trip.get() * RIVALS_ROUND_TRIPS;
         self.with_place(bucket, |hot| hot.rivals_until = until);
-    }
-
-    /// A server that writes back to back must leave a gap in which the rival can look, read and swap.
-    pub fn note_knock(&self, context: &Context, bucket: Bucket) {
-        self.note_rival(context, bucket);
-        let until = context.host.now() + context.round_trip.get() * GAP_ROUND_TRIPS;
-        self.with(bucket, |hot| hot.courteous_until = hot.courteous_until.max(until));
     }
 
     pub fn has_rivals(&self, context: &Context, bucket: Bucket) -> bool {

@@ -9,9 +9,11 @@
 //!
 //! A batch copies only once the batch before it has, so that the two do not race on the followers. Why all this is
 //! safe is in [`replica::Legacy`]'s file.
+//!
+//! A chain would never leave a rival the two round trips that it needs. So it stops once a rival claims the bucket.
 
 use futures::channel::oneshot;
-use replica::{Knock, Legacy, Step};
+use replica::{Claims, Legacy, Step};
 
 use crate::shared::Shared;
 
@@ -26,7 +28,7 @@ pub struct Handover {
 #[derive(Default)]
 pub struct Link {
     before: Option<oneshot::Receiver<Legacy>>,
-    knock: Option<Knock>,
+    claims: Option<Claims>,
     after: Option<oneshot::Sender<Legacy>>,
 }
 
@@ -35,12 +37,11 @@ impl Link {
     #[inline]
     pub fn new(shared: &Shared, step: &Step, handover: Option<Box<Handover>>) -> Link {
         let Some(handover) = handover else { return Link::default() };
-        let knock = step.listen_for_knock(&handover.legacy);
-        if crate::trial("no-chain") || shared.hot.has_rivals(shared.context(), step.bucket) {
-            return Link { knock, ..Link::default() };
+        if shared.hot.has_rivals(shared.context(), step.bucket) {
+            return Link::default();
         }
         step.inherit(handover.legacy);
-        Link { before: Some(handover.copied), knock, after: None }
+        Link { before: Some(handover.copied), claims: step.ask_claims(), after: None }
     }
 
     /// Waits until the batch before has made its copies, and tells `step` where they are.
@@ -50,8 +51,8 @@ impl Link {
         {
             step.catch_up_with(legacy);
         }
-        if self.knock.as_ref().is_some_and(Knock::was_heard) {
-            shared.hot.note_knock(shared.context(), step.bucket);
+        if self.claims.as_ref().and_then(Claims::found).is_some() {
+            shared.hot.note_rival(shared.context(), step.bucket);
         }
     }
 

@@ -29,7 +29,7 @@ impl SameReads {
     #[inline]
     pub fn read(&self, link: &Link, address: u64, length: usize, flush: Flush) -> Ticket {
         // A server with few calls has nothing to share, and this table would only cost it misses of the CPU's cache.
-        if !link.has_open_frame() || crate::trial("no-share") {
+        if !link.has_open_frame() {
             return link.read(address, length, flush);
         }
         // A slot has the same address on several boxes.

@@ -7,18 +7,13 @@
 //!   is the same state.
 //! - **Nothing is concluded about the present.** What was inherited was heard before the new step's calls began. It
 //!   gives no answer and no ceiling.
-//!
-//! A node that swaps at every round trip would never leave a rival the two that it needs. So whoever keeps losing
-//! **knocks**: it names the bucket in the primary's scratch space.
 
 use std::rc::{Rc, Weak};
 
-use fabric::{Flush, Ticket};
-use layout::Scratch;
-use protocol::{Heard, PerReplica, Replica, View};
+use protocol::{PerReplica, Replica};
 
 use crate::node::Era;
-use crate::step::{Blobs, Route, Sight, Step};
+use crate::step::{Blobs, Sight, Step};
 
 /// What a step knew of its bucket's replicas at one moment. It does not hold up grace.
 pub struct Legacy {
@@ -26,19 +21,6 @@ pub struct Legacy {
     /// Without what it had only asked for.
     sights: PerReplica<Sight>,
     blobs: Blobs,
-}
-
-/// The question whether a rival has knocked.
-pub struct Knock {
-    answer: Ticket,
-    word: u64,
-}
-
-impl Knock {
-    /// False also while there is no answer.
-    pub fn was_heard(&self) -> bool {
-        self.answer.peek().is_some_and(|found| found.is_ok_and(|found| found == self.word.to_le_bytes()))
-    }
 }
 
 impl Step {
@@ -88,24 +70,5 @@ impl Step {
     #[inline]
     pub fn has_inherited(&self) -> bool {
         self.has_inherited.get()
-    }
-
-    /// The way to the primary of `view`, the address for this bucket's knocks there, and the word that names the bucket.
-    fn door(&self, view: View) -> Option<(&Route, u64, u64)> {
-        let route = self.route(self.group().primary(view)).ok()?;
-        Some((route, Scratch::of(route.lease.link.greeting()).knock(self.bucket), self.bucket.to_word() + 1))
-    }
-
-    pub(crate) fn knock(&self) {
-        if let Some((route, address, word)) = self.judge(Heard::top).and_then(|top| self.door(top.view)) {
-            route.lease.link.write(address, &word.to_le_bytes(), Flush::No);
-        }
-    }
-
-    /// Asks whether a rival has knocked since anybody last asked.
-    pub fn listen_for_knock(&self, legacy: &Legacy) -> Option<Knock> {
-        let top = legacy.sights.0.iter().filter_map(|sight| Some(sight.summary?.rank())).max()?;
-        let (route, address, word) = self.door(top.view)?;
-        Some(Knock { answer: route.lease.link.cas(address, word, 0, Flush::No), word })
     }
 }

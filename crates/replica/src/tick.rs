@@ -95,6 +95,8 @@ fn tick(node: &Rc<Node>) -> bool {
         if watched > *epoch && !lease.following.replace(true) {
             context.host.spawn(Box::pin(follow(node.clone(), lease.clone(), watched)));
         }
+        // Also on a thread so busy that each tick is late. All its patience is counted in round trips.
+        lease.note_round_trip();
         if was_listening {
             lease.judge(now);
         }

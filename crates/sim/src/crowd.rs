@@ -29,6 +29,8 @@ pub enum Act {
     Update,
     /// The same, on another key of the counter's bucket.
     UpdateBesideCounter,
+    /// The same, on another key of the bucket that the puts go to.
+    UpdateBesideValue,
 }
 
 /// Who calls, and how. Each caller makes one call after another.
@@ -127,7 +129,7 @@ impl Crowd {
             spares: 0,
             region_bytes: (1 << 20) + (2048 + servers * 16) * (4096 + 136),
             scratch_bytes: 1 << 20,
-            lease_slots: servers as u32 * 2 + 16,
+            lease_slots: servers as u32 * 2 + 512,
             geometry: Geometry {
                 partitions,
                 buckets_per_partition: 1024,
@@ -204,6 +206,7 @@ async fn call(world: &World, server: &Server, act: Act, key: usize) -> (Duration
         }
         (Act::Increment, _) => server.increment(counter, 1, 0..=i64::MAX).await.map(drop),
         (Act::Update, _) => update(value).await,
+        (Act::UpdateBesideValue, _) => update(format!("{value} neighbour")).await,
         (Act::UpdateBesideCounter, _) => update(format!("{counter} neighbour")).await,
     };
     (world.now() - began, outcome)
@@ -253,6 +256,14 @@ mod tests {
     fn a_busy_server_lets_a_rival_in() {
         let fortunes = gather("--servers 1 --depth 50 --rest-round-trips 5 --loners update-beside-counter");
         assert!(fortunes.wait(Act::UpdateBesideCounter, 1.0) < 250.0, "{fortunes}");
+    }
+
+    /// The deadline is 130 round trips away.
+    #[test]
+    fn no_write_starves_among_busy_servers_whose_puts_are_absorbed() {
+        let acts = format!("{}put-if,put-if,put-if,increment,update-beside-value", "put,".repeat(150));
+        let servers = "--servers 24 --depth 32 --keys 20 --rest-round-trips 5";
+        gather(&format!("{servers} --acts {acts} --round-trip-us 15000 --round-trips 600"));
     }
 
     #[test]

@@ -136,3 +136,50 @@ fn an_increment_never_takes_the_receipt_of_the_one_before() {
         require(sums.windows(2).all(|pair| pair[0] < pair[1]), "two increments returned the same sum")
     });
 }
+
+/// A combiner that waited for a sweep would outlast the patience of those who have posted.
+#[test]
+fn no_increment_ends_unknown_for_want_of_room() {
+    let adjust = |recipe: &mut Recipe| {
+        make_roomy(recipe, 3, 1);
+        (recipe.client.timing.space_patience, recipe.client.timeout) = (ms(1200), ms(2000));
+        (recipe.client.timing.step_limit, recipe.client.timing.release_after) = (ms(500), ms(3000));
+        (recipe.client.timing.tick, recipe.client.combine_after_races) = (ms(1), 2);
+    };
+    play_on_seeds(4, adjust, async |pool, _| {
+        pool.auditor.is_hasty.set(true);
+        let nodes: Vec<_> = (0..4).map(|_| pool.start(Role::Server)).collect();
+        pool.world.sleep(ms(300)).await;
+        kill_all(pool, Role::Meta);
+        let count = async |node: &Rc<crate::pool::Node>| {
+            let server = node.caller().expect("the server has connected").server;
+            loop {
+                if let Err(error) = server.increment("sold", 1, 0..=i64::MAX).await {
+                    return error;
+                }
+            }
+        };
+        let ends = join_all(nodes.iter().map(count)).await;
+        require(!ends.contains(&Error::Unknown), &format!("nothing has failed, yet calls ended as {ends:?}"))
+    });
+}
+
+/// Its thread gets to run only once in 20 ms.
+#[test]
+fn a_saturated_server_learns_how_long_its_round_trips_are() {
+    play(async |pool, _| {
+        let node = pool.start(Role::Server);
+        pool.world.sleep(ms(200)).await;
+        let server = node.caller().ok_or("the server has not connected")?.server;
+        let saturate = async {
+            for _ in 0..100 {
+                node.process.pause_until(pool.world.now() + ms(20));
+                pool.world.sleep(ms(20) + Duration::from_micros(1)).await;
+            }
+        };
+        let read = async { while server.get("key").await.is_ok() {} };
+        futures::future::select(std::pin::pin!(saturate), std::pin::pin!(read)).await;
+        let round_trip = server.node().context.round_trip.get();
+        require(round_trip > ms(10), &format!("it takes a round trip for {round_trip:?}"))
+    });
+}

@@ -67,3 +67,37 @@ fn a_look_at_the_clock_is_answered_beside_a_steady_writer() {
         require(answer.is_ok(), &format!("the call ended as {answer:?}"))
     });
 }
+
+#[test]
+fn a_refusal_never_sees_a_key_expire_that_was_made_to_stay() {
+    play(async move |pool, rival| {
+        let sleeper = pool.start(Role::Server);
+        pool.world.sleep(ms(200)).await;
+        let server = sleeper.caller().ok_or("the server has not connected")?.server;
+        let deadline_ms = server.unix_ms() + 200;
+        let at = client::internal::expiry_at_ms(Some(deadline_ms));
+        assert_eq!(rival.server.put_expiring("seat", "B", at).await, Ok(()));
+        pool.world.sleep(ms(10)).await;
+        let paused = upon(pool, move |pool, access, place| {
+            let has_read = Rc::ptr_eq(access.sender, &sleeper.process) && matches!(place, Place::Head { .. });
+            has_read.then(|| sleeper.process.pause_until(pool.world.now() + ms(350))).is_some()
+        });
+        let persist = async {
+            paused.await?;
+            pool.world.sleep(ms(20)).await;
+            require(
+                rival.server.expire("seat", client::Expiry::Never).await == Ok(true),
+                "too late to show anything",
+            )
+        };
+        let look = server.update(["seat"], |update| {
+            if update.version("seat").is_none() {
+                update.refuse("no such seat")
+            }
+        });
+        let (outcome, persisted) = futures::join!(look, persist);
+        persisted?;
+        require(matches!(rival.server.get("seat").await, Ok(Some(_))), "the seat is gone")?;
+        require(outcome.is_ok(), &format!("the seat was there throughout, and the update says {outcome:?}"))
+    });
+}

@@ -1,0 +1,76 @@
+//! A writer that keeps losing races **claims** its bucket: it says in a box's scratch space how long it has waited.
+//! Those who have waited less let it go first. A claim is only advice, and nothing is safer for it.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use fabric::{Flush, Ticket};
+use layout::Scratch;
+use protocol::View;
+
+use crate::lease::Lease;
+use crate::step::Step;
+
+/// `a hash of the bucket 32 | microseconds waited 32`, or zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ClaimWord(u64);
+
+/// The place for a bucket's claims, and the answer to one read of it. Other buckets share the place.
+pub struct Claims {
+    lease: Rc<Lease>,
+    address: u64,
+    hash: u32,
+    answer: Ticket,
+}
+
+/// Dropping it withdraws the claim, unless another has replaced it.
+pub struct Claim {
+    lease: Rc<Lease>,
+    address: u64,
+    word: u64,
+    next: u64,
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.lease.link.cas(self.address, self.word, self.next, Flush::No);
+    }
+}
+
+impl ClaimWord {
+    pub fn waited(self) -> Duration {
+        Duration::from_micros(self.0 & u64::from(u32::MAX))
+    }
+}
+
+impl Step {
+    /// Asks for the bucket's claim. It is on the primary of the first view, or else on the next box that is willing.
+    pub fn ask_claims(&self) -> Option<Claims> {
+        let (group, willing) = (self.group(), self.willing());
+        let replicas = [group.primary(View::default())].into_iter().chain(group.followers(View::default()));
+        let lease =
+            self.route(replicas.into_iter().find(|&replica| willing.contains(replica))?).ok()?.lease.clone();
+        let hash = ((self.bucket.to_word() + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32;
+        let address = Scratch::of(lease.link.greeting()).claim(hash);
+        Some(Claims { answer: lease.link.read(address, 8, Flush::No), lease, address, hash })
+    }
+}
+
+impl Claims {
+    /// The claim on this bucket, if there is one and the answer has come.
+    pub fn found(&self) -> Option<ClaimWord> {
+        let word = layout::words(self.answer.peek()?.ok()?).next()?;
+        (word != 0 && word >> 32 == u64::from(self.hash)).then_some(ClaimWord(word))
+    }
+
+    /// Replaces whatever claim there is. Once the claim ends, only those who have waited for `next` may go on at once.
+    pub fn make(self, waited: Duration, next: Duration) -> Claim {
+        let word_for = |waited: Duration| match waited.as_micros().min(u32::MAX.into()) as u64 {
+            0 => 0,
+            waited_us => u64::from(self.hash) << 32 | waited_us,
+        };
+        let (word, next) = (word_for(waited), word_for(next));
+        self.lease.link.write(self.address, &word.to_le_bytes(), Flush::No);
+        Claim { lease: self.lease, address: self.address, word, next }
+    }
+}
