@@ -19,9 +19,11 @@ falls to its neighbour after 750 ms, and then all spread out again.
 
 The one danger is a client that is sent back and forth until it gives up, which would be a failed call with no fault. Our first idea was to redirect only once the map had
 been the same for a second. That fails if two gateways see different boxes for longer. Instead a card carries a digest of its gateway's map, and a client is sent only to a gateway whose digest
-equals the sender's. Otherwise it is served where it is.
+equals the sender's. Until then it is treated as before.
 
-A second trap: if `SET k 1` is redirected and the `SET k 2` behind it is served, they take effect in the wrong order. So a connection takes a new map only between pipelines.
+A second trap: if `SET k 1` is redirected and the `SET k 2` behind it is served, they take effect in the wrong order. At first a gateway served everything while the maps differed, and a connection
+took a new map only when it had no command waiting. A reader showed that this is not enough, since the rest of a pipeline may still be on its way. Now a gateway stops redirecting a hash slot only when it
+becomes that slot's home, or the other has died. Redis Cluster has that much too.
 
 A third, which a reader found. Cluster clients send `SCAN` and `DBSIZE` to every node and add up the answers. We let only the first gateway answer, and the others find nothing. But a client
 whose map is old, or lacks that gateway, then finds an empty pool. Any rule that leaves keys to another gateway has that fault, so now each answers for all. Repeats are allowed by `SCAN`, and gaps are not.

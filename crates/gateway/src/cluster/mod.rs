@@ -2,7 +2,7 @@
 //!
 //! Gateways hold no data, so a hash slot moves from one to another at no cost, and nobody has to agree on anything.
 //! Each gateway shows the others a [`Card`] that says where its run of hash slots begins. From the cards each makes
-//! a [`SlotMap`] for its clients. While the maps differ, every gateway serves whatever it is sent.
+//! a [`SlotMap`] for its clients. A gateway goes on serving a hash slot until its new home has the same map.
 
 mod slot_map;
 
@@ -57,7 +57,7 @@ impl Cluster {
                     _ => {}
                 }
                 card.describe_load(&homes.loads());
-                let map = SlotMap::new(card.clone(), others);
+                let map = SlotMap::new(card.clone(), others).succeeding(&self.map());
                 card.map_digest = map.digest();
                 *self.latest.lock().expect("not poisoned") = Arc::new(map);
             }

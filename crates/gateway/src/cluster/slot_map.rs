@@ -64,6 +64,8 @@ pub struct SlotMap {
     starts: Vec<usize>,
     own_index: usize,
     digest: u64,
+    /// By hash slot: the index of the gateway that clients are sent to, if any.
+    redirects: Vec<Option<u8>>,
 }
 
 impl SlotMap {
@@ -80,7 +82,7 @@ impl SlotMap {
         let own_index = cards.iter().position(|card| card.address() == own.address()).expect("it was put in");
         let digest =
             FixedState::default().hash_one((Vec::from_iter(cards.iter().map(Card::address)), &starts));
-        SlotMap { cards, starts, own_index, digest }
+        SlotMap { cards, starts, own_index, digest, redirects: Vec::new() }
     }
 
     pub fn own(&self) -> &Card {
@@ -104,11 +106,31 @@ impl SlotMap {
         self.cards.iter().map(Card::address).eq(other.cards.iter().map(Card::address))
     }
 
-    /// The other gateway that a client should ask for `slot`. It is named only if it goes by this same map, so it
-    /// will not send the client back.
+    /// Decides where clients are sent, now that this map follows `previous`.
+    ///
+    /// They are sent to a gateway only once it goes by this same map, so it will not send them back. Until then they
+    /// are treated as before: if a pipeline's first command were sent away and its next one served, the two would
+    /// take effect in the wrong order.
+    pub fn succeeding(mut self, previous: &SlotMap) -> SlotMap {
+        let index_now = |old: &Card| self.cards.iter().position(|card| card.address() == old.address());
+        let indexes_now: Vec<_> = previous.cards.iter().map(index_now).collect();
+        let as_before = |slot: usize| indexes_now[usize::from((*previous.redirects.get(slot)?)?)];
+        let mut redirects = Vec::with_capacity(HashSlot::COUNT);
+        for (index, (card, run)) in self.gateways().enumerate() {
+            let target = |slot| match card.map_digest == self.digest {
+                _ if index == self.own_index => None,
+                true => Some(index),
+                false => as_before(slot),
+            };
+            redirects.extend(run.map(|slot| u8::try_from(target(slot)?).ok()));
+        }
+        self.redirects = redirects;
+        self
+    }
+
+    /// The other gateway that a client should ask for `slot`.
     pub fn redirect(&self, slot: HashSlot) -> Option<&Card> {
-        let index = self.starts.partition_point(|&start| start <= slot.index()) - 1;
-        Some(&self.cards[index]).filter(|card| index != self.own_index && card.map_digest == self.digest)
+        Some(&self.cards[usize::from((*self.redirects.get(slot.index())?)?)])
     }
 
     /// The share of all threads that the gateways before the one at `index` have.
@@ -186,13 +208,40 @@ mod tests {
         assert_eq!(runs, [0..9000, 9000..9000, 9000..16_384, 16_384..16_384]);
     }
 
+    fn ports_for(map: &SlotMap, slots: [u16; 2]) -> [Option<u16>; 2] {
+        slots.map(|slot| map.redirect(HashSlot(slot)).map(|card| card.port))
+    }
+
+    /// The first gateway's map once all the others have shown that they go by it too.
+    fn agreed(cards: &mut [Card], previous: &SlotMap) -> SlotMap {
+        let digest = map_of(cards, 0).digest();
+        cards.iter_mut().for_each(|card| card.map_digest = digest);
+        map_of(cards, 0).succeeding(previous)
+    }
+
     #[test]
     fn a_client_is_sent_only_to_a_gateway_that_has_the_same_map() {
         let mut cards = cards(&[0, 8192]);
-        assert!(map_of(&cards, 0).redirect(HashSlot(9000)).is_none());
-        cards[1].map_digest = map_of(&cards, 1).digest();
-        assert_eq!(map_of(&cards, 0).redirect(HashSlot(9000)).map(|card| card.port), Some(1));
-        assert!(map_of(&cards, 0).redirect(HashSlot(8191)).is_none());
+        let first = map_of(&cards, 0).succeeding(&map_of(&cards[..1], 0));
+        assert_eq!(ports_for(&first, [8191, 8192]), [None, None]);
+        assert_eq!(ports_for(&agreed(&mut cards, &first), [8191, 8192]), [None, Some(1)]);
+    }
+
+    #[test]
+    fn while_maps_differ_clients_are_treated_as_before() {
+        let before = agreed(&mut cards(&[0, 8192]), &map_of(&cards(&[0]), 0));
+        let mut joined = cards(&[0, 5461, 10_923]);
+        let meanwhile = map_of(&joined, 0).succeeding(&before);
+        assert_eq!(ports_for(&meanwhile, [6000, 12_000]), [None, Some(1)]);
+        assert_eq!(ports_for(&agreed(&mut joined, &meanwhile), [6000, 12_000]), [Some(1), Some(2)]);
+    }
+
+    #[test]
+    fn nobody_is_sent_to_a_gateway_that_has_died() {
+        let mut cards = cards(&[0, 5461, 10_923]);
+        let before = agreed(&mut cards, &map_of(&self::cards(&[0]), 0));
+        cards.pop();
+        assert_eq!(ports_for(&map_of(&cards, 0).succeeding(&before), [6000, 12_000]), [Some(1), None]);
     }
 
     #[test]

@@ -12,7 +12,7 @@ use crate::common::{Pool, eventually, succeeds};
 const KEYS: [&str; 3] = ["hello", "c", "foo"];
 
 fn start() -> (Pool, Vec<String>) {
-    let pool = Pool::start(&["--cluster", "--gateways", "3", "--gateway-threads", "2"]);
+    let pool = Pool::start(&["--cluster", "--gateways", "3", "--gateway-threads", "4"]);
     let mut addresses: Vec<_> = (0..3).map(|index| pool.node(&format!("gateway{index}")).addr).collect();
     addresses.sort_by_key(|address| port(address).parse::<u16>().unwrap());
     (pool, addresses)
