@@ -1,5 +1,7 @@
 # A full pool, and a full bucket
 
+Compaction, which this page relies on, has since [given way to pieces](values-that-change-size.md).
+
 ## Deletes were refused for good
 
 `EXPIRE` drew on the reserve for deletes and gave nothing back. Small deletes do nearly the same: each cuts a small record out of a large hole and

@@ -15,7 +15,7 @@ and leave a cleaner to make some by moving live records.
 **Chosen: holes.** The loser is not the best cleaner that could be built: it has one thread, and finds a segment's
 records by walking the index. But any cleaner must move about two bytes for each that it frees at this fill, and move
 them across the network and back, since a box cannot copy. Compaction stays for the one case that holes cannot serve:
-values that outgrow them.
+values that outgrow them. (It has since [given way to pieces](values-that-change-size.md).)
 
 **What went wrong first.** Holes collapsed too, to 100,000 a second and a million refusals, with free space to spare.
 

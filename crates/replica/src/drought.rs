@@ -6,57 +6,15 @@
 use std::rc::Rc;
 
 use fabric::Time;
-use fabric::wire::lease_address;
-use layout::{META_SLOT, Plan, Tier};
+use layout::Tier;
 
 use crate::board;
 use crate::heap::Demand;
 use crate::lease::Lease;
+use crate::outlook::{Drought, Outlook};
 
 /// The longest rest between two searches in a drought. After twice as long, what the last one found is forgotten.
 const REST_TICKS_MAX: u32 = 50;
-
-/// Meta's heartbeat, in the second word of its lease slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Outlook {
-    /// 0 until a meta has taken the box.
-    pub beat: u16,
-    /// The room in all that the last sweep did not find live.
-    pub unused_bytes: u64,
-}
-
-impl Outlook {
-    pub const ADDRESS: u64 = lease_address(META_SLOT) + 8;
-
-    pub fn to_word(self) -> u64 {
-        self.unused_bytes << 16 | u64::from(self.beat)
-    }
-
-    pub fn from_word(word: u64) -> Outlook {
-        Outlook { beat: word as u16, unused_bytes: word >> 16 }
-    }
-
-    /// The room that sweeps are sure to bring to `tier`. The reserves beyond it count twice, because they are made of
-    /// whole segments, and because some space is always in the hands of other servers.
-    pub fn room_bytes(self, plan: &Plan, tier: Tier) -> u64 {
-        let beyond = Tier::ALL.into_iter().filter(|&other| other > tier);
-        let reserved_bytes: u64 = beyond.map(|it| it.reserve_bytes(&plan.geometry, plan.segments)).sum();
-        self.unused_bytes.saturating_sub(2 * reserved_bytes)
-    }
-}
-
-#[derive(Clone, Copy)]
-pub struct Drought {
-    /// The smallest demand that was not met.
-    pub bytes: u64,
-    since: Time,
-    searched_at: Time,
-    outlook: Outlook,
-    /// When meta's beat was last seen to change, or else `since`.
-    beat_at: Time,
-    /// When it last did so with enough room in view, or else `since`.
-    hoped_at: Time,
-}
 
 impl Lease {
     fn drought(&self, demand: Demand) -> Option<Drought> {

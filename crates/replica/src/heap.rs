@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use fabric::{Ticket, Time};
 use layout::{HOLE_BYTES_MIN, Piece, Tier, room_in};
 
-use crate::drought::Drought;
+use crate::outlook::Drought;
 
 /// The room that a swap needs, and the last tier that it may take it from.
 #[derive(Clone, Copy, Debug)]

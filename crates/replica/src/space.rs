@@ -11,9 +11,9 @@ use std::time::Duration;
 use fabric::{Broken, Flush, Ticket, Time};
 use layout::{Extent, Hole, Segment, Tier};
 
-use crate::drought::Outlook;
 use crate::heap::{Demand, Taken};
 use crate::lease::Lease;
+use crate::outlook::Outlook;
 
 /// A refill aims to last about this long, which bounds both the refills a second and the space held idle.
 const REFILL_PERIOD: Duration = Duration::from_millis(8);

@@ -1,7 +1,5 @@
 //! Keys beside those of the history, which fill a pool and whose values change size.
 
-use std::cell::Cell;
-
 use bytes::Bytes;
 use client::{Error, Server};
 use futures::future::{join_all, try_join_all};
@@ -106,18 +104,6 @@ async fn take_out(server: &Server, key: &Bytes, length: usize) -> Result<(), Str
         .await
         .map(drop)
         .map_err(|it| format!("a pool that has room refuses a delete: {it:?}"))
-}
-
-/// Tries puts of any size, new ones each time, until `is_over`. Those that are taken are deleted again.
-pub async fn keep_trying_puts(pool: &Pool, server: &Server, is_over: &Cell<bool>) {
-    let dice = &pool.world.dice;
-    let part_bytes = pool.plan.geometry.part_bytes();
-    while !is_over.get() {
-        if server.put("one more", vec![0; dice.pick(&[1, 5]) * part_bytes]).await.is_ok() {
-            let _ = server.delete("one more").await;
-        }
-        pool.world.sleep(dice.up_to(ms(10))).await;
-    }
 }
 
 /// Cuts the holes of the free lists small, again and again until `stop`, so that any seed's writes may lie in pieces.
