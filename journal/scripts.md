@@ -13,7 +13,7 @@ short script: it shares a swap with the other calls on a hot key. It is the wron
 | Estimate what each library call costs, and refuse the dear ones | The estimate for a pattern is far too high for most subjects, so good scripts would fail. |
 | A millisecond in the closure, and then a process on a snapshot (kept) | Two ways to run a command. A slow script on a hot key may never win. |
 
-With two lanes, the estimates can be as pessimistic as they like: a wrong one costs the start of a process, and no error. Both lanes run the
+Both lanes run the
 same commands on the same `Draft`, so a transaction with a slow script in it needs no code of its own.
 
 The first lane counts processor time and not wall time. Otherwise a busy machine would send a hot key's scripts to the slow lane.
@@ -28,5 +28,18 @@ the gateway, so another such bug in Lua would do the same. Whoever has the passw
 
 **Wrong guess.** That counting instructions sees all that a script does. A reader stalled a thread for seconds with `gsub`: by an empty pattern, whose
 estimate was zero, and by a replacement that was itself a C function. The clock is now read at every call too, also from C to C.
+
+**Wrong guess.** That with two lanes an estimate may be as pessimistic as it likes. A pattern was priced as the subject's length to the power
+of its repetitions. That made 9 million steps of `(%w+):(%w+):(%w+)` on 25 bytes, which takes about 100. So every run took the slow lane, where
+20 clients on one key made each other lose: 18 calls were done in 3 s, and 33 refused.
+
+| to price a search | fault |
+|---|---|
+| A better formula | The same pattern is short on one subject and endless on another. |
+| Our own matcher in place of Lua's | Any difference between the two is a wrong answer. |
+| Rehearse it with a count of steps, and then let Lua search (kept) | A search is made twice. The two must agree, which a test checks on 100,000 random searches. |
+
+And a gateway's slow scripts on one tag now take turns, from the snapshot to the write. Short commands do not wait for that turn, or a slow
+script could stall them. So those, and other gateways, can still overtake it.
 
 The options were argued, and only the kept one was built. `gateway::scripts` has the attacks.

@@ -7,6 +7,7 @@ use std::io::{self, Read, Write};
 use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex, mpsc};
 
+use client::HashSlot;
 use rustix::process::{Resource, Rlimit, setrlimit};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -17,6 +18,8 @@ use crate::reply::Reply;
 /// The subcommand under which this program must call [`crate::run_helper`].
 pub const HELPER_COMMAND: &str = "script-helper";
 const HELPERS_AT_ONCE: usize = 2;
+/// Tags share this many queues. Two that meet in one only wait longer.
+const TAG_QUEUES: usize = 256;
 const PROCESSOR_SECONDS_MAX: u64 = 1;
 
 const CANNOT_START: Reply = Reply::fixed_error(
@@ -37,12 +40,17 @@ pub struct Helpers {
     /// Each order has a turn, which bounds this queue.
     orders: mpsc::Sender<Order>,
     turns: Arc<Semaphore>,
+    tag_queues: Box<[tokio::sync::Mutex<()>]>,
 }
 
 impl Helpers {
     /// For a gateway that must start no process.
     pub fn none() -> Helpers {
-        Helpers { orders: mpsc::channel().0, turns: Arc::new(Semaphore::new(HELPERS_AT_ONCE)) }
+        Helpers {
+            orders: mpsc::channel().0,
+            turns: Arc::new(Semaphore::new(HELPERS_AT_ONCE)),
+            tag_queues: (0..TAG_QUEUES).map(|_| Default::default()).collect(),
+        }
     }
 
     /// Starts the threads that start the processes. Those inherit the cores of the caller, who must not be pinned.
@@ -59,6 +67,11 @@ impl Helpers {
             })?;
         }
         Ok(Helpers { orders, ..Helpers::none() })
+    }
+
+    /// Where the slow scripts that may write to the tag of `key` wait for each other.
+    pub fn tag_queue(&self, key: &[u8]) -> &tokio::sync::Mutex<()> {
+        &self.tag_queues[HashSlot::of(key).index() % TAG_QUEUES]
     }
 
     /// Waits for a turn, makes the job, and has it done.

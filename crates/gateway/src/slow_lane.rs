@@ -6,6 +6,9 @@
 //!
 //! If the keys have changed it begins again, with the first try. A short script may have seemed slow by bad luck, and
 //! on a hot key it could never win from a snapshot.
+//!
+//! Of several that run on the same snapshot, only one could win. So a gateway's slow scripts on one tag take turns,
+//! from the snapshot to the write. Nothing else waits for that turn.
 
 use std::sync::Arc;
 
@@ -64,16 +67,30 @@ pub async fn run(
 ) -> Result<Vec<Reply>, Reply> {
     let began_at = store.worker.now();
     let shared = &store.worker.shared;
+    let access = access_of(requests);
+    let mut turn = None;
     for _ in 0..ATTEMPTS_MAX {
         let check = precondition.clone();
         let owned = requests.clone();
         let change = move |draft: &mut Draft| check(draft).and_then(|()| first_try(&owned, draft));
-        let tried = store.update_any(access_of(requests), keys, change).await??;
+        let tried = store.update_any(access, keys, change).await??;
         let snapshot_bytes = tried.footprint_bytes();
         let snapshot = match tried {
             FirstTry::Done(replies) => return Ok(replies),
             FirstTry::TooSlow(snapshot) => snapshot,
         };
+
+        if let Some(key) = keys.first().filter(|_| access == Access::Write && turn.is_none()) {
+            let queue = shared.helpers.tag_queue(key);
+            turn = queue.try_lock().ok();
+            if turn.is_none() {
+                // The scripts ahead will make it stale.
+                drop(snapshot);
+                store.account.refund(snapshot_bytes);
+                turn = Some(store.wait(began_at, queue.lock(), NO_TURN).await?);
+                continue;
+            }
+        }
 
         shared.meters.slow_scripts.inc();
         let job = || Job::new(requests, keys, &snapshot);

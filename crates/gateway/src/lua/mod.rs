@@ -3,6 +3,7 @@
 //! Each thread has one interpreter, which keeps the scripts that it has compiled. `sandbox.lua` decides what a
 //! script can see and do.
 
+mod patterns;
 mod values;
 
 use std::cell::{Cell, RefCell};
@@ -15,12 +16,15 @@ use mlua::chunk::ChunkMode;
 use mlua::{Function, HookTriggers, Lua, LuaOptions, LuaString, StdLib, Table, Value, VmState};
 use rustix::time::{ClockId, clock_gettime};
 
+use self::patterns::Search;
 use crate::reply::Reply;
 use crate::script_cache::{Digest, Script};
 
 /// A script that calls `string.gsub` from within `string.gsub`, as deep as Lua allows, takes about 2 MiB.
 pub const STACK_BYTES: usize = 16 << 20;
 const INSTRUCTIONS_PER_CHECK: u32 = 100;
+/// What it costs `string.gsub` to look a match up in a table, or to call a function with it.
+const LOOKUP_STEPS: usize = 20;
 /// With more, the interpreter forgets them all, and compiles them again as they are needed.
 const COMPILED_MAX: usize = 256;
 
@@ -88,6 +92,7 @@ impl Interpreter {
         host.set("null", Value::NULL)?;
         host.set("steps_max", limits.library_steps)?;
         host.set("give_up", lua.create_function(|_, ()| Err::<(), _>(stop()))?)?;
+        host.set("afford_search", lua.create_function(move |lua, call| afford_search(lua, call, limits))?)?;
         let sha1hex = |_: &Lua, text: LuaString| Ok(Digest::of(&text.as_bytes()).to_string());
         host.set("sha1hex", lua.create_function(sha1hex)?)?;
         let decode = move |lua: &Lua, text: LuaString| values::decode_json(lua, &text, limits.json_bytes);
@@ -192,6 +197,41 @@ impl Interpreter {
             )))
         })
     }
+}
+
+/// Stops the script unless this call of the string library will be short. `third` is its start, or its replacement.
+fn afford_search(
+    lua: &Lua,
+    (function, subject, pattern, third): (LuaString, Value, Value, Value),
+    limits: Limits,
+) -> mlua::Result<()> {
+    if limits.library_steps.is_infinite() {
+        return Ok(());
+    }
+    // Lua refuses any other arguments at once.
+    let Some((subject, pattern)) = lua.coerce_string(subject)?.zip(lua.coerce_string(pattern)?) else {
+        return Ok(());
+    };
+    let subject = subject.as_bytes();
+    let from = || {
+        let start = lua.coerce_number(third.clone())?.unwrap_or(1.0);
+        // What Lua makes of any other number depends on the machine.
+        if f64::from(start as i32) != start {
+            return Err(stop());
+        }
+        let offset = if start < 0.0 { subject.len() as f64 + start } else { start - 1.0 };
+        Ok((offset as usize).min(subject.len()))
+    };
+    let search = match &*function.as_bytes() {
+        b"match" => Search::Match { from: from()? },
+        b"gmatch" => Search::Gmatch,
+        b"gsub" => Search::Gsub {
+            replacement_steps: third.as_string().map_or(LOOKUP_STEPS, |text| text.as_bytes().len()),
+        },
+        find => Search::Find { from: from()?, is_plain: find == b"plain" },
+    };
+    let is_short = patterns::is_short(search, &subject, &pattern.as_bytes(), limits.library_steps as usize);
+    if is_short { Ok(()) } else { Err(stop()) }
 }
 
 fn stop() -> mlua::Error {

@@ -4,13 +4,12 @@
 --
 -- 1. The gateway looks at the clock at every call of a function, and every hundred instructions. It cannot interrupt
 --    a function that is written in C. So those that can run for long on little memory are wrapped, and say
---    beforehand how long at worst.
+--    beforehand how long at worst. For a search, that is found by a rehearsal (patterns.rs).
 -- 2. A script cannot catch the error that stops it.
 
 local host, cjson = ...
 local error, pcall, rawset, select, tostring, type = error, pcall, rawset, select, tostring, type
-local abs, gsub, insert, remove, rep, sort, sub =
-  math.abs, string.gsub, table.insert, table.remove, string.rep, table.sort, string.sub
+local abs, insert, remove, rep, sort = math.abs, table.insert, table.remove, string.rep, table.sort
 
 -- Scripts share one interpreter, so nothing that they share can be changed.
 
@@ -43,36 +42,26 @@ local function afford(steps)
   if not (steps <= host.steps_max) then host.give_up() end
 end
 
--- Each repetition in a pattern may be tried at every length, and the whole pattern at every position.
-local function search_steps(subject, pattern, can_be_anchored)
-  local text = tostring(pattern)
-  local _, repetitions = gsub(text, "[*+?-]", "")
-  local _, rescans = gsub(text, "%%[b1-9]", "")
-  local starts = (can_be_anchored and sub(text, 1, 1) == "^") and 0 or 1
-  return (#text + 1) * (#tostring(subject) + 2) ^ (repetitions + rescans + starts)
-end
-
 local strings = pick(string, "byte char format len lower reverse sub upper")
 
 function strings.find(subject, pattern, start, is_plain)
-  afford(search_steps(subject, pattern, not is_plain))
+  host.afford_search(is_plain and "plain" or "find", subject, pattern, start)
   return string.find(subject, pattern, start, is_plain)
 end
 
 function strings.match(subject, pattern, start)
-  afford(search_steps(subject, pattern, true))
+  host.afford_search("match", subject, pattern, start)
   return string.match(subject, pattern, start)
 end
 
 function strings.gmatch(subject, pattern)
-  afford(search_steps(subject, pattern, false))
+  host.afford_search("gmatch", subject, pattern)
   return string.gmatch(subject, pattern)
 end
 
 function strings.gsub(subject, pattern, replacement, count)
-  -- The replacement is read at each match, even if it comes to nothing.
-  afford(search_steps(subject, pattern, true) + (#tostring(subject) + 1) * #tostring(replacement))
-  return gsub(subject, pattern, replacement, count)
+  host.afford_search("gsub", subject, pattern, replacement)
+  return string.gsub(subject, pattern, replacement, count)
 end
 
 function strings.rep(text, count)

@@ -19,9 +19,14 @@ struct Scene {
 impl Scene {
     /// The timeout is long, so that on a busy machine a script still reaches its own limit first.
     fn start() -> Scene {
+        Scene::with_threads("1")
+    }
+
+    fn with_threads(threads: &str) -> Scene {
         let mut pool = Pool::start(&["--gateways", "0"]);
         let metrics = free_address();
-        let address = spawn_gateway(&mut pool, &["--timeout-ms", "80000", "--metrics", &metrics]);
+        let address =
+            spawn_gateway(&mut pool, &["--timeout-ms", "80000", "--metrics", &metrics, "--threads", threads]);
         Scene { _pool: pool, redis: Redis::connect(&address), address, metrics }
     }
 
@@ -106,6 +111,10 @@ fn hostile_scripts_end_with_an_error_and_never_keep_the_serving_thread() {
     for unseen in [
         "local text = ('a'):rep(100):rep(40) text:gsub('', ('%0'):rep(100):rep(20))",
         "('a'):rep(2000):gsub('', setmetatable({('a'):rep(2000):byte(1, -1)}, {__index = table.maxn}))",
+        "local text = ('a'):rep(200):rep(100) text:find(text:sub(1, 10000) .. '\\0?')",
+        "('b' .. ('a'):rep(2000)):match('a*b', 2)",
+        "for _ in ('b' .. ('a'):rep(2000)):gmatch('a*b') do end",
+        "('('):rep(2000):find('%b()')",
         "local text = ('^'):rep(200):rep(200) text:find(text:sub(1, 20000) .. 'b', 1, true)",
     ] {
         let before = scene.slow_scripts();
@@ -149,6 +158,48 @@ fn a_slow_script_works_alone_in_a_pipeline_and_in_a_transaction() {
     let fold = [words(&["INCR", "n"]), words(&["EVAL", &one_key, "1", "n"]), words(&["INCR", "n"])];
     assert_eq!(scene.redis.pipeline(fold), [1, 2, 3].map(Reply::Integer));
     assert_eq!(scene.slow_scripts(), 3.0);
+}
+
+#[test]
+fn ordinary_patterns_stay_out_of_the_slow_lane() {
+    let mut scene = Scene::start();
+    let ordinary = [
+        ("select(3, ('user12345:event678:seat90'):match('(%w+):(%w+):(%w+)'))", "seat90"),
+        ("('2027-01-04T22:58:41Z'):match('^%d+%-%d+%-(%d+)T%d+:%d+:%d+Z$')", "04"),
+        ("('123e4567-e89b-12d3-a456-426614174000'):match('%x+%-%x+%-%x+%-%x+%-(%x+)')", "426614174000"),
+        ("('  ' .. ('word '):rep(40)):match('^%s*(.-)%s*$'):sub(-4)", "word"),
+        ("('row=12;seat=7;'):rep(20):gsub('(%w+)=(%w+);', '%2'):sub(1, 3)", "127"),
+        ("('name=value&'):rep(50):gmatch('([^&=]+)=([^&=]*)')()", "name"),
+        ("tostring((('x'):rep(900) .. 'a-b-c-d'):find('a-b-c-d', 1, true))", "901"),
+    ];
+    for (expression, result) in ordinary {
+        // A page fault can send any one run there.
+        let stays_out = (0..10).any(|_| {
+            let before = scene.slow_scripts();
+            assert_eq!(scene.eval(&format!("return ({expression})"), &[]), Reply::text(result));
+            scene.slow_scripts() == before
+        });
+        assert!(stays_out, "{expression}");
+    }
+}
+
+#[test]
+fn slow_scripts_of_one_gateway_on_one_key_take_turns() {
+    let scene = Scene::with_threads("4");
+    let (clients, calls_each) = (20, 3);
+    let script = format!("{SLOWLY} return redis.call('INCR', KEYS[1])");
+    let client = || {
+        let mut redis = Redis::connect(&scene.address);
+        Vec::from_iter((0..calls_each).map(|_| redis.call(&["EVAL", &script, "1", "k"])))
+    };
+    let replies = thread::scope(|scope| {
+        let threads = Vec::from_iter((0..clients).map(|_| scope.spawn(client)));
+        Vec::from_iter(threads.into_iter().flat_map(|thread| thread.join().unwrap()))
+    });
+    let calls = clients * calls_each;
+    assert!((1..=calls).all(|count| replies.contains(&Reply::Integer(count))), "{replies:?}");
+    // One that finds the queue empty may have its snapshot from just before the last write.
+    assert!(scene.slow_scripts() <= 2.0 * calls as f64, "{} runs", scene.slow_scripts());
 }
 
 /// Lost races run a script again, in both lanes.
