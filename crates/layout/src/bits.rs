@@ -61,3 +61,13 @@ impl<const N: usize> RankPacking<N> {
         Rank { view, seq: bits(packed, 0, seq_bits) }
     }
 }
+
+/// A word with three copies of 21 bits, so that [`majority`] sees through damage to any one.
+pub fn thrice(once: u64) -> u64 {
+    once * (1 << 42 | 1 << 21 | 1)
+}
+
+pub fn majority(word: u64) -> u64 {
+    let [a, b, c] = [0, 21, 42].map(|start| bits(word, start, 21));
+    a & b | b & c | a & c
+}

@@ -3,11 +3,11 @@
 use std::fmt;
 
 use fabric::BootId;
-use protocol::{Ballot, BoxId, BoxSet, CaughtUp, Group, Membership, PerReplica, Replica, ReplicaSet};
+use protocol::{Ballot, BoxId, BoxSet, CaughtUp, Group, Growth, Membership, PerReplica, Replica, ReplicaSet};
 use protocol::{Stamp, Stamps, Term, Voters};
 use serde::{Deserialize, Serialize};
 
-use crate::geometry::{Array, Bucket, Geometry, Owner, PartitionId, PoolId};
+use crate::geometry::{Array, Bucket, Fingerprint, Geometry, Owner, PartitionId, PoolId};
 
 /// One more than that of the map before. The first is 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -51,6 +51,8 @@ pub struct Member {
     /// The boot that was let in. Under any other, the box counts for nothing.
     pub boot: u64,
     pub draining: bool,
+    /// It has slots for the index at this level. No partition on it is at a higher one.
+    pub level: u8,
     /// A disk with a lower stamp is one that the box had before it was last formatted.
     pub lowest_stamp: Stamp,
 }
@@ -80,6 +82,7 @@ impl Site {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Partition {
     pub membership: Membership,
+    pub growth: Growth,
     /// That of a lost replica means nothing.
     sites: PerReplica<Site>,
 }
@@ -88,6 +91,7 @@ impl Partition {
     pub fn new([a, b, c]: [Site; 3]) -> Partition {
         Partition {
             membership: Membership::new(Default::default()),
+            growth: Growth::default(),
             sites: PerReplica([a, b, c, Site::default()]),
         }
     }
@@ -174,6 +178,42 @@ impl Map {
     #[inline]
     pub fn group(&self, bucket: Bucket) -> Group {
         Group::new(&self.partition(bucket.partition).membership, bucket.index)
+    }
+
+    /// A key's bucket under this map, and what tells it from the others there.
+    #[inline]
+    pub fn locate(&self, key: &[u8]) -> (Bucket, Fingerprint) {
+        self.geometry.locate_at(key, |partition| self.partition(partition).growth.level())
+    }
+
+    /// How many buckets a partition has.
+    pub fn buckets(&self, partition: PartitionId) -> u32 {
+        self.geometry.buckets_at(self.partition(partition).growth.level())
+    }
+
+    /// The highest level of any partition.
+    pub fn level(&self) -> u8 {
+        self.partitions.iter().map(|partition| partition.growth.level()).max().unwrap_or(0)
+    }
+
+    pub fn contains(&self, bucket: Bucket) -> bool {
+        bucket.partition.0 < self.geometry.partitions && bucket.index < self.buckets(bucket.partition)
+    }
+
+    /// For walks: the end of a partition is the start of the next, and the end of the last is bucket 0.
+    pub fn wrap(&self, bucket: Bucket) -> Bucket {
+        let next = PartitionId((bucket.partition.0 + 1) % self.geometry.partitions);
+        if self.contains(bucket) { bucket } else { Bucket { partition: next, index: 0 } }
+    }
+
+    /// The parent of a bucket that may be unborn.
+    #[inline]
+    pub fn parent(&self, child: Bucket) -> Option<Bucket> {
+        let growth = Some(self.partition(child.partition).growth).filter(|it| it.is_splitting())?;
+        Some(Bucket {
+            index: child.index.checked_sub(self.geometry.added_at(growth.level()).start)?,
+            ..child
+        })
     }
 
     /// The replicas on a box. It has at most one of each partition.

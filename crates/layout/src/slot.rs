@@ -36,6 +36,8 @@ pub struct Summary {
     pub read_record: bool,
     /// The subject has the first version of this state's step, and no deadline.
     pub plain: bool,
+    /// See [`State::unborn`](crate::State::unborn). That is rare, so only the record says it.
+    pub unborn: bool,
 }
 
 impl Summary {
@@ -50,6 +52,7 @@ impl Summary {
                 entry.version == Version::first_of(state.rank.seq) && entry.expires_at_ms.is_none()
             }),
             blind: state.blind,
+            unborn: state.unborn,
             read_record: !state.history.marks.is_empty(),
         }
     }
@@ -105,6 +108,9 @@ impl Slot {
     ) -> Option<[u64; 3]> {
         let rank =
             SUMMARY_RANK.pack(summary.rank()).filter(|_| summary.vote.promised == summary.rank().view)?;
+        if summary.unborn {
+            return None;
+        }
         let flags = [
             summary.plain,
             summary.subject.is_some(),
@@ -150,6 +156,7 @@ impl Slot {
             neighbours: bits(fields, 2, 1) == 1,
             blind: bits(fields, 1, 1) == 1,
             read_record: bits(fields, 0, 1) == 1,
+            unborn: false,
         })
     }
 

@@ -12,6 +12,9 @@ pub struct Config {
     pub wait_for_third: Option<Duration>,
     /// Workers share a replica out in ranges of at least this many buckets.
     pub range_buckets: u32,
+    /// The index doubles once more than this share of its buckets hold a key, and at most so often.
+    pub occupied_share_max: f64,
+    pub levels_max: u8,
     pub scrub_bytes_per_s: u64,
     /// The rest between two passes of the scrub.
     pub scrub_rest: Duration,
@@ -38,6 +41,9 @@ impl Default for Config {
             rebuild_after: Duration::from_secs(60),
             wait_for_third: Some(Duration::from_secs(3)),
             range_buckets: 2048,
+            // That is about 1.1 keys for each bucket.
+            occupied_share_max: 2.0 / 3.0,
+            levels_max: layout::LEVEL_MAX,
             scrub_bytes_per_s: 32 << 20,
             scrub_rest: Duration::from_secs(1),
             round_every: Duration::from_millis(100),

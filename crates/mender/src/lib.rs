@@ -11,6 +11,7 @@
 //! | `relocate`, `placement` | starts and abandons moves, which also rebuild lost replicas, and changes the voters |
 //! | `scrub` | finds and repairs damage, and raises replicas that lag |
 //! | `reap` | deletes keys that have expired |
+//! | `grow`, `widen` | doubles the index when it gets crowded |
 //! | `requests`, `salvage` | does what operators ask |
 //!
 //! Leading or not, each of its threads is a [`Worker`], which takes restarted and new replicas through their buckets
@@ -27,6 +28,7 @@ pub mod catalog;
 mod catch_up;
 mod config;
 mod council;
+mod grow;
 mod jobs;
 mod leader;
 mod memory;
@@ -41,6 +43,7 @@ mod setback;
 mod tally;
 mod tasks;
 mod vet;
+mod widen;
 mod window;
 mod worker;
 
@@ -150,6 +153,7 @@ impl Mender {
             activate::run(leader).boxed_local(),
             tally::run(leader).boxed_local(),
             relocate::run(leader).boxed_local(),
+            grow::run(leader).boxed_local(),
             requests::run(leader).boxed_local(),
             reap::run(leader).boxed_local(),
             scrub::mend_reported(leader).boxed_local(),

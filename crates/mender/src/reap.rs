@@ -83,7 +83,7 @@ async fn pass(
         profit_bytes
     };
     let runs = partitions.flat_map(|partition| {
-        let indexes = (0..node.geometry.buckets_per_partition).step_by(SLOTS_PER_SURVEY as usize);
+        let indexes = (0..node.map().buckets(partition)).step_by(SLOTS_PER_SURVEY as usize);
         indexes.map(move |index| Bucket { partition, index })
     });
     let profits = stream::iter(runs).map(reap_run).buffer_unordered(SURVEYS_AT_ONCE);
@@ -100,7 +100,7 @@ async fn survey(step: &Step) -> Result<Survey, Fault> {
     };
     let lease = &step.route(replica)?.lease;
     let outlook = lease.link.read(Outlook::ADDRESS, 8, Flush::No);
-    let count = SLOTS_PER_SURVEY.min(geometry.buckets_per_partition - first.index);
+    let count = SLOTS_PER_SURVEY.min(step.map().buckets(first.partition) - first.index);
     let slots = step.read_slots(replica.into(), count).await;
 
     let mut headers = Vec::new();

@@ -106,7 +106,7 @@ async fn read_mail(leader: &Leader<'_>, session: &Session) -> Result<(), Setback
         link.cas(scratch.damage + index * 8, word, 0, Flush::No);
         let bucket = Bucket::from_word(word - 1);
         let mut damaged = leader.damaged.borrow_mut();
-        if damaged.len() < DAMAGED_KNOWN_MAX && leader.node.geometry.contains(bucket) {
+        if damaged.len() < DAMAGED_KNOWN_MAX && leader.node.map().contains(bucket) {
             damaged.insert(bucket);
         }
     }
@@ -183,6 +183,7 @@ async fn add_box(leader: &Leader<'_>, address: &str, rack: &str) -> Result<(), S
             region_bytes,
             boot: session.boot().0,
             draining: false,
+            level: 0,
             lowest_stamp,
         };
         let add = |map: &mut Map| {

@@ -174,7 +174,7 @@ pub async fn survey(step: &Step) -> Result<Option<LostBucket>, Fault> {
 
 pub async fn salvage(leader: &Leader<'_>, buckets: impl Iterator<Item = Bucket>) -> Result<(), Setback> {
     let mut lost = Vec::new();
-    for bucket in buckets.filter(|&bucket| leader.node.geometry.contains(bucket)) {
+    for bucket in buckets.filter(|&bucket| leader.node.map().contains(bucket)) {
         let is_lost = async |step: &Step| Ok(can_judge(step) && Wreck::find(step).await?.is_some());
         if leader.retry(bucket).run(is_lost).await? {
             lost.push(bucket);
@@ -236,7 +236,12 @@ async fn restart(step: &Step) -> Result<(), Fault> {
         step.partition().membership.seq_after_loss(survivor.as_ref().map_or(0, |(_, state)| state.rank.seq));
     // New versions, so that no condition from before the loss holds.
     let entries = readable.iter().map(|&entry| Entry { version: Version::first_of(seq), ..entry }).collect();
-    let state = State { rank: Rank { view, seq }, author: host.random().max(1), entries, ..State::default() };
+    // A child that may never have had its keys gets them from its parent.
+    let unborn = survivor
+        .as_ref()
+        .map_or(step.is_unborn(Rank::default(), true), |(_, it)| step.is_unborn(it.rank, it.unborn));
+    let state =
+        State { rank: Rank { view, seq }, author: host.random().max(1), unborn, entries, ..State::default() };
     let primary = group.primary(view);
     write_to(step, [primary].into_iter().chain(replicas.without(primary).iter()), &state).await
 }

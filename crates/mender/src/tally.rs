@@ -117,7 +117,7 @@ async fn read_boards(leader: &Leader<'_>, map: &Map, laggards: &[Laggard], meter
     let mut is_busy = false;
     for (laggard, tasks) in laggards.iter().zip(rows) {
         let (target, tasks) = (laggard.target, tasks.unwrap_or_default());
-        let buckets = tasks::buckets_of(map, target.0);
+        let buckets = map.buckets(target.0);
         let has = |state| tasks.iter().any(|task| task.state() == state);
         if has(TaskState::Waits) {
             leader.waiting.borrow_mut().insert(target);

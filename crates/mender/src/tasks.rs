@@ -61,7 +61,7 @@ impl Laggard {
     pub async fn read_tasks(&self, map: &Map, link: &Link) -> Result<Vec<Task>, Broken> {
         let Some(fenced) = &self.fenced else { return Ok(Vec::new()) };
         let (partition, board) = (self.target.0, WorkBoard::of(link.greeting(), &map.geometry));
-        let buckets = buckets_of(map, partition);
+        let buckets = map.buckets(partition);
         let length = map.mending.range_buckets.max(buckets.div_ceil(board.ranges_max));
         let row = board.row(self.site.array);
         let words = link.read(row, buckets.div_ceil(length) as usize * 8, Flush::No).await?;
@@ -82,9 +82,4 @@ impl Laggard {
         };
         Ok((0..).zip(layout::words(&words)).map(task).collect())
     }
-}
-
-/// How many buckets a partition has.
-pub fn buckets_of(map: &Map, _partition: PartitionId) -> u32 {
-    map.geometry.buckets_per_partition
 }

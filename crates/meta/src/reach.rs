@@ -1,7 +1,10 @@
 //! What a run of heads keeps alive: their records, the blobs that those name, and the pieces of either.
 
+use std::iter::repeat;
+
 use bytes::Bytes;
 use fabric::{Broken, Flush, Link, Ticket};
+use futures::TryFutureExt;
 use futures::future::{Either, try_join_all};
 use layout::{Array, Bucket, Entry, Extent, Head, Header, Parsed, PieceList, Plan, SLOT_BYTES, Slot};
 use replica::PieceReader;
@@ -9,15 +12,22 @@ use replica::PieceReader;
 /// Short enough not to hold up the servers that share the box's thread.
 pub const SLOTS_PER_READ: u32 = 1024;
 
-/// What a run of heads keeps alive, and whether all of them and their records could be read. The heads are flushed, or a power
+/// Slots that lie side by side in one array.
+#[derive(Clone, Copy)]
+pub struct Run {
+    pub array: Array,
+    pub first: Bucket,
+    pub count: u32,
+}
+
+/// What each head of a run keeps alive, and whether all of them and their records could be read. The heads are flushed, or a power
 /// loss could bring back an older one.
 pub async fn reachable(
     link: &Link,
     plan: &Plan,
-    (array, first): (Array, Bucket),
-) -> Result<(Vec<Extent>, bool), Broken> {
+    Run { array, first, count }: Run,
+) -> Result<(Vec<(Bucket, Extent)>, bool), Broken> {
     let geometry = &plan.geometry;
-    let count = SLOTS_PER_READ.min(geometry.buckets_per_partition - first.index);
     let slots = link.read(plan.slot(array, first.index), count as usize * SLOT_BYTES, Flush::Yes).await?;
     let mut extents = Vec::new();
     let mut directories = Vec::new();
@@ -31,7 +41,7 @@ pub async fn reachable(
             continue;
         };
         let Some(Head::Record { extent, external, .. }) = Head::from_word(word, geometry) else { continue };
-        extents.push(extent);
+        extents.push((Bucket { index, ..first }, extent));
         if external && plan.segment_of(extent).is_some() {
             let header = link.read(extent.address, Header::GUESS_BYTES.min(extent.bytes as usize), Flush::No);
             directories.push((Bucket { index, ..first }, word, extent, header));
@@ -44,31 +54,37 @@ pub async fn reachable(
         let start = start.await?;
         match Header::parse(geometry, bucket, word, &start) {
             Parsed::Sound(header) => {
-                extents.extend(outside(&header, extent));
-                lists.extend(lists_of(&header).map(|list| read_list(link, list, extent, &start)));
+                extents.extend(repeat(bucket).zip(outside(&header, extent)));
+                lists.extend(lists_of(&header).map(|list| (bucket, read_list(link, list, extent, &start))));
             }
-            _ => unusual.push(reach_of_unusual(link, plan, bucket, word, extent, start)),
+            _ => unusual.push(
+                reach_of_unusual(link, plan, bucket, word, extent, start).map_ok(move |it| (bucket, it)),
+            ),
         }
     }
-    for found in try_join_all(unusual).await? {
+    for (bucket, found) in try_join_all(unusual).await? {
         // Nobody can follow a header with more than a bit flipped, and its repair copies everything afresh.
         has_read_all &= found.header.is_some();
-        extents.extend(found.pieces);
+        extents.extend(repeat(bucket).zip(found.pieces));
         if let Some(header) = found.header {
-            extents.extend(outside(&header, found.record));
-            lists.extend(lists_of(&header).map(|list| read_list(link, list, found.record, &Bytes::new())));
+            extents.extend(repeat(bucket).zip(outside(&header, found.record)));
+            lists.extend(
+                lists_of(&header).map(|list| (bucket, read_list(link, list, found.record, &Bytes::new()))),
+            );
         }
     }
     let mut nested = Vec::new();
-    for list in lists {
+    for (bucket, list) in lists {
         let list = match list {
             Either::Left(bytes) => bytes,
             Either::Right(ticket) => ticket.await?,
         };
         // A value whose list is damaged cannot be read here, and is copied afresh as well.
         match PieceList::parse(plan, &list) {
-            Some(PieceList { pieces, nested: false }) => extents.extend(pieces.iter().map(|it| it.extent())),
-            _ => nested.push(pieces_behind(link, plan, list)),
+            Some(PieceList { pieces, nested: false }) => {
+                extents.extend(pieces.iter().map(|it| (bucket, it.extent())))
+            }
+            _ => nested.push(pieces_behind(link, plan, list).map_ok(move |it| repeat(bucket).zip(it))),
         }
     }
     extents.extend(try_join_all(nested).await?.into_iter().flatten());

@@ -141,6 +141,9 @@ fn write_status(output: &mut impl Write, status: &Status) -> io::Result<()> {
             HumanBytes(cap)
         )?;
     }
+    if status.buckets_to_split > 0 {
+        writeln!(output, "index     growing: {} buckets are left to split", status.buckets_to_split)?;
+    }
     for entry in status.boxes.iter().filter(|entry| entry.draining) {
         let admin::BoxStatus { address, replicas: held, .. } = entry;
         writeln!(

@@ -27,7 +27,7 @@ pub fn fate(own: Mark, won: bool, committed: Mark, ancestors: &[Mark]) -> Fate {
     if let Some(same) = line().find(|mark| mark.rank == own.rank && mark.author != 0) {
         return if same.author == own.author { Fate::Applied } else { Fate::Dropped };
     }
-    // Along a line of ancestors, seq counts up by one and the view never falls.
+    // Along a line of ancestors, seq rises and the view never falls.
     let tells = |mark: &Mark| match mark.rank.view.cmp(&own.rank.view) {
         Ordering::Greater if mark.rank.seq <= own.rank.seq => Some(Fate::Dropped),
         Ordering::Less if mark.rank.seq >= own.rank.seq => Some(Fate::Dropped),

@@ -13,6 +13,7 @@
 //! 4. [`agreement`]: reads, writes and view changes.
 //! 5. [`doubt`]: what became of a write whose answer was lost.
 //! 6. [`recovery`]: catching up, activation and repair.
+//! 7. [`growth`]: how a bucket is split in two.
 //!
 //! The map itself is agreed on by the rules of [`term`], [`voters`] and [`election`]. [`belief`] says when a stamp
 //! stands in for catching up.
@@ -39,6 +40,7 @@ pub mod belief;
 pub mod doubt;
 pub mod election;
 pub mod group;
+pub mod growth;
 pub mod membership;
 pub mod rank;
 pub mod recovery;
@@ -51,6 +53,7 @@ pub use belief::{Belief, Third};
 pub use doubt::Fate;
 pub use election::{Deadlock, Disk, Found, Labelled, Roll, Wait, Welcome};
 pub use group::Group;
+pub use growth::{Frozen, Growth, Taken};
 pub use membership::{Membership, Move, Status};
 pub use rank::{Generation, Mark, Rank, View};
 pub use recovery::{CatchUp, CaughtUp, Covered, Fenced, Need, Outvoted, Passed, Repair, Stamps};

@@ -22,7 +22,7 @@ pub struct View {
 pub struct Rank {
     /// The view in which the state was made.
     pub view: View,
-    /// One more than that of the state that it was made from.
+    /// One more than that of the state that it was made from. Only a [birth](crate::Frozen::bear) adds more.
     pub seq: u64,
 }
 

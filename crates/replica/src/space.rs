@@ -56,7 +56,9 @@ impl Lease {
         heap.used_at = self.context.tick_at.get();
         heap.largest_recent_bytes = heap.largest_recent_bytes.max(largest_bytes);
         heap.budget_bytes -= bytes as i64;
-        if heap.budget_bytes < 0 && !heap.refilling {
+        // Refills give old segments back. A slow writer must not keep one for good, since the index may need it.
+        let is_due = heap.used_at.saturating_sub(heap.refilled_at) > self.context.timing.release_after / 2;
+        if (heap.budget_bytes < 0 || is_due) && !heap.refilling {
             drop(heap);
             self.start_refill(Demand { bytes, tier: Tier::Put });
         }

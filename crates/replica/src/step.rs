@@ -12,7 +12,7 @@ use std::task::{self, Poll};
 use bytes::Bytes;
 use fabric::{Ticket, Time};
 use layout::{Blob, Bucket, Entry, Geometry, Header, Map, Partition, Slot, Summary};
-use protocol::{Answer, Group, Heard, PerReplica, Replica, ReplicaSet, Stuck};
+use protocol::{Answer, Group, Heard, PerReplica, Rank, Replica, ReplicaSet, Stuck};
 use smallvec::SmallVec;
 
 use crate::context::Context;
@@ -30,6 +30,8 @@ pub enum Fault {
     Raced,
     /// See [`Stuck::OldMap`].
     OldMap,
+    /// The bucket is a child that does not have its keys yet.
+    Unborn,
     NoSpace {
         replica: Replica,
         lease: Rc<Lease>,
@@ -135,6 +137,25 @@ impl Step {
 
     pub fn partition(&self) -> &Partition {
         self.era.map.partition(self.bucket.partition)
+    }
+
+    /// Whether a state of the step's bucket, which has this rank and this mark, is that of an unborn child.
+    #[inline]
+    pub fn is_unborn(&self, rank: Rank, is_marked: bool) -> bool {
+        self.partition().growth.is_unborn(rank, is_marked) && self.map().parent(self.bucket).is_some()
+    }
+
+    /// Whether an entry's key belongs in the step's bucket. A parent still has others, until it has shed them.
+    #[inline]
+    pub fn is_home_of(&self, entry: &Entry) -> bool {
+        self.geometry().index_at(self.partition().growth.level(), entry.tag) == self.bucket.index
+    }
+
+    /// Whether an entry is of a key that a child has taken, and that any write may therefore drop.
+    #[inline]
+    pub fn is_left_over(&self, entry: &Entry) -> bool {
+        let growth = self.partition().growth;
+        growth.level() > 0 && !growth.is_splitting() && !self.is_home_of(entry)
     }
 
     #[inline]

@@ -10,10 +10,10 @@ mod states;
 
 use std::ops::Range;
 
-use fabric::wire::{LEASE_SLOT_BYTES, SCRATCH, Verb};
+use fabric::wire::{Flush, LEASE_SLOT_BYTES, SCRATCH, Verb};
 use layout::{
-    Array, Bucket, Entry, Extent, Head, Header, Parsed, Piece, PieceList, Plan, SLOT_BYTES, Scratch, Segment,
-    Shown, Slot, StampTable, Tier,
+    Array, Bucket, Entry, Extent, Head, Header, LevelPlace, Parsed, Piece, PieceList, Plan, SLOT_BYTES,
+    Scratch, Segment, Shown, Slot, StampTable, Tier,
 };
 
 pub use self::chances::Chances;
@@ -21,7 +21,7 @@ pub use self::labels::{has_request_at, stamp_in, stamp_in_image};
 pub use self::maps::{MapFacts, ReplicaFacts, describe_label};
 pub use self::plant::{Age, Organ, checksum_blinder};
 pub use self::states::StateFacts;
-use crate::machine::ModelBox;
+use crate::machine::{Access, ModelBox};
 
 /// What is at an address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +30,7 @@ pub enum Place {
     Stamps,
     Label,
     ArrayWord { array: Array },
+    Level,
     Head { array: Array, index: u32 },
     Summary { array: Array, index: u32 },
     LocationHint,
@@ -92,6 +93,12 @@ impl Anatomy<'_> {
         } else if let Some(offset) = address.checked_sub(SCRATCH) {
             let slot = offset / LEASE_SLOT_BYTES;
             if offset % LEASE_SLOT_BYTES == 0 { Place::LeaseKey { slot } } else { Place::LeaseEpoch { slot } }
+        } else if let Some(LevelPlace { array, slot }) = plan.level_place(self.level(), address) {
+            match slot {
+                Some((index, 0)) => Place::Head { array, index },
+                Some((index, _)) => Place::Summary { array, index },
+                None => Place::LocationHint,
+            }
         } else if address >= plan.segment_start(0) {
             let (segment, offset) = divide(plan.segment_start(0), geometry.segment_bytes.into());
             Place::Heap { segment, offset }
@@ -110,6 +117,8 @@ impl Anatomy<'_> {
             } else {
                 Place::Summary { array, index }
             }
+        } else if address >= plan.level_word() {
+            Place::Level
         } else if address >= plan.array_table {
             Place::ArrayWord { array: Array(divide(plan.array_table, 8).0) }
         } else if address >= self.label_place().addresses[0] {
@@ -121,6 +130,34 @@ impl Anatomy<'_> {
         }
     }
 
+    /// The same, but a read of a record where the index now is counts as a read of the heap. Slots are read with a
+    /// flush, and a location hint is one word.
+    pub fn place_meant_by(self, access: &Access) -> Place {
+        let address = access.verb.span().0;
+        let reads_record =
+            matches!(access.whole, Verb::Read { flush: Flush::No, .. }) && access.whole.span().1 > 8;
+        match self.plan.segment_of(Extent { address, bytes: 0 }) {
+            Some((segment, offset)) if reads_record => Place::Heap { segment, offset },
+            _ => self.place(address),
+        }
+    }
+
+    /// The level of the index that the box has slots for.
+    pub fn level(self) -> u8 {
+        layout::level_in(self.model.word(self.plan.level_word()))
+    }
+
+    /// How many slots each of its arrays has.
+    pub fn buckets(self) -> u32 {
+        self.plan.geometry.buckets_at(self.level())
+    }
+
+    /// The end of the heap, which the index has taken.
+    pub fn index_span(self) -> Range<u64> {
+        let segments = self.plan.index_segments(self.level());
+        self.plan.segment_start(segments.start)..self.plan.segment_start(segments.end)
+    }
+
     pub fn owner(self, array: Array) -> Option<layout::Owner> {
         layout::array_owner(self.model.word(self.plan.array_word(array)))
     }
@@ -128,7 +165,8 @@ impl Anatomy<'_> {
     /// The bucket of a slot, if its array is in use.
     pub fn bucket(self, array: Array, index: u32) -> Option<Bucket> {
         let partition = self.owner(array)?.partition;
-        Some(Bucket { partition, index }).filter(|&bucket| self.plan.geometry.contains(bucket))
+        (partition.0 < self.plan.geometry.partitions && index < self.buckets())
+            .then_some(Bucket { partition, index })
     }
 
     /// The arrays that a verb frees, gives to another partition, or writes over.
@@ -140,7 +178,7 @@ impl Anatomy<'_> {
                 let changes = |&(array, word): &(Array, u64)| {
                     self.bucket(array, 0).is_some() && self.owner(array) != layout::array_owner(word)
                 };
-                (first.0..)
+                (first.0..self.plan.geometry.arrays)
                     .map(Array)
                     .zip(layout::words(bytes))
                     .filter(changes)
@@ -153,11 +191,12 @@ impl Anatomy<'_> {
 
     /// Every slot in use, with its address.
     pub fn slots(self) -> impl Iterator<Item = (Bucket, u64)> {
-        let geometry = &self.plan.geometry;
-        let all = (0..geometry.arrays)
-            .map(Array)
-            .flat_map(|array| (0..geometry.buckets_per_partition).map(move |index| (array, index)));
-        all.filter_map(move |(array, index)| Some((self.bucket(array, index)?, self.plan.slot(array, index))))
+        let buckets = self.buckets();
+        let arrays =
+            (0..self.plan.geometry.arrays).map(Array).filter_map(move |it| Some((it, self.bucket(it, 0)?)));
+        arrays.flat_map(move |(array, first)| {
+            (0..buckets).map(move |index| (Bucket { index, ..first }, self.plan.slot(array, index)))
+        })
     }
 
     /// The addresses at which this box has `bucket`. A move may leave it in two arrays for a while.
@@ -253,13 +292,13 @@ impl Anatomy<'_> {
         extents.into_iter()
     }
 
-    /// All that the heads reach.
+    /// All that the heads reach, and what the index has taken.
     pub fn live_bytes(self) -> u64 {
         let live = self.slots().flat_map(|(bucket, slot)| self.reach(bucket, self.model.word(slot)));
         let mut live: Vec<_> = live.map(span).collect();
         live.sort_by_key(|span| (span.start, std::cmp::Reverse(span.end)));
         live.dedup_by(|inner, outer| inner.end <= outer.end);
-        live.iter().map(|span| span.end - span.start).sum()
+        live.iter().map(|span| span.end - span.start).sum::<u64>() + self.plan.level_bytes(self.level())
     }
 
     pub fn segments(self) -> impl Iterator<Item = Segment> {

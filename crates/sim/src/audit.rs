@@ -167,9 +167,25 @@ impl Auditor {
         }
     }
 
+    /// Every bucket that a key has had so far, the first one first.
+    pub fn homes(&self, key: &[u8]) -> Vec<Bucket> {
+        let (geometry, (first, _)) = (&self.plan.geometry, self.plan.geometry.locate(key));
+        let level = self.newest_map().map_or(0, |map| map.partition(first.partition).growth.level());
+        let home = |level| Bucket { index: geometry.index_at(level, geometry.tag_hash(key)), ..first };
+        let mut homes = Vec::from_iter((0..=level).map(home));
+        homes.dedup();
+        homes
+    }
+
     /// Whatever a caller is told would survive a power loss on all boxes at this moment, on two of them.
     pub fn require_durable(&self, key: &[u8], version: u64) {
-        let (bucket, _) = self.plan.geometry.locate(key);
+        let verdicts = self.homes(key).into_iter().map(|bucket| self.is_durable(bucket, version));
+        if let Some(Err(breach)) = verdicts.reduce(Result::or) {
+            self.world.fail(breach);
+        }
+    }
+
+    fn is_durable(&self, bucket: Bucket, version: u64) -> Result<(), String> {
         let keeps = |model: &&Rc<ModelBox>| {
             let anatomy = self.anatomy(model);
             let has_it = |slot| {
@@ -195,11 +211,11 @@ impl Auditor {
         let one_lost = self.one_lost.get() || self.boxes.iter().any(still_lacks_it);
         let copies = self.boxes.iter().filter(keeps).count();
         if copies + usize::from(one_lost) < 2 && self.damaged.borrow().is_empty() {
-            self.world
-                .fail(format!("a caller saw version {version} of {bucket:?}, durable on {copies} boxes"));
+            Err(format!("a caller saw version {version} of {bucket:?}, durable on {copies} boxes"))
         } else if self.rests_on_half_a_move(bucket, version) {
-            self.world
-                .fail(format!("a caller saw version {version} of {bucket:?}, which half of a move lacks"));
+            Err(format!("a caller saw version {version} of {bucket:?}, which half of a move lacks"))
+        } else {
+            Ok(())
         }
     }
 
@@ -234,7 +250,7 @@ impl Observer for Auditor {
         let (address, length) = verb.span();
         let by_server = sender.name.starts_with("server");
         let excused = by_server && self.chances.excuses(access, anatomy);
-        let place = anatomy.place(address);
+        let place = anatomy.place_meant_by(access);
         if length == 0
             || (!matches!(place, Place::Shown | Place::StagedMap | Place::Epoch)
                 && self.damaged.borrow().contains(&target.address))
@@ -246,7 +262,8 @@ impl Observer for Auditor {
         let is_damaged = |address| target.is_damage(address, target.word(address));
         let verdict = match (verb, place) {
             (Verb::Read { .. }, Place::Heap { segment, .. }) if by_server && !excused => {
-                let freed = anatomy.holes(segment, word_of(segment)).iter().any(|hole| overlap(hole, &bytes));
+                let freed = anatomy.holes(segment, word_of(segment)).iter().any(|hole| overlap(hole, &bytes))
+                    || overlap(&anatomy.index_span(), &bytes);
                 if freed { Err("reads bytes that have been freed".into()) } else { Ok(()) }
             }
             (Verb::Write { .. }, Place::Heap { .. }) | (Verb::Cas { .. }, Place::SegmentWord { .. })
@@ -302,6 +319,9 @@ fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
 
 /// A byte is live if a head reaches it, even a quarantined one, or would after a power loss.
 fn spares_live_bytes(anatomy: Anatomy, spans: &[Range<u64>], deed: &str) -> Result<(), String> {
+    if spans.iter().any(|it| overlap(it, &anatomy.index_span())) {
+        return Err(format!("{deed} a part of the index"));
+    }
     let medium = anatomy.model.medium.borrow();
     for (bucket, slot) in anatomy.slots().take_while(|_| !spans.is_empty()) {
         for head in medium.earlier_words(slot).chain([medium.word(slot)]) {

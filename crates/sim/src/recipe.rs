@@ -150,6 +150,8 @@ impl Recipe {
             rebuild_after: ms(dice.pick(&[30, 200, 60_000, 60_000])),
             wait_for_third: dice.pick(&[None, Some(ms(10)), Some(ms(80))]),
             range_buckets: [1, 4, 2048][(geometry.seed % 3) as usize],
+            occupied_share_max: 0.0,
+            levels_max: 0,
             scrub_bytes_per_s: dice.pick(&[100 << 10, 1 << 20]),
             scrub_rest: ms(dice.pick(&[30, 150, 600])),
             round_every: ms(dice.pick(&[15, 30])),
@@ -238,6 +240,11 @@ impl Recipe {
             _ => {}
         }
         recipe.perforates = dice.one_in(4);
+        if dice.one_in(4) && !recipe.fills_up {
+            // One key is enough to double the index.
+            recipe.mender.levels_max = dice.within(1..=3) as u8;
+            recipe.mender.round_every = recipe.mender.round_every.min(ms(dice.pick(&[15, 15, 30])));
+        }
         if dice.one_in(8) {
             recipe.age = Some(Age::draw(dice));
         }

@@ -117,7 +117,12 @@ async fn afflict(pool: &Pool, saboteur: &Saboteur, third: &Rc<ModelBox>, plight:
 /// Whether the promises hold the pool to serving `key` without the third box.
 fn is_owed(pool: &Pool, key: Key, third: &ModelBox, has_mender: bool, lets_boxes_in: bool) -> bool {
     let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(key));
-    if pool.auditor.unprovable.borrow().contains(&bucket) {
+    if pool
+        .auditor
+        .homes(&pool.workload.name(key))
+        .iter()
+        .any(|it| pool.auditor.unprovable.borrow().contains(it))
+    {
         return false;
     }
     let shown = pool.auditor.shown.borrow();
@@ -160,7 +165,10 @@ fn is_open(pool: &Pool, address: &str) -> bool {
 
 /// Whether one of the two other replicas lags, and the room on its box could not take the latest state.
 fn lacks_room(pool: &Pool, key: Key, third: &ModelBox) -> bool {
-    let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(key));
+    pool.auditor.homes(&pool.workload.name(key)).into_iter().any(|bucket| lacks_room_in(pool, bucket, third))
+}
+
+fn lacks_room_in(pool: &Pool, bucket: layout::Bucket, third: &ModelBox) -> bool {
     let others = pool.network.boxes.iter().filter(|model| model.address != third.address);
     let look = |model: &Rc<ModelBox>| {
         let anatomy = pool.anatomy(model);

@@ -29,7 +29,7 @@ proptest! {
     /// The summary and the header must each notice by itself.
     #[test]
     fn a_head_or_summary(head in samples::record_head(), mut header in samples::header(), rank in rank(SUMMARY_WIDTHS)) {
-        (header.promised, header.state.rank) = (rank.view, rank);
+        (header.promised, header.state.rank, header.state.unborn) = (rank.view, rank, false);
         let head = head.to_word(&GEOMETRY);
         let summary = Slot::summary_words(&GEOMETRY, BUCKET, head, &Summary::of(&header)).unwrap();
         let slot = Slot { head, summary };

@@ -130,7 +130,15 @@ pub fn header() -> impl Strategy<Value = Header> {
     )
         .prop_map(|(promised, rank, author, blind, contention, history, entries)| Header {
             promised: promised.view,
-            state: State { rank, author, blind, contention, history, entries: entries.into() },
+            state: State {
+                rank,
+                author,
+                blind,
+                unborn: author % 8 == 0,
+                contention,
+                history,
+                entries: entries.into(),
+            },
         })
 }
 
@@ -156,6 +164,7 @@ pub fn label() -> Label {
         rack: "left".into(),
         region_bytes: 1 << 30,
         boot,
+        level: 3,
         draining: boot == 2,
         lowest_stamp: Stamp { term: Term(3), round: boot },
     };

@@ -55,6 +55,7 @@ pub async fn init_with(host: Rc<dyn Host>, boxes: &[BoxEntry], geometry: Geometr
             region_bytes: greeting.region_bytes,
             boot: greeting.boot.0,
             draining: false,
+            level: 0,
             lowest_stamp: Stamp::default(),
         })
     };

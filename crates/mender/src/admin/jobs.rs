@@ -49,7 +49,7 @@ pub async fn jobs(
         return Vec::new();
     }
     let report = read_report(host, map, serving).await;
-    let all_buckets: u64 = map.each_partition().map(|(id, _)| u64::from(tasks::buckets_of(map, id))).sum();
+    let all_buckets: u64 = map.each_partition().map(|(id, _)| u64::from(map.buckets(id))).sum();
     let replica_buckets = all_buckets / map.partitions.len() as u64;
     let job = |(kind, to_begin): (JobKind, usize)| {
         let is_of_kind = |it: &&tasks::Laggard| (it.target.1 == Replica::Incoming) == (kind == JobKind::Move);

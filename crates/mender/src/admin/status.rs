@@ -33,6 +33,9 @@ pub struct Status {
     pub jobs: Vec<JobStatus>,
     /// The cap that `ppool pace` has set on those jobs.
     pub pace_bytes_per_s: Option<u64>,
+    pub buckets: u64,
+    /// Those that have yet to be split, while the index doubles.
+    pub buckets_to_split: u64,
     pub boxes: Vec<BoxStatus>,
 }
 
@@ -95,10 +98,17 @@ pub async fn status(host: Rc<dyn Host>, addresses: &[String]) -> Result<Status, 
     let leaving: u32 = boxes.iter().filter(|it| it.draining).map(|it| it.replicas + 1).sum();
     let joining: usize = map.partitions.iter().map(|it| 3 - it.membership.active().len()).sum();
     let writable = |it: &BoxStatus| (it.room_bytes? * u64::from(partitions)).checked_div(it.replicas.into());
+    let level = map.level();
+    let to_split = |Partition { growth, .. }: &Partition| {
+        let split_level = growth.level() - u8::from(growth.is_splitting());
+        u64::from(map.geometry.buckets_at(level) - map.geometry.buckets_at(split_level))
+    };
     let open: Vec<_> = boxes.iter().filter(|it| it.state == BoxState::Up).map(|it| &*it.address).collect();
     Ok(Status {
         jobs: jobs(&*host, &map, &open, to_begin.max((leaving as usize).saturating_sub(moving + 1))).await,
         pace_bytes_per_s: map.mending.bytes_per_s,
+        buckets: map.each_partition().map(|(id, _)| u64::from(map.buckets(id))).sum(),
+        buckets_to_split: map.partitions.iter().map(to_split).sum(),
         healthy: whole == partitions,
         capacity_bytes: boxes.iter().map(|it| it.capacity_bytes).sum(),
         free_bytes: boxes.iter().map(|it| it.free_bytes).sum(),

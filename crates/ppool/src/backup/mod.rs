@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use client::internal::expiry_at_ms;
 use client::{Server, TAG_KEYS_MAX, TAG_VALUE_BYTES_MAX, Update, ValueKind};
 use futures::{TryStreamExt, stream};
-use layout::Geometry;
+use layout::Map;
 
 use self::file::{Entry, Writer};
 use self::redis_snapshot::Left;
@@ -74,8 +74,8 @@ pub fn import(args: Args) -> Result<()> {
     if is_from_redis(&file)? {
         redis_snapshot::verify(&file)?;
     }
-    let geometry = args.pool.with_server(async |server| Ok(server.node().geometry))?;
-    let count = survey(entries(&file, &Left::default())?, &geometry)?;
+    let map = args.pool.with_server(async |server| Ok(Map::clone(&server.node().map())))?;
+    let count = survey(entries(&file, &Left::default())?, &map)?;
     let bar = progress(Some(count), "keys");
     let left = Left::default();
     let imported = args.pool.with_server(async |server| {
@@ -132,8 +132,9 @@ async fn store(server: &Server, entry: &Entry) -> Result<(), client::Error> {
 
 /// A first pass, so that nothing is changed by a file that is damaged, or that the pool has no room for.
 /// Returns the number of keys.
-fn survey(entries: impl Iterator<Item = Result<Entry>>, geometry: &Geometry) -> Result<u64> {
-    let buckets_per_partition = geometry.buckets_per_partition as usize;
+fn survey(entries: impl Iterator<Item = Result<Entry>>, map: &Map) -> Result<u64> {
+    let geometry = &map.geometry;
+    let buckets_per_partition = geometry.buckets_at(map.level()) as usize;
     let mut parts_by_bucket = vec![0u16; geometry.partitions as usize * buckets_per_partition];
     // The number of keys and the bytes of values.
     let mut by_tag: HashMap<u64, (usize, usize)> = HashMap::new();
@@ -153,7 +154,7 @@ fn survey(entries: impl Iterator<Item = Result<Entry>>, geometry: &Geometry) -> 
                 tag.escape_ascii()
             );
         }
-        let (bucket, _) = geometry.locate(&key);
+        let (bucket, _) = map.locate(&key);
         let own_parts = geometry.parts(value.len());
         let index = bucket.partition.0 as usize * buckets_per_partition + bucket.index as usize;
         parts_by_bucket[index] = parts_by_bucket[index].saturating_add(own_parts as u16);
@@ -161,8 +162,10 @@ fn survey(entries: impl Iterator<Item = Result<Entry>>, geometry: &Geometry) -> 
         keys += 1;
         parts += own_parts;
     }
+    // An index in which every bucket gets a key grows as the import goes on.
+    let grows = parts_by_bucket.iter().all(|&parts| parts > 0);
     ensure!(
-        fits,
+        fits || grows,
         "this pool's index is too small, so nothing was imported; make a pool with --keys {parts} or more"
     );
     Ok(keys)

@@ -50,7 +50,7 @@ pub struct Args {
     /// Deal a new pool's boxes out to this many racks [default: one each]
     #[arg(long, value_parser = clap::value_parser!(u16).range(3..))]
     racks: Option<u16>,
-    /// How many keys to size a new pool's index for [default: one per 2 KiB of space]
+    /// How many keys to size a new pool's index for at first; it grows by itself [default: one per 2 KiB of space]
     #[arg(long)]
     keys: Option<u64>,
     /// Encrypt the links to a new pool's boxes

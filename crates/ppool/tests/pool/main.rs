@@ -13,6 +13,7 @@ mod bench;
 mod catalog;
 mod clocks;
 mod gateway;
+mod growth;
 mod init;
 mod library;
 mod limits;

@@ -29,11 +29,11 @@ pub struct Chances(RefCell<BTreeMap<String, Reader>>);
 
 impl Chances {
     /// Must be shown every verb of a server.
-    pub fn excuses(&self, &Access { sender, target, verb, .. }: &Access, anatomy: Anatomy) -> bool {
+    pub fn excuses(&self, access @ &Access { sender, target, verb, .. }: &Access, anatomy: Anatomy) -> bool {
         let ((address, length), mut readers) = (verb.span(), self.0.borrow_mut());
         let (reader, boot) = (readers.entry(sender.name.clone()).or_default(), target.greeting().boot.0);
         let last_head = reader.last_heads.remove(&boot);
-        match (verb, anatomy.place(address), last_head) {
+        match (verb, anatomy.place_meant_by(access), last_head) {
             (Verb::Read { .. }, Place::Head { .. }, _) => {
                 _ = reader.last_heads.insert(boot, (target.word(address), Vec::new()))
             }

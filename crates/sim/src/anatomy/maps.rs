@@ -106,6 +106,16 @@ impl MapFacts for Map {
     }
 
     fn flaw(&self) -> Option<&'static str> {
+        for partition in &self.partitions {
+            let level_of = |site: layout::Site| self.member(site.box_id).map(|member| member.level);
+            if partition
+                .replicas()
+                .filter_map(|(_, site)| level_of(site))
+                .any(|it| it < partition.growth.level())
+            {
+                return Some("has a replica on a box that lacks slots for it");
+            }
+        }
         let is_sound = |(list, addresses): (protocol::BoxSet, Vec<&str>)| {
             list.len() == addresses.len() && list.len() >= 3 && list.len() % 2 == 1
         };

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use fabric::wire::lease_address;
 use layout::{
-    Array, Bucket, Epoch, Extent, Geometry, Head, Header, Hole, MENDER_SLOT, MapVersion, SERVER_SLOTS_START,
+    Bucket, Epoch, Extent, Geometry, Head, Header, Hole, MENDER_SLOT, MapVersion, SERVER_SLOTS_START,
     SLOT_BYTES, Scratch, Segment, Stamp, StampTable, Term,
 };
 use protocol::{Generation, Membership, Rank, View};
@@ -210,7 +210,7 @@ impl Anatomy<'_> {
             Organ::SegmentWord if !held.is_empty() && !dice.one_in(4) => dice.pick(&held),
             Organ::SegmentWord => plan.segment_table..plan.holes(0),
             Organ::Holes => plan.holes(0)..plan.holes(plan.segments),
-            Organ::ArrayWord => plan.array_table..plan.array_word(Array(plan.geometry.arrays)),
+            Organ::ArrayWord => plan.array_table..plan.level_word() + 8,
             Organ::Label => dice.pick(&[0..8, label..label + 64, label..label + 64]),
             Organ::Stamps => stamps..stamps + 40,
         })

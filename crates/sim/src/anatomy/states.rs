@@ -15,6 +15,8 @@ pub struct StateFacts {
     entries: Vec<layout::Entry>,
     /// For a state that deposed a primary: the rank and the author of the state that it was built on.
     base: Option<(Rank, Option<u64>)>,
+    /// It is of a child that has not got its keys.
+    pub is_unborn: bool,
 }
 
 fn known(author: u64) -> Option<u64> {
@@ -26,14 +28,15 @@ fn may_be_equal(one: Option<u64>, other: Option<u64>) -> bool {
 }
 
 impl StateFacts {
-    fn of(header: Header) -> StateFacts {
+    fn of(header: Header, is_child: bool) -> StateFacts {
         let state = header.state;
         let base = match state.history.marks[..] {
             [first, base, ..] if first == state.mark() => Some((base.rank, known(base.author))),
             _ => None,
         };
         let entries = state.entries.iter().map(layout::Entry::unplaced).collect();
-        StateFacts { rank: state.rank, author: known(state.author), entries, base }
+        let is_unborn = is_child && (state.unborn || state.rank == Rank::default());
+        StateFacts { rank: state.rank, author: known(state.author), entries, base, is_unborn }
     }
 
     pub fn is_same_as(&self, other: &StateFacts) -> bool {
@@ -44,7 +47,10 @@ impl StateFacts {
     pub fn may_follow(&self, earlier: &StateFacts) -> bool {
         match self.base {
             Some((rank, author)) => rank == earlier.rank && may_be_equal(author, earlier.author),
-            None => earlier.rank.seq + 1 == self.rank.seq && earlier.rank.view <= self.rank.view,
+            None => {
+                let is_birth = earlier.is_unborn && earlier.rank.seq < self.rank.seq;
+                (is_birth || earlier.rank.seq + 1 == self.rank.seq) && earlier.rank.view <= self.rank.view
+            }
         }
     }
 
@@ -60,7 +66,8 @@ impl StateFacts {
 impl Anatomy<'_> {
     /// The state that the word `head` names, if both are sound.
     pub fn state(self, bucket: Bucket, head: u64) -> Option<StateFacts> {
-        self.header(bucket, head).map(StateFacts::of)
+        let is_child = bucket.index >= self.plan.geometry.buckets_per_partition;
+        self.header(bucket, head).map(|header| StateFacts::of(header, is_child))
     }
 
     /// The head of a slot, and every other that a power loss could leave there.

@@ -97,7 +97,7 @@ impl GenerationAudit {
 
     fn judge(&self, access @ &Access { sender, target, verb, .. }: &Access) -> Result<(), String> {
         let anatomy = self.0.anatomy(target);
-        let Place::Head { array, index } = anatomy.place(verb.span().0) else { return Ok(()) };
+        let Place::Head { array, index } = anatomy.place_meant_by(access) else { return Ok(()) };
         let is_intact = !self.0.damaged.borrow().contains(&target.address);
         let Some(bucket) = anatomy.bucket(array, index).filter(|_| is_intact) else { return Ok(()) };
         match verb {

@@ -15,7 +15,7 @@ use std::rc::Rc;
 
 use fabric::wire::Verb;
 use fabric::{BootId, Time};
-use layout::{Array, BoxId, Bucket, Fingerprint, Stamp};
+use layout::{Array, BoxId, Bucket, Stamp};
 use protocol::Rank;
 
 use super::Auditor;
@@ -106,25 +106,38 @@ impl Ledger {
         });
     }
 
-    /// Whether `key` was in every committed state from `began` to `ended`, with no deadline.
-    pub fn was_present_throughout(
-        &self,
-        (bucket, key): (Bucket, Fingerprint),
-        began: Time,
-        ended: Time,
-    ) -> bool {
+    /// Whether `name` was in every committed state from `began` to `ended`, with no deadline.
+    pub fn was_present_throughout(&self, name: &[u8], began: Time, ended: Time) -> bool {
+        let (key, homes) = (self.auditor.plan.geometry.fingerprint(name), self.auditor.homes(name));
         let lineages = self.lineages.borrow();
-        let Some(states) = lineages.get(&bucket).and_then(|it| it.current_between(began, ended)) else {
-            return false;
-        };
-        states.iter().all(|state| state.has_key_without_deadline(key))
+        let has_key = |state: &StateFacts| state.is_unborn || state.has_key_without_deadline(key);
+        // From the key's last bucket back to the one that it had at first. Each counts until the next is born.
+        let mut until = ended;
+        for (turn, bucket) in homes.iter().enumerate().rev() {
+            let lineage = lineages.get(bucket);
+            let born_at = if turn == 0 { Some(Time::ZERO) } else { lineage.and_then(Lineage::born_at) };
+            if born_at.is_some_and(|it| it < began) {
+                let states = lineage.and_then(|it| it.current_between(began, until));
+                return states.is_some_and(|states| states.into_iter().all(has_key));
+            }
+            if self.salvaged.borrow().contains(bucket)
+                || lineage.is_some_and(|it| !it.made_by(until).all(has_key))
+            {
+                return false;
+            }
+            until = born_at.map_or(until, |it| it.min(until));
+        }
+        false
     }
 
-    /// Whether no replica had ever held `key` by the time `ended`.
-    pub fn was_never_present(&self, (bucket, key): (Bucket, Fingerprint), ended: Time) -> bool {
+    /// Whether no replica had ever held `name` by the time `ended`.
+    pub fn was_never_present(&self, name: &[u8], ended: Time) -> bool {
+        let key = self.auditor.plan.geometry.fingerprint(name);
         let lineages = self.lineages.borrow();
         let was_held = |lineage: &Lineage| lineage.made_by(ended).any(|state| state.has_key(key));
-        !self.salvaged.borrow().contains(&bucket) && !lineages.get(&bucket).is_some_and(was_held)
+        let may_have_held =
+            |bucket| self.salvaged.borrow().contains(bucket) || lineages.get(bucket).is_some_and(was_held);
+        !self.auditor.homes(name).iter().any(may_have_held)
     }
 
     fn committed_rank(&self, bucket: Bucket) -> Option<Rank> {
@@ -309,9 +322,7 @@ impl Ledger {
             .into_iter()
             .filter(|&it| !self.was_abandoned(target, it) && !self.outlived_its_successor(target, it))
         {
-            for bucket in
-                (0..anatomy.plan.geometry.buckets_per_partition).filter_map(|it| bucket_at(array, it))
-            {
+            for bucket in (0..anatomy.buckets()).filter_map(|it| bucket_at(array, it)) {
                 self.spares_evidence(anatomy, bucket, anatomy.plan.slot(array, bucket.index), None)?;
             }
         }

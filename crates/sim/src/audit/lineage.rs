@@ -67,6 +67,11 @@ impl Lineage {
         self.committed().is_some_and(|last| self.descends(last, state))
     }
 
+    /// When a child's keys were first seen to commit.
+    pub fn born_at(&self) -> Option<Time> {
+        self.commits.iter().find(|&&(_, state)| !self.states[state].facts.is_unborn).map(|&(time, _)| time)
+    }
+
     pub fn committed_rank(&self) -> Option<Rank> {
         self.committed().map(|state| self.rank(state))
     }
@@ -106,7 +111,7 @@ impl Lineage {
         now: Time,
     ) -> Result<bool, String> {
         // A new replica is empty from the start. A promise there is no copy of the bucket's first state.
-        if self.rank(state) == Rank::default() && !holder.is_active {
+        if self.rank(state) == Rank::default() && holder.is_incoming {
             return Ok(false);
         }
         let State { durable_on, first_position, .. } = &mut self.states[state];

@@ -63,7 +63,7 @@ async fn keep_buying(scene: &Scene, buyer: u32) -> Result<(), String> {
         let request = draw(pool);
         let call = history.borrow_mut().begin(buyer, request.clone(), stamp_ns(pool.world.now()), None);
         let outcome = match client.last_reply(&caller::redis::commands(&request, name, bytes_of)).await {
-            Some(reply) if reply.is_error("ERR the pool's index") => Outcome::NotDone(Refusal::Invalid),
+            Some(reply) if reply.is_error("ERR too many keys share") => Outcome::NotDone(Refusal::Invalid),
             Some(reply) => caller::redis::outcome(&request, &reply).map_err(|error| error.to_string())?,
             None => {
                 client = scene.connect();

@@ -7,7 +7,9 @@ use super::*;
 /// Runs `look` on an absent seat, on a server that is paused just after its read. Meanwhile another server takes the
 /// seat, and then a deadline passes. `look` is given that deadline, and says whether it found the seat free after it.
 fn is_never_free_after_the_deadline(look: fn(&mut Update, u64) -> bool) {
-    play(async move |pool, rival| {
+    // The script reads one server's deadline on the other's clock.
+    let adjust = |recipe: &mut Recipe| recipe.wall_skew_ms = 0;
+    play_on(adjust, async move |pool, rival| {
         let sleeper = pool.start(Role::Server);
         pool.world.sleep(ms(200)).await;
         let server = sleeper.caller().ok_or("the server has not connected")?.server;

@@ -1,0 +1,175 @@
+//! Doubling the index when most of its buckets hold a key. [`protocol::growth`] has the rules.
+//!
+//! Every box first makes room for the next level ([`widen`]). Then a few partitions at a time are split. All that
+//! this duty knows is in the map, so the next leader goes on where it stopped.
+
+use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
+use layout::{BoxId, Bucket, Map, Partition, PartitionId, Tier};
+use replica::{Fault, Retry, Step};
+
+use crate::leader::Leader;
+use crate::setback::Setback;
+use crate::widen::{keep_level_words, require_room, widen};
+
+/// A call that needs an unborn child waits for its birth. So only about this many are unborn at a time.
+const CHILDREN_AT_ONCE: u32 = 64 << 10;
+const SPLITS_IN_FLIGHT_MAX: usize = 256;
+/// The index is judged by this many slots in each of this many partitions.
+const SAMPLED_SLOTS: u32 = 128;
+const SAMPLED_PARTITIONS: usize = 4;
+/// The rest after a look that finds nothing to do, or after a setback.
+const REST_ROUNDS: u32 = 5;
+
+pub async fn run(leader: &Leader<'_>) -> Setback {
+    let mut said = String::new();
+    loop {
+        match round(leader).await {
+            Ok(true) => continue,
+            Ok(false) => said.clear(),
+            Err(setback) if std::mem::replace(&mut said, setback.to_string()) == said => {}
+            Err(setback) => tracing::warn!(%setback, "the index cannot grow for now"),
+        }
+        leader.host().sleep(leader.config.round_every * REST_ROUNDS).await;
+    }
+}
+
+/// Returns whether it did anything.
+async fn round(leader: &Leader<'_>) -> Result<bool, Setback> {
+    let map = leader.council.map();
+    let level = map.level();
+    keep_level_words(leader, &map).await;
+    // A box that is new, or was away, can take no replica until it has the pool's level.
+    let widened = widen_all(leader, level).await;
+    if split_some(leader, level).await? {
+        return Ok(true);
+    }
+    widened?;
+    if level >= leader.config.levels_max || !is_crowded(leader, &map).await? {
+        return Ok(false);
+    }
+    // No box gives up space for a level that another could not follow.
+    try_join_all(narrow(leader, level + 1).into_iter().map(|it| require_room(leader, it, level + 1))).await?;
+    widen_all(leader, level + 1).await?;
+    split_some(leader, level + 1).await
+}
+
+/// The boxes that serve, and are below `level`.
+fn narrow(leader: &Leader, level: u8) -> Vec<BoxId> {
+    let map = leader.council.map();
+    let below = map.members().filter(|(_, member)| member.level < level).map(|(box_id, _)| box_id);
+    below.filter(|&box_id| leader.council.serving(box_id).is_some()).collect()
+}
+
+async fn widen_all(leader: &Leader<'_>, level: u8) -> Result<(), Setback> {
+    join_all(narrow(leader, level).into_iter().map(|it| widen(leader, it, level))).await.into_iter().collect()
+}
+
+/// Whether so many buckets hold a key that calls often read a neighbour's record too. The keys of one tag count as
+/// one, because no split parts them.
+async fn is_crowded(leader: &Leader<'_>, map: &Map) -> Result<bool, Setback> {
+    let level = map.level();
+    let is_grown = |(_, it): &(_, &Partition)| it.growth.level() == level && !it.growth.is_splitting();
+    let grown: Vec<_> = map.each_partition().filter(is_grown).map(|(id, _)| id).collect();
+    let buckets = map.geometry.buckets_at(level);
+    let count = SAMPLED_SLOTS.min(buckets);
+    let count_occupied = async |step: &Step| {
+        let one = step.willing() & step.group().active();
+        let slots = step.read_slots(one.iter().next().ok_or(Fault::Silent)?.into(), count).await;
+        let is_occupied = |&offset: &u32| {
+            let bucket = Bucket { index: step.bucket.index + offset, ..step.bucket };
+            let mut summaries =
+                slots.at(offset).filter_map(|(_, slot)| slot.summary(step.geometry(), bucket));
+            summaries.any(|summary| summary.subject.is_some())
+        };
+        Ok((0..count).filter(is_occupied).count())
+    };
+    let sample = |_| {
+        let [which, index] =
+            [grown.len() as u64, (buckets - count + 1).into()].map(|it| leader.host().random() % it);
+        leader.retry(Bucket { partition: grown[which as usize], index: index as u32 }).run(count_occupied)
+    };
+    let samples = try_join_all((0..SAMPLED_PARTITIONS).filter(|_| !grown.is_empty()).map(sample)).await?;
+    let share = samples.iter().sum::<usize>() as f64 / (SAMPLED_PARTITIONS as f64 * f64::from(count));
+    Ok(share > leader.config.occupied_share_max)
+}
+
+/// Splits some of the partitions that are below `level`, and any that an earlier round has left unfinished.
+/// Returns whether one was finished.
+async fn split_some(leader: &Leader<'_>, level: u8) -> Result<bool, Setback> {
+    let begin = |map: &mut Map| {
+        let can_begin = |(_, partition): &(_, &Partition)| {
+            let has_room = |box_id| map.member(box_id).is_some_and(|it| it.level > partition.growth.level());
+            partition.growth.level() < level
+                && partition.growth.can_begin(&partition.membership)
+                && (partition.on(has_room) & leader.present(partition)).len() == 3
+        };
+        let count = CHILDREN_AT_ONCE.div_ceil(map.geometry.added_at(level).len() as u32);
+        let chosen: Vec<_> =
+            map.each_partition().filter(can_begin).take(count as usize).map(|(id, _)| id).collect();
+        for &id in &chosen {
+            let Partition { growth, membership, .. } = map.partition_mut(id);
+            growth.begin(membership);
+        }
+        !chosen.is_empty()
+    };
+    // Nearly always there is nothing to begin, which takes no turn at the map.
+    if leader.council.map().partitions.iter().any(|partition| partition.growth.level() < level) {
+        leader.publish(begin).await?;
+    }
+    let map = leader.node.map();
+    let splitting: Vec<_> =
+        map.each_partition().filter(|(_, it)| it.growth.is_splitting()).map(|(id, _)| id).collect();
+    await_fences(leader, &splitting).await;
+
+    let in_flight = SPLITS_IN_FLIGHT_MAX.div_ceil(splitting.len().max(1));
+    let outcomes = join_all(splitting.iter().map(|&id| bear_all(leader, &map, id, in_flight))).await;
+    let finished: Vec<_> =
+        splitting.iter().zip(&outcomes).filter(|(_, it)| it.is_ok()).map(|(&id, _)| id).collect();
+    if finished.is_empty() {
+        return outcomes.into_iter().collect::<Result<(), _>>().map(|()| false);
+    }
+    // Only this duty changes a partition's level, so each is still at the one that was split.
+    let end = |map: &mut Map| {
+        finished.iter().for_each(|&id| map.partition_mut(id).growth.end());
+        true
+    };
+    leader.publish(end).await?;
+    if leader
+        .council
+        .map()
+        .partitions
+        .iter()
+        .all(|it| it.growth.level() == level && !it.growth.is_splitting())
+    {
+        let buckets = u64::from(map.geometry.buckets_at(level)) * u64::from(map.geometry.partitions);
+        tracing::info!(level, buckets, "the index has doubled");
+    }
+    Ok(true)
+}
+
+/// Behind fences most parents are frozen without a write. That is worth a short wait, and no long one.
+async fn await_fences(leader: &Leader<'_>, partitions: &[PartitionId]) {
+    let until = leader.host().now() + leader.config.patience * 2;
+    let is_fenced = |&partition: &PartitionId| {
+        let group = leader.node.map().group(Bucket { partition, index: 0 });
+        group.fenced() == group.members()
+    };
+    while !partitions.iter().all(is_fenced) && leader.host().now() < until {
+        leader.next_round().await;
+    }
+}
+
+async fn bear_all(
+    leader: &Leader<'_>,
+    map: &Map,
+    partition: PartitionId,
+    in_flight: usize,
+) -> Result<(), Setback> {
+    let split = |index| {
+        let deadline = leader.host().now() + leader.config.timeout;
+        Retry::split(&leader.node, Bucket { partition, index }, deadline, Tier::Repair)
+    };
+    let children = map.geometry.added_at(map.partition(partition).growth.level());
+    Ok(stream::iter(children).map(split).buffer_unordered(in_flight).try_collect().await?)
+}

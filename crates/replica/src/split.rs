@@ -1,0 +1,130 @@
+//! Carrying out what [`protocol::growth`] decides: [`freeze`] a parent, [`bear`] its child, and [`shed`] what has moved.
+//! Each takes one step. Whoever needs an unborn child runs them, and the mender runs them for all the others.
+//!
+//! The child gets copies of the values, or a sweep could miss them on their way. A large bucket goes in several
+//! rounds, so that even a full pool has room for each.
+
+use layout::{Bucket, Entry, Fingerprint, State, Summary, Tier, WriteId};
+use protocol::{Frozen, Rank, Taken, View};
+
+use crate::step::{Blobs, Fault, Step};
+use crate::write::{advance, look, plan, reach};
+
+/// How far one split has come.
+pub struct Split {
+    child: Bucket,
+    /// The level that adds the child.
+    level: u8,
+    /// The last state of the child that is known to be committed, and its keys.
+    taken: Option<(Taken, Vec<Fingerprint>)>,
+}
+
+/// The keys that move in one round, with their values.
+pub struct Load {
+    frozen: Frozen,
+    entries: Vec<Entry>,
+    blobs: Blobs,
+    is_last: bool,
+    /// The parent has keys that move, in this round or another.
+    pub needs_shedding: bool,
+}
+
+impl Split {
+    pub fn new(child: Bucket, level: u8) -> Split {
+        Split { child, level, taken: None }
+    }
+
+    pub fn is_born(&self) -> bool {
+        self.taken.as_ref().is_some_and(|(taken, _)| taken.is_born())
+    }
+
+    fn moves(&self, step: &Step, entry: &Entry) -> bool {
+        step.geometry().index_at(self.level, entry.tag) == self.child.index
+    }
+
+    fn has_moved(&self, step: &Step, entry: &Entry) -> bool {
+        let has_it = |(taken, keys): &(Taken, Vec<_>)| taken.is_born() || keys.contains(&entry.fingerprint);
+        self.moves(step, entry) && self.taken.as_ref().is_some_and(has_it)
+    }
+}
+
+impl Step {
+    /// Fails unless a key may be looked up in this state of the step's bucket.
+    #[inline]
+    pub fn require_born(&self, summary: &Summary) -> Result<(), Fault> {
+        if self.is_unborn(summary.rank(), summary.unborn) { Err(Fault::Unborn) } else { Ok(()) }
+    }
+}
+
+pub async fn freeze(step: &Step, split: &Split) -> Result<Load, Fault> {
+    step.hear_all().await;
+    let at_rest = step.heard().top().filter(|&top| Frozen::shown_by(&step.heard(), top).is_some());
+    let state = match at_rest {
+        Some(rank) => step.record_at(rank, true).await?.1.header.state.clone(),
+        None => Box::pin(reach(step, Rank { view: step.group().generation().first_view(), seq: 0 })).await?,
+    };
+    let frozen = Frozen::shown_by(&step.heard(), state.rank).ok_or(Fault::Raced)?;
+    let needs_shedding = state.entries.iter().any(|entry| split.moves(step, entry));
+
+    let mut entries = Vec::new();
+    let mut is_last = true;
+    let mut bytes = 0;
+    let keys = state.entries.chunk_by(|one, next| one.fingerprint == next.fingerprint);
+    for parts in keys.filter(|parts| split.moves(step, &parts[0]) && !split.has_moved(step, &parts[0])) {
+        bytes += parts.iter().map(Entry::blob_bytes).sum::<usize>();
+        if bytes > 2 * step.geometry().part_bytes() && !entries.is_empty() {
+            is_last = false;
+            break;
+        }
+        entries.extend_from_slice(parts);
+    }
+    step.fetch(step.source_of(state.rank), &entries, None).await?;
+    Ok(Load { frozen, entries, blobs: step.blobs.take(), is_last, needs_shedding })
+}
+
+/// Adds `load` to the child, unless somebody else has borne it. Returns how far the split has then come.
+pub async fn bear(step: &Step, split: &Split, load: &Load, tier: Tier) -> Result<Split, Fault> {
+    look(step).await?;
+    let (_, latest) = step.holder(step.heard().latest()?)?;
+    let state = if step.require_born(&latest).is_ok() {
+        Box::pin(reach(step, latest.rank())).await?
+    } else {
+        let mut plan = plan(step, View::default())?;
+        plan.write = load.frozen.bear(plan.write);
+        step.blobs.replace(load.blobs.clone());
+        let add_load = |state: &mut State| {
+            let is_new = |entry: &&Entry| state.parts(entry.fingerprint).next().is_none();
+            state.entries = load.entries.iter().filter(is_new).chain(&state.entries).copied().collect();
+            state.unborn = !load.is_last;
+        };
+        advance(step, plan, tier, add_load).await?
+    };
+    let is_unborn = step.is_unborn(state.rank, state.unborn);
+    let taken = Taken::shown_by(&step.heard(), state.rank, is_unborn).ok_or(Fault::Raced)?;
+    let keys = state.entries.iter().map(|entry| entry.fingerprint).collect();
+    Ok(Split { taken: Some((taken, keys)), ..*split })
+}
+
+/// Drops from the parent what its child has taken.
+pub async fn shed(step: &Step, split: &Split) -> Result<(), Fault> {
+    look(step).await?;
+    let (holder, record) = step.record_at(step.heard().latest()?, true).await?;
+    let base = &record.header.state;
+    let mut kept = Vec::from_iter(base.entries.iter().filter(|it| !split.has_moved(step, it)).copied());
+    if kept.len() == base.entries.len() {
+        return Ok(());
+    }
+    if let Some(first) = kept.first_mut().filter(|_| split.is_born()) {
+        // Only a new blob goes in the new record. Left where it is, it would cost each get another round trip.
+        step.fetch(holder, &[*first], None).await?;
+        let blob = step.blob(first).expect("it has been fetched");
+        first.write = WriteId(step.context().host.random());
+        first.checksum = first.checksum_of(step.geometry(), &blob.value);
+        step.blobs.replace([(*first, blob)].into());
+    }
+    let plan = plan(step, View::default())?;
+    if plan.write.base != base.rank {
+        return Err(Fault::Raced);
+    }
+    advance(step, plan, Tier::Settle, |state| state.entries = kept.into()).await.map(drop)
+}

@@ -1,0 +1,112 @@
+//! An index that doubles, beside a disk or a mender from before.
+
+use fabric::wire::lease_address;
+
+use super::*;
+
+fn one_partition(recipe: &mut Recipe) {
+    (recipe.geometry.partitions, recipe.geometry.buckets_per_partition) = (1, 1);
+    recipe.mender.rebuild_after = ms(60_000);
+}
+
+fn start_growing_mender(pool: &Rc<Pool>) {
+    start_dogged_mender(pool, |config| (config.levels_max, config.timeout) = (1, ms(300)));
+}
+
+async fn has_doubled(pool: &Pool) -> Result<(), String> {
+    let has_doubled = |map: &Map| map.level() == 1 && !map.partitions[0].growth.is_splitting();
+    await_map(pool, "the index does not double", has_doubled).await
+}
+
+/// A mender has decided to make room, and sleeps before it takes the segments. Its successor doubles the index.
+#[test]
+fn a_deposed_mender_does_not_empty_the_new_slots() {
+    play_on(one_partition, async |pool, caller| {
+        put_all(pool, &caller).await?;
+        kill_all(pool, Role::Mender);
+        kill_all(pool, Role::Meta);
+        start_growing_mender(pool);
+        let first = pool.with_role(Role::Mender)[0].clone();
+        upon(pool, move |pool, access, place| {
+            let reads_table = is_from(access, Role::Mender) && place == Place::SegmentWord { segment: 0 };
+            reads_table.then(|| access.sender.pause_until(pool.world.now() + ms(2500))).is_some()
+        })
+        .await?;
+        // It keeps its leases, as if it went on acknowledging epochs.
+        let slots: Vec<_> =
+            (layout::SERVER_SLOTS_START..pool.recipe.lease_slots).map(lease_address).collect();
+        for (model, slot) in
+            pool.network.boxes.iter().flat_map(|model| slots.iter().map(move |it| (model, it)))
+        {
+            model.store(slot + 8, &(1u64 << 40).to_le_bytes());
+        }
+        start_growing_mender(pool);
+        has_doubled(pool).await?;
+        put_all(pool, &caller).await?;
+        pool.world.sleep(ms(3500)).await;
+        pool.kill(&first);
+        pool.network.boxes.iter().for_each(|model| pool.anatomy(model).revoke_servers());
+        pool.start(Role::Meta);
+        recovers(pool).await
+    });
+}
+
+/// The disk has a good stamp, but the end of its heap has no slots.
+#[test]
+fn a_disk_from_before_a_doubling_is_old() {
+    play_on(one_partition, async |pool, caller| {
+        put_all(pool, &caller).await?;
+        kill_all(pool, Role::Mender);
+        let (old, stamps_end) = (&pool.network.boxes[0], pool.plan.array_table as usize);
+        let mut image = image_of(old);
+        start_growing_mender(pool);
+        has_doubled(pool).await?;
+        kill_all(pool, Role::Mender);
+        image[..stamps_end].copy_from_slice(&image_of(old)[..stamps_end]);
+        roll_back(pool, old, image);
+        old.boot(&pool.world);
+        pool.start(Role::Mender);
+        pool.world.sleep(ms(1000)).await;
+        put_all(pool, &caller).await?;
+        recovers(pool).await
+    });
+}
+
+/// The mender dies as soon as servers know of the doubling. They bear the children themselves, one of which has had
+/// a write that was no birth, and a scan lists each key once.
+#[test]
+fn servers_split_buckets_without_a_mender() {
+    play_on(one_partition, async |pool, caller| {
+        put_all(pool, &caller).await?;
+        kill_all(pool, Role::Mender);
+        start_growing_mender(pool);
+        upon(pool, |pool, access, _| {
+            let is_shown =
+                raises_epoch(access) && pool.map_on(access.target).is_some_and(|it| it.level() == 1);
+            is_shown.then(|| access.sender.pause_until(pool.world.now() + ms(60_000))).is_some()
+        })
+        .await?;
+        kill_all(pool, Role::Mender);
+        pool.world.sleep(ms(200)).await;
+        let touch = async |step: &replica::Step| {
+            replica::write::reach(step, protocol::Rank { seq: 1, ..Default::default() }).await.map(drop)
+        };
+        let child = Bucket { index: 1, ..Bucket::default() };
+        let touched = replica::Retry::mending(caller.server.node(), child, ms(600)).run(touch).await;
+        touched.map_err(|error| error.to_string())?;
+
+        let (mut listed, mut cursor) = (0, None);
+        while cursor != Some(0) {
+            let page = caller.server.scan(cursor.unwrap_or(0), 1).await.map_err(|error| error.to_string())?;
+            listed += page.1.len();
+            cursor = Some(page.0);
+        }
+        require(listed == KEYS as usize, &format!("a scan lists {listed} keys"))?;
+        for key in 0..KEYS {
+            done(get(pool, &caller, key).await)?;
+        }
+        put_all(pool, &caller).await?;
+        pool.start(Role::Mender);
+        recovers(pool).await
+    });
+}
