@@ -3,8 +3,11 @@
 //! It needs no other replica and no space, so it comes before any quarantine. What it follows is still there,
 //! because a sweep looks through one flipped bit in a head or a header in the same way.
 
+use std::cell::RefCell;
+
 use fabric::Flush;
-use layout::{Extent, Head, Header};
+use futures::future::try_join_all;
+use layout::{Entry, Extent, Head, Header};
 use protocol::{Heard, Replica};
 
 use crate::pieces::PieceReader;
@@ -40,27 +43,27 @@ async fn find_flips(step: &Step, replica: Replica) -> Result<Option<Vec<Flip>>, 
     let (geometry, route) = (step.geometry(), step.route(replica)?);
     let found = step.slot(replica).head;
     let Some(right) = Head::restore(found, geometry) else { return Ok(None) };
-    let mut flips = Vec::new();
+    let flips = RefCell::new(Vec::new());
     match Head::from_word(right, geometry) {
         // No record can confirm a folded head. Noise that passes for one nearly always shows a generation to come.
         Some(Head::Folded(rank)) if rank.view.generation <= step.group().generation() => {}
         Some(Head::Record { extent, .. }) => {
             let restore = |record: &mut [u8]| Header::restore(geometry, step.bucket, right, record);
-            let Some(header) = examine(step, replica, extent, true, &mut flips, restore).await? else {
+            let Some(header) = examine(step, replica, extent, true, &flips, restore).await? else {
                 return Ok(None);
             };
-            for entry in &header.state.entries {
+            // All at once, or a large bucket would take longer than a step may.
+            let examine_blob = async |entry: &Entry| {
                 let restore = |blob: &mut [u8]| entry.restore(geometry, blob).then_some(());
-                if examine(step, replica, entry.extent(), entry.is_in_pieces(), &mut flips, restore)
-                    .await?
-                    .is_none()
-                {
-                    return Ok(None);
-                }
+                examine(step, replica, entry.extent(), entry.is_in_pieces(), &flips, restore).await
+            };
+            if try_join_all(header.state.entries.iter().map(examine_blob)).await?.contains(&None) {
+                return Ok(None);
             }
         }
         _ => return Ok(None),
     }
+    let mut flips = flips.take();
     flips.extend((found != right).then_some(Flip { address: route.address, found, right }));
     Ok(Some(flips))
 }
@@ -71,7 +74,7 @@ async fn examine<T>(
     replica: Replica,
     extent: Extent,
     may_be_list: bool,
-    flips: &mut Vec<Flip>,
+    flips: &RefCell<Vec<Flip>>,
     restore: impl FnOnce(&mut [u8]) -> Option<T>,
 ) -> Result<Option<T>, Fault> {
     let lease = &step.route(replica)?.lease;
@@ -91,6 +94,6 @@ async fn examine<T>(
     let addresses = extents.iter().flat_map(|it| (it.address..it.address + u64::from(it.bytes)).step_by(8));
     let words = addresses.zip(layout::words(&found).zip(layout::words(&right)));
     let changed = words.filter(|(_, (found, right))| found != right);
-    flips.extend(changed.map(|(address, (found, right))| Flip { address, found, right }));
+    flips.borrow_mut().extend(changed.map(|(address, (found, right))| Flip { address, found, right }));
     Ok(restored)
 }

@@ -101,3 +101,26 @@ fn a_value_is_read_behind_a_damaged_head() {
         recovers(pool).await
     });
 }
+
+/// A step has time for a dozen round trips, and the bucket has forty values.
+#[test]
+fn a_large_bucket_is_restored_within_one_step() {
+    let adjust = |recipe: &mut Recipe| {
+        make_roomy(recipe, 3, 1);
+        recipe.mender.timing.step_limit = ms(25);
+    };
+    play_on(adjust, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        for index in 0..40 {
+            caller.server.put(format!("{{large}}{index}"), "x").await.map_err(|error| error.to_string())?;
+        }
+        pool.world.sleep(ms(100)).await;
+        let (model, (bucket, _)) = (&pool.network.boxes[0], pool.plan.geometry.locate(b"large"));
+        flip(pool, model, bucket, Part::Head)?;
+        pool.start(Role::Mender);
+        pool.eventually(ms(5000), async || {
+            require(header_on(pool, model, bucket).is_some(), "it stays damaged")
+        })
+        .await
+    });
+}
