@@ -42,8 +42,6 @@ A directory would not have saved that price: holes are reused in place, so a poo
 - A location hint can point to where the index now is. That is harmless, like any wrong hint, but the audit had to learn it.
 - A scan that walked the buckets in order would list a key twice, in the parent and in the child. The cursor now keeps the level at which its partition's walk began.
 
-MEASURED
-
 ## Limits
 
 - One thread splits, one level at a time, and each level copies half of the data. A pool that is far too small would do better to jump several.
