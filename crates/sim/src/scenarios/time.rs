@@ -4,12 +4,15 @@ use client::{Condition, Expiry, Update};
 
 use super::*;
 
+/// For a script in which one server's deadline is read on another's clock.
+fn without_skew(recipe: &mut Recipe) {
+    recipe.wall_skew_ms = 0;
+}
+
 /// Runs `look` on an absent seat, on a server that is paused just after its read. Meanwhile another server takes the
 /// seat, and then a deadline passes. `look` is given that deadline, and says whether it found the seat free after it.
 fn is_never_free_after_the_deadline(look: fn(&mut Update, u64) -> bool) {
-    // The script reads one server's deadline on the other's clock.
-    let adjust = |recipe: &mut Recipe| recipe.wall_skew_ms = 0;
-    play_on(adjust, async move |pool, rival| {
+    play_on(without_skew, async move |pool, rival| {
         let sleeper = pool.start(Role::Server);
         pool.world.sleep(ms(200)).await;
         let server = sleeper.caller().ok_or("the server has not connected")?.server;
@@ -72,7 +75,7 @@ fn a_look_at_the_clock_is_answered_beside_a_steady_writer() {
 
 #[test]
 fn a_refusal_never_sees_a_key_expire_that_was_made_to_stay() {
-    play(async move |pool, rival| {
+    play_on(without_skew, async move |pool, rival| {
         let sleeper = pool.start(Role::Server);
         pool.world.sleep(ms(200)).await;
         let server = sleeper.caller().ok_or("the server has not connected")?.server;
