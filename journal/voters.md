@@ -39,3 +39,11 @@ the other voters may only be cut off. With no sound label at all it cannot help,
 ## What the model does not show
 It opens an election's sessions in one step. Writing it showed that the mender did not: a box could roll back between two openings, and then be given a fresh label with an old map.
 The mender now asks every box again before it counts.
+
+## What readers found afterwards
+All three were around the rescue, which the model checks only to end a deadlock.
+
+- **The pool forked.** After `recover-map`, the boxes that had been given up started alone. They were a majority of the old map, and the mender put that map above the leap, with a term from its own notes of stamps.
+  It now remembers the last agreed version too, and holds no election behind it.
+- **Lost stamps** on two boxes of three were called empty disks, and no command helped. Both copies share a page. `recover-map` now vouches for such disks.
+- **The mender and `status` pointed at each other** when only the catalog knew a disk to be old. The mender's log now names each voter that it lacks, and the way out.

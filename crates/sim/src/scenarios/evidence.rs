@@ -269,6 +269,31 @@ fn a_move_does_not_end_on_a_box_that_has_died() {
     });
 }
 
+/// The new box dies later still: the leader has read that every range is finished, and asks which boxes are present.
+#[test]
+fn a_move_does_not_end_on_a_box_that_has_died_after_its_last_range() {
+    let adjust = |recipe: &mut Recipe| {
+        one_partition(recipe);
+        recipe.boxes = 4;
+    };
+    play_on(adjust, async |pool, caller| {
+        let leaving = box_of(pool, Bucket::default(), Replica::A);
+        let incoming = pool.network.boxes[idle_box(&caller.server.node().map())?].clone();
+        let (has_begun, process) = (Cell::new(false), incoming.process());
+        let asked = upon(pool, move |pool, access, place| {
+            has_begun.update(|it| it || (is_cas(access) && matches!(place, Place::WorkBoard)));
+            let confirms =
+                has_begun.get() && matches!((access.verb, place), (Verb::Read { .. }, Place::Magic));
+            confirms.then(|| process.pause_until(pool.world.now() + ms(1000))).is_some()
+        });
+        leave_request(&leaving, &Wish::Drain { address: leaving.address.clone() });
+        asked.await?;
+        incoming.lose_power(&pool.world);
+        pool.world.sleep(ms(900)).await;
+        keeps_its_replica(pool, &leaving)
+    });
+}
+
 #[test]
 fn a_replica_without_room_to_catch_up_moves_to_another_box() {
     let adjust = |recipe: &mut Recipe| {

@@ -194,6 +194,9 @@ fn an_image_from_another_place_in_the_map_is_an_empty_disk() {
                 assert_eq!(pool.map().and_then(|map| map.find(&spare.address)), Some(id(0)));
                 pool.auditor.one_lost.set(true);
                 swap_disk(image);
+                let is_let_in =
+                    |map: &Map| map.member(id(0)).is_some_and(|it| it.admits(spare.greeting().boot));
+                await_map(pool, "the box is left out", is_let_in).await?;
                 recovers(pool).await
             },
         );

@@ -25,6 +25,7 @@ fn boots_once_without_its_disk(leader_changes: bool) {
         roll_back(pool, &voter, empty_disk(pool));
         voter.boot(world);
         world.sleep(ms(500)).await;
+        require(pool.anatomy(&voter).label().is_none(), "an empty disk has been given a label")?;
         [&third, &replaced].iter().for_each(|model| model.lose_power(world));
         if leader_changes {
             kill_all(pool, Role::Mender);
