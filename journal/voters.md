@@ -47,3 +47,9 @@ All three were around the rescue, which the model checks only to end a deadlock.
   It now remembers the last agreed version too, and holds no election behind it.
 - **Lost stamps** on two boxes of three were called empty disks, and no command helped. Both copies share a page. `recover-map` now vouches for such disks.
 - **The mender and `status` pointed at each other** when only the catalog knew a disk to be old. The mender's log now names each voter that it lacks, and the way out.
+
+## What five voters showed
+With five voters and an image from after the last stamp, the model forgot a map: one label took it and rolled back, an election missed it, and the old leader then completed its majority on a session that it
+opened afterwards. The mender never counted such a session, but only because of how its code was written. That is now a stated rule, which the model follows.
+
+One rule is argued and not shown: a term's first map keeps the voters that its election found. Its absence needs three elections to do harm, which is beyond the small bounds.

@@ -1,4 +1,4 @@
-//! A **worker** is one thread of one mender, leading or not. It claims [tasks](crate::tasks) and carries them out.
+//! A **worker** is one thread of one mender, leading or not. It claims [tasks] and carries them out.
 //!
 //! It has leases of its own and follows the map as a server does, so it needs no leader, and each of its steps
 //! checks that the map still wants its task. A claim is only a hint that saves work: a worker changes its word while

@@ -13,6 +13,8 @@
 //!    then noted on the others. A disk that is behind those notes is old.
 //! 3. **An image from after the last stamp** passes for a good disk. So a restarted box's label is rewritten only
 //!    after a majority has answered without it. An election that has no such majority waits for the other voters.
+//!    And a map counts only on sessions that were all open before it was first written. Otherwise one label could take
+//!    it and forget it, an election miss it, and a session opened afterwards complete a majority that never was.
 
 use crate::term::{Stamp, Term};
 use crate::voters::{BoxId, BoxSet, Voters};

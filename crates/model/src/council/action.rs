@@ -148,6 +148,10 @@ pub fn apply(world: &mut World, action: Action, config: &Config) {
         Action::Write(id, box_id) => write(world, id, box_id, config),
         Action::Reconnect(id, box_id) => {
             world.budget.reconnections -= 1;
+            let leader = world.leaders[usize::from(id)].as_mut().expect("it has been elected");
+            if leader.taken_by.is_some() {
+                leader.late = leader.late.with(box_id);
+            }
             let disk = world.judge(world.map(world.leader(id).map), box_id);
             let is_believed = disk.is_believed() || config.old_rule == Some(OldRule::WrongDiskVotes);
             open(world, id, box_id, if is_believed { Standing::Believed } else { Standing::Unbelieved });
@@ -231,7 +235,8 @@ fn elect(world: &mut World, id: LeaderId, reached: BoxSet, config: &Config) {
         };
         open(world, id, box_id, standing);
     }
-    world.leaders[usize::from(id)] = Some(Leader { term, map: newest, taken_by: Some(BoxSet::EMPTY) });
+    world.leaders[usize::from(id)] =
+        Some(Leader { term, map: newest, taken_by: Some(BoxSet::EMPTY), late: BoxSet::EMPTY });
 }
 
 fn write(world: &mut World, id: LeaderId, box_id: BoxId, config: &Config) {
@@ -243,7 +248,8 @@ fn write(world: &mut World, id: LeaderId, box_id: BoxId, config: &Config) {
     let lowest = map.lowest_stamps[box_id.index()];
     disk.stamp = disk.stamp.or((lowest > Stamp::default()).then_some(lowest));
     open(world, id, box_id, Standing::Seated);
-    leader.taken_by = leader.taken_by.map(|boxes| boxes.with(box_id));
+    leader.taken_by =
+        leader.taken_by.map(|boxes| if leader.late.contains(box_id) { boxes } else { boxes.with(box_id) });
     let has_majority = leader.taken_by.take_if(|boxes| world.is_majority(&map, *boxes, config)).is_some();
     if has_majority && map.ballot.term == leader.term {
         world.agree(leader.map);
@@ -280,7 +286,8 @@ fn propose(world: &mut World, id: LeaderId, change: Change) {
     if world.maps.iter().any(|other| other.ballot == ballot) {
         world.broken = Some(Violation::BallotGivenTwice);
     }
-    let proposing = Leader { map: world.maps.len() as u8, taken_by: Some(BoxSet::EMPTY), ..leader };
+    let proposing =
+        Leader { map: world.maps.len() as u8, taken_by: Some(BoxSet::EMPTY), late: BoxSet::EMPTY, ..leader };
     world.leaders[usize::from(id)] = Some(proposing);
     world.maps.push(map);
 }

@@ -86,6 +86,8 @@ pub struct Leader {
     pub map: MapId,
     /// The labels that have taken it. `None` once they are a majority.
     pub taken_by: Option<BoxSet>,
+    /// The boxes on which it has opened a session since it began to write that map. They do not count for it.
+    pub late: BoxSet,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -120,7 +122,7 @@ impl World {
             spare: None,
             session: Some(Session { leader: 0, standing: Standing::Seated }),
         });
-        let leaders = [Some(Leader { term: ballot.term, map: 0, taken_by: None }), None];
+        let leaders = [Some(Leader { term: ballot.term, map: 0, taken_by: None, late: BoxSet::EMPTY }), None];
         let (hurt, budget) = (BoxSet::EMPTY, config.budget);
         World { boxes, leaders, maps: vec![map], agreed: 0, hurt, budget, broken: None }
     }
