@@ -3,13 +3,15 @@
 //! A cut holds bytes back rather than dropping them, as TCP does across a partition. When it heals they
 //! arrive late, unless the links are reset first.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::fs;
-use std::path::Path;
-use std::sync::Arc;
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
+use socket2::{Socket, Type};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -31,43 +33,30 @@ pub struct Cut {
     pub direction: Direction,
 }
 
-/// A connection's ports: the client's, then the proxy's.
-type Ports = (u16, u16);
-
 #[derive(Default)]
 struct Cuts {
     list: Vec<Cut>,
-    /// The connections that the processes on the list have been seen to have.
-    connections: HashSet<(u32, Ports)>,
-    look_ups: u64,
+    /// The inodes of the sockets that the processes on the list have been seen to have.
+    sockets: HashSet<(u32, u64)>,
 }
 
 /// The proxies end when this is dropped.
 pub struct Network {
-    cuts: Arc<watch::Sender<Cuts>>,
+    cuts: watch::Sender<Cuts>,
     resets: watch::Sender<()>,
 }
 
 impl Network {
     pub fn new() -> Network {
-        let cuts = Arc::<watch::Sender<Cuts>>::default();
-        let weak = Arc::downgrade(&cuts);
-        // A look-up can take long, so all new connections share one, and established ones never wait for it.
-        std::thread::spawn(move || {
-            while let Some(cuts) = weak.upgrade() {
-                look_up_connections(&cuts);
-                std::thread::sleep(Duration::from_millis(20));
-            }
-        });
-        Network { cuts, resets: watch::Sender::default() }
+        Network { cuts: watch::Sender::default(), resets: watch::Sender::default() }
     }
 
     pub fn forward(&self, box_index: usize, public: &str, private: String) -> Result<()> {
         let listener =
             std::net::TcpListener::bind(public).with_context(|| format!("cannot listen on {public}"))?;
         listener.set_nonblocking(true)?;
-        let (cuts, mut resets, port) =
-            (self.cuts.subscribe(), self.resets.subscribe(), listener.local_addr()?.port());
+        let (cuts, mut resets, here) = (self.cuts.clone(), self.resets.subscribe(), listener.local_addr()?);
+        inode_of(here, (Ipv4Addr::UNSPECIFIED, 0).into()).context("this kernel cannot look sockets up")?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let accept = async move {
             let listener = TcpListener::from_std(listener)?;
@@ -76,7 +65,9 @@ impl Network {
                     accepted = listener.accept() => accepted?,
                     changed = resets.changed() => if changed.is_ok() { continue } else { return anyhow::Ok(()) },
                 };
-                let link = Link { box_index, ports: (peer.port(), port), cuts: cuts.clone() };
+                // Or a process that is cut off would get through by connecting anew.
+                note_sockets(&cuts);
+                let link = Link { box_index, inode: inode_of(peer, here).ok(), cuts: cuts.subscribe() };
                 tokio::spawn(link.carry(stream, private.clone(), resets.clone()));
             }
         };
@@ -86,11 +77,11 @@ impl Network {
 
     pub fn cut(&self, cut: Cut) {
         self.cuts.send_modify(|cuts| cuts.list.push(cut));
-        look_up_connections(&self.cuts);
+        note_sockets(&self.cuts);
     }
 
     pub fn heal(&self) {
-        self.cuts.send_modify(|cuts| *cuts = Cuts { look_ups: cuts.look_ups, ..Cuts::default() });
+        self.cuts.send_replace(Cuts::default());
     }
 
     /// Breaks every connection, and loses what was on its way.
@@ -101,7 +92,8 @@ impl Network {
 
 struct Link {
     box_index: usize,
-    ports: Ports,
+    /// Of the client's socket, unless it is closed already.
+    inode: Option<u64>,
     cuts: watch::Receiver<Cuts>,
 }
 
@@ -112,10 +104,6 @@ impl Link {
         private: String,
         mut resets: watch::Receiver<()>,
     ) -> Result<()> {
-        // Or a process that is cut off would get through by connecting anew. The next look-up may have begun.
-        let due = self.cuts.borrow().look_ups + 2;
-        let is_known = |cuts: &Cuts| cuts.look_ups >= due || cuts.list.iter().all(|cut| cut.pid.is_none());
-        self.cuts.clone().wait_for(is_known).await?;
         let mut upstream = TcpStream::connect(private).await?;
         client.set_nodelay(true)?;
         upstream.set_nodelay(true)?;
@@ -148,38 +136,47 @@ impl Link {
         cuts.list.iter().any(|cut| {
             (cut.direction == direction || cut.direction == Direction::Both)
                 && cut.box_index.is_none_or(|index| index == self.box_index)
-                && cut.pid.is_none_or(|pid| cuts.connections.contains(&(pid, self.ports)))
+                && cut.pid.is_none_or(|pid| self.inode.is_some_and(|it| cuts.sockets.contains(&(pid, it))))
         })
     }
 }
 
-fn look_up_connections(cuts: &watch::Sender<Cuts>) {
+fn note_sockets(cuts: &watch::Sender<Cuts>) {
     let pids: Vec<u32> = cuts.borrow().list.iter().filter_map(|cut| cut.pid).collect();
-    if pids.is_empty() {
-        return;
-    }
-    let mut owners = HashMap::new();
-    for &pid in &pids {
+    for pid in pids {
         let files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
-        owners.extend(files.filter_map(|file| Some((fs::read_link(file.path()).ok()?, pid))));
+        let sockets =
+            files.flat_map(|file| fs::metadata(file.path())).filter(|it| it.file_type().is_socket());
+        let sockets = Vec::from_iter(sockets.map(|socket| (pid, socket.ino())));
+        cuts.send_modify(|cuts| cuts.sockets.extend(sockets));
     }
-    let connection = |line: &str| {
-        let fields: Vec<&str> = line.split_whitespace().collect();
-        let port = |field: usize| u16::from_str_radix(fields.get(field)?.rsplit(':').next()?, 16).ok();
-        let owner = owners.get(Path::new(&format!("socket:[{}]", fields.get(9)?)))?;
-        Some((*owner, (port(1)?, port(2)?)))
-    };
-    let table = fs::read_to_string("/proc/net/tcp").unwrap_or_default();
-    let found: Vec<_> = table.lines().filter_map(connection).collect();
-    cuts.send_modify(|cuts| {
-        cuts.connections.extend(found);
-        cuts.look_ups += 1;
-    });
+}
+
+/// Asks the kernel for one socket, as sock_diag(7) describes. `/proc/net/tcp` lists them all, and on a busy machine
+/// takes longer to read than a server waits for a new connection.
+fn inode_of(local: SocketAddr, remote: SocketAddr) -> Result<u64> {
+    const AF_NETLINK: i32 = 16;
+    const NETLINK_SOCK_DIAG: i32 = 4;
+    const SOCK_DIAG_BY_FAMILY: [u8; 2] = 20_u16.to_ne_bytes();
+    const NLM_F_REQUEST: [u8; 2] = 1_u16.to_ne_bytes();
+    const IPV4_AND_TCP: [u8; 2] = [2, 6];
+    let (SocketAddr::V4(local), SocketAddr::V4(remote)) = (local, remote) else { bail!("not IPv4") };
+    let (length, any_state, any_cookie) = (72_u32.to_ne_bytes(), [0xff; 4], [0xff; 8]);
+    let header =
+        [&length[..], &SOCK_DIAG_BY_FAMILY, &NLM_F_REQUEST, &[0; 8], &IPV4_AND_TCP, &[0; 2], &any_state];
+    let (ports, ips) =
+        ([local, remote].map(|it| it.port().to_be_bytes()), [local, remote].map(|it| it.ip().octets()));
+    let socket = [&ports[0][..], &ports[1], &ips[0], &[0; 12], &ips[1], &[0; 16], &any_cookie];
+
+    let mut kernel = Socket::new(AF_NETLINK.into(), Type::DGRAM, Some(NETLINK_SOCK_DIAG.into()))?;
+    kernel.write_all(&[header.concat(), socket.concat()].concat())?;
+    let mut reply = [0; 512];
+    ensure!(kernel.read(&mut reply)? >= 88 && reply[4..6] == SOCK_DIAG_BY_FAMILY, "no such socket");
+    Ok(u32::from_ne_bytes(reply[84..88].try_into()?).into())
 }
 
 #[cfg(test)]
 mod tests {
-    use std::io::{Read, Write};
     use std::net::{TcpListener, TcpStream};
 
     use super::*;
