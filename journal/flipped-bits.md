@@ -28,6 +28,8 @@ The simulator now fails any run that quarantines a replica for single flips.
 **A wrong guess.** We meant to restore only as a last resort. But a repair begins with a quarantine, which cannot be undone, and a restart in the middle of that repair can still
 need an operator. So restoring comes first.
 
+**Another.** Values were first examined one after another. In a bucket of some dozens that outlasted the step, and the replica stayed damaged for good.
+
 **Limits.** The search costs the square of the length, so it stops at 8 KiB. A larger value that has a flip in its only copy is treated as before: if that
 state may have been committed, its bucket answers with an error. No record backs a folded head, so one word of noise in two million has a sound folded neighbour. It is
 believed only if its generation has begun, which rules out about 999 in 1,000 of those in a young pool.

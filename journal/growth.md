@@ -20,7 +20,7 @@ So repair, catching up and moves needed no new rule, and once the map says that 
 Behind fences, a parent whose three replicas agree is frozen without a write. That saves one write of about 2.4 for each bucket. It also leaves
 a value inside its record, where a get needs no further round trip.
 
-`crates/model/src/growth.rs` runs these rules on a parent, a child and a counter. The eight rules under "Growth" in `planted/rules.toml` each remove one.
+`crates/model/src/growth.rs` runs these rules on a parent, a child and a counter. The eight rules under "Growth" in `planted/rules.toml` each remove one, and the model finds all eight.
 
 ## Where the slots lie
 
@@ -41,6 +41,23 @@ A directory would not have saved that price: holes are reused in place, so a poo
 - **Each box decided alone whether it had room.** An empty box then gave space to a level that the full ones could never follow, and a drain to it never began.
 - A location hint can point to where the index now is. That is harmless, like any wrong hint, but the audit had to learn it.
 - A scan that walked the buckets in order would list a key twice, in the parent and in the child. The cursor now keeps the level at which its partition's walk began.
+
+## Measured
+
+`workloads/growth.toml`: 500,000 keys of 64 or 256 bytes, in a pool made for 10,000. It was a development build on four cores of a busy machine, with all three
+boxes on one core, so compare only within a row. No call failed, and no answer was wrong.
+
+| time after the load | grown, thousand ops/s | made for these keys | ratio |
+|---|---|---|---|
+| 30 to 40 s, probably still growing | 207 | 323 | 0.64 |
+| the same again | 298 | 366 | 0.81 |
+| 55 to 65 s, growth over | 395 | 461 | 0.86 |
+
+Each row is one run of each. In the last, five doublings took 41 s, and the fifth split 21,000 buckets a second. The grown pool then had 1.3 buckets for each key, where
+the other has 2. Loading took three times as long, and the slowest call during growth took 170 ms. A pool made for 10,000 keys also took 2 million with no failed
+call, but was still growing when that run ended.
+
+**Not measured:** 50 million keys, which at this rate would take about 50 minutes; the 2 ms limit during growth; and what the new checks cost a pool that never grows.
 
 ## Limits
 
