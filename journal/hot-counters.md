@@ -1,5 +1,7 @@
 # 300 servers on one counter
 
+When combining begins, and who backs off, [have changed since](taking-turns.md).
+
 **Problem.** An increment cannot be absorbed like a put: it must see the value before it. A step reads the slot, reads
 the record and swaps, so one increment gets through every two round trips at best, and everybody else who tried in that
 time has lost. The first fault run with 300 servers showed 10 swaps for each increment, and a slowest call of 7 s.

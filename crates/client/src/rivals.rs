@@ -25,6 +25,8 @@ const CLAIM_BELOW_ROUND_TRIPS: u32 = 16;
 const CLAIM_ROUND_TRIPS: u32 = 8;
 /// About how long an increment has waited by the time that a combiner has it.
 const POST_ROUND_TRIPS: u32 = 12;
+/// The share of other writes that look for a claim.
+const LISTEN_ONE_IN: u64 = 8;
 /// The longest pause of a writer that has stood back.
 const STAND_BACK_ROUND_TRIPS: u32 = 2;
 
@@ -90,7 +92,9 @@ impl Rivals {
             }
         }
         let has_rivals = self.races > 0 || shared.hot.has_rivals(shared.context(), step.bucket);
-        let claims = has_rivals.then(|| step.ask_claims()).flatten();
+        // A server that never loses knows of no rival, and may be the very one that starves them.
+        let listens = has_rivals || shared.host().random().is_multiple_of(LISTEN_ONE_IN);
+        let claims = listens.then(|| step.ask_claims()).flatten();
         write::look(step).await?;
         absorb::absorb(&shared.overtaking, step, batch).await?;
         let seen_before = self.senior.take();
@@ -139,7 +143,8 @@ impl Rivals {
         let waited = now - self.losing_since.unwrap_or(now) + round_trip * POST_ROUND_TRIPS * head_start;
         if let Some(senior) = claims.found().filter(|claim| claim.waited() > waited) {
             let since = seen_before.filter(|&(claim, _)| claim == senior).map_or(now, |(_, since)| since);
-            if now - since <= round_trip * CLAIM_ROUND_TRIPS {
+            // Its attempts may be slow for other reasons than the network, but two have fitted in its wait.
+            if now - since <= (round_trip * CLAIM_ROUND_TRIPS).max(senior.waited() / 2) {
                 (self.senior, self.own) = (Some((senior, since)), None);
                 return;
             }

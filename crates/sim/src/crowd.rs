@@ -255,7 +255,7 @@ mod tests {
     #[test]
     fn a_busy_server_lets_a_rival_in() {
         let fortunes = gather("--servers 1 --depth 50 --rest-round-trips 5 --loners update-beside-counter");
-        assert!(fortunes.wait(Act::UpdateBesideCounter, 1.0) < 250.0, "{fortunes}");
+        assert!(fortunes.wait(Act::UpdateBesideCounter, 1.0) < 50.0, "{fortunes}");
     }
 
     /// The deadline is 130 round trips away.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use client::{Error, Increment, Server};
 use fabric::{ConnectError, Host, Link, LocalFuture, Time};
-use futures::future::join_all;
+use futures::future::{Either, join_all};
 
 use super::*;
 
@@ -182,4 +182,91 @@ fn a_saturated_server_learns_how_long_its_round_trips_are() {
         let round_trip = server.node().context.round_trip.get();
         require(round_trip > ms(10), &format!("it takes a round trip for {round_trip:?}"))
     });
+}
+
+/// Each run of the slow update takes about thirty round trips.
+#[test]
+fn a_slow_update_gets_its_turn_beside_a_busy_server() {
+    let adjust = |recipe: &mut Recipe| {
+        make_roomy(recipe, 3, 1);
+        (recipe.client.calls_max, recipe.client.timing.tick) = (100, ms(1));
+        recipe.client.timing.release_after = ms(3000);
+    };
+    play_on(adjust, async |pool, busy| {
+        let node = pool.start(Role::Server);
+        pool.world.sleep(ms(200)).await;
+        let slow = node.caller().ok_or("the server has not connected")?.server;
+        let keep_busy = async |turn| {
+            pool.world.sleep(Duration::from_micros(300) * turn).await;
+            while busy.server.put("{7}cart", "1").await.is_ok() {}
+        };
+        let world = pool.world.clone();
+        let update = async {
+            pool.world.sleep(ms(50)).await;
+            let change = move |update: &mut client::Update| {
+                node.process.pause_until(world.now() + ms(30));
+                update.put("{7}hold", "1");
+            };
+            slow.update(["{7}hold"], change).await
+        };
+        match futures::future::select(std::pin::pin!(update), join_all((0..10).map(keep_busy))).await {
+            Either::Left((outcome, _)) => {
+                require(outcome.is_ok(), &format!("the update ended as {outcome:?}"))
+            }
+            Either::Right(_) => Err("the puts failed".into()),
+        }
+    });
+}
+
+/// A server is paused just after its swap on the primary. A rival then does `overtake`, and only after that does
+/// `late` begin. It waits for the paused batch, and so inherits a state that is out of date.
+fn play_overtaken_chain(
+    overtake: impl AsyncFnOnce(&Server) -> bool + Clone + 'static,
+    late: impl AsyncFnOnce(&Server) -> bool + Clone + 'static,
+) {
+    let adjust = |recipe: &mut Recipe| {
+        make_roomy(recipe, 3, 1);
+        recipe.client.timing.release_after = ms(3000);
+    };
+    play_on(adjust, async |pool, rival| {
+        let sleeper = pool.start(Role::Server);
+        pool.world.sleep(ms(200)).await;
+        let server = sleeper.caller().ok_or("the server has not connected")?.server;
+        // A sweep would end the era.
+        [Role::Meta, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
+        pool.world.sleep(ms(200)).await;
+        let paused = upon(pool, move |pool, access, place| {
+            let is_swap = matches!((access.verb, place), (Verb::Cas { .. }, Place::Head { .. }));
+            let has_swapped = is_swap && Rc::ptr_eq(access.sender, &sleeper.process);
+            has_swapped.then(|| sleeper.process.pause_until(pool.world.now() + ms(150))).is_some()
+        });
+        let afterwards = async {
+            paused.await?;
+            require(overtake(&rival.server).await, "the rival has failed")?;
+            require(late(&server).await, "a call has missed a write that ended before it began")
+        };
+        futures::join!(server.put("seat", "first"), afterwards).1
+    });
+}
+
+#[test]
+fn a_batch_that_writes_nothing_does_not_answer_from_what_it_inherited() {
+    play_overtaken_chain(
+        async |rival: &Server| rival.delete("seat").await == Ok(true),
+        async |server: &Server| {
+            let put = server.put_if("seat", "late", client::Expiry::Never, client::Condition::Absent);
+            matches!(put.await, Ok(Some(_)))
+        },
+    );
+}
+
+#[test]
+fn a_put_that_inherits_is_not_absorbed_by_an_earlier_put() {
+    play_overtaken_chain(
+        async |rival: &Server| rival.put("seat", "rival").await.is_ok(),
+        async |server: &Server| {
+            server.put("seat", "late").await.is_ok()
+                && matches!(server.get("seat").await, Ok(Some(item)) if item.value == "late")
+        },
+    );
 }
