@@ -96,6 +96,8 @@ pub struct PhaseReport {
     pub last_unreached_s: Option<f64>,
     /// The longest that one server had calls waiting and finished none.
     pub longest_stall_ms: f64,
+    /// The call that ended it, and when.
+    pub longest_stall_end: Option<String>,
     pub server_ops_min: u64,
     pub server_ops_max: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -191,7 +193,8 @@ impl PhaseReport {
             worst_second_p99_us: p99s.fold(0.0, f64::max),
             worst_second_reached_p99_us: reached_p99s.fold(0.0, f64::max),
             last_unreached_s: tally.last_unreached_ns.map(|at_ns| at_ns as f64 / 1e9),
-            longest_stall_ms: rounded(tally.longest_stall_ns as f64 / 1e6),
+            longest_stall_ms: rounded(tally.longest_stall.length_ns as f64 / 1e6),
+            longest_stall_end: tally.longest_stall.end.map(|(at_ns, operation)| operation.describe(at_ns)),
             server_ops_min: tally.done_by_server.iter().copied().min().unwrap_or(0),
             server_ops_max: tally.done_by_server.iter().copied().max().unwrap_or(0),
             exchanges_per_op: count("exchanges").map(|exchanges| rounded(exchanges / done)),
@@ -265,6 +268,7 @@ impl fmt::Display for PhaseReport {
         let (worst, stall) = (latency(self.worst_second_p99_us), latency(self.longest_stall_ms * 1e3));
         let (least, most) = (self.server_ops_min, self.server_ops_max);
         writeln!(out, "  worst  second's p99 {worst}, stall {stall}; a server did {least} to {most} ops")?;
+        self.longest_stall_end.iter().try_for_each(|end| writeln!(out, "  stall  ended by {end}"))?;
         if self.last_unreached_s.is_some() {
             let worst = latency(self.worst_second_reached_p99_us);
             writeln!(out, "  worst  second's p99 {worst}, without the calls to a node that was gone")?;

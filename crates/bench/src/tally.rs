@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use crate::actor::Wrong;
 use crate::store::{Counts, Failure};
-use crate::traffic::Kind;
+use crate::traffic::{Kind, Operation};
 
 /// What a call that failed or was refused is taken to have waited.
 pub const LATE_US: f64 = 10e6;
@@ -109,6 +109,14 @@ impl Findings {
     }
 }
 
+/// A time in which one server had calls waiting and finished none.
+#[derive(Clone, Copy, Default)]
+pub struct Stall {
+    pub length_ns: u64,
+    /// When it ended, from the start of the run, and with which call.
+    pub end: Option<(u64, Operation)>,
+}
+
 #[derive(Clone, Default)]
 pub struct Tally {
     pub seconds: Vec<Second>,
@@ -116,8 +124,7 @@ pub struct Tally {
     pub other_keys: Second,
     pub failures: BTreeMap<Failure, u64>,
     pub findings: Findings,
-    /// The longest that one server had calls waiting and finished none.
-    pub longest_stall_ns: u64,
+    pub longest_stall: Stall,
     /// When the last call failed for want of a connection, from the start of the run.
     pub last_unreached_ns: Option<u64>,
     pub done_by_server: Vec<u64>,
@@ -139,7 +146,9 @@ impl Tally {
         self.other_keys.add(&other.other_keys);
         add_counts(&mut self.failures, &other.failures);
         self.findings.add(&other.findings);
-        self.longest_stall_ns = self.longest_stall_ns.max(other.longest_stall_ns);
+        if other.longest_stall.length_ns > self.longest_stall.length_ns {
+            self.longest_stall = other.longest_stall;
+        }
         self.last_unreached_ns = self.last_unreached_ns.max(other.last_unreached_ns);
         self.done_by_server.extend(&other.done_by_server);
         add_counts(&mut self.counts, &other.counts);
