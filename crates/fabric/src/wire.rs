@@ -31,7 +31,7 @@
 use bytes::{Buf, BufMut};
 
 /// The version of this format. Peers that differ refuse each other when they connect.
-pub const VERSION: u16 = 2;
+pub const VERSION: u16 = 3;
 /// The first address of the scratch space.
 pub const SCRATCH: u64 = 1 << 55;
 /// A slot of the lease table: the key, then one word that the box does not interpret.
@@ -56,12 +56,14 @@ const THEN_FLUSH: u8 = 0x80;
 pub struct BootId(pub u64);
 
 /// What a box tells a new connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Greeting {
     pub boot: BootId,
     pub region_bytes: u64,
     pub scratch_bytes: u64,
     pub lease_slots: u32,
+    /// A flush of changed bytes waits for a disk, and holds up the verbs behind it on its connection.
+    pub on_disk: bool,
 }
 
 /// A slot of the lease table, and the key that it must hold. A key is never zero.

@@ -91,7 +91,7 @@ fn tick(node: &Rc<Node>) -> bool {
     let mut waiting = false;
     let mut round_trips = SmallVec::<[Duration; 32]>::new();
     for (lease, epoch) in node.era().leases.iter().flatten() {
-        let watched = Epoch(lease.link.watched());
+        let watched = Epoch(lease.link.watched().max(lease.reader().watched()));
         if watched > *epoch && !lease.following.replace(true) {
             context.host.spawn(Box::pin(follow(node.clone(), lease.clone(), watched)));
         }
@@ -102,7 +102,7 @@ fn tick(node: &Rc<Node>) -> bool {
         }
         tend(lease, now);
         round_trips.push(lease.slow_round_trip());
-        waiting |= lease.link.waiting_since().is_some() || lease.following.get();
+        waiting |= lease.links().any(|link| link.waiting_since().is_some()) || lease.following.get();
     }
     if !round_trips.is_empty() {
         let middle = (round_trips.len() - 1) / 2;
@@ -157,7 +157,8 @@ fn tend(lease: &Rc<Lease>, now: Time) {
     lease.nudge_if_due(now);
     lease.release_if_idle(now);
     lease.end_if_damaged();
-    if lease.link.broken().is_some() {
+    if lease.links().any(|link| link.broken().is_some()) {
+        lease.close();
         lease.ended.raise();
     } else if lease.link.waiting_since().is_none() {
         let timing = &lease.context.timing;

@@ -66,8 +66,9 @@ impl Node {
 
 impl Pool {
     pub fn new(world: Rc<World>, recipe: Recipe) -> Rc<Pool> {
-        let Recipe { region_bytes, scratch_bytes, lease_slots, .. } = recipe;
-        let greeting = Greeting { boot: BootId::default(), region_bytes, scratch_bytes, lease_slots };
+        let Recipe { region_bytes, scratch_bytes, lease_slots, on_disk, .. } = recipe;
+        let greeting =
+            Greeting { boot: BootId::default(), region_bytes, scratch_bytes, lease_slots, on_disk };
         let model = |index| ModelBox::new(&world, format!("box{index}"), greeting);
         let network = Network::new(world.clone(), (0..recipe.boxes + recipe.spares).map(model).collect());
         let plan = recipe.geometry.plan(region_bytes).expect("a recipe leaves room for a heap");

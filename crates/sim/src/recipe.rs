@@ -26,6 +26,8 @@ pub struct Recipe {
     pub region_bytes: u64,
     pub scratch_bytes: u64,
     pub lease_slots: u32,
+    /// The boxes say that they are on disks, so each lease has a second connection for its reads.
+    pub on_disk: bool,
     pub geometry: Geometry,
     pub servers: usize,
     pub callers_per_server: usize,
@@ -180,6 +182,7 @@ impl Recipe {
             scratch_bytes: 16 << 10,
             // With the fewest, dead servers' leases must be revoked before new ones can be had.
             lease_slots: servers as u32 + dice.pick(&[6, 12]),
+            on_disk: false,
             geometry,
             servers,
             callers_per_server: dice.pick(&[1, 1, 2, 3]),
@@ -220,6 +223,7 @@ impl Recipe {
         recipe.faults.extend(some_of(dice, &Fault::POINTED, dice.pick(&[3, 6, 20])));
         recipe.faults_at_once_max = dice.pick(&[1, 1, 2, 3]);
         recipe.follow_up_one_in = dice.pick(&[0, 0, 3, 1]);
+        recipe.on_disk = recipe.geometry.seed.is_multiple_of(3);
         recipe.harms_several_boxes = dice.one_in(4);
         recipe.racks = dice.pick(&[0, 0, 3, 4]);
         recipe.scans = dice.one_in(5);

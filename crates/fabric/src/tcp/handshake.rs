@@ -5,7 +5,7 @@
 //! both    hello: "PPOOLBOX" | version u16 | tls u8 | pool id [16] | nonce [16]    the same in every version
 //! both    the TLS handshake, if the pool uses TLS
 //! server  length u8 | the address that it dialled | proof("server")
-//! box     verdict u8 | boot id u64 | region bytes u64 | scratch bytes u64 | lease slots u32 | window u16
+//! box     verdict u8 | boot id u64 | region bytes u64 | scratch bytes u64 | lease slots u32 | on disk u8 | window u16
 //!         | proof("box")                                                          all zeros: wrong secret
 //! ```
 //!
@@ -31,7 +31,7 @@ use crate::wire::{self, BootId, Greeting};
 
 const MAGIC: &[u8; 8] = b"PPOOLBOX";
 const HELLO_BYTES: usize = 43;
-const WELCOME_BYTES: usize = 30;
+const WELCOME_BYTES: usize = 31;
 const PROOF_BYTES: usize = 32;
 /// The verdict, the welcome and the proof.
 const ANSWER_BYTES: usize = 1 + WELCOME_BYTES + PROOF_BYTES;
@@ -62,6 +62,7 @@ impl Welcome {
         out.put_u64_le(self.greeting.region_bytes);
         out.put_u64_le(self.greeting.scratch_bytes);
         out.put_u32_le(self.greeting.lease_slots);
+        out.put_u8(self.greeting.on_disk.into());
         out.put_u16_le(self.window);
     }
 
@@ -71,6 +72,7 @@ impl Welcome {
             region_bytes: fields.get_u64_le(),
             scratch_bytes: fields.get_u64_le(),
             lease_slots: fields.get_u32_le(),
+            on_disk: fields.get_u8() != 0,
         };
         Welcome { greeting, window: fields.get_u16_le() }
     }

@@ -12,12 +12,18 @@ use crate::wire::{BootId, Greeting};
 
 const ADDRESS: &str = "box1.example:7100";
 const WELCOME: Welcome = Welcome {
-    greeting: Greeting { boot: BootId(7), region_bytes: 1 << 30, scratch_bytes: 1 << 20, lease_slots: 64 },
+    greeting: Greeting {
+        boot: BootId(7),
+        region_bytes: 1 << 30,
+        scratch_bytes: 1 << 20,
+        lease_slots: 64,
+        on_disk: false,
+    },
     window: 2,
 };
 /// What each end sends in a whole handshake.
 const SERVER_BYTES: usize = 43 + 1 + ADDRESS.len() + 32;
-const BOX_BYTES: usize = 43 + 63;
+const BOX_BYTES: usize = 43 + 64;
 const PIPE_BYTES: usize = 1024;
 /// More than a handshake needs. An end that still waits then would wait until its time limit.
 const POLLS: usize = 16;

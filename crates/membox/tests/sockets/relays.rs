@@ -14,7 +14,7 @@ use crate::{IN_MEMORY, Target, config, start};
 
 const HELLO_BYTES: usize = 43;
 const PROOF_BYTES: usize = 32;
-const ANSWER_BYTES: usize = 63;
+const ANSWER_BYTES: usize = 64;
 /// A word of the scratch space, past the lease table.
 const WORD: u64 = SCRATCH + (1 << 20);
 
@@ -171,8 +171,7 @@ fn relayed(attack: impl FnOnce(Relay) + Send + 'static, victim: impl AsyncFnOnce
 #[test]
 fn a_relay_can_neither_read_nor_write_the_box() {
     let attack = |mut relay: Relay| {
-        let greeting =
-            fabric::Greeting { boot: fabric::BootId(1), region_bytes: 0, scratch_bytes: 0, lease_slots: 0 };
+        let greeting = fabric::Greeting { boot: fabric::BootId(1), ..Default::default() };
         let (link, port) = Link::new(greeting);
         link.write(WORD, b"the evil", Flush::No);
         link.cas(wire::lease_address(2047), 0, 0x1337, Flush::No);

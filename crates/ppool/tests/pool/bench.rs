@@ -102,6 +102,13 @@ fn answers_stay_right_while_a_box_is_killed_and_comes_back() {
     assert_eq!([&report["events"][0]["what"], &report["events"][1]["what"]], ["killed", "restarted"]);
 }
 
+/// There each lease has a second connection, for its reads.
+#[test]
+fn so_they_do_on_a_disk() {
+    let flags = ["--box-size=32M", "--fault=kill@0.3+0.4", "--dir", env!("CARGO_TARGET_TMPDIR")];
+    report(&mut Bench::new().command(&flags));
+}
+
 #[test]
 fn servers_go_on_to_the_next_gateway_when_theirs_is_killed() {
     let flags = ["--gateways=2", "--gateway-threads=1", "--fault=kill-gateway@0.3"];
