@@ -3,6 +3,9 @@
 //! When they exceed the limit, the client that holds most is closed, so the cost of hoarding falls on the
 //! hoarder. Its memory counts until it is really gone, and until then nobody reads, parses or starts a command.
 //! So the limit is exceeded only by one step of one connection, and by what the boxes were already sending.
+//!
+//! A connection may always have one call to the pool in flight. Each further one is a **spare call**, which is charged.
+//! Those are given only while half of the budget is free, so a shortage makes pipelines slower before it closes any.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -11,6 +14,9 @@ use std::rc::Rc;
 use tokio::sync::Notify;
 
 use crate::task::{Closed, Task};
+
+/// The state of one call in flight, without its value. Measured on gets that wait their turn for a large value.
+const CALL_BYTES: usize = 20 << 10;
 
 pub struct Budget {
     limit_bytes: usize,
@@ -103,6 +109,17 @@ impl Account {
         self.set(self.holder.held_bytes.get().saturating_sub(bytes));
     }
 
+    /// Charges for up to `wanted` spare calls, until the next [`Account::set`]. Returns how many.
+    pub fn take_spare_calls(&self, wanted: usize) -> usize {
+        let free_bytes = (self.budget.limit_bytes / 2).saturating_sub(self.budget.held_bytes());
+        let count = wanted.min(free_bytes / CALL_BYTES);
+        if count > 0 && self.charge(count * CALL_BYTES).is_ok() { count } else { 0 }
+    }
+
+    pub fn return_spare_calls(&self, count: usize) {
+        self.refund(count * CALL_BYTES);
+    }
+
     /// Waits until evicted clients have given back enough.
     pub async fn wait_for_room(&self) {
         while self.budget.is_exceeded() {
@@ -139,5 +156,14 @@ mod tests {
         drop(hoarder);
         assert_eq!(modest.wait_for_room().now_or_never(), Some(()));
         assert_eq!(budget.held_bytes(), 10);
+    }
+
+    #[test]
+    fn spare_calls_take_at_most_half_of_the_budget() {
+        let budget = Budget::new(20 * CALL_BYTES);
+        let [one, other] = [1, 2].map(|id| budget.open(id, Rc::default()));
+        assert_eq!([one.take_spare_calls(8), other.take_spare_calls(8), one.take_spare_calls(1)], [8, 2, 0]);
+        one.return_spare_calls(3);
+        assert_eq!(other.take_spare_calls(8), 3);
     }
 }

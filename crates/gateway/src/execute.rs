@@ -8,6 +8,7 @@ use bytes::Bytes;
 use client::{Increment, ValueKind, Version};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use smallvec::SmallVec;
 
 use crate::commands::{Action, Keys, Merge, Request, access_of, strings};
 use crate::draft::Draft;
@@ -22,13 +23,16 @@ const THREAD_KEYS_AT_ONCE: usize = 2048;
 /// A fold takes no further command into an update that has used this much.
 const FOLD_BYTES: usize = 512 << 10;
 
+/// The positions of the keys that have one tag.
+pub type Group = SmallVec<[usize; 2]>;
+
 /// The positions of `keys`, grouped by tag. Both the groups and their members keep their order.
-pub fn group_by_tag<'a>(keys: impl Iterator<Item = &'a Bytes>) -> Vec<Vec<usize>> {
+pub fn group_by_tag<'a>(keys: impl Iterator<Item = &'a Bytes>) -> Vec<Group> {
     let mut group_of = HashMap::with_capacity(keys.size_hint().0);
-    let mut groups: Vec<Vec<usize>> = Vec::new();
+    let mut groups: Vec<Group> = Vec::with_capacity(keys.size_hint().0);
     for (position, key) in keys.enumerate() {
         let group = *group_of.entry(client::tag(key)).or_insert(groups.len());
-        groups.resize_with(groups.len().max(group + 1), Vec::new);
+        groups.resize_with(groups.len().max(group + 1), Group::new);
         groups[group].push(position);
     }
     groups
@@ -192,6 +196,7 @@ pub async fn across_tags(store: &Store, request: Request) -> Answer {
     if writes {
         store.check_writable().await?;
     }
+    store.charge(request.keys().count() * (size_of::<Group>() + size_of::<Reply>()))?;
     let groups = group_by_tag(request.keys());
     let run_part = async |group: usize| {
         let arguments = groups[group].iter().flat_map(|position| &words[1 + position * step..][..step]);
@@ -208,6 +213,8 @@ pub async fn across_tags(store: &Store, request: Request) -> Answer {
     loop {
         let share = THREAD_KEYS_AT_ONCE / Rc::strong_count(&store.worker.busy);
         while keys_in_flight < share.clamp(1, KEYS_AT_ONCE)
+            && !unstarted.is_empty()
+            && (in_flight.is_empty() || store.account.take_spare_calls(1) == 1)
             && let Some(group) = unstarted.next()
         {
             keys_in_flight += groups[group].len();
@@ -215,6 +222,9 @@ pub async fn across_tags(store: &Store, request: Request) -> Answer {
         }
         let Some((group, reply)) = in_flight.next().await else { break };
         keys_in_flight -= groups[group].len();
+        if !in_flight.is_empty() {
+            store.account.return_spare_calls(1);
+        }
         match reply {
             Reply::Integer(count) => sum += count,
             Reply::Array(values) => {

@@ -6,7 +6,7 @@
 //! The queues need no limit of their own. Each errand has a command that waits for it, and those are limited.
 
 use std::any::Any;
-use std::cell::RefCell;
+use std::cell::{RefCell, RefMut};
 use std::future::poll_fn;
 use std::rc::Rc;
 use std::sync::atomic::AtomicBool;
@@ -26,6 +26,7 @@ type Begin<C> = Box<dyn FnOnce(&Rc<Post<C>>, &C) + Send>;
 enum Letter<C> {
     Errand(Begin<C>),
     Outcome { ticket: usize, outcome: Outcome },
+    CallOff { sender: usize, ticket: usize },
 }
 
 /// Aligned so that two inboxes never share a cache line.
@@ -87,6 +88,13 @@ enum Sent {
     Abandoned,
 }
 
+/// An errand that this thread runs for another.
+#[derive(Default)]
+struct Running {
+    is_called_off: bool,
+    waker: Option<Waker>,
+}
+
 /// One thread's end of the post.
 pub struct Post<C> {
     host: Rc<dyn Host>,
@@ -94,6 +102,8 @@ pub struct Post<C> {
     inboxes: Arc<[Inbox<C>]>,
     /// By ticket.
     sent: RefCell<Slab<Sent>>,
+    /// By sender and ticket.
+    running: RefCell<Vec<Vec<Running>>>,
 }
 
 /// The other thread gave no outcome by the deadline. It may have begun the errand.
@@ -101,7 +111,8 @@ pub struct TimedOut;
 
 impl<C: Clone + 'static> Post<C> {
     pub fn new(host: Rc<dyn Host>, thread: usize, inboxes: Arc<[Inbox<C>]>) -> Rc<Post<C>> {
-        Rc::new(Post { host, thread, inboxes, sent: RefCell::default() })
+        let running = RefCell::new(inboxes.iter().map(|_| Vec::new()).collect());
+        Rc::new(Post { host, thread, inboxes, sent: RefCell::default(), running })
     }
 
     /// Whether `thread` is another one, and takes errands.
@@ -125,12 +136,42 @@ impl<C: Clone + 'static> Post<C> {
         let sender = self.thread;
         self.inboxes[thread].push(Letter::Errand(Box::new(move |post, context| {
             let (replier, context) = (post.clone(), context.clone());
+            // A late call-off may have been meant for the ticket's last errand.
+            *post.running(sender, ticket) = Running::default();
             post.host.spawn(Box::pin(async move {
-                let outcome = Box::new(errand(context).await);
+                let outcome: Outcome = tokio::select! {
+                    biased;
+                    output = errand(context) => Box::new(output),
+                    () = replier.called_off(sender, ticket) => Box::new(()),
+                };
+                replier.running(sender, ticket).waker = None;
                 replier.inboxes[sender].push(Letter::Outcome { ticket, outcome });
             }));
         })));
-        Receipt { post: self, ticket: Some(ticket), unpack: |outcome| *outcome.downcast().expect("a `T`") }
+        let unpack = |outcome: Outcome| *outcome.downcast().expect("a `T`");
+        Receipt { post: self, thread, ticket: Some(ticket), calls_off: false, unpack }
+    }
+
+    fn running(&self, sender: usize, ticket: usize) -> RefMut<'_, Running> {
+        RefMut::map(self.running.borrow_mut(), |running| {
+            let of_sender = &mut running[sender];
+            of_sender.resize_with(of_sender.len().max(ticket + 1), Running::default);
+            &mut of_sender[ticket]
+        })
+    }
+
+    fn called_off(&self, sender: usize, ticket: usize) -> impl Future<Output = ()> {
+        poll_fn(move |context| {
+            let mut running = self.running(sender, ticket);
+            running.waker.get_or_insert_with(|| context.waker().clone());
+            if running.is_called_off { Poll::Ready(()) } else { Poll::Pending }
+        })
+    }
+
+    fn call_off(&self, sender: usize, ticket: usize) {
+        let called_off = Running { is_called_off: true, waker: None };
+        let before = std::mem::replace(&mut *self.running(sender, ticket), called_off);
+        before.waker.into_iter().for_each(Waker::wake);
     }
 
     /// Reads this thread's inbox for ever.
@@ -149,6 +190,7 @@ impl<C: Clone + 'static> Post<C> {
                 match letter {
                     Letter::Errand(begin) => begin(&self, &context),
                     Letter::Outcome { ticket, outcome } => self.hand_out(ticket, outcome),
+                    Letter::CallOff { sender, ticket } => self.call_off(sender, ticket),
                 }
             }
             // Looking again after the sockets' turn is cheaper than being woken.
@@ -185,12 +227,22 @@ impl<C: Clone + 'static> Post<C> {
     }
 }
 
-/// The outcome of an errand, once it has come. Dropping this does not call the errand off.
+/// The outcome of an errand, once it has come.
 pub struct Receipt<'a, C, T> {
     post: &'a Post<C>,
+    thread: usize,
     /// `None` once the outcome has been taken.
     ticket: Option<usize>,
+    calls_off: bool,
     unpack: fn(Outcome) -> T,
+}
+
+impl<C, T> Receipt<'_, C, T> {
+    /// Whether the errand is dropped when this is. Otherwise it runs to its end.
+    pub fn calling_off(mut self, calls_off: bool) -> Self {
+        self.calls_off = calls_off;
+        self
+    }
 }
 
 impl<C, T> Future for Receipt<'_, C, T> {
@@ -218,6 +270,8 @@ impl<C, T> Drop for Receipt<'_, C, T> {
         let mut sent = self.post.sent.borrow_mut();
         if let Sent::Done(_) = std::mem::replace(&mut sent[ticket], Sent::Abandoned) {
             sent.remove(ticket);
+        } else if self.calls_off {
+            self.post.inboxes[self.thread].push(Letter::CallOff { sender: self.post.thread, ticket });
         }
     }
 }

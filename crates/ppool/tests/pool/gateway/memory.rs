@@ -19,9 +19,14 @@ struct Scene {
 impl Scene {
     /// A gateway with a large value under the key `big`.
     fn start() -> Scene {
+        Scene::with_threads("1")
+    }
+
+    fn with_threads(threads: &str) -> Scene {
         let mut pool = Pool::start(&["--gateways", "0", "--box-size", "256M"]);
         let limit = LIMIT_MIB.to_string();
-        let flags = ["--memory-mib", &limit, "--cache-mib", "8", "--timeout-ms", "60000"];
+        let flags =
+            ["--memory-mib", &limit, "--cache-mib", "8", "--timeout-ms", "60000", "--threads", threads];
         let address = spawn_gateway(&mut pool, &flags);
         let mut bystander = Wire::connect(&address);
         bystander.expect(&format!("SETRANGE big {} v => :{VALUE_BYTES}", VALUE_BYTES - 1));
@@ -98,7 +103,16 @@ fn small_requests_with_large_replies_that_nobody_reads() {
 
 #[test]
 fn large_values_are_fetched_a_few_at_a_time() {
-    let mut scene = Scene::start();
+    flood_with_large_reads(Scene::start());
+}
+
+/// Here the calls are made by other threads than those whose clients are charged, and closed.
+#[test]
+fn large_values_are_fetched_a_few_at_a_time_by_home_threads() {
+    flood_with_large_reads(Scene::with_threads("4"));
+}
+
+fn flood_with_large_reads(mut scene: Scene) {
     let keys = Vec::from_iter((0..32).map(|index| format!("big{index}")));
     for key in &keys {
         scene.bystander.expect(&format!("SETRANGE {key} {} v => :{VALUE_BYTES}", VALUE_BYTES - 1));
