@@ -36,7 +36,28 @@ values, so the peak did not fall at all. A get now ends its step before it waits
 | `MGET`, 30 KB | 264 MB | 157 MB | refused | 0.20 s |
 | `GET`s, 30 KB | 122 MB | 105 MB | 0.29 s | 0.21 s |
 
-What is left above the limit is not traced. Calls in flight are not charged, and the allocator never gives memory back.
+**Wrong guess.** That the rest was values too. heaptrack showed that at the peak most of it was bookkeeping:
+
+| not charged | at worst | now |
+|---|---|---|
+| The state of calls in flight, about 20 KiB each | 49 MiB | Each call beyond a connection's first is charged, and is begun only while half of the budget is free. |
+| An `MGET`'s groups of keys, and its list of replies | over 20 MiB | They are charged, and a group needs no allocation. |
+| With homes, calls in flight, also those of connections that had been closed | 90 MiB | A read is called off when nobody waits for it. |
+
+With homes, values also pile up in the post while their client's thread lags. The 4-thread test then peaked at 128 to 167 MiB in five runs. So a home has
+at most 8 MiB of them on their way, and beyond that drops a value and reads it again when there is room: 101 to 110 MiB in six runs.
+
+The same attacks, with the process's peak in MiB, of which 17 are an idle gateway's. Three runs each, old and new in turn:
+
+| | 1 thread, before | after | 4 threads, before | after |
+|---|---|---|---|---|
+| `MGET`, 1 MB values | 157 to 181 | 103 to 110 | 222 to 238 | 93 to 100 |
+| `GET`s, 1 MB | 102 to 138 | 85 to 88 | 107 to 148 | 75 to 80 |
+| `MGET`, 30 KB | 147 to 152 | 85 to 87 | 112 to 196 | 78 to 79 |
+| `GET`s, 30 KB | 104 to 111 | 72 to 73 | 106 to 127 | 69 to 81 |
+
+One attack after the other takes one thread to 157 MiB. That was not traced, but the allocator never gives memory back. A connection's first call is
+still not charged, since that would close clients who do nothing wrong.
 
 ## Strangers
 

@@ -14,6 +14,7 @@ struct Scene {
     pool: Pool,
     address: String,
     bystander: Wire,
+    overhead_mib: u64,
 }
 
 impl Scene {
@@ -30,7 +31,7 @@ impl Scene {
         let address = spawn_gateway(&mut pool, &flags);
         let mut bystander = Wire::connect(&address);
         bystander.expect(&format!("SETRANGE big {} v => :{VALUE_BYTES}", VALUE_BYTES - 1));
-        Scene { pool, address, bystander }
+        Scene { pool, address, bystander, overhead_mib: OVERHEAD_MIB }
     }
 
     /// Opens connections that each have a transaction ready, and then sends all their EXECs.
@@ -52,7 +53,7 @@ impl Scene {
         let peak_kib = status.split_whitespace().skip_while(|&word| word != "VmHWM:").nth(1).unwrap();
         let peak_mib = peak_kib.parse::<u64>().unwrap() >> 10;
         println!("the peak was {peak_mib} MiB");
-        assert!(peak_mib < LIMIT_MIB + OVERHEAD_MIB, "the gateway took {peak_mib} MiB");
+        assert!(peak_mib < LIMIT_MIB + self.overhead_mib, "the gateway took {peak_mib} MiB");
     }
 }
 
@@ -109,7 +110,7 @@ fn large_values_are_fetched_a_few_at_a_time() {
 /// Here the calls are made by other threads than those whose clients are charged, and closed.
 #[test]
 fn large_values_are_fetched_a_few_at_a_time_by_home_threads() {
-    flood_with_large_reads(Scene::with_threads("4"));
+    flood_with_large_reads(Scene { overhead_mib: OVERHEAD_MIB / 2, ..Scene::with_threads("4") });
 }
 
 fn flood_with_large_reads(mut scene: Scene) {
