@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use caller::redis;
@@ -14,7 +14,9 @@ use testkit::redis::Connection;
 use tokio::time::{sleep, timeout};
 
 use crate::load::{Names, bytes_of};
-use crate::worker::{GATEWAY_SILENCE_MAX, RETRY_PAUSE};
+
+pub const RETRY_PAUSE: Duration = Duration::from_millis(20);
+pub const GATEWAY_SILENCE_MAX: Duration = Duration::from_secs(5);
 
 pub struct Router<'a> {
     gateways: &'a [String],

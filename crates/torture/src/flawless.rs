@@ -43,7 +43,7 @@ impl Chaos<'_> {
 
     /// One box does one bad thing after another, with or without meta and a mender.
     pub fn torment_third(&mut self, name: &str) -> Result<()> {
-        let map = self.run.pool.map()?;
+        let mut map = self.run.pool.map()?;
         self.run.pool.take_image(name)?;
         let watch = self.run.random.random::<bool>().then(|| self.run.pool.watch_free_lists(self.geometry));
         if watch.is_some() {
@@ -57,6 +57,10 @@ impl Chaos<'_> {
         deeds.shuffle(&mut self.run.random);
         for &deed in &deeds[..3] {
             self.run.pool.network.heal();
+            // With more than three boxes, a replica may have been rebuilt elsewhere since the last deed.
+            if self.boxes.len() > 3 {
+                map = self.run.pool.map()?;
+            }
             self.commit(deed, name, &map)?;
             self.wait(0, 500);
         }

@@ -19,16 +19,14 @@ use testkit::redis::Connection;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 
-use crate::cluster::Router;
+use crate::cluster::{GATEWAY_SILENCE_MAX, RETRY_PAUSE, Router};
 use crate::load::{Caller, Family, Load, Names, SEAT_EVERY_MS, Tokens, bytes_of, now_ms};
 use crate::order;
 use crate::record::{CLIENT_BITS, Event, Record, Recorder, Rule, Window, now_ns};
 
 /// How long a pool gets for anything that it must do sooner or later.
 pub const PATIENCE: Duration = Duration::from_secs(60);
-pub const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const PIPELINE_COMMANDS_MAX: usize = 16;
-pub const GATEWAY_SILENCE_MAX: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 struct Identity {
