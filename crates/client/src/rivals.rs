@@ -141,16 +141,22 @@ impl Rivals {
         // The servers whose increments are combined have lost their races before they posted them.
         let head_start = u32::from(batch.iter().any(|call| call.origin == Origin::Combined));
         let waited = now - self.losing_since.unwrap_or(now) + round_trip * POST_ROUND_TRIPS * head_start;
-        if let Some(senior) = claims.found().filter(|claim| claim.waited() > waited) {
+        let senior = claims.found().filter(|claim| claim.waited() > waited);
+        if let Some(senior) = senior {
             let since = seen_before.filter(|&(claim, _)| claim == senior).map_or(now, |(_, since)| since);
             // Its attempts may be slow for other reasons than the network, but two have fitted in its wait.
-            if now - since <= (round_trip * CLAIM_ROUND_TRIPS).max(senior.waited() / 2) {
+            let patience = (round_trip * CLAIM_ROUND_TRIPS).max(senior.waited() / 2);
+            // Its maker may also be dead, and no call may fail for that.
+            let time_left = batch.iter().map(|call| call.deadline.saturating_sub(since)).min();
+            if now - since <= patience.min(time_left.unwrap_or_default() / 4) {
                 (self.senior, self.own) = (Some((senior, since)), None);
                 return;
             }
         }
         // If the claim simply ended, all would race for the next, and the youngest would win as often as the oldest.
-        let next = if waited > round_trip * CLAIM_ROUND_TRIPS * 2 { waited / 2 } else { Duration::ZERO };
+        // But whoever has only waited for a claim that was left behind leaves none.
+        let has_rivals = senior.is_none() && waited > round_trip * CLAIM_ROUND_TRIPS * 2;
+        let next = if has_rivals { waited / 2 } else { Duration::ZERO };
         let takes_turns =
             shared.hot.window(context, step.bucket) > Some(round_trip * CLAIM_BELOW_ROUND_TRIPS);
         self.own =

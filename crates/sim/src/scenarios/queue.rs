@@ -270,3 +270,21 @@ fn a_put_that_inherits_is_not_absorbed_by_an_earlier_put() {
         },
     );
 }
+
+/// As a mender leaves it that is killed after a long wait.
+#[test]
+fn a_claim_that_is_left_behind_costs_no_call_its_deadline() {
+    play(async |pool, caller| {
+        let (bucket, ..) = lone_key(pool, &caller).await;
+        let leave_claim = async |step: &replica::Step| {
+            drop(step.ask_claims().map(|claims| claims.make(ms(10_000), ms(10_000))));
+            Ok(())
+        };
+        replica::Retry::mending(caller.server.node(), bucket, ms(600)).run(leave_claim).await.unwrap();
+        for _ in 0..50 {
+            pool.world.sleep(ms(20)).await;
+            done(put(pool, &caller, 0).await)?;
+        }
+        Ok(())
+    });
+}
