@@ -110,12 +110,14 @@ impl Wreck {
         if heard.latest().is_ok_and(serves) {
             return Ok(None);
         }
+        let has_read_all = states.len() == 3;
         // A new replica that was quarantined before it got anything says nothing of the bucket.
         states.retain(|(replica, state)| state.rank != Rank::default() || heard.vote(*replica).is_some());
         states.sort_by_key(|(_, state)| Reverse(state.rank));
-        // A state that one replica has alone was not committed, unless a disk has gone back. To keep it at the price
-        // of a key would lose a write that the other two still have.
-        if let [(_, top), (_, next), _] = &states[..]
+        // A state that one replica has alone was not committed, unless a disk has gone back or been replaced. To keep
+        // it at the price of a key would lose a write that another replica still has.
+        if let [(_, top), (_, next), ..] = &states[..]
+            && has_read_all
             && top.rank > next.rank
             && !is_whole(top)
             && is_whole(next)

@@ -238,9 +238,14 @@ fn a_damaged_witness_is_not_quarantined_while_the_others_are_silent() {
 }
 
 /// A put reaches only the primary before a power loss, and its value is then damaged there.
-#[test]
-fn salvage_keeps_a_key_that_only_an_uncommitted_state_has_lost() {
-    play(async |pool, caller| {
+fn salvage_after_an_uncommitted_put(one_was_never_written: bool) {
+    play(async move |pool, caller| {
+        if one_was_never_written {
+            kill_all(pool, Role::Mender);
+            let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(0));
+            let (_, [_, follower]) = roles(&caller, bucket).await;
+            box_of(pool, bucket, follower).lose_power(&pool.world);
+        }
         let (bucket, primary, followers) = lone_key(pool, &caller).await;
         let name = pool.workload.name(0);
         let acknowledged = caller.server.get(&name).await.map_err(|error| error.to_string())?;
@@ -275,4 +280,14 @@ fn salvage_keeps_a_key_that_only_an_uncommitted_state_has_lost() {
         let kept = caller.server.get(&name).await.map_err(|error| error.to_string())?;
         require(kept.map(|it| it.value) == acknowledged.map(|it| it.value), "salvage has lost the key")
     });
+}
+
+#[test]
+fn salvage_keeps_a_key_that_only_an_uncommitted_state_has_lost() {
+    salvage_after_an_uncommitted_put(false);
+}
+
+#[test]
+fn salvage_keeps_such_a_key_beside_a_replica_that_was_never_written() {
+    salvage_after_an_uncommitted_put(true);
 }
