@@ -64,4 +64,7 @@ call, but was still growing when that run ended.
 - One thread splits, one level at a time, and each level copies half of the data. A pool that is far too small would do better to jump several.
 - All boxes have the same level for all their arrays, and the pool is judged as a whole. Keys that crowd into a few partitions do not make it grow.
 - It never shrinks, and the number of partitions stays as it was.
-- `recover-map` forgets later maps. If those had doubled the index, the keys that moved are lost with them.
+- `recover-map` forgets later maps. If those had doubled the index, the keys that moved are lost with them. Their buckets stay on the boxes, and
+  the next doubling takes them for born, which loses later writes too (argued, not fixed).
+- A split leaves garbage. At first the mender split at any cost, and with meta down it used up every reserve, so gets were refused. Now it begins only
+  the partitions that the free list has room for, and takes no reserve for copies of values.

@@ -3,6 +3,9 @@
 //! Every box first makes room for the next level ([`widen`]). Then a few partitions at a time are split. All that
 //! this duty knows is in the map, so the next leader goes on where it stopped.
 
+use std::cell::Cell;
+use std::collections::BTreeMap;
+
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use layout::{BoxId, Bucket, Map, Partition, PartitionId, Tier};
@@ -10,7 +13,7 @@ use replica::{Fault, Retry, Step};
 
 use crate::leader::Leader;
 use crate::setback::Setback;
-use crate::widen::{keep_level_words, require_room, widen};
+use crate::widen::{keep_level_words, require_room, splits_that_fit, widen};
 
 /// A call that needs an unborn child waits for its birth. So only about this many are unborn at a time.
 const CHILDREN_AT_ONCE: u32 = 64 << 10;
@@ -20,6 +23,10 @@ const SAMPLED_SLOTS: u32 = 128;
 const SAMPLED_PARTITIONS: usize = 4;
 /// The rest after a look that finds nothing to do, or after a setback.
 const REST_ROUNDS: u32 = 5;
+
+const NO_ROOM: Setback = Setback::Changed(
+    "a box has too little room to split buckets; check that a meta is running, or add a box",
+);
 
 pub async fn run(leader: &Leader<'_>) -> Setback {
     let mut said = String::new();
@@ -94,9 +101,22 @@ async fn is_crowded(leader: &Leader<'_>, map: &Map) -> Result<bool, Setback> {
     Ok(share > leader.config.occupied_share_max)
 }
 
-/// Splits some of the partitions that are below `level`, and any that an earlier round has left unfinished.
-/// Returns whether one was finished.
-async fn split_some(leader: &Leader<'_>, level: u8) -> Result<bool, Setback> {
+/// Begins to split as many of the partitions below `level` as their boxes have room for. Returns whether one of them
+/// has to wait for room.
+async fn begin_some(leader: &Leader<'_>, level: u8) -> Result<bool, Setback> {
+    let map = leader.council.map();
+    // Nearly always there is nothing to begin, which takes no turn at the map.
+    if map.partitions.iter().all(|partition| partition.growth.level() >= level) {
+        return Ok(false);
+    }
+    let ask = async |box_id| {
+        leader.council.serving(box_id)?;
+        let fitting = leader.host().timeout(leader.config.timeout, splits_that_fit(leader, box_id)).await;
+        Some((box_id, fitting?.ok()?))
+    };
+    let answers = join_all(map.members().map(|(box_id, _)| ask(box_id))).await;
+    let fitting: BTreeMap<BoxId, u64> = answers.into_iter().flatten().collect();
+    let lacks_room = Cell::new(false);
     let begin = |map: &mut Map| {
         let can_begin = |(_, partition): &(_, &Partition)| {
             let has_room = |box_id| map.member(box_id).is_some_and(|it| it.level > partition.growth.level());
@@ -104,19 +124,44 @@ async fn split_some(leader: &Leader<'_>, level: u8) -> Result<bool, Setback> {
                 && partition.growth.can_begin(&partition.membership)
                 && (partition.on(has_room) & leader.present(partition)).len() == 3
         };
+        let mut left = fitting.clone();
+        // A split that is under way may have yet to take its room.
+        for (_, site) in
+            map.partitions.iter().filter(|it| it.growth.is_splitting()).flat_map(Partition::replicas)
+        {
+            left.entry(site.box_id).and_modify(|count| *count = count.saturating_sub(1));
+        }
+        let take_room = |(_, partition): &(_, &Partition)| {
+            let boxes = || partition.replicas().map(|(_, site)| site.box_id);
+            let fits = boxes().all(|box_id| left.get(&box_id) > Some(&0));
+            if fits {
+                boxes().for_each(|box_id| *left.entry(box_id).or_default() -= 1);
+            }
+            lacks_room.set(lacks_room.get() || !fits);
+            fits
+        };
         let count = CHILDREN_AT_ONCE.div_ceil(map.geometry.added_at(level).len() as u32);
-        let chosen: Vec<_> =
-            map.each_partition().filter(can_begin).take(count as usize).map(|(id, _)| id).collect();
+        let chosen: Vec<_> = map
+            .each_partition()
+            .filter(can_begin)
+            .filter(take_room)
+            .take(count as usize)
+            .map(|(id, _)| id)
+            .collect();
         for &id in &chosen {
             let Partition { growth, membership, .. } = map.partition_mut(id);
             growth.begin(membership);
         }
         !chosen.is_empty()
     };
-    // Nearly always there is nothing to begin, which takes no turn at the map.
-    if leader.council.map().partitions.iter().any(|partition| partition.growth.level() < level) {
-        leader.publish(begin).await?;
-    }
+    leader.publish(begin).await?;
+    Ok(lacks_room.get())
+}
+
+/// Splits some of the partitions that are below `level`, and any that an earlier round has left unfinished.
+/// Returns whether one was finished.
+async fn split_some(leader: &Leader<'_>, level: u8) -> Result<bool, Setback> {
+    let lacks_room = begin_some(leader, level).await?;
     let map = leader.node.map();
     let splitting: Vec<_> =
         map.each_partition().filter(|(_, it)| it.growth.is_splitting()).map(|(id, _)| id).collect();
@@ -127,7 +172,8 @@ async fn split_some(leader: &Leader<'_>, level: u8) -> Result<bool, Setback> {
     let finished: Vec<_> =
         splitting.iter().zip(&outcomes).filter(|(_, it)| it.is_ok()).map(|(&id, _)| id).collect();
     if finished.is_empty() {
-        return outcomes.into_iter().collect::<Result<(), _>>().map(|()| false);
+        outcomes.into_iter().collect::<Result<(), _>>()?;
+        return if lacks_room { Err(NO_ROOM) } else { Ok(false) };
     }
     // Only this duty changes a partition's level, so each is still at the one that was split.
     let end = |map: &mut Map| {
@@ -168,7 +214,7 @@ async fn bear_all(
 ) -> Result<(), Setback> {
     let split = |index| {
         let deadline = leader.host().now() + leader.config.timeout;
-        Retry::split(&leader.node, Bucket { partition, index }, deadline, Tier::Repair)
+        Retry::split(&leader.node, Bucket { partition, index }, deadline, Tier::Put)
     };
     let children = map.geometry.added_at(map.partition(partition).growth.level());
     Ok(stream::iter(children).map(split).buffer_unordered(in_flight).try_collect().await?)

@@ -62,6 +62,23 @@ pub async fn require_room(leader: &Leader<'_>, box_id: BoxId, level: u8) -> Resu
     if fits || had >= level { Ok(()) } else { Err(NO_ROOM) }
 }
 
+/// How many of its replicas a box has room to split at once. A split copies at most all values of a replica, and the
+/// old copies stay until a sweep, which may never come. So only the free list counts, less an eighth of the box for puts.
+pub async fn splits_that_fit(leader: &Leader<'_>, box_id: BoxId) -> Result<u64, Setback> {
+    let lease = lease_on(leader, box_id)?;
+    let Lease { link, plan, .. } = &*lease;
+    let table = sweep::segment_table(link, plan).await?;
+    let segments = || table.iter().map(|&word| Segment::from_word(word));
+    let used_bytes = plan.capacity_bytes().saturating_sub(segments().map(Segment::free_bytes).sum());
+    let room_bytes: u64 = segments().map(|it| it.room_in(Tier::Put)).sum();
+    let replicas = leader.council.map().replicas_on(box_id).count() as u64;
+    let fitting = room_bytes.saturating_sub(plan.capacity_bytes() / 8) * replicas / used_bytes.max(1);
+    if fitting < replicas {
+        board::ask_for_sweep(link);
+    }
+    Ok(fitting)
+}
+
 /// Raises a box to `level`, and says so in the map.
 pub async fn widen(leader: &Leader<'_>, box_id: BoxId, level: u8) -> Result<(), Setback> {
     require_room(leader, box_id, level).await?;

@@ -105,8 +105,9 @@ pub async fn bear(step: &Step, split: &Split, load: &Load, tier: Tier) -> Result
     Ok(Split { taken: Some((taken, keys)), ..*split })
 }
 
-/// Drops from the parent what its child has taken.
-pub async fn shed(step: &Step, split: &Split) -> Result<(), Fault> {
+/// Drops from the parent what its child has taken. If it `renews`, it also copies the first value that stays. That only
+/// saves time, so it may use no reserve.
+pub async fn shed(step: &Step, split: &Split, renews: bool) -> Result<(), Fault> {
     look(step).await?;
     let (holder, record) = step.record_at(step.heard().latest()?, true).await?;
     let base = &record.header.state;
@@ -114,7 +115,7 @@ pub async fn shed(step: &Step, split: &Split) -> Result<(), Fault> {
     if kept.len() == base.entries.len() {
         return Ok(());
     }
-    if let Some(first) = kept.first_mut().filter(|_| split.is_born()) {
+    if let Some(first) = kept.first_mut().filter(|_| renews) {
         // Only a new blob goes in the new record. Left where it is, it would cost each get another round trip.
         step.fetch(holder, &[*first], None).await?;
         let blob = step.blob(first).expect("it has been fetched");
@@ -126,5 +127,6 @@ pub async fn shed(step: &Step, split: &Split) -> Result<(), Fault> {
     if plan.write.base != base.rank {
         return Err(Fault::Raced);
     }
-    advance(step, plan, Tier::Settle, |state| state.entries = kept.into()).await.map(drop)
+    let tier = if renews { Tier::Put } else { Tier::Settle };
+    advance(step, plan, tier, |state| state.entries = kept.into()).await.map(drop)
 }

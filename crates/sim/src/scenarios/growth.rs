@@ -110,3 +110,45 @@ fn servers_split_buckets_without_a_mender() {
         recovers(pool).await
     });
 }
+
+/// A split copies values, and without meta the old copies stay. The pool is too full to hold both.
+#[test]
+fn a_doubling_without_meta_leaves_room_for_calls() {
+    let adjust = |recipe: &mut Recipe| {
+        make_roomy(recipe, 3, 16);
+        recipe.geometry.buckets_per_partition = 8;
+    };
+    play_on_seeds(2, adjust, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        pool.auditor.is_hasty.set(true);
+        let keys =
+            Vec::from_iter((0..pool.plan.capacity_bytes() * 55 / 100 / 1800).map(|it| format!("k{it}")));
+        for key in &keys {
+            assert_eq!(caller.server.put(key.clone(), vec![7; 1800]).await, Ok(()));
+        }
+        pool.world.sleep(ms(1000)).await;
+        start_dogged_mender(pool, |config| (config.levels_max, config.occupied_share_max) = (1, 0.1));
+        let has_begun = upon(pool, |pool, access, _| {
+            let is_wide = |map: Map| map.members().all(|(_, member)| member.level == 1);
+            pool.map_on(access.target).is_some_and(is_wide)
+        });
+        has_begun.await?;
+        kill_all(pool, Role::Meta);
+        pool.world.sleep(ms(5000)).await;
+
+        for key in &keys {
+            let found =
+                caller.server.get(key.as_bytes()).await.map_err(|it| format!("a get ends as {it:?}"))?;
+            require(found.is_some_and(|it| it.value == vec![7; 1800]), "a value is lost")?;
+        }
+        put_all(pool, &caller).await?;
+        pool.start(Role::Meta);
+        let is_grown = |it: &layout::Partition| it.growth.level() == 1 && !it.growth.is_splitting();
+        let has_doubled = || pool.map().is_some_and(|map| map.partitions.iter().all(is_grown));
+        pool.eventually(ms(20_000), async || require(has_doubled(), "the doubling does not go on")).await?;
+        // A write does without a box that is short of room, and it takes a mender that scrubs to make up for that.
+        kill_all(pool, Role::Mender);
+        pool.start(Role::Mender);
+        recovers(pool).await
+    });
+}
