@@ -48,6 +48,18 @@ All three were around the rescue, which the model checks only to end a deadlock.
 - **Lost stamps** on two boxes of three were called empty disks, and no command helped. Both copies share a page. `recover-map` now vouches for such disks.
 - **The mender and `status` pointed at each other** when only the catalog knew a disk to be old. The mender's log now names each voter that it lacks, and the way out.
 
+## The last copy was formatted
+One seed in 250,000 (20168266 at `03add5c`) found this. A box came back on an empty disk, so its replicas were given up unread. Then it came back on the right disk. The map placed nothing
+on it, so there was nothing to vet, and it was formatted. The other two replicas of one bucket were damaged.
+
+| way | why not, or why |
+|---|---|
+| Vet for an empty disk too | Every rebuild would first wait for a full read of the other replicas, and one lost bucket would keep a whole box out. |
+| Vet what the disk's own table of arrays names, too | Chosen. It costs nothing unless a disk holds arrays that the map has dropped. |
+
+The kept disk is evidence only: a replica that was given up does not return. A disk that was written off is now kept too, until its box has left the pool or is started on an empty file.
+The simulator's operator does the latter, after the same wait as before a write-off.
+
 ## What five voters showed
 With five voters and an image from after the last stamp, the model forgot a map: one label took it and rolled back, an election missed it, and the old leader then completed its majority on a session that it
 opened afterwards. The mender never counted such a session, but only because of how its code was written. That is now a stated rule, which the model follows.

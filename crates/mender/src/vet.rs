@@ -25,7 +25,7 @@ pub async fn run(leader: &Leader<'_>) -> Setback {
                 jobs.start(box_id, async move {
                     if vet(leader, box_id, &session).await == Err(Error::Corrupt) {
                         let advice =
-                            "bring back its newer disk, or give it up with `ppool replace-box --lost`";
+                            "bring back its newer disk, start it on an empty file, or give it up with `ppool replace-box --lost`";
                         tracing::error!(
                             session.address,
                             "an old disk may have what is damaged elsewhere; {advice}"
@@ -40,18 +40,43 @@ pub async fn run(leader: &Leader<'_>) -> Setback {
     }
 }
 
-/// Vets those replicas of a box that have not been vetted in their generation.
+/// A partition of which formatting a box may erase a copy.
+#[derive(Clone, Copy)]
+pub struct Stake {
+    pub id: PartitionId,
+    /// `None` if the map no longer places the partition on the box.
+    pub replica: Option<Replica>,
+}
+
+impl Stake {
+    /// Whether the map has enough other replicas among those that are `present`.
+    pub fn can_spare(self, map: &Map, present: ReplicaSet) -> bool {
+        let membership = &map.partition(self.id).membership;
+        match self.replica {
+            Some(replica) => membership.can_spare(replica, present),
+            None => (membership.active() & present).len() >= 2,
+        }
+    }
+}
+
+/// What the map places on a box, and what else its disk holds.
+pub fn stakes(map: &Map, box_id: BoxId, session: &Session) -> Vec<Stake> {
+    let placed = map.replicas_on(box_id).map(|(id, replica, _)| Stake { id, replica: Some(replica) });
+    let former = session.former_partitions(map, box_id).into_iter().map(|id| Stake { id, replica: None });
+    placed.chain(former).collect()
+}
+
+/// Vets those partitions of a box that have not been vetted in their generation.
 async fn vet(leader: &Leader<'_>, box_id: BoxId, session: &Session) -> Result<(), Error> {
     let map = leader.node.map();
-    let can_spare =
-        |(id, replica, _)| map.partition(id).membership.can_spare(replica, leader.present(map.partition(id)));
-    if !map.replicas_on(box_id).all(can_spare) {
+    let mut due = stakes(&map, box_id, session);
+    if !due.iter().all(|stake| stake.can_spare(&map, leader.present(map.partition(stake.id)))) {
         // A replica that is away may never come back.
         session.vetted.take();
         return Err(Error::Unavailable);
     }
-    let due: Vec<_> = map.replicas_on(box_id).filter(|&(id, ..)| !session.is_vetted(&map, id)).collect();
-    let partitions = stream::iter(&due).map(|&(id, old, _)| vet_partition(leader, &map, session, id, old));
+    due.retain(|stake| !session.is_vetted(&map, stake.id));
+    let partitions = stream::iter(&due).map(|&stake| vet_partition(leader, &map, session, stake));
     partitions.buffer_unordered(PARTITIONS_IN_FLIGHT_MAX).try_collect::<()>().await?;
     if !due.is_empty() {
         leader.changed.raise();
@@ -63,11 +88,16 @@ async fn vet_partition(
     leader: &Leader<'_>,
     map: &Map,
     session: &Session,
-    partition: PartitionId,
-    old: Replica,
+    Stake { id: partition, replica }: Stake,
 ) -> Result<(), Error> {
     let membership = &map.partition(partition).membership;
-    let others = (membership.active() & positions()).without(old);
+    let others = match replica {
+        Some(old) => (membership.active() & positions()).without(old),
+        None => membership.active() & leader.present(map.partition(partition)),
+    };
+    if replica.is_none() && others.len() < 2 {
+        return Err(Error::Unavailable);
+    }
     let vet_bucket = async |bucket| {
         let is_whole = leader.retry(bucket).run(async |step: &Step| is_whole(step, others).await).await?;
         is_whole.then_some(()).ok_or(Error::Corrupt)

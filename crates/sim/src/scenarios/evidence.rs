@@ -3,7 +3,7 @@
 use layout::{Array, Owner};
 
 use super::*;
-use crate::anatomy::span;
+use crate::anatomy::{MapFacts, span};
 
 fn one_partition(recipe: &mut Recipe) {
     (recipe.geometry.partitions, recipe.geometry.buckets_per_partition) = (1, 1);
@@ -78,6 +78,40 @@ fn an_old_disk_is_kept_while_it_has_the_only_sound_value() {
         boxes[0].boot(world);
         world.sleep(ms(2000)).await;
         keeps_its_replica(pool, &boxes[0])
+    });
+}
+
+/// A box comes back on an empty disk, so the map gives its replica up. Then it comes back on the right one, which
+/// has the only sound copy of a value. That disk is left alone, and an empty one is let in again.
+#[test]
+fn the_right_disk_is_kept_after_an_empty_one_has_cost_it_its_replica() {
+    play_on(one_partition, async |pool, caller| {
+        let (world, boxes) = (&pool.world, &pool.network.boxes);
+        done(put(pool, &caller, 0).await)?;
+        world.sleep(ms(100)).await;
+        boxes[0].lose_power(world);
+        let right = image_of(&boxes[0]);
+        for model in &boxes[1..] {
+            let header = header_on(pool, model, Bucket::default()).ok_or("no record")?;
+            spoil(model, span(header.state.entries[0].extent()).start);
+        }
+        let is_given_up =
+            |pool: &Pool| pool.map().is_some_and(|map| !has_replica(&map, &pool.network.boxes[0]));
+        let given_up = upon(pool, move |pool, _, _| {
+            is_given_up(pool).then(|| pool.network.boxes[0].lose_power(&pool.world)).is_some()
+        });
+        roll_back(pool, &boxes[0], empty_disk(pool));
+        boxes[0].boot(world);
+        given_up.await?;
+        roll_back(pool, &boxes[0], right.clone());
+        boxes[0].boot(world);
+        world.sleep(ms(2000)).await;
+        let contents = pool.plan.array_table as usize..;
+        require(image_of(&boxes[0])[contents.clone()] == right[contents], "the last copy has been erased")?;
+        roll_back(pool, &boxes[0], empty_disk(pool));
+        boxes[0].boot(world);
+        let is_back = |map: &Map| map.admits(&boxes[0].address, boxes[0].greeting().boot);
+        await_map(pool, "an empty disk stays out", is_back).await
     });
 }
 
