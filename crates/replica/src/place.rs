@@ -56,6 +56,19 @@ impl Step {
         Demand { bytes: room_for_swap(state, state.entries.iter().filter(is_fresh)), tier }
     }
 
+    /// The tier for the mender's copy to a replica that lags. A bucket can be so large that its old and its new state fit
+    /// side by side only with the reserves. The copy may use them all, if the values that it replaces will refill them.
+    pub(crate) fn raise_tier(&self, replica: Replica, state: &State, least: Tier) -> Result<Tier, Fault> {
+        let plan = &self.route(replica)?.lease.plan;
+        let reserved_bytes: u64 =
+            Tier::ALL.iter().map(|tier| tier.reserve_bytes(&plan.geometry, plan.segments)).sum();
+        let own = self.own_record(replica);
+        let old_entries = own.iter().flat_map(|own| &own.header.state.entries);
+        let replaced = old_entries.filter(|old| !state.entries.iter().any(|new| new.same_blob(old)));
+        let freed_bytes: u64 = replaced.map(|old| old.blob_bytes() as u64).sum();
+        Ok(if freed_bytes >= reserved_bytes { Tier::Settle } else { self.copy_tier(replica, state, least) })
+    }
+
     /// The tier for giving a prepared replica a state that another has already. It is `least`, but a copy that frees
     /// more than it takes may use the reserve for deletes. So a full box that lags gets its deletes first.
     #[inline]

@@ -83,7 +83,7 @@ pub async fn raise(
     if step.slot(replica).head != head {
         return Err(Fault::Raced);
     }
-    step.replace(replica, state, vote.promised, step.copy_tier(replica, state, tier), &[])
+    step.replace(replica, state, vote.promised, step.raise_tier(replica, state, tier)?, &[])
         .await
         .map(|()| None)
 }
@@ -135,13 +135,16 @@ pub async fn repair(step: &Step) -> Result<bool, Fault> {
 }
 
 /// Quarantines the damaged replicas, commits a write without them, and gives them that state.
+///
+/// That write frees as much as it takes, so it may use the reserve for deletes. Otherwise an attempt that must then wait
+/// for room on a damaged replica could leave the others none for the next.
 async fn outvote(step: &Step) -> Result<(), Fault> {
     let damaged = step.heard().damaged();
     for replica in damaged.minus(step.heard().quarantined()).iter() {
         quarantine(step, replica).await?;
     }
     let repair = Repair::begin(&step.heard(), step.usable())?;
-    let state = advance(step, Plan::new(step, repair.write()), Tier::Repair, |_| ()).await?;
+    let state = advance(step, Plan::new(step, repair.write()), Tier::Delete, |_| ()).await?;
     let outvoted = repair.outvoted(true, &step.heard()).ok_or(Fault::Raced)?;
     let vote = outvoted.replacement();
     assert_eq!(vote.rank, state.rank);
