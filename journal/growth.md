@@ -65,6 +65,6 @@ call, but was still growing when that run ended.
 - All boxes have the same level for all their arrays, and the pool is judged as a whole. Keys that crowd into a few partitions do not make it grow.
 - It never shrinks, and the number of partitions stays as it was.
 - `recover-map` forgets later maps. If those had doubled the index, the keys that moved are lost with them. Their buckets stay on the boxes, and
-  the next doubling takes them for born, which loses later writes too (argued, not fixed).
+  a reader showed that the next doubling would take them for born, and lose later writes too. So a pool whose map was recovered never doubles again.
 - A split leaves garbage. At first the mender split at any cost, and with meta down it used up every reserve, so gets were refused. Now it begins only
   the partitions that the free list has room for, and takes no reserve for copies of values.

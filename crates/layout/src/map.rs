@@ -141,7 +141,15 @@ impl Partition {
     }
 }
 
+/// `recover-map` skips this many terms and maps: more than the boxes that it gives up can be ahead.
+pub const MAPS_LEAP: u64 = 1 << 24;
+
 impl Map {
+    /// Whether this map, or one before it, was made by `recover-map`. Later maps may then have been forgotten.
+    pub fn has_been_recovered(&self) -> bool {
+        self.version.0 >= MAPS_LEAP
+    }
+
     pub fn pool(&self) -> PoolId {
         self.geometry.pool()
     }

@@ -28,6 +28,10 @@ const NO_ROOM: Setback = Setback::Changed(
     "a box has too little room to split buckets; check that a meta is running, or add a box",
 );
 
+/// A forgotten map may have split the same buckets. Their old children would pass for born, and hide later writes.
+const RECOVERED: Setback =
+    Setback::Changed("the map was made by `recover-map`; for a larger index, export the keys to a new pool");
+
 pub async fn run(leader: &Leader<'_>) -> Setback {
     let mut said = String::new();
     loop {
@@ -54,6 +58,9 @@ async fn round(leader: &Leader<'_>) -> Result<bool, Setback> {
     widened?;
     if level >= leader.config.levels_max || !is_crowded(leader, &map).await? {
         return Ok(false);
+    }
+    if map.has_been_recovered() {
+        return Err(RECOVERED);
     }
     // No box gives up space for a level that another could not follow.
     try_join_all(narrow(leader, level + 1).into_iter().map(|it| require_room(leader, it, level + 1))).await?;
@@ -106,7 +113,7 @@ async fn is_crowded(leader: &Leader<'_>, map: &Map) -> Result<bool, Setback> {
 async fn begin_some(leader: &Leader<'_>, level: u8) -> Result<bool, Setback> {
     let map = leader.council.map();
     // Nearly always there is nothing to begin, which takes no turn at the map.
-    if map.partitions.iter().all(|partition| partition.growth.level() >= level) {
+    if map.has_been_recovered() || map.partitions.iter().all(|partition| partition.growth.level() >= level) {
         return Ok(false);
     }
     let ask = async |box_id| {

@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use fabric::Host;
 use futures::future::try_join_all;
+use layout::MAPS_LEAP;
 use layout::{BoxId, Map, MapVersion, Stamp, StampTable, Term};
 use protocol::{Deadlock, Disk, Voters, Wait};
 use replica::board;
@@ -13,8 +14,6 @@ use super::common::{Error, PATIENCE, visit};
 use crate::canvass::{self, Answer, Canvass};
 use crate::session::{Identity, Session};
 
-/// More terms and maps than the boxes that are given up can be ahead.
-const MAPS_LEAP: u64 = 1 << 24;
 /// The same for a partition's generations. A larger leap would make each rank take more room.
 const GENERATIONS_LEAP: u64 = 1 << 12;
 /// A mender that runs keeps opening sessions of its own, which ends ours.

@@ -222,6 +222,23 @@ fn a_box_that_restarts_voids_only_its_own_job_and_starts_no_term() {
     [0, 1].into_iter().for_each(|disturbed| disturb_catch_up(disturbed, true));
 }
 
+/// The server is cut off from the box, so it learns of the restart from the map before its old link breaks.
+#[test]
+fn a_lease_from_before_a_restart_is_not_used_under_the_new_map() {
+    let patient = |recipe: &mut Recipe| recipe.client.timing.hang_up_after = ms(10_000);
+    play_on(patient, async |pool, caller| {
+        let (model, node) = (&pool.network.boxes[0], caller.server.node());
+        let server = pool.with_role(Role::Server)[0].process.clone();
+        let old_lease = node.era().lease(id(0)).ok_or("no lease")?.clone();
+        pool.network.cut(Some(model.process()), Some(server), pool.world.now() + ms(10_000));
+        restart(pool, [model]);
+        let knows = || node.map().member(id(0)).is_some_and(|member| member.admits(model.greeting().boot));
+        pool.eventually(ms(3000), async || require(knows(), "the server has no new map")).await?;
+        let is_used = node.era().lease(id(0)).is_some_and(|lease| Rc::ptr_eq(lease, &old_lease));
+        require(!is_used, "steps still use the old lease")
+    });
+}
+
 /// While a box restarts, some posts are not served, and their servers race by themselves. They must not go on
 /// racing the combiner, which never backs off.
 #[test]

@@ -51,6 +51,28 @@ fn a_deposed_mender_does_not_empty_the_new_slots() {
     });
 }
 
+/// Nobody can tell whether the maps that were given up had doubled it.
+#[test]
+fn an_index_does_not_double_after_its_map_was_recovered() {
+    play_on(one_partition, async |pool, caller| {
+        put_all(pool, &caller).await?;
+        kill_all(pool, Role::Mender);
+        for model in &pool.network.boxes[..2] {
+            model.lose_power(&pool.world);
+            pool.auditor.damaged.borrow_mut().push(model.address.clone());
+            for address in layout::Label::place(pool.recipe.region_bytes).addresses {
+                model.medium.borrow_mut().flip(address + 20, 0);
+            }
+            model.boot(&pool.world);
+        }
+        mender::admin::recover_map(pool.operator(), &pool.addresses()).await.map_err(|it| it.to_string())?;
+        start_growing_mender(pool);
+        pool.eventually(ms(20_000), async || done(get(pool, &caller, 0).await)).await?;
+        pool.world.sleep(ms(5000)).await;
+        require(pool.map().is_some_and(|map| map.level() == 0), "the index has doubled")
+    });
+}
+
 /// The disk has a good stamp, but the end of its heap has no slots.
 #[test]
 fn a_disk_from_before_a_doubling_is_old() {
@@ -63,12 +85,15 @@ fn a_disk_from_before_a_doubling_is_old() {
         has_doubled(pool).await?;
         kill_all(pool, Role::Mender);
         image[..stamps_end].copy_from_slice(&image_of(old)[..stamps_end]);
+        let births = || Some(Vec::from_iter(pool.map()?.replicas_on(id(0)).map(|(.., site)| site.birth)));
+        let births_before = births();
         roll_back(pool, old, image);
         old.boot(&pool.world);
         pool.start(Role::Mender);
         pool.world.sleep(ms(1000)).await;
         put_all(pool, &caller).await?;
-        recovers(pool).await
+        recovers(pool).await?;
+        require(births() != births_before, "the old disk's replica has been kept")
     });
 }
 
