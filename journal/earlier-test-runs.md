@@ -3,6 +3,58 @@
 [TESTING.md](../TESTING.md) says how things are tested, and what is open now. This page keeps the figures of earlier runs. Each
 belongs to the commit that it names, and what it calls open may have been closed since.
 
+## The fault runs with homes, pieces and a growing index
+
+These are from `398d588`, by a tester who wrote none of the store. It was a release build, with regions on tmpfs, and three commands at a time on six cores.
+The seeds were chosen beforehand, and each command ran once. Later commits were not run. **No run lost a write or gave a wrong answer. Three of the seven broke
+promise 9**: 30 increments of hot counters ended unknown while only one box was hurt. That is [open](../TESTING.md#open).
+
+| `ppool-torture` ... | broken |
+|---|---|
+| `sleepers massacre meta-down two-out race relay deadlines pieces --seed 901` | nothing |
+| `chaos --seed 902` | 9: 11 increments, while one box was damaged |
+| `chaos --homes --rounds 14 --seed 903` | 9: 2 increments, begun 10 ms after one box was cut off |
+| `chaos --homes --rounds 15 --boxes 6 --etcd URL --seed 904` | nothing |
+| `chaos --homes --rounds 16 --pause-us 500 --faults kill,freeze,cut,split --seed 905` | nothing |
+| `chaos --homes --rounds 6 --boxes 5 --faults members,third --seed 906` | nothing |
+| `chaos --homes --rounds 14 --seed 907` | 9: 17 increments, while one box was damaged |
+
+The gateways had four threads and the menders three. The index doubled 13 times during the 89 rounds of `chaos`.
+
+| promise | verdict | the runs showed |
+|---|---|---|
+| **1, 2.** Durable and linearizable | kept | 2,414,271 writes and 1,490,803 reads, on 165,162 keys or tags. Porcupine agreed on the 163,240 that it could take. |
+| **3.** Whole values | kept | In `chaos`, 5,000 bytes were changed, `check` found 1,127 damaged, and all was repaired. In `pieces`, 5,329 copies were written in pieces into a pool that was 76% full. Servers met damage 206 times, and no byte read was wrong. |
+| **4.** Without meta | kept | 203,760 calls were done in 29 spells. 118 writes were refused as full, all in `meta-down` once a box had no room. |
+| **5.** Two boxes out | kept | Without a majority, 1,785 calls were refused and none done. With two of five out, their keys had 777 refused and none done, and other keys had 1,451 done and none refused. |
+| **6.** Faults cost only time | kept | 314,141 calls were done in 43 spells with a box out and other nodes hurt. No library server was refused without an excuse. Every pool healed, and `check` found it sound. |
+| **7.** On time, and once | kept | Of 3,022,504 calls with a deadline, the latest was 5 ms past it, frozen servers aside. None of 7,928 refused calls took effect, and none of 11,443 unknown ones did twice. |
+| **8.** Conditions, increments, expiry, tags, scripts and hashes | kept | 1,762,140 such calls. Each of 42 seats had one winner among up to 300 servers. 14,890 deadlines passed during their call. |
+| **9.** With no fault, no call fails | kept | All 75,646 calls of 6 spells were done. |
+| **9.** Two sound replicas serve | **broken** | In 34 spells 605,616 calls were done and none refused. 64 increments ended unknown. The fine print covers the 34 that were in flight when their box failed, and not the other 30. |
+| Hot keys | kept | With 300 servers, 0.59 swaps for a seat, 0.04 for a put and 0.03 for an increment. A get took 3.24 exchanges, against 2.23 beside 10 writers. |
+| Reclamation | kept | 32 gets and 32 puts slept while three times a box's size was written, and damaged nothing. |
+| Half-finished writes | kept | Ten times 100 servers were killed with 7,997 puts in flight. No key was blocked, and all 354.3 MiB were free again 6.6 s later. |
+| A connection's order | kept | 256,409 pipelined reads, none out of order. |
+| Cluster clients | kept | 216,758 calls were done and 62,930 `MOVED` followed, while gateways joined and were killed, frozen and cut off. |
+
+These runs do not cover cluster clients that pipeline, scripts in the slow lane, scans, TLS, `salvage` or `recover-map`. Nothing counts how many batches were chained, and
+no bug was planted to prove the new loads.
+
+### The runs that led up to them
+
+None gave a wrong answer. Seeds 801 to 810 ran on the dev profile and two cores. These kept every promise: `pieces` with seeds 801, 807 and 1; `chaos --homes` with 802, 804,
+808, 809 and 1; `deadlines` with 805; and the six other scenarios with 806. Seeds 821 to 826 were a rehearsal of the commands above, at `59e9a8e`; 821, 822, 825 and 826 kept every promise.
+
+| run | what happened | why | now |
+|---|---|---|---|
+| `chaos --homes --boxes 5 --faults members,wipe,third --seed 803` | A new server had 139 calls refused, and another never connected. | The test was wrong. While any process was cut off, its proxy held every new connection for two readings of `/proc/net/tcp`. One reading took a second, which is all that a server waits. | Fixed in `de0009f`. The seed was run once more, and showed neither. |
+| the same, both times | 6 and then 3 increments ended unknown as a box was killed. | They were posted on that box. The fine print of promise 9 allows that, and the test did not. | **The test was loosened** to that fine print in `e6378c9`, for increments only, and a third person checked the change. These two records lack the moment of the kill, and keep promise 9 only once it is added by hand from the box's log. |
+| `chaos --homes --rounds 8 --seed 810`, and seed 823 | 38 and 3 increments ended unknown while one box was damaged. | They followed meta's revoking every lease on that box. | **Open.** Seeds 902 and 907 showed it again. |
+| `chaos --homes --rounds 28 --seed 823` | One increment was refused at its deadline. It began as a box and another server were frozen. | Not traced. `539c5c9` may have fixed it. | **Open.** It did not recur. |
+| the same | After 320 s the free lists never got back to a quarter of a box. | By the record, about 53 MiB were live on boxes of 64: the load never stops adding keys. | **Open**, in the test. That is why the 28 rounds were then split between seeds 903 and 907. |
+| seed 824, the command of 904 | `drain-box` was interrupted, and failed when it was run again. | By the logs and the code, the box left between the command's look at the pool and its request. | **Open.** |
+
 ## The fault runs
 
 The figures are from the code of `3313604`, without the five fixes from `59b4eb3` to `07d7111`. It was a release build, with regions on tmpfs, and all commands side by side on a 32-core machine with a
