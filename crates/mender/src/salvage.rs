@@ -110,14 +110,30 @@ impl Wreck {
         if heard.latest().is_ok_and(serves) {
             return Ok(None);
         }
-        let has_read_all = states.len() == 3;
+        // A replica that is moving in does not count.
+        let are_all = |states: &[(Replica, State)]| {
+            step.group().active().iter().all(|active| states.iter().any(|(replica, _)| *replica == active))
+        };
+        let has_read_all = are_all(&states);
         // A new replica that was quarantined before it got anything says nothing of the bucket.
         states.retain(|(replica, state)| state.rank != Rank::default() || heard.vote(*replica).is_some());
         states.sort_by_key(|(_, state)| Reverse(state.rank));
-        // A state that one replica has alone was not committed, unless a disk has gone back or been replaced. To keep
-        // it at the price of a key would lose a write that another replica still has.
+        // A state that one of three witnesses has alone was not committed, unless a disk has gone back. To keep it at the
+        // price of a key would lose a write that another replica still has. With fewer witnesses it may have been
+        // committed, so it is passed over only if nothing that can be read is lost with it.
+        let differ_only_in_damage = |top: &State, next: &State| {
+            let is_spoiled = |entry: &Entry| {
+                top.entries.iter().any(|it| it.fingerprint == entry.fingerprint && step.blob(it).is_none())
+            };
+            let others = |state: &State| {
+                let sound = state.entries.iter().filter(|entry| !is_spoiled(entry));
+                Vec::from_iter(sound.map(|entry| Entry { address: 0, list_bytes: 0, ..*entry }))
+            };
+            others(top) == others(next)
+        };
         if let [(_, top), (_, next), ..] = &states[..]
             && has_read_all
+            && (are_all(&states) || differ_only_in_damage(top, next))
             && top.rank > next.rank
             && !is_whole(top)
             && is_whole(next)
