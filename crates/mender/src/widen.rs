@@ -11,9 +11,9 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
-use fabric::Flush;
-use futures::future::{join_all, try_join_all};
-use futures::{StreamExt, TryStreamExt, stream};
+use fabric::{Broken, Flush, Host};
+use futures::future::{LocalBoxFuture, Shared, join_all, try_join_all};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use layout::{Array, BoxId, Bucket, Extent, Map, Segment, Tier, level_in, level_word};
 use meta::sweep::{self, Run};
 use replica::{Fault, Lease, Step, board};
@@ -31,17 +31,34 @@ const NO_ROOM: Setback = Setback::Changed("a box has too little room for a large
 
 /// Segments that are held for the index. When it is dropped they go to the sweep, however that has come about.
 struct Holding {
+    host: Rc<dyn Host>,
     lease: Rc<Lease>,
     segments: BTreeSet<u32>,
+    /// The swaps whose answers have not been looked at. The mender's own writes take segments under the same lease,
+    /// so only the answer says whether a segment is held for the index.
+    attempts: Vec<(u32, HasWon)>,
     nonce: u32,
 }
 
+type HasWon = Shared<LocalBoxFuture<'static, Result<bool, Broken>>>;
+
 impl Drop for Holding {
     fn drop(&mut self) {
-        let Lease { link, plan, pass, .. } = &*self.lease;
-        let (held, closed) = (Segment::Held(*pass), Segment::Closed { nonce: self.nonce });
-        for &segment in &self.segments {
-            link.cas(plan.segment_word(segment), held.to_word(), closed.to_word(), Flush::Yes);
+        let (lease, closed) = (self.lease.clone(), Segment::Closed { nonce: self.nonce }.to_word());
+        let close = move |segment: u32| {
+            let held = Segment::Held(lease.pass).to_word();
+            lease.link.cas(lease.plan.segment_word(segment), held, closed, Flush::Yes);
+        };
+        self.segments.iter().copied().for_each(&close);
+        let attempts = std::mem::take(&mut self.attempts);
+        if !attempts.is_empty() {
+            self.host.spawn(Box::pin(async move {
+                for (segment, has_won) in attempts {
+                    if matches!(has_won.await, Ok(true)) {
+                        close(segment);
+                    }
+                }
+            }));
         }
     }
 }
@@ -117,7 +134,9 @@ async fn add_levels(leader: &Leader<'_>, lease: &Rc<Lease>, had: u8, level: u8) 
 async fn hold(leader: &Leader<'_>, lease: &Rc<Lease>, segments: Range<u32>) -> Result<Holding, Setback> {
     let Lease { link, plan, pass, .. } = &**lease;
     let nonce = leader.host().random() as u32;
-    let mut holding = Holding { lease: lease.clone(), segments: BTreeSet::new(), nonce };
+    let host = leader.council.host.clone();
+    let mut holding =
+        Holding { host, lease: lease.clone(), segments: BTreeSet::new(), attempts: Vec::new(), nonce };
     let until = leader.host().now() + leader.config.timeout * 4;
     loop {
         let table = sweep::segment_table(link, plan).await?;
@@ -126,16 +145,16 @@ async fn hold(leader: &Leader<'_>, lease: &Rc<Lease>, segments: Range<u32>) -> R
                 && !matches!(Segment::from_word(word), Segment::Held(_))
         };
         let free: Vec<_> = segments.clone().map(|it| (it, table[it as usize])).filter(is_free).collect();
-        // Noted first, so that they are given back even if this future is dropped before the answers come.
-        holding.segments.extend(free.iter().map(|&(segment, _)| segment));
         let held = Segment::Held(*pass).to_word();
         let take = |&(segment, word): &(u32, u64)| {
-            link.cas(plan.segment_word(segment), word, held, Flush::Yes).word()
+            let found = link.cas(plan.segment_word(segment), word, held, Flush::Yes).word();
+            (segment, found.map_ok(move |found| found == word).boxed_local().shared())
         };
-        for (&(segment, word), found) in free.iter().zip(try_join_all(free.iter().map(take)).await?) {
-            if found != word {
-                holding.segments.remove(&segment);
-            }
+        // Noted first, so that they are given back even if this future is dropped before the answers come.
+        holding.attempts = free.iter().map(take).collect();
+        let answers = try_join_all(holding.attempts.iter().map(|(_, has_won)| has_won.clone())).await?;
+        for ((segment, _), has_won) in holding.attempts.drain(..).zip(answers) {
+            holding.segments.extend(has_won.then_some(segment));
         }
         // Some of them may have been reserves, which a sweep makes whole again.
         board::ask_for_sweep(link);
