@@ -6,7 +6,7 @@ belongs to the commit that it names, and what it calls open may have been closed
 ## The fault runs with homes, pieces and a growing index
 
 These are from `398d588`, by a tester who wrote none of the store. It was a release build, with regions on tmpfs, and three commands at a time on six cores.
-The seeds were chosen beforehand, and each command ran once. Later commits were not run. **No run lost a write or gave a wrong answer. Three of the seven broke
+The seeds were chosen beforehand, and each command ran once. **No run lost a write or gave a wrong answer. Three of the seven broke
 promise 9**: 30 increments of hot counters ended unknown while only one box was hurt. That is [open](../TESTING.md#open).
 
 | `ppool-torture` ... | broken |
@@ -40,6 +40,12 @@ The gateways had four threads and the menders three. The index doubled 13 times 
 
 These runs do not cover cluster clients that pipeline, scripts in the slow lane, scans, TLS, `salvage` or `recover-map`. Nothing counts how many batches were chained, and
 no bug was planted to prove the new loads.
+
+### The same commands at `af157f2`
+
+Another tester ran the seven commands once more, after the last fixes to the mender. No write was lost and no answer was wrong, in 2,671,436 writes and
+1,597,327 reads. Promises 1 to 8 were kept. **Seeds 902 and 907 broke promise 9 again**: 81 increments ended unknown while one box was only damaged. Of those,
+56 ended before meta revoked any lease for that damage, and are not traced.
 
 ### The runs that led up to them
 

@@ -94,6 +94,13 @@ fn a_reply_that_would_not_fit_a_frame_is_refused() {
     assert_eq!(at_once(rig.run(&[read; 5])), Err(Refusal::OutOfRange));
 }
 
+/// The rig checks the size of the reply's buffer.
+#[test]
+fn an_unaligned_read_does_not_double_a_large_reply() {
+    let read = |address| Verb::Read { address, length: REGION_BYTES as u32 - 256, flush: Flush::No };
+    at_once(Rig::new(None).run(&[read(0), read(0), read(1)])).unwrap();
+}
+
 /// A disk on which each sync lasts until the test ends it.
 struct Disk {
     began: mpsc::Receiver<()>,
