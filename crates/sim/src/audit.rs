@@ -2,6 +2,7 @@
 //!
 //! Checksums and the other two replicas would hide most of these slips from the history.
 
+mod boards;
 mod generations;
 mod labels;
 mod ledger;
@@ -17,6 +18,7 @@ use std::rc::Rc;
 use fabric::wire::Verb;
 use layout::{Bucket, Map, Plan, Segment, Version};
 
+use self::boards::Boards;
 pub use self::generations::GenerationAudit;
 pub use self::labels::LabelAudit;
 pub use self::ledger::Ledger;
@@ -54,6 +56,7 @@ pub struct Auditor {
     /// The newest map that a server may be using. That can be one which is staged, and not yet shown.
     newest: RefCell<Option<Rc<Map>>>,
     chances: Chances,
+    boards: Boards,
     /// By boot id: the meta that last took that box.
     metas: RefCell<BTreeMap<u64, String>>,
 }
@@ -76,6 +79,7 @@ impl Auditor {
             announced: RefCell::default(),
             newest: RefCell::default(),
             chances: Chances::default(),
+            boards: Boards::default(),
             metas: RefCell::default(),
         }
     }
@@ -251,6 +255,7 @@ impl Observer for Auditor {
         let by_server = sender.name.starts_with("server");
         let excused = by_server && self.chances.excuses(access, anatomy);
         let place = anatomy.place_meant_by(access);
+        self.boards.note(access, place, self.world.now());
         if length == 0
             || (!matches!(place, Place::Shown | Place::StagedMap | Place::Epoch)
                 && self.damaged.borrow().contains(&target.address))

@@ -210,13 +210,17 @@ impl RejoinAudit {
         }
         let Some(model) = self.auditor.running_box(replica) else { return Ok(()) };
         let booted_at = model.booted_at.get();
-        if !others().any(|other| mender.has_reached(other.boot, booted_at)) {
+        let is_heard = |other: ReplicaFacts| {
+            mender.has_reached(other.boot, booted_at)
+                || self.auditor.boards.have_heard(map, replica, model, other.address)
+        };
+        if !others().any(is_heard) {
             return Err("activates a restarted replica without having heard any other".into());
         }
         // An old disk that answers is not waited for, so any boot will do. A node's clock may run fast.
         let has_answered = |other: ReplicaFacts| {
             let model = self.auditor.boxes.iter().find(|model| model.address == other.address);
-            mender.has_reached(other.boot, booted_at)
+            is_heard(other)
                 || model.is_some_and(|it| {
                     it.booted_at.get() > booted_at || mender.has_reached(it.greeting().boot, booted_at)
                 })
