@@ -5,22 +5,35 @@
 //!
 //! # The contract
 //!
-//! - The verbs of one connection take effect in order. A refused verb ends the connection.
-//! - A CAS is atomic, and no aligned 8-byte word is ever read or written in halves. Nothing longer is atomic.
-//! - A change is visible at once, and durable only after a flush that covers it, whoever sends that flush.
-//! - Every flush is complete before its frame is answered. The flush of a *write* is also complete before
-//!   any later CAS of the connection takes effect. Other flushes may be grouped, which is what lets a
-//!   disk serve a whole frame with two syncs.
-//! - A frame carries a [`Pass`], and each of its verbs takes effect only while the lease table holds that
-//!   key in that slot. Once a slot's new value is readable, no verb under the old key takes effect. A frame
-//!   without a pass reaches the scratch space only.
+//! This is all that code outside this crate may count on. A box over TCP does more, and an RDMA [card](crate::card)
+//! does no more.
+//!
+//! **Order, on one connection.** Frames are answered in order, but a frame is no unit: any part of it may land alone.
+//!
+//! | earlier verb | a later read | a later write or CAS |
+//! |---|---|---|
+//! | write | follows it | follows it |
+//! | read or CAS | follows it | may pass it, unless it has been answered or a [`Verb::Fence`] is between them |
+//!
+//! **Atomicity.** No aligned 8-byte word is ever read or written in halves. Nothing longer is atomic. A CAS is atomic
+//! against other CASes only: a write of the same word, at the same time, may be lost even if the CAS fails.
+//!
+//! **Durability.** A change is visible at once, and durable only after a flush that covers it, whoever sends that flush.
+//! A verb's own flush covers what that verb wrote or returned, and is complete before its frame is answered. The flush of
+//! a *write* is also complete before any later CAS of the connection takes effect. Other flushes may be grouped, which is
+//! what lets a disk serve a whole frame with two syncs.
+//!
+//! **Leases.** A frame carries a [`Pass`], and each of its verbs takes effect only while the lease table holds that
+//! key in that slot. A frame without a pass reaches the scratch space only. A refused verb ends the connection.
+//! A key is changed only by a CAS, which has *no* order with any other verb, fence or not: await it.
+//! Once it is answered, or the slot's new value is readable, no verb under the old key takes effect.
 //!
 //! # Bytes (little-endian)
 //!
 //! ```text
 //! request  length u32 | 0 u32 | slot u32 | key u64 | verbs         the length counts all after the zero
 //! verb     address u56, opcode u8 | operands                       opcode | 0x80: then flush the same bytes
-//!            read: length u32    write: length u32, bytes    cas: expected u64, new u64    flush: length u32
+//!            read: length u32    write: length u32, bytes    cas: expected u64, new u64    flush: length u32    fence: none
 //! reply    length u32 | 0 u32 | for each read its bytes, for each CAS the word that it found
 //! refusal  (1 << 31 | reason) u32 | 0 u32
 //! ```
@@ -31,7 +44,7 @@
 use bytes::{Buf, BufMut};
 
 /// The version of this format. Peers that differ refuse each other when they connect.
-pub const VERSION: u16 = 3;
+pub const VERSION: u16 = 4;
 /// The first address of the scratch space.
 pub const SCRATCH: u64 = 1 << 55;
 /// A slot of the lease table: the key, then one word that the box does not interpret.
@@ -49,6 +62,7 @@ const READ: u8 = 1;
 const WRITE: u8 = 2;
 const CAS: u8 = 3;
 const FLUSH: u8 = 4;
+const FENCE: u8 = 5;
 const THEN_FLUSH: u8 = 0x80;
 
 /// Names one run of a box's process. Random, and never zero.
@@ -87,10 +101,28 @@ pub enum Flush {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verb<'a> {
-    Read { address: u64, length: u32, flush: Flush },
-    Write { address: u64, bytes: &'a [u8], flush: Flush },
-    Cas { address: u64, expected: u64, new: u64, flush: Flush },
-    Flush { address: u64, length: u32 },
+    Read {
+        address: u64,
+        length: u32,
+        flush: Flush,
+    },
+    Write {
+        address: u64,
+        bytes: &'a [u8],
+        flush: Flush,
+    },
+    Cas {
+        address: u64,
+        expected: u64,
+        new: u64,
+        flush: Flush,
+    },
+    Flush {
+        address: u64,
+        length: u32,
+    },
+    /// Later writes and CASes wait for all earlier verbs. It is free over TCP, and costs a card a round trip.
+    Fence,
 }
 
 /// Why a box ended a connection.
@@ -115,14 +147,33 @@ impl Verb<'_> {
             }
             Verb::Write { address, bytes, .. } => (address, bytes.len()),
             Verb::Cas { address, .. } => (address, 8),
+            Verb::Fence => (SCRATCH, 0),
         }
+    }
+
+    /// Whether it is a flush, or comes with one.
+    #[inline]
+    pub fn flushes(&self) -> bool {
+        match *self {
+            Verb::Read { flush, .. } | Verb::Write { flush, .. } | Verb::Cas { flush, .. } => {
+                flush == Flush::Yes
+            }
+            Verb::Flush { .. } => true,
+            Verb::Fence => false,
+        }
+    }
+
+    /// Whether it claims or revokes a lease. No card can do that, so the box's agent does.
+    pub fn changes_lease(&self, greeting: &Greeting) -> bool {
+        let table = SCRATCH..lease_address(greeting.lease_slots);
+        matches!(*self, Verb::Cas { address, .. } if table.contains(&address))
     }
 
     pub fn reply_bytes(&self) -> usize {
         match *self {
             Verb::Read { length, .. } => length as usize,
             Verb::Cas { .. } => 8,
-            Verb::Write { .. } | Verb::Flush { .. } => 0,
+            Verb::Write { .. } | Verb::Flush { .. } | Verb::Fence => 0,
         }
     }
 
@@ -140,6 +191,7 @@ impl Verb<'_> {
                 out.put_u64_le(expected);
                 out.put_u64_le(new);
             }
+            Verb::Fence => out.put_u64_le(opcode_word(FENCE, Flush::No, 0)),
         }
     }
 }
@@ -185,6 +237,7 @@ impl<'a> Verbs<'a> {
                 let new = self.0.try_get_u64_le().ok()?;
                 Some(Verb::Cas { address, expected, new, flush })
             }
+            FENCE => Some(Verb::Fence),
             _ => None,
         }
     }

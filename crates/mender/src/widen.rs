@@ -127,7 +127,10 @@ async fn add_levels(leader: &Leader<'_>, lease: &Rc<Lease>, had: u8, level: u8) 
 
     let indexes = plan.geometry.buckets_at(had)..plan.geometry.buckets_at(level);
     fill_slots(link, plan, (0..plan.geometry.arrays).map(Array), indexes).await?;
-    Ok(link.write(plan.level_word(), &level_word(level).to_le_bytes(), Flush::Yes).await.map(drop)?)
+    // By CAS, since a write could be lost to the CAS that mends this word.
+    let old = link.read(plan.level_word(), 8, Flush::No).word().await?;
+    let found = link.cas(plan.level_word(), old, level_word(level), Flush::Yes).word().await?;
+    if found == old { Ok(()) } else { Err(Setback::Changed("the level word has changed")) }
 }
 
 /// A server gives a segment back within seconds, and a sweep frees those of one that has died.

@@ -4,7 +4,8 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use fabric::wire::{LEASE_SLOT_BYTES, lease_address};
-use fabric::{Broken, ConnectError, Flush, Host, Link, Pass, Ticket};
+use fabric::{Broken, ConnectError, Flush, Host, Link, Pass};
+use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use layout::{Epoch, Map, SERVER_SLOTS_START, Scratch, Shown};
 use serde::de::DeserializeOwned;
@@ -155,9 +156,10 @@ pub async fn seize(host: &dyn Host, link: &Link, slot: u32) -> Result<Option<Pas
     replace(host, link, Pass { slot, key }).await
 }
 
-/// Always safe: the holder's late verbs are refused, and it claims again.
-pub fn revoke(link: &Link, pass: Pass) -> Ticket {
-    link.cas(lease_address(pass.slot), pass.key, 0, Flush::No)
+/// Always safe: each holder claims again. Once this has returned, and no sooner, their late verbs are refused.
+pub async fn revoke(link: &Link, passes: impl IntoIterator<Item = Pass>) -> Result<(), Broken> {
+    let clear = |pass: Pass| link.cas(lease_address(pass.slot), pass.key, 0, Flush::No);
+    try_join_all(passes.into_iter().map(clear)).await.map(drop)
 }
 
 /// Asks the box's meta to sweep soon.
@@ -187,13 +189,10 @@ pub async fn grace(host: &(dyn Host + 'static), link: &Link, patience: Duration)
         late.retain(|holder| holder.pass.key != 0 && holder.acknowledged < epoch);
         let waited = host.now() - began;
         if late.is_empty() || waited >= patience {
-            let last =
-                late.iter().map(|holder| revoke(link, holder.pass)).fold(None, |_, ticket| Some(ticket));
-            if let Some(ticket) = last {
+            if !late.is_empty() {
                 tracing::info!(leases = late.len(), "revoking leases that did not acknowledge the epoch");
-                ticket.await?;
             }
-            return Ok(());
+            return revoke(link, late.iter().map(|holder| holder.pass)).await;
         }
         host.sleep((waited / 4).clamp(Duration::from_millis(1), Duration::from_millis(50))).await;
     }

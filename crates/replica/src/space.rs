@@ -1,16 +1,18 @@
 //! The space that a lease holds, and how it gets more from the free list without asking meta.
 //!
 //! Space is allocated in the same breath as the swap that names it is queued. So once a segment's holes
-//! are forgotten, the CAS that gives it back follows every swap that names it.
+//! are forgotten, the CAS that gives it back follows every swap that names it, behind a fence.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use fabric::wire::SCRATCH;
 use fabric::{Broken, Flush, Ticket, Time};
 use layout::{Extent, Hole, Segment, Tier};
 
+use crate::board;
 use crate::heap::{Demand, Taken};
 use crate::lease::Lease;
 use crate::outlook::Outlook;
@@ -234,6 +236,7 @@ impl Lease {
                 plan.segment_of(Extent { address, bytes }).expect("a hole is in a segment");
             leaving.get_mut(&segment).map(|(_, holes)| holes.push(Hole { offset, bytes })).is_none()
         });
+        self.link.fence();
         for (Taken { segment, nonce, refill, .. }, mut holes) in leaving.into_values() {
             let (mut word, list) = Segment::offering(&plan.geometry, segment, tier, nonce, &mut holes);
             if word.free_bytes() < u64::from(plan.geometry.segment_bytes / 16) {
@@ -280,7 +283,15 @@ impl Lease {
         tiers.iter().for_each(|&tier| self.give_back(tier, |taken| now.saturating_sub(taken.at) > limit));
     }
 
-    pub(crate) fn release(&self) {
+    fn release(&self) {
         Tier::ALL.into_iter().for_each(|tier| self.give_back(tier, |_| true));
+    }
+
+    /// Gives back every segment, and then the lease.
+    pub(crate) async fn resign(&self) -> Result<(), Broken> {
+        self.release();
+        // The revocation would not wait for the segments.
+        self.link.read(SCRATCH, 0, Flush::No).await?;
+        board::revoke(&self.link, [self.pass]).await
     }
 }

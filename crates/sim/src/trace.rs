@@ -20,7 +20,7 @@ impl Observer for Tracer {
         let found = || anatomy.describe(address, target.word(address));
         let (action, detail) = match (verb, place) {
             // Polls and summaries would bury the rest.
-            (Verb::Read { length: 0, .. }, _)
+            (Verb::Read { length: 0, .. } | Verb::Fence, _)
             | (Verb::Read { .. }, Place::Epoch)
             | (_, Place::Summary { .. }) => return false,
             (Verb::Read { length: 8, .. }, _) | (Verb::Read { length: 32, .. }, Place::Head { .. }) => {

@@ -45,7 +45,7 @@ pub async fn visit<T>(
     let pass = pass.ok_or_else(|| Error::Refused("a box has no free lease slot; try again".into()))?;
     let seen = look.await?;
     // The box may hang up on a connection that revokes itself.
-    let _ = board::revoke(link, pass).await;
+    let _ = board::revoke(link, [pass]).await;
     Ok(seen)
 }
 

@@ -7,8 +7,8 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use fabric::Pass;
 use fabric::wire::{self, PREFIX_BYTES, Refusal, SCRATCH, Verb};
-use fabric::{Flush, Pass};
 
 use super::{Access, ModelBox, Network, Process};
 
@@ -49,6 +49,9 @@ impl ModelBox {
         let mut owed: Vec<Owed> = Vec::new();
         for verb in verbs {
             let verb = verb?;
+            if verb == Verb::Fence {
+                continue;
+            }
             let ((address, length), reply_start) = (verb.span(), reply.len());
             self.admit(pass, &verb)?;
             reply.resize(reply_start + verb.reply_bytes(), 0);
@@ -66,7 +69,7 @@ impl ModelBox {
                     network.world.sleep(Default::default()).await;
                 }
             }
-            if address < SCRATCH && is_flushed(&verb) {
+            if address < SCRATCH && verb.flushes() {
                 let (span, serial) =
                     (address as usize..address as usize + length, self.medium.borrow().serial());
                 owed.push(Owed { span, serial, of_write: matches!(verb, Verb::Write { .. }) });
@@ -112,15 +115,8 @@ impl ModelBox {
                     self.store(address, &new.to_le_bytes());
                 }
             }
-            Verb::Flush { .. } => {}
+            Verb::Flush { .. } | Verb::Fence => {}
         }
-    }
-}
-
-fn is_flushed(verb: &Verb) -> bool {
-    match *verb {
-        Verb::Read { flush, .. } | Verb::Write { flush, .. } | Verb::Cas { flush, .. } => flush == Flush::Yes,
-        Verb::Flush { .. } => true,
     }
 }
 
