@@ -55,7 +55,7 @@ impl Entry {
         let restore = |bytes: &mut [u8], is_sound: &dyn Fn(&[u8]) -> bool| {
             is_sound(bytes) || undo_flip(bytes, 0..bytes.len(), |it| is_sound(it).then_some(())).is_some()
         };
-        restore(key, &|key| geometry.fingerprint(key) == self.fingerprint)
+        restore(key, &|key| geometry.fingerprint(key) == self.key_fingerprint())
             && restore(value, &|value| self.vouches_for(geometry, value))
     }
 }

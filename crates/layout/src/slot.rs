@@ -15,7 +15,7 @@ use protocol::{Answer, Rank, Remains, Replica, Vote};
 use crate::bits::{RankPacking, bits, checksum_words, class_bytes};
 use crate::geometry::{Bucket, Extent, Fingerprint, Geometry};
 use crate::head::{CHECK_BITS, Head};
-use crate::record::{Header, Version};
+use crate::record::{Entry, Header, Role, Version};
 
 /// A state whose rank fits none of these has no summary, and costs one more round trip.
 const SUMMARY_RANK: RankPacking<4> = RankPacking([[8, 6, 43], [14, 6, 37], [12, 14, 31], [26, 6, 25]]);
@@ -27,7 +27,7 @@ pub struct Summary {
     pub vote: Vote,
     /// The key written last, if there is any key.
     pub subject: Option<Fingerprint>,
-    /// The bucket holds keys besides the subject.
+    /// The bucket holds keys besides the subject, or some entry of a transaction. So no call misses an intent.
     pub neighbours: bool,
     /// This state's step began, as far as the subject goes, with a put that had no condition.
     pub blind: bool,
@@ -44,10 +44,11 @@ impl Summary {
     pub fn of(header: &Header) -> Summary {
         let state = &header.state;
         let subject = state.entries.first().map(|entry| entry.fingerprint);
+        let is_neighbour = |entry: &Entry| Some(entry.fingerprint) != subject || entry.role != Role::Value;
         Summary {
             vote: header.vote(),
             subject,
-            neighbours: state.entries.iter().any(|entry| Some(entry.fingerprint) != subject),
+            neighbours: state.entries.iter().any(is_neighbour),
             plain: state.entries.first().is_some_and(|entry| {
                 entry.version == Version::first_of(state.rank.seq) && entry.expires_at_ms.is_none()
             }),

@@ -184,7 +184,7 @@ pub async fn survey(step: &Step) -> Result<Option<LostBucket>, Fault> {
             blob = reader.read(&blob, drop).await?;
         }
         let key = blob.get(..entry.key_bytes.into()).unwrap_or_default();
-        let is_sound = step.geometry().fingerprint(key) == entry.fingerprint;
+        let is_sound = step.geometry().fingerprint(key) == entry.key_fingerprint();
         lost.unreadable_keys.push(if is_sound { name(key) } else { "?".into() });
     }
     Ok(Some(lost))

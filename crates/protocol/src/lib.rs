@@ -14,6 +14,7 @@
 //! 5. [`doubt`]: what became of a write whose answer was lost.
 //! 6. [`recovery`]: catching up, activation and repair.
 //! 7. [`growth`]: how a bucket is split in two.
+//! 8. [`transaction`]: how keys of several buckets change together.
 //!
 //! The map itself is agreed on by the rules of [`term`], [`voters`] and [`election`]. [`belief`] says when a stamp
 //! stands in for catching up.
@@ -46,6 +47,7 @@ pub mod rank;
 pub mod recovery;
 mod replica;
 pub mod term;
+pub mod transaction;
 pub mod voters;
 
 pub use agreement::{Answer, Copying, Heard, Read, Remains, Stuck, Vote, Write};

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use layout::{Blob, Entry, Extent, FULL_PERCENT, Head, Header, State, Tier, room_for};
+use layout::{Blob, Entry, Extent, FULL_PERCENT, Head, Header, Role, State, Tier, room_for};
 use protocol::Replica;
 use smallvec::SmallVec;
 
@@ -185,7 +185,7 @@ impl Step {
 
         let external =
             entries.len() > usize::from(inline.is_some()) || entries.iter().any(Entry::is_in_pieces);
-        let expires = entries.iter().any(|entry| entry.expires_at_ms.is_some());
+        let expires = entries.iter().any(|entry| entry.expires_at_ms.is_some() || entry.role != Role::Value);
         let whole_bytes =
             if inline.is_some() { record_bytes(&entries[0]) } else { Head::round_up(header_bytes) };
         let scattered = match inline.is_some() || has_hole(whole_bytes) {

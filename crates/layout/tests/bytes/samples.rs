@@ -1,7 +1,7 @@
 //! Values to encode.
 
 use layout::{
-    Array, BoxId, Bucket, Contention, Entry, Extent, Fingerprint, Geometry, Head, Header, Hole, Label,
+    Array, BoxId, Bucket, Contention, Entry, Extent, Fingerprint, Geometry, Head, Header, Hole, Label, Role,
 };
 use layout::{Map, MapVersion, Member, Owner, PARTS_MAX, Parsed, Partition, PartitionId, Site, Slot, Stamp};
 use layout::{StampTable, State, Summary, TagHash, Term, Version, ViewHistory, WriteId};
@@ -104,7 +104,8 @@ fn entry() -> impl Strategy<Value = Entry> {
                 version: Version(version),
                 checksum,
                 expires_at_ms: (deadline != 0).then_some(deadline),
-                kind: layout::ValueKind(write as u8 % 16),
+                kind: layout::ValueKind(write as u8 % 4),
+                role: [Role::Value, Role::Staged, Role::Intent, Role::Decision][tag as usize % 4],
                 part,
                 key_bytes: key_bytes as u16,
                 value_bytes: value_bytes as u16,

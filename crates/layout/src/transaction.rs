@@ -1,0 +1,120 @@
+//! What a transaction keeps in buckets while it runs. [`protocol::transaction`] has the rules.
+//!
+//! Each thing is an ordinary entry with a blob, so it is copied, split, swept and scrubbed like a value.
+//!
+//! ```text
+//! role       fingerprint         write             kind                    blob
+//! staged     the key's ^ 1       random            the value's             key    | one part of the new value
+//! intent     the key's ^ 2       the transaction   keep or replace         key    | note with the anchor
+//! decision   the anchor's ^ id   the transaction   pending or committed    anchor | note with a key of each other tag
+//!
+//! note       began 8 | patience 4 | for each key: length 2, key
+//! ```
+//!
+//! So to commit, to abort and to apply an intent all take only a new header.
+
+use std::time::Duration;
+
+use bytes::{Buf, BufMut, Bytes};
+use protocol::transaction::{Decision, Effect};
+
+use crate::geometry::Fingerprint;
+use crate::record::{Entry, Role, ValueKind, WriteId};
+
+/// A random number that names one attempt at a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TransactionId(pub u64);
+
+/// The blob of an intent or of a decision. Its times only say how long to wait.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Note {
+    /// When the transaction's call began, in milliseconds since 1970. Of two that wait for each other, the older wins.
+    pub began_ms: u64,
+    /// How long its coordinator asks others to wait before they abort it.
+    pub patience: Duration,
+    pub keys: Vec<Bytes>,
+}
+
+impl Note {
+    pub fn encode(&self) -> Bytes {
+        let mut out = Vec::new();
+        out.put_u64_le(self.began_ms);
+        out.put_u32_le(self.patience.as_micros().try_into().unwrap_or(u32::MAX));
+        for key in &self.keys {
+            out.put_u16_le(key.len() as u16);
+            out.put_slice(key);
+        }
+        out.into()
+    }
+
+    pub fn decode(mut bytes: &[u8]) -> Option<Note> {
+        let began_ms = bytes.try_get_u64_le().ok()?;
+        let patience = Duration::from_micros(bytes.try_get_u32_le().ok()?.into());
+        let mut keys = Vec::new();
+        while !bytes.is_empty() {
+            let length = bytes.try_get_u16_le().ok()?;
+            keys.push(Bytes::copy_from_slice(bytes.split_off(..usize::from(length))?));
+        }
+        Some(Note { began_ms, patience, keys })
+    }
+}
+
+impl Entry {
+    /// The same entry in another role, for the same key.
+    pub fn in_role(self, role: Role) -> Entry {
+        let unmasked = Entry { role, fingerprint: self.key_fingerprint(), ..self };
+        Entry { fingerprint: unmasked.key_fingerprint(), ..unmasked }
+    }
+
+    /// The transaction of an intent or of a decision.
+    pub fn transaction(&self) -> Option<TransactionId> {
+        matches!(self.role, Role::Intent | Role::Decision).then_some(TransactionId(self.write.0))
+    }
+
+    /// `None` unless this is an intent.
+    pub fn effect(&self) -> Option<Effect> {
+        (self.role == Role::Intent).then_some(if self.kind.0 == 0 { Effect::Keep } else { Effect::Replace })
+    }
+
+    pub fn set_effect(&mut self, effect: Effect) {
+        self.kind = ValueKind((effect == Effect::Replace).into());
+    }
+
+    /// `None` unless this is a decision.
+    pub fn decision(&self) -> Option<Decision> {
+        let decision = if self.kind.0 == 0 { Decision::Pending } else { Decision::Committed };
+        (self.role == Role::Decision).then_some(decision)
+    }
+
+    pub fn set_committed(&mut self) {
+        self.kind = ValueKind(1);
+    }
+}
+
+impl From<TransactionId> for WriteId {
+    fn from(id: TransactionId) -> WriteId {
+        WriteId(id.0)
+    }
+}
+
+/// The first entry of the intent on a key.
+#[inline]
+pub fn intent_on(entries: &[Entry], key: Fingerprint) -> Option<&Entry> {
+    entries.iter().find(|entry| entry.role == Role::Intent && entry.key_fingerprint() == key)
+}
+
+/// The deadline at which an entry may be dropped. A key that has an intent does not expire until that is gone.
+pub fn reapable_at_ms(entries: &[Entry], entry: &Entry) -> Option<u64> {
+    entry
+        .expires_at_ms
+        .filter(|_| entry.role == Role::Value && intent_on(entries, entry.fingerprint).is_none())
+}
+
+#[test]
+fn a_note_survives_its_encoding_and_a_cut_one_is_refused() {
+    let keys = vec![Bytes::from("seat"), Bytes::new(), Bytes::from("cart")];
+    let note = Note { began_ms: 1 << 41, patience: Duration::from_millis(24), keys };
+    let bytes = note.encode();
+    assert_eq!(Note::decode(&bytes), Some(note));
+    assert_eq!(Note::decode(&bytes[..bytes.len() - 1]), None);
+}

@@ -1,0 +1,92 @@
+//! Transactions across buckets. They are a layer above agreement, and use a bucket only as a linearizable register.
+//!
+//! The server that runs a transaction is its **coordinator**. It makes three kinds of write, each after the last has
+//! been acknowledged:
+//!
+//! 1. A **decision**, which says "pending", in the bucket of the first key. That key is the **anchor**.
+//! 2. An **intent** beside each key that it reads or writes, if the key is still as it was read. No other call
+//!    changes a key that has an intent, and neither does expiry.
+//! 3. The commit, which turns the pending decision into "committed". The transaction takes effect at that instant.
+//!
+//! An intent is no lock. Whoever meets one reads its decision, and does as the [`Verdict`] says. Anybody may **abort**
+//! a pending transaction at any time, by removing its decision. So clocks decide only when to stop waiting.
+//!
+//! # Why transactions are strictly serializable
+//!
+//! **A decision is made once.** It is written once, as pending, and both the commit and an abort need it to be pending.
+//!
+//! **While it is pending, all its intents stay.** So at the commit every key is as the coordinator read it.
+//!
+//! **A committed decision is removed only after all its intents.** So if somebody sees an intent, and later finds no
+//! decision, either the transaction was aborted or that intent is gone. Removing that very intent is right in both cases.
+
+use crate::doubt::Fate;
+
+/// What an intent does to its key if the transaction commits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Effect {
+    /// Nothing. The transaction only reads the key.
+    Keep,
+    /// The key gets the value that is staged beside it. If none is, the key is deleted.
+    Replace,
+}
+
+impl Effect {
+    /// Whether a call must learn the intent's fate first. `changes` says that the call changes the key, or expires it.
+    pub fn blocks(self, changes: bool) -> bool {
+        changes || self == Effect::Replace
+    }
+}
+
+/// What the anchor's bucket says of a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Decision {
+    /// It may still commit.
+    Pending,
+    /// It has taken effect.
+    Committed,
+    /// It was aborted, or it has committed and all its intents are gone.
+    Absent,
+}
+
+/// What to do about an intent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Verdict {
+    /// Leave it. The value that was seen beside it was the key's value at that time, so a get may answer with that.
+    Wait,
+    /// Carry out its effect and remove it, if it is still there.
+    Apply,
+    /// Remove it, if it is still there. Nothing follows about the key, which must be read again.
+    Discard,
+}
+
+impl Decision {
+    /// What the coordinator's commit makes of it.
+    pub fn after_commit(self) -> Decision {
+        if self == Decision::Pending { Decision::Committed } else { self }
+    }
+
+    /// What anybody's abort makes of it.
+    pub fn after_abort(self) -> Decision {
+        if self == Decision::Pending { Decision::Absent } else { self }
+    }
+
+    /// The verdict on an intent that was seen **before** this decision was read.
+    pub fn verdict(self) -> Verdict {
+        match self {
+            Decision::Pending => Verdict::Wait,
+            Decision::Committed => Verdict::Apply,
+            Decision::Absent => Verdict::Discard,
+        }
+    }
+
+    /// What the coordinator knows once its commit has left this decision. `in_doubt` says that an earlier commit of
+    /// the same transaction got no answer. That one may have won, and others may have tidied up since.
+    pub fn fate(self, in_doubt: bool) -> Fate {
+        match self {
+            Decision::Committed => Fate::Applied,
+            Decision::Absent if !in_doubt => Fate::Dropped,
+            Decision::Absent | Decision::Pending => Fate::Unknown,
+        }
+    }
+}
