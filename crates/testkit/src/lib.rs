@@ -28,7 +28,7 @@ pub use crate::edit::Edit;
 pub use crate::load::Load;
 pub use crate::node::{Node, start_up};
 pub use crate::pool::Pool;
-pub use crate::ports::{claim_address, free_address};
+pub use crate::ports::{free_address, reserve_address};
 pub use crate::process::{Process, is_running, signal};
 pub use crate::redis::{Redis, Reply, Wire, key, value};
 pub use crate::tools::{etcd_command, has_etcd, installed};

@@ -12,7 +12,7 @@ use tempfile::TempDir;
 
 use crate::command::{finish, ppool, succeeds};
 use crate::node::{Node, start_up};
-use crate::ports::claim;
+use crate::ports::keep_from_other_pools;
 use crate::process::{Process, is_running, signal};
 use crate::redis::Redis;
 use crate::{eventually, scratch};
@@ -92,8 +92,7 @@ impl Pool {
     /// Starts a dead node again from its `argv`, and waits until it listens.
     pub fn revive(&mut self, name: &str) {
         let node = self.node(name);
-        self.spawn(name, &mut node.command());
-        eventually("the node listens", || TcpStream::connect(&node.addr).is_ok());
+        self.spawn_server(name, &mut node.command(), &node.addr);
     }
 
     /// Starts a node that `up` does not know of. It ends with the pool.
@@ -102,21 +101,33 @@ impl Pool {
         self.by_hand.insert(name.into(), process);
     }
 
+    /// Like [`Pool::spawn`], and waits until it listens. `address` is from `up` or [`free_address`](crate::free_address).
+    #[track_caller]
+    pub fn spawn_server(&mut self, name: &str, command: &mut Command, address: &str) {
+        // A killed node's socket outlives it if a child of the node, or of this program, has not yet run `exec`.
+        eventually("nobody else listens there", || TcpStream::connect(address).is_err());
+        self.spawn(name, command);
+        let process = self.by_hand.get_mut(name).expect("it was just started");
+        eventually(&format!("{name} listens"), || {
+            assert_eq!(process.ended().unwrap(), None, "{name} ended before it listened; see its log");
+            TcpStream::connect(address).is_ok()
+        });
+    }
+
     /// Starts one more box of 64 MiB, which is not yet in the map.
     pub fn spawn_box(&mut self, name: &str, address: &str) {
         let file = self.path(&format!("{name}.region"));
         let args = ["box", "--file", &file, "--size", "64M", "--threads", "1", "--listen", address];
-        self.spawn(name, &mut self.command(&args));
-        eventually("the box listens", || TcpStream::connect(address).is_ok());
+        self.spawn_server(name, &mut self.command(&args), address);
     }
 
     /// SIGKILL for every process, which to the boxes is a power loss. `up` takes its children with it.
     pub fn kill_everything(&mut self) {
         let nodes = self.nodes();
         self.up = None;
+        nodes.iter().flat_map(Node::addresses).for_each(|address| keep_from_other_pools(address));
         self.by_hand.clear();
         for node in nodes {
-            node.addresses().for_each(|address| claim(address));
             eventually("the node is gone", || !is_running(node.pid));
         }
     }

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::net::{TcpStream, UdpSocket};
+use std::net::{Ipv4Addr, TcpStream, UdpSocket};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -15,7 +15,7 @@ use rand::prelude::*;
 use rustix::process::Signal;
 use serde::Deserialize;
 use tempfile::TempDir;
-use testkit::{Node, Process, claim_address};
+use testkit::{Node, Process, reserve_address};
 
 use crate::free_list::{REGION_HEADER_BYTES, Watch};
 use crate::proxy::Network;
@@ -101,7 +101,8 @@ pub struct Pool {
     pub network: Network,
     pub box_bytes: u64,
     logs: PathBuf,
-    claims: Vec<UdpSocket>,
+    /// They keep other pools off the ports that `up` chose.
+    _claims: Vec<UdpSocket>,
     directory: TempDir,
 }
 
@@ -140,10 +141,10 @@ impl Pool {
                 node.role = "cluster".into();
             }
         }
-        let claims = nodes.iter().flat_map(Node::addresses).flat_map(UdpSocket::bind).collect();
+        let _claims = nodes.iter().flat_map(Node::addresses).flat_map(UdpSocket::bind).collect();
         let nodes = nodes.into_iter().map(|node| (node.name.clone(), node)).collect();
         let (running, network, logs) = (BTreeMap::new(), Network::new(), logs.to_owned());
-        let mut pool = Pool { running, nodes, network, box_bytes: box_mib << 20, logs, claims, directory };
+        let mut pool = Pool { running, nodes, network, box_bytes: box_mib << 20, logs, _claims, directory };
         for index in (0..usize::from(*boxes)).filter(|_| shape.proxies) {
             pool.hide_behind_proxy(&format!("box{index}"), index)?;
         }
@@ -164,16 +165,16 @@ impl Pool {
     }
 
     fn hide_behind_proxy(&mut self, name: &str, index: usize) -> Result<()> {
-        let (private, claim) = claim_address()?;
+        let private = reserve_address(Ipv4Addr::LOCALHOST)?;
         let node = self.nodes.get_mut(name).context("nodes.json lacks a box")?;
         node.argv.iter_mut().filter(|word| **word == node.addr).for_each(|word| word.clone_from(&private));
-        self.claims.push(claim);
         self.network.forward(index, &node.addr, private)
     }
 
     /// Starts an empty box that is not in the map, and returns its address.
     pub fn start_spare(&mut self) -> Result<String> {
-        let ((addr, claim), file) = (claim_address()?, self.directory.path().join("spare.region"));
+        let addr = reserve_address(Ipv4Addr::LOCALHOST)?;
+        let file = self.directory.path().join("spare.region");
         let mut node = Node {
             name: SPARE.into(),
             addr: addr.clone(),
@@ -182,7 +183,6 @@ impl Pool {
         };
         replace_flag(&mut node, "--file", &["--file", &file.display().to_string()])?;
         replace_flag(&mut node, "--listen", &["--listen", &addr])?;
-        self.claims.push(claim);
         self.nodes.insert(SPARE.into(), node);
         self.hide_behind_proxy(SPARE, self.names("box").len() - 1)?;
         self.revive(SPARE).map(|()| addr)

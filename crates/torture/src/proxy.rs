@@ -191,7 +191,7 @@ mod tests {
     fn a_cut_holds_one_direction_of_one_process_until_it_heals() {
         let (long, short) = (Duration::from_secs(30), Duration::from_millis(200));
         let (network, listener) = (Network::new(), TcpListener::bind("127.0.0.1:0").unwrap());
-        let (public, _claim) = testkit::claim_address().unwrap();
+        let public = testkit::free_address();
         network.forward(0, &public, listener.local_addr().unwrap().to_string()).unwrap();
         let mut client = TcpStream::connect(&public).unwrap();
         let mut the_box = listener.accept().unwrap().0;

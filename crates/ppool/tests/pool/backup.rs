@@ -69,8 +69,7 @@ fn a_redis_snapshot_is_imported_and_what_is_left_is_reported() {
     let address = free_address();
     let flags =
         ["--bind", "127.0.0.1", "--port", address.rsplit(':').next().unwrap(), "--dir", &pool.path("")];
-    pool.spawn("redis", Command::new("redis-server").args(flags));
-    eventually("Redis listens", || std::net::TcpStream::connect(&address).is_ok());
+    pool.spawn_server("redis", Command::new("redis-server").args(flags), &address);
     Redis::connect(&address).write(0..500, 0, 300);
     let long = "v".repeat(5000);
     let mut theirs = Wire::connect(&address);

@@ -1,7 +1,6 @@
 //! Menders that take over from one another, and catalogs that cannot be believed.
 
 use std::fs;
-use std::net::TcpStream;
 
 use crate::common::*;
 
@@ -41,8 +40,7 @@ fn start_etcd(pool: &mut Pool) -> Vec<String> {
     let url = format!("https://{clients}");
     let mut etcd = etcd_command(&pool.path("etcd"), &url);
     etcd.args(["--cert-file", &certificate, "--key-file", &key, "--trusted-ca-file", &authority]);
-    pool.spawn("etcd", etcd.arg("--client-cert-auth"));
-    eventually("etcd listens", || TcpStream::connect(&clients).is_ok());
+    pool.spawn_server("etcd", etcd.arg("--client-cert-auth"), &clients);
     // The first endpoint is dead, so that a mender has to move on to the next.
     let urls = format!("https://{},{url}", free_address());
     ["--etcd", &urls, "--etcd-ca", &authority, "--etcd-cert", &certificate, "--etcd-key", &key]

@@ -2,13 +2,13 @@
 
 use std::fs;
 
-use testkit::{Load, Pool, free_address, ppool, refuses, succeeds};
+use testkit::{Load, Pool, ppool, refuses, reserve_address, succeeds};
 
 #[test]
 fn a_box_that_the_certificate_does_not_name_is_added_to_a_pool_with_tls() {
     let mut pool = Pool::start(&["--tls"]);
     let load = Load::start(&pool);
-    let address = free_address().replace("127.0.0.1", "127.0.0.9");
+    let address = reserve_address([127, 0, 0, 9].into()).unwrap();
     pool.spawn_box("new", &address);
     pool.run(&["add-box", &address]);
     assert_eq!(pool.status()["boxes"].as_array().unwrap().len(), 4);

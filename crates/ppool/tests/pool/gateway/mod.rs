@@ -13,17 +13,14 @@ mod scripts;
 mod security;
 mod strangers;
 
-use std::net::TcpStream;
-
 use testkit::redis::encode;
-use testkit::{Pool, Wire, eventually, free_address, installed};
+use testkit::{Pool, Wire, free_address, installed};
 
 /// Starts one more gateway, and returns its address.
 fn spawn_gateway(pool: &mut Pool, flags: &[&str]) -> String {
     let address = free_address();
     let mut command = pool.command(&[&["gateway", "--listen", &address], flags].concat());
-    pool.spawn(&format!("gateway-{}", port(&address)), &mut command);
-    eventually("the gateway listens", || TcpStream::connect(&address).is_ok());
+    pool.spawn_server(&format!("gateway-{}", port(&address)), &mut command, &address);
     address
 }
 
