@@ -12,6 +12,7 @@ mod bad_input;
 mod bench;
 mod catalog;
 mod clocks;
+mod format;
 mod gateway;
 mod growth;
 mod init;
