@@ -4,6 +4,7 @@
 
 mod clients;
 mod hot_list;
+mod key_count;
 mod slow_log;
 
 use std::cell::Cell;
@@ -17,6 +18,7 @@ use smallvec::SmallVec;
 
 pub use self::clients::{Client, Clients, Registration};
 use self::hot_list::HotList;
+use self::key_count::KeyCount;
 pub use self::slow_log::{SlowCommand, SlowLog};
 use crate::reply::Reply;
 
@@ -64,6 +66,7 @@ type Tally = [Usage<AtomicU64>; COMMAND_PLACES];
 pub struct Activity {
     pub clients: Clients,
     pub slow_log: SlowLog,
+    pub key_count: KeyCount,
     hot_list: Mutex<HotList>,
     tallies: Mutex<Vec<Arc<Tally>>>,
     rate: Mutex<Rate>,

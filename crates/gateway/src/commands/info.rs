@@ -1,4 +1,4 @@
-//! INFO. It speaks of this gateway and not of the pool, and leaves out what it would have to make up.
+//! INFO. But for the count of keys, it speaks of this gateway and not of the pool. It leaves out what it would have to make up.
 
 use bytes::Bytes;
 
@@ -21,15 +21,27 @@ const SECTIONS: [(&str, Section); 10] = [
     ("CPU", |_| processor_time().unwrap_or_default()),
     ("Commandstats", command_stats),
     ("Cluster", |session| vec![format!("cluster_enabled:{}", u8::from(session.shared().cluster.is_some()))]),
-    // Counting the keys takes a walk of the whole index.
-    ("Keyspace", |_| Vec::new()),
+    ("Keyspace", keyspace),
 ];
 
-pub fn info(session: &mut Session, words: &[Bytes]) -> Answer {
+fn is_wanted(section: &str, words: &[Bytes]) -> bool {
     let asked = |name: &str| words[1..].iter().any(|word| word.eq_ignore_ascii_case(name.as_bytes()));
     let all = asked("all") || asked("everything");
     let usual = words.len() == 1 || asked("default");
-    let wanted = SECTIONS.iter().filter(|(name, _)| all || asked(name) || (usual && *name != "Commandstats"));
+    all || asked(section) || (usual && section != "Commandstats")
+}
+
+/// [`info`], where it may wait for the pool. In a transaction it may not.
+pub async fn with_fresh_key_count(session: &mut Session, words: &[Bytes]) -> Answer {
+    let worker = &session.store.worker;
+    if let Some(server) = worker.server.get().filter(|_| is_wanted("Keyspace", words)) {
+        Box::pin(worker.shared.activity.key_count.refresh(server, worker.now())).await;
+    }
+    info(session, words)
+}
+
+pub fn info(session: &mut Session, words: &[Bytes]) -> Answer {
+    let wanted = SECTIONS.iter().filter(|(name, _)| is_wanted(name, words));
     let print = |(name, section): &(&str, Section)| {
         section(session).iter().fold(format!("# {name}\r\n"), |text, line| text + line + "\r\n")
     };
@@ -72,6 +84,14 @@ fn memory(_: &Session) -> Vec<String> {
         lines.extend([format!("used_memory:{bytes}"), format!("used_memory_rss:{bytes}")]);
     }
     lines
+}
+
+/// As in Redis, an empty database has no line.
+fn keyspace(session: &Session) -> Vec<String> {
+    let census = session.shared().activity.key_count.latest().filter(|census| census.keys > 0);
+    Vec::from_iter(
+        census.map(|census| format!("db0:keys={},expires={},avg_ttl=0", census.keys, census.expiring)),
+    )
 }
 
 fn resident_bytes() -> Option<u64> {

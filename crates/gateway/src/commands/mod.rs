@@ -7,7 +7,7 @@ pub mod cluster;
 mod config;
 pub mod expiry;
 pub mod hashes;
-mod info;
+pub mod info;
 mod inspect;
 pub mod keyspace;
 pub mod local;

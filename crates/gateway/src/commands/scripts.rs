@@ -24,7 +24,7 @@ const TIGHT: Limits = Limits {
     memory_bytes: 1 << 20,
     source_bytes: 8 << 10,
     library_steps: 250e3,
-    json_bytes: 64 << 10,
+    decoded_bytes: 64 << 10,
 };
 
 /// The operating system limits the time.
@@ -33,7 +33,7 @@ const WIDE: Limits = Limits {
     memory_bytes: REPLY_BYTES_MAX,
     source_bytes: usize::MAX,
     library_steps: f64::INFINITY,
-    json_bytes: 2 << 20,
+    decoded_bytes: 2 << 20,
 };
 
 thread_local! {

@@ -3,6 +3,7 @@
 //! Each thread has one interpreter, which keeps the scripts that it has compiled. `sandbox.lua` decides what a
 //! script can see and do.
 
+mod libraries;
 mod patterns;
 mod values;
 
@@ -37,7 +38,8 @@ pub struct Limits {
     pub source_bytes: usize,
     /// For one call of a library function, at worst. A step is about a nanosecond or two.
     pub library_steps: f64,
-    pub json_bytes: usize,
+    /// For one text that `cjson` or `cmsgpack` decodes.
+    pub decoded_bytes: usize,
 }
 
 /// How a run ended.
@@ -89,17 +91,14 @@ impl Interpreter {
     fn build(limits: Limits) -> mlua::Result<Interpreter> {
         let lua = Lua::new_with(StdLib::STRING | StdLib::TABLE | StdLib::MATH, LuaOptions::new())?;
         let host = lua.create_table()?;
-        host.set("null", Value::NULL)?;
         host.set("steps_max", limits.library_steps)?;
         host.set("give_up", lua.create_function(|_, ()| Err::<(), _>(stop()))?)?;
         host.set("afford_search", lua.create_function(move |lua, call| afford_search(lua, call, limits))?)?;
         let sha1hex = |_: &Lua, text: LuaString| Ok(Digest::of(&text.as_bytes()).to_string());
         host.set("sha1hex", lua.create_function(sha1hex)?)?;
-        let decode = move |lua: &Lua, text: LuaString| values::decode_json(lua, &text, limits.json_bytes);
-        host.set("decode_json", lua.create_function(decode)?)?;
-        let cjson: Table = lua.load(include_str!("cjson.lua")).set_name("@cjson").call(&host)?;
+        let libraries = libraries::load(&lua, &host, limits.decoded_bytes)?;
         let (globals, runner) =
-            lua.load(include_str!("sandbox.lua")).set_name("@sandbox").call((host, cjson))?;
+            lua.load(include_str!("sandbox.lua")).set_name("@sandbox").call((host, libraries))?;
 
         let deadline = Rc::new(Cell::new(None));
         let watched = deadline.clone();

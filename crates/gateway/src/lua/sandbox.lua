@@ -7,7 +7,7 @@
 --    beforehand how long at worst. For a search, that is found by a rehearsal (patterns.rs).
 -- 2. A script cannot catch the error that stops it.
 
-local host, cjson = ...
+local host, libraries = ...
 local error, pcall, rawset, select, tostring, type = error, pcall, rawset, select, tostring, type
 local abs, insert, remove, rep, sort = math.abs, table.insert, table.remove, string.rep, table.sort
 
@@ -149,7 +149,7 @@ function globals.unpack(list, first, last)
   return unpack(list, first, last)
 end
 
-globals.cjson = freeze(cjson)
+for name, library in pairs(libraries) do globals[name] = freeze(library) end
 globals.math = freeze(math)
 globals.redis = freeze(redis)
 globals.server = globals.redis

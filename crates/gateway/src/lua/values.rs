@@ -4,7 +4,7 @@
 //! is counted against some room, and `None` means that it did not fit.
 
 use bytes::Bytes;
-use mlua::{IntoLua, Lua, LuaString, Table, Value};
+use mlua::{Lua, LuaString, Table, Value};
 
 use crate::reply::Reply;
 
@@ -102,36 +102,4 @@ fn text_field(table: &Table, name: &str) -> Option<String> {
 fn line(text: &LuaString) -> String {
     let bytes = text.as_bytes();
     String::from_utf8_lossy(&bytes[..bytes.len().min(LINE_BYTES_MAX)]).into()
-}
-
-/// The value, or what is wrong with the text. A text that is too long stops the script.
-pub fn decode_json(lua: &Lua, text: &LuaString, bytes_max: usize) -> mlua::Result<(Value, Option<String>)> {
-    let text = text.as_bytes();
-    if text.len() > bytes_max {
-        return Err(mlua::Error::runtime("too much JSON"));
-    }
-    match serde_json::from_slice(&text) {
-        Ok(json) => Ok((from_json(lua, json)?, None)),
-        Err(error) => Ok((Value::Nil, Some(format!("Cannot decode JSON: {error}")))),
-    }
-}
-
-fn from_json(lua: &Lua, json: serde_json::Value) -> mlua::Result<Value> {
-    use serde_json::Value as Json;
-    match json {
-        Json::Null => Ok(Value::NULL),
-        Json::Bool(truth) => truth.into_lua(lua),
-        Json::Number(number) => number.as_f64().into_lua(lua),
-        Json::String(text) => text.into_lua(lua),
-        Json::Array(items) => {
-            let table = lua.create_table_with_capacity(items.len(), 0)?;
-            items.into_iter().try_for_each(|item| table.raw_push(from_json(lua, item)?))?;
-            Ok(Value::Table(table))
-        }
-        Json::Object(fields) => {
-            let table = lua.create_table()?;
-            fields.into_iter().try_for_each(|(name, item)| table.raw_set(name, from_json(lua, item)?))?;
-            Ok(Value::Table(table))
-        }
-    }
 }

@@ -21,7 +21,7 @@ const TEMPLATES: &str = "GET K; get K; GET K; SET K V; SET K V; SET K V O; SET K
     HGETALL K; HKEYS K; HVALS K; HLEN K; HEXISTS K D; HSTRLEN K D; HINCRBY K D N; HINCRBYFLOAT Y D R; \
     HSCAN K 0; HSCAN K 0 MATCH [fg]; EVAL L 1 K V; EVAL L 1 K V; EVAL L 1 K N";
 /// They have no spaces, which part the words of a test's command. A tab does as well.
-const SCRIPTS: [&str; 12] = [
+const SCRIPTS: [&str; 16] = [
     "return{redis.pcall('get',KEYS[1])}",
     "return(redis.call('set',KEYS[1],ARGV[1],'nx'))",
     "return{tonumber(redis.pcall('incrby',KEYS[1],ARGV[1]))==1,redis.pcall('type',KEYS[1])}",
@@ -33,6 +33,10 @@ const SCRIPTS: [&str; 12] = [
     "return(cjson.decode('{\"a\":[1,\"x\",null,{\"b\":2}]}').a)",
     "local\tt={3,1,2}table.sort(t)table.insert(t,1,9)table.remove(t)return{table.concat(t,':'),unpack(t)}",
     "return{ARGV[1]:match('^(%d+)%.?'),(ARGV[1]:gsub('l+','%0%0')),string.format('%5.2f',math.pi)}",
+    "return{bit.band(0xff0,0x3c,-1),bit.bor(1,'2',2^40+4),bit.bxor(5,2.5),bit.bnot(0),bit.tobit(2^32-1),bit.bswap(1)}",
+    "return{bit.lshift(1,31),bit.rshift(-1,36),bit.arshift(-256,4),bit.rol(-2,33),bit.ror(1,1),bit.tohex(-2),bit.tohex(171,-3)}",
+    "return(cmsgpack.pack(ARGV[1],{1,-200,2^40,0.5,0.1,1e300,-1/0,true,{},{a={[2]=1}}},nil,('x'):rep(40)))",
+    "local\ta,b,c=cmsgpack.unpack(cmsgpack.pack({ARGV[1],{f=-7}},nil,3))return{a[1],a[2].f,b==nil,c,(pcall(cmsgpack.unpack,'\\146'))}",
     "return{pcall(error,{1}),xpcall(function()error({2})end,function(e)return\te[1]end)}",
 ];
 const TAGGED: &str = "{t}a,{t}b,{t}c";

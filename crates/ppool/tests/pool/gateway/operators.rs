@@ -48,18 +48,35 @@ fn the_hottest_key_is_named() {
 }
 
 #[test]
+fn info_counts_few_keys_exactly_and_estimates_many() {
+    let pool = Pool::start(&["--keys", "20000", "--gateway-order", "key"]);
+    let mut wire = Wire::connect(&pool.node("gateway0").addr);
+    wire.expect("SET sold 1 => +OK \n HSET cart seat 7 => :1 \n SET held 1 EX 5000 => +OK");
+    eventually("it counts them", || wire.call("INFO keyspace").contains("db0:keys=3,expires=1,"));
+
+    pool.redis().write(0..10_000, 0, 10);
+    eventually("its estimate is near", || {
+        let info = wire.call("INFO");
+        let keys = info.split_once("db0:keys=").and_then(|(_, rest)| rest.split(',').next()?.parse().ok());
+        keys.is_some_and(|keys: u64| keys.abs_diff(10_000) < 1000)
+    });
+}
+
+#[test]
 fn redis_exporter_and_redis_cli_read_the_figures() {
     let exporter = "prometheus-redis-exporter";
     let Some(_) = installed(exporter, &[exporter, "--version"]) else { return };
     let mut pool = Pool::start(&[]);
     let gateway = pool.node("gateway0").addr;
     Wire::connect(&gateway).pipeline(&vec!["GET nobody"; 500]);
+    pool.redis().write(0..7, 0, 10);
     let address = free_address();
     pool.spawn(
         "exporter",
         Command::new(exporter).args(["--redis.addr", &gateway, "--web.listen-address", &address]),
     );
     eventually("the exporter reaches the gateway", || metric(&address, "redis_up") == Some(1.0));
+    eventually("it counts the keys", || metric(&address, "redis_db_keys") == Some(7.0));
     for name in ["redis_commands_processed_total", "redis_keyspace_misses_total", "redis_memory_used_bytes"] {
         assert!(metric(&address, name) >= Some(500.0), "{name}");
     }
@@ -69,6 +86,7 @@ fn redis_exporter_and_redis_cli_read_the_figures() {
     let line = String::from_utf8(finish(Command::new("sh").args(["-c", &first_figures])).stdout).unwrap();
     let requests = line.split_whitespace().nth(4).and_then(|word| word.parse::<u64>().ok());
     assert!(requests >= Some(500) && !line.contains('-'), "{line}");
+    assert!(line.split(' ').next().unwrap().parse::<u64>().is_ok_and(|keys| keys > 0), "{line}");
 }
 
 #[test]

@@ -99,6 +99,7 @@ fn hostile_scripts_end_with_an_error_and_never_keep_the_serving_thread() {
         "local text = 'x' while true do pcall(function() text = text .. text end) end",
         "local twice = {1} for _ = 1, 60 do twice = {twice, twice} end return twice",
         "local twice = {1} for _ = 1, 60 do twice = {twice, twice} end return cjson.encode(twice)",
+        "local many = {1} for _ = 1, 15 do many = {many, many, many, many} end return cmsgpack.pack(many)",
     ];
     for attack in hostile {
         // The only serving thread would answer nothing more if it were left with one of these.

@@ -1,0 +1,47 @@
+-- The cmsgpack library. Tables are walked in Lua, so that the limits on a script's time and memory cover that.
+
+local host = ...
+
+-- As in Redis, a table that lies deeper is packed as nil.
+local DEPTH_MAX = 16
+
+-- How many keys a table has, and whether those are the whole numbers from 1 to that count.
+local function measure(subject)
+  local count, highest = 0, 0
+  for key in pairs(subject) do
+    count = count + 1
+    highest = math.max(highest, type(key) == "number" and key >= 1 and key % 1 == 0 and key or math.huge)
+  end
+  return count, highest == count
+end
+
+local function pack(parts, value, depth)
+  if type(value) ~= "table" or depth == DEPTH_MAX then
+    parts[#parts + 1] = host.pack_scalar(value)
+    return
+  end
+  local count, is_array = measure(value)
+  parts[#parts + 1] = host.pack_header(count, is_array)
+  if is_array then
+    for index = 1, count do pack(parts, value[index], depth + 1) end
+    return
+  end
+  for key, item in pairs(value) do
+    pack(parts, key, depth + 1)
+    pack(parts, item, depth + 1)
+  end
+end
+
+return {
+  pack = function(...)
+    if select("#", ...) == 0 then error("MessagePack pack needs input.", 2) end
+    local parts, values = {}, { ... }
+    for index = 1, select("#", ...) do pack(parts, values[index], 0) end
+    return table.concat(parts)
+  end,
+  unpack = function(packed)
+    local values, count = host.unpack_all(tostring(packed))
+    if not values then error("Bad data format or missing bytes in input.", 2) end
+    return unpack(values, 1, count)
+  end,
+}
