@@ -191,12 +191,12 @@ impl Slot {
         )
     }
 
-    /// The head that quarantines this slot.
-    pub fn quarantined_head(&self, geometry: &Geometry, bucket: Bucket, nonce: u64) -> u64 {
+    /// The head that quarantines a slot, and keeps its [readable head](Slot::readable_head).
+    pub fn quarantined_head(geometry: &Geometry, readable: Option<u64>, nonce: u64) -> u64 {
         // If nothing is left, it names an empty record at a random address, so that no two are alike.
         let extent = Extent { address: (bits(nonce, 0, 39) | 1) * 8, bytes: 0 };
         let nothing = || Head::Record { extent, external: false, expires: false }.to_word(geometry);
-        Head::toggle_quarantine(self.readable_head(geometry, bucket).unwrap_or_else(nothing))
+        Head::toggle_quarantine(readable.unwrap_or_else(nothing))
     }
 }
 

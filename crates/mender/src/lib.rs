@@ -46,6 +46,7 @@ mod vet;
 mod widen;
 mod window;
 mod worker;
+mod wreck;
 
 use std::convert::Infallible;
 use std::rc::Rc;

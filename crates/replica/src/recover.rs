@@ -2,7 +2,7 @@
 
 use fabric::Flush;
 use layout::{Slot, Tier};
-use protocol::{CatchUp, Need, Passed, Repair, Replica, Stuck, Vote};
+use protocol::{CatchUp, Need, Passed, Rank, Repair, Replica, Stuck, Vote};
 
 use crate::hear::Slots;
 use crate::restore::restore;
@@ -92,7 +92,11 @@ pub async fn raise(
 pub async fn quarantine(step: &Step, replica: Replica) -> Result<(), Fault> {
     let Route { lease, address } = step.route(replica)?;
     let old = step.slot(replica);
-    let head = old.quarantined_head(step.geometry(), step.bucket, step.context().host.random());
+    // A new replica that has got nothing yet must not pass for a witness that nothing was ever committed.
+    let knows_nothing =
+        replica == Replica::Incoming && step.heard().answers[replica].shown_rank() == Some(Rank::default());
+    let readable = old.readable_head(step.geometry(), step.bucket).filter(|_| !knows_nothing);
+    let head = Slot::quarantined_head(step.geometry(), readable, step.context().host.random());
     let cas = lease.link.cas(*address, old.head, head, Flush::Yes);
     if step.answer(replica, &cas).await? != old.head.to_le_bytes() {
         return Err(Fault::Raced);

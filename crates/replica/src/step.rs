@@ -127,6 +127,11 @@ impl Step {
         }
     }
 
+    /// A step on another bucket, which ends when this one does.
+    pub fn beside(&self, bucket: Bucket) -> Step {
+        Step::begin(&self.node, bucket, self.deadline, ReplicaSet::EMPTY, ReplicaSet::EMPTY)
+    }
+
     pub fn era(&self) -> &Rc<Era> {
         &self.era
     }

@@ -56,7 +56,10 @@ pub fn noise(word: u64, bytes: &[u8]) {
 /// Whatever a slot holds, it can be taken out of agreement, and what was readable of it stays so.
 fn can_be_quarantined(slot: Slot, nonce: u64) {
     slot.remains(&GEOMETRY, BUCKET);
-    let quarantined = Slot { head: slot.quarantined_head(&GEOMETRY, BUCKET, nonce), ..slot };
+    let quarantined = Slot {
+        head: Slot::quarantined_head(&GEOMETRY, slot.readable_head(&GEOMETRY, BUCKET), nonce),
+        ..slot
+    };
     assert!(quarantined.is_quarantined(&GEOMETRY));
     assert_eq!(quarantined.summary(&GEOMETRY, BUCKET), None);
     let readable = slot.readable_head(&GEOMETRY, BUCKET);

@@ -9,7 +9,7 @@ use crate::flips::{flips, flips_of_word};
 use crate::samples::{self, BUCKET, GEOMETRY};
 
 fn quarantine(slot: Slot, nonce: u64) -> Slot {
-    Slot { head: slot.quarantined_head(&GEOMETRY, BUCKET, nonce), ..slot }
+    Slot { head: Slot::quarantined_head(&GEOMETRY, slot.readable_head(&GEOMETRY, BUCKET), nonce), ..slot }
 }
 
 fn remains(slot: Slot) -> Answer {

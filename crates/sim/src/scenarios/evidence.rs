@@ -5,11 +5,6 @@ use layout::{Array, Owner};
 use super::*;
 use crate::anatomy::{MapFacts, span};
 
-fn one_partition(recipe: &mut Recipe) {
-    (recipe.geometry.partitions, recipe.geometry.buckets_per_partition) = (1, 1);
-    recipe.mender.rebuild_after = ms(60_000);
-}
-
 /// Flips two bits, which is past undoing, and leaves the rest of the box under audit.
 fn spoil(model: &ModelBox, address: u64) {
     model.damage(address & !7, model.word(address & !7) ^ 3 << (address % 8 * 8));

@@ -4,11 +4,6 @@ use fabric::wire::lease_address;
 
 use super::*;
 
-fn one_partition(recipe: &mut Recipe) {
-    (recipe.geometry.partitions, recipe.geometry.buckets_per_partition) = (1, 1);
-    recipe.mender.rebuild_after = ms(60_000);
-}
-
 fn start_growing_mender(pool: &Rc<Pool>) {
     start_dogged_mender(pool, |config| (config.levels_max, config.timeout) = (1, ms(300)));
 }
@@ -16,6 +11,25 @@ fn start_growing_mender(pool: &Rc<Pool>) {
 async fn has_doubled(pool: &Pool) -> Result<(), String> {
     let has_doubled = |map: &Map| map.level() == 1 && !map.partitions[0].growth.is_splitting();
     await_map(pool, "the index does not double", has_doubled).await
+}
+
+/// The mender dies as soon as servers know of a doubling. Returns the only child, which has had a write that was no birth.
+pub async fn leave_a_child_unborn(pool: &Rc<Pool>, caller: &Caller) -> Result<Bucket, String> {
+    kill_all(pool, Role::Mender);
+    start_growing_mender(pool);
+    upon(pool, |pool, access, _| {
+        let is_shown = raises_epoch(access) && pool.map_on(access.target).is_some_and(|it| it.level() == 1);
+        is_shown.then(|| access.sender.pause_until(pool.world.now() + ms(60_000))).is_some()
+    })
+    .await?;
+    kill_all(pool, Role::Mender);
+    pool.world.sleep(ms(200)).await;
+    let child = Bucket { index: 1, ..Bucket::default() };
+    let touch = async |step: &replica::Step| {
+        replica::write::reach(step, protocol::Rank { seq: 1, ..Default::default() }).await.map(drop)
+    };
+    in_steps(caller, child, touch).await;
+    Ok(child)
 }
 
 /// A mender has decided to make room, and sleeps before it takes the segments. Its successor doubles the index.
@@ -97,28 +111,12 @@ fn a_disk_from_before_a_doubling_is_old() {
     });
 }
 
-/// The mender dies as soon as servers know of the doubling. They bear the children themselves, one of which has had
-/// a write that was no birth, and a scan lists each key once.
+/// They bear the child themselves, and a scan lists each key once.
 #[test]
 fn servers_split_buckets_without_a_mender() {
     play_on(one_partition, async |pool, caller| {
         put_all(pool, &caller).await?;
-        kill_all(pool, Role::Mender);
-        start_growing_mender(pool);
-        upon(pool, |pool, access, _| {
-            let is_shown =
-                raises_epoch(access) && pool.map_on(access.target).is_some_and(|it| it.level() == 1);
-            is_shown.then(|| access.sender.pause_until(pool.world.now() + ms(60_000))).is_some()
-        })
-        .await?;
-        kill_all(pool, Role::Mender);
-        pool.world.sleep(ms(200)).await;
-        let touch = async |step: &replica::Step| {
-            replica::write::reach(step, protocol::Rank { seq: 1, ..Default::default() }).await.map(drop)
-        };
-        let child = Bucket { index: 1, ..Bucket::default() };
-        let touched = replica::Retry::mending(caller.server.node(), child, ms(600)).run(touch).await;
-        touched.map_err(|error| error.to_string())?;
+        leave_a_child_unborn(pool, &caller).await?;
 
         let (mut listed, mut cursor) = (0, None);
         while cursor != Some(0) {

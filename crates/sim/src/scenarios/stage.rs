@@ -109,6 +109,12 @@ pub fn hog(pool: &Pool, holder: &Caller, model: &ModelBox, mut spare: impl FnMut
     }
 }
 
+/// A pool with one bucket, whose boxes are not rebuilt elsewhere.
+pub fn one_partition(recipe: &mut Recipe) {
+    (recipe.geometry.partitions, recipe.geometry.buckets_per_partition) = (1, 1);
+    recipe.mender.rebuild_after = ms(60_000);
+}
+
 /// A pool with room for about 500 KB of values on each box.
 pub fn make_roomy(recipe: &mut Recipe, boxes: usize, partitions: u32) {
     recipe.boxes = boxes;
@@ -137,7 +143,11 @@ pub fn start_dogged_mender(pool: &Rc<Pool>, adjust: impl FnOnce(&mut mender::Con
     pool.launch(Role::Mender, &recipe)
 }
 
-async fn in_steps<T>(caller: &Caller, bucket: Bucket, attempt: impl AsyncFn(&Step) -> Result<T, Fault>) -> T {
+pub async fn in_steps<T>(
+    caller: &Caller,
+    bucket: Bucket,
+    attempt: impl AsyncFn(&Step) -> Result<T, Fault>,
+) -> T {
     Retry::mending(caller.server.node(), bucket, ms(600)).run(attempt).await.expect("the replicas answer")
 }
 

@@ -1,0 +1,193 @@
+//! What a salvage keeps. In each script two keys of one tag change together, and the first one's new value is damaged.
+
+use bytes::Bytes;
+use history::{Change, Condition};
+use mender::admin::LostBucket;
+use replica::split::{Split, bear, freeze};
+
+use super::growth::leave_a_child_unborn;
+use super::*;
+
+type Pair = [Key; 2];
+
+const PAIR: Pair = [0, 1];
+
+async fn put_both(pool: &Pool, caller: &Caller, pair: Pair) -> Outcome {
+    let put = |key| (key, Change::Put { value: pool.workload.fresh_value(), expires_at_ms: None });
+    pool.workload.call(caller, Request::Update { changes: pair.map(put).into() }).await
+}
+
+/// Read past the history, for a salvaged key may go back in time.
+async fn values(pool: &Pool, caller: &Caller, pair: Pair) -> Result<[Option<Bytes>; 2], String> {
+    let get = async |key| {
+        let item = caller.server.get(&pool.workload.name(key)).await.map_err(|error| error.to_string())?;
+        Ok::<_, String>(item.map(|item| item.value))
+    };
+    Ok([get(pair[0]).await?, get(pair[1]).await?])
+}
+
+fn spoil_value(pool: &Pool, model: &ModelBox, bucket: Bucket, key: Key) -> Result<(), String> {
+    let state = header_on(pool, model, bucket).ok_or("no record")?.state;
+    let fingerprint = pool.plan.geometry.fingerprint(&pool.workload.name(key));
+    pool.auditor.damaged.borrow_mut().push(model.address.clone());
+    flip_two_bits(model, state.parts(fingerprint).next().ok_or("the key is not there")?.address);
+    Ok(())
+}
+
+/// The boxes of a bucket's primary and of its followers.
+async fn boxes_of(pool: &Pool, caller: &Caller, bucket: Bucket) -> [Rc<ModelBox>; 3] {
+    let (primary, [first, second]) = roles(caller, bucket).await;
+    [primary, first, second].map(|replica| box_of(pool, bucket, replica))
+}
+
+/// Runs `calls` while the caller cannot reach `lagging`. What it has sent there never arrives.
+async fn without<T>(pool: &Pool, caller: &Caller, lagging: &ModelBox, calls: impl Future<Output = T>) -> T {
+    pool.network.cut(Some(caller.process.clone()), Some(lagging.process()), pool.world.now() + ms(2000));
+    let outcome = calls.await;
+    pool.anatomy(lagging).revoke_servers();
+    pool.world.sleep(ms(2100)).await;
+    outcome
+}
+
+fn replace_disk(pool: &Pool, model: &ModelBox) {
+    roll_back(pool, model, empty_disk(pool));
+    model.boot(&pool.world);
+}
+
+async fn mend_what_can_be(pool: &Rc<Pool>) -> Result<(), String> {
+    start_dogged_mender(pool, |config| config.wait_for_third = Some(ms(500)));
+    pool.world.sleep(ms(5000)).await;
+    all_active(pool).await
+}
+
+/// Returns what the operator is told.
+async fn salvage(pool: &Pool, bucket: Bucket) -> Result<LostBucket, String> {
+    let told = Cell::new(None);
+    // The command's own lease may be revoked by the fence, and it then says to try again.
+    let salvage = async || {
+        let report = mender::admin::check(pool.operator(), &pool.addresses()).await;
+        let lost = report.map_err(|error| error.to_string())?.lost_buckets.pop();
+        told.set(told.take().or(lost));
+        let outcome = mender::admin::salvage(pool.operator(), &pool.addresses(), &[bucket], drop).await;
+        outcome.map_err(|error| error.to_string())
+    };
+    pool.eventually(ms(20_000), salvage).await?;
+    told.take().ok_or("the bucket is not lost, so this shows nothing".into())
+}
+
+/// The change reaches only the primary before a power loss on all boxes. Nothing that was acknowledged is harmed, so both
+/// keys must have their old values.
+fn after_an_uncommitted_change(one_was_never_written: bool, one_is_moving: bool) {
+    let adjust = |recipe: &mut Recipe| {
+        one_partition(recipe);
+        recipe.boxes = 3 + usize::from(one_is_moving);
+    };
+    play_on(adjust, async move |pool, caller| {
+        let bucket = Bucket::default();
+        kill_all(pool, Role::Mender);
+        let [primary, followers @ ..] = boxes_of(pool, &caller, bucket).await;
+        if one_was_never_written {
+            followers[1].lose_power(&pool.world);
+        }
+        done(put_both(pool, &caller, PAIR).await)?;
+        pool.world.sleep(ms(100)).await;
+        let acknowledged = values(pool, &caller, PAIR).await?;
+        let (watched, cut) = (primary.clone(), followers.clone());
+        let power_loss = upon(pool, move |pool, access, place| {
+            let strikes = Rc::ptr_eq(access.target, &watched) && swaps_head(access, place);
+            strikes.then(|| cut.iter().for_each(|model| model.lose_power(&pool.world))).is_some()
+        });
+        futures::join!(power_loss, put_both(pool, &caller, PAIR)).0?;
+        spoil_value(pool, &primary, bucket, PAIR[0])?;
+        restart(pool, [&primary]);
+        followers.iter().for_each(|model| model.boot(&pool.world));
+        mend_what_can_be(pool).await?;
+        if one_is_moving {
+            ask(pool, Wish::Drain { address: followers[0].address.clone() }).await?;
+            let moves = |map: &Map| map.partitions[0].membership.moving().is_some();
+            await_map(pool, "no move begins", moves).await?;
+        }
+        salvage(pool, bucket).await?;
+        require(values(pool, &caller, PAIR).await? == acknowledged, "an acknowledged value is gone")
+    });
+}
+
+#[test]
+fn salvage_passes_over_a_damaged_state_that_was_never_committed() {
+    after_an_uncommitted_change(false, false);
+}
+
+#[test]
+fn salvage_takes_a_replica_that_was_never_written_for_a_witness() {
+    after_an_uncommitted_change(true, false);
+}
+
+#[test]
+fn salvage_does_not_count_a_replica_that_is_moving_in() {
+    after_an_uncommitted_change(false, true);
+}
+
+/// The change is committed without one follower. The other follower's copy is damaged too, or it loses its disk.
+fn after_a_committed_change(loses_its_disk: bool) {
+    play_on(one_partition, async move |pool, caller| {
+        let (bucket, ..) = lone_key(pool, &caller).await;
+        let [primary, follower, lagging] = boxes_of(pool, &caller, bucket).await;
+        let [old, _] = values(pool, &caller, PAIR).await?;
+        let change = async {
+            done(put_both(pool, &caller, PAIR).await)?;
+            values(pool, &caller, PAIR).await
+        };
+        let [_, new] = without(pool, &caller, &lagging, change).await?;
+        spoil_value(pool, &primary, bucket, PAIR[0])?;
+        if loses_its_disk {
+            replace_disk(pool, &follower);
+        } else {
+            spoil_value(pool, &follower, bucket, PAIR[0])?;
+        }
+        mend_what_can_be(pool).await?;
+        let told = salvage(pool, bucket).await?;
+        require(values(pool, &caller, PAIR).await? == [old, new], "a value that could be read is gone")?;
+        let lists = [&told.older_keys, &told.readable_keys, &told.unreadable_keys].map(|keys| keys.concat());
+        require(lists == [r#""{tag0}0""#, r#""{tag0}1""#, ""], &format!("the operator is told: {told}"))
+    });
+}
+
+#[test]
+fn salvage_gives_a_key_the_newest_value_that_can_be_read() {
+    after_a_committed_change(false);
+}
+
+#[test]
+fn salvage_takes_no_rebuilt_replica_for_a_witness() {
+    after_a_committed_change(true);
+}
+
+/// A child is born without one follower, and its second key is deleted. The parent still has both keys.
+#[test]
+fn salvage_amid_a_split_reads_the_parent_and_brings_back_no_deleted_key() {
+    play_on(one_partition, async |pool, caller| {
+        let geometry = &pool.plan.geometry;
+        let moves = |&key: &Key| geometry.index_at(1, geometry.tag_hash(&pool.workload.name(key))) == 1;
+        let first = (0..).step_by(2).find(moves).expect("every other tag moves");
+        let pair = [first, first + 1];
+        done(put_both(pool, &caller, pair).await)?;
+        let [kept, _] = values(pool, &caller, pair).await?;
+        let child = leave_a_child_unborn(pool, &caller).await?;
+        pool.world.sleep(ms(100)).await;
+        let [primary, follower, lagging] = boxes_of(pool, &caller, child).await;
+        let birth_and_delete = async {
+            let split = Split::new(child, 1);
+            let load = in_steps(&caller, Bucket::default(), async |step| freeze(step, &split).await).await;
+            in_steps(&caller, child, async |step| bear(step, &split, &load, Tier::Put).await).await;
+            pool.workload.call(&caller, Request::Delete { key: pair[1], condition: Condition::Present }).await
+        };
+        done(without(pool, &caller, &lagging, birth_and_delete).await)?;
+        spoil_value(pool, &primary, child, pair[0])?;
+        replace_disk(pool, &follower);
+        mend_what_can_be(pool).await?;
+        salvage(pool, child).await?;
+        let found = values(pool, &caller, pair).await?;
+        require(found[1].is_none(), "a deleted key is back")?;
+        require(found[0] == kept, "a key that the parent had is gone")
+    });
+}
