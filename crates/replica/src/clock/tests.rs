@@ -11,9 +11,10 @@ fn count(belief: &mut Belief, others: &[(u32, i64)]) {
     belief.count(&votes, TOLERANCE_MS);
 }
 
+/// A new node that has heard the same for a while.
 fn after(others: &[(u32, i64)]) -> Belief {
     let mut belief = Belief::default();
-    count(&mut belief, others);
+    (0..CHECKS_REMEMBERED).for_each(|_| count(&mut belief, others));
     belief
 }
 
@@ -54,6 +55,20 @@ fn a_tie_widens_the_time_of_a_new_node_and_leaves_a_confirmed_one_as_it_was() {
     count(&mut belief, &[(2, -HOUR_MS)]);
     assert_eq!(interval(&belief), (0, 0));
     assert!(belief.disagrees(TOLERANCE_MS));
+}
+
+/// This node's clock is fast, as was that of a node that has died. That one's last reading arrives late.
+#[test]
+fn the_last_reading_of_a_dead_node_makes_no_majority() {
+    let (dead, sound) = ((1, 0), (2, -HOUR_MS));
+    for first_check in [&[dead, sound][..], &[dead]] {
+        let mut belief = Belief::default();
+        count(&mut belief, first_check);
+        for check in [&[dead, sound][..], &[sound], &[], &[sound]] {
+            count(&mut belief, check);
+            assert!(!belief.time(WALL_MS).has_passed(Some(WALL_MS - HOUR_MS as u64 + 1)));
+        }
+    }
 }
 
 #[test]
