@@ -25,6 +25,7 @@ early end and a time to live runs from its late end, so doubt makes keys live lo
 | the node finds | its time |
 |---|---|
 | a majority with it | its own clock |
+| its first majority | covers every clock that it has heard, until four checks in a row have found a majority |
 | a majority against it | theirs, for deadlines and for times to live alike. It says so. |
 | another majority than before | covers both, until four checks in a row have agreed. One check can miss voters. |
 | a tie, and has seen a majority before | stays as it was. It says so. |
@@ -39,6 +40,11 @@ majority has confirmed it, and a new node whose clock matches the latest such re
 match a reading from the past. A slow one can, by chance, and is corrected at the next check.
 
 An export takes no notice of any of this. It copies expired keys too, and `import` drops them by the time of the new pool.
+
+**A new node used to trust its first majority at once,** and only later ones had to last. One seed in a million (30588987 at 478d0c3) expired keys
+early: a mender whose clock was fast started just after another such had died. As far as we traced it, the dead one's last reading arrived late, and
+the two outvoted the one server that was heard. The first majority now has to last like any other. The price is that a node whose clock is
+wrong takes 2.5 s to start.
 
 ## Expiry stays a write
 

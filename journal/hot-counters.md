@@ -37,6 +37,23 @@ read-modify-writes, whose code cannot be posted. So both designs stay.
 **A trap.** Once combining works, the record looks uncontended, the pause shrinks, and newcomers race the combiner. Its
 states therefore carry a flag that sends them to the relay.
 
+## A post on two boxes
+
+**Problem.** The fault runs broke promise 9: increments ended unknown while one box was only damaged, or had just been cut off. A post lived on one
+box, so its fate was lost with the lease there. A lease also ends when its server or meta finds the box's segment table damaged.
+
+| option | |
+|---|---|
+| Remove combining | 300 library servers on one counter would fall to 3,000 increments a second. |
+| Ask the box before each post | Tried. It cured only the cut, and costs a round trip. |
+| **A stub on a second box** | Chosen. A combiner must claim both the post and the stub, and the poster may withdraw either. Receipts go to both. It costs the same round trip, and one more frame for the poster. |
+
+A server now has one post at a time, where it had one for each box.
+
+**A wrong guess.** Some increments starved beside a combiner, in one seed of 60, and we had blamed the races. The cause was a clock: an order carries its
+deadline, and a combiner whose clock was ahead by more than the timeout turned down every post of some servers. The deadline now allows for the
+clocks' tolerance, and none of 160 seeds fails.
+
 ## Hot puts: watching, which failed the first time
 
 With 300 servers putting one key, a put costs ten exchanges: look at three boxes, lose, look again, and be absorbed. We

@@ -99,11 +99,13 @@ proptest! {
         let fingerprint = Fingerprint(fingerprint);
         let (post, other) = (Post::new(fingerprint, nonce), Post::new(fingerprint, !nonce));
         prop_assert!(post.awaits(fingerprint) && !post.claimed().awaits(fingerprint));
+        prop_assert!(!Post(post.stub()).awaits(fingerprint));
 
         let order = Order { bucket: BUCKET, fingerprint, by, least, most, deadline_ms };
-        let bytes = order.encode(post);
+        let stub = layout::StubPlace { box_id: layout::BoxId(95), slot: 2047 };
+        let bytes = order.encode(post, stub);
         prop_assert_eq!(bytes.len(), Order::BYTES);
-        prop_assert_eq!([post, other].map(|it| Order::decode(it, &bytes)), [Some(order), None]);
+        prop_assert_eq!([post, other].map(|it| Order::decode(it, &bytes)), [Some((order, stub)), None]);
 
         let receipt = Receipt { outcome: counts[0], company: counts[1], value: by };
         let bytes = receipt.encode(post);

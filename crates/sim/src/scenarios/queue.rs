@@ -137,6 +137,60 @@ fn an_increment_never_takes_the_receipt_of_the_one_before() {
     });
 }
 
+/// Each box in turn revokes its leases, is cut off, or stands still, while increments are posted on it.
+#[test]
+fn no_increment_ends_unknown_for_one_box() {
+    const SERVERS: usize = 8;
+    let crowded = |recipe: &mut Recipe| {
+        make_roomy(recipe, 3, 1);
+        (recipe.lease_slots, recipe.scratch_bytes) = (6 * SERVERS as u32, recipe.scratch_bytes * 4);
+        (recipe.client.combine_after_races, recipe.client.timeout) = (1, ms(2000));
+    };
+    play_on_seeds(12, crowded, async |pool, caller| {
+        let (world, is_over, done, unknown) = (&pool.world, Cell::new(false), Cell::new(0), Cell::new(0));
+        let nodes: Vec<_> = (0..SERVERS).map(|_| pool.start(Role::Server)).collect();
+        world.sleep(ms(200)).await;
+        let servers: Vec<_> =
+            nodes.iter().map(|node| node.caller().expect("it has connected").server).collect();
+        let total = |of: fn(client::Stats) -> u64| servers.iter().map(|it| of(it.stats())).sum::<u64>();
+        let count = async |server: &Server| {
+            while !is_over.get() {
+                let doubts_before = total(|stats| stats.doubts);
+                match server.increment("sold", 1, 0..=i64::MAX).await {
+                    Ok(_) => done.update(|done| done + 1),
+                    // The fine print of promise 9: a swap was in flight on the box.
+                    Err(Error::Unknown) if total(|stats| stats.doubts) > doubts_before => {
+                        unknown.update(|unknown| unknown + 1)
+                    }
+                    Err(error) => return Err(format!("an increment ended as {error:?}")),
+                }
+            }
+            Ok(())
+        };
+        let faults = async {
+            for model in &pool.network.boxes {
+                world.sleep(ms(300)).await;
+                let (process, until) = (model.process(), world.now() + ms(700));
+                let slots = layout::SERVER_SLOTS_START..model.greeting().lease_slots;
+                match world.dice.below(4) {
+                    0 => slots.for_each(|slot| model.store(fabric::wire::lease_address(slot), &[0; 8])),
+                    1 => pool.network.cut(None, Some(process), until),
+                    2 => pool.network.cut(Some(process), None, until),
+                    _ => process.pause_until(until),
+                }
+                world.sleep(ms(700)).await;
+            }
+            is_over.set(true);
+            Ok(())
+        };
+        futures::try_join!(futures::future::try_join_all(servers.iter().map(count)), faults)?;
+        require(total(|stats| stats.combined) > 100, "too few increments were combined")?;
+        let possible = done.get()..=done.get() + unknown.get();
+        let sum = caller.server.increment("sold", 0, possible.clone()).await;
+        require(matches!(sum, Ok(Increment::Done(_))), &format!("{possible:?} were made, but it is {sum:?}"))
+    });
+}
+
 /// A combiner that waited for a sweep would outlast the patience of those who have posted.
 #[test]
 fn no_increment_ends_unknown_for_want_of_room() {
