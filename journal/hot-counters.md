@@ -48,7 +48,8 @@ box, so its fate was lost with the lease there. A lease also ends when its serve
 | Ask the box before each post | Tried. It cured only the cut, and costs a round trip. |
 | **A stub on a second box** | Chosen. A combiner must claim both the post and the stub, and the poster may withdraw either. Receipts go to both. It costs the same round trip, and one more frame for the poster. |
 
-A server now has one post at a time, where it had one for each box.
+A server now has one post at a time, where it had one for each box. In `sim crowd`, 300 servers on one counter wait 11.6 round trips at the
+median, where they waited 8.1 at 03add5c. With 100 servers on 30 counters it is 51 against 47.
 
 **A wrong guess.** Some increments starved beside a combiner, in one seed of 60, and we had blamed the races. The cause was a clock: an order carries its
 deadline, and a combiner whose clock was ahead by more than the timeout turned down every post of some servers. The deadline now allows for the
