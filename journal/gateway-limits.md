@@ -56,8 +56,19 @@ The same attacks, with the process's peak in MiB, of which 17 are an idle gatewa
 | `MGET`, 30 KB | 147 to 152 | 85 to 87 | 112 to 196 | 78 to 79 |
 | `GET`s, 30 KB | 104 to 111 | 72 to 73 | 106 to 127 | 69 to 81 |
 
-One attack after the other takes one thread to 157 MiB. That was not traced, but the allocator never gives memory back. A connection's first call is
-still not charged, since that would close clients who do nothing wrong.
+A connection's first call is still not charged, since that would close clients who do nothing wrong.
+
+**Wrong guess.** That what was left was more uncharged memory. Seven attacks in a row took the process to 176 MiB with one thread, and 226 with four. But an allocator that
+counted showed that at most 67 and 71 MiB were ever live, the cache's 8 included. The rest had been freed, and was kept: nodes never gave memory back, and blocks of
+another size did not reuse it.
+
+| the same seven attacks, peak in MiB; one run each | 1 thread | 4 threads | |
+|---|---|---|---|
+| never give memory back | 176 | 226 | |
+| give it back at once | 94 | 115 | Every large value then costs page faults. The attacks took twice as long, or more. |
+| give it back while the process is larger than its flags (kept) | 105 | 121 | A gateway within its flags is as fast as before. |
+
+With 2,500 clients the peaks were 119 and 131 MiB, and under `--memory-mib 256` they were 330 and 294. The bound in docs/redis.md rests on these.
 
 ## Strangers
 

@@ -56,6 +56,7 @@ mod worker;
 
 pub use crate::args::{Args, Order};
 pub use crate::commands::hashes::{decode_hash, encode_hash};
+pub use crate::commands::info::resident_bytes;
 pub use crate::helper_job::run_helper;
 pub use crate::helpers::HELPER_COMMAND;
 pub use crate::listener::run;
@@ -67,4 +68,22 @@ pub fn parse_garbage(stream: &[u8], piece_bytes: usize, authenticated: bool) {
     for words in request::rig::parse_garbage(stream, piece_bytes, authenticated) {
         let _ = commands::Request::new(words).map(|request| request.keys().count());
     }
+}
+
+/// Runs any text as a script on two keys. The next script must find the interpreter as it was.
+#[cfg(fuzzing)]
+pub fn run_garbage_script(source: &[u8], argument: &[u8]) {
+    use bytes::Bytes;
+
+    let keys = ["{t}a", "{t}b"].map(Bytes::from);
+    let eval = |source: &[u8]| {
+        let words = [&b"EVAL"[..], source, b"2", &keys[0], &keys[1], argument].map(Bytes::copy_from_slice);
+        let request = commands::Request::new(words.into()).ok()?;
+        let snapshot = draft::Snapshot { values: vec![None, None], unix_ms: 1 << 40 };
+        Some(draft::Draft::run_on_snapshot(snapshot, &keys, 6 << 20, |draft| request.apply(draft))?.0)
+    };
+    eval(source);
+    let answer = eval(b"return #KEYS + #('a'):rep(5) + cjson.decode('[3]')[1] + redis.call('INCR', KEYS[1])");
+    // Under the sanitizers even this may run out of time.
+    assert!(matches!(answer, Some(reply::Reply::Integer(11) | reply::Reply::Deferred)));
 }

@@ -94,7 +94,8 @@ fn keyspace(session: &Session) -> Vec<String> {
     )
 }
 
-fn resident_bytes() -> Option<u64> {
+/// How much memory this process has, if the system says.
+pub fn resident_bytes() -> Option<u64> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;
     let kibibytes = status.split_whitespace().skip_while(|&word| word != "VmRSS:").nth(1)?;
     Some(kibibytes.parse::<u64>().ok()? << 10)

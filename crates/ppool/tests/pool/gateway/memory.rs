@@ -1,37 +1,37 @@
 //! No legal command takes a gateway far beyond `--memory-mib`. Each attack here would take gigabytes if its
 //! memory were made before it was charged.
 
+use testkit::redis::encode;
 use testkit::{Pool, Wire};
 
 use super::{port, spawn_gateway};
 
 const LIMIT_MIB: u64 = 64;
-/// The program itself, its buffers for the boxes, and what its allocator keeps.
-const OVERHEAD_MIB: u64 = 192;
+const CACHE_MIB: u64 = 8;
 const VALUE_BYTES: usize = 1_000_000;
 
 struct Scene {
     pool: Pool,
     address: String,
     bystander: Wire,
-    overhead_mib: u64,
+    threads: u64,
 }
 
 impl Scene {
     /// A gateway with a large value under the key `big`.
     fn start() -> Scene {
-        Scene::with_threads("1")
+        Scene::with_threads(1)
     }
 
-    fn with_threads(threads: &str) -> Scene {
+    fn with_threads(threads: u64) -> Scene {
         let mut pool = Pool::start(&["--gateways", "0", "--box-size", "256M"]);
-        let limit = LIMIT_MIB.to_string();
-        let flags =
-            ["--memory-mib", &limit, "--cache-mib", "8", "--timeout-ms", "60000", "--threads", threads];
-        let address = spawn_gateway(&mut pool, &flags);
+        let flags = format!(
+            "--memory-mib {LIMIT_MIB} --cache-mib {CACHE_MIB} --timeout-ms 60000 --threads {threads}"
+        );
+        let address = spawn_gateway(&mut pool, &Vec::from_iter(flags.split(' ')));
         let mut bystander = Wire::connect(&address);
         bystander.expect(&format!("SETRANGE big {} v => :{VALUE_BYTES}", VALUE_BYTES - 1));
-        Scene { pool, address, bystander, overhead_mib: OVERHEAD_MIB }
+        Scene { pool, address, bystander, threads }
     }
 
     /// Opens connections that each have a transaction ready, and then sends all their EXECs.
@@ -53,7 +53,9 @@ impl Scene {
         let peak_kib = status.split_whitespace().skip_while(|&word| word != "VmHWM:").nth(1).unwrap();
         let peak_mib = peak_kib.parse::<u64>().unwrap() >> 10;
         println!("the peak was {peak_mib} MiB");
-        assert!(peak_mib < LIMIT_MIB + self.overhead_mib, "the gateway took {peak_mib} MiB");
+        // As docs/redis.md states it.
+        let bound_mib = (LIMIT_MIB + CACHE_MIB) * 5 / 4 + 48 + 8 * self.threads;
+        assert!(peak_mib < bound_mib, "the gateway took {peak_mib} MiB, and may take {bound_mib}");
     }
 }
 
@@ -110,7 +112,7 @@ fn large_values_are_fetched_a_few_at_a_time() {
 /// Here the calls are made by other threads than those whose clients are charged, and closed.
 #[test]
 fn large_values_are_fetched_a_few_at_a_time_by_home_threads() {
-    flood_with_large_reads(Scene { overhead_mib: OVERHEAD_MIB / 2, ..Scene::with_threads("4") });
+    flood_with_large_reads(Scene::with_threads(4));
 }
 
 fn flood_with_large_reads(mut scene: Scene) {
@@ -119,9 +121,13 @@ fn flood_with_large_reads(mut scene: Scene) {
         scene.bystander.expect(&format!("SETRANGE {key} {} v => :{VALUE_BYTES}", VALUE_BYTES - 1));
     }
     let gets = String::from_iter(keys.iter().map(|key| format!("GET {key}\r\n")));
-    for attack in [format!("MGET {}\r\n", keys.join(" ")), gets] {
+    let copies = String::from_iter(keys.iter().map(|key| format!("GETRANGE {key} 1 -1\r\n")));
+    let write = encode(&["SET", "k", &"v".repeat(200_000)]);
+    // Each frees blocks of other sizes than the next one needs.
+    for attack in [format!("MGET {}\r\n", keys.join(" ")), gets, copies, write] {
         let mut wires = Vec::from_iter((0..900).map(|_| Wire::connect(&scene.address)));
-        wires.iter_mut().for_each(|wire| wire.send(&attack).unwrap());
+        // The gateway may close a connection in the middle of a long command.
+        wires.iter_mut().for_each(|wire| _ = wire.send(&attack));
         wires.iter().for_each(wait_for_any_answer);
         scene.assert_within_limit();
     }
