@@ -6,6 +6,7 @@ use protocol::{CatchUp, Need, Passed, Rank, Repair, Replica, Stuck, Vote};
 
 use crate::hear::Slots;
 use crate::restore::restore;
+use crate::space::Earmark;
 use crate::step::{Fault, Route, Step};
 use crate::write::{Plan, advance, reach};
 
@@ -138,15 +139,36 @@ pub async fn repair(step: &Step) -> Result<bool, Fault> {
     }
 }
 
+/// Sets room aside on the damaged replicas, and makes sure that those which lag have it too, short of the reserve for
+/// deletes. Otherwise a repair would repeat its write for ever, or fill that reserve for good.
+async fn earmark_repair(step: &Step) -> Result<Vec<Earmark>, Fault> {
+    let latest = step.heard().latest()?;
+    let (_, record) = step.record_at(latest, true).await?;
+    let state = &record.header.state;
+    let lagging = step.heard().holding(|vote| vote.rank < latest) & step.group().active();
+    let mut earmarks = Vec::new();
+    for replica in (lagging | step.heard().damaged()).iter().filter(|_| !state.entries.is_empty()) {
+        if lagging.contains(replica) {
+            step.record(replica, false).await?;
+        }
+        let lease = &step.route(replica)?.lease;
+        let demand = step.demand(replica, state, step.raise_tier(replica, state, Tier::Repair)?);
+        let earmark =
+            lease.earmark(demand).ok_or_else(|| Fault::NoSpace { replica, lease: lease.clone(), demand })?;
+        earmarks.extend((!lagging.contains(replica)).then_some(earmark));
+    }
+    Ok(earmarks)
+}
+
 /// Quarantines the damaged replicas, commits a write without them, and gives them that state.
 ///
-/// That write frees as much as it takes, so it may use the reserve for deletes. Otherwise an attempt that must then wait
-/// for room on a damaged replica could leave the others none for the next.
+/// On a replica that is up to date, that write frees as much as it takes. So it may use the reserve for deletes.
 async fn outvote(step: &Step) -> Result<(), Fault> {
     let damaged = step.heard().damaged();
     for replica in damaged.minus(step.heard().quarantined()).iter() {
         quarantine(step, replica).await?;
     }
+    let _room = earmark_repair(step).await?;
     let repair = Repair::begin(&step.heard(), step.usable())?;
     let state = advance(step, Plan::new(step, repair.write()), Tier::Delete, |_| ()).await?;
     let outvoted = repair.outvoted(true, &step.heard()).ok_or(Fault::Raced)?;

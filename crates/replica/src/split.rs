@@ -7,6 +7,7 @@
 use layout::{Bucket, Entry, Fingerprint, State, Summary, Tier, WriteId};
 use protocol::{Frozen, Rank, Taken, View};
 
+use crate::lease::Lease;
 use crate::step::{Blobs, Fault, Step};
 use crate::write::{advance, look, plan, reach};
 
@@ -27,6 +28,16 @@ pub struct Load {
     is_last: bool,
     /// The parent has keys that move, in this round or another.
     pub needs_shedding: bool,
+}
+
+impl Load {
+    /// Whether it is too large for the reserve for deletes, as one value can be on a small box.
+    fn outgrows_reserve(&self, step: &Step) -> bool {
+        let bytes: u64 = self.entries.iter().map(|entry| entry.blob_bytes() as u64).sum();
+        let reserve_bytes =
+            |lease: &Lease| Tier::Delete.reserve_bytes(&lease.plan.geometry, lease.plan.segments);
+        step.era().leases().any(|lease| 2 * bytes > reserve_bytes(lease))
+    }
 }
 
 impl Split {
@@ -97,6 +108,7 @@ pub async fn bear(step: &Step, split: &Split, load: &Load, tier: Tier) -> Result
             state.entries = load.entries.iter().filter(is_new).chain(&state.entries).copied().collect();
             state.unborn = !load.is_last;
         };
+        let tier = if tier == Tier::Delete && load.outgrows_reserve(step) { Tier::Settle } else { tier };
         advance(step, plan, tier, add_load).await?
     };
     let is_unborn = step.is_unborn(state.rank, state.unborn);
@@ -107,7 +119,7 @@ pub async fn bear(step: &Step, split: &Split, load: &Load, tier: Tier) -> Result
 
 /// Drops from the parent what its child has taken. If it `renews`, it also copies the first value that stays. That only
 /// saves time, so it may use no reserve.
-pub async fn shed(step: &Step, split: &Split, renews: bool) -> Result<(), Fault> {
+pub async fn shed(step: &Step, split: &Split, renews: bool, tier: Tier) -> Result<(), Fault> {
     look(step).await?;
     let (holder, record) = step.record_at(step.heard().latest()?, true).await?;
     let base = &record.header.state;
@@ -127,6 +139,6 @@ pub async fn shed(step: &Step, split: &Split, renews: bool) -> Result<(), Fault>
     if plan.write.base != base.rank {
         return Err(Fault::Raced);
     }
-    let tier = if renews { Tier::Put } else { Tier::Settle };
+    let tier = if renews { Tier::Put } else { tier.max(Tier::Delete) };
     advance(step, plan, tier, |state| state.entries = kept.into()).await.map(drop)
 }

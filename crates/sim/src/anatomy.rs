@@ -292,9 +292,12 @@ impl Anatomy<'_> {
         extents.into_iter()
     }
 
-    /// All that the heads reach, and what the index has taken.
+    /// All that the heads reach, even the quarantined ones, and what the index has taken.
     pub fn live_bytes(self) -> u64 {
-        let live = self.slots().flat_map(|(bucket, slot)| self.reach(bucket, self.model.word(slot)));
+        let heads = self.slots().filter_map(|(bucket, slot)| {
+            Some((bucket, self.readable_head(bucket, slot, self.model.word(slot))?))
+        });
+        let live = heads.flat_map(|(bucket, head)| self.reach(bucket, head));
         let mut live: Vec<_> = live.map(span).collect();
         live.sort_by_key(|span| (span.start, std::cmp::Reverse(span.end)));
         live.dedup_by(|inner, outer| inner.end <= outer.end);

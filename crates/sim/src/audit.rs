@@ -46,6 +46,8 @@ pub struct Auditor {
     /// While this is set, what is written or freed is not held against all live bytes, which takes too long in
     /// a full pool. Whoever sets it reads the values back, or has `check` do so.
     pub is_hasty: Cell<bool>,
+    /// The boxes that have ever been given another disk.
+    changed_disks: RefCell<BTreeSet<String>>,
     /// The highest seq that a box had of a bucket when it lost its disk.
     lost_seqs: RefCell<BTreeMap<(Bucket, String), u64>>,
     pub boxes: Vec<Rc<ModelBox>>,
@@ -73,6 +75,7 @@ impl Auditor {
             unprovable: RefCell::default(),
             one_lost: Cell::default(),
             is_hasty: Cell::default(),
+            changed_disks: RefCell::default(),
             lost_seqs: RefCell::default(),
             boxes,
             shown: RefCell::default(),
@@ -161,6 +164,7 @@ impl Auditor {
     /// Call this just before a box gets another disk.
     pub fn note_lost_disk(&self, model: &ModelBox) {
         self.one_lost.set(true);
+        self.changed_disks.borrow_mut().insert(model.address.clone());
         let anatomy = self.anatomy(model);
         for (bucket, slot) in anatomy.slots() {
             let head = anatomy.readable_head(bucket, slot, model.word(slot));
@@ -169,6 +173,10 @@ impl Auditor {
             let lost_seq = lost_seqs.entry((bucket, model.address.clone())).or_default();
             *lost_seq = header.state.rank.seq.max(*lost_seq);
         }
+    }
+
+    pub fn has_had_another_disk(&self, model: &ModelBox) -> bool {
+        self.changed_disks.borrow().contains(&model.address)
     }
 
     /// Every bucket that a key has had so far, the first one first.

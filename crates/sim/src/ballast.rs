@@ -34,6 +34,26 @@ fn live_bytes(pool: &Pool) -> u64 {
     members.map(|model| pool.anatomy(model).live_bytes()).max().unwrap_or(0)
 }
 
+/// A run ends with a put of key 0, which must be done. So this drops the new `keys` that would leave its bucket too few
+/// entries for that.
+fn spare_last_put<'a>(
+    pool: &Pool,
+    keys: &mut Vec<Bytes>,
+    length: usize,
+    present: impl Iterator<Item = &'a (Bytes, usize)>,
+) {
+    let geometry = &pool.plan.geometry;
+    let (bucket, _) = geometry.locate(&pool.workload.name(0));
+    let parts_there =
+        |key: &[u8], length| if geometry.locate(key).0 == bucket { geometry.parts(length) } else { 0 };
+    let taken: usize = present.map(|(key, length)| parts_there(key, *length)).sum();
+    let mut entries_left =
+        geometry.entries_max().saturating_sub(taken + geometry.parts(pool.recipe.mix.value_bytes_max));
+    keys.retain(|key| {
+        entries_left.checked_sub(parts_there(key, length)).map(|left| entries_left = left).is_some()
+    });
+}
+
 impl Ballast {
     /// Writes values of one size until they take `percent` of a box. Older keys make way, at random, whenever the pool
     /// would be fuller than the guide allows. Meta and a mender must be up, and no call may lack room.
@@ -61,9 +81,10 @@ impl Ballast {
             for batch in leaving.chunks(BATCH) {
                 try_join_all(batch.iter().map(|(key, length)| take_out(&server, key, *length))).await?;
             }
-            let keys: Vec<Bytes> =
+            let mut keys: Vec<Bytes> =
                 (self.made..).take(count).map(|it| format!("ballast{it}").into()).collect();
             self.made += count;
+            spare_last_put(pool, &mut keys, length, self.keys.iter().chain(&old));
             let outcomes =
                 join_all(keys.iter().map(|key| server.put(key.clone(), value_of(key, length)))).await;
             for (key, outcome) in keys.into_iter().zip(outcomes) {

@@ -53,7 +53,8 @@ impl Anatomy<'_> {
         self.model.is_damaged(first..second)
     }
 
-    /// Whether a write of a label or of stamps goes over a sound copy while the other is torn.
+    /// Whether a write of a label or of stamps goes over a sound copy while the other is torn. Ask before any piece of it
+    /// has landed: together with what a torn write has left, some pieces may make this very copy whole.
     pub fn overwrites_only_sound_copy(self, access: &Access) -> bool {
         fn is_only_copy<T: DeserializeOwned>(model: &ModelBox, place: Twin, address: u64) -> bool {
             let is_sound =
@@ -63,11 +64,8 @@ impl Anatomy<'_> {
         }
         let Verb::Write { address, bytes, .. } = access.whole else { return false };
         let erases = bytes.iter().all(|&byte| byte == 0);
-        let is_first_piece = access.verb.span().0 == address;
-        // Pieces land in any order. With what a torn write has left, the others may have made this very copy whole.
         let changes_nothing = self.model.peek(address, bytes.len(), |held| held == bytes);
-        is_first_piece
-            && !erases
+        !erases
             && !changes_nothing
             && !self.model.was_ever_damaged()
             && (is_only_copy::<Label>(self.model, self.label_place(), address)

@@ -26,6 +26,8 @@ struct Contact {
     staged: Option<u64>,
     /// It had by then shown that map on another box.
     staged_late: bool,
+    /// What has yet to land of the write that it is making to a label or to stamps.
+    twin_bytes_left: usize,
 }
 
 #[derive(Default)]
@@ -253,16 +255,21 @@ impl RejoinAudit {
         let now = self.auditor.world.now();
         let contact = mender.contacts.entry(target.greeting().boot.0).or_default();
         contact.reached_at = now;
-        match (verb, anatomy.place(verb.span().0)) {
+        let place = anatomy.place(verb.span().0);
+        if let (Verb::Write { bytes, .. }, Place::Label | Place::Stamps) = (verb, place) {
+            if contact.twin_bytes_left == 0 {
+                contact.twin_bytes_left = access.whole.span().1;
+                if anatomy.overwrites_only_sound_copy(access) {
+                    return Err("overwrites the only sound copy of a twin".into());
+                }
+            }
+            contact.twin_bytes_left = contact.twin_bytes_left.saturating_sub(bytes.len());
+        }
+        match (verb, place) {
             (Verb::Cas { address, expected, .. }, place)
                 if place.is_menders_lease() && target.word(address) == expected =>
             {
                 *contact = Contact { reached_at: now, seized_at: now, ..Contact::default() };
-            }
-            (Verb::Write { .. }, Place::Label | Place::Stamps)
-                if anatomy.overwrites_only_sound_copy(access) =>
-            {
-                return Err("overwrites the only sound copy of a twin".into());
             }
             (Verb::Write { .. }, Place::Label) => anatomy
                 .label_written_by(access)

@@ -1,0 +1,128 @@
+//! Each reserve is there for those whom it is meant for, and is spent on nobody else.
+
+use client::Expiry;
+
+use super::*;
+
+fn roomy(recipe: &mut Recipe) {
+    make_roomy(recipe, 3, 1);
+    recipe.wall_skew_ms = 0;
+}
+
+fn rooms_in(pool: &Pool, tier: Tier) -> Vec<u64> {
+    let room_on = |model| pool.anatomy(model).segments().map(|segment| segment.room_in(tier)).sum();
+    pool.network.boxes.iter().map(|model| room_on(model)).collect()
+}
+
+/// Stops meta and the mender, and waits until the servers have given back their segments.
+async fn stop_workers(pool: &Pool) {
+    pool.world.sleep(ms(300)).await;
+    [Role::Meta, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
+    pool.world.sleep(ms(300)).await;
+}
+
+#[test]
+fn a_get_can_delete_an_expired_key_when_deletes_have_no_room() {
+    play_on_seeds(2, roomy, async |pool, caller| {
+        // With a key left in it, the bucket needs a record.
+        assert_eq!(caller.server.put("{cart}stays", "x").await, Ok(()));
+        assert_eq!(caller.server.put_expiring("{cart}lapses", "x", Expiry::After(ms(1000))).await, Ok(()));
+        stop_workers(pool).await;
+        pool.network.boxes.iter().for_each(|model| hog(pool, &caller, model, |tier| tier == Tier::Settle));
+        pool.world.sleep(ms(1000)).await;
+        let outcome = caller.server.get("{cart}lapses").await;
+        require(outcome == Ok(None), &format!("the get ends as {outcome:?}"))
+    });
+}
+
+/// The mender dies as soon as servers know of a doubling, and only the last reserve is left.
+#[test]
+fn puts_do_not_spend_the_last_reserve_on_splits() {
+    play_on_seeds(2, roomy, async |pool, caller| {
+        let keys = Vec::from_iter((0..40).map(|index| format!("key{index}")));
+        for key in &keys {
+            assert_eq!(caller.server.put(key.clone(), vec![1; 100]).await, Ok(()));
+        }
+        kill_all(pool, Role::Mender);
+        start_dogged_mender(pool, |config| config.levels_max = 1);
+        upon(pool, |pool, access, _| {
+            let is_splitting = |map: Map| map.partitions[0].growth.is_splitting();
+            let is_shown = raises_epoch(access) && pool.map_on(access.target).is_some_and(is_splitting);
+            is_shown.then(|| access.sender.pause_until(pool.world.now() + ms(60_000))).is_some()
+        })
+        .await?;
+        stop_workers(pool).await;
+        pool.network.boxes.iter().for_each(|model| hog(pool, &caller, model, |tier| tier == Tier::Settle));
+        let map = caller.server.node().map();
+        let moving = Vec::from_iter(keys.iter().filter(|key| map.locate(key.as_bytes()).0.index >= 128));
+        require(!moving.is_empty(), "no key moves")?;
+        let puts = moving.iter().map(|&key| caller.server.put(key.clone(), "x"));
+        require(futures::future::join_all(puts).await.iter().all(Result::is_err), "a put has found room")?;
+        let has_child = |key: &&String| {
+            let header = header_on(pool, &pool.network.boxes[0], map.locate(key.as_bytes()).0);
+            header.is_some_and(|header| !header.state.entries.is_empty())
+        };
+        require(!moving.iter().any(has_child), "a put has split a bucket from the last reserve")?;
+        let outcome = caller.server.get(moving[0]).await.map(|item| item.is_some());
+        require(outcome == Ok(true), &format!("a get ends as {outcome:?}"))
+    });
+}
+
+/// Meta is dead, and the damaged replica's box has no room.
+#[test]
+fn a_repair_that_cannot_end_spends_nothing() {
+    play_on_seeds(2, roomy, async |pool, caller| {
+        assert_eq!(caller.server.put("key", vec![1; 900]).await, Ok(()));
+        stop_workers(pool).await;
+        let (bucket, _) = pool.plan.geometry.locate(b"key");
+        let [damaged, sound] = [0, 1].map(|index| &pool.network.boxes[index]);
+        spoil_head(pool, damaged, bucket);
+        hog(pool, &caller, damaged, |_| false);
+        let rank = || header_on(pool, sound, bucket).map(|header| header.state.rank);
+        let before = rank();
+        pool.start(Role::Mender);
+        pool.world.sleep(ms(3000)).await;
+        let head = damaged.word(slot_on(pool, damaged, bucket));
+        require(pool.anatomy(damaged).is_quarantined(head), "the mender has not met the damage")?;
+        require(rank() == before, "the mender writes again and again")
+    });
+}
+
+/// One replica is damaged. Another has missed a value, and its box has only the last two reserves.
+#[test]
+fn a_repair_does_not_fill_the_reserve_for_deletes() {
+    play_on_seeds(3, roomy, async |pool, caller| {
+        let (bucket, primary, [holder, _]) = lone_key(pool, &caller).await;
+        let lagging = Replica::POSITIONS.into_iter().find(|it| ![primary, holder].contains(it));
+        let lagging = box_of(pool, bucket, lagging.ok_or("no third replica")?);
+        let writer = pool.start(Role::Server);
+        let for_ever = pool.world.now() + ms(60_000);
+        pool.network.cut(Some(writer.process.clone()), Some(lagging.process()), for_ever);
+        pool.world.sleep(ms(4000)).await;
+        let server = writer.caller().ok_or("no writer")?.server;
+        assert_eq!(server.put(pool.workload.name(0), vec![1; 3000]).await, Ok(()));
+        stop_workers(pool).await;
+        spoil_head(pool, &box_of(pool, bucket, primary), bucket);
+        hog(pool, &caller, &lagging, |tier| tier >= Tier::Delete);
+        let before = rooms_in(pool, Tier::Delete);
+        pool.start(Role::Mender);
+        pool.world.sleep(ms(3000)).await;
+        require(rooms_in(pool, Tier::Delete) == before, "the repair has used the reserve for deletes")
+    });
+}
+
+/// Each box's room is given back after 16 round trips without use, and an attempt takes more than a third of that.
+#[test]
+fn a_put_keeps_its_room_on_two_boxes_while_it_searches_the_third() {
+    let adjust = |recipe: &mut Recipe| {
+        recipe.make_room_for_ballast();
+        recipe.client.timing.release_after = ms(0);
+    };
+    play_on_seeds(3, adjust, async |pool, _| {
+        let mut ballast = crate::ballast::Ballast::default();
+        for percent in [80, 50, 50] {
+            ballast.pour(pool, percent).await?;
+        }
+        Ok(())
+    });
+}
