@@ -20,6 +20,8 @@ pub enum Fault {
     /// Somebody clears a slot of the lease table, which anybody may.
     Revoke,
     PauseBox,
+    /// The card goes on, but nobody is let in or revoked.
+    PauseAgent,
     PowerLoss,
     /// Power loss on every box, and now and then on every node too.
     Blackout,

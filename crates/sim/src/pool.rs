@@ -69,7 +69,7 @@ impl Pool {
         let Recipe { region_bytes, scratch_bytes, lease_slots, on_disk, .. } = recipe;
         let greeting =
             Greeting { boot: BootId::default(), region_bytes, scratch_bytes, lease_slots, on_disk };
-        let model = |index| ModelBox::new(&world, format!("box{index}"), greeting);
+        let model = |index| ModelBox::new(&world, format!("box{index}"), greeting, recipe.card);
         let network = Network::new(world.clone(), (0..recipe.boxes + recipe.spares).map(model).collect());
         let plan = recipe.geometry.plan(region_bytes).expect("a recipe leaves room for a heap");
         if world.is_traced() {

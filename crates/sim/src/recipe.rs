@@ -3,13 +3,14 @@
 
 use std::time::Duration;
 
+use fabric::card::Flushing;
 use layout::Geometry;
 use replica::Timing;
 
 use crate::anatomy::Age;
 use crate::demands::Demand;
 use crate::kinds::{Fault, Role};
-use crate::machine::{Dice, Weather};
+use crate::machine::{Card, Dice, Weather};
 use crate::workload::{Mix, Operation};
 
 const HOUR_MS: i64 = 3_600_000;
@@ -28,6 +29,8 @@ pub struct Recipe {
     pub lease_slots: u32,
     /// The boxes say that they are on disks, so each lease has a second connection for its reads.
     pub on_disk: bool,
+    /// The boxes are behind RDMA cards.
+    pub card: Option<Card>,
     pub geometry: Geometry,
     pub servers: usize,
     pub callers_per_server: usize,
@@ -183,6 +186,7 @@ impl Recipe {
             // With the fewest, dead servers' leases must be revoked before new ones can be had.
             lease_slots: servers as u32 + dice.pick(&[6, 12]),
             on_disk: false,
+            card: None,
             geometry,
             servers,
             callers_per_server: dice.pick(&[1, 1, 2, 3]),
@@ -264,7 +268,16 @@ impl Recipe {
             // A node that has just started has compared its clock with nobody's.
             recipe.faults.push((Fault::Outage, 4));
         }
+        if recipe.geometry.seed % 3 == 1 {
+            recipe.put_behind_cards(dice);
+        }
         recipe
+    }
+
+    fn put_behind_cards(&mut self, dice: &Dice) {
+        let flushing = if dice.one_in(4) { Flushing::Needless } else { Flushing::ByRequest };
+        self.card = Some(Card { flushing, late_one_in: dice.pick(&[2, 6, 30]) });
+        self.faults.extend(some_of(dice, &[Fault::PauseAgent], 2));
     }
 
     /// One bucket, one victim and few calls, so that the faults meet the same few bytes again and again.

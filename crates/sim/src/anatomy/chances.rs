@@ -49,6 +49,12 @@ impl Chances {
             (_, Place::LeaseKey { .. } | Place::Epoch | Place::Shown | Place::StagedMap, Some(head)) => {
                 _ = reader.last_heads.insert(boot, head)
             }
+            // Behind a card, later verbs may pass the read of the heap.
+            (Verb::Write { .. } | Verb::Cas { .. } | Verb::Flush { .. }, _, Some(head))
+                if target.card.is_some() =>
+            {
+                _ = reader.last_heads.insert(boot, head)
+            }
             (Verb::Read { .. }, Place::Heap { .. }, Some((head, mut pieces))) => {
                 let end = address + length as u64;
                 let is_new = pieces.iter().all(|piece| piece.end <= address || end <= piece.start);

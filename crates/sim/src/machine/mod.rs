@@ -1,5 +1,6 @@
 //! The simulated machinery. It knows the four verbs, and nothing of keys.
 
+mod card;
 mod dice;
 mod medium;
 mod model_box;
@@ -7,6 +8,7 @@ mod network;
 mod serving;
 mod world;
 
+pub use card::Card;
 pub use dice::Dice;
 pub use medium::Medium;
 pub use model_box::{Access, Hang, ModelBox, Observer};

@@ -7,7 +7,8 @@ use std::rc::Rc;
 use fabric::wire::{SCRATCH, Verb};
 use fabric::{BootId, Greeting, Time};
 
-use super::{Clock, Medium, Process, World};
+use super::card::CardState;
+use super::{Card, Clock, Medium, Process, World};
 
 /// One verb, or one piece of a torn verb, that is about to take effect.
 pub struct Access<'a> {
@@ -35,6 +36,9 @@ pub struct Hang {
 
 pub struct ModelBox {
     pub address: String,
+    /// Without one, it is reached over TCP.
+    pub card: Option<Card>,
+    pub card_state: CardState,
     pub medium: RefCell<Medium>,
     scratch: RefCell<Vec<u8>>,
     greeting: Cell<Greeting>,
@@ -46,7 +50,7 @@ pub struct ModelBox {
 }
 
 impl ModelBox {
-    pub fn new(world: &World, address: String, greeting: Greeting) -> Rc<ModelBox> {
+    pub fn new(world: &World, address: String, greeting: Greeting, card: Option<Card>) -> Rc<ModelBox> {
         let model = Rc::new(ModelBox {
             medium: RefCell::new(Medium::new(vec![0; greeting.region_bytes as usize])),
             scratch: RefCell::default(),
@@ -55,7 +59,9 @@ impl ModelBox {
             hang: Cell::default(),
             booted_at: Cell::default(),
             damage: RefCell::default(),
+            card_state: CardState::default(),
             address,
+            card,
         });
         model.boot(world);
         model

@@ -4,15 +4,16 @@
 //! each end learns of a break in its own time. So frames outlive their sender, and its lease.
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
 use std::rc::{Rc, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use fabric::wire::{self, Refusal};
-use fabric::{ConnectError, Host, Link, LocalFuture, Port, Time};
+use fabric::wire::{self, Refusal, Verb};
+use fabric::{ConnectError, Greeting, Host, Link, LocalFuture, Port, Time};
 
+use super::card::{QueuePair, strays_in};
 use super::{Access, ModelBox, Observer, Process, World};
 
 const CONNECT_LIMIT: Duration = Duration::from_millis(40);
@@ -55,16 +56,17 @@ struct Cut {
 }
 
 /// One direction of a connection. `None` in the queue ends it.
-struct Pipe {
-    from: Rc<Process>,
+pub(super) struct Pipe {
+    pub from: Rc<Process>,
     to: Rc<Process>,
     queue: RefCell<VecDeque<(Time, Option<Vec<u8>>)>>,
     idle_receiver: Cell<Option<Waker>>,
     armed_for: Cell<Time>,
+    is_closed: Cell<bool>,
 }
 
-struct Connection {
-    requests: Pipe,
+pub(super) struct Connection {
+    pub requests: Pipe,
     replies: Pipe,
 }
 
@@ -86,12 +88,22 @@ pub struct Network {
     pub frames: Cell<u64>,
     pub refused_frames: Cell<u64>,
     pub reply_bytes: Cell<u64>,
+    /// How often the cards have used each of their liberties.
+    pub counts: RefCell<BTreeMap<&'static str, u64>>,
+    delay: RefCell<Option<Delay>>,
 }
+
+/// Says until when a card keeps a request late, if it is one that a script has chosen.
+type Delay = Box<dyn Fn(&Access) -> Option<Time>>;
 
 impl Pipe {
     fn new(from: &Rc<Process>, to: &Rc<Process>) -> Pipe {
-        let (queue, idle_receiver, armed_for) = Default::default();
-        Pipe { from: from.clone(), to: to.clone(), queue, idle_receiver, armed_for }
+        let (queue, idle_receiver, armed_for, is_closed) = Default::default();
+        Pipe { from: from.clone(), to: to.clone(), queue, idle_receiver, armed_for, is_closed }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.is_closed.get()
     }
 
     fn send(&self, network: &Network, frame: Option<Vec<u8>>) {
@@ -117,10 +129,11 @@ impl Pipe {
             queue.truncate(kept);
         }
         drop(queue);
+        self.is_closed.set(true);
         self.send(network, None);
     }
 
-    fn poll_receive(&self, network: &Network, context: &mut Context) -> Poll<Option<Vec<u8>>> {
+    pub fn poll_receive(&self, network: &Network, context: &mut Context) -> Poll<Option<Vec<u8>>> {
         let mut queue = self.queue.borrow_mut();
         let Some(&(arrival, _)) = queue.front() else {
             self.idle_receiver.set(Some(context.waker().clone()));
@@ -163,6 +176,8 @@ impl Network {
             frames,
             refused_frames,
             reply_bytes,
+            counts: RefCell::default(),
+            delay: RefCell::default(),
         })
     }
 
@@ -191,6 +206,32 @@ impl Network {
     /// The next of `sender`'s frames that a box works on stops where it is, which may be halfway.
     pub fn stall(&self, sender: Rc<Process>, until: Time) {
         self.stall.replace(Some((sender, until)));
+    }
+
+    /// Each read, CAS or flush for which `until` gives a time is late until then, if it goes to a card.
+    #[cfg(test)]
+    pub fn delay(&self, until: impl Fn(&Access) -> Option<Time> + 'static) {
+        self.delay.replace(Some(Box::new(until)));
+    }
+
+    pub(super) fn delay_of(&self, sender: &Rc<Process>, target: &Rc<ModelBox>, verb: &Verb) -> Option<Time> {
+        self.delay.borrow().as_ref()?(&Access { sender, target, verb: *verb, whole: *verb })
+    }
+
+    /// When something that a box puts off now takes place.
+    pub(super) fn late_until(&self) -> Time {
+        let (dice, weather) = (&self.world.dice, self.weather());
+        let stalls = dice.one_in(weather.stall_one_in);
+        self.world.now() + if stalls { dice.any_scale(weather.lag) } else { dice.up_to(weather.delay / 2) }
+    }
+
+    pub(super) fn count(&self, what: &'static str) {
+        *self.counts.borrow_mut().entry(what).or_default() += 1;
+    }
+
+    pub(super) fn reply(&self, connection: &Connection, reply: Vec<u8>) {
+        self.reply_bytes.update(|bytes| bytes + reply.len() as u64);
+        connection.replies.send(self, Some(reply));
     }
 
     /// Breaks the connections that `chosen` accepts, given the node and the box. Requests on their way may
@@ -238,10 +279,7 @@ impl Network {
         if let Some((_, until)) = stall {
             self.world.sleep(until.saturating_sub(self.world.now())).await;
         } else if dice.one_in(weather.yield_one_in) {
-            let stalls = dice.one_in(weather.stall_one_in);
-            self.world
-                .sleep(if stalls { dice.any_scale(weather.lag) } else { dice.up_to(weather.delay / 2) })
-                .await;
+            self.world.sleep(self.late_until() - self.world.now()).await;
         }
     }
 
@@ -264,7 +302,7 @@ impl Network {
         let greeted = self.host(&node).timeout(CONNECT_LIMIT, connection.replies.receive(&self)).await;
         greeted.flatten().ok_or_else(|| unreachable("no greeting"))?;
         let (link, port) = Link::new(greeting);
-        self.world.spawn(&node, Box::pin(drive(near, port)));
+        self.world.spawn(&node, Box::pin(drive(near, port, target.clone(), greeting)));
         Ok(link)
     }
 
@@ -280,6 +318,7 @@ impl Network {
     pub fn end(&self) {
         self.world.end();
         self.observers.take();
+        self.delay.take();
     }
 }
 
@@ -287,29 +326,43 @@ impl Network {
 async fn answer(end: End, target: Rc<ModelBox>) {
     let (network, Connection { requests, replies }) = (&*end.network, &*end.connection);
     let Some(hello) = requests.receive(network).await else { return };
-    replies.send(network, Some(hello));
-    while let Some(frame) = requests.receive(network).await {
-        network.frames.update(|frames| frames + 1);
-        match target.serve(network, &requests.from, &frame).await {
-            Ok(reply) => {
-                network.reply_bytes.update(|bytes| bytes + reply.len() as u64);
-                replies.send(network, Some(reply));
-            }
-            Err(reason) => {
-                let (sender, address) = (&requests.from.name, &target.address);
-                network.world.note(format_args!("{sender} is refused by {address}: {reason}"));
-                if reason != Refusal::Revoked {
-                    network.world.fail(format!("{sender} sent {address} a bad frame: {reason}"));
-                }
-                network.refused_frames.update(|frames| frames + 1);
-                return replies.send(network, Some(wire::refusal_frame(reason).to_vec()));
-            }
+    let served = match target.card {
+        Some(card) => {
+            // It is the agent that lets a node in.
+            let paused_until = target.card_state.agent_paused_until.get();
+            network.world.sleep(paused_until.saturating_sub(network.world.now())).await;
+            replies.send(network, Some(hello));
+            QueuePair::new(network, &end.connection, &target, card).serve().await
         }
+        None => {
+            replies.send(network, Some(hello));
+            serve_in_order(network, &end.connection, &target).await
+        }
+    };
+    let Err(reason) = served else { return };
+    let (sender, address) = (&requests.from.name, &target.address);
+    network.world.note(format_args!("{sender} is refused by {address}: {reason}"));
+    if reason != Refusal::Revoked {
+        network.world.fail(format!("{sender} sent {address} a bad frame: {reason}"));
     }
+    network.refused_frames.update(|frames| frames + 1);
+    replies.send(network, Some(wire::refusal_frame(reason).to_vec()));
+}
+
+async fn serve_in_order(
+    network: &Network,
+    connection: &Connection,
+    target: &Rc<ModelBox>,
+) -> Result<(), Refusal> {
+    while let Some(frame) = connection.requests.receive(network).await {
+        network.frames.update(|frames| frames + 1);
+        network.reply(connection, target.serve(network, &connection.requests.from, &frame).await?);
+    }
+    Ok(())
 }
 
 /// The node's end. It runs in the node's process, so a paused node neither sends nor hears.
-async fn drive(end: End, port: Port) {
+async fn drive(end: End, port: Port, target: Rc<ModelBox>, greeting: Greeting) {
     let (network, Connection { requests, replies }) = (&*end.network, &*end.connection);
     poll_fn(|context| {
         let now = requests.from.clock.reading(network.world.now());
@@ -327,6 +380,9 @@ async fn drive(end: End, port: Port) {
                 break;
             }
             if let Some(frame) = port.take_frame(now) {
+                if target.card.is_some() && target.greeting().boot != greeting.boot {
+                    strays_in(network, &requests.from, &target, greeting, &frame);
+                }
                 requests.send(network, Some(frame));
             }
         }

@@ -8,6 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::Pass;
+use fabric::card::Flushing;
 use fabric::wire::{self, PREFIX_BYTES, Refusal, SCRATCH, Verb};
 
 use super::{Access, ModelBox, Network, Process};
@@ -16,14 +17,20 @@ use super::{Access, ModelBox, Network, Process};
 const HUNG_POLL_EVERY: Duration = Duration::from_millis(20);
 
 /// A flush that has been asked for and is not complete.
-struct Owed {
+pub(super) struct Owed {
     span: Range<usize>,
     serial: u64,
     of_write: bool,
 }
 
+impl Owed {
+    pub fn new(address: u64, length: usize, serial: u64) -> Owed {
+        Owed { span: address as usize..address as usize + length, serial, of_write: false }
+    }
+}
+
 impl ModelBox {
-    fn admit(&self, pass: Option<Pass>, verb: &Verb) -> Result<(), Refusal> {
+    pub(super) fn admit(&self, pass: Option<Pass>, verb: &Verb) -> Result<(), Refusal> {
         let (greeting, (address, length)) = (self.greeting(), verb.span());
         let end = if address >= SCRATCH { SCRATCH + greeting.scratch_bytes } else { greeting.region_bytes };
         let misaligned = matches!(verb, Verb::Cas { .. }) && address % 8 != 0;
@@ -53,26 +60,11 @@ impl ModelBox {
                 continue;
             }
             let ((address, length), reply_start) = (verb.span(), reply.len());
-            self.admit(pass, &verb)?;
             reply.resize(reply_start + verb.reply_bytes(), 0);
-            for piece in pieces(network, &verb).into_iter().flatten() {
-                network.dawdle(sender).await;
-                self.admit(pass, &verb)?;
-                if matches!(verb, Verb::Cas { .. }) && self.settle(network, &mut owed, |it| it.of_write).await
-                {
-                    self.admit(pass, &verb)?;
-                }
-                let access = Access { sender, target: self, verb: narrow(verb, piece.clone()), whole: verb };
-                let interrupted = network.observe(&access);
-                self.apply(access.verb, reply.get_mut(reply_start + piece.start..).unwrap_or_default());
-                if interrupted {
-                    network.world.sleep(Default::default()).await;
-                }
-            }
+            self.perform(network, sender, pass, verb, &mut reply[reply_start..], &mut owed).await?;
             if address < SCRATCH && verb.flushes() {
-                let (span, serial) =
-                    (address as usize..address as usize + length, self.medium.borrow().serial());
-                owed.push(Owed { span, serial, of_write: matches!(verb, Verb::Write { .. }) });
+                let flush = Owed::new(address, length, self.medium.borrow().serial());
+                owed.push(Owed { of_write: matches!(verb, Verb::Write { .. }), ..flush });
             }
         }
         if !owed.is_empty() {
@@ -83,8 +75,51 @@ impl ModelBox {
         Ok(reply)
     }
 
+    /// Runs one verb, without its flush. A CAS first completes the flushes that are `owed` to writes.
+    pub(super) async fn perform(
+        self: &Rc<Self>,
+        network: &Network,
+        sender: &Rc<Process>,
+        pass: Option<Pass>,
+        verb: Verb<'_>,
+        answer: &mut [u8],
+        owed: &mut Vec<Owed>,
+    ) -> Result<(), Refusal> {
+        self.admit(pass, &verb)?;
+        for piece in pieces(network, &verb).into_iter().flatten() {
+            network.dawdle(sender).await;
+            self.admit(pass, &verb)?;
+            if matches!(verb, Verb::Cas { .. }) && self.settle(network, owed, |it| it.of_write).await {
+                self.admit(pass, &verb)?;
+            }
+            let access = Access { sender, target: self, verb: narrow(verb, piece.clone()), whole: verb };
+            let interrupted = network.observe(&access);
+            self.apply(access.verb, answer.get_mut(piece.start..).unwrap_or_default());
+            if self.card.is_some_and(|card| card.flushing == Flushing::Needless) {
+                self.flush_all(network);
+            }
+            if interrupted {
+                network.world.sleep(Default::default()).await;
+            }
+        }
+        Ok(())
+    }
+
+    fn flush_all(&self, network: &Network) {
+        let whole = 0..self.greeting().region_bytes as usize;
+        if !self.medium.borrow().is_durable(whole.clone()) {
+            self.medium.borrow_mut().flush(whole, u64::MAX);
+            network.observe_flush(self);
+        }
+    }
+
     /// Completes the flushes that are `due`. Returns whether it had to wait for a disk that hangs.
-    async fn settle(&self, network: &Network, owed: &mut Vec<Owed>, due: impl Fn(&Owed) -> bool) -> bool {
+    pub(super) async fn settle(
+        &self,
+        network: &Network,
+        owed: &mut Vec<Owed>,
+        due: impl Fn(&Owed) -> bool,
+    ) -> bool {
         let mut waited = false;
         let is_dirty = |flush: &Owed| due(flush) && !self.medium.borrow().is_durable(flush.span.clone());
         let had_new_bytes = owed.iter().any(is_dirty);
@@ -110,7 +145,7 @@ impl ModelBox {
             Verb::Write { address, bytes, .. } => self.store(address, bytes),
             Verb::Cas { address, expected, new, .. } => {
                 let found = self.word(address);
-                answer.copy_from_slice(&found.to_le_bytes());
+                answer[..8].copy_from_slice(&found.to_le_bytes());
                 if found == expected {
                     self.store(address, &new.to_le_bytes());
                 }
