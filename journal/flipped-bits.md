@@ -30,6 +30,9 @@ need an operator. So restoring comes first.
 
 **Another.** Values were first examined one after another. In a bucket of some dozens that outlasted the step, and the replica stayed damaged for good.
 
+**A third.** Every reader looked through one flipped bit in a list of pieces. So nobody noticed it, nothing mended it, and a second flip, however much later, cost the list:
+15 seeds in a million. Now only a sweep looks through it. To everybody else it is damage like any other, which the mender restores.
+
 **Limits.** The search costs the square of the length, so it stops at 8 KiB. A larger value that has a flip in its only copy is treated as before: if that
 state may have been committed, its bucket answers with an error. No record backs a folded head, so one word of noise in two million has a sound folded neighbour. It is
 believed only if its generation has begun, which rules out about 999 in 1,000 of those in a young pool.

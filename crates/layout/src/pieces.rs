@@ -67,13 +67,19 @@ impl PieceList {
         [&first_word(plan, self.nested, &listed).to_le_bytes()[..], &listed].concat()
     }
 
-    /// `None` unless `bytes` are exactly one list. It looks through one flipped bit, which so costs no piece.
-    pub fn parse(plan: &Plan, bytes: &[u8]) -> Option<PieceList> {
-        let parse = |bytes: &[u8]| PieceList::parse_sound(plan, bytes);
-        parse(bytes).or_else(|| undo_flip(&mut bytes.to_vec(), 0..bytes.len(), parse))
+    /// The list that is in `bytes`, but for at most one flipped bit. That bit is put right.
+    pub fn restore(plan: &Plan, bytes: &mut [u8]) -> Option<PieceList> {
+        let parse = |bytes: &[u8]| PieceList::parse(plan, bytes);
+        parse(bytes).or_else(|| undo_flip(bytes, 0..bytes.len(), parse))
     }
 
-    fn parse_sound(plan: &Plan, bytes: &[u8]) -> Option<PieceList> {
+    /// The same, but the bit stays as it is. This is for a sweep, which must keep the pieces until the list is restored.
+    pub fn parse_through_flip(plan: &Plan, bytes: &[u8]) -> Option<PieceList> {
+        PieceList::parse(plan, bytes).or_else(|| PieceList::restore(plan, &mut bytes.to_vec()))
+    }
+
+    /// `None` unless `bytes` are exactly one list.
+    pub fn parse(plan: &Plan, bytes: &[u8]) -> Option<PieceList> {
         let (&first, listed) = bytes.split_first_chunk()?;
         let first = u64::from_le_bytes(first);
         let nested = first & 1 == 1;

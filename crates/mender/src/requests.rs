@@ -67,11 +67,8 @@ impl Request {
                 (map.members().count() >= BOXES_MAX).then(|| format!("a pool has at most {BOXES_MAX} boxes"))
             }
             Request::Drain { address } => {
-                let Some(leaving) = map.find(address) else {
-                    return Some(format!(
-                        "{address} is not one of the pool's boxes; `ppool status` lists them"
-                    ));
-                };
+                // A box that is not in the map may have left just now, at an earlier request.
+                let leaving = map.find(address)?;
                 Some(match placement::try_drain(map, leaving).err()? {
                     Obstacle::TooFewDomains => {
                         "the other boxes are too few, or in too few racks, for three replicas; add a box first".into()

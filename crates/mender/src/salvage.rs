@@ -9,7 +9,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use fabric::Ticket;
-use layout::{Bucket, Entry, Map, State, Tier, Version};
+use layout::{Bucket, Entry, Map, PieceList, State, Tier, Version};
 use protocol::{Answer, Rank, Remains, Replica, View};
 use replica::{Fault, PieceReader, Step, recover, write};
 use serde::Serialize;
@@ -114,7 +114,8 @@ async fn key_name(step: &Step, holder: Replica, entry: &Entry) -> Result<String,
     }
     let lease = &step.route(holder)?.lease;
     let wait = async |ticket: Ticket| step.answer(holder, &ticket).await.map(Bytes::copy_from_slice);
-    let reader = PieceReader { link: &lease.link, plan: &lease.plan, wait };
+    let reader =
+        PieceReader { link: &lease.link, plan: &lease.plan, wait, parse: PieceList::parse_through_flip };
     let mut blob = reader.join(&[entry.extent().into()]).await?;
     if entry.is_in_pieces() {
         blob = reader.read(&blob, drop).await?;

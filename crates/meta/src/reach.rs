@@ -110,9 +110,22 @@ fn read_list(link: &Link, list: Extent, record: Extent, start: &Bytes) -> Either
     }
 }
 
+/// The mender will undo one flipped bit in a list, and the list then needs its pieces.
+fn piece_reader<'a>(
+    link: &'a Link,
+    plan: &'a Plan,
+) -> PieceReader<'a, impl AsyncFn(Ticket) -> Result<Bytes, Broken>> {
+    PieceReader {
+        link,
+        plan,
+        wait: async |ticket: Ticket| ticket.await,
+        parse: PieceList::parse_through_flip,
+    }
+}
+
 async fn pieces_behind(link: &Link, plan: &Plan, list: Bytes) -> Result<Vec<Extent>, Broken> {
     let mut pieces = Vec::new();
-    let reader = PieceReader { link, plan, wait: async |ticket: Ticket| ticket.await };
+    let reader = piece_reader(link, plan);
     reader.follow(&list, |piece| pieces.push(piece)).await?;
     Ok(pieces)
 }
@@ -134,7 +147,7 @@ async fn reach_of_unusual(
     start: Bytes,
 ) -> Result<Unusual, Broken> {
     let mut pieces = Vec::new();
-    let reader = PieceReader { link, plan, wait: async |ticket: Ticket| ticket.await };
+    let reader = piece_reader(link, plan);
     let mut bytes = reader.read(&start, |piece| pieces.push(piece)).await?.to_vec();
     if bytes.is_empty() {
         bytes = link.read(record.address, record.bytes as usize, Flush::No).await?.to_vec();

@@ -43,6 +43,8 @@ pub struct PieceReader<'a, Wait> {
     pub link: &'a Link,
     pub plan: &'a Plan,
     pub wait: Wait,
+    /// [`PieceList::parse`], so that a flipped bit is found and mended, or [`PieceList::parse_through_flip`].
+    pub parse: fn(&Plan, &[u8]) -> Option<PieceList>,
 }
 
 impl<Error, Wait: AsyncFn(Ticket) -> Result<Bytes, Error>> PieceReader<'_, Wait> {
@@ -54,14 +56,14 @@ impl<Error, Wait: AsyncFn(Ticket) -> Result<Bytes, Error>> PieceReader<'_, Wait>
         mut found: impl FnMut(Extent),
     ) -> Result<Option<Vec<Piece>>, Error> {
         let is_short = outermost.len() <= PieceList::OUTERMOST_BYTES_MAX;
-        let mut next = is_short.then(|| PieceList::parse(self.plan, outermost)).flatten();
+        let mut next = is_short.then(|| (self.parse)(self.plan, outermost)).flatten();
         for _ in 0..PieceList::DEPTH_MAX {
             let Some(list) = next else { break };
             list.pieces.iter().for_each(|piece| found(piece.extent()));
             if !list.nested {
                 return Ok(Some(list.pieces));
             }
-            next = PieceList::parse(self.plan, &self.join(&list.pieces).await?);
+            next = (self.parse)(self.plan, &self.join(&list.pieces).await?);
         }
         Ok(None)
     }

@@ -40,12 +40,19 @@ pub async fn catch_up(
     let target = catch_up.target();
     step.insist_on(target.into());
     step.hear_all().await;
+    let mut has_heard_twice = false;
     for _ in 0..ROUNDS_MAX {
         let acted = match catch_up.need(&step.partition().membership, &step.heard())? {
             Need::Nothing(passed) => return Ok(Progress::Passed(passed)),
             Need::Raise(vote) => raise(step, target, vote, tier, bytes_max).await,
             Need::Commit => Box::pin(reach(step, Default::default())).await.map(|_| None),
             Need::Quarantine(_) if Box::pin(restore(step)).await? => Ok(None),
+            // A quarantine cannot be undone, and a copy that was on its way may have made it needless.
+            Need::Quarantine(_) if !has_heard_twice => {
+                has_heard_twice = true;
+                step.ask(step.heard().sound());
+                Ok(None)
+            }
             Need::Quarantine(replica) => quarantine(step, replica).await.map(|()| None),
             Need::Wait if Box::pin(repair(step)).await? => Ok(None),
             Need::Wait => return Ok(Progress::Waits),

@@ -1,13 +1,13 @@
 //! Undoing a flipped bit, which puts back the very bytes that a replica held. See [`Heard::restorable`].
 //!
 //! It needs no other replica and no space, so it comes before any quarantine. What it follows is still there,
-//! because a sweep looks through one flipped bit in a head or a header in the same way.
+//! because a sweep looks through one flipped bit in a head, a header or a list of pieces in the same way.
 
 use std::cell::RefCell;
 
 use fabric::Flush;
 use futures::future::try_join_all;
-use layout::{Entry, Extent, Head, Header};
+use layout::{Entry, Extent, Head, Header, Piece, PieceList};
 use protocol::{Heard, Replica};
 
 use crate::pieces::PieceReader;
@@ -68,7 +68,7 @@ async fn find_flips(step: &Step, replica: Replica) -> Result<Option<Vec<Flip>>, 
     Ok(Some(flips))
 }
 
-/// Reads `extent`, or the pieces that it lists, and adds to `flips` each word that `restore` changes.
+/// Reads `extent`, or the pieces that it lists. Adds to `flips` each word that `restore` changes, and each of a list.
 async fn examine<T>(
     step: &Step,
     replica: Replica,
@@ -82,18 +82,28 @@ async fn examine<T>(
         return Ok(None);
     }
     let wait = async |ticket| step.shared_answer(replica, ticket).await;
-    let reader = PieceReader { link: &lease.link, plan: &lease.plan, wait };
-    let mut extents = vec![extent];
-    let mut found = reader.join(&[extent.into()]).await?;
-    if may_be_list && let Some(pieces) = reader.follow(&found, drop).await? {
-        extents = pieces.iter().map(|piece| piece.extent()).collect();
-        found = reader.join(&Vec::from_iter(extents.iter().map(|&extent| extent.into()))).await?;
+    let reader = PieceReader { link: &lease.link, plan: &lease.plan, wait, parse: PieceList::parse };
+    let mut pieces = vec![Piece::from(extent)];
+    let mut may_be_list = may_be_list && extent.bytes as usize <= PieceList::OUTERMOST_BYTES_MAX;
+    for _ in 0..=PieceList::DEPTH_MAX {
+        let whole_words = Vec::from_iter(pieces.iter().map(|piece| piece.extent().into()));
+        let found = reader.join(&whole_words).await?;
+        let mut right = found.to_vec();
+        let Some(list) = may_be_list.then(|| PieceList::restore(&lease.plan, &mut right)).flatten() else {
+            let restored = restore(&mut right);
+            flips.borrow_mut().extend(differences(&whole_words, &found, &right));
+            return Ok(restored);
+        };
+        flips.borrow_mut().extend(differences(&whole_words, &found, &right));
+        (pieces, may_be_list) = (list.pieces, list.nested);
     }
-    let mut right = found.to_vec();
-    let restored = restore(&mut right);
-    let addresses = extents.iter().flat_map(|it| (it.address..it.address + u64::from(it.bytes)).step_by(8));
-    let words = addresses.zip(layout::words(&found).zip(layout::words(&right)));
+    Ok(None)
+}
+
+/// The words in which `right` differs from what was `found` in `pieces`.
+fn differences(pieces: &[Piece], found: &[u8], right: &[u8]) -> impl Iterator<Item = Flip> {
+    let addresses = pieces.iter().flat_map(|it| (it.address..it.address + u64::from(it.bytes)).step_by(8));
+    let words = addresses.zip(layout::words(found).zip(layout::words(right)));
     let changed = words.filter(|(_, (found, right))| found != right);
-    flips.borrow_mut().extend(changed.map(|(address, (found, right))| Flip { address, found, right }));
-    Ok(restored)
+    changed.map(|(address, (found, right))| Flip { address, found, right })
 }

@@ -68,6 +68,8 @@ pub struct Anatomy<'a> {
 pub struct Behind {
     pub bytes: Vec<u8>,
     pub pieces: Vec<Piece>,
+    /// A bit has flipped in a list. Only a sweep and a restore look through that.
+    pub has_flipped_list: bool,
 }
 
 pub fn span(extent: Extent) -> Range<u64> {
@@ -240,7 +242,7 @@ impl Anatomy<'_> {
         if let whole @ Some(_) = self.model.peek(extent.address, extent.bytes as usize, parse) {
             return (whole, Vec::new());
         }
-        let Behind { bytes, pieces } = self.behind(extent);
+        let Behind { bytes, pieces, .. } = self.behind(extent);
         (parse(&bytes), pieces)
     }
 
@@ -251,7 +253,8 @@ impl Anatomy<'_> {
             return behind;
         }
         let mut bytes = self.model.peek(list.address, list.bytes as usize, <[u8]>::to_vec);
-        while let Some(PieceList { pieces, nested }) = PieceList::parse(self.plan, &bytes) {
+        while let Some(PieceList { pieces, nested }) = PieceList::parse_through_flip(self.plan, &bytes) {
+            behind.has_flipped_list |= PieceList::parse(self.plan, &bytes).is_none();
             let read = |piece: &Piece| self.model.peek(piece.address, piece.bytes as usize, <[u8]>::to_vec);
             bytes = pieces.iter().flat_map(read).collect();
             behind.pieces.extend(pieces);
@@ -269,7 +272,7 @@ impl Anatomy<'_> {
         }
         Behind {
             bytes: self.model.peek(entry.address, entry.blob_bytes(), <[u8]>::to_vec),
-            pieces: Vec::new(),
+            ..Behind::default()
         }
     }
 

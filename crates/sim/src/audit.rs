@@ -50,6 +50,8 @@ pub struct Auditor {
     changed_disks: RefCell<BTreeSet<String>>,
     /// The highest seq that a box had of a bucket when it lost its disk.
     lost_seqs: RefCell<BTreeMap<(Bucket, String), u64>>,
+    /// The lowest seq of a state in which a child has its keys.
+    birth_seqs: RefCell<BTreeMap<Bucket, u64>>,
     pub boxes: Vec<Rc<ModelBox>>,
     /// Every map that servers have been shown, by version.
     pub shown: RefCell<BTreeMap<u64, Map>>,
@@ -77,6 +79,7 @@ impl Auditor {
             is_hasty: Cell::default(),
             changed_disks: RefCell::default(),
             lost_seqs: RefCell::default(),
+            birth_seqs: RefCell::default(),
             boxes,
             shown: RefCell::default(),
             announced: RefCell::default(),
@@ -191,10 +194,20 @@ impl Auditor {
 
     /// Whatever a caller is told would survive a power loss on all boxes at this moment, on two of them.
     pub fn require_durable(&self, key: &[u8], version: u64) {
-        let verdicts = self.homes(key).into_iter().map(|bucket| self.is_durable(bucket, version));
-        if let Some(Err(breach)) = verdicts.reduce(Result::or) {
+        if let Err(breach) = self.is_key_durable(key, version) {
             self.world.fail(breach);
         }
+    }
+
+    /// Once a child has been born, its parent goes on with other keys. So it vouches only for earlier versions.
+    pub fn is_key_durable(&self, key: &[u8], version: u64) -> Result<(), String> {
+        let homes = self.homes(key);
+        let is_born_by_then = |child: &Bucket| {
+            self.birth_seqs.borrow().get(child).is_some_and(|&seq| seq <= version / Version::POSITIONS)
+        };
+        let made_in = homes.iter().rposition(is_born_by_then).unwrap_or(0);
+        let verdicts = homes[made_in..].iter().map(|&bucket| self.is_durable(bucket, version));
+        verdicts.reduce(Result::or).expect("a key has a home")
     }
 
     fn is_durable(&self, bucket: Bucket, version: u64) -> Result<(), String> {
@@ -210,15 +223,17 @@ impl Auditor {
                 || self.damaged_labels.borrow().contains(&model.address)
                 || self.damaged_buckets.borrow().contains(&(bucket, model.address.clone()))
         };
-        // A box that has been let back in has not made its loss good in a bucket where it is quarantined.
-        let still_lacks_it = |model: &Rc<ModelBox>| {
+        let is_quarantined = |model: &Rc<ModelBox>| {
             let anatomy = self.anatomy(model);
-            let is_quarantined =
-                |slot| anatomy.possible_heads(slot).into_iter().any(|head| anatomy.is_quarantined(head));
+            let mut heads = anatomy.slots_of(bucket).flat_map(|slot| anatomy.possible_heads(slot));
+            heads.any(|head| anatomy.is_quarantined(head))
+        };
+        // A lost disk has not been made good in a bucket where its successor is quarantined, on whichever box.
+        let still_lacks_it = |model: &Rc<ModelBox>| {
             let lost_seq = self.lost_seqs.borrow().get(&(bucket, model.address.clone())).copied();
             lost_seq >= Some(version / Version::POSITIONS)
                 && !keeps(&model)
-                && anatomy.slots_of(bucket).any(is_quarantined)
+                && self.boxes.iter().any(|it| is_quarantined(it) && !keeps(&it))
         };
         let one_lost = self.one_lost.get() || self.boxes.iter().any(still_lacks_it);
         let copies = self.boxes.iter().filter(keeps).count();
@@ -245,7 +260,14 @@ impl Auditor {
         if anatomy.is_quarantined(new) && !by_server {
             return Ok(());
         }
-        anatomy.is_whole(bucket, new)?;
+        anatomy.is_whole(bucket, old, new)?;
+        if bucket.index >= self.plan.geometry.buckets_per_partition
+            && let Some(state) = anatomy.state(bucket, new).filter(|state| !state.is_unborn)
+        {
+            let mut birth_seqs = self.birth_seqs.borrow_mut();
+            let lowest = birth_seqs.entry(bucket).or_insert(u64::MAX);
+            *lowest = state.rank.seq.min(*lowest);
+        }
         anatomy.has_no_false_summary(bucket, slot, new)?;
         anatomy.moves_forward(bucket, old, new)?;
         // The ledger judges the mender, which may hand a committed state to any replica.

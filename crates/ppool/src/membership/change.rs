@@ -97,14 +97,9 @@ fn change(common: &Common, new: Option<BoxEntry>, old: Option<String>, lost: boo
             }
         }
         if let Some(old) = old.clone().filter(|old| find(&before, old).is_some()) {
-            let ask = |request| admin::request(host.clone(), addresses, request);
-            let mut asked = ask(Request::Drain { address: old.clone() }).await;
-            if lost && asked.is_ok() {
-                asked = ask(Request::WriteOff { address: old.clone() }).await;
-            }
-            // A drain that was asked for earlier may have ended meanwhile.
-            if asked.is_err() && find(&admin::status(host.clone(), addresses).await?, &old).is_some() {
-                asked?;
+            admin::request(host.clone(), addresses, Request::Drain { address: old.clone() }).await?;
+            if lost {
+                admin::request(host.clone(), addresses, Request::WriteOff { address: old }).await?;
             }
         }
         let goal = Goal { joining: new.as_ref().map(|new| new.address.as_str()), leaving: old.as_deref() };

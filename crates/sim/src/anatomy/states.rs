@@ -94,10 +94,14 @@ impl Anatomy<'_> {
     /// Whether a replica's head, record and values are all free of damage.
     pub fn is_sound(self, bucket: Bucket, slot: u64) -> bool {
         let opens = |entry: &layout::Entry| {
-            entry.open(&self.plan.geometry, self.blob(entry).bytes.into(), None).is_some()
+            let blob = self.blob(entry);
+            !blob.has_flipped_list && entry.open(&self.plan.geometry, blob.bytes.into(), None).is_some()
         };
-        self.header(bucket, self.model.word(slot))
-            .is_some_and(|header| header.state.entries.iter().all(opens))
+        let head = self.model.word(slot);
+        let (header, pieces) = self.header_and_pieces(bucket, head);
+        let has_flipped_list = |record| self.behind(record).has_flipped_list;
+        (pieces.is_empty() || !self.reach(bucket, head).next().is_some_and(has_flipped_list))
+            && header.is_some_and(|header| header.state.entries.iter().all(opens))
     }
 
     /// Whether `head` names the state that made `version`, or a later one.
@@ -107,12 +111,15 @@ impl Anatomy<'_> {
     }
 
     /// All that a new head reaches is sound, and durable already. Bytes that a fault has damaged are excused.
-    pub fn is_whole(self, bucket: Bucket, head: u64) -> Result<(), String> {
+    pub fn is_whole(self, bucket: Bucket, old_head: u64, head: u64) -> Result<(), String> {
         let geometry = &self.plan.geometry;
-        let medium = self.model.medium.borrow();
-        let header = self.header(bucket, head).ok_or("publishes an unsound record")?;
-        let is_durable =
-            |it: &Piece| medium.is_durable(it.address as usize..it.address as usize + it.bytes as usize);
+        let Some(header) = self.header(bucket, head) else {
+            // A restored head names the record that it had, and damage may have hit that since it was examined.
+            let is_restored = Head::restore(old_head, geometry) == Some(head);
+            let is_damaged = self.reach(bucket, head).any(|it| self.model.is_damaged(super::span(it)));
+            return (is_restored && is_damaged).then_some(()).ok_or("publishes an unsound record".into());
+        };
+        let is_durable = |it: &Piece| self.is_durable_but_for_damage(it);
         if let Some(Head::Record { extent, .. }) = Head::from_word(head, geometry) {
             let first = Piece {
                 address: extent.address,
@@ -123,7 +130,7 @@ impl Anatomy<'_> {
             }
         }
         for entry in &header.state.entries {
-            let Behind { bytes, mut pieces } = self.blob(entry);
+            let Behind { bytes, mut pieces, .. } = self.blob(entry);
             pieces.push(Piece { address: entry.address, bytes: entry.stored_bytes() as u32 });
             let is_sound = entry.open(geometry, bytes.into(), None).is_some();
             if !is_sound && !pieces.iter().any(|piece| self.model.is_damaged(super::span(piece.extent()))) {
@@ -134,6 +141,15 @@ impl Anatomy<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Whether a power loss could change nothing in `piece`, but to bring back damage whose undoing was not flushed.
+    fn is_durable_but_for_damage(self, piece: &Piece) -> bool {
+        let medium = self.model.medium.borrow();
+        let span = piece.address..piece.address + u64::from(piece.bytes);
+        let has_only_damage =
+            |address| medium.earlier_words(address).all(|word| self.model.is_damage(address, word));
+        medium.is_durable(span.start as usize..span.end as usize) || span.step_by(8).all(has_only_damage)
     }
 
     /// Whichever words of the summary a power loss leaves beside a new head, they tell the truth or nothing.

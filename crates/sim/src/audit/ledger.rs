@@ -54,6 +54,10 @@ pub struct Ledger {
     written_off: RefCell<BTreeSet<String>>,
     /// By box: the newest map that had been shown when it last got another disk.
     disk_replaced_at: RefCell<BTreeMap<String, u64>>,
+    /// By box: the newest map on any label when it was last damaged or got another disk.
+    harmed_at: RefCell<BTreeMap<String, u64>>,
+    /// A mender, a box and a slot: that mender's swap has replaced the last evidence, a summary, and its head is to follow.
+    summaries_replaced: RefCell<BTreeSet<(String, String, u64)>>,
     maps_judged: Cell<usize>,
 }
 
@@ -67,6 +71,8 @@ impl Ledger {
             salvaged: RefCell::default(),
             written_off: RefCell::default(),
             disk_replaced_at: RefCell::default(),
+            harmed_at: RefCell::default(),
+            summaries_replaced: RefCell::default(),
             maps_judged: Cell::default(),
         }
     }
@@ -91,6 +97,9 @@ impl Ledger {
 
     /// To be called just before a box is damaged.
     pub fn note_image(&self, model: &ModelBox) {
+        let labels = self.auditor.boxes.iter().filter_map(|it| self.auditor.anatomy(it).label());
+        let version = labels.map(|label| label.map.version.0).max().unwrap_or(0);
+        self.harmed_at.borrow_mut().insert(model.address.clone(), version);
         let anatomy = self.auditor.anatomy(model);
         let Some(table) = anatomy.stamps() else { return };
         let lineages = self.lineages.borrow();
@@ -294,8 +303,9 @@ impl Ledger {
         last.is_none_or(|it| it.is_incoming || Some(it.owner) != self.auditor.anatomy(model).owner(array))
     }
 
-    /// Whether a move away from an array had ended before its new box lost its disk.
-    fn outlived_its_successor(&self, model: &ModelBox, array: Array) -> bool {
+    /// Whether a move away from an array had ended before a box that still has the partition was harmed. The array
+    /// could have been freed by then, so nothing may count on it.
+    fn was_left_before_harm(&self, model: &ModelBox, array: Array) -> bool {
         let shown = self.auditor.shown.borrow();
         let is_it = |it: &ReplicaFacts| it.address == model.address && it.array == array;
         let successor = || {
@@ -306,7 +316,8 @@ impl Ledger {
             let (_, next) = shown.range(version + 1..).next()?;
             let took_over =
                 next.replicas(old.owner.partition).any(|it| it.address == new.address && it.is_active);
-            Some(took_over && *self.disk_replaced_at.borrow().get(new.address)? > version)
+            let is_harmed = |it: ReplicaFacts| self.harmed_at.borrow().get(it.address) > Some(&version);
+            Some(took_over && next.replicas(old.owner.partition).any(is_harmed))
         };
         successor().unwrap_or(false)
     }
@@ -320,13 +331,22 @@ impl Ledger {
         for array in anatomy
             .arrays_destroyed_by(verb)
             .into_iter()
-            .filter(|&it| !self.was_abandoned(target, it) && !self.outlived_its_successor(target, it))
+            .filter(|&it| !self.was_abandoned(target, it) && !self.was_left_before_harm(target, it))
         {
             for bucket in (0..anatomy.buckets()).filter_map(|it| bucket_at(array, it)) {
                 self.spares_evidence(anatomy, bucket, anatomy.plan.slot(array, bucket.index), None)?;
             }
         }
         let address = verb.span().0;
+        let swap_at = |slot| (sender.name.clone(), target.address.clone(), slot);
+        // Won or lost, such a swap must be of a state that is built on what the summary showed.
+        if let (Verb::Cas { new, .. }, Place::Head { array, index }) = (verb, anatomy.place(address))
+            && let Some(bucket) = bucket_at(array, index)
+            && self.summaries_replaced.borrow_mut().remove(&swap_at(address))
+            && anatomy.rank_shown(bucket, address, new) < self.committed_rank(bucket)
+        {
+            return Err(format!("has destroyed the last evidence of bucket {bucket}'s committed state"));
+        }
         match (verb, anatomy.place(address)) {
             (Verb::Cas { expected, .. }, _) if target.word(address) != expected => Ok(()),
             (Verb::Cas { new, .. }, Place::Head { array, index }) => {
@@ -341,7 +361,10 @@ impl Ledger {
                 // Beside a sound record, the summary is no evidence of its own.
                 let is_alone =
                     target.was_ever_damaged() && anatomy.state(bucket, target.word(slot)).is_none();
-                if is_alone { self.spares_evidence(anatomy, bucket, slot, None) } else { Ok(()) }
+                if is_alone && self.spares_evidence(anatomy, bucket, slot, None).is_err() {
+                    self.summaries_replaced.borrow_mut().insert(swap_at(slot));
+                }
+                Ok(())
             }
             // The auditor has just seen this verb, and noted its map.
             (Verb::Write { .. }, Place::Shown) => {

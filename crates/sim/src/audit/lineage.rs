@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use fabric::Time;
-use protocol::{Rank, Replica};
+use protocol::{Rank, ReplicaSet};
 
 use crate::anatomy::{ReplicaFacts, StateFacts};
 
@@ -18,8 +18,8 @@ struct State {
     holders: BTreeSet<String>,
     /// Those that have held it durably, while the map named their replica.
     durable_on: BTreeSet<String>,
-    /// The position of the first of those.
-    first_position: Option<Replica>,
+    /// The positions at which it has been durable.
+    positions: ReplicaSet,
 }
 
 #[derive(Default)]
@@ -51,7 +51,14 @@ impl Lineage {
             lower.take(if is_first_of_view { usize::MAX } else { 1 }).filter(may_be_parent).collect();
         self.by_rank.insert(facts.rank, self.states.len());
         let (holders, durable_on) = Default::default();
-        self.states.push(State { facts, parents, made_at, holders, durable_on, first_position: None });
+        self.states.push(State {
+            facts,
+            parents,
+            made_at,
+            holders,
+            durable_on,
+            positions: ReplicaSet::EMPTY,
+        });
         self.states.len() - 1
     }
 
@@ -114,14 +121,16 @@ impl Lineage {
         if self.rank(state) == Rank::default() && holder.is_incoming {
             return Ok(false);
         }
-        let State { durable_on, first_position, .. } = &mut self.states[state];
+        let State { durable_on, positions, .. } = &mut self.states[state];
         durable_on.insert(holder.address.into());
-        let is_second = *first_position.get_or_insert(holder.position) != holder.position;
         // A position that is being moved holds only what both its replicas do, and one that is lost holds nothing.
         let at_position = || replicas.iter().filter(|it| it.position == holder.position);
         let is_whole = at_position().all(|it| durable_on.contains(it.address))
             && at_position().any(|it| !it.is_incoming);
-        if !is_second || !is_whole || self.is_committed(state) {
+        if is_whole {
+            *positions = positions.with(holder.position);
+        }
+        if !is_whole || positions.len() < 2 || self.is_committed(state) {
             return Ok(false);
         }
         if let Some(last) = self.committed().filter(|&last| !self.descends(state, last)) {

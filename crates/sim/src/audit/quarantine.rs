@@ -4,69 +4,119 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
+use fabric::Time;
 use fabric::wire::Verb;
-use layout::Bucket;
+use layout::{Bucket, Map};
 use protocol::Rank;
 
 use super::Auditor;
-use crate::anatomy::{MapFacts, Place, ReplicaFacts};
+use crate::anatomy::{Anatomy, MapFacts, Place, ReplicaFacts};
 use crate::machine::{Access, ModelBox, Observer};
 
+/// No step of a mender lasts longer, and none begins with a map that was replaced longer ago.
+const STEP_AGE_MAX: Duration = Duration::from_millis(120);
+
+/// What a replica shows of a bucket.
+#[derive(Clone, Copy, PartialEq)]
+struct Look {
+    is_sound: bool,
+    rank: Option<Rank>,
+}
+
+impl Look {
+    fn at(anatomy: Anatomy, bucket: Bucket, slot: u64) -> Look {
+        // Only a box that was ever damaged is worth the time of checking its values.
+        if !anatomy.model.was_ever_damaged()
+            && let Some(header) = anatomy.header(bucket, anatomy.model.word(slot))
+        {
+            return Look { is_sound: true, rank: Some(header.state.rank) };
+        }
+        Look { is_sound: anatomy.is_sound(bucket, slot), rank: anatomy.rank_hinted(bucket, slot) }
+    }
+}
+
 /// A mender, a bucket and a box.
-type Reading = (String, Bucket, String);
+type Reader = (String, Bucket, String);
 
 pub struct QuarantineAudit {
     auditor: Rc<Auditor>,
     /// Recovery is set to wait for the third box.
     waits_for_third: bool,
-    /// The rank that was last read. A write may have come since.
-    heard: RefCell<BTreeMap<Reading, Option<Rank>>>,
+    /// What was found by the last read, and by those just before. Any may be of the step that quarantines.
+    heard: RefCell<BTreeMap<Reader, Vec<(Time, Look)>>>,
+    /// By box: when it first announced each map.
+    announced: RefCell<BTreeMap<String, BTreeMap<u64, Time>>>,
 }
 
 impl QuarantineAudit {
     pub fn new(auditor: Rc<Auditor>, waits_for_third: bool) -> QuarantineAudit {
-        QuarantineAudit { auditor, waits_for_third, heard: RefCell::default() }
+        QuarantineAudit { auditor, waits_for_third, heard: RefCell::default(), announced: RefCell::default() }
+    }
+
+    fn readings(&self, mender: &str, bucket: Bucket, address: &str) -> Vec<(Time, Look)> {
+        self.heard.borrow().get(&(mender.into(), bucket, address.into())).cloned().unwrap_or_default()
+    }
+
+    /// The oldest map that a step may have which has just read `bucket` on `target`.
+    fn oldest_map(&self, mender: &str, target: &ModelBox, bucket: Bucket) -> Option<u64> {
+        let (read_at, _) = *self.readings(mender, bucket, &target.address).last()?;
+        let announced = self.announced.borrow();
+        let mut versions = announced.get(&target.address)?.iter();
+        Some(versions.rfind(|&(_, &time)| time + STEP_AGE_MAX < read_at).map_or(0, |(&version, _)| version))
+    }
+
+    /// A step cannot read and swap at one instant, so it is enough that a map which it may have allows it.
+    fn allows(&self, mender: &str, target: &ModelBox, bucket: Bucket) -> Result<(), String> {
+        let Some(newest) = self.auditor.newest_map() else { return Ok(()) };
+        let shown = self.auditor.shown.borrow();
+        let older =
+            shown.range(self.oldest_map(mender, target, bucket).unwrap_or(u64::MAX)..).map(|(_, map)| map);
+        let verdict = |map: &Map| self.allows_under(map, mender, target, bucket);
+        older.fold(verdict(&newest), |so_far, map| so_far.or_else(|breach| verdict(map).or(Err(breach))))
     }
 
     /// The replica must be catching up beside a damaged one, which may hold a write that it has lost.
-    fn allows(&self, mender: &str, target: &ModelBox, bucket: Bucket) -> Result<(), String> {
+    fn allows_under(&self, map: &Map, mender: &str, target: &ModelBox, bucket: Bucket) -> Result<(), String> {
         let auditor = &self.auditor;
-        let Some(map) = auditor.newest_map() else { return Ok(()) };
         let replicas: Vec<_> = map.replicas(bucket.partition).collect();
-        // A late step may reach a replica that has been given up.
-        let Some(own) = replicas.iter().find(|it| it.address == target.address) else { return Ok(()) };
+        let Some(own) = replicas.iter().find(|it| it.address == target.address) else {
+            // A late step may reach a replica that has been given up.
+            let is_newest = auditor.newest_map().is_some_and(|newest| newest.version == map.version);
+            return is_newest.then_some(()).ok_or("quarantines a replica that is not in its map".into());
+        };
         if own.is_active {
             return Err("quarantines a sound replica that has caught up".into());
         }
         let look = |replica: &ReplicaFacts| {
             let model = auditor.boxes.iter().find(|model| model.address == replica.address)?;
-            let anatomy = auditor.anatomy(model);
-            let slot = auditor.plan.slot(replica.array, bucket.index);
-            Some((anatomy.is_sound(bucket, slot), anatomy.rank_hinted(bucket, slot)))
+            Some(Look::at(auditor.anatomy(model), bucket, auditor.plan.slot(replica.array, bucket.index)))
         };
         let has_no_stamp = self.waits_for_third || own.is_incoming;
         // A write or another disk may have taken the damage away since the mender looked.
         let has_just_healed = |replica: &ReplicaFacts| {
-            let is_ahead = look(replica).map(|(_, rank)| rank) > look(own).map(|(_, rank)| rank);
+            let is_ahead = look(replica).map(|it| it.rank) > look(own).map(|it| it.rank);
             let has_restarted = auditor.running_box(replica).is_none();
             auditor.damaged_buckets.borrow().contains(&(bucket, replica.address.into()))
-                && look(replica).is_some_and(|(is_sound, _)| is_sound || has_restarted)
+                && look(replica).is_some_and(|it| it.is_sound || has_restarted)
                 && (has_no_stamp || is_ahead || has_restarted)
         };
         if replicas.iter().any(has_just_healed) {
             return Ok(());
         }
-        let as_heard = |replica: &ReplicaFacts| {
-            let (is_sound, rank) = look(replica)?;
-            let heard = self.heard.borrow().get(&(mender.into(), bucket, replica.address.into())).copied();
-            Some((is_sound, heard.filter(|_| is_sound).unwrap_or(rank)))
-        };
-        let (sound, damaged): (Vec<_>, Vec<_>) = replicas.iter().filter_map(as_heard).partition(|it| it.0);
-        let highest = |looks: &[(bool, _)]| looks.iter().filter_map(|&(_, rank)| rank).max();
+        // The step may have heard each damaged replica at its highest, and each sound one at its lowest.
+        let mut damaged = Vec::new();
+        let mut sound = Vec::new();
+        for replica in &replicas {
+            let Some(now) = look(replica) else { continue };
+            let heard = self.readings(mender, bucket, replica.address).into_iter().map(|(_, look)| look);
+            let ranks = heard.chain([now]).filter(|it| it.is_sound == now.is_sound).map(|it| it.rank);
+            if now.is_sound { sound.extend(ranks.min()) } else { damaged.extend(ranks.max()) }
+        }
         if damaged.is_empty() {
             Err("quarantines a sound replica, though no other is damaged".into())
-        } else if has_no_stamp || highest(&damaged) > highest(&sound) {
+        } else if has_no_stamp || damaged.iter().max() > sound.iter().max() {
             Ok(())
         } else {
             Err("quarantines a sound replica, though nothing shows a later state".into())
@@ -77,13 +127,27 @@ impl QuarantineAudit {
 impl Observer for QuarantineAudit {
     fn before(&self, access @ &Access { sender, target, verb, .. }: &Access) -> bool {
         let anatomy = self.auditor.anatomy(target);
+        let now = self.auditor.world.now();
         if let Verb::Read { address, .. } = verb
             && sender.name.starts_with("mender")
             && let Place::Head { array, index } = anatomy.place(address)
             && let Some(bucket) = anatomy.bucket(array, index)
         {
-            let rank = anatomy.rank_shown(bucket, address, target.word(address));
-            self.heard.borrow_mut().insert((sender.name.clone(), bucket, target.address.clone()), rank);
+            let look = Look::at(anatomy, bucket, address);
+            let mut heard = self.heard.borrow_mut();
+            let readings = heard.entry((sender.name.clone(), bucket, target.address.clone())).or_default();
+            readings.retain(|&(time, earlier)| earlier != look && time + STEP_AGE_MAX >= now);
+            readings.push((now, look));
+        }
+        if let Verb::Cas { address, .. } = verb
+            && anatomy.place(address) == Place::Epoch
+        {
+            let mut announced = self.announced.borrow_mut();
+            announced
+                .entry(target.address.clone())
+                .or_default()
+                .entry(anatomy.shown_version())
+                .or_insert(now);
         }
         if let Verb::Cas { address, expected, new, .. } = verb
             && let Place::Head { array, index } = anatomy.place(address)

@@ -236,3 +236,39 @@ fn a_damaged_witness_is_not_quarantined_while_the_others_are_silent() {
         recovers(pool).await
     });
 }
+
+/// A put has reached the primary, whose record is then damaged. The mender hears the follower just before the copy lands
+/// there. Had it landed first, the two sound replicas would have shown the third what it needs.
+#[test]
+fn no_replica_is_quarantined_for_a_copy_that_was_on_its_way() {
+    play_on(one_partition, async |pool, caller| {
+        let (world, (bucket, primary, followers)) = (&pool.world, lone_key(pool, &caller).await);
+        let [primary, follower, restarted] =
+            [primary, followers[0], followers[1]].map(|it| box_of(pool, bucket, it));
+        kill_all(pool, Role::Meta);
+        let slot = slot_on(pool, &follower, bucket);
+        let read_slot = || follower.peek(slot, layout::SLOT_BYTES, <[u8]>::to_vec);
+        restarted.lose_power(world);
+        let before = read_slot();
+        done(put(pool, &caller, 0).await)?;
+        world.sleep(ms(100)).await;
+        // The copy is taken back. It lands again once a worker has read the slots, and goes on to the damaged record.
+        let after = read_slot();
+        follower.store(slot, &before);
+        let head = primary.word(slot_on(pool, &primary, bucket));
+        let record = pool.anatomy(&primary).reach(bucket, head).next().ok_or("no record")?;
+        pool.auditor.damaged.borrow_mut().push(primary.address.clone());
+        flip_two_bits(&primary, record.address);
+        restarted.boot(world);
+        let has_begun = Cell::new(false);
+        let landed = upon(pool, move |_, access, place| {
+            has_begun.update(|it| it || (is_cas(access) && place == Place::WorkBoard));
+            let reads_record = Rc::ptr_eq(access.target, &primary) && access.verb.span().0 == record.address;
+            (has_begun.get() && reads_record).then(|| follower.store(slot, &after)).is_some()
+        });
+        start_dogged_mender(pool, |_| ());
+        landed.await?;
+        all_active(pool).await?;
+        require(header_on(pool, &restarted, bucket).is_some(), "a sound replica is quarantined")
+    });
+}

@@ -1,6 +1,6 @@
 //! What a sweep, a format or a catch-up must leave alone, because it may be all that is left of a write.
 
-use layout::{Array, Owner};
+use layout::{Array, Owner, StampTable};
 
 use super::*;
 use crate::anatomy::{MapFacts, span};
@@ -129,6 +129,32 @@ fn a_replica_is_vetted_even_if_a_damaged_table_does_not_name_it() {
         boxes[0].damage(pool.plan.array_word(site.array), 0);
         for model in &boxes[1..] {
             spoil(model, header_on(pool, model, bucket).ok_or("no record")?.state.entries[0].address);
+        }
+        boxes[0].boot(world);
+        world.sleep(ms(2000)).await;
+        keeps_its_replica(pool, &boxes[0])
+    });
+}
+
+/// A disk has lost its stamps, and its table names an earlier replica than the map does. It is not blank for all that,
+/// and has the only sound copy of a value.
+#[test]
+fn a_disk_is_not_blank_while_its_table_names_any_array() {
+    play_on(one_partition, async |pool, caller| {
+        let (world, boxes) = (&pool.world, &pool.network.boxes);
+        done(put(pool, &caller, 0).await)?;
+        world.sleep(ms(100)).await;
+        boxes[0].lose_power(world);
+        pool.auditor.damaged.borrow_mut().extend(boxes.iter().map(|it| it.address.clone()));
+        let owner = pool.anatomy(&boxes[0]).owner(Array(0)).ok_or("no array")?;
+        let earlier = Owner { birth: owner.birth.wrapping_sub(1), ..owner };
+        boxes[0].damage(pool.plan.array_word(Array(0)), layout::array_word(Some(earlier)));
+        StampTable::PLACE.addresses.into_iter().for_each(|address| spoil(&boxes[0], address));
+        for model in &boxes[1..] {
+            spoil(
+                model,
+                header_on(pool, model, Bucket::default()).ok_or("no record")?.state.entries[0].address,
+            );
         }
         boxes[0].boot(world);
         world.sleep(ms(2000)).await;
@@ -272,9 +298,8 @@ fn a_damaged_replica_is_quarantined_before_a_stamp_overrules_it() {
     });
 }
 
-/// The mender sleeps between the end of the catch-up and the activation, and meanwhile the new box dies.
-#[test]
-fn a_move_does_not_end_on_a_box_that_has_died() {
+/// Asks for a move, and `script` makes the new box fail. The old one must then keep its replica.
+fn fails_to_move(script: impl AsyncFnOnce(&Rc<Pool>, Rc<ModelBox>) -> Result<(), String> + Clone + 'static) {
     let adjust = |recipe: &mut Recipe| {
         one_partition(recipe);
         recipe.boxes = 4;
@@ -283,31 +308,35 @@ fn a_move_does_not_end_on_a_box_that_has_died() {
         let leaving = box_of(pool, Bucket::default(), Replica::A);
         let incoming = pool.network.boxes[idle_box(&caller.server.node().map())?].clone();
         done(put(pool, &caller, 0).await)?;
+        pool.world.sleep(ms(100)).await;
+        leave_request(&leaving, &Wish::Drain { address: leaving.address.clone() });
+        script(pool, incoming).await?;
+        pool.world.sleep(ms(900)).await;
+        keeps_its_replica(pool, &leaving)
+    });
+}
+
+/// The mender sleeps between the end of the catch-up and the activation, and meanwhile the new box dies.
+#[test]
+fn a_move_does_not_end_on_a_box_that_has_died() {
+    fails_to_move(async |pool, incoming| {
         let dying = incoming.clone();
         let raised = upon(pool, move |pool, access, place| {
             let strikes = swaps_head(access, place) && Rc::ptr_eq(access.target, &dying);
             strikes.then(|| access.sender.pause_until(pool.world.now() + ms(200))).is_some()
         });
-        leave_request(&leaving, &Wish::Drain { address: leaving.address.clone() });
         raised.await?;
         pool.world.sleep(ms(20)).await;
         restart(pool, [&incoming]);
         incoming.process().pause_until(pool.world.now() + ms(1000));
-        pool.world.sleep(ms(900)).await;
-        keeps_its_replica(pool, &leaving)
+        Ok(())
     });
 }
 
 /// The new box dies later still: the leader has read that every range is finished, and asks which boxes are present.
 #[test]
 fn a_move_does_not_end_on_a_box_that_has_died_after_its_last_range() {
-    let adjust = |recipe: &mut Recipe| {
-        one_partition(recipe);
-        recipe.boxes = 4;
-    };
-    play_on(adjust, async |pool, caller| {
-        let leaving = box_of(pool, Bucket::default(), Replica::A);
-        let incoming = pool.network.boxes[idle_box(&caller.server.node().map())?].clone();
+    fails_to_move(async |pool, incoming| {
         let (has_begun, process) = (Cell::new(false), incoming.process());
         let asked = upon(pool, move |pool, access, place| {
             has_begun.update(|it| it || (is_cas(access) && matches!(place, Place::WorkBoard)));
@@ -315,11 +344,9 @@ fn a_move_does_not_end_on_a_box_that_has_died_after_its_last_range() {
                 has_begun.get() && matches!((access.verb, place), (Verb::Read { .. }, Place::Magic));
             confirms.then(|| process.pause_until(pool.world.now() + ms(1000))).is_some()
         });
-        leave_request(&leaving, &Wish::Drain { address: leaving.address.clone() });
         asked.await?;
         incoming.lose_power(&pool.world);
-        pool.world.sleep(ms(900)).await;
-        keeps_its_replica(pool, &leaving)
+        Ok(())
     });
 }
 

@@ -1,5 +1,7 @@
 //! One flipped bit, at the worst moment. None of these may need an operator.
 
+use layout::Extent;
+
 use super::*;
 use crate::anatomy::span;
 
@@ -24,6 +26,17 @@ fn flip(pool: &Pool, model: &ModelBox, bucket: Bucket, part: Part) -> Result<(),
     pool.auditor.damaged_buckets.borrow_mut().insert((bucket, model.address.clone()));
     model.damage(address & !7, model.word(address & !7) ^ 1 << bit);
     Ok(())
+}
+
+fn reach_on(pool: &Pool, model: &ModelBox, bucket: Bucket) -> Vec<Extent> {
+    pool.anatomy(model).reach(bucket, model.word(slot_on(pool, model, bucket))).collect()
+}
+
+fn is_not_freed(pool: &Pool, model: &ModelBox, kept: &[Extent]) -> Result<(), String> {
+    let anatomy = pool.anatomy(model);
+    let mut holes = (0..).zip(anatomy.segments()).flat_map(|(index, it)| anatomy.holes(index, it));
+    let is_freed = holes.any(|hole| kept.iter().any(|extent| hole.contains(&extent.address)));
+    require(!is_freed, "a sweep has freed what a restored replica needs")
 }
 
 /// A put loses its CAS to a flipped head. It has written its summary by then, which shows a rank that never existed,
@@ -64,15 +77,12 @@ fn a_flipped_bit_in_the_last_copy_of_a_write_is_undone() {
             lagging.lose_power(world);
             done(put(pool, &caller, 0).await)?;
             done(put(pool, &caller, 1).await)?;
-            let anatomy = pool.anatomy(&witness);
-            let kept: Vec<_> = anatomy.reach(bucket, witness.word(slot_on(pool, &witness, bucket))).collect();
+            let kept = reach_on(pool, &witness, bucket);
             flip(pool, &witness, bucket, part)?;
             roll_back(pool, &old, image);
             [old, lagging].iter().for_each(|model| model.boot(world));
             world.sleep(ms(2000)).await;
-            let mut holes = (0..).zip(anatomy.segments()).flat_map(|(index, it)| anatomy.holes(index, it));
-            let is_freed = holes.any(|hole| kept.iter().any(|extent| hole.contains(&extent.address)));
-            require(!is_freed, "a sweep has freed part of the last copy")?;
+            is_not_freed(pool, &witness, &kept)?;
             pool.start(Role::Mender);
             world.sleep(ms(1000)).await;
             recovers(pool).await
@@ -123,4 +133,42 @@ fn a_large_bucket_is_restored_within_one_step() {
         })
         .await
     });
+}
+
+/// A flip that was only read through would stay until a second one made the list useless.
+#[test]
+fn a_flipped_bit_in_a_list_of_pieces_is_mended() {
+    for on_every_box in [false, true] {
+        play_on(
+            |recipe| make_roomy(recipe, 3, 1),
+            async move |pool, caller| {
+                let (world, boxes) = (&pool.world, &pool.network.boxes);
+                let (bucket, _) = pool.plan.geometry.locate(b"large");
+                kill_all(pool, Role::Mender);
+                kill_all(pool, Role::Meta);
+                world.sleep(ms(100)).await;
+                boxes.iter().for_each(|model| pool.anatomy(model).perforate(&world.dice));
+                let value = vec![7; pool.plan.geometry.part_bytes()];
+                caller.server.put("large", value).await.map_err(|error| error.to_string())?;
+                world.sleep(ms(100)).await;
+                let list_on = |model| {
+                    let entry = header_on(pool, model, bucket).ok_or("no record")?.state.entries[0];
+                    entry.is_in_pieces().then_some(entry.address).ok_or("the value is in one piece")
+                };
+                let kept = reach_on(pool, &boxes[0], bucket);
+                for model in &boxes[..if on_every_box { 3 } else { 1 }] {
+                    let address = list_on(model)?;
+                    model.damage(address, model.word(address) ^ 1 << world.dice.below(64));
+                }
+                pool.start(Role::Meta);
+                world.sleep(ms(500)).await;
+                is_not_freed(pool, &boxes[0], &kept)?;
+                pool.start(Role::Mender);
+                let is_sound =
+                    |model: &Rc<ModelBox>| pool.anatomy(model).is_sound(bucket, slot_on(pool, model, bucket));
+                pool.eventually(ms(5000), async || require(boxes.iter().all(is_sound), "the flip stays"))
+                    .await
+            },
+        );
+    }
 }

@@ -4,6 +4,14 @@ use fabric::wire::lease_address;
 
 use super::*;
 
+/// So many that both halves of a bucket get some.
+const KEYS_MANY: Key = 64;
+
+pub fn one_partition_of_many_keys(recipe: &mut Recipe) {
+    one_partition(recipe);
+    recipe.mix.keys = KEYS_MANY as usize;
+}
+
 fn start_growing_mender(pool: &Rc<Pool>) {
     start_dogged_mender(pool, |config| (config.levels_max, config.timeout) = (1, ms(300)));
 }
@@ -11,6 +19,13 @@ fn start_growing_mender(pool: &Rc<Pool>) {
 async fn has_doubled(pool: &Pool) -> Result<(), String> {
     let has_doubled = |map: &Map| map.level() == 1 && !map.partitions[0].growth.is_splitting();
     await_map(pool, "the index does not double", has_doubled).await
+}
+
+/// The first key of the first tag that a doubling puts in the bucket with this index.
+pub fn first_key_in(pool: &Pool, index: u32) -> Key {
+    let geometry = &pool.plan.geometry;
+    let is_there = |&key: &Key| geometry.index_at(1, geometry.tag_hash(&pool.workload.name(key))) == index;
+    (0..KEYS_MANY).step_by(2).find(is_there).expect("every other tag is there")
 }
 
 /// The mender dies as soon as servers know of a doubling. Returns the only child, which has had a write that was no birth.
@@ -173,5 +188,56 @@ fn a_doubling_without_meta_leaves_room_for_calls() {
         kill_all(pool, Role::Mender);
         pool.start(Role::Mender);
         recovers(pool).await
+    });
+}
+
+/// The mender's own writes take a segment under its lease, just before its swap to hold that segment for the index. Its
+/// term ends before the answers come. If it closed the segment then, a sweep would hand out what those writes still fill.
+#[test]
+fn a_doubling_that_is_cut_short_gives_back_only_the_segments_that_it_has_won() {
+    play_on(one_partition, async |pool, caller| {
+        put_all(pool, &caller).await?;
+        kill_all(pool, Role::Mender);
+        kill_all(pool, Role::Meta);
+        pool.world.sleep(ms(100)).await;
+        start_growing_mender(pool);
+        let wanted = pool.plan.index_segments(1).start;
+        let taken = Rc::new(Cell::new(None));
+        let noted = taken.clone();
+        upon(pool, move |pool, access, place| {
+            let Verb::Cas { address, new, .. } = access.verb else { return false };
+            let strikes = is_from(access, Role::Mender) && place == Place::SegmentWord { segment: wanted };
+            if strikes {
+                access.target.store(address, &new.to_le_bytes());
+                noted.set(Some((access.target.clone(), address, new)));
+                let until = pool.world.now() + ms(40);
+                pool.network.cut(Some(access.target.process()), Some(access.sender.clone()), until);
+                pool.network.boxes.iter().for_each(|model| pool.anatomy(model).revoke_mender());
+            }
+            strikes
+        })
+        .await?;
+        let (model, address, held) = taken.take().ok_or("no segment was taken")?;
+        pool.world.sleep(ms(500)).await;
+        require(model.word(address) == held, "a segment that the mender writes in has been closed")
+    });
+}
+
+/// A key that stays in the parent is written again and again. That says nothing of a key that has moved to the child.
+#[test]
+fn the_audit_lets_no_parent_vouch_for_a_later_write_of_its_child() {
+    play_on(one_partition_of_many_keys, async |pool, caller| {
+        let [staying, moving] = [0, 1].map(|index| first_key_in(pool, index));
+        done(put(pool, &caller, moving).await)?;
+        leave_a_child_unborn(pool, &caller).await?;
+        done(put(pool, &caller, moving).await)?;
+        for _ in 0..10 {
+            done(put(pool, &caller, staying).await)?;
+        }
+        let name = pool.workload.name(moving);
+        let item = caller.server.get(&name).await.map_err(|error| error.to_string())?.ok_or("no value")?;
+        pool.auditor.is_key_durable(&name, item.version.0)?;
+        let unwritten = pool.auditor.is_key_durable(&name, item.version.0 + layout::Version::POSITIONS);
+        require(unwritten.is_err(), "a version that was never written passes for durable")
     });
 }

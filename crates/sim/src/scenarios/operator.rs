@@ -1,4 +1,4 @@
-//! What `status` and `check` say of a pool that is sound.
+//! What `status` and `check` say of a pool that is sound, and commands that are run again.
 
 use fabric::wire::lease_address;
 use layout::SERVER_SLOTS_START;
@@ -87,4 +87,18 @@ fn check_takes_no_segment_that_was_reused_for_a_leak() {
         let (verdict, reused) = futures::join!(is_sound(pool), reuse);
         verdict.and(reused)
     });
+}
+
+/// `drain-box` is run again, and finds its box in the pool. The drain ends before the command has made its requests.
+#[test]
+fn a_drain_that_has_just_ended_can_be_asked_for_again() {
+    play_on(
+        |recipe| recipe.boxes = 4,
+        async |pool, _| {
+            let leaving = &pool.network.boxes[0];
+            drain(pool, leaving).await?;
+            ask(pool, Wish::Drain { address: leaving.address.clone() }).await?;
+            ask(pool, Wish::WriteOff { address: leaving.address.clone() }).await
+        },
+    );
 }

@@ -5,7 +5,7 @@ use history::{Change, Condition};
 use mender::admin::LostBucket;
 use replica::split::{Split, bear, freeze};
 
-use super::growth::leave_a_child_unborn;
+use super::growth::{first_key_in, leave_a_child_unborn, one_partition_of_many_keys};
 use super::*;
 
 type Pair = [Key; 2];
@@ -165,10 +165,8 @@ fn salvage_takes_no_rebuilt_replica_for_a_witness() {
 /// A child is born without one follower, and its second key is deleted. The parent still has both keys.
 #[test]
 fn salvage_amid_a_split_reads_the_parent_and_brings_back_no_deleted_key() {
-    play_on(one_partition, async |pool, caller| {
-        let geometry = &pool.plan.geometry;
-        let moves = |&key: &Key| geometry.index_at(1, geometry.tag_hash(&pool.workload.name(key))) == 1;
-        let first = (0..).step_by(2).find(moves).expect("every other tag moves");
+    play_on(one_partition_of_many_keys, async |pool, caller| {
+        let first = first_key_in(pool, 1);
         let pair = [first, first + 1];
         done(put_both(pool, &caller, pair).await)?;
         let [kept, _] = values(pool, &caller, pair).await?;
