@@ -56,7 +56,8 @@ async fn abandon_a_swap(pool: &Rc<Pool>, caller: &Caller, bucket: Bucket, replic
         pool.world.sleep(pause).await;
         let swap = step.swap(replica, &header.state, header.promised, Tier::Settle, &[])?;
         delay_next_swap(pool, ms(200));
-        Ok(drop(swap))
+        drop(swap);
+        Ok(())
     };
     Retry::mending(caller.server.node(), bucket, ms(600)).run(attempt).await.expect("the replicas answer");
 }
