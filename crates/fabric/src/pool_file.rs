@@ -59,6 +59,9 @@ pub struct PoolFile {
     pub secret: Secret,
     /// Present while the secret is being changed. Nodes that know only this one are still let in, and used.
     pub former_secret: Option<Secret>,
+    /// The pool is a stand-in: its boxes may start on media that do not survive a power loss.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub volatile: bool,
     pub tls: Option<TlsFiles>,
     #[serde(default)]
     pub boxes: Vec<BoxEntry>,
@@ -68,7 +71,7 @@ impl PoolFile {
     /// A new pool, with a random id and secret.
     pub fn generate(boxes: Vec<BoxEntry>) -> PoolFile {
         let id = hex::encode(rand::random::<[u8; 16]>());
-        PoolFile { id, secret: Secret::generate(), former_secret: None, tls: None, boxes }
+        PoolFile { id, secret: Secret::generate(), former_secret: None, volatile: false, tls: None, boxes }
     }
 
     /// Relative paths in the file start from its directory.

@@ -87,7 +87,7 @@ fn main() {
     (config.threads, config.populate) = (settings["threads"] as usize, settings["populate"] != 0);
     config.busy_poll = settings["busy_poll"] != 0;
     let began = Instant::now();
-    let running = membox::start(config).unwrap();
+    let running = membox::start(membox::Config { volatile: true, ..config }).unwrap();
     let start_up = began.elapsed();
     let address = running.address().to_string();
 

@@ -5,11 +5,15 @@ use std::path::PathBuf;
 
 use fabric::PoolFile;
 
+use crate::durability::{Doubt, Durability, Vouch};
+use crate::error::Error;
+use crate::medium::Medium;
+
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// Created if it is missing or empty.
+    /// Created if it is missing or empty. It may also be a DAX device, which counts as empty if its first 4 KiB are zero.
     pub file: PathBuf,
-    /// The size of a new file, of which the box's own header takes 4 KiB. An existing file keeps its size.
+    /// The size of a new file, of which the box's own header takes 4 KiB. An existing file keeps its size, and a device is used whole.
     pub size_bytes: u64,
     pub listen: SocketAddr,
     /// The addresses by which servers dial this box, spelled as in the pool file. It refuses a server that
@@ -27,6 +31,11 @@ pub struct Config {
     pub pin_from: Option<usize>,
     /// Busy-poll whenever frames come, and let the other threads of the core run between two looks.
     pub shared_core: bool,
+    /// The card through which servers reach the region. The box then serves no frames over TCP.
+    pub rdma: Option<String>,
+    pub vouch: Option<Vouch>,
+    /// Start also where a flush may not make bytes durable. The pool file can ask for this too.
+    pub volatile: bool,
 }
 
 impl Config {
@@ -43,6 +52,19 @@ impl Config {
             busy_poll: true,
             pin_from: None,
             shared_core: false,
+            rdma: None,
+            vouch: None,
+            volatile: false,
         }
+    }
+
+    /// What the box does in spite of a doubt about its medium, or why it does not start.
+    pub(crate) fn stand_in(&self, medium: Medium, doubt: Doubt) -> Result<Durability, Error> {
+        let durability = doubt.stand_in().filter(|_| self.volatile || self.pool.volatile);
+        let durability = durability.ok_or_else(|| Error::Doubt { path: self.file.clone(), medium, doubt })?;
+        tracing::warn!(
+            "this box is a volatile stand-in, on {medium}: a power loss may take all that it holds"
+        );
+        Ok(durability)
     }
 }

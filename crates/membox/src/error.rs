@@ -4,7 +4,9 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use crate::durability::Doubt;
 use crate::header;
+use crate::medium::Medium;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -36,6 +38,19 @@ pub enum Error {
     Sync(io::Error),
     #[error("cannot start a thread: {0}; ask for fewer threads, or raise the limit on processes")]
     Thread(io::Error),
+    #[error(
+        "the device {0} holds something that is not a region of this pool, or a damaged one; name another, or if all \
+         on it may be lost, clear its start with `daxio --zero --len 4096 --output {0}`"
+    )]
+    DeviceInUse(PathBuf),
+    #[error("the region {path} is on {medium}, {doubt}")]
+    Doubt { path: PathBuf, medium: Medium, doubt: Doubt },
+    #[error(
+        "this pool's links are to be encrypted, and RDMA cannot do that; do without --rdma, or without TLS"
+    )]
+    RdmaWithTls,
+    #[error(transparent)]
+    Rdma(#[from] fabric::rdma::Error),
     #[error(transparent)]
     Tls(#[from] fabric::tls::TlsError),
 }

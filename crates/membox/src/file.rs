@@ -1,57 +1,81 @@
-//! Opens or creates the region file: a [`header`], then the region.
+//! Opens or creates the region file: a [`header`], then the region. A DAX device has the same bytes.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rustix::fs::{Advice, FallocateFlags};
 use rustix::io::Errno;
 
 use crate::config::Config;
+use crate::durability::{Durability, Platform};
 use crate::error::Error;
 use crate::header::{self, HEADER_BYTES, Header, Unreadable};
-use crate::mapping::Mapping;
+use crate::mapping::{self, Mapping};
+use crate::medium::{self, Medium};
 
 const SIZE_BYTES_MAX: u64 = 1 << 46;
 const LOCK_TRIES: u32 = 100;
 const LOCK_PAUSE: Duration = Duration::from_millis(10);
 
 pub struct RegionFile {
-    pub file: File,
+    pub file: Arc<File>,
     /// Of the whole file. It keeps the file locked for as long as it lives.
-    pub mapping: Mapping,
-    /// Whether a flush has to sync. On tmpfs the mapping is the medium.
-    pub on_disk: bool,
+    pub mapping: Arc<Mapping>,
+    pub medium: Medium,
+    pub durability: Durability,
     pub learned_address: Option<String>,
 }
 
 impl RegionFile {
     pub fn open(config: &Config) -> Result<RegionFile, Error> {
         let path = &config.file;
+        let failed = |error| Error::File(path.clone(), error);
         let existed = path.symlink_metadata().is_ok();
         let file = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path);
-        let opening = Opening { config, file: file.map_err(|error| Error::File(path.clone(), error))? };
+        let file = file.map_err(failed)?;
+        let medium = Medium::of(&file).map_err(failed)?.ok_or_else(|| Error::NotARegion(path.clone()))?;
+        let opening = Opening { config, file, medium };
         opening.lock()?;
 
-        let metadata = opening.file.metadata().map_err(|error| opening.failed(error))?;
-        if !metadata.is_file() {
-            return Err(Error::NotARegion(path.clone()));
-        }
-        if metadata.len() > 0 {
-            return opening.reopen(metadata.len());
-        }
-        let created = opening.create().inspect_err(|_| {
-            let _ = if existed { opening.file.set_len(0) } else { fs::remove_file(path) };
-        });
-        let (mapping, on_disk) = created?;
-        Ok(RegionFile { file: opening.file, mapping, on_disk, learned_address: None })
+        let length_bytes = opening.file.metadata().map_err(failed)?.len();
+        let is_device = matches!(medium, Medium::DaxDevice(_));
+        let open = || {
+            let platform = Platform { medium, by_rdma: config.rdma.is_some(), vouch: config.vouch };
+            let durability = platform.durability().or_else(|doubt| config.stand_in(medium, doubt))?;
+            let (mapping, learned_address) = match length_bytes {
+                _ if is_device => opening.open_device()?,
+                0 => (opening.create()?, None),
+                _ => opening.reopen(length_bytes)?,
+            };
+            Ok((durability, mapping, learned_address))
+        };
+        let (durability, mapping, learned_address) = open().inspect_err(|_: &Error| {
+            if length_bytes == 0 && !is_device {
+                let _ = if existed { opening.file.set_len(0) } else { fs::remove_file(path) };
+            }
+        })?;
+        Ok(RegionFile {
+            file: opening.file.into(),
+            mapping: mapping.into(),
+            medium,
+            durability,
+            learned_address,
+        })
+    }
+
+    pub fn header_writer(&self) -> header::Writer {
+        if self.medium.is_persistent_memory() { self.mapping.clone() } else { self.file.clone() }
     }
 }
 
 struct Opening<'a> {
     config: &'a Config,
     file: File,
+    medium: Medium,
 }
 
 fn is_valid_size(size_bytes: u64) -> bool {
@@ -75,7 +99,7 @@ impl Opening<'_> {
         Err(Error::InUse(self.config.file.clone()))
     }
 
-    fn create(&self) -> Result<(Mapping, bool), Error> {
+    fn create(&self) -> Result<Mapping, Error> {
         let size_bytes = self.config.size_bytes / HEADER_BYTES * HEADER_BYTES;
         if !is_valid_size(size_bytes) {
             return Err(Error::Size(self.config.size_bytes));
@@ -91,22 +115,63 @@ impl Opening<'_> {
         self.map(size_bytes)
     }
 
-    fn reopen(self, length_bytes: u64) -> Result<RegionFile, Error> {
-        let path = self.config.file.clone();
+    /// Also returns the address that the box has learned.
+    fn reopen(&self, length_bytes: u64) -> Result<(Mapping, Option<String>), Error> {
         if length_bytes < HEADER_BYTES {
-            return Err(Error::NotARegion(path));
+            return Err(Error::NotARegion(self.config.file.clone()));
         }
         self.drop_cached_pages()?;
+        // A file that is only a header was being created when its box died.
+        let header =
+            self.read_header(&self.file, |size_bytes| [size_bytes, HEADER_BYTES].contains(&length_bytes))?;
+        Ok((self.map(header.size_bytes)?, header.learned_address))
+    }
+
+    /// A device has its size already, and is reached only through its mapping.
+    fn open_device(&self) -> Result<(Mapping, Option<String>), Error> {
+        let size_bytes = medium::device_bytes(&self.file).map_err(|error| self.failed(error))?;
+        if !is_valid_size(size_bytes) {
+            return Err(Error::Size(size_bytes));
+        }
+        let mapping = Mapping::direct(&self.file, size_bytes as usize).map_err(|error| self.failed(error))?;
+        let (first_page, region) = mapping.words().split_at(HEADER_BYTES as usize / 8);
+        if first_page.iter().all(|word| word.load(Relaxed) == 0) {
+            // A new region is all zeros, as a new file is. Whatever was here before must not pass for a label.
+            tracing::info!(device = %self.config.file.display(), size_bytes, "clearing the device for its first use");
+            for page in
+                region.chunks(first_page.len()).filter(|page| page.iter().any(|word| word.load(Relaxed) != 0))
+            {
+                page.iter().for_each(|word| word.store(0, Relaxed));
+                mapping::write_back(page);
+            }
+            let header = Header { pool: self.config.pool.id_digest(), size_bytes, learned_address: None };
+            mapping.write_all_at(&header.encode(), 0).map_err(|error| self.failed(error))?;
+        }
+        // The usual advice is to delete the file, which must not be done to a device.
+        let header =
+            self.read_header(&mapping, |recorded| recorded == size_bytes).map_err(|error| match error {
+                Error::NotARegion(path) | Error::DamagedHeader(path) | Error::OtherPool(path) => {
+                    Error::DeviceInUse(path)
+                }
+                other => other,
+            })?;
+        if self.config.populate {
+            mapping.populate();
+        }
+        Ok((mapping, header.learned_address))
+    }
+
+    /// Checks that the header is this pool's and that its size `fits`, and repairs a damaged copy.
+    fn read_header(&self, file: &dyn FileExt, fits: impl FnOnce(u64) -> bool) -> Result<Header, Error> {
+        let path = self.config.file.clone();
         let mut page = [0; HEADER_BYTES as usize];
-        self.file.read_exact_at(&mut page, 0).map_err(|error| self.failed(error))?;
+        file.read_exact_at(&mut page, 0).map_err(|error| self.failed(error))?;
         let header = Header::decode(&page).map_err(|reason| match reason {
             Unreadable::NotAHeader => Error::NotARegion(path.clone()),
             Unreadable::Damaged => Error::DamagedHeader(path.clone()),
             Unreadable::OtherFormat(format) => Error::OtherFormat(path.clone(), format),
         })?;
-        // A file that is only a header was being created when its box died.
-        let whole = length_bytes == header.size_bytes || length_bytes == HEADER_BYTES;
-        if !is_valid_size(header.size_bytes) || !whole {
+        if !is_valid_size(header.size_bytes) || !fits(header.size_bytes) {
             return Err(Error::NotARegion(path));
         }
         if header.pool != self.config.pool.id_digest() {
@@ -117,10 +182,9 @@ impl Opening<'_> {
                 file = %path.display(),
                 "the header of the region file was damaged, and is repaired from its copy; check the disk"
             );
-            header::repair(&self.file, &page, &header).map_err(|error| self.failed(error))?;
+            header::repair(file, &page, &header).map_err(|error| self.failed(error))?;
         }
-        let (mapping, on_disk) = self.map(header.size_bytes)?;
-        Ok(RegionFile { file: self.file, mapping, on_disk, learned_address: header.learned_address })
+        Ok(header)
     }
 
     /// Makes this run see what the disk holds, however the last run ended.
@@ -136,10 +200,9 @@ impl Opening<'_> {
         rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed).map_err(|error| self.failed(error))
     }
 
-    /// Gives the file its size and its space, and maps it. Also returns whether it is on a disk.
-    fn map(&self, size_bytes: u64) -> Result<(Mapping, bool), Error> {
+    /// Gives the file its size and its space, and maps it.
+    fn map(&self, size_bytes: u64) -> Result<Mapping, Error> {
         let system = rustix::fs::fstatfs(&self.file).map_err(|error| self.failed(error))?;
-        let on_disk = system.f_type != libc::TMPFS_MAGIC;
         let held_bytes = self.file.metadata().map_err(|error| self.failed(error))?.blocks() * 512;
         let needed_bytes = size_bytes.saturating_sub(held_bytes);
         let reserve = needed_bytes > 0 && (!self.config.sparse || self.config.populate);
@@ -151,9 +214,10 @@ impl Opening<'_> {
         }
 
         self.file.set_len(size_bytes).map_err(|error| self.failed(error))?;
-        let mapping = Mapping::new(&self.file, size_bytes as usize).map_err(|error| self.failed(error))?;
+        let map = if self.medium.is_persistent_memory() { Mapping::direct } else { Mapping::new };
+        let mapping = map(&self.file, size_bytes as usize).map_err(|error| self.failed(error))?;
         // Before the space is reserved: a huge page is made from a hole faster than from small pages.
-        if self.config.populate && !on_disk {
+        if self.config.populate && self.medium == Medium::Memory {
             mapping.use_huge_pages();
         }
         if reserve {
@@ -167,6 +231,6 @@ impl Opening<'_> {
             mapping.populate();
         }
         self.file.sync_all().map_err(Error::Sync)?;
-        Ok((mapping, on_disk))
+        Ok(mapping)
     }
 }

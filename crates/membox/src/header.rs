@@ -9,9 +9,9 @@
 //! checksum is right, so damage is never mistaken for another pool or another format. Later formats must
 //! keep the magic, the format and the checksum where they are.
 
-use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
 pub const FORMAT: u64 = fabric::FORMAT_VERSION as u64;
 pub const HEADER_BYTES: u64 = 4096;
@@ -25,6 +25,8 @@ const FIELD_SECTORS: [usize; 2] = [0, 4];
 const ADDRESS_SECTORS: [usize; 2] = [1, 5];
 
 pub type Page = [u8; HEADER_BYTES as usize];
+/// The way to change a header: through the file, or on persistent memory through the mapping.
+pub type Writer = Arc<dyn FileExt + Send + Sync>;
 type Sector = [u8; SECTOR_BYTES];
 
 #[derive(Debug, PartialEq, Eq)]
@@ -88,13 +90,13 @@ fn diagnose(page: &Page) -> Unreadable {
 }
 
 /// Records the address that a box has learned. The file's next sync makes it durable.
-pub fn write_address(file: &File, address: &str) -> io::Result<()> {
+pub fn write_address(file: &dyn FileExt, address: &str) -> io::Result<()> {
     let sector = address_sector(address);
     ADDRESS_SECTORS.iter().try_for_each(|index| file.write_all_at(&sector, (index * SECTOR_BYTES) as u64))
 }
 
 /// Rewrites the sectors of `found` that differ from `header`, and leaves the sound copies alone.
-pub fn repair(file: &File, found: &Page, header: &Header) -> io::Result<()> {
+pub fn repair(file: &dyn FileExt, found: &Page, header: &Header) -> io::Result<()> {
     let wanted = header.encode();
     for (index, (found, wanted)) in found.chunks(SECTOR_BYTES).zip(wanted.chunks(SECTOR_BYTES)).enumerate() {
         if found != wanted {

@@ -7,23 +7,21 @@
 //! A box cannot read its address off its socket, because proxies, NAT and DNS names hide it.
 
 use std::cell::OnceCell;
-use std::fs::File;
 use std::net::SocketAddr;
-use std::sync::Arc;
 
 use crate::config::Config;
-use crate::header;
+use crate::header::{self, Writer};
 
 pub enum Identity {
     /// The operator has said which addresses are this box's.
     Configured(Vec<String>),
     /// Trust on first use: the box takes the address that the first authenticated server dialled, and keeps it
     /// in its region file.
-    Learned { address: OnceCell<String>, file: Arc<File> },
+    Learned { address: OnceCell<String>, file: Writer },
 }
 
 impl Identity {
-    pub fn new(config: &Config, learned_address: Option<String>, file: Arc<File>) -> Identity {
+    pub fn new(config: &Config, learned_address: Option<String>, file: Writer) -> Identity {
         let listen = config.listen.to_string();
         if !config.advertise.is_empty() {
             Identity::Configured(config.advertise.clone())
@@ -49,10 +47,10 @@ impl Identity {
 }
 
 /// This does not sync. The first flush of the region does, so the address is durable before any data is. A sync
-/// here could also consume an error that the syncer has to see.
-fn learn(file: &File, address: &str) -> String {
+/// here could also consume an error that the syncer has to see. On persistent memory the write itself is durable.
+fn learn(file: &Writer, address: &str) -> String {
     tracing::info!(address, "the box takes this as its address; --advertise overrides it");
-    if let Err(error) = header::write_address(file, address) {
+    if let Err(error) = header::write_address(&**file, address) {
         tracing::warn!(%error, "cannot record the box's address; check the disk");
     }
     address.to_owned()

@@ -52,8 +52,8 @@ impl Rig {
         let file = tempfile::tempfile_in("/dev/shm").unwrap();
         let size_bytes = HEADER_BYTES + REGION_BYTES as u64;
         file.set_len(size_bytes).unwrap();
-        let rig =
-            Rig { memory: Memory::new(Mapping::new(&file, size_bytes as usize).unwrap(), syncer), file };
+        let mapping = Mapping::new(&file, size_bytes as usize).unwrap();
+        let rig = Rig { memory: Memory::new(mapping.into(), syncer, false), file };
         rig.set_key(KEY);
         rig
     }

@@ -11,7 +11,9 @@ const DIRECTORY: &str = "MEMBOX_TEST_DIRECTORY";
 fn be_the_box(directory: &Path) {
     let pool = PoolFile::load(&directory.join("pool.toml")).unwrap();
     let config = membox::Config::new(directory.join("region"), 1 << 20, ([127, 0, 0, 1], 0).into(), pool);
-    let running = membox::start(config).inspect_err(|error| eprintln!("{error}")).unwrap();
+    let running = membox::start(membox::Config { volatile: true, ..config })
+        .inspect_err(|error| eprintln!("{error}"))
+        .unwrap();
     eprintln!("{}", running.address());
     // Returns if the parent dies first.
     let _ = std::io::stdin().read_line(&mut String::new());

@@ -17,10 +17,10 @@ use crate::options::{PoolPath, parse_seconds, parse_size};
 pub struct BoxArgs {
     #[command(flatten)]
     pool: PoolPath,
-    /// The region. It is created if it does not exist
+    /// The region: a file, which is created if it does not exist, or a DAX device
     #[arg(long)]
     file: PathBuf,
-    /// The size of a new region. One that exists keeps its size
+    /// The size of a new region. One that exists keeps its size, and a device is used whole
     #[arg(long, default_value = "1G", value_parser = parse_size)]
     size: u64,
     /// Where to listen. The pool file must lead here
@@ -49,6 +49,17 @@ pub struct BoxArgs {
     /// sleeping between frames, so that servers need not wake them
     #[arg(long, conflicts_with = "no_busy_poll")]
     shared_core: bool,
+    /// Let servers reach the region through this RDMA card: NAME, NAME:PORT or NAME:PORT:GID_INDEX. It needs a build
+    /// with `--features rdma`
+    #[arg(long, value_name = "DEVICE", env = fabric::rdma::CARD_VARIABLE)]
+    rdma: Option<String>,
+    /// What survives a power loss on this machine, where the box cannot find it out: sync, adr, adr-no-ddio or eadr.
+    /// See docs/rdma.md
+    #[arg(long, value_name = "PLATFORM")]
+    vouch: Option<membox::Vouch>,
+    /// Start as a stand-in, also where a flush may not make bytes durable, such as on tmpfs
+    #[arg(long)]
+    volatile: bool,
 }
 
 #[derive(clap::Args)]
@@ -110,6 +121,9 @@ pub fn run_box(args: BoxArgs) -> Result<()> {
         busy_poll: !args.no_busy_poll,
         pin_from: args.pin_from,
         shared_core: args.shared_core,
+        rdma: args.rdma,
+        vouch: args.vouch,
+        volatile: args.volatile,
         ..defaults
     })?;
     Err(running.wait().into())

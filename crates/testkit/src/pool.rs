@@ -117,7 +117,8 @@ impl Pool {
     /// Starts one more box of 64 MiB, which is not yet in the map.
     pub fn spawn_box(&mut self, name: &str, address: &str) {
         let file = self.path(&format!("{name}.region"));
-        let args = ["box", "--file", &file, "--size", "64M", "--threads", "1", "--listen", address];
+        let args =
+            ["box", "--file", &file, "--size", "64M", "--threads", "1", "--listen", address, "--volatile"];
         self.spawn_server(name, &mut self.command(&args), address);
     }
 

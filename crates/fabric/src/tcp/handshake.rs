@@ -5,7 +5,7 @@
 //! both    hello: "PPOOLBOX" | version u16 | tls u8 | pool id [16] | nonce [16]    the same in every version
 //! both    the TLS handshake, if the pool uses TLS
 //! server  length u8 | the address that it dialled | proof("server")
-//! box     verdict u8 | boot id u64 | region bytes u64 | scratch bytes u64 | lease slots u32 | on disk u8 | window u16
+//! box     verdict u8 | boot id u64 | region bytes u64 | scratch bytes u64 | lease slots u32 | flags u8 | window u16
 //!         | proof("box")                                                          all zeros: wrong secret
 //! ```
 //!
@@ -39,6 +39,9 @@ const ANSWER_BYTES: usize = 1 + WELCOME_BYTES + PROOF_BYTES;
 const VERDICT_WELCOME: u8 = 1;
 const VERDICT_OTHER_BOX: u8 = 2;
 
+const FLAG_ON_DISK: u8 = 1;
+const FLAG_BY_RDMA: u8 = 2;
+
 // No label is the start of another, so no proof or key can stand in for another.
 const SERVER_PROOF: &[u8] = b"server";
 const BOX_PROOF: &[u8] = b"box";
@@ -54,6 +57,8 @@ pub struct Welcome {
     pub greeting: Greeting,
     /// How many frames the server should leave unanswered before it holds verbs back.
     pub window: u16,
+    /// The box serves no frames. The connection leads to its [agent](crate::rdma).
+    pub by_rdma: bool,
 }
 
 impl Welcome {
@@ -62,7 +67,7 @@ impl Welcome {
         out.put_u64_le(self.greeting.region_bytes);
         out.put_u64_le(self.greeting.scratch_bytes);
         out.put_u32_le(self.greeting.lease_slots);
-        out.put_u8(self.greeting.on_disk.into());
+        out.put_u8(u8::from(self.greeting.on_disk) * FLAG_ON_DISK + u8::from(self.by_rdma) * FLAG_BY_RDMA);
         out.put_u16_le(self.window);
     }
 
@@ -72,9 +77,10 @@ impl Welcome {
             region_bytes: fields.get_u64_le(),
             scratch_bytes: fields.get_u64_le(),
             lease_slots: fields.get_u32_le(),
-            on_disk: fields.get_u8() != 0,
+            on_disk: fields[0] & FLAG_ON_DISK != 0,
         };
-        Welcome { greeting, window: fields.get_u16_le() }
+        let by_rdma = fields.get_u8() & FLAG_BY_RDMA != 0;
+        Welcome { greeting, window: fields.get_u16_le(), by_rdma }
     }
 }
 

@@ -1,11 +1,13 @@
 //! The [`Host`] of a real machine.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::rc::Rc;
 use std::sync::{LazyLock, Mutex};
 use std::task::Waker;
 use std::time::{Duration, SystemTime};
 
+use super::card_driver::CardDriver;
 use super::connection::Connector;
 use super::driver::drive;
 use super::handshake::Failure;
@@ -75,17 +77,26 @@ impl Host for TcpHost {
 }
 
 async fn connect(connector: &Connector, address: String) -> Result<Link, ConnectError> {
-    let reason = match tokio::time::timeout(CONNECT_LIMIT, connector.connect(&address)).await {
-        Ok(Ok((connection, welcome))) => {
-            let (link, port) = Link::new(welcome.greeting);
+    let open = async {
+        let (connection, welcome) = in_time(connector.connect(&address)).await?;
+        let (link, port) = Link::new(welcome.greeting);
+        if welcome.by_rdma {
+            let driver = in_time(Box::pin(CardDriver::join(connection, welcome.greeting))).await?;
+            tokio::task::spawn_local(driver.drive(port));
+        } else {
             tokio::task::spawn_local(drive(port, connection, welcome.window.into()));
-            return Ok(link);
         }
-        Ok(Err(Failure::Rejected(reason))) => return Err(ConnectError::Rejected { address, reason }),
-        Ok(Err(Failure::Io(error))) => error.to_string(),
-        Err(_) => format!("no answer within {CONNECT_LIMIT:?}"),
+        Ok(link)
     };
-    Err(ConnectError::Unreachable { address, reason })
+    open.await.map_err(|failure| match failure {
+        Failure::Rejected(reason) => ConnectError::Rejected { address, reason },
+        Failure::Io(error) => ConnectError::Unreachable { address, reason: error.to_string() },
+    })
+}
+
+async fn in_time<T>(stage: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
+    let late = |_| io::Error::other(format!("no answer within {CONNECT_LIMIT:?}"));
+    tokio::time::timeout(CONNECT_LIMIT, stage).await.map_err(late)?
 }
 
 /// Most callers carry on without a box that they cannot connect to, and try again. A rejection lasts until

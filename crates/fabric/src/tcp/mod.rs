@@ -5,8 +5,13 @@
 //! verifies every frame, `inbox` cuts the stream into frames, and `driver` moves them to and from a link.
 //! `strangers` limits the connections that have proved nothing yet. `runtime`, `tasks`, `timer` and `cores`
 //! are what a thread needs to run all this.
+//!
+//! A box that is reached by [RDMA](crate::rdma) gets a `card_driver` instead, and the socket carries only a
+//! `conversation` with its agent.
 
+mod card_driver;
 mod connection;
+mod conversation;
 mod cores;
 mod driver;
 mod handshake;
@@ -24,6 +29,7 @@ mod tasks;
 mod timer;
 
 pub use self::connection::{Accepted, AcceptedSocket, Acceptor, Connection, tune_for_latency};
+pub use self::conversation::Conversation;
 pub use self::cores::{expect_more, pin_thread, share_core};
 pub use self::handshake::Welcome;
 pub use self::host::host;

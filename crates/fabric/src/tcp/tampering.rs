@@ -12,6 +12,7 @@ use crate::wire::{BootId, Greeting};
 
 const ADDRESS: &str = "box1.example:7100";
 const WELCOME: Welcome = Welcome {
+    by_rdma: false,
     greeting: Greeting {
         boot: BootId(7),
         region_bytes: 1 << 30,

@@ -1,5 +1,6 @@
 //! A real box behind real sockets.
 
+mod card;
 mod connections;
 mod failing_disk;
 mod files;
@@ -22,7 +23,7 @@ fn config(medium: &str) -> (TempDir, Config) {
     let file = directory.path().join("region");
     let listen = "127.0.0.1:0".parse().unwrap();
     let config = Config::new(file, 4 << 20, listen, PoolFile::generate(Vec::new()));
-    (directory, Config { threads: 4, ..config })
+    (directory, Config { threads: 4, volatile: true, ..config })
 }
 
 /// A box, and a way to it that can be shared between threads.
@@ -49,7 +50,8 @@ impl Target {
     async fn lease(&self, slot: u32) -> Link {
         let link = self.connect().await;
         let key = rand::random::<u64>() | 1;
-        link.write(lease_address(slot), &key.to_le_bytes(), Flush::No).await.unwrap();
+        let old = link.read(lease_address(slot), 8, Flush::No).word().await.unwrap();
+        assert_eq!(link.cas(lease_address(slot), old, key, Flush::No).word().await, Ok(old));
         link.present(Pass { slot, key });
         link
     }

@@ -9,7 +9,11 @@ use crate::{IN_MEMORY, ON_DISK, Target, config, start};
 const REVOKED: Broken = Broken::Refused(Refusal::Revoked);
 
 /// Runs `work` on `count` threads that start together. Each has a connection, and so a worker, of its own.
-fn race<T: Send>(target: &Target, count: u32, work: impl AsyncFn(u32, fabric::Link) -> T + Sync) -> Vec<T> {
+pub fn race<T: Send>(
+    target: &Target,
+    count: u32,
+    work: impl AsyncFn(u32, fabric::Link) -> T + Sync,
+) -> Vec<T> {
     let barrier = Barrier::new(count as usize);
     let racer = async |slot| {
         let link = target.lease(slot).await;

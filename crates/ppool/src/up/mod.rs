@@ -56,6 +56,9 @@ pub struct Args {
     /// Encrypt the links to a new pool's boxes
     #[arg(long)]
     tls: bool,
+    /// Reach the boxes through this RDMA card. It needs a build with `--features rdma`, and a --dir on tmpfs
+    #[arg(long, value_name = "DEVICE", env = fabric::rdma::CARD_VARIABLE)]
+    rdma: Option<String>,
     /// Gateways, on consecutive ports
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(..=256))]
     gateways: u16,

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use fabric::{BoxEntry, PoolFile};
 use indicatif::HumanBytes;
+use membox::{Medium, Platform};
 use serde::Serialize;
 
 use super::directory::{Directory, State};
@@ -62,7 +63,12 @@ impl Plan {
             None => fresh(args, directory)?,
         };
         let existing = state.formatted.then(|| directory.pool_file().load()).transpose()?;
-        let mut planner = Planner { args, directory, ports: state.ports.clone(), claims: Vec::new() };
+        if let Some(card) = &args.rdma {
+            membox::check_card(card, existing.as_ref().map_or(args.tls, |pool| pool.tls.is_some()))?;
+        }
+        let volatile = needs_stand_in(args, directory)?;
+        let mut planner =
+            Planner { args, directory, volatile, ports: state.ports.clone(), claims: Vec::new() };
         let mut nodes = planner.nodes(&state)?;
         if let Some(listed) = existing.as_ref().map(PoolFile::addresses) {
             // A drained box stays off.
@@ -79,7 +85,7 @@ impl Plan {
                 let racks = (0..args.racks.unwrap_or(state.boxes)).cycle().map(|rack| format!("rack{rack}"));
                 let boxes = nodes.iter().filter(|node| node.role == Role::Box).zip(racks);
                 let boxes = boxes.map(|(node, rack)| BoxEntry { address: node.addr.to_string(), rack });
-                membership::write_pool_file(&directory.pool_file(), boxes.collect(), args.tls)?
+                membership::write_pool_file(&directory.pool_file(), boxes.collect(), args.tls, volatile)?
             }
         };
         Ok(Plan { pool, is_new: !state.formatted, nodes, _claims: planner.claims })
@@ -108,6 +114,23 @@ fn reopened(args: &Args, state: State) -> State {
         );
     }
     state
+}
+
+/// `up` is for trying a pool, so it starts wherever it can. It says so if that is not durable.
+fn needs_stand_in(args: &Args, directory: &Directory) -> Result<bool> {
+    let path = directory.join("");
+    let medium =
+        Medium::in_directory(&path).with_context(|| format!("cannot write in {}", path.display()))?;
+    let platform = Platform { medium, by_rdma: args.rdma.is_some(), vouch: None };
+    let Err(doubt) = platform.durability() else {
+        return Ok(false);
+    };
+    ensure!(doubt.stand_in().is_some(), "{} is on {medium}, {doubt}", path.display());
+    tracing::warn!(
+        "{} is on {medium}, so the boxes are volatile stand-ins: the pool may not survive a power loss or a reboot",
+        path.display()
+    );
+    Ok(true)
 }
 
 fn check_disk(directory: &Directory, nodes: &[Node], box_size_bytes: u64) -> Result<()> {
@@ -147,6 +170,7 @@ async fn check_ports(nodes: &[Node]) -> Result<()> {
 struct Planner<'a> {
     args: &'a Args,
     directory: &'a Directory,
+    volatile: bool,
     ports: BTreeMap<String, u16>,
     /// The UDP twins of our ports. They keep another `up` off a port while its node is down.
     claims: Vec<UdpSocket>,
@@ -171,6 +195,8 @@ impl Planner<'_> {
             give_threads(&mut node, args.box_threads.unwrap_or_else(|| share_of_cores(2 * state.boxes)));
             node.argv.extend(args.populate.then(|| "--populate".into()));
             node.argv.extend(args.boxes_share_cores.then(|| "--shared-core".into()));
+            node.argv.extend(self.volatile.then(|| "--volatile".into()));
+            node.argv.extend(args.rdma.iter().flat_map(|card| ["--rdma".into(), card.clone()]));
             nodes.push(Node { file: Some(file), ..node });
         }
         for index in 0..args.metas {

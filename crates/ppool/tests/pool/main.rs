@@ -21,6 +21,7 @@ mod limits;
 mod membership;
 mod operator;
 mod outages;
+mod rdma;
 mod recovery;
 mod salvage;
 mod secrets;
