@@ -2,7 +2,7 @@
 //!
 //! - [`Process`] is the one way to start, signal and end a process. [`Pool`] is a whole pool of them.
 //! - [`redis`] is the one Redis client.
-//! - [`Edit`] plants a bug in a source file.
+//! - [`planted`] builds a copy of the tree with bugs in it.
 //!
 //! What the fault runs use returns errors, for a run that breaks off is still judged. The rest panics.
 
@@ -10,6 +10,7 @@ mod command;
 mod edit;
 mod load;
 mod node;
+pub mod planted;
 mod pool;
 mod ports;
 mod process;
@@ -24,7 +25,6 @@ use std::time::{Duration, Instant};
 use tempfile::TempDir;
 
 pub use crate::command::{finish, ppool, ppool_path, refuses, succeeds};
-pub use crate::edit::Edit;
 pub use crate::load::Load;
 pub use crate::node::{Node, start_up};
 pub use crate::pool::Pool;
