@@ -1,6 +1,9 @@
 //! What is left for the mender in the boxes' mailboxes: reports of damage, and the requests of operators.
 
+use std::rc::Rc;
+
 use fabric::Flush;
+use futures::future::try_join_all;
 use layout::{BOXES_MAX, BoxId, Bucket, Map, Member, Scratch};
 use protocol::ReplicaSet;
 use replica::board;
@@ -36,6 +39,10 @@ pub enum Request {
     Pace {
         bytes_per_s: Option<u64>,
     },
+    /// Says that disks whose stamps are damaged are up to date. This goes through [`recover_map`](crate::admin::recover_map).
+    Vouch {
+        addresses: Vec<String>,
+    },
 }
 
 impl Request {
@@ -50,13 +57,17 @@ impl Request {
                 !old.any(|(id, _, site)| map.partition(id).replicas().any(|(_, now)| now == site))
             }
             Request::Add { address, .. } => map.find(address).is_some(),
+            Request::Vouch { addresses } => {
+                let boot = |map: &Map, address: &str| Some(map.member(map.find(address)?)?.boot);
+                addresses.iter().all(|address| boot(map, address) != boot(asked, address))
+            }
             Request::Drain { address } => map.members().all(|(_, it)| it.address != *address || it.draining),
         }
     }
 
     pub(crate) fn objection(&self, map: &Map) -> Option<String> {
         match self {
-            Request::Salvage { .. } | Request::Pace { .. } => None,
+            Request::Salvage { .. } | Request::Pace { .. } | Request::Vouch { .. } => None,
             Request::WriteOff { address } => {
                 let can_spare =
                     |(id, replica, _)| map.partition(id).membership.can_spare(replica, ReplicaSet::ALL);
@@ -125,6 +136,9 @@ async fn grant(leader: &Leader<'_>, request: Request) -> Result<(), Setback> {
         Request::Salvage { buckets } => {
             salvage::salvage(leader, buckets.iter().copied().map(Bucket::from_word)).await
         }
+        Request::Vouch { addresses } => {
+            try_join_all(addresses.iter().map(|it| vouch(leader, it))).await.map(drop)
+        }
         Request::WriteOff { address } => {
             let write_off = |map: &mut Map| {
                 let is_out = |&box_id: &BoxId| leader.council.serving(box_id).is_none();
@@ -149,6 +163,22 @@ async fn grant(leader: &Leader<'_>, request: Request) -> Result<(), Setback> {
             leader.publish(drain).await
         }
     }
+}
+
+/// Gives a stamp to a disk that has none. Its next session then finds an ordinary restart, and its replicas catch up.
+async fn vouch(leader: &Leader<'_>, address: &str) -> Result<(), Setback> {
+    let council = &leader.council;
+    let box_id = council.map().find(address).ok_or(Setback::Changed("the box has left the pool"))?;
+    let is_unstamped = |session: &Rc<Session>| {
+        session.standing.get() == Standing::Unbelieved
+            && session.found.label.is_ok()
+            && session.found.stamps.is_none()
+    };
+    let Some(session) = council.session(box_id).filter(is_unstamped) else { return Ok(()) };
+    council.stamp_newcomer(box_id, &session).await?;
+    session.link.close();
+    tracing::warn!(address, "a disk without stamps is taken to be up to date, as an operator asked");
+    Ok(())
 }
 
 async fn add_box(leader: &Leader<'_>, address: &str, rack: &str) -> Result<(), Setback> {

@@ -1,4 +1,5 @@
-//! When no mender can be elected: saying why, and making a new map from what the boxes hold.
+//! When no mender can be elected: saying why, and making a new map from what the boxes hold. The same command serves
+//! a partition that is down because nothing says how old its disks are.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -7,11 +8,13 @@ use fabric::Host;
 use futures::future::try_join_all;
 use layout::MAPS_LEAP;
 use layout::{BoxId, Map, MapVersion, Stamp, StampTable, Term};
-use protocol::{Deadlock, Disk, Voters, Wait};
+use protocol::{Deadlock, Disk, Replica, Voters, Wait};
 use replica::board;
 
 use super::common::{Error, PATIENCE, visit};
+use super::request::request;
 use crate::canvass::{self, Answer, Canvass};
+use crate::requests::Request;
 use crate::session::{Identity, Session};
 
 /// The same for a partition's generations. A larger leap would make each rank take more room.
@@ -52,7 +55,8 @@ async fn glance_at_all(host: &(dyn Host + 'static), addresses: &[String]) -> (Ve
     (canvass::gather(addresses.iter().cloned().collect(), patiently).await, running.take())
 }
 
-/// Why no mender can be elected however long it waits, and what to do. `None` if one can, or if no box answers.
+/// Why no mender can be elected, or a partition cannot serve, however long it waits, and what to do. `None` if neither is
+/// so, or if no box answers.
 pub async fn deadlock(host: Rc<dyn Host>, addresses: &[String]) -> Option<String> {
     diagnose(glance_at_all(&*host, addresses).await.0)
 }
@@ -62,13 +66,37 @@ fn diagnose(answers: Vec<Glance>) -> Option<String> {
         return None;
     }
     match Canvass::of(answers, |_| Vec::new()) {
-        Ok(canvass) => is_deadlocked(&canvass).then(|| explain(&canvass)),
+        Ok(canvass) => {
+            if is_deadlocked(&canvass) {
+                Some(explain(&canvass))
+            } else {
+                explain_stranded(&canvass)
+            }
+        }
         Err(why) => Some(format!("no mender can be elected: {why}")),
     }
 }
 
 fn is_deadlocked(canvass: &Canvass<impl Answer>) -> bool {
     canvass.roll().count(canvass.map.voters, Wait::IsOver) == Err(Deadlock::TooFew)
+}
+
+/// The boxes that have lost their stamps, and without which some partition lacks two replicas. No mender lets them in.
+fn stranded(canvass: &Canvass<Glance>) -> Vec<String> {
+    let map = &canvass.map;
+    let is_believed = |box_id| canvass.members.iter().any(|it| it.0 == box_id && it.1.is_believed());
+    let is_down = |id| map.partition(id).on(is_believed).without(Replica::Incoming).len() < 2;
+    let unstamped = canvass.members.iter().filter(|&&(_, disk, _)| disk == Disk::Unstamped);
+    let needed = unstamped.filter(|&&(box_id, ..)| map.replicas_on(box_id).any(|(id, ..)| is_down(id)));
+    needed.map(|(.., glance)| glance.address.clone()).collect()
+}
+
+fn explain_stranded(canvass: &Canvass<Glance>) -> Option<String> {
+    let addresses = Some(stranded(canvass)).filter(|it| !it.is_empty())?.join(" and ");
+    Some(format!(
+        "some keys cannot be served without {addresses}, where both copies of the stamps are damaged, so nothing says how \
+         old the data is.\nStart any box that is out. If that is not enough, `ppool recover-map` takes the data to be up to date."
+    ))
 }
 
 /// The boxes that a new map is made from. The operator's word stands in for stamps that are damaged. But a box
@@ -94,14 +122,28 @@ fn explain(canvass: &Canvass<Glance>) -> String {
     text
 }
 
+/// What [`recover_map`] has done.
+pub enum Recovery {
+    /// It has made a new map from the one of this version.
+    NewMap(MapVersion),
+    /// The map was sound. The mender has let in these boxes, whose stamps were damaged.
+    Vouched(Vec<String>),
+}
+
 /// Ends a deadlock. The newest map on the boxes that answer gets voters of which they are a majority. Later maps are
-/// forgotten, and with them any write that is only where those maps had moved it. Returns the version of the map
-/// that was found.
-pub async fn recover_map(host: Rc<dyn Host>, addresses: &[String]) -> Result<MapVersion, Error> {
+/// forgotten, and with them any write that is only where those maps had moved it.
+///
+/// If a mender can be elected, it only has that mender let in the boxes that some partition needs, and that have no stamps.
+pub async fn recover_map(host: Rc<dyn Host>, addresses: &[String]) -> Result<Recovery, Error> {
     // Looking first spares a leader that is at work.
     let (glances, running) = glance_at_all(&*host, addresses).await;
-    if diagnose(glances).is_none() {
+    if glances.is_empty() {
         return Err(Error::Refused(NOT_DEADLOCKED.into()));
+    }
+    if let Ok(canvass) = Canvass::of(glances, |_| Vec::new())
+        && !is_deadlocked(&canvass)
+    {
+        return vouch(host, addresses, stranded(&canvass)).await;
     }
     let mut begun_from = None;
     for _ in 0..ATTEMPTS_MAX {
@@ -110,7 +152,7 @@ pub async fn recover_map(host: Rc<dyn Host>, addresses: &[String]) -> Result<Map
         if let Some(Ok(sessions)) = host.timeout(PATIENCE, opened).await {
             let canvass = Canvass::of(sessions, |_| Vec::new()).map_err(|why| Error::Refused(why.into()))?;
             if let Some(found) = rewrite_labels(&*host, &canvass, &mut begun_from).await? {
-                return Ok(found);
+                return Ok(Recovery::NewMap(found));
             }
         }
         host.sleep(host.jitter(PATIENCE / 20)).await;
@@ -118,6 +160,15 @@ pub async fn recover_map(host: Rc<dyn Host>, addresses: &[String]) -> Result<Map
     Err(Error::Refused(
         "a mender keeps taking the boxes over, or a box hangs; stop those, and try again".into(),
     ))
+}
+
+async fn vouch(host: Rc<dyn Host>, addresses: &[String], stranded: Vec<String>) -> Result<Recovery, Error> {
+    if stranded.is_empty() {
+        return Err(Error::Refused(NOT_DEADLOCKED.into()));
+    }
+    // All at once, so that catching up compares every disk before any is found to be spare.
+    request(host, addresses, Request::Vouch { addresses: stranded.clone() }).await?;
+    Ok(Recovery::Vouched(stranded))
 }
 
 const NOT_DEADLOCKED: &str = "a mender can be elected as it is, or no box answers; see `ppool status`";

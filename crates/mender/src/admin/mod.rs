@@ -11,7 +11,7 @@ mod status;
 
 pub use check::{CheckReport, check};
 pub use common::{Error, require_empty};
-pub use deadlock::{deadlock, recover_map};
+pub use deadlock::{Recovery, deadlock, recover_map};
 pub use init::{init, init_with};
 pub use jobs::{JobKind, JobStatus};
 pub use request::request;

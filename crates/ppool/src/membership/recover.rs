@@ -1,7 +1,7 @@
 //! `recover-map`.
 
 use anyhow::{Result, bail};
-use mender::admin;
+use mender::admin::{self, Recovery};
 
 use crate::options::PoolPath;
 
@@ -9,7 +9,8 @@ const COST: &str = "\
 The new map is made from the newest one that the boxes which answer still have. If a later map had moved replicas, writes \
 since then may be lost. If only labels are damaged, and every box was up until the fault, nothing is lost.
 The boxes that do not answer must be down, and not merely cut off: with a mender of their own they would be a second pool. \
-Later, start them only while the others are up, or on empty disks. A disk whose stamps are damaged is taken to be up to date.";
+Later, start them only while the others are up, or on empty disks. A disk whose stamps are damaged is taken to be up to date. \
+If a mender can be elected, that is all that is done, and the map is kept.";
 
 #[derive(clap::Args)]
 #[command(after_long_help = COST)]
@@ -23,12 +24,24 @@ pub struct RecoverArgs {
 
 pub fn recover_map(args: RecoverArgs) -> Result<()> {
     args.pool.with_host(async |host, addresses| {
-        if !args.accept_loss && let Some(deadlock) = admin::deadlock(host.clone(), addresses).await {
+        if !args.accept_loss
+            && let Some(deadlock) = admin::deadlock(host.clone(), addresses).await
+        {
             bail!("{deadlock}\n\n{COST}\nTo go ahead, add --accept-loss.");
         }
-        anyhow::ensure!(args.accept_loss, "a mender can be elected as it is, or no box answers; see `ppool status`");
-        let version = admin::recover_map(host, addresses).await?;
-        println!("made a new map from map {version}; a mender can now be elected. Run `ppool check` once the pool serves");
+        anyhow::ensure!(
+            args.accept_loss,
+            "a mender can be elected as it is, or no box answers; see `ppool status`"
+        );
+        match admin::recover_map(host, addresses).await? {
+            Recovery::NewMap(version) => {
+                println!("made a new map from map {version}; a mender can now be elected")
+            }
+            Recovery::Vouched(boxes) => {
+                println!("the map was sound, and the mender has let in {}", boxes.join(" and "))
+            }
+        }
+        println!("run `ppool check` once the pool serves");
         Ok(())
     })
 }

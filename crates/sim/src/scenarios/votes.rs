@@ -243,3 +243,40 @@ fn voters_that_were_given_up_elect_nobody_by_themselves() {
         recovers(pool).await
     });
 }
+
+/// Two of a partition's boxes lose both copies of their stamps, and three voters of five are sound. The last puts are on
+/// those two alone, or on one of them and the third.
+#[test]
+fn a_partition_whose_boxes_have_lost_their_stamps_serves_after_one_command() {
+    for lagging in Replica::POSITIONS {
+        let adjust = |recipe: &mut Recipe| {
+            one_partition(recipe);
+            (recipe.boxes, recipe.mender.wait_for_third) = (5, Some(ms(500)));
+        };
+        play_on_seeds(2, adjust, async move |pool, caller| {
+            let unstamped = [Replica::A, Replica::B].map(|it| box_of(pool, Bucket::default(), it));
+            let lagging = box_of(pool, Bucket::default(), lagging);
+            lagging.lose_power(&pool.world);
+            put_all(pool, &caller).await?;
+            for model in &unstamped {
+                model.lose_power(&pool.world);
+                pool.auditor.damaged.borrow_mut().push(model.address.clone());
+                StampTable::PLACE
+                    .addresses
+                    .into_iter()
+                    .for_each(|address| flip_two_bits(model, address + 20));
+            }
+            let is_down = |model: &&Rc<ModelBox>| !model.process().is_alive();
+            pool.network.boxes.iter().filter(is_down).for_each(|model| model.boot(&pool.world));
+            pool.world.sleep(ms(3000)).await;
+            require(done(get(pool, &caller, 0).await).is_err(), "a disk without stamps has been believed")?;
+
+            let said = mender::admin::deadlock(pool.operator(), &pool.addresses()).await.unwrap_or_default();
+            require(said.contains("ppool recover-map"), &format!("the diagnosis is {said:?}"))?;
+            mender::admin::recover_map(pool.operator(), &pool.addresses())
+                .await
+                .map_err(|it| it.to_string())?;
+            recovers(pool).await
+        });
+    }
+}
