@@ -15,6 +15,8 @@ Most were of one kind. The audit judged a verb by the boxes as they were when it
 | 1 | A quorum lacks a committed state. | It counted half of a moving position, because that half came first. | Both positions must be whole. |
 | 1 | A version is durable on one box only. | A lost disk's successor was quarantined, but on another box. | Any box counts as that successor. |
 
+A later seed showed one more: the state in which every bucket begins counted as a committed write, once two promises had been swapped in with it. It needs no evidence.
+
 In one of the four quarantines, and in an earlier seed, a copy was on its way that would have made it needless. That is within the promises, but a quarantine cannot be undone and
 one more round trip costs nothing there. So catching up now hears the sound replicas a second time first. A second step after a pause was considered: it only moves the window.
 

@@ -8,9 +8,21 @@ use testkit::planted::{Bug, Kit};
 
 const TABLE: &str = "rules.toml";
 
+/// The model that runs the rules of the file which `bug` edits. To begin with it saves a minute for each bug.
+fn nearest_model(bug: &Bug) -> &'static str {
+    match bug.file().and_then(|file| file.file_stem()?.to_str()) {
+        Some("growth") => "growth",
+        Some("election" | "term" | "voters") => "map",
+        _ => "bucket",
+    }
+}
+
 /// Says how the model failed with `bug` in it, if it did.
 fn hunt(kit: &Kit, number: usize, bug: &Bug, threads: usize) -> Result<Option<String>> {
-    let search = kit.program(Some(number)).args(["small", &format!("--threads={threads}")]).output()?;
+    let search = kit
+        .program(Some(number))
+        .args(["small", "--first", nearest_model(bug), &format!("--threads={threads}")])
+        .output()?;
     let output = String::from_utf8_lossy(&[search.stdout, search.stderr].concat()).into_owned();
     fs::write(kit.directory.join(&bug.name).with_extension("txt"), &output)?;
     // A counter-example ends the search, so it comes after any complaint that a branch was not reached.

@@ -79,6 +79,13 @@ pub struct Bug {
     edit: Vec<Edit>,
 }
 
+impl Bug {
+    /// The first file that it edits.
+    pub fn file(&self) -> Option<&Path> {
+        self.edit.first().map(|edit| edit.file.as_path())
+    }
+}
+
 fn root() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
 }

@@ -272,7 +272,8 @@ impl Ledger {
         slot: u64,
         left: Option<Rank>,
     ) -> Result<(), String> {
-        let committed = self.committed_rank(bucket);
+        // The state in which every bucket begins is of no write, though promises may have been swapped in with it.
+        let committed = self.committed_rank(bucket).filter(|&rank| rank != Rank::default());
         let is_evidence = |anatomy: Anatomy, slot: u64| {
             anatomy.rank_shown(bucket, slot, anatomy.model.word(slot)) >= committed
         };
