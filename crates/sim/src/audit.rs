@@ -4,6 +4,7 @@
 
 mod boards;
 mod generations;
+mod hearing;
 mod labels;
 mod ledger;
 mod lineage;
@@ -20,6 +21,7 @@ use layout::{Bucket, Map, Plan, Segment, Version};
 
 use self::boards::Boards;
 pub use self::generations::GenerationAudit;
+use self::hearing::Hearing;
 pub use self::labels::LabelAudit;
 pub use self::ledger::Ledger;
 pub use self::quarantine::QuarantineAudit;
@@ -61,6 +63,7 @@ pub struct Auditor {
     newest: RefCell<Option<Rc<Map>>>,
     chances: Chances,
     boards: Boards,
+    pub hearing: Hearing,
     /// By boot id: the meta that last took that box.
     metas: RefCell<BTreeMap<u64, String>>,
 }
@@ -86,6 +89,7 @@ impl Auditor {
             newest: RefCell::default(),
             chances: Chances::default(),
             boards: Boards::default(),
+            hearing: Hearing::default(),
             metas: RefCell::default(),
         }
     }
@@ -286,6 +290,7 @@ impl Observer for Auditor {
         let excused = by_server && self.chances.excuses(access, anatomy);
         let place = anatomy.place_meant_by(access);
         self.boards.note(access, place, self.world.now());
+        self.hearing.note(access);
         if length == 0
             || (!matches!(place, Place::Shown | Place::StagedMap | Place::Epoch)
                 && self.damaged.borrow().contains(&target.address))

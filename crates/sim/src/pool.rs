@@ -186,9 +186,17 @@ impl Pool {
     }
 
     async fn serve(&self, node: &Node) {
+        let (name, hearing) = (&node.process.name, &self.auditor.hearing);
+        let has_wrong_clock =
+            node.process.clock.wall_skew_ms.unsigned_abs() > self.recipe.wall_skew_ms as u64;
         let server = loop {
+            if has_wrong_clock {
+                hearing.watch(name);
+            }
             let host = self.network.host(&node.process);
             match Server::connect(host, &self.addresses(), self.recipe.client.clone()).await {
+                // Expiry assumes that a lone node's clock is right. So this one makes no call, and connects again.
+                Ok(_) if hearing.was_alone(name) => self.count("lone servers with a wrong clock", 1),
                 Ok(server) => break server,
                 Err(_) => self.world.sleep(ms(5)).await,
             }

@@ -14,6 +14,8 @@ pub const LARGE_BYTES: usize = 4000;
 pub const SEAT_EVERY_MS: u64 = 250;
 /// Keys that see every kind of call are busy only this long, so that porcupine can judge their histories.
 const GENERATION_MS: u64 = 100;
+/// After so many generations the same keys are used again, or a long run would outgrow its boxes.
+const GENERATIONS: u64 = 1800;
 /// Under [`Load::Holds`], so many seats are on sale for this long, and no deadline is further away.
 const SEATS_AT_ONCE: u64 = 64;
 pub const HOLD_MS_MAX: u64 = 40;
@@ -172,7 +174,7 @@ impl Caller<'_> {
     fn contend(&mut self) -> Request {
         let few = self.random.random_range(0..2);
         let age = if self.random.random_bool(0.1) { self.random.random_range(0..50) } else { 0 };
-        let passing = (now_ms() / GENERATION_MS - age) * 4;
+        let passing = first_tag_of(age);
         let field = Family::Field.key(passing) + self.random.random_range(0..3);
         match self.random.random_range(0..if self.through_gateway { 14 } else { 8 }) {
             0..3 => self.get_or_put(Family::Hot.key(few)),
@@ -199,7 +201,7 @@ impl Caller<'_> {
         let few = self.random.random_range(0..2);
         // One call in ten goes back to keys that have been at rest through the latest faults.
         let age = if self.random.random_bool(0.1) { self.random.random_range(0..50) } else { 0 };
-        let passing = (now_ms() / GENERATION_MS - age) * 4 + self.random.random_range(0..4);
+        let passing = first_tag_of(age) + self.random.random_range(0..4);
         match self.random.random_range(0..100) {
             0..45 => self.get_or_put(cold),
             45..65 => self.get_or_put(Family::Hot.key(few)),
@@ -262,6 +264,11 @@ impl Caller<'_> {
         };
         Request::Update { changes: (first..first + 3).map(change).collect() }
     }
+}
+
+/// The first of the four tags that were busy `age` generations ago.
+fn first_tag_of(age: u64) -> u64 {
+    (now_ms() / GENERATION_MS - age) % GENERATIONS * 4
 }
 
 fn count(key: Key) -> Request {

@@ -126,3 +126,39 @@ fn a_put_keeps_its_room_on_two_boxes_while_it_searches_the_third() {
         Ok(())
     });
 }
+
+/// Meta is dead and the free list is empty. There are five times as many servers as segments in the reserves.
+#[test]
+fn many_servers_share_the_reserves() {
+    const SERVERS: usize = 40;
+    const ROUNDS: usize = 2;
+    let crowded = |recipe: &mut Recipe| {
+        roomy(recipe);
+        (recipe.lease_slots, recipe.scratch_bytes) = (2 * SERVERS as u32, 4 * recipe.scratch_bytes);
+        (recipe.client.timing.space_patience, recipe.client.timeout) = (ms(1200), ms(2000));
+        recipe.client.timing.tick = ms(1);
+    };
+    play_on_seeds(3, crowded, async |pool, caller| {
+        pool.auditor.is_hasty.set(true);
+        let servers = Vec::from_iter((0..SERVERS).map(|_| pool.start(Role::Server)));
+        kill_all(pool, Role::Mender);
+        for index in 0..SERVERS * ROUNDS {
+            assert_eq!(caller.server.put(format!("{{{index}}}stays"), "x").await, Ok(()));
+            let lapses =
+                caller.server.put_expiring(format!("{{{index}}}lapses"), "x", Expiry::After(ms(3000)));
+            assert_eq!(lapses.await, Ok(()));
+        }
+        stop_workers(pool).await;
+        pool.network.boxes.iter().for_each(|model| hog(pool, &caller, model, |tier| tier > Tier::Put));
+        pool.world.sleep(ms(3000)).await;
+        let get_expired = async |(first, node): (usize, &Rc<crate::pool::Node>)| {
+            let server = node.caller().ok_or("a server has not connected")?.server;
+            for index in (first..).step_by(SERVERS).take(ROUNDS) {
+                let outcome = server.get(format!("{{{index}}}lapses")).await;
+                require(outcome == Ok(None), &format!("a get ends as {outcome:?}"))?;
+            }
+            Ok(())
+        };
+        futures::future::join_all(servers.iter().enumerate().map(get_expired)).await.into_iter().collect()
+    });
+}

@@ -106,3 +106,28 @@ fn a_refusal_never_sees_a_key_expire_that_was_made_to_stay() {
         require(outcome.is_ok(), &format!("the seat was there throughout, and the update says {outcome:?}"))
     });
 }
+
+/// The search must tell a server that can hear nobody from one that could, or it would excuse any early expiry.
+#[test]
+fn a_wrong_clock_is_excused_only_on_a_server_that_is_alone() {
+    play(async |pool, caller| {
+        let hour = std::time::Duration::from_secs(3600);
+        assert_eq!(caller.server.put_expiring("seat", "A", Expiry::After(hour / 2)).await, Ok(()));
+        let excused = || pool.counts.borrow().contains_key("lone servers with a wrong clock");
+        let recipe =
+            Recipe { wrong_clock: Some((Role::Server, hour.as_millis() as i64)), ..pool.recipe.clone() };
+        let accompanied = pool.launch(Role::Server, &recipe);
+        pool.world.sleep(ms(500)).await;
+        require(accompanied.caller().is_some() && !excused(), "a server that hears others is excused")?;
+
+        [Role::Server, Role::Meta, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
+        pool.world.sleep(ms(100)).await;
+        let lone = pool.launch(Role::Server, &recipe);
+        pool.world.sleep(ms(500)).await;
+        require(lone.caller().is_none() && excused(), "a lone server with a wrong clock makes calls")?;
+        pool.start(Role::Meta);
+        pool.world.sleep(ms(1000)).await;
+        let seat = lone.caller().ok_or("it has company, and stays out")?.server.get("seat").await;
+        require(matches!(seat, Ok(Some(_))), "the seat has expired early")
+    });
+}
