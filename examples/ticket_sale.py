@@ -10,8 +10,8 @@ A seat is one key. It is absent while the seat is free, "held:BUYER" with an exp
 "sold:BUYER" for good. Every step names its buyer and is conditional, so it is safe to send again when
 its outcome is unknown.
 
-Paying is one script: it sells the seat and books its price, both or neither. A script's keys must share
-a {tag}, so each row is one tag, with a hash of its own for the payments.
+Holding is one script, which takes all of a buyer's seats or none. Paying is one transaction, with WATCH and
+MULTI: it sells the seats and moves their price from the buyer's wallet to the box office, all or nothing.
 """
 
 import argparse
@@ -29,41 +29,36 @@ from redis.retry import Retry
 
 HOLD_S = 0.5
 PATIENCE_S = 30
-SEATS_PER_ROW = 10
 PRICE = 45
+BUDGET = 200
 
-PAY = """
-local seat, payments, buyer, price = KEYS[1], KEYS[2], ARGV[1], ARGV[2]
-local state = redis.call('GET', seat)
-if state == 'held:' .. buyer then
-  redis.call('SET', seat, 'sold:' .. buyer)
-  redis.call('HINCRBY', payments, buyer, price)
-  return 1
+HOLD = """
+for _, seat in ipairs(KEYS) do
+  local state = redis.call('GET', seat)
+  -- An earlier attempt, whose answer was lost, may have done the job.
+  if state and state ~= ARGV[1] then return 0 end
 end
--- An earlier attempt, whose answer was lost, may have done the job.
-return state == 'sold:' .. buyer and 1 or 0
+for _, seat in ipairs(KEYS) do redis.call('SET', seat, ARGV[1], 'PX', ARGV[2]) end
+return 1
 """
 
 
-def payments_of(seat):
-    return seat.split("}")[0] + "}payments"
-
-
 class Buyer:
-    """One visit to the shop: hold a seat, then pay, dawdle or leave."""
+    """One visit to the shop: hold some seats, then pay, dawdle or leave."""
 
-    def __init__(self, pool):
+    def __init__(self, pool, show):
         self.pool = pool
         self.name = uuid.uuid4().hex
         self.held, self.sold = f"held:{self.name}", f"sold:{self.name}"
+        self.wallet, self.takings = f"wallet:{self.name}", f"{show}:takings"
         self.events = collections.Counter()
 
-    def call(self, *command):
-        """Sends a command that is safe to repeat until the pool gives a definite answer."""
+    def call(self, function, *arguments):
+        """Makes a call that is safe to repeat until the pool gives a definite answer."""
         deadline, pause_s = time.monotonic() + PATIENCE_S, 0.01
         while True:
             try:
-                return self.pool.execute_command(*command)
+                return function(*arguments)
             except (redis.ConnectionError, redis.TimeoutError, redis.ResponseError) as error:
                 # UNAVAILABLE was not applied. UNKNOWN may have been, and so may a command whose
                 # connection broke. Any other error would only come again.
@@ -74,18 +69,28 @@ class Buyer:
             time.sleep(random.uniform(0, pause_s))
             pause_s = min(2 * pause_s, 0.5)
 
-    def hold(self, seat):
-        # A refusal may mean that an earlier attempt, whose answer was lost, has done the job.
-        taken = self.call("SET", seat, self.held, "NX", "PX", int(HOLD_S * 1000))
-        return bool(taken) or self.call("GET", seat) == self.held
+    def hold(self, seats):
+        return self.call(self.pool.eval, HOLD, len(seats), *seats, self.held, int(HOLD_S * 1000)) == 1
 
-    def pay(self, seat):
-        """Succeeds only while the hold is still ours, and removes its expiry."""
-        return self.call("EVAL", PAY, 2, seat, payments_of(seat), self.name, PRICE) == 1
+    def pay(self, seats):
+        """Succeeds only while the holds are still ours, and removes their expiry."""
 
-    def visit(self, seat):
-        """Whether this buyer went home with the seat."""
-        if not self.hold(seat):
+        def checkout(transaction):
+            states = set(transaction.mget(seats))
+            if states != {self.held}:
+                return states == {self.sold}
+            transaction.multi()
+            transaction.mset(dict.fromkeys(seats, self.sold))
+            transaction.decrby(self.wallet, PRICE * len(seats))
+            transaction.incrby(self.takings, PRICE * len(seats))
+            return True
+
+        self.call(self.pool.setnx, self.wallet, BUDGET)
+        return self.call(lambda: self.pool.transaction(checkout, *seats, value_from_callable=True))
+
+    def visit(self, seats):
+        """Whether this buyer went home with the seats."""
+        if not self.hold(seats):
             self.events["races lost"] += 1
             return False
         mood = random.random()
@@ -93,25 +98,26 @@ class Buyer:
             self.events["holds abandoned"] += 1
             return False
         time.sleep(1.2 * HOLD_S if mood < 0.2 else random.uniform(0, HOLD_S / 4))
-        bought = self.pay(seat)
-        self.events["seats bought" if bought else "holds expired at checkout"] += 1
+        bought = self.pay(seats)
+        self.events["orders paid" if bought else "holds expired at checkout"] += 1
         return bought
 
 
-def shop(pool, seats):
+def shop(pool, show, seats):
     """Sends one buyer after another until all is sold. Returns their tickets, and what happened to them."""
     tickets, events = [], collections.Counter()
     while seats:
-        buyer = Buyer(pool)
+        buyer = Buyer(pool, show)
         # Everybody wants the front rows.
         front = seats[:50]
-        states = dict(zip(front, buyer.call("MGET", *front)))
+        states = dict(zip(front, buyer.call(pool.mget, front)))
         seats = [seat for seat in seats if not (states.get(seat) or "").startswith("sold:")]
         free = [seat for seat in front if states[seat] is None]
-        if not free:
+        wanted = random.sample(free, min(len(free), random.randint(1, 3)))
+        if not wanted:
             time.sleep(0.05)
-        elif buyer.visit(seat := random.choice(free)):
-            tickets.append((seat, buyer.sold))
+        elif buyer.visit(wanted):
+            tickets += [(seat, buyer) for seat in wanted]
         events += buyer.events
     return tickets, events
 
@@ -131,25 +137,27 @@ def main():
         pool.ping()
     except redis.RedisError as error:
         sys.exit(f"{error}\nStart a pool with `cargo run --release -- up`, or give --host and --port.")
-    show = uuid.uuid4().hex[:8]
-    seats = [f"{{show:{show}:row:{number // SEATS_PER_ROW}}}seat:{number}" for number in range(args.seats)]
+    show = f"show:{uuid.uuid4().hex[:8]}"
+    seats = [f"{show}:seat:{number}" for number in range(args.seats)]
     print(f"selling {len(seats)} seats to {args.buyers} buyers at a time", flush=True)
     with ThreadPoolExecutor(args.buyers) as threads:
-        results = list(threads.map(lambda _: shop(pool, seats), range(args.buyers)))
+        results = list(threads.map(lambda _: shop(pool, show, seats), range(args.buyers)))
     for event, count in sum((events for _, events in results), collections.Counter()).most_common():
         print(f"{count:8} {event}")
 
     # What the buyers were told must be just what the pool remembers: one ticket for each seat.
+    tickets = [ticket for tickets, _ in results for ticket in tickets]
+    auditor = Buyer(pool, show)
     holders = collections.defaultdict(list)
-    for seat, ticket in (ticket for tickets, _ in results for ticket in tickets):
-        holders[seat].append(ticket)
-    records = Buyer(pool).call("MGET", *seats)
+    for seat, buyer in tickets:
+        holders[seat].append(buyer.sold)
     wrong = [f"{seat}: tickets {holders[seat]}, but the pool says {record}"
-             for seat, record in zip(seats, records) if holders[seat] != [record]]
-    paid = {f"sold:{buyer}": int(amount) for row in set(map(payments_of, seats))
-            for buyer, amount in Buyer(pool).call("HGETALL", row).items()}
-    if paid != dict.fromkeys(records, PRICE):
-        wrong.append(f"the payments are not one for each ticket: {paid}")
+             for seat in seats if holders[seat] != [record := auditor.call(pool.get, seat)]]
+    for buyer, count in collections.Counter(buyer for _, buyer in tickets).items():
+        if (left := int(auditor.call(pool.get, buyer.wallet))) != BUDGET - PRICE * count:
+            wrong.append(f"{buyer.name} has {count} tickets, and {left} left")
+    if (takings := int(auditor.call(pool.get, auditor.takings))) != PRICE * len(seats):
+        wrong.append(f"the box office has taken {takings}")
     if wrong:
         sys.exit("\n".join(wrong))
     print(f"all {len(seats)} seats sold, none twice")

@@ -35,7 +35,7 @@ pub async fn call_with(
         Err(Error::Busy) => Refusal::Busy,
         Err(Error::Full | Error::Reclaiming) => Refusal::Full,
         Err(Error::Corrupt) => Refusal::Corrupt,
-        Err(Error::CrossTag | Error::Invalid(_)) => Refusal::Invalid,
+        Err(Error::Invalid(_)) => Refusal::Invalid,
     })
 }
 

@@ -3,7 +3,7 @@
 //! Start a pool with `ppool up --dir D`, then `cargo run --example seats -- D/pool.toml`.
 //!
 //! Keys that share a `{tag}` change together, so a row's seats share one, and so do a buyer's balance
-//! and deposit. Nothing is atomic across tags. The purchase is therefore a chain of steps, each
+//! and deposit. An update across tags would take three times as long, so this purchase is a chain of steps, each
 //! safe to repeat when its outcome is unknown.
 #![allow(clippy::disallowed_methods, reason = "an application may use any clock")]
 

@@ -4,6 +4,8 @@
 //! this counts from the start of the index until it has met enough keys, and scales that up. It always takes the same
 //! buckets, so the estimate moves only when the keys do.
 
+use std::rc::Rc;
+
 use fabric::Time;
 
 use crate::error::Error;
@@ -24,7 +26,7 @@ pub struct Census {
 }
 
 /// Exact if the pool has few keys, and its whole index can be read by the deadline. Fails only if none of it can.
-pub async fn take(shared: &Shared, deadline: Time) -> Result<Census, Error> {
+pub async fn take(shared: &Rc<Shared>, deadline: Time) -> Result<Census, Error> {
     let mut sample = Census::default();
     let mut cursor = 0;
     while sample.keys < SAMPLE_KEYS {

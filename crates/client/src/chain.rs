@@ -24,6 +24,13 @@ pub struct Handover {
     copied: oneshot::Receiver<Legacy>,
 }
 
+impl Handover {
+    /// From a step that is over. If one of its copies is still on its way, the next step finds that out for itself.
+    pub fn of_finished_step(legacy: Legacy) -> Box<Handover> {
+        Box::new(Handover { legacy, copied: oneshot::channel().1 })
+    }
+}
+
 /// A step's place in a chain of batches.
 #[derive(Default)]
 pub struct Link {

@@ -28,9 +28,6 @@ pub enum Error {
     /// can by itself. If the error lasts, an operator must run `ppool check`.
     #[error("too few sound replicas of the key can be reached; run `ppool check`")]
     Corrupt,
-    /// The keys of an update do not share a [tag](crate::tag()). Correct the program: trying again cannot help.
-    #[error("the keys do not share a {{tag}}; put the same one in all keys that are used together")]
-    CrossTag,
     /// The call breaks a limit, or its closure panicked or [refused](crate::Update::refuse). The text says which.
     /// Trying again cannot help.
     #[error("{0}")]

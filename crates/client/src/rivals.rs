@@ -174,7 +174,7 @@ fn has_raced_enough(shared: &Shared, call: &Call, batch: &Batch) -> bool {
         // Its own server must have the receipt before it gives up, or it could only say "unknown". It began with
         // twice that server's patience.
         Origin::Combined => return call.deadline < shared.host().now() + shared.post_patience() * 3 / 2,
-        Origin::Write | Origin::Get => return false,
+        Origin::Write | Origin::Get | Origin::Transaction => return false,
     };
     call.races.get() >= enough
 }

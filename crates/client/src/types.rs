@@ -12,7 +12,11 @@ use crate::expiry::{from_unix_ms, to_unix_ms};
 pub const KEY_BYTES_MAX: usize = 1024;
 /// The length of the longest value.
 pub const VALUE_BYTES_MAX: usize = 1 << 20;
-/// This many keys can share a `{tag}`, and one update can name as many.
+/// One update can name this many keys.
+pub const UPDATE_KEYS_MAX: usize = 4096;
+/// An update across tags can read values of this length in all, and write as much.
+pub const UPDATE_BYTES_MAX: usize = 16 << 20;
+/// This many keys can share a `{tag}`.
 pub const TAG_KEYS_MAX: usize = 256;
 /// The values of one `{tag}` can be this long together. A tag at both limits takes under half of its bucket.
 pub const TAG_VALUE_BYTES_MAX: usize = 8 << 20;

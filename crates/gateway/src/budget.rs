@@ -116,10 +116,6 @@ impl Account {
         if count > 0 && self.charge(count * CALL_BYTES).is_ok() { count } else { 0 }
     }
 
-    pub fn return_spare_calls(&self, count: usize) {
-        self.refund(count * CALL_BYTES);
-    }
-
     /// Waits until evicted clients have given back enough.
     pub async fn wait_for_room(&self) {
         while self.budget.is_exceeded() {
@@ -163,7 +159,7 @@ mod tests {
         let budget = Budget::new(20 * CALL_BYTES);
         let [one, other] = [1, 2].map(|id| budget.open(id, Rc::default()));
         assert_eq!([one.take_spare_calls(8), other.take_spare_calls(8), one.take_spare_calls(1)], [8, 2, 0]);
-        one.return_spare_calls(3);
+        one.refund(3 * CALL_BYTES);
         assert_eq!(other.take_spare_calls(8), 3);
     }
 }

@@ -29,7 +29,7 @@ pub async fn run(
         }
         _ if transaction.is_open() && name != "quit" => transaction.enqueue(request),
         Action::Unwatch => transaction.unwatch(),
-        Action::Keyed { .. } => execute::across_tags(&session.store, request).await,
+        Action::Keyed { .. } => execute::alone(&session.store, &request).await,
         Action::Local(_) if name == "info" => info::with_fresh_key_count(session, &request.words).await,
         Action::Local(run) => run(session, &request.words),
         Action::Keyspace(walk) => keyspace::walk(&session.store, walk, &request.words).await,

@@ -1,25 +1,20 @@
 //! Turns commands on keys into calls of the [`Store`].
 
 use std::collections::HashMap;
-use std::rc::Rc;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
 use client::{Increment, ValueKind, Version};
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+
 use smallvec::SmallVec;
 
-use crate::commands::{Action, Keys, Merge, Request, access_of, strings};
+use crate::commands::{Request, needs_of, strings};
 use crate::draft::Draft;
-use crate::reply::{Answer, REPLY_BYTES_MAX, Reply};
+use crate::reply::{Answer, Reply};
 use crate::slow_lane;
 use crate::store::{Access, Footprint, Store, distinct};
 
-/// One MGET, MSET or DEL starts no further tag while this many of its keys are in flight.
-const KEYS_AT_ONCE: usize = 64;
-/// The same for all of a thread's busy connections together, so that they cannot use up the server's calls.
-const THREAD_KEYS_AT_ONCE: usize = 2048;
 /// A fold takes no further command into an update that has used this much.
 const FOLD_BYTES: usize = 512 << 10;
 
@@ -38,9 +33,9 @@ pub fn group_by_tag<'a>(keys: impl Iterator<Item = &'a Bytes>) -> Vec<Group> {
     groups
 }
 
-/// Runs a command whose keys share a tag. The commonest have a call of their own, which is cheaper than
+/// Runs any command on keys, atomically. The commonest have a call of their own, which is cheaper than
 /// an update, and which the server can combine with other clients' calls on a hot key.
-async fn alone(store: &Store, request: &Request) -> Answer {
+pub async fn alone(store: &Store, request: &Request) -> Answer {
     match (request.command.name, &request.words[..]) {
         ("get", [_, key]) => return Ok(store.find(key).await?.item().into()),
         ("mget", [_, key]) => {
@@ -73,7 +68,7 @@ async fn in_own_update(store: &Store, request: &Request) -> Answer {
     let requests = std::slice::from_ref(request);
     let keys = distinct(request.keys());
     let owned = request.clone();
-    match store.update_any(access_of(requests), &keys, move |draft| owned.apply(draft)).await? {
+    match store.update_any(needs_of(requests), &keys, move |draft| owned.apply(draft)).await? {
         Reply::Deferred => {
             Ok(Box::pin(slow_lane::run(store, &requests.into(), &keys, |_| Ok(()))).await?.remove(0))
         }
@@ -124,7 +119,7 @@ async fn in_one_update(store: &Store, requests: &[Request]) -> Result<Vec<Reply>
         }
         replies
     };
-    store.update(access_of(requests), requests.iter().flat_map(Request::keys), apply_leading).await
+    store.update(needs_of(requests), requests.iter().flat_map(Request::keys), apply_leading).await
 }
 
 fn are_gets_and_sets(requests: &[Request]) -> bool {
@@ -178,74 +173,5 @@ pub async fn read(store: &Store, request: &Request) -> Result<Witnessed, Reply> 
         reply: owned.apply(draft),
         witness: draft.witness(&owned.words[1]),
     };
-    Box::pin(store.update(Access::Read, request.keys(), read)).await
-}
-
-/// Runs any command on keys. One that may span tags is atomic for each tag, and has no order among them.
-pub async fn across_tags(store: &Store, request: Request) -> Answer {
-    let Request { command, words } = &request;
-    let Action::Keyed { keys: Keys::Every { step, merge: Some(merge) }, writes, .. } = command.action else {
-        return alone(store, &request).await;
-    };
-    if step == 2 {
-        strings::pairs(words)?;
-    }
-    if request.keys().any(|key| key.len() > client::KEY_BYTES_MAX) {
-        return Err(Reply::fixed_error("ERR a key may have at most 1024 bytes"));
-    }
-    if writes {
-        store.check_writable().await?;
-    }
-    store.charge(request.keys().count() * (size_of::<Group>() + size_of::<Reply>()))?;
-    let groups = group_by_tag(request.keys());
-    let run_part = async |group: usize| {
-        let arguments = groups[group].iter().flat_map(|position| &words[1 + position * step..][..step]);
-        let words = words[..1].iter().chain(arguments).cloned().collect();
-        (group, Reply::of(alone(store, &Request { command, words }).await))
-    };
-
-    let mut list = vec![Reply::Nil; if merge == Merge::List { words.len() - 1 } else { 0 }];
-    let mut list_bytes = 0;
-    let mut sum = 0;
-    let mut unstarted = 0..groups.len();
-    let mut in_flight = FuturesUnordered::new();
-    let mut keys_in_flight = 0;
-    loop {
-        let share = THREAD_KEYS_AT_ONCE / Rc::strong_count(&store.worker.busy);
-        while keys_in_flight < share.clamp(1, KEYS_AT_ONCE)
-            && !unstarted.is_empty()
-            && (in_flight.is_empty() || store.account.take_spare_calls(1) == 1)
-            && let Some(group) = unstarted.next()
-        {
-            keys_in_flight += groups[group].len();
-            in_flight.push(run_part(group));
-        }
-        let Some((group, reply)) = in_flight.next().await else { break };
-        keys_in_flight -= groups[group].len();
-        if !in_flight.is_empty() {
-            store.account.return_spare_calls(1);
-        }
-        match reply {
-            Reply::Integer(count) => sum += count,
-            Reply::Array(values) => {
-                list_bytes += values.footprint_bytes();
-                if list_bytes > REPLY_BYTES_MAX {
-                    return Err(Reply::TOO_LARGE);
-                }
-                groups[group].iter().zip(values).for_each(|(&position, value)| list[position] = value);
-            }
-            Reply::Status(_) => {}
-            error if writes && groups.len() > 1 => {
-                // The parts in flight must end before the connection's next command begins.
-                in_flight.count().await;
-                return Err(error.partly_applied());
-            }
-            error => return Err(error),
-        }
-    }
-    Ok(match merge {
-        Merge::Sum => Reply::Integer(sum),
-        Merge::List => Reply::Array(list),
-        Merge::Ok => Reply::OK,
-    })
+    Box::pin(store.update(Access::Read.into(), request.keys(), read)).await
 }

@@ -14,7 +14,7 @@ use crate::reply::Reply;
 const HOT_BUCKETS_MAX: usize = 8;
 /// A script can begin its error with any word, and each would be a series for good.
 const ERROR_WORDS: &str =
-    "UNAVAILABLE UNKNOWN OOM CORRUPT CROSSSLOT ERR EXECABORT MOVED NOAUTH NOSCRIPT WRONGPASS WRONGTYPE";
+    "UNAVAILABLE UNKNOWN OOM CORRUPT ERR EXECABORT MOVED NOAUTH NOSCRIPT WRONGPASS WRONGTYPE";
 
 type Labels<const N: usize> = [(&'static str, String); N];
 type Field = fn(&Stats) -> u64;

@@ -137,7 +137,7 @@ impl From<Error> for Reply {
             Error::Full => "OOM",
             Error::Unknown => "UNKNOWN",
             Error::Corrupt => "CORRUPT",
-            Error::CrossTag => "CROSSSLOT",
+
             Error::Invalid(_) => "ERR",
         };
         Reply::error(format!("{word} {error}"))

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::commands::{Request, access_of, apply_all};
+use crate::commands::{Request, apply_all, needs_of};
 use crate::draft::{Draft, Snapshot};
 use crate::helper_job::{Job, Outcome};
 use crate::reply::Reply;
@@ -67,20 +67,20 @@ pub async fn run(
 ) -> Result<Vec<Reply>, Reply> {
     let began_at = store.worker.now();
     let shared = &store.worker.shared;
-    let access = access_of(requests);
+    let needs = needs_of(requests);
     let mut turn = None;
     for _ in 0..ATTEMPTS_MAX {
         let check = precondition.clone();
         let owned = requests.clone();
         let change = move |draft: &mut Draft| check(draft).and_then(|()| first_try(&owned, draft));
-        let tried = store.update_any(access, keys, change).await??;
+        let tried = store.update_any(needs, keys, change).await??;
         let snapshot_bytes = tried.footprint_bytes();
         let snapshot = match tried {
             FirstTry::Done(replies) => return Ok(replies),
             FirstTry::TooSlow(snapshot) => snapshot,
         };
 
-        if let Some(key) = keys.first().filter(|_| access == Access::Write && turn.is_none()) {
+        if let Some(key) = keys.first().filter(|_| needs.access == Access::Write && turn.is_none()) {
             let queue = shared.helpers.tag_queue(key);
             turn = queue.try_lock().ok();
             if turn.is_none() {
@@ -113,7 +113,7 @@ pub async fn run(
             }
             Ok(Reply::from(is_unchanged))
         };
-        if store.update_any(Access::Write, keys, commit).await?? == Reply::from(true) {
+        if store.update_any(Access::Write.into(), keys, commit).await?? == Reply::from(true) {
             return Ok(replies);
         }
         store.account.refund(result_bytes + snapshot_bytes);

@@ -1,4 +1,5 @@
-//! Reaping: deleting the keys that have expired, and that nobody names again.
+//! Reaping: deleting the keys that have expired, and that nobody names again. It also tidies up after transactions whose
+//! servers have died.
 //!
 //! A survey reads a run of slots on one replica, and then the headers of those that have a deadline, all in bulk.
 //! Only a bucket with an expired key gets a step of its own. Surveys are paced like the scrub, but what they free pays
@@ -8,9 +9,11 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use client::internal::Janitor;
 use fabric::Flush;
 use futures::{StreamExt, stream};
-use layout::{Bucket, Entry, Head, Header, Parsed, PartitionId, SLOT_BYTES, Tier};
+use layout::{Bucket, Entry, Head, Header, Parsed, PartitionId, Role, SLOT_BYTES, Tier, reapable_at_ms};
 use protocol::Replica;
 use replica::{Fault, Node, Outlook, Retry, Step, write};
 
@@ -24,8 +27,11 @@ const STEPS_PER_SURVEY_MAX: usize = 64;
 /// On a box that is full, each byte that is freed pays for reading this many. On an empty one it pays for one.
 const PAY_MAX: u64 = 64;
 
+/// About what tidying up an intent or a decision frees.
+const TIDIED_BYTES: u64 = 256;
+
 struct Survey {
-    /// The buckets that may have an expired key.
+    /// The buckets that may have an expired key, or an entry of a transaction.
     due: Vec<Bucket>,
     read_bytes: u64,
     /// The bytes of reading that each freed byte pays for.
@@ -37,16 +43,19 @@ struct Survey {
 struct Reaped {
     keys: u64,
     bytes: u64,
+    /// The keys at which some transaction has an entry.
+    untidy: Vec<Bytes>,
 }
 
 pub async fn run(leader: &Leader<'_>) -> Setback {
     let geometry = leader.node.geometry;
     let count = |keys| leader.memory.report.borrow_mut().expired += keys;
+    let janitor = Janitor::new(leader.node.clone());
     loop {
         // Leaders that change often must not all begin at the same place.
         let first = (leader.host().random() % u64::from(geometry.partitions)) as u32;
         let partitions = (first..geometry.partitions).chain(0..first).map(PartitionId);
-        let has_paid = pass(&leader.node, leader.config, partitions, count).await;
+        let has_paid = pass(&leader.node, &janitor, leader.config, partitions, count).await;
         leader
             .host()
             .sleep(if has_paid { leader.config.round_every } else { leader.config.scrub_rest })
@@ -57,6 +66,7 @@ pub async fn run(leader: &Leader<'_>) -> Setback {
 /// Reaps some partitions once, and tells `count` of the keys as they go. Returns whether that has paid for itself.
 async fn pass(
     node: &Rc<Node>,
+    janitor: &Janitor,
     config: &Config,
     partitions: impl Iterator<Item = PartitionId>,
     count: impl Fn(u64),
@@ -64,10 +74,14 @@ async fn pass(
     let host = &node.context.host;
     let reap_run = async |first: Bucket| {
         let Ok(survey) = Retry::mending(node, first, config.timeout).run(survey).await else { return -1 };
-        let steps = survey
-            .due
-            .into_iter()
-            .map(|bucket| Retry::new(node, bucket, host.now() + config.timeout).run(reap));
+        let visit = async |bucket| {
+            let mut reaped = Retry::new(node, bucket, host.now() + config.timeout).run(reap).await.ok()?;
+            for key in reaped.untidy.drain(..) {
+                reaped.bytes += janitor.tidy(key, config.timeout).await.ok()? * TIDIED_BYTES;
+            }
+            Some(reaped)
+        };
+        let steps = survey.due.into_iter().map(visit);
         let mut steps = stream::iter(steps).buffer_unordered(STEPS_PER_SURVEY_MAX);
         let mut profit_bytes = -(survey.read_bytes as i64);
         while let Some(outcome) = steps.next().await {
@@ -116,13 +130,14 @@ async fn survey(step: &Step) -> Result<Survey, Fault> {
         }
     }
     let now = step.context().clock.now();
+    let is_due = |entry: &Entry| now.has_passed(entry.expires_at_ms) || entry.role != Role::Value;
     let mut due = Vec::new();
     let mut read_bytes = u64::from(count) * SLOT_BYTES as u64;
     for (bucket, head, ticket) in &headers {
         let start = step.answer(replica, ticket).await?;
         read_bytes += start.len() as u64;
         match Header::parse(geometry, *bucket, *head, start) {
-            Parsed::Sound(it) if !it.state.entries.iter().any(|it| now.has_passed(it.expires_at_ms)) => {}
+            Parsed::Sound(it) if !it.state.entries.iter().any(is_due) => {}
             Parsed::Sound(_) => due.push(*bucket),
             // It takes a step to read this one. That may be in vain, so it is charged.
             Parsed::Longer(_) | Parsed::Damaged => {
@@ -141,16 +156,28 @@ async fn survey(step: &Step) -> Result<Survey, Fault> {
 async fn reap(step: &Step) -> Result<Reaped, Fault> {
     write::look(step).await?;
     let plan = write::plan(step, Default::default())?;
-    let (_, record) = step.record_at(plan.write.base, false).await?;
+    let (source, record) = step.record_at(plan.write.base, false).await?;
+    let entries = &record.header.state.entries;
+    let of_transactions =
+        Vec::from_iter(entries.iter().filter(|it| it.role != Role::Value && it.part == 0).copied());
+    step.fetch(source, &of_transactions, None).await?;
+    let blobs = step.blobs.take().into_iter();
+    let mut untidy = Vec::from_iter(blobs.map(|(_, blob)| Bytes::copy_from_slice(&blob.key)));
+    untidy.sort();
+    untidy.dedup();
     let now = step.context().clock.now();
-    let is_expired = |entry: &Entry| now.has_passed(entry.expires_at_ms);
-    let expired = record.header.state.entries.iter().filter(|entry| is_expired(entry));
+    let is_expired = |entry: &Entry| now.has_passed(reapable_at_ms(entries, entry));
+    let expired = entries.iter().filter(|entry| is_expired(entry));
     let keys = expired.filter(|entry| entry.part == 0).count() as u64;
     if keys == 0 {
-        return Ok(Reaped::default());
+        return Ok(Reaped { untidy, ..Reaped::default() });
     }
     let left =
         write::advance(step, plan, Tier::Delete, |state| state.entries.retain(|entry| !is_expired(entry)))
             .await?;
-    Ok(Reaped { keys, bytes: record.header.state.total_bytes().saturating_sub(left.total_bytes()) as u64 })
+    Ok(Reaped {
+        keys,
+        untidy,
+        bytes: record.header.state.total_bytes().saturating_sub(left.total_bytes()) as u64,
+    })
 }

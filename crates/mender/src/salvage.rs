@@ -94,7 +94,7 @@ pub async fn survey(step: &Step) -> Result<Option<LostBucket>, Fault> {
     } else {
         Survivor::PerhapsStale
     };
-    for entry in kept.entries.iter().filter(|entry| entry.part == 0) {
+    for entry in kept.entries.iter().filter(|entry| entry.is_key()) {
         let is_newest = highest.entries.iter().any(|it| it.unplaced() == entry.unplaced());
         let list = if is_newest { &mut lost.readable_keys } else { &mut lost.older_keys };
         list.push(key_name(step, holder, entry).await?);

@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 
-use layout::{Entry, State};
+use layout::{Entry, Role, State};
 use protocol::{Answer, Rank, Replica, ReplicaSet};
 use replica::{Fault, Step};
 
@@ -115,6 +115,8 @@ fn readable_values(step: &Step, chosen: &State, sources: &[&State]) -> Vec<Entry
     let mut kept = Vec::new();
     for own in chosen.entries.chunk_by(|one, next| one.fingerprint == next.fingerprint) {
         spare_entries += own.len();
+        // What another state has of a transaction may be of another transaction.
+        let sources = if own[0].role == Role::Value { sources } else { &sources[..1] };
         let mut values = sources.iter().map(|state| Vec::from_iter(state.parts(own[0].fingerprint).copied()));
         let value = values.find(|parts| (1..=spare_entries).contains(&parts.len()) && is_whole(step, parts));
         let value = value.unwrap_or_default();

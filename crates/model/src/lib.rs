@@ -21,7 +21,7 @@
 //!   on its rank alone, but it cannot come again either, because no replica goes back, which is checked.
 //! - **Agreement on the map, and grace.** The map is one linearizable register, and a fence always holds.
 //!   [`council`] is a model of its own, which shows the first.
-//! - **Other buckets.** A catch-up has one bucket to pass. [`growth`] has a model of its own, with two.
+//! - **Other buckets.** A catch-up has one bucket to pass. [`growth`] and [`transaction`] have models of their own, with two.
 //! - **Faults beyond the promise.** No second replica forgets before the first is active again. An old disk holds
 //!   what this same replica once held, and never what an earlier replica held on that box. A `Belief` is
 //!   never used on an old disk. Where stamps are believed beside damage, the damage shows its true rank, and no
@@ -49,6 +49,7 @@ mod step;
 pub mod suites;
 mod swaps;
 mod trace;
+pub mod transaction;
 mod world;
 mod writer;
 

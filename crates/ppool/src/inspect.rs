@@ -237,6 +237,13 @@ fn write_report(output: &mut impl Write, report: &CheckReport) -> io::Result<()>
     for lost in &report.lost_buckets {
         writeln!(output, "LOST {lost}")?;
     }
+    if report.transaction_entries > 0 {
+        let count = report.transaction_entries;
+        writeln!(
+            output,
+            "{count} entries belong to transactions that are running, or that a mender will tidy up"
+        )?;
+    }
     if report.lost > 0 {
         writeln!(output, "{} buckets are beyond repair; see `ppool salvage --help`", report.lost)?;
     }

@@ -4,7 +4,7 @@
 //! The child gets copies of the values, or a sweep could miss them on their way. A large bucket goes in several
 //! rounds, so that even a full pool has room for each.
 
-use layout::{Bucket, Entry, Fingerprint, State, Summary, Tier, WriteId};
+use layout::{Bucket, Entry, Fingerprint, Role, State, Summary, Tier, WriteId};
 use protocol::{Frozen, Rank, Taken, View};
 
 use crate::lease::Lease;
@@ -127,7 +127,8 @@ pub async fn shed(step: &Step, split: &Split, renews: bool, tier: Tier) -> Resul
     if kept.len() == base.entries.len() {
         return Ok(());
     }
-    if let Some(first) = kept.first_mut().filter(|_| renews) {
+    // An intent or a decision names its transaction by its write, which must therefore stay.
+    if let Some(first) = kept.first_mut().filter(|first| renews && first.role == Role::Value) {
         // Only a new blob goes in the new record. Left where it is, it would cost each get another round trip.
         step.fetch(holder, &[*first], None).await?;
         let blob = step.blob(first).expect("it has been fetched");

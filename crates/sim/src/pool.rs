@@ -233,6 +233,8 @@ impl Pool {
                     ("absorbed puts", stats.absorbed),
                     ("increments combined", stats.combined),
                     ("lost races", stats.lost_races),
+                    ("transactions", stats.transactions),
+                    ("transactions repeated", stats.transactions_repeated),
                     ("writes in doubt", stats.doubts),
                     ("cache hits", stats.cache_hits),
                     ("writes in pieces", stats.scattered),

@@ -93,6 +93,7 @@ fn draw_mix(dice: &Dice, geometry: &Geometry) -> Mix {
         operations,
         keys: if overfull { 3 * buckets } else { dice.pick(&[1, 1, 2, 3, 5, buckets, 3 * buckets]) },
         keys_per_tag: dice.pick(&[1, 1, 2, 3]),
+        tags_per_group: 1,
         hot_one_in: dice.pick(&[0, 0, 2]),
         value_bytes_max: if overfull {
             16 * part_bytes
@@ -271,6 +272,9 @@ impl Recipe {
         if recipe.geometry.seed % 3 == 1 {
             recipe.put_behind_cards(dice);
         }
+        if recipe.geometry.hash_key[0].is_multiple_of(5) && !recipe.fills_up && !recipe.has_ballast {
+            recipe.add_transactions(dice);
+        }
         recipe
     }
 
@@ -278,6 +282,24 @@ impl Recipe {
         let flushing = if dice.one_in(4) { Flushing::Needless } else { Flushing::ByRequest };
         self.card = Some(Card { flushing, late_one_in: dice.pick(&[2, 6, 30]) });
         self.faults.extend(some_of(dice, &[Fault::PauseAgent], 2));
+    }
+
+    /// Updates span several tags. In half of these runs all are transfers, so that the balances must add up.
+    fn add_transactions(&mut self, dice: &Dice) {
+        use Operation::*;
+        self.mix.keys_per_tag = dice.pick(&[1, 1, 2]);
+        self.mix.tags_per_group = dice.pick(&[2, 2, 3]);
+        self.mix.keys = self.mix.keys.max(self.mix.keys_per_tag * self.mix.tags_per_group);
+        if dice.one_in(2) {
+            self.mix.operations = vec![(Transfer, 4), (Audit, dice.pick(&[1, 4])), (Get, dice.pick(&[1, 4]))];
+        } else {
+            self.mix.operations.extend([(Update, 6), (Snapshot, dice.pick(&[1, 4]))]);
+        }
+        // A transaction takes three times as long as a put, and its keys three times as many entries.
+        self.client.timeout = self.client.timeout.max(ms(200));
+        self.faults.push((Fault::Crash, 2));
+        // To salvage the bucket of a decision may cost half a transaction in buckets that were never harmed.
+        self.harms_several_boxes = false;
     }
 
     /// One bucket, one victim and few calls, so that the faults meet the same few bytes again and again.

@@ -65,7 +65,9 @@ pub async fn besiege(pool: &Rc<Pool>, saboteur: &Saboteur) -> Result<(), String>
         && plight != Plight::HasNoRoom;
     let is_served = async |key: Key| {
         let attempt = async || {
-            if is_owed(pool, key, &third, has_mender, lets_boxes_in) {
+            // An intent blocks its key while the bucket of its decision cannot be read.
+            let mut group = pool.recipe.mix.group_of(key);
+            if group.all(|key| is_owed(pool, key, &third, has_mender, lets_boxes_in)) {
                 serves(pool, key, &third, has_meta).await
             } else {
                 Ok(())

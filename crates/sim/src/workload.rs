@@ -31,6 +31,10 @@ pub enum Operation {
     Expire,
     Update,
     Snapshot,
+    /// Moves an amount between two keys.
+    Transfer,
+    /// A snapshot of all keys of a group.
+    Audit,
 }
 
 /// The calls of one run.
@@ -40,6 +44,8 @@ pub struct Mix {
     pub keys: usize,
     /// So many keys in a row share a tag.
     pub keys_per_tag: usize,
+    /// So many tags in a row make a **group**, whose keys meet in updates. More than one take transactions.
+    pub tags_per_group: usize,
     /// Calls that go to the first keys, whatever the others' share.
     pub hot_one_in: usize,
     pub value_bytes_max: usize,
@@ -56,6 +62,21 @@ pub struct Mix {
     pub lifetime_min: Duration,
 }
 
+impl Mix {
+    fn keys_per_group(&self) -> usize {
+        self.keys_per_tag * self.tags_per_group
+    }
+
+    pub fn group_of(&self, key: Key) -> impl Iterator<Item = Key> + Clone + use<> {
+        (key - key % self.keys_per_group() as u64..self.keys as u64).take(self.keys_per_group())
+    }
+
+    /// A snapshot of the group of `key`.
+    pub fn audit(&self, key: Key) -> Request {
+        Request::Update { changes: self.group_of(key).map(|key| (key, Change::Keep)).collect() }
+    }
+}
+
 pub struct Workload {
     world: Rc<World>,
     auditor: Rc<Auditor>,
@@ -68,6 +89,8 @@ pub struct Workload {
     versions: Vec<Cell<u64>>,
     unsettled: Vec<Cell<usize>>,
     tokens: Cell<u64>,
+    /// Every write so far has been a transfer, so the keys of each group add up to zero.
+    is_balanced: Cell<bool>,
     began: Duration,
     timeout: Duration,
 }
@@ -94,6 +117,7 @@ impl Workload {
             versions,
             unsettled,
             tokens,
+            is_balanced: Cell::new(true),
             began,
             timeout,
         }
@@ -133,10 +157,10 @@ impl Workload {
         &self.world.dice
     }
 
-    /// Keys that share a tag are judged together, so they share a count.
+    /// The keys of a group are judged together, so they share a count.
     fn unsettled_writes(&self, request: &Request) -> Option<&Cell<usize>> {
         let key = request.keys().next().filter(|_| !request.is_read())?;
-        self.unsettled.get(key as usize / self.mix.keys_per_tag)
+        self.unsettled.get(key as usize / self.mix.keys_per_group())
     }
 
     fn unsettled(&self, request: &Request) -> Option<&Cell<usize>> {
@@ -164,9 +188,7 @@ impl Workload {
         let soon_ms = || Clock::TRUE.unix_ms(self.world.now() + mix.lifetime_min) + dice.below(100) as u64;
         let expiry = || dice.one_in(mix.expiring_one_in).then(soon_ms);
         let at_version = Condition::At(self.versions[key as usize].get());
-        let first_of_tag = key - key % mix.keys_per_tag as u64;
-        let tagged = (first_of_tag..mix.keys as u64).take(mix.keys_per_tag);
-        let tagged = tagged.filter(|&other| other == key || !dice.one_in(3));
+        let tagged = mix.group_of(key).filter(|&other| other == key || !dice.one_in(3));
         match dice.weighted(&mix.operations).unwrap_or(Operation::Get) {
             Operation::Get => Request::Get { key },
             Operation::Put => Request::Put { key, value: self.draw_value(), expires_at_ms: expiry() },
@@ -189,6 +211,17 @@ impl Workload {
             Operation::Expire => Request::Expire { key, expires_at_ms: (!dice.one_in(3)).then(soon_ms) },
             Operation::Snapshot => {
                 Request::Update { changes: tagged.map(|key| (key, Change::Keep)).collect() }
+            }
+            Operation::Audit => mix.audit(key),
+            Operation::Transfer => {
+                let others: Vec<Key> = mix.group_of(key).filter(|&other| other != key).collect();
+                if others.is_empty() {
+                    return mix.audit(key);
+                }
+                let amount = dice.within(1..=1000) as i64;
+                Request::Update {
+                    changes: vec![(key, Change::Add(-amount)), (dice.pick(&others), Change::Add(amount))],
+                }
             }
             Operation::Update => {
                 let put = || Change::Put { value: self.draw_value(), expires_at_ms: expiry() };
@@ -250,10 +283,12 @@ impl Workload {
         let index = self.history.borrow_mut().begin(caller.id, request.clone(), called_ns, Some(deadline_ns));
         world.note(format_args!("{name} calls #{index} {request:?}"));
         let unsettled = self.unsettled(&request).inspect(|count| count.update(|count| count + 1));
+        self.is_balanced.update(|is_balanced| is_balanced && keeps_balance(&request));
         let encode = |key, value| self.encode(key, value);
         let outcome =
             caller::call_with(&caller.server, &request, |key| self.name(key), encode, values::decode).await;
         self.note_versions(&request, &outcome);
+        self.check_balance(&request, &outcome);
         world.note(format_args!("{name} ends #{index} {outcome:?}"));
         world.absorb(index as u64);
         if let Some(count) = unsettled.filter(|_| outcome != Outcome::Unknown) {
@@ -289,6 +324,19 @@ impl Workload {
         value.encode(key, self.dice().below(limit + 1)).into()
     }
 
+    fn check_balance(&self, request: &Request, outcome: &Outcome) {
+        let Outcome::Done(Reply::Read(items)) = outcome else { return };
+        let first = request.keys().next().expect("an update has a key");
+        if self.is_balanced.get() && items.len() == self.mix.group_of(first).count() {
+            let number =
+                |item: &history::Item| if let Value::Number(number) = item.value { number } else { 1 };
+            let sum: i64 = items.iter().flatten().map(number).sum();
+            if sum != 0 {
+                self.world.fail(format!("the balances add up to {sum}: {request:?} saw {items:?}"));
+            }
+        }
+    }
+
     /// A version that a caller has been told must be durable.
     fn note_versions(&self, request: &Request, outcome: &Outcome) {
         let saw = |key: Key, version: Option<u64>| {
@@ -307,6 +355,15 @@ impl Workload {
                 .for_each(|(&(key, _), item)| saw(key, item.and_then(|it| it.version))),
             _ => {}
         }
+    }
+}
+
+fn keeps_balance(request: &Request) -> bool {
+    match request {
+        Request::Update { changes } if let [(_, Change::Add(out)), (_, Change::Add(into))] = changes[..] => {
+            out + into == 0
+        }
+        _ => request.is_read(),
     }
 }
 

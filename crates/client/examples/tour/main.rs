@@ -36,11 +36,11 @@ async fn with_a_client(pool_file: &Path) -> Result<(), Box<dyn Error>> {
     assert_eq!(client.get("seat:12A").await?.expect("the seat is sold").expires_at, None);
     println!("ada has seat 12A, and bob has not");
 
-    client.put("{ada}:balance", "100").await?;
-    client.delete("{ada}:savings").await?;
+    client.put("ada:balance", "100").await?;
+    client.delete("ada:savings").await?;
     assert!(transfer::save(&client, 70).await?);
     assert!(!transfer::save(&client, 70).await?);
-    for (key, amount) in [("{ada}:balance", "30"), ("{ada}:savings", "70")] {
+    for (key, amount) in [("ada:balance", "30"), ("{ada}:savings", "70")] {
         assert_eq!(client.get(key).await?.expect("it was written").value, amount);
     }
     println!("ada has saved 70 of her 100");

@@ -1,7 +1,7 @@
 use ppool_client::{Client, Error, Update};
 
-const BALANCE: &str = "{ada}:balance";
-const SAVINGS: &str = "{ada}:savings";
+const BALANCE: &str = "ada:balance";
+const SAVINGS: &str = "ada:savings";
 
 /// Moves money from the balance to the savings. Returns false if there is too little.
 pub async fn save(client: &Client, amount: u64) -> Result<bool, Error> {

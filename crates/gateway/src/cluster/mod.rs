@@ -73,7 +73,10 @@ pub struct Redirector {
     map: Option<Arc<SlotMap>>,
     map_taken_at: Time,
     /// The client has sent READONLY. It may then read any key here.
-    pub reads_anything: bool,
+    reads_anything: bool,
+    /// A transaction is served where it has begun, whatever its keys. MOVED would only make it fail.
+    is_watching: bool,
+    is_queueing: bool,
 }
 
 impl Redirector {
@@ -85,9 +88,22 @@ impl Redirector {
         }
     }
 
+    /// Follows the commands that name no keys, as they arrive.
+    pub fn note(&mut self, command: &str) {
+        match command {
+            "readonly" | "readwrite" => self.reads_anything = command == "readonly",
+            "watch" | "unwatch" => self.is_watching = command == "watch",
+            "multi" => self.is_queueing = true,
+            "exec" | "discard" => (self.is_watching, self.is_queueing) = (false, false),
+            "reset" => (self.reads_anything, self.is_watching, self.is_queueing) = (false, false, false),
+            _ => {}
+        }
+    }
+
     /// The error that sends a command on `keys` elsewhere. One that spans hash slots is served here.
     pub fn redirect<'a>(&self, mut keys: impl Iterator<Item = &'a [u8]>, writes: bool) -> Option<String> {
-        let map = self.map.as_ref().filter(|_| writes || !self.reads_anything)?;
+        let stays = self.is_watching || self.is_queueing || self.reads_anything && !writes;
+        let map = self.map.as_ref().filter(|_| !stays)?;
         let slot = HashSlot::of(keys.next()?);
         let home = map.redirect(slot).filter(|_| keys.all(|key| HashSlot::of(key) == slot))?;
         Some(format!("MOVED {} {}:{}", slot.0, home.host, home.port))

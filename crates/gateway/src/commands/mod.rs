@@ -26,7 +26,7 @@ use crate::activity::Label;
 use crate::draft::Draft;
 use crate::reply::{Answer, REPLY_BYTES_MAX, Reply};
 use crate::session::Session;
-use crate::store::Access;
+use crate::store::{Access, Needs};
 use crate::words::{WORD_OVERHEAD_BYTES, lowercase};
 
 /// `words[0]` is the command's name, and the number of words suits its arity.
@@ -64,20 +64,12 @@ pub enum Keys {
     First,
     /// The one after a subcommand.
     Second,
-    /// As in EVAL: the third word says how many of those after it are keys. They must share a tag.
+    /// As in EVAL: the third word says how many of those after it are keys.
     Counted,
-    /// Every `step`th. Without a way to `merge` the replies for each tag, the keys must share one.
+    /// Every `step`th.
     Every {
         step: usize,
-        merge: Option<Merge>,
     },
-}
-
-#[derive(Clone, Copy, PartialEq)]
-pub enum Merge {
-    Sum,
-    List,
-    Ok,
 }
 
 const fn command(name: &'static str, arity: i64, action: Action) -> Command {
@@ -97,9 +89,9 @@ const fn script(name: &'static str, writes: bool, run: OnKeys) -> Command {
 }
 
 impl Command {
-    const fn on_keys(mut self, step: usize, merge: Option<Merge>) -> Command {
+    const fn on_keys(mut self, step: usize) -> Command {
         if let Action::Keyed { keys, .. } = &mut self.action {
-            *keys = Keys::Every { step, merge };
+            *keys = Keys::Every { step };
         }
         self
     }
@@ -114,9 +106,9 @@ pub static COMMANDS: &[Command] = &[
     write("getset", 3, strings::get_and_set),
     write("getdel", 2, strings::get_and_delete),
     write("getex", -2, strings::get_and_expire),
-    read("mget", -2, strings::get_many).on_keys(1, Some(Merge::List)),
-    write("mset", -3, strings::set_many).on_keys(2, Some(Merge::Ok)),
-    write("msetnx", -3, strings::set_if_absent).on_keys(2, None),
+    read("mget", -2, strings::get_many).on_keys(1),
+    write("mset", -3, strings::set_many).on_keys(2),
+    write("msetnx", -3, strings::set_if_absent).on_keys(2),
     write("append", 3, strings::append),
     read("strlen", 2, strings::length),
     read("getrange", 4, strings::get_range),
@@ -127,15 +119,15 @@ pub static COMMANDS: &[Command] = &[
     write("incrby", 3, strings::increment),
     write("decrby", 3, strings::increment),
     write("incrbyfloat", 3, strings::increment_float),
-    write("del", -2, strings::delete).on_keys(1, Some(Merge::Sum)),
-    write("unlink", -2, strings::delete).on_keys(1, Some(Merge::Sum)),
+    write("del", -2, strings::delete).on_keys(1),
+    write("unlink", -2, strings::delete).on_keys(1),
     write("delifeq", 3, strings::delete_if_equal),
-    read("exists", -2, strings::exists).on_keys(1, Some(Merge::Sum)),
-    read("touch", -2, strings::exists).on_keys(1, Some(Merge::Sum)),
+    read("exists", -2, strings::exists).on_keys(1),
+    read("touch", -2, strings::exists).on_keys(1),
     read("type", 2, strings::kind),
     command("memory", -3, Action::Keyed { keys: Keys::Second, writes: false, run: strings::memory_usage }),
-    write("rename", 3, strings::rename).on_keys(1, None),
-    write("renamenx", 3, strings::rename_if_absent).on_keys(1, None),
+    write("rename", 3, strings::rename).on_keys(1),
+    write("renamenx", 3, strings::rename_if_absent).on_keys(1),
     write("expire", -3, |draft, words| expiry::expire(draft, words, Clock::SECONDS)),
     write("pexpire", -3, |draft, words| expiry::expire(draft, words, Clock::MILLISECONDS)),
     write("expireat", -3, |draft, words| expiry::expire(draft, words, Clock::UNIX_SECONDS)),
@@ -231,7 +223,7 @@ fn describe(command: &Command) -> Reply {
         Action::Keyed { keys: Keys::Counted, .. } => (Some("movablekeys"), [0; 3]),
         Action::Keyed { keys, writes, .. } => {
             let last = if command.arity > 0 { command.arity - 1 } else { -1 };
-            let positions = if let Keys::Every { step, .. } = keys { [1, last, step as i64] } else { [1; 3] };
+            let positions = if let Keys::Every { step } = keys { [1, last, step as i64] } else { [1; 3] };
             (Some(if writes { "write" } else { "readonly" }), positions)
         }
         Action::Watch => (None, [1, -1, 1]),
@@ -270,7 +262,7 @@ impl Request {
             Action::Keyed { keys: Keys::Counted, .. } => {
                 (3..3 + scripts::key_count(&self.words).unwrap_or(0), 1)
             }
-            Action::Keyed { keys: Keys::Every { step, .. }, .. } => (1..self.words.len(), step),
+            Action::Keyed { keys: Keys::Every { step }, .. } => (1..self.words.len(), step),
             _ => (0..0, 1),
         };
         self.words[range].iter().step_by(step)
@@ -301,6 +293,17 @@ impl Request {
         is_read && self.only_key().is_some() && !matches!(self.command.name, "ttl" | "pttl")
     }
 
+    /// Whether it may look at what a key holds, or at its deadline. If none does, a transaction fetches no values.
+    fn reads_values(&self) -> bool {
+        let is_blind = match self.command.name {
+            "set" => strings::plain_set(&self.words, 0).is_some(),
+            name => {
+                matches!(name, "setex" | "psetex" | "mset" | "msetnx" | "del" | "unlink" | "exists" | "touch")
+            }
+        };
+        self.writes().is_some() && !is_blind
+    }
+
     fn is_script(&self) -> bool {
         matches!(self.command.action, Action::Keyed { keys: Keys::Counted, .. })
     }
@@ -321,9 +324,10 @@ impl Request {
     }
 }
 
-pub fn access_of(requests: &[Request]) -> Access {
+pub fn needs_of(requests: &[Request]) -> Needs {
     let writes = requests.iter().any(|request| request.writes() == Some(true));
-    if writes { Access::Write } else { Access::Read }
+    let access = if writes { Access::Write } else { Access::Read };
+    Needs { access, values: requests.iter().any(Request::reads_values) }
 }
 
 /// Runs those of `requests` that run on a draft, in order. After an error the draft has no changes.

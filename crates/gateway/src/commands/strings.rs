@@ -69,6 +69,11 @@ impl<'a> Options<'a> {
         Ok(options)
     }
 
+    /// Whether a SET with these options neither depends on the old value nor reports it.
+    fn is_blind(&self) -> bool {
+        self.only.is_none() && !self.get && self.lifetime != Some(Lifetime::Keep)
+    }
+
     fn deadline_ms(&self, now_ms: u64, command: &[u8]) -> Result<Option<u64>, Reply> {
         let Some(Lifetime::Until(clock, time)) = self.lifetime else { return Ok(None) };
         clock.positive_deadline_ms(time, now_ms, command).map(Some)
@@ -79,8 +84,7 @@ impl<'a> Options<'a> {
 pub fn plain_set(words: &[Bytes], now_ms: u64) -> Option<Option<u64>> {
     let options = Options::parse(&words[3..], true).ok()?;
     let deadline_ms = options.deadline_ms(now_ms, &words[0]).ok()?;
-    let blind = options.only.is_none() && !options.get && options.lifetime != Some(Lifetime::Keep);
-    (blind && deadline_ms.is_none_or(|deadline_ms| deadline_ms > now_ms)).then_some(deadline_ms)
+    (options.is_blind() && deadline_ms.is_none_or(|deadline_ms| deadline_ms > now_ms)).then_some(deadline_ms)
 }
 
 fn bulk_or_nil(value: Option<Value>) -> Reply {
@@ -98,7 +102,7 @@ pub fn set(draft: &mut Draft, words: &[Bytes]) -> Answer {
     if options.get || matches!(options.only, Some(Only::Equal(_))) {
         draft.require_kind(&words[1], ValueKind::STRING)?;
     }
-    let old = draft.get(&words[1]);
+    let old = if options.is_blind() { None } else { draft.get(&words[1]) };
     let allowed = options.only.is_none_or(|only| match only {
         Only::Absent => old.is_none(),
         Only::Present => old.is_some(),

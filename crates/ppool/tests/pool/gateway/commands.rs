@@ -31,23 +31,10 @@ fn keys_expire_and_tell_their_time() {
 }
 
 #[test]
-fn what_spans_tags_is_refused_whole_or_done_key_by_key() {
+fn what_is_not_allowed_is_refused_whole() {
     let pool = Pool::start(&[]);
     connect(&pool).expect(
         "MULTI => +OK
-         SET a 1 => +QUEUED
-         SET b 1 => +QUEUED
-         EXEC => -CROSSSLOT ...
-         WATCH a => +OK
-         MULTI => +OK
-         SET b 1 => +QUEUED
-         EXEC => -CROSSSLOT ...
-         WATCH a b => +OK
-         MULTI => +OK
-         SET a 1 => +QUEUED
-         EXEC => -CROSSSLOT ...
-         MSETNX a 1 b 1 => -CROSSSLOT ...
-         MULTI => +OK
          SET a 1 => +QUEUED
          KEYS * => -ERR Command not allowed inside a transaction
          EXEC => -EXECABORT ...
@@ -187,7 +174,7 @@ fn refusals_say_what_became_of_the_command_and_are_counted() {
     pool.kill("box1");
     wire.expect(
         "GET a => -UNAVAILABLE ...
-         MSET a 2 b 2 => -UNKNOWN ...
+         MSET a 2 b 2 => -UNAVAILABLE ...
          WATCH a => -UNAVAILABLE ...
          MULTI => +OK
          PING => +QUEUED

@@ -15,7 +15,7 @@ const TEMPLATES: &str = "GET K; get K; GET K; SET K V; SET K V; SET K V O; SET K
     SUBSTR K N N; SETRANGE K S V; INCR K; DECR K; INCRBY K N; decrby K N; DEL K; UNLINK K; EXISTS K; TYPE K; \
     EXPIREAT K T; PEXPIREAT K M; EXPIREAT K T F; PEXPIREAT K M F; PEXPIREAT K M F F; EXPIRE K P; PEXPIRE K P F; \
     SETEX K P V; PSETEX K P V; EXPIRETIME K; PEXPIRETIME K; PERSIST K; MGET K K K; MSET K V K V; MSET K V K; \
-    DEL K K; EXISTS K K K; TOUCH K K; MSETNX H V H V; RENAME H H; RENAMENX H H; PING; PING V; ECHO V; \
+    DEL K K; EXISTS K K K; TOUCH K K; MSETNX K V K V; RENAME K K; RENAMENX K K; PING; PING V; ECHO V; \
     INCRBYFLOAT X R; GET; SET K; INCR K K; NOSUCH V K; \
     HSET K D V; HSET K D V D V; HMSET K D V; HSET K D V D; HSETNX K D V; HGET K D; HMGET K D D; HDEL K D; HDEL K D D; \
     HGETALL K; HKEYS K; HVALS K; HLEN K; HEXISTS K D; HSTRLEN K D; HINCRBY K D N; HINCRBYFLOAT Y D R; \
@@ -50,8 +50,6 @@ fn fill(random: &mut SmallRng, template: &str, keys: &str) -> String {
             "Y" if keys == MIXED || keys == TAGGED => "{t}reals",
             "Y" => "reals",
             "K" => keys,
-            "H" if keys == MIXED => TAGGED,
-            "H" => keys,
             "X" if keys == MIXED || keys == TAGGED => "{t}real",
             "X" => "real",
             "V" => ",a,hello,0,1,-7,007,+1,1.5,9223372036854775807,-9223372036854775808",
@@ -86,7 +84,8 @@ fn pipeline(random: &mut SmallRng) -> Vec<String> {
         commands.push("WATCH {t}a".into());
         commands.extend(some(random, 3, "{t}a"));
         commands.push("MULTI".into());
-        commands.extend(some(random, 6, TAGGED));
+        let keys = *[TAGGED, MIXED].choose(random).unwrap();
+        commands.extend(some(random, 6, keys));
         commands.push(["EXEC", "EXEC", "EXEC", "DISCARD"].choose(random).unwrap().to_string());
     }
     commands

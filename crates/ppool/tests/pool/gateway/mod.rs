@@ -12,6 +12,7 @@ mod order;
 mod scripts;
 mod security;
 mod strangers;
+mod transactions;
 
 use testkit::redis::encode;
 use testkit::{Pool, Wire, free_address, installed};

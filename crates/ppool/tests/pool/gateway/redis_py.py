@@ -30,6 +30,19 @@ with client.pipeline() as transaction:
         pass
 assert client.pipeline().decrby("{ann}balance", 3).incrby("{ann}spent", 3).execute() == [7, 3]
 
+# Keys of a transaction need no tag.
+assert client.pipeline().set("stock", 5).decr("stock").set("order", "ann", ex=500).execute() == [True, 4, True]
+
+
+def refund(transaction):
+    buyer = transaction.get("order")
+    transaction.multi()
+    transaction.rename("order", b"refunded:" + buyer).incr("stock")
+
+
+assert client.transaction(refund, "order", "refunded:ann") == [True, 5]
+assert client.exists("order", "refunded:ann") == 1 and client.ttl("refunded:ann") > 0
+
 with client.lock("lock:seat", timeout=500) as lock:
     assert lock.owned() and not client.lock("lock:seat").acquire(blocking=False)
     assert lock.extend(500) and client.ttl("lock:seat") > 500

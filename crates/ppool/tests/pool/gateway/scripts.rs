@@ -54,7 +54,7 @@ fn a_script_that_raises_an_error_changes_nothing() {
         scene.assert_fails(&write_then("redis.call('INCR', KEYS[1])"), &["k"], "not an integer");
         scene.assert_fails(&write_then("redis.call('GET', 'other')"), &["k"], "given in KEYS");
         scene.assert_fails(&write_then("redis.call('FLUSHALL')"), &["k"], "not allowed from script");
-        scene.assert_fails(&write_then(""), &["k", "other"], "CROSSSLOT");
+        scene.assert_fails(&write_then("redis.call('SET', KEYS[2], 1) error('no')"), &["k", "other"], "no");
         assert_eq!(scene.redis.call(&["EXISTS", "k", "other"]), Reply::Integer(0));
     }
 }

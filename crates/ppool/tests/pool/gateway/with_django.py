@@ -1,7 +1,6 @@
 import sys
 
 import django
-import redis
 from django.conf import settings
 
 settings.configure(CACHES={"default": {
@@ -26,14 +25,13 @@ with cache.lock("seat:7", timeout=500):
     assert not cache.lock("seat:7").acquire(blocking=False)
 assert cache.lock("seat:7").acquire(blocking=False)
 
-# set_many is a transaction, so its keys must share a tag.
+# set_many is a transaction.
 cache.set_many({"{ann}name": "Ann", "{ann}city": "Oslo"})
 assert cache.get_many(["{ann}name", "views", "nobody"]) == {"{ann}name": "Ann", "views": 2}
-try:
-    cache.set_many({"one": 1, "other": 2})
-    sys.exit("a transaction across tags ran")
-except redis.ResponseError:
-    assert cache.get_many(["one", "other"]) == {}
+prices = {f"price:{seat}": seat for seat in range(2000)}
+cache.set_many(prices, timeout=500)
+assert cache.get_many(list(prices)) == prices and 0 < cache.ttl("price:7") <= 500
+assert cache.delete_pattern("price:*", itersize=1000) == 2000
 
 assert sorted(cache.keys("*ann*")) == ["{ann}city", "{ann}name"]
 cache.delete_many(["cart", "views"])

@@ -5,7 +5,7 @@ const Redlock = require("redlock");
 async function main(port) {
   const clients = [new Redis(port), new Redis(port)];
   const [ours, theirs] = clients.map((client) => new Redlock([client], { retryCount: 0 }));
-  const seats = ["{row7}seat1", "{row7}seat2"];
+  const seats = ["seat1", "seat2"];
 
   const lock = await ours.acquire(seats, 500_000);
   await rejects(theirs.acquire(seats, 500_000));

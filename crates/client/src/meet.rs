@@ -1,0 +1,236 @@
+//! What a call does when it meets an intent, and how a transaction is tidied up. [`protocol::transaction`] has the rules.
+//!
+//! Everything here may be done by anybody, at any time, and any number of times.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fabric::Time;
+use futures::{StreamExt, stream};
+use layout::TransactionId;
+use protocol::transaction::{Decision, Effect, Verdict};
+use replica::Node;
+
+use crate::call::{Origin, Trail};
+use crate::config::Config;
+use crate::error::Error;
+use crate::once::{Terms, once, with_result};
+use crate::shared::Shared;
+use crate::types::Found;
+use crate::update::{Needs, Noted, Update};
+
+/// How long a transaction that has intents of its own waits for a younger one. Each may be waiting for the other.
+const YOUNGER_ROUND_TRIPS: u32 = 16;
+/// One transaction has at most this many calls in flight.
+const CALLS_AT_ONCE_MAX: usize = 256;
+
+const NOTES: Needs = Needs::Intents { values: false, notes: true };
+
+/// Orders transactions by age, the oldest first.
+pub type Seniority = (u64, TransactionId);
+
+/// A tag, by one of its keys, and what the last step on its bucket has left.
+pub type Place = (Bytes, Option<Trail>);
+
+/// How many calls a transaction may start now. Together they never take the places of plain calls.
+pub fn calls_at_once(shared: &Shared) -> usize {
+    (shared.spare_calls() / 8).clamp(1, CALLS_AT_ONCE_MAX)
+}
+
+/// Makes calls that see intents, and so are never blocked by one.
+#[derive(Clone, Copy)]
+pub struct Errand<'a> {
+    pub shared: &'a Rc<Shared>,
+    pub deadline: Time,
+    origin: Origin,
+}
+
+impl<'a> Errand<'a> {
+    pub fn new(shared: &'a Rc<Shared>, deadline: Time) -> Errand<'a> {
+        Errand { shared, deadline, origin: Origin::Transaction }
+    }
+
+    /// Its writes may use the last reserve of space, for a reader has nothing to delete.
+    pub fn for_reader(shared: &'a Rc<Shared>, deadline: Time) -> Errand<'a> {
+        Errand { shared, deadline, origin: Origin::Get }
+    }
+
+    pub async fn call<T: 'static>(
+        self,
+        keys: impl IntoIterator<Item = Bytes>,
+        needs: Needs,
+        trail: Option<Trail>,
+        change: impl FnMut(&mut Update) -> T + 'static,
+    ) -> Result<T, Error> {
+        let terms = Terms { needs, origin: self.origin, deadline: self.deadline };
+        let (change, result) = with_result(change);
+        once(self.shared, keys, terms, trail, change).await?;
+        Ok(result())
+    }
+
+    /// A call that does no harm if it is made twice. So it is never in doubt: it is done, or may be tried again.
+    async fn repeatable<T: 'static>(
+        self,
+        keys: &[Bytes],
+        needs: Needs,
+        mut trail: Option<Trail>,
+        change: impl Fn(&mut Update) -> T + Clone + 'static,
+    ) -> Result<T, Error> {
+        loop {
+            self.time_left()?;
+            match self.call(keys.iter().cloned(), needs, trail.take(), change.clone()).await {
+                Err(Error::Unknown) => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// An error if there is none. That is the bound of every loop that waits for a transaction.
+    pub fn time_left(self) -> Result<Duration, Error> {
+        let time_left = self.deadline.saturating_sub(self.shared.host().now());
+        if time_left.is_zero() { Err(Error::Unavailable) } else { Ok(time_left) }
+    }
+
+    /// Reads a decision. If it `aborts`, a pending one is removed first. Unless the decision is then pending, the
+    /// intents in the anchor's tag are dealt with in the same write.
+    async fn decision(self, id: TransactionId, anchor: &Bytes, aborts: bool) -> Result<Decision, Error> {
+        let look = move |update: &mut Update| {
+            let found = update.decision(id);
+            let decision = if aborts { found.after_abort() } else { found };
+            update.decide(id, decision);
+            decision
+        };
+        self.repeatable(std::slice::from_ref(anchor), Needs::HEADER_ONLY, None, look).await
+    }
+
+    async fn carry_out(self, id: TransactionId, (key, trail): Place, verdict: Verdict) -> Result<(), Error> {
+        self.repeatable(&[key], Needs::HEADER_ONLY, trail, move |update| update.carry_out(id, verdict)).await
+    }
+
+    /// Does with an intent as its decision says.
+    async fn settle(self, intent: &Noted, aborts: bool) -> Result<Verdict, Error> {
+        let anchor = intent.note.keys.first().ok_or(Error::Corrupt)?;
+        let verdict = self.decision(intent.id, anchor, aborts).await?.verdict();
+        if verdict != Verdict::Wait && layout::tag(anchor) != layout::tag(&intent.key) {
+            self.carry_out(intent.id, (intent.key.clone(), None), verdict).await?;
+        }
+        Ok(verdict)
+    }
+
+    /// Whether what was read beside these intents may be answered with. If not, it is worth reading again.
+    pub async fn are_pending(self, intents: &[Noted]) -> Result<bool, Error> {
+        let mut are_pending = true;
+        for intent in intents {
+            are_pending &= self.settle(intent, false).await? == Verdict::Wait;
+        }
+        Ok(are_pending)
+    }
+
+    /// Waits for the transaction of an intent to end, and aborts it if that takes long. Then the intent is gone.
+    async fn wait_out(self, intent: &Noted, own: Option<Seniority>) -> Result<(), Error> {
+        let (host, round_trip) = (self.shared.host(), self.shared.context().round_trip.get());
+        // Its coordinator may be dead, and no call may fail for that.
+        let mut patience = intent.note.patience.min(self.time_left()? / 4);
+        if own.is_some_and(|own| own < (intent.note.began_ms, intent.id)) {
+            patience = patience.min(round_trip * YOUNGER_ROUND_TRIPS);
+        }
+        let began = host.now();
+        while self.settle(intent, host.now() - began >= patience).await? == Verdict::Wait {
+            let waited = host.now() - began;
+            let pause = host.jitter((round_trip * 2).max(waited / 2));
+            host.sleep(pause.min(patience.saturating_sub(waited))).await;
+        }
+        Ok(())
+    }
+
+    /// Waits out the intents that are now on some keys of one tag. A coordinator that has intents of its own names itself.
+    pub async fn clear(self, keys: &[Bytes], own: Option<Seniority>) -> Result<(), Error> {
+        let intents = self.repeatable(keys, NOTES, None, |update| update.intents()).await?;
+        for intent in intents.iter().filter(|intent| own.is_none_or(|(_, id)| id != intent.id)) {
+            self.wait_out(intent, own).await?;
+        }
+        Ok(())
+    }
+
+    /// A get of a key that has an intent. It waits for no transaction, unless the key must expire first.
+    pub async fn read_past(self, key: Bytes) -> Result<Found, Error> {
+        let keys = [key.clone()];
+        let look = move |update: &mut Update| {
+            let found = update.get(&key).map_or(Found::Absent(update.witness(&key)), Found::Present);
+            let has_expired =
+                matches!(&found, Found::Present(item) if update.has_passed(item.expires_at_ms()));
+            (found, has_expired, update.effect_on_keys().map(|effect| (effect, update.intents())))
+        };
+        let needs = Needs::Intents { values: true, notes: true };
+        loop {
+            match self.repeatable(&keys, needs, None, look.clone()).await? {
+                (_, true, _) => self.clear(&keys, None).await?,
+                (found, _, None | Some((Effect::Keep, _))) => return Ok(found),
+                (found, _, Some((_, intents))) if self.are_pending(&intents).await? => return Ok(found),
+                _ => {}
+            }
+        }
+    }
+
+    /// Ends a transaction, by an abort if it is still pending, and removes all that it has left.
+    pub async fn conclude(self, id: TransactionId, anchor: Bytes, others: Vec<Place>) -> Result<(), Error> {
+        let decision = self.decision(id, &anchor, true).await?;
+        self.tidy_up(id, decision, (anchor, None), others).await
+    }
+
+    /// Removes all that a transaction has left, once it has ended as `decision` says. What fails is left to the mender.
+    pub async fn tidy_up(
+        self,
+        id: TransactionId,
+        decision: Decision,
+        (anchor, trail): Place,
+        others: Vec<Place>,
+    ) -> Result<(), Error> {
+        let calls = stream::iter(others).map(|place| self.carry_out(id, place, decision.verdict()));
+        let outcomes: Vec<_> = calls.buffer_unordered(calls_at_once(self.shared)).collect().await;
+        // A committed decision must outlive the last of its intents.
+        outcomes.into_iter().collect::<Result<(), Error>>()?;
+        if decision == Decision::Committed {
+            self.repeatable(&[anchor], Needs::HEADER_ONLY, trail, move |update| update.remove_decision(id))
+                .await?;
+        }
+        Ok(())
+    }
+}
+
+/// Lets the mender tidy up after coordinators that have died, with the same calls as a server.
+pub struct Janitor(Rc<Shared>);
+
+impl Janitor {
+    /// A node has one janitor at a time, and no [`Server`](crate::Server).
+    pub fn new(node: Rc<Node>) -> Janitor {
+        Janitor(Shared::new(node, &Config { cache_bytes: 0, ..Config::default() }))
+    }
+
+    /// Ends the transactions that have an intent on `key` or are anchored at it, if they are `timeout` older than their
+    /// coordinators could want. Returns how many intents and decisions of those it found.
+    pub async fn tidy(&self, key: Bytes, timeout: Duration) -> Result<u64, Error> {
+        let errand = Errand::new(&self.0, self.0.host().now() + timeout);
+        let look = |update: &mut Update| {
+            update.drop_orphans();
+            (update.intents(), update.decisions())
+        };
+        let (intents, decisions) = errand.repeatable(&[key], NOTES, None, look).await?;
+        let now_ms = self.0.context().clock.now().unix_ms();
+        let is_old = |noted: &Noted| {
+            Duration::from_millis(now_ms.abs_diff(noted.note.began_ms)) > noted.note.patience * 2 + timeout
+        };
+        let mut found = 0;
+        for decision in decisions.into_iter().filter(is_old) {
+            let others = decision.note.keys.into_iter().map(|key| (key, None)).collect();
+            errand.conclude(decision.id, decision.key, others).await?;
+            found += 1;
+        }
+        for intent in intents.into_iter().filter(is_old) {
+            errand.settle(&intent, true).await?;
+            found += 1;
+        }
+        Ok(found)
+    }
+}

@@ -1,0 +1,84 @@
+//! One call in its bucket's queue, from start to end. If it meets an intent, that is for its caller to deal with.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use fabric::Time;
+
+use crate::call::{Call, Origin, Trail};
+use crate::error::Error;
+use crate::shared::Shared;
+use crate::types::KEY_BYTES_MAX;
+use crate::update::{BLOCKED, Change, Keys, Needs, Update};
+use crate::write;
+
+pub fn check_key(key: &[u8]) -> Result<(), Error> {
+    if key.len() > KEY_BYTES_MAX {
+        Err(Error::Invalid("the key is longer than 1 KiB; hash it first"))
+    } else {
+        Ok(())
+    }
+}
+
+/// What a write is, apart from its change.
+#[derive(Clone, Copy)]
+pub struct Terms {
+    pub needs: Needs,
+    pub origin: Origin,
+    pub deadline: Time,
+}
+
+/// A call that an intent has kept from running. It has changed nothing.
+pub struct Blocked {
+    pub keys: Vec<Bytes>,
+    pub change: Change,
+}
+
+/// Runs `change` on keys that share a bucket, and waits for the outcome.
+pub async fn once(
+    shared: &Rc<Shared>,
+    keys: impl IntoIterator<Item = Bytes>,
+    terms: Terms,
+    trail: Option<Trail>,
+    change: Change,
+) -> Result<Option<Box<Blocked>>, Error> {
+    let map = shared.node.map();
+    let mut bucket = None;
+    let mut named = Keys::new();
+    for key in keys {
+        check_key(&key)?;
+        let (located, fingerprint) = map.locate(&key);
+        assert!(bucket.replace(located).is_none_or(|other| other == located), "one call, one bucket");
+        named.push((key, fingerprint));
+    }
+    if shared.node.is_closed() {
+        return Err(Error::Unavailable);
+    }
+    let _admission = shared.admit()?;
+    shared.context().stats().writes += 1;
+    let mut call = Call::new(named, terms.needs, terms.origin, change, terms.deadline);
+    call.trail = trail;
+    let call = Rc::new(call);
+    shared.enforce_deadline(call.clone());
+    let bucket = bucket.expect("a call has a key");
+    call.level.set(map.partition(bucket.partition).growth.level());
+    write::enqueue(shared, bucket, call.clone());
+    match call.outcome().await {
+        Err(BLOCKED) => {
+            let keys = call.keys.iter().map(|(key, _)| key.clone()).collect();
+            Ok(Some(Box::new(Blocked { keys, change: call.change.take().expect("a blocked call keeps it") })))
+        }
+        outcome => outcome.map(|()| None),
+    }
+}
+
+/// Makes a [`Change`] of a closure that returns something. The second closure gives what its last run returned.
+pub fn with_result<T: 'static>(
+    mut change: impl FnMut(&mut Update) -> T + 'static,
+) -> (Change, impl FnOnce() -> T) {
+    let result = Rc::new(Cell::new(None));
+    let last_run = result.clone();
+    let change = Box::new(move |update: &mut Update| last_run.set(Some(change(update))));
+    (change, move || result.take().expect("a call that is done has run"))
+}

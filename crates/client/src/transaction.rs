@@ -1,0 +1,431 @@
+//! The coordinator of an update whose keys have several tags. [`protocol::transaction`] has the rules.
+//!
+//! ```text
+//! the anchor's tag   read            pending, intents             commit, apply |         remove the decision
+//! each other tag     read                               intents                 | apply
+//!                         run the change                                 answer ^
+//! ```
+//!
+//! A key that has changed since it was read gets its intent all the same, and is read again in that step. Once all
+//! intents are in, the change runs a second time, on keys that can no longer move. So a hot key makes no transaction
+//! begin again. Only an abort does, and the oldest transaction is aborted by no other until its patience is over.
+//!
+//! A change that only reads usually writes nothing: it is enough that every key is still the same afterwards.
+
+use std::cell::Cell;
+use std::collections::HashMap;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use fabric::Time;
+use foldhash::fast::FixedState;
+use futures::channel::oneshot;
+use futures::{StreamExt, stream};
+use layout::{Bucket, Note, TransactionId, Version};
+use protocol::Fate;
+use protocol::transaction::Decision;
+
+use crate::call::{Origin, Trail};
+use crate::error::Error;
+use crate::meet::{Errand, Place, Seniority, calls_at_once};
+use crate::once::{Terms, check_key};
+use crate::shared::Shared;
+use crate::submit;
+use crate::types::{ABSENT, TAG_KEYS_MAX, UPDATE_BYTES_MAX, UPDATE_KEYS_MAX, VALUE_BYTES_MAX};
+use crate::update::{Changes, Directory, Excerpt, KeyChange, Needs, Update};
+
+/// Others wait for a transaction this many times as long as they would for a silent box, and as its call has lasted.
+const PATIENCE_FACTOR: u32 = 4;
+
+const TOO_MANY_KEYS: Error = Error::Invalid(
+    "an update names from 1 to 4096 keys, and at most 256 of one {tag}; split it into several",
+);
+const TOO_MANY_BYTES: Error = Error::Invalid(
+    "an update across tags reads at most 16 MiB and writes at most 16 MiB; split it into several",
+);
+const NAMES_TOO_LONG: Error =
+    Error::Invalid("the keys of an update across tags are too long together; split it into several");
+
+/// How much an update across tags reads.
+#[doc(hidden)]
+pub struct Reading {
+    /// If not, the change may ask for versions, kinds and lengths, and may put and delete. Anything else panics.
+    pub values: bool,
+    /// Asked before values are kept, with their length so far. If it says no, the update fails as too large.
+    pub may_keep: Box<dyn Fn(usize) -> bool>,
+}
+
+/// Counts the bytes of values that a transaction has read.
+struct Meter {
+    reading: Reading,
+    total_bytes: Cell<usize>,
+}
+
+/// The keys of one tag.
+struct Tag {
+    keys: Vec<Bytes>,
+    /// Another tag of this transaction is in the same bucket, so the transaction itself changes that bucket.
+    shares_bucket: bool,
+    /// Its part of the meter's total.
+    kept_bytes: Rc<Cell<usize>>,
+    trail: Trail,
+}
+
+/// What has become of a tag's intents.
+enum Staging {
+    /// Another transaction has an intent there.
+    Blocked,
+    Staged,
+    /// The keys were not as they had been read. Their intents keep them as they are now.
+    Changed(Box<Excerpt>),
+}
+
+/// One attempt. It has a decision of its own.
+struct Attempt {
+    id: TransactionId,
+    intent_note: Bytes,
+    decision_note: Bytes,
+}
+
+struct Coordinator {
+    shared: Rc<Shared>,
+    deadline: Time,
+    began: Time,
+    began_ms: u64,
+    /// The first has the anchor. They are sorted, so transactions on the same two tags queue at the first of them.
+    tags: Vec<Tag>,
+    directory: Rc<Directory>,
+    meter: Rc<Meter>,
+}
+
+/// Sorts distinct keys into tags, and checks the limits.
+pub fn group(mut keys: Vec<Bytes>) -> Result<Vec<Vec<Bytes>>, Error> {
+    keys.iter().try_for_each(|key| check_key(key))?;
+    keys.sort_unstable_by(|one, other| (layout::tag(one), one).cmp(&(layout::tag(other), other)));
+    keys.dedup();
+    let tags = keys.chunk_by(|one, next| layout::tag(one) == layout::tag(next));
+    if keys.is_empty() || keys.len() > UPDATE_KEYS_MAX || tags.clone().any(|tag| tag.len() > TAG_KEYS_MAX) {
+        return Err(TOO_MANY_KEYS);
+    }
+    Ok(tags.map(<[_]>::to_vec).collect())
+}
+
+/// Runs `change` on the keys of several `tags`. It has a task of its own, which goes on to tidy up after the answer.
+pub async fn run<T: 'static>(
+    shared: &Rc<Shared>,
+    tags: Vec<Vec<Bytes>>,
+    reading: Reading,
+    deadline: Time,
+    mut change: impl FnMut(&mut Update) -> T + 'static,
+) -> Result<T, Error> {
+    let coordinator = Coordinator::new(shared, tags, reading, deadline);
+    let (answer, outcome) = oneshot::channel();
+    shared.context().stats().transactions += 1;
+    shared.spawn_awaited(async move {
+        let outcome = coordinator.run(&mut change).await;
+        drop((change, coordinator));
+        _ = answer.send(outcome);
+    });
+    outcome.await.unwrap_or(Err(Error::Unknown))
+}
+
+impl Meter {
+    /// Takes an excerpt in place of the tag's last one, which had `kept_bytes`.
+    fn excerpt(&self, update: &Update, kept_bytes: &Cell<usize>) -> Result<Excerpt, Error> {
+        if self.reading.values {
+            let bytes = update.bytes_of_keys();
+            let total_bytes = self.total_bytes.get() - kept_bytes.replace(bytes) + bytes;
+            self.total_bytes.set(total_bytes);
+            if total_bytes > UPDATE_BYTES_MAX || !(self.reading.may_keep)(total_bytes) {
+                return Err(TOO_MANY_BYTES);
+            }
+        }
+        Ok(update.excerpt(self.reading.values))
+    }
+}
+
+impl Tag {
+    /// Whether the keys are as they were. A key that was absent may have come and gone, if its bucket has changed. That
+    /// would not harm the transaction, but a caller that compares witnesses wants to know.
+    fn is_unchanged(shares_bucket: bool, before: &[Version], now: &[Version]) -> bool {
+        let both_absent = |before: &Version, now: &Version| before.0 & now.0 & ABSENT != 0;
+        before.iter().zip(now).all(|(before, now)| before == now || shares_bucket && both_absent(before, now))
+    }
+
+    fn place(&self) -> Place {
+        (self.keys[0].clone(), Some(self.trail.clone()))
+    }
+
+    fn no_changes(&self) -> Rc<[KeyChange]> {
+        vec![KeyChange::Keep; self.keys.len()].into()
+    }
+}
+
+impl Coordinator {
+    fn new(shared: &Rc<Shared>, tags: Vec<Vec<Bytes>>, reading: Reading, deadline: Time) -> Coordinator {
+        let map = shared.node.map();
+        let buckets: Vec<Bucket> = tags.iter().map(|keys| map.locate(&keys[0]).0).collect();
+        let mut tags_in: HashMap<Bucket, usize, FixedState> = HashMap::default();
+        buckets.iter().for_each(|&bucket| *tags_in.entry(bucket).or_default() += 1);
+        let numbered = tags.iter().enumerate();
+        let directory = numbered.flat_map(|(number, keys)| keys.iter().map(move |key| (key.clone(), number)));
+        let directory = Rc::new(directory.collect());
+        let tag = |(keys, bucket)| Tag {
+            keys,
+            shares_bucket: tags_in[&bucket] > 1,
+            kept_bytes: Rc::default(),
+            trail: Trail::default(),
+        };
+        Coordinator {
+            shared: shared.clone(),
+            deadline,
+            began: shared.host().now(),
+            began_ms: shared.context().clock.now().unix_ms(),
+            tags: tags.into_iter().zip(buckets).map(tag).collect(),
+            directory,
+            meter: Rc::new(Meter { reading, total_bytes: Cell::new(0) }),
+        }
+    }
+
+    fn errand(&self) -> Errand<'_> {
+        Errand::new(&self.shared, self.deadline)
+    }
+
+    async fn run<T>(&self, change: &mut impl FnMut(&mut Update) -> T) -> Result<T, Error> {
+        loop {
+            self.errand().time_left()?;
+            match self.attempt(change).await {
+                Ok(Some(outcome)) => return outcome,
+                // No commit has been sent, so whatever became of that write, the transaction has not happened.
+                Ok(None) | Err(Error::Unknown) => self.shared.context().stats().transactions_repeated += 1,
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// `None` if the attempt was aborted. The outer error comes from a call before the commit.
+    async fn attempt<T>(
+        &self,
+        change: &mut impl FnMut(&mut Update) -> T,
+    ) -> Result<Option<Result<T, Error>>, Error> {
+        let mut excerpts = self.for_tags(0.., |number| self.read(number)).await?;
+        let (output, changes) = self.apply(&excerpts, change)?;
+        if changes.is_none() && self.are_unchanged(&excerpts).await? {
+            return Ok(Some(Ok(output)));
+        }
+        let attempt = self.new_attempt()?;
+        let prepared = self.prepare(&attempt, &mut excerpts, (output, changes), change).await;
+        drop(excerpts);
+        let ending = match prepared {
+            Ok((output, true)) => Ok((output, self.commit(attempt.id).await)),
+            Ok((output, false)) => self.confirm(attempt.id).await.map(|fate| (output, Ok(fate))),
+            Err(error) => Err(error),
+        };
+        let has_committed = matches!(ending, Ok((_, Ok(Ending::Committed))));
+        self.tidy_up(attempt.id, has_committed);
+        Ok(match ending? {
+            (output, Ok(Ending::Committed | Ending::OnlyRead)) => Some(Ok(output)),
+            (_, Ok(Ending::Aborted)) => None,
+            (_, Err(error)) => Some(Err(error)),
+        })
+    }
+
+    /// Makes a call for each of some tags, and returns the results in order. After an error it starts no more, but
+    /// waits for those in flight: the tidying up must come after them.
+    async fn for_tags<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        numbers: std::ops::RangeFrom<usize>,
+        call: impl Fn(usize) -> F,
+    ) -> Result<Vec<T>, Error> {
+        let failure = Cell::new(None);
+        let numbers = (numbers.start..self.tags.len()).take_while(|_| failure.get().is_none());
+        let calls = stream::iter(numbers).map(call).buffered(calls_at_once(&self.shared));
+        let note_failure = |error| failure.set(failure.get().or(Some(error)));
+        let results = calls.filter_map(async |result| result.map_err(note_failure).ok()).collect().await;
+        failure.get().map_or(Ok(results), Err)
+    }
+
+    async fn read(&self, number: usize) -> Result<Excerpt, Error> {
+        let tag = &self.tags[number];
+        let needs = if self.meter.reading.values { Needs::Values } else { Needs::Entries };
+        let terms = Terms { needs, origin: Origin::Transaction, deadline: self.deadline };
+        let (meter, kept_bytes) = (self.meter.clone(), tag.kept_bytes.clone());
+        let look = move |update: &mut Update| meter.excerpt(update, &kept_bytes);
+        submit::run_on_trail(&self.shared, tag.keys.clone(), terms, Some(tag.trail.clone()), look).await?
+    }
+
+    fn apply<T>(
+        &self,
+        excerpts: &[Excerpt],
+        change: &mut impl FnMut(&mut Update) -> T,
+    ) -> Result<(T, Option<Changes>), Error> {
+        let now = self.shared.context().clock.now();
+        let (output, changes) = Update::run_across(excerpts.iter(), &self.directory, now, change)?;
+        let bytes =
+            |change: &KeyChange| if let KeyChange::Put { value, .. } = change { value.len() } else { 0 };
+        let written_bytes: usize = changes.iter().flatten().flat_map(|tag| tag.iter()).map(bytes).sum();
+        if written_bytes > UPDATE_BYTES_MAX { Err(TOO_MANY_BYTES) } else { Ok((output, changes)) }
+    }
+
+    /// If so, all keys were as they were read at the instant at which the change ran.
+    async fn are_unchanged(&self, excerpts: &[Excerpt]) -> Result<bool, Error> {
+        let terms = Terms { needs: Needs::Versions, origin: Origin::Transaction, deadline: self.deadline };
+        let look = |number: usize| {
+            submit::run(&self.shared, self.tags[number].keys.clone(), terms, |update| update.witnesses())
+        };
+        let witnesses = self.for_tags(0.., look).await?;
+        Ok(excerpts.iter().zip(witnesses).all(|(excerpt, now)| excerpt.witnesses() == now))
+    }
+
+    fn new_attempt(&self) -> Result<Attempt, Error> {
+        let (host, began_ms) = (self.shared.host(), self.began_ms);
+        // It grows with each attempt, so that even a large transaction gets the time that it needs.
+        let patience = (self.shared.context().suspect_after() + (host.now() - self.began)) * PATIENCE_FACTOR;
+        let patience = patience.min(self.deadline.saturating_sub(self.began));
+        let note = |tags: &[Tag]| {
+            Note { began_ms, patience, keys: tags.iter().map(|tag| tag.keys[0].clone()).collect() }.encode()
+        };
+        let (intent_note, decision_note) = (note(&self.tags[..1]), note(&self.tags[1..]));
+        if decision_note.len() > VALUE_BYTES_MAX.min(self.shared.node.geometry.value_bytes_max()) {
+            return Err(NAMES_TOO_LONG);
+        }
+        // The lowest bits tell the entries of a key apart.
+        Ok(Attempt { id: TransactionId(host.random().max(4)), intent_note, decision_note })
+    }
+
+    /// Writes the decision and all intents. Returns the output of the change's last run, and whether that has changes.
+    async fn prepare<T>(
+        &self,
+        attempt: &Attempt,
+        excerpts: &mut [Excerpt],
+        (output, changes): (T, Option<Changes>),
+        change: &mut impl FnMut(&mut Update) -> T,
+    ) -> Result<(T, bool), Error> {
+        let has_changes = changes.is_some();
+        let changes = changes.unwrap_or_else(|| self.tags.iter().map(Tag::no_changes).collect());
+        let stage = |number: usize| self.stage(attempt, number, Some(&excerpts[number]), &changes[number]);
+        // An intent that came before its decision would be taken for that of an aborted transaction.
+        let at_anchor = stage(0).await?;
+        let elsewhere = self.for_tags(1.., stage).await?;
+
+        let mut is_stale = false;
+        for (excerpt, newer) in excerpts.iter_mut().zip([at_anchor].into_iter().chain(elsewhere)) {
+            if let Some(newer) = newer {
+                (*excerpt, is_stale) = (*newer, true);
+            }
+        }
+        if !is_stale {
+            return Ok((output, has_changes));
+        }
+        drop(output);
+        let (output, new_changes) = self.apply(excerpts, change)?;
+        let Some(new_changes) = new_changes else { return Ok((output, false)) };
+        let only_keeps = |changes: &[KeyChange]| changes.iter().all(|it| matches!(it, KeyChange::Keep));
+        let stage_again = async |number: usize| {
+            if !only_keeps(&changes[number]) || !only_keeps(&new_changes[number]) {
+                self.stage(attempt, number, None, &new_changes[number]).await?;
+            }
+            Ok(())
+        };
+        self.for_tags(0.., stage_again).await?;
+        Ok((output, true))
+    }
+
+    /// Writes a tag's intents. The first time, its keys must be as in `read`, or else it returns how they are.
+    async fn stage(
+        &self,
+        attempt: &Attempt,
+        number: usize,
+        read: Option<&Excerpt>,
+        changes: &Rc<[KeyChange]>,
+    ) -> Result<Option<Box<Excerpt>>, Error> {
+        let (tag, id) = (&self.tags[number], attempt.id);
+        let decision_note = (number == 0 && read.is_some()).then(|| attempt.decision_note.clone());
+        // Whoever has no intent yet is in nobody's way, and need not hurry anybody.
+        let own: Option<Seniority> = decision_note.is_none().then_some((self.began_ms, id));
+        let needs = Needs::Intents { values: self.meter.reading.values && read.is_some(), notes: false };
+        let (note, changes, witnesses) =
+            (attempt.intent_note.clone(), changes.clone(), read.map(Excerpt::witnesses));
+        let (meter, kept_bytes, shares_bucket) =
+            (self.meter.clone(), tag.kept_bytes.clone(), tag.shares_bucket);
+        let write = move |update: &mut Update| {
+            if update.has_rival_of(id) {
+                return Ok(Staging::Blocked);
+            }
+            let has_changed =
+                |before: &Vec<_>| !Tag::is_unchanged(shares_bucket, before, &update.witnesses());
+            let staging = if witnesses.as_ref().is_some_and(has_changed) {
+                let newer = meter.excerpt(update, &kept_bytes)?;
+                update.stage(id, &note, &vec![KeyChange::Keep; changes.len()]);
+                Staging::Changed(Box::new(newer))
+            } else {
+                update.stage(id, &note, &changes);
+                Staging::Staged
+            };
+            decision_note.iter().for_each(|note| update.begin_transaction(id, note.clone()));
+            Ok::<_, Error>(staging)
+        };
+        loop {
+            match self
+                .errand()
+                .call(tag.keys.clone(), needs, Some(tag.trail.clone()), write.clone())
+                .await??
+            {
+                Staging::Blocked => self.errand().clear(&tag.keys, own).await?,
+                Staging::Staged => return Ok(None),
+                Staging::Changed(newer) => return Ok(Some(newer)),
+            }
+        }
+    }
+
+    /// A commit may be sent again, for only one can find the decision pending.
+    async fn commit(&self, id: TransactionId) -> Result<Ending, Error> {
+        let commit = move |update: &mut Update| {
+            let decision = update.decision(id).after_commit();
+            update.decide(id, decision);
+            decision
+        };
+        let mut in_doubt = false;
+        loop {
+            let (anchor, trail) = self.tags[0].place();
+            match self.errand().call([anchor], Needs::HEADER_ONLY, trail, commit).await {
+                Ok(decision) => match decision.fate(in_doubt) {
+                    Fate::Applied => return Ok(Ending::Committed),
+                    Fate::Dropped => return Ok(Ending::Aborted),
+                    Fate::Unknown => return Err(Error::Unknown),
+                },
+                Err(Error::Unknown) if self.errand().time_left().is_ok() => in_doubt = true,
+                Err(error) => return Err(if in_doubt { Error::Unknown } else { error }),
+            }
+        }
+    }
+
+    /// For a change that only reads. If its decision is still pending, its keys have been as it saw them until now.
+    async fn confirm(&self, id: TransactionId) -> Result<Ending, Error> {
+        let look = move |update: &mut Update| update.decision(id);
+        let decision = self.errand().call([self.tags[0].place().0], Needs::HEADER_ONLY, None, look).await?;
+        Ok(if decision == Decision::Pending { Ending::OnlyRead } else { Ending::Aborted })
+    }
+
+    /// Starts a task that removes all that an attempt has left. It has a timeout of its own.
+    fn tidy_up(&self, id: TransactionId, has_committed: bool) {
+        let shared = self.shared.clone();
+        let anchor = self.tags[0].place();
+        let others = self.tags[1..].iter().map(Tag::place).collect();
+        let deadline = shared.host().now() + shared.timeout;
+        self.shared.spawn_awaited(async move {
+            let errand = Errand::new(&shared, deadline);
+            _ = match has_committed {
+                true => errand.tidy_up(id, Decision::Committed, anchor, others).await,
+                false => errand.conclude(id, anchor.0, others).await,
+            };
+        });
+    }
+}
+
+/// How an attempt has ended that got all its intents in.
+enum Ending {
+    Committed,
+    OnlyRead,
+    Aborted,
+}

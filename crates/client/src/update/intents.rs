@@ -1,0 +1,204 @@
+//! What the calls of a transaction, and of those who meet it, do to a bucket's entries.
+//!
+//! Only a staged value takes space for good. All else is given back when the transaction ends, so it may use the
+//! reserve for deletes, and a full pool still lets keys of several tags be deleted together.
+
+use bytes::Bytes;
+use layout::{Blob, Entry, Fingerprint, Note, Role, TransactionId, WriteId, intent_on};
+use protocol::transaction::{Decision, Effect, Verdict};
+
+use super::{KeyChange, Update, assemble};
+
+/// A value up to this long is written again when its intent is applied, if the step has it at hand.
+const RENEWED_BYTES_MAX: usize = 8 << 10;
+
+/// An intent or a decision, with what its blob says.
+#[derive(Clone)]
+pub struct Noted {
+    pub id: TransactionId,
+    /// The key of an intent, or the anchor of a decision.
+    pub key: Bytes,
+    pub note: Note,
+}
+
+impl Noted {
+    /// Those of `entries` that are `wanted`, but each transaction once for each tag. `blobs` has their blobs.
+    pub fn all(entries: &[Entry], blobs: &[(Entry, Blob)], wanted: impl Fn(&Entry) -> bool) -> Vec<Noted> {
+        let mut firsts: Vec<&Entry> = entries.iter().filter(|it| it.part == 0 && wanted(it)).collect();
+        firsts.sort_by_key(|first| (first.write.0, first.tag.0));
+        firsts.dedup_by_key(|first| (first.write, first.tag));
+        let noted = |first: &Entry| {
+            let (_, blob) = blobs.iter().find(|(held, _)| held.same_blob(first))?;
+            let parts = entries.iter().filter(|part| part.fingerprint == first.fingerprint);
+            let note = Note::decode(&assemble(blobs, parts))?;
+            Some(Noted { id: first.transaction()?, key: Bytes::copy_from_slice(&blob.key), note })
+        };
+        firsts.into_iter().map(|first| noted(first).expect("a note was fetched, and is sound")).collect()
+    }
+}
+
+impl Update {
+    fn is_named(&self, entry: &Entry) -> bool {
+        self.keys.iter().any(|&(_, fingerprint)| fingerprint == entry.key_fingerprint())
+    }
+
+    fn intents_on_keys(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.iter().filter(|entry| entry.role == Role::Intent && self.is_named(entry))
+    }
+
+    /// The strongest effect of any intent on the call's keys.
+    #[inline]
+    pub(crate) fn effect_on_keys(&self) -> Option<Effect> {
+        self.intents_on_keys().filter_map(Entry::effect).max()
+    }
+
+    /// Whether another transaction has an intent on one of the call's keys.
+    pub(crate) fn has_rival_of(&self, id: TransactionId) -> bool {
+        self.intents_on_keys().any(|intent| intent.transaction() != Some(id))
+    }
+
+    /// The intents on the call's keys, one for each transaction.
+    pub(crate) fn intents(&self) -> Vec<Noted> {
+        Noted::all(&self.entries, &self.blobs, |entry| entry.role == Role::Intent && self.is_named(entry))
+    }
+
+    /// The decisions that are anchored at the call's keys.
+    pub(crate) fn decisions(&self) -> Vec<Noted> {
+        Noted::all(&self.entries, &self.blobs, |entry| entry.role == Role::Decision && self.is_named(entry))
+    }
+
+    /// Whether some transaction has yet to tidy up in this bucket. That will change the witness of an absent key.
+    #[doc(hidden)]
+    pub fn has_transactions(&self) -> bool {
+        self.entries.iter().any(|entry| entry.role != Role::Value)
+    }
+
+    /// The call's first key must be the transaction's anchor.
+    pub(crate) fn decision(&self, id: TransactionId) -> Decision {
+        let of_id = self.entries.iter().filter(|entry| entry.transaction() == Some(id));
+        of_id.filter_map(Entry::decision).next().unwrap_or(Decision::Absent)
+    }
+
+    /// Writes a pending decision, anchored at the call's first key.
+    pub(crate) fn begin_transaction(&mut self, id: TransactionId, note: Bytes) {
+        let anchor = self.keys[0].clone();
+        self.insert_in_role(Role::Decision, anchor, Entry { write: id.into(), ..Entry::default() }, note);
+    }
+
+    fn insert_in_role(
+        &mut self,
+        role: Role,
+        (key, fingerprint): (Bytes, Fingerprint),
+        entry: Entry,
+        value: Bytes,
+    ) {
+        let entry = Entry { fingerprint, tag: self.geometry.tag_hash(&key), ..entry };
+        self.insert(entry.in_role(role), Blob { key, value });
+        self.note_change();
+    }
+
+    /// Sets a decision to what an abort or a commit has made of it, and carries that out in the anchor's tag.
+    pub(crate) fn decide(&mut self, id: TransactionId, decision: Decision) {
+        if decision == Decision::Absent {
+            self.remove_decision(id);
+        } else if decision != self.decision(id) {
+            self.entries.iter_mut().filter(|entry| is_decision_of(entry, id)).for_each(Entry::set_committed);
+            self.note_change();
+        }
+        self.carry_out(id, decision.verdict());
+    }
+
+    pub(crate) fn remove_decision(&mut self, id: TransactionId) {
+        self.remove_where(|entry| is_decision_of(entry, id));
+    }
+
+    fn remove_where(&mut self, goes: impl Fn(&Entry) -> bool) {
+        if self.entries.iter().any(&goes) {
+            self.entries.retain(|entry| !goes(entry));
+            self.note_change();
+        }
+    }
+
+    /// Puts an intent beside each of the call's keys, in place of this transaction's earlier ones. They must have no other.
+    pub(crate) fn stage(&mut self, id: TransactionId, note: &Bytes, changes: &[KeyChange]) {
+        for (named, change) in self.keys.clone().into_iter().zip(changes) {
+            let key = named.1;
+            self.remove_where(|entry| is_staged_for(entry, key));
+            if intent_on(&self.entries, key).is_none() {
+                let intent = Entry { write: id.into(), ..Entry::default() };
+                self.insert_in_role(Role::Intent, named.clone(), intent, note.clone());
+            }
+            let effect = if matches!(change, KeyChange::Keep) { Effect::Keep } else { Effect::Replace };
+            self.entries.iter_mut().filter(|it| is_intent_on(it, key)).for_each(|it| it.set_effect(effect));
+            self.note_change();
+            if let &KeyChange::Put { ref value, kind, expires_at_ms } = change {
+                let write = self.new_write();
+                let staged = Entry { write, kind, expires_at_ms, ..Entry::default() };
+                self.insert_in_role(Role::Staged, named, staged, value.clone());
+                self.forgo_reserves();
+            }
+        }
+    }
+
+    /// Applies or discards a transaction's intents in the tag of the call's first key. Other tags may be on their way to
+    /// another bucket.
+    pub(crate) fn carry_out(&mut self, id: TransactionId, verdict: Verdict) {
+        if verdict == Verdict::Wait {
+            return;
+        }
+        let tag = self.geometry.tag_hash(&self.keys[0].0);
+        let is_due = |entry: &&Entry| entry.tag == tag && entry.transaction() == Some(id) && entry.part == 0;
+        let due = self.entries.iter().filter(is_due);
+        let intents: Vec<_> = due.filter_map(|it| Some((it.key_fingerprint(), it.effect()?))).collect();
+        for (key, effect) in intents {
+            let staged: Vec<Entry> =
+                self.entries.iter().filter(|it| is_staged_for(it, key)).copied().collect();
+            self.remove_where(|entry| is_staged_for(entry, key) || is_intent_on(entry, key));
+            if (verdict, effect) == (Verdict::Apply, Effect::Replace) {
+                self.remove(key);
+                let applied = |part: &Entry| Entry { version: self.version, ..part.in_role(Role::Value) };
+                self.entries.insert_many(0, staged.iter().map(applied).collect::<Vec<_>>());
+                if let [_] = staged[..] {
+                    self.renew_first();
+                }
+            }
+        }
+    }
+
+    /// Only a new blob goes in the new record. Left where it was staged, it would cost each get another round trip.
+    fn renew_first(&mut self) {
+        let first = self.entries[0];
+        let at_hand =
+            self.blobs.iter().find(|(held, _)| held.same_blob(&first)).map(|(_, blob)| blob.clone());
+        if let Some(blob) = at_hand.filter(|_| first.blob_bytes() <= RENEWED_BYTES_MAX && !self.full) {
+            self.entries[0].write = self.new_write();
+            self.blobs.push((self.entries[0], blob));
+        }
+    }
+
+    /// Drops the staged values of the call's keys that have no intent. Only a salvage leaves such.
+    pub(crate) fn drop_orphans(&mut self) {
+        for (_, key) in self.keys.clone() {
+            if intent_on(&self.entries, key).is_none() {
+                self.remove_where(|entry| is_staged_for(entry, key));
+            }
+        }
+    }
+
+    pub(super) fn new_write(&mut self) -> WriteId {
+        self.next_write = WriteId(self.next_write.0.wrapping_add(1));
+        self.next_write
+    }
+}
+
+fn is_decision_of(entry: &Entry, id: TransactionId) -> bool {
+    entry.role == Role::Decision && entry.transaction() == Some(id)
+}
+
+fn is_intent_on(entry: &Entry, key: Fingerprint) -> bool {
+    entry.role == Role::Intent && entry.key_fingerprint() == key
+}
+
+fn is_staged_for(entry: &Entry, key: Fingerprint) -> bool {
+    entry.role == Role::Staged && entry.key_fingerprint() == key
+}

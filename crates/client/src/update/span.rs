@@ -1,0 +1,150 @@
+//! An update whose keys have several tags. It is made of an **excerpt** of each tag's bucket, and changes only those
+//! copies. The coordinator then stages what has changed.
+
+use std::collections::HashMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+
+use bytes::Bytes;
+use foldhash::fast::FixedState;
+use layout::{Blob, Entry, ValueKind, Version};
+use replica::PoolTime;
+use smallvec::SmallVec;
+
+use super::{Keys, PANICKED, Update};
+use crate::error::Error;
+
+/// The number of the excerpt that has each key.
+pub type Directory = HashMap<Bytes, usize, FixedState>;
+
+#[derive(Clone)]
+pub(super) struct Span {
+    excerpts: Vec<Update>,
+    directory: Rc<Directory>,
+}
+
+/// What a transaction does to one key.
+#[derive(Clone)]
+pub enum KeyChange {
+    Keep,
+    Delete,
+    Put { value: Bytes, kind: ValueKind, expires_at_ms: Option<u64> },
+}
+
+/// What a run has done to the keys of each excerpt, in their order.
+pub type Changes = Vec<Rc<[KeyChange]>>;
+
+/// The keys of a call as they were in its bucket.
+pub struct Excerpt(Update);
+
+impl Update {
+    /// Where `key` is: here, or in one of the excerpts.
+    #[inline]
+    pub(super) fn of(&self, key: &[u8]) -> &Update {
+        self.span.as_ref().map_or(self, |span| &span.excerpts[span.number_of(key)])
+    }
+
+    #[inline]
+    pub(super) fn excerpt_of(&mut self, key: &[u8]) -> Option<&mut Update> {
+        let span = self.span.as_mut()?;
+        let number = span.number_of(key);
+        Some(&mut span.excerpts[number])
+    }
+
+    fn values_of_keys(&self) -> impl Iterator<Item = (&Bytes, &Entry)> {
+        self.keys.iter().flat_map(|(key, fingerprint)| {
+            self.entries
+                .iter()
+                .filter(|entry| entry.fingerprint == *fingerprint)
+                .map(move |entry| (key, entry))
+        })
+    }
+
+    /// The length of the values of all the call's keys.
+    pub(crate) fn bytes_of_keys(&self) -> usize {
+        self.values_of_keys().map(|(_, entry)| usize::from(entry.value_bytes)).sum()
+    }
+
+    /// The [witness](Update::witness) of each of the call's keys.
+    pub(crate) fn witnesses(&self) -> Vec<Version> {
+        self.keys.iter().map(|(key, _)| self.witness(key)).collect()
+    }
+
+    /// Values are copied, for they may be slices of a large reply.
+    pub(crate) fn excerpt(&self, with_values: bool) -> Excerpt {
+        let copy = |(key, entry): (&Bytes, &Entry)| {
+            let (_, blob) =
+                self.blobs.iter().find(|(held, _)| held.same_blob(entry)).expect("it was fetched");
+            (*entry, Blob { key: key.clone(), value: Bytes::copy_from_slice(&blob.value) })
+        };
+        Excerpt(Update {
+            entries: self.values_of_keys().map(|(_, entry)| *entry).collect(),
+            blobs: self.values_of_keys().filter(|_| with_values).map(copy).collect(),
+            keys: self.keys.clone(),
+            told_time: false.into(),
+            full: false,
+            run: Ok(false),
+            span: None,
+            ..*self
+        })
+    }
+
+    /// Runs `change` on copies of `excerpts`. The changes are `None` if it has only read.
+    pub(crate) fn run_across<'a, T>(
+        excerpts: impl Iterator<Item = &'a Excerpt> + Clone,
+        directory: &Rc<Directory>,
+        now: PoolTime,
+        change: impl FnOnce(&mut Update) -> T,
+    ) -> Result<(T, Option<Changes>), Error> {
+        let mut copies: Vec<Update> = excerpts.clone().map(|it| Update { now, ..it.0.clone() }).collect();
+        for copy in &mut copies {
+            copy.expire_keys(&copy.keys.clone());
+        }
+        let mut whole = Update {
+            entries: SmallVec::new(),
+            blobs: SmallVec::new(),
+            keys: Keys::new(),
+            told_time: false.into(),
+            run: Ok(false),
+            span: None,
+            ..copies[0]
+        };
+        whole.span = Some(Box::new(Span { excerpts: copies, directory: directory.clone() }));
+        let run = || {
+            let output = change(&mut whole);
+            let copies = &whole.span.as_ref().expect("it was just set").excerpts;
+            let has_changed =
+                copies.iter().try_fold(whole.run?, |any, copy| Ok::<_, Error>(any | copy.run?))?;
+            let changes =
+                || excerpts.zip(copies).map(|(before, after)| after.changes_since(before)).collect();
+            Ok((output, has_changed.then(changes)))
+        };
+        catch_unwind(AssertUnwindSafe(run)).unwrap_or(Err(PANICKED))
+    }
+
+    fn changes_since(&self, Excerpt(before): &Excerpt) -> Rc<[KeyChange]> {
+        let change = |(key, _): &(Bytes, _)| {
+            if self.version(key) == before.version(key) {
+                return KeyChange::Keep;
+            }
+            self.get(key).map_or(KeyChange::Delete, |item| KeyChange::Put {
+                expires_at_ms: item.expires_at_ms(),
+                value: item.value,
+                kind: item.kind,
+            })
+        };
+        self.keys.iter().map(change).collect()
+    }
+}
+
+impl Span {
+    fn number_of(&self, key: &[u8]) -> usize {
+        *self.directory.get(key).expect("an update touches only the keys that it names")
+    }
+}
+
+impl Excerpt {
+    pub fn witnesses(&self) -> Vec<Version> {
+        self.0.witnesses()
+    }
+}

@@ -1,0 +1,152 @@
+//! Commands, transactions and scripts whose keys have several tags.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+
+use testkit::{Pool, Wire, eventually};
+
+use super::spawn_gateway;
+
+fn connect(pool: &Pool) -> Wire {
+    Wire::connect(&pool.node("gateway0").addr)
+}
+
+fn names(count: usize, after_each: &str) -> String {
+    String::from_iter((0..count).map(|number| format!(" key{number}{after_each}")))
+}
+
+fn await_tidy(pool: &Pool) {
+    eventually("no transaction has left anything", || pool.check()["transaction_entries"] == 0);
+    pool.assert_sound();
+}
+
+#[test]
+fn any_keys_change_together() {
+    let pool = Pool::start(&[]);
+    connect(&pool).expect(
+        "MULTI => +OK
+         SET a 1 PXAT 99999999999000 => +QUEUED
+         HSET b f 2 => +QUEUED
+         GET a => +QUEUED
+         EXEC => *3 +OK :1 $1 1
+         MSETNX c 1 a 2 => :0
+         RENAME a c => +OK
+         RENAME b d => +OK
+         PEXPIRETIME c => :99999999999000
+         HGET d f => $1 2
+         MGET a b c d => *4 $-1 $-1 $1 1 $-1
+         EVAL return(redis.call('mset',KEYS[1],redis.call('incr',KEYS[2]))) 2 a c => +OK
+         MGET a c => *2 $1 2 $1 2
+         DEL a b c d a => :3
+         WATCH a b => +OK
+         MULTI => +OK
+         MSET b 1 c 1 => +QUEUED
+         EXEC => *1 +OK
+         DBSIZE => :2",
+    );
+    await_tidy(&pool);
+}
+
+#[test]
+fn a_watch_on_one_tag_guards_a_write_to_another() {
+    let pool = Pool::start(&[]);
+    let (mut wire, mut other) = (connect(&pool), connect(&pool));
+    for interference in
+        ["SET seat theirs => +OK", "DEL seat => :1", "MSET seat 1 x 1 => +OK \n DEL seat x => :2"]
+    {
+        wire.expect("WATCH seat price => +OK");
+        other.expect(interference);
+        wire.expect("MULTI => +OK \n SET order 1 => +QUEUED \n EXEC => *-1 \n EXISTS order => :0");
+    }
+}
+
+#[test]
+fn what_is_too_large_is_refused_and_changes_nothing() {
+    let pool = Pool::start(&["--box-size", "256M"]);
+    let mut wire = connect(&pool);
+    wire.expect(&format!("MSET{} => -ERR an update names from 1 to 4096 keys...", names(4097, " v")));
+    for number in 0..255 {
+        wire.expect(&format!("SET {{full}}{number} v => +OK"));
+    }
+    wire.expect(
+        "MSET a 1 {full}x 1 {full}y 1 z 1 => -ERR a {tag} holds at most 256 keys... \n DBSIZE => :255",
+    );
+    for number in 0..17 {
+        wire.expect(&format!("SETRANGE key{number} 999999 v => :1000000"));
+    }
+    wire.expect(&format!("MGET{} => -ERR an update across tags reads at most 16 MiB...", names(17, "")));
+    // A delete reads no values.
+    wire.expect(&format!("DEL{} => :17 \n MSET a 1 {{full}}x 1 => +OK", names(17, "")));
+    await_tidy(&pool);
+}
+
+/// Every transaction also increments one counter that plain commands keep changing. It is not watched.
+#[test]
+fn rivals_all_get_through_and_no_snapshot_is_torn() {
+    const ACCOUNTS: usize = 4;
+    const TRANSFERS: usize = 60;
+    let mut pool = Pool::start(&["--gateways", "0"]);
+    let gateways = [(); 2].map(|()| spawn_gateway(&mut pool, &["--threads", "2", "--timeout-ms", "30000"]));
+    let is_over = AtomicBool::new(false);
+    let transfer = |client: usize| {
+        let mut wire = Wire::connect(&gateways[client % 2]);
+        for turn in 0..TRANSFERS {
+            let [from, to] = [client + turn, client + turn + 1 + turn % 3].map(|number| number % ACCOUNTS);
+            wire.expect(&format!(
+                "MULTI => +OK
+                 DECRBY key{from} {turn} => +QUEUED
+                 INCRBY key{to} {turn} => +QUEUED
+                 INCR count => +QUEUED
+                 EXEC => *3 :..."
+            ));
+        }
+    };
+    let audit = || {
+        let (mut wire, mut increments) = (Wire::connect(&gateways[0]), 0);
+        while !is_over.load(Ordering::Relaxed) {
+            let reply = wire.call(&format!("MGET{}", names(ACCOUNTS, "")));
+            assert!(reply.starts_with("*4"), "{reply}");
+            assert_eq!(
+                reply.split(' ').filter_map(|word| word.parse::<i64>().ok()).sum::<i64>(),
+                0,
+                "{reply}"
+            );
+            wire.expect("INCR count => :...");
+            increments += 1;
+        }
+        increments
+    };
+    let increments = thread::scope(|scope| {
+        let auditor = scope.spawn(audit);
+        let clients = Vec::from_iter((0..8).map(|client| scope.spawn(move || transfer(client))));
+        let outcomes = Vec::from_iter(clients.into_iter().map(|client| client.join()));
+        is_over.store(true, Ordering::Relaxed);
+        outcomes.into_iter().for_each(Result::unwrap);
+        auditor.join().unwrap()
+    });
+    Wire::connect(&gateways[1]).expect(&format!("INCRBY count 0 => :{}", 8 * TRANSFERS + increments));
+    await_tidy(&pool);
+}
+
+#[test]
+fn in_a_cluster_a_transaction_is_served_where_it_begins() {
+    let pool = Pool::start(&["--gateways", "2", "--cluster"]);
+    let mut wire = connect(&pool);
+    let mut foreign = None;
+    eventually("a key has another home", || {
+        foreign = (0..50)
+            .map(|number| format!("key{number}"))
+            .find(|key| wire.call(&format!("GET {key}")).starts_with("-MOVED"));
+        foreign.is_some()
+    });
+    let key = foreign.unwrap();
+    wire.expect(&format!(
+        "WATCH {key} => +OK
+         GET {key} => $-1
+         MULTI => +OK
+         SET {key} 1 => +QUEUED
+         SET other 2 => +QUEUED
+         EXEC => *2 +OK +OK
+         MGET {key} other => *2 $1 1 $1 2"
+    ));
+}

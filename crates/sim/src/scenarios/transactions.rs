@@ -1,0 +1,229 @@
+//! Transactions across tags: coordinators that die or sleep at each step, and rivals.
+
+use client::{Error, Update};
+use futures::future::join_all;
+use history::{Change, Reply, Value};
+
+use super::*;
+use crate::machine::Clock;
+use crate::run::has_no_transaction_left;
+
+/// A transaction on two keys swaps this many heads, with its tidying up.
+const SWAPS: usize = 15;
+
+/// Each key has a tag of its own, and each two in a row are a group.
+fn in_pairs(recipe: &mut Recipe) {
+    make_roomy(recipe, 3, 2);
+    (recipe.mix.keys_per_tag, recipe.mix.tags_per_group) = (1, 2);
+    recipe.mender.scrub_rest = ms(30);
+}
+
+fn transfer(from: Key, to: Key) -> Request {
+    Request::Update { changes: vec![(from, Change::Add(-7)), (to, Change::Add(7))] }
+}
+
+async fn another_server(pool: &Rc<Pool>) -> Result<(Rc<crate::pool::Node>, Caller), String> {
+    let node = pool.start(Role::Server);
+    let caller =
+        pool.eventually(ms(1000), async || node.caller().ok_or("a server has not connected".into())).await?;
+    Ok((node, caller))
+}
+
+/// A new server begins `request`, and falls asleep for `nap` at its `nth` swap of a head. Returns that server.
+async fn begin_and_sleep(
+    pool: &Rc<Pool>,
+    request: Request,
+    nth: usize,
+    nap: std::time::Duration,
+) -> Result<Rc<crate::pool::Node>, String> {
+    let (node, caller) = another_server(pool).await?;
+    let (sleeper, swaps) = (node.process.clone(), Cell::new(0));
+    let asleep = upon(pool, move |pool, access, place| {
+        swaps.update(|swaps| {
+            swaps + usize::from(Rc::ptr_eq(access.sender, &sleeper) && swaps_head(access, place))
+        });
+        (swaps.get() == nth).then(|| sleeper.pause_until(pool.world.now() + nap)).is_some()
+    });
+    let (called, id) = (pool.clone(), caller.id);
+    caller
+        .server
+        .node()
+        .context
+        .host
+        .clone()
+        .spawn(Box::pin(async move { _ = called.workload.call(&caller, request).await }));
+    // Each of its five writes may leave out one copy, and it then ends without a nap.
+    asleep.await.or_else(|complaint| require(nth > SWAPS - 5, &complaint))?;
+    pool.workload.history.borrow_mut().excuse(id);
+    pool.world.sleep(ms(2)).await;
+    Ok(node)
+}
+
+async fn is_tidied_up(pool: &Pool) -> Result<(), String> {
+    pool.eventually(ms(5000), async || has_no_transaction_left(pool)).await
+}
+
+#[test]
+fn a_coordinator_that_dies_at_any_point_blocks_no_key() {
+    play_on(in_pairs, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        for nth in 1..=SWAPS {
+            let coordinator = begin_and_sleep(pool, transfer(0, 1), nth, ms(1000)).await?;
+            pool.kill(&coordinator);
+            for request in [Request::Get { key: 1 }, Request::Get { key: 0 }, transfer(1, 0)] {
+                done(pool.workload.call(&caller, request).await)?;
+            }
+            done(pool.workload.call(&caller, pool.recipe.mix.audit(0)).await)?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn the_mender_tidies_up_what_nobody_meets() {
+    play_on(in_pairs, async |pool, caller| {
+        let mut left_something = 0;
+        for nth in 1..=SWAPS {
+            let coordinator = begin_and_sleep(pool, transfer(0, 1), nth, ms(1000)).await?;
+            pool.kill(&coordinator);
+            left_something += usize::from(has_no_transaction_left(pool).is_err());
+            is_tidied_up(pool).await?;
+            done(pool.workload.call(&caller, pool.recipe.mix.audit(0)).await)?;
+        }
+        require(left_something >= SWAPS / 2, "hardly any coordinator has left anything")?;
+        recovers(pool).await
+    });
+}
+
+#[test]
+fn a_scan_shows_both_halves_of_a_dead_coordinators_transaction_or_neither() {
+    play_on(in_pairs, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        for nth in 1..=SWAPS {
+            let coordinator = begin_and_sleep(pool, transfer(0, 1), nth, ms(1000)).await?;
+            pool.kill(&coordinator);
+            let (mut cursor, mut sum) = (None, 0);
+            while cursor != Some(0) {
+                let page = caller.server.scan_items(cursor.unwrap_or(0), 100).await;
+                let (next, items) = page.map_err(|error| error.to_string())?;
+                for (_, item) in items {
+                    sum += String::from_utf8_lossy(&item.value).parse::<i64>().map_err(|_| "no number")?;
+                }
+                cursor = Some(next);
+            }
+            require(sum == 0, &format!("a scan after {nth} swaps adds up to {sum}"))?;
+        }
+        Ok(())
+    });
+}
+
+/// The transaction has seen the key alive, and gives it a value for good. Nobody may see it gone before that.
+#[test]
+fn a_key_that_has_an_intent_does_not_expire_past_it() {
+    let adjust = |recipe: &mut Recipe| {
+        in_pairs(recipe);
+        (recipe.wall_skew_ms, recipe.client.timeout) = (0, ms(3000));
+    };
+    play_on(adjust, async |pool, caller| {
+        for nth in 4..=7 {
+            let expires_at_ms = Some(Clock::TRUE.unix_ms(pool.world.now() + ms(400)));
+            let value = pool.workload.fresh_value();
+            done(pool.workload.call(&caller, Request::Put { key: 1, value, expires_at_ms }).await)?;
+            let changes = vec![(0, Change::Add(1)), (1, Change::Keep)];
+            begin_and_sleep(pool, Request::Update { changes }, nth, ms(800)).await?;
+            pool.world.sleep(ms(600)).await;
+            // The mender has come by. Once the key is gone, the transaction can no longer come before that.
+            for key in [1, 0] {
+                done(get(pool, &caller, key).await)?;
+            }
+            pool.world.sleep(ms(600)).await;
+            done(get(pool, &caller, 0).await)?;
+        }
+        Ok(())
+    });
+}
+
+/// Its intents are in, but one of its keys is aborted and changed before it reads the other.
+#[test]
+fn a_snapshot_that_is_aborted_begins_again() {
+    play_on_seeds(20, in_pairs, async |pool, caller| {
+        let (reader, reads) = another_server(pool).await?;
+        let napper = reader.process.clone();
+        drop(upon(pool, move |pool, access, place| {
+            if Rc::ptr_eq(access.sender, &napper) && swaps_head(access, place) && pool.world.dice.one_in(6) {
+                napper.pause_until(pool.world.now() + ms(150));
+            }
+            false
+        }));
+        let end = pool.world.now() + ms(1500);
+        let keep_calling = async |caller: &Caller, request: Request| {
+            while pool.world.now() < end {
+                pool.workload.call(caller, request.clone()).await;
+                pool.workload.history.borrow_mut().calls.iter_mut().for_each(|call| call.deadline_ns = None);
+            }
+        };
+        futures::join!(keep_calling(&caller, transfer(0, 1)), keep_calling(&reads, pool.recipe.mix.audit(0)));
+        Ok(())
+    });
+}
+
+/// Transactions on three of four keys wait for each other in circles, and plain increments keep one key hot.
+#[test]
+fn with_no_fault_all_rivals_get_through() {
+    let adjust = |recipe: &mut Recipe| {
+        in_pairs(recipe);
+        recipe.mix.tags_per_group = 4;
+        (recipe.lease_slots, recipe.client.timeout) = (24, ms(5000));
+    };
+    play_on(adjust, async |pool, _| {
+        let rival = async |number: Key| {
+            let (_, caller) = another_server(pool).await?;
+            for turn in 0..8 {
+                let changes = (0..3).map(|key| ((number + turn + key) % 4, Change::Add(1))).collect();
+                done(pool.workload.call(&caller, Request::Update { changes }).await)?;
+                done(
+                    pool.workload
+                        .call(&caller, Request::Increment { key: 3, by: 1, min: 0, max: 1000 })
+                        .await,
+                )?;
+            }
+            Ok::<_, String>(caller)
+        };
+        let callers = join_all((0..6).map(rival)).await.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let Outcome::Done(Reply::Read(items)) =
+            pool.workload.call(&callers[0], pool.recipe.mix.audit(0)).await
+        else {
+            return Err("the audit fails".into());
+        };
+        let number = |item: &history::Item| if let Value::Number(number) = item.value { number } else { 0 };
+        require(items.iter().flatten().map(number).sum::<i64>() == 6 * 8 * 4, "an increment is missing")?;
+        pool.world.sleep(ms(100)).await;
+        has_no_transaction_left(pool)
+    });
+}
+
+#[test]
+fn a_full_pool_deletes_across_tags_and_refuses_a_put_whole() {
+    play_on(in_pairs, async |pool, caller| {
+        let server = &caller.server;
+        for key in ["cart", "hold"] {
+            assert_eq!(server.put(key, "1").await, Ok(()));
+        }
+        pool.world.sleep(ms(200)).await;
+        [Role::Meta, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
+        let (_, holder) = another_server(pool).await?;
+        pool.network.boxes.iter().for_each(|model| hog(pool, &holder, model, |tier| tier != Tier::Put));
+        let rename = |update: &mut Update| {
+            update.delete("cart");
+            update.put("hold", "2");
+        };
+        let renamed = server.update(["cart", "hold"], rename).await;
+        require(
+            matches!(renamed, Err(Error::Full | Error::Reclaiming)),
+            &format!("a put ends as {renamed:?}"),
+        )?;
+        let deleted =
+            server.update(["cart", "hold"], |update| [update.delete("cart"), update.delete("hold")]).await;
+        require(deleted == Ok([true, true]), &format!("the deletes end as {deleted:?}"))
+    });
+}
