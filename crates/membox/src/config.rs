@@ -21,7 +21,7 @@ pub struct Config {
     pub advertise: Vec<String>,
     pub threads: usize,
     pub pool: PoolFile,
-    /// Do not reserve the file's space. If the file system fills up later, the box dies of SIGBUS.
+    /// Do not reserve the file's space. If the file system fills up later, the box dies.
     pub sparse: bool,
     /// Map every page before serving, as huge pages where the kernel can.
     pub populate: bool,

@@ -5,8 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 
 use crate::words::{covering, overlap, patched};
 
@@ -31,8 +29,9 @@ impl Overlay {
         self.0.range(covering(bytes)).next().is_some()
     }
 
-    pub fn word(&self, region: &[AtomicU64], index: usize) -> u64 {
-        self.0.get(&index).copied().unwrap_or_else(|| region[index].load(Relaxed))
+    /// `stored` gives a word as it is without the overlay.
+    pub fn word(&self, stored: impl Fn(usize) -> u64, index: usize) -> u64 {
+        self.0.get(&index).copied().unwrap_or_else(|| stored(index))
     }
 
     /// Brings `out`, which was read from `bytes` of the region, up to date.
@@ -43,11 +42,11 @@ impl Overlay {
         }
     }
 
-    pub fn write(&mut self, region: &[AtomicU64], offset: usize, new: &[u8]) {
+    pub fn write(&mut self, stored: impl Fn(usize) -> u64, offset: usize, new: &[u8]) {
         let bytes = offset..offset + new.len();
         for index in covering(&bytes) {
             let (of_word, of_new) = overlap(index, &bytes);
-            self.0.insert(index, patched(self.word(region, index), of_word.start, &new[of_new]));
+            self.0.insert(index, patched(self.word(&stored, index), of_word.start, &new[of_new]));
         }
     }
 

@@ -48,8 +48,18 @@ pub(crate) struct Rig {
 }
 
 impl Rig {
-    pub fn new(syncer: Option<Syncer>) -> Rig {
+    pub fn in_memory() -> Rig {
+        Rig::new(|_| None)
+    }
+
+    /// `start` is given the box's file.
+    pub fn on_disk(start: impl FnOnce(fs::File) -> Syncer) -> Rig {
+        Rig::new(|file| Some(start(file)))
+    }
+
+    fn new(start: impl FnOnce(fs::File) -> Option<Syncer>) -> Rig {
         let file = tempfile::tempfile_in("/dev/shm").unwrap();
+        let syncer = start(file.try_clone().unwrap());
         let size_bytes = HEADER_BYTES + REGION_BYTES as u64;
         file.set_len(size_bytes).unwrap();
         let mapping = Mapping::new(&file, size_bytes as usize).unwrap();
@@ -91,7 +101,7 @@ impl Rig {
 pub fn serve_garbage(body: &[u8]) {
     thread_local! {
         // Making a box takes a hundred times as long as a frame, and the property holds whatever the box contains.
-        static RIG: Rig = Rig::new(None);
+        static RIG: Rig = Rig::in_memory();
     }
     RIG.with(|rig| {
         // The frame before may have revoked the lease.

@@ -14,6 +14,7 @@ use proptest::prelude::*;
 use crate::Error;
 use crate::rig::*;
 use crate::syncer::Syncer;
+use crate::unsynced::{Batch, PAGE_BYTES};
 
 fn flush_if(flushes: bool) -> Flush {
     if flushes { Flush::Yes } else { Flush::No }
@@ -42,12 +43,16 @@ proptest! {
     #[test]
     fn verbs_do_what_two_arrays_would(
         steps in vec((0..4, 0..48usize, vec(any::<u8>(), 0..24), any::<bool>(), any::<bool>()), 1..40),
+        is_on_disk in any::<bool>(),
     ) {
-        let rig = Rig::new(None);
+        let start = |file| Syncer::start(move |batch| batch.write_to(&file), mpsc::channel().0).unwrap();
+        let rig = if is_on_disk { Rig::on_disk(start) } else { Rig::in_memory() };
+        // The bytes lie on both sides of the end of a page.
+        let base = PAGE_BYTES as u64 - 32;
         let mut visible = [0; 72];
         let mut durable = [0; 72];
         for (kind, start, bytes, flushes, hits) in steps {
-            let address = start as u64;
+            let address = base + start as u64;
             let length = bytes.len() as u32;
             let flush = flush_if(flushes);
             let aligned = address / 8 * 8;
@@ -58,9 +63,9 @@ proptest! {
                 2 => Verb::Cas { address: aligned, expected: word ^ u64::from(!hits), new: !word, flush },
                 _ => Verb::Flush { address, length },
             };
-            let start = verb.span().0 as usize;
-            let end = verb.span().0 as usize + verb.span().1;
-            prop_assert_eq!(&at_once(rig.run(&[verb])).unwrap(), &visible[start..][..verb.reply_bytes()]);
+            let start = (verb.span().0 - base) as usize;
+            let end = start + verb.span().1;
+            prop_assert_eq!(&tcp::block_on(rig.run(&[verb])).unwrap(), &visible[start..][..verb.reply_bytes()]);
             match verb {
                 Verb::Write { .. } => visible[start..end].copy_from_slice(&bytes),
                 Verb::Cas { new, .. } if hits => visible[start..end].copy_from_slice(&new.to_le_bytes()),
@@ -70,8 +75,8 @@ proptest! {
                 let words = start / 8 * 8..end.next_multiple_of(8);
                 durable[words.clone()].copy_from_slice(&visible[words]);
             }
-            prop_assert_eq!(rig.visible(0, 72), visible);
-            prop_assert_eq!(rig.in_file(0, 72), durable);
+            prop_assert_eq!(rig.visible(base, 72), visible);
+            prop_assert_eq!(rig.in_file(base, 72), durable);
         }
     }
 
@@ -89,7 +94,7 @@ proptest! {
 #[test]
 fn a_reply_that_would_not_fit_a_frame_is_refused() {
     let read = Verb::Read { address: 0, length: REGION_BYTES as u32, flush: Flush::No };
-    let rig = Rig::new(None);
+    let rig = Rig::in_memory();
     assert_eq!(at_once(rig.run(&[read; 4])).unwrap().len(), wire::FRAME_BYTES_MAX);
     assert_eq!(at_once(rig.run(&[read; 5])), Err(Refusal::OutOfRange));
 }
@@ -98,7 +103,7 @@ fn a_reply_that_would_not_fit_a_frame_is_refused() {
 #[test]
 fn an_unaligned_read_does_not_double_a_large_reply() {
     let read = |address| Verb::Read { address, length: REGION_BYTES as u32 - 256, flush: Flush::No };
-    at_once(Rig::new(None).run(&[read(0), read(0), read(1)])).unwrap();
+    at_once(Rig::in_memory().run(&[read(0), read(0), read(1)])).unwrap();
 }
 
 /// A disk on which each sync lasts until the test ends it.
@@ -113,11 +118,15 @@ impl Disk {
         let (begin, began) = mpsc::channel();
         let (end, ended) = mpsc::channel();
         let (report, fatal) = mpsc::channel();
-        let sync = move || {
-            let _ = begin.send(());
-            ended.recv().map_err(io::Error::other)?
+        let start = move |file| {
+            let save = move |batch: &Batch| {
+                batch.write_to(&file)?;
+                let _ = begin.send(());
+                ended.recv().map_err(io::Error::other)?
+            };
+            Syncer::start(save, report).unwrap()
         };
-        (Rig::new(Some(Syncer::start(sync, report).unwrap())), Disk { began, end, fatal })
+        (Rig::on_disk(start), Disk { began, end, fatal })
     }
 
     fn await_sync(&self) {
@@ -183,6 +192,25 @@ fn a_flush_waits_for_the_changes_of_others_and_for_nothing_else() {
     drop(disk);
     tcp::block_on(futures::future::try_join(second, third)).unwrap();
     at_once(rig.run(&[flushed_read(0), flushed_read(8192)])).unwrap();
+}
+
+#[test]
+fn a_page_that_changes_again_during_its_sync_keeps_both_changes() {
+    let (rig, disk) = Disk::new();
+    let mut first = pin!(rig.run(&[swap(0)]));
+    disk.drive_to_sync(first.as_mut());
+    let mut second = pin!(rig.run(&[swap(64)]));
+    assert!(poll(second.as_mut()).is_pending());
+    // A slot between the two waits for neither.
+    at_once(rig.run(&[flushed_read(32)])).unwrap();
+
+    disk.end_sync();
+    disk.await_sync();
+    assert_eq!(at_once(rig.run(&[flushed_read(0)])).unwrap()[0], 1);
+    assert!(poll(pin!(rig.run(&[flushed_read(64)]))).is_pending());
+    disk.end_sync();
+    tcp::block_on(second).unwrap();
+    assert_eq!([0, 64].map(|address| rig.in_file(address, 1)), [[1], [1]]);
 }
 
 #[test]
