@@ -19,12 +19,17 @@ const ERROR_WORDS: &str =
 type Labels<const N: usize> = [(&'static str, String); N];
 type Field = fn(&Stats) -> u64;
 
-const SERVER_COUNTERS: [(&str, &str, Field); 15] = [
+const SERVER_COUNTERS: [(&str, &str, Field); 18] = [
     ("gets", "Reads asked of the pool", |stats| stats.gets),
     ("writes", "Writes asked of the pool", |stats| stats.writes),
     ("exchanges", "Frames sent to boxes", |stats| stats.exchanges),
     ("bytes_sent", "Bytes sent to boxes", |stats| stats.bytes_sent),
     ("bytes_received", "Bytes received from boxes", |stats| stats.bytes_received),
+    ("card_verbs", "Verbs given to an RDMA card", |stats| stats.card_verbs),
+    ("card_atomics", "The compare-and-swaps among those", |stats| stats.card_atomics),
+    ("card_round_trips", "Batches of those: one for each exchange and each fence", |stats| {
+        stats.card_round_trips
+    }),
     ("primary_swaps", "Swaps tried on primaries", |stats| stats.primary_swaps),
     ("lost_races", "Swaps that lost to another server's and were retried", |stats| stats.lost_races),
     ("absorbed", "Puts absorbed by a concurrent put", |stats| stats.absorbed),

@@ -11,7 +11,7 @@ use crate::medium::Medium;
 
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// Created if it is missing or empty. It may also be a DAX device, which counts as empty if its first 4 KiB are zero.
+    /// Created if it is missing or empty. It may also be a DAX device, which counts as empty if it is all zeros.
     pub file: PathBuf,
     /// The size of a new file, of which the box's own header takes 4 KiB. An existing file keeps its size, and a device is used whole.
     pub size_bytes: u64,

@@ -40,7 +40,7 @@ pub enum Error {
     Thread(io::Error),
     #[error(
         "the device {0} holds something that is not a region of this pool, or a damaged one; name another, or if all \
-         on it may be lost, clear its start with `daxio --zero --len 4096 --output {0}`"
+         on it may be lost, clear it with `daxio --zero --output {0}`"
     )]
     DeviceInUse(PathBuf),
     #[error("the region {path} is on {medium}, {doubt}")]

@@ -14,7 +14,7 @@ use crate::config::Config;
 use crate::durability::{Durability, Platform};
 use crate::error::Error;
 use crate::header::{self, HEADER_BYTES, Header, Unreadable};
-use crate::mapping::{self, Mapping};
+use crate::mapping::Mapping;
 use crate::medium::{self, Medium};
 
 const SIZE_BYTES_MAX: u64 = 1 << 46;
@@ -134,16 +134,8 @@ impl Opening<'_> {
             return Err(Error::Size(size_bytes));
         }
         let mapping = Mapping::direct(&self.file, size_bytes as usize).map_err(|error| self.failed(error))?;
-        let (first_page, region) = mapping.words().split_at(HEADER_BYTES as usize / 8);
-        if first_page.iter().all(|word| word.load(Relaxed) == 0) {
-            // A new region is all zeros, as a new file is. Whatever was here before must not pass for a label.
-            tracing::info!(device = %self.config.file.display(), size_bytes, "clearing the device for its first use");
-            for page in
-                region.chunks(first_page.len()).filter(|page| page.iter().any(|word| word.load(Relaxed) != 0))
-            {
-                page.iter().for_each(|word| word.store(0, Relaxed));
-                mapping::write_back(page);
-            }
+        // Nothing is ever cleared here: a region that has lost its header may still be the last copy of some key.
+        if mapping.words().iter().all(|word| word.load(Relaxed) == 0) {
             let header = Header { pool: self.config.pool.id_digest(), size_bytes, learned_address: None };
             mapping.write_all_at(&header.encode(), 0).map_err(|error| self.failed(error))?;
         }

@@ -106,7 +106,7 @@ pub struct MenderArgs {
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=64))]
     threads: u16,
     /// How much the scrub reads each second [default: 32M]
-    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, env = "PPOOL_SCRUB_RATE")]
     scrub_rate: Option<u64>,
 }
 

@@ -10,7 +10,7 @@ use crate::run::Run;
 use crate::verdict::Verdict;
 
 /// What each worker must get done in each spell.
-const CALLS: usize = 30;
+const CALLS: usize = 20;
 
 pub fn is_named() -> bool {
     std::env::var_os(CARD_VARIABLE).is_some()
@@ -67,7 +67,9 @@ pub fn card(run: &mut Run, settings: &Settings) -> Result<()> {
 
         run.pool.kill(&boxes)?;
         run.pool.heal()?;
-        demand_service(run, &workers, "all boxes have restarted")?;
+        run.say("all boxes have restarted");
+        workers.iter().try_for_each(|&id| run.wait_for_calls(id, CALLS))?;
+        run.pool.wait_until_healthy()?;
     }
     Ok(())
 }

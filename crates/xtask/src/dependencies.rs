@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow};
-use cargo_metadata::{DependencyKind, Metadata, MetadataCommand, Package};
+use cargo_metadata::{CargoOpt, DependencyKind, Metadata, MetadataCommand, Package};
 use proc_macro2::{Spacing, TokenStream, TokenTree};
 
 use crate::rules::Rules;
@@ -25,7 +25,13 @@ impl Workspace {
         // Crates for other systems are never built, so they are neither fetched nor judged.
         let only_linux =
             ["--filter-platform".into(), format!("{}-unknown-linux-gnu", std::env::consts::ARCH)];
-        Ok(Workspace(MetadataCommand::new().current_dir(root).other_options(only_linux).exec()?))
+        Ok(Workspace(
+            MetadataCommand::new()
+                .current_dir(root)
+                .features(CargoOpt::AllFeatures)
+                .other_options(only_linux)
+                .exec()?,
+        ))
     }
 
     pub fn members(&self) -> Vec<Member> {

@@ -25,7 +25,7 @@ pub enum Error {
     Register(io::Error),
     #[error(
         "the box is flushed with RDMA's FLUSH verb, which this machine cannot send; that needs a card that has it, \
-         and rdma-core 45 or later"
+         and an rdma-core newer than 44"
     )]
     NoFlushVerb,
     #[error("the RDMA card failed to {action}: {cause}; see the kernel's log")]

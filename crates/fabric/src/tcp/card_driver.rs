@@ -129,13 +129,13 @@ impl CardDriver {
                 defer().await;
             }
             let Some(frame) = port.take_frame(now()) else { continue };
-            let reply = self.exchange(&frame).await?;
+            let reply = self.exchange(port, &frame).await?;
             port.deliver(reply.into(), now())?;
         }
     }
 
     /// Does what a box does with a frame over TCP, and returns the same reply.
-    async fn exchange(&mut self, frame: &[u8]) -> Result<Vec<u8>, Broken> {
+    async fn exchange(&mut self, port: &Port, frame: &[u8]) -> Result<Vec<u8>, Broken> {
         let (pass, verbs) = wire::open_request(frame)?;
         let actions = plan::plan(verbs, pass.is_some(), self.greeting, self.flush_by)?;
         if let Some(pass) = pass.filter(|&pass| self.region.is_none_or(|(known, _)| known != pass)) {
@@ -153,7 +153,7 @@ impl CardDriver {
                 Action::Cas { address, expected, new } => (Operation::Cas { expected, new }, address, 8),
                 Action::Flush { address, length } => (Operation::Flush { length }, address, 0),
                 Action::Fence => {
-                    self.finish_batch(&mut reply).await?;
+                    self.finish_batch(port, &mut reply).await?;
                     continue;
                 }
                 Action::ReplaceKey { slot, expected, new } => {
@@ -165,7 +165,7 @@ impl CardDriver {
                 }
             };
             if self.batch.len() == rdma::QUEUE_DEPTH || self.free_from() + bytes > rdma::BUFFER_BYTES {
-                self.finish_batch(&mut reply).await?;
+                self.finish_batch(port, &mut reply).await?;
             }
             let buffer = self.add(operation, address, bytes);
             match action {
@@ -177,7 +177,7 @@ impl CardDriver {
                 _ => {}
             }
         }
-        self.finish_batch(&mut reply).await?;
+        self.finish_batch(port, &mut reply).await?;
         wire::seal(&mut reply);
         Ok(reply)
     }
@@ -211,13 +211,15 @@ impl CardDriver {
     }
 
     /// Sends the batch, waits for it, and appends its answers to `reply`.
-    async fn finish_batch(&mut self, reply: &mut Vec<u8>) -> Result<(), Broken> {
+    async fn finish_batch(&mut self, port: &Port, reply: &mut Vec<u8>) -> Result<(), Broken> {
         if self.batch.is_empty() {
             return Ok(());
         }
         let buffer = self.sender.buffer();
         packet_starts(&self.batch).for_each(|start| buffer[start..][..8].copy_from_slice(&self.unanswered));
         self.sender.post(&self.batch).map_err(lost)?;
+        let atomics = self.batch.iter().filter(|work| matches!(work.operation, Operation::Cas { .. }));
+        port.count_batch(self.batch.len(), atomics.count());
         tokio::select! {
             biased;
             completed = completion(&mut self.sender) => completed.map_err(lost)?,
