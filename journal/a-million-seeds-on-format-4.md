@@ -32,6 +32,8 @@ was not its own, and a real bug could hide among the known ones. Each kind was t
 A server gives back space that it has not used for a while. In seed 30347328 that while was 20 ms, and an attempt took 7. Each attempt found room on two boxes and searched the third,
 and by the next one the oldest of the three had been given back. That went on until the deadline. Waiting for one box now counts as using the others.
 
+Only that seed shows it. A script that we wrote for it passed on 100 seeds without the fix, and was dropped. A real server keeps its space for 3 s, so it could hardly be caught this way.
+
 ## A replica that stays behind
 Our guess was that one bucket took a tenth of a box, so that its old and its new state did not fit side by side. That was wrong for most. A trace now ends with an inventory of the
 boxes, and it showed that in about 22 of the 27 **the box's share of the data did not fit at all**. It held more replicas than the others, and they had taken

@@ -111,22 +111,6 @@ fn a_repair_does_not_fill_the_reserve_for_deletes() {
     });
 }
 
-/// Each box's room is given back after 16 round trips without use, and an attempt takes more than a third of that.
-#[test]
-fn a_put_keeps_its_room_on_two_boxes_while_it_searches_the_third() {
-    let adjust = |recipe: &mut Recipe| {
-        recipe.make_room_for_ballast();
-        recipe.client.timing.release_after = ms(0);
-    };
-    play_on_seeds(3, adjust, async |pool, _| {
-        let mut ballast = crate::ballast::Ballast::default();
-        for percent in [80, 50, 50] {
-            ballast.pour(pool, percent).await?;
-        }
-        Ok(())
-    });
-}
-
 /// Meta is dead and the free list is empty. There are five times as many servers as segments in the reserves.
 #[test]
 fn many_servers_share_the_reserves() {
