@@ -14,7 +14,7 @@
 //! - **The code that drives the rules.** The model assumes that a swap expects the head that was heard, that a
 //!   step keeps one map, and that a write is acknowledged only on `is_committed`. The simulator tests that.
 //! - **Bytes.** There are no keys, values, checksums, hints, leases or space. A state is a rank and a parent.
-//!   Damage is always noticed. A damaged value under a sound head does not occur.
+//!   Damage is always noticed. A damaged value under a sound head does not occur. [`summary`] has a model of a slot's words.
 //! - **Flushes.** Whoever hears a replica flushes it, so a swap that a power loss undoes has been heard by nobody.
 //!   It counts as a swap that never landed. A box that loses what it has flushed is an old disk.
 //! - **Heads that come again.** Every swap and every quarantine makes a new head. An empty bucket's head depends
@@ -47,6 +47,7 @@ pub mod planted;
 mod search;
 mod step;
 pub mod suites;
+pub mod summary;
 mod swaps;
 mod trace;
 pub mod transaction;

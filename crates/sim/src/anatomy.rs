@@ -175,6 +175,8 @@ impl Anatomy<'_> {
     pub fn arrays_destroyed_by(self, verb: Verb) -> Vec<Array> {
         let Verb::Write { address, bytes, .. } = verb else { return Vec::new() };
         match self.place(address) {
+            // The ledger judges a swap's summary as it does a CAS there.
+            Place::Summary { .. } if matches!(verb, Verb::Write { flush: Flush::Grouped, .. }) => Vec::new(),
             Place::Head { array, .. } | Place::Summary { array, .. } => vec![array],
             Place::ArrayWord { array: first } => {
                 let changes = |&(array, word): &(Array, u64)| {

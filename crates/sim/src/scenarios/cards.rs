@@ -54,9 +54,8 @@ async fn abandon_a_swap(pool: &Rc<Pool>, caller: &Caller, bucket: Bucket, replic
         step.hear_all().await;
         let header = step.record(replica, false).await?.header.clone();
         pool.world.sleep(pause).await;
-        let swap = step.swap(replica, &header.state, header.promised, Tier::Settle, &[])?;
+        step.swap(replica, &header.state, header.promised, Tier::Settle, &[])?;
         delay_next_swap(pool, ms(200));
-        drop(swap);
         Ok(())
     };
     Retry::mending(caller.server.node(), bucket, ms(600)).run(attempt).await.expect("the replicas answer");
