@@ -51,27 +51,30 @@ impl Translator {
         let mut reply_at = 0;
         for verb in verbs {
             let (address, length) = verb.span();
-            let needs_flush = verb.flushes() && address < SCRATCH && self.flushing == Flushing::ByRequest;
-            let flush = needs_flush.then_some(Verb::Flush { address, length: length as u32 });
             let mut push = |verb, fenced| requests.push(Request { verb, fenced, reply_at });
             match verb {
                 Verb::Fence => self.fence_asked = true,
-                Verb::Flush { .. } => last_flushes.extend(flush),
-                Verb::Read { length, .. } => {
-                    push(Verb::Read { address, length, flush: Flush::No }, false);
-                    last_flushes.extend(flush);
-                }
+                Verb::Flush { .. } => {}
+                Verb::Read { length, .. } => push(Verb::Read { address, length, flush: Flush::No }, false),
                 Verb::Write { bytes, .. } => {
                     push(Verb::Write { address, bytes, flush: Flush::No }, self.fence_if(self.fence_asked));
-                    flush.into_iter().for_each(|flush| push(flush, false));
-                    self.write_unflushed |= needs_flush;
                 }
                 Verb::Cas { expected, new, .. } => {
                     // The agent serves a change of a lease, so that cannot carry a fence for the card.
                     let is_due =
                         (self.fence_asked || self.write_unflushed) && !verb.changes_lease(&self.greeting);
                     push(Verb::Cas { address, expected, new, flush: Flush::No }, self.fence_if(is_due));
-                    last_flushes.extend(flush);
+                }
+            }
+            if verb.flushes() && address < SCRATCH && self.flushing == Flushing::ByRequest {
+                let flush = Verb::Flush { address, length: length as u32 };
+                if verb.flushes_before_cas() {
+                    push(flush, false);
+                    self.write_unflushed = true;
+                } else {
+                    // The read that ends a swap covers its summary and its head.
+                    while last_flushes.pop_if(|earlier| covers(&flush, earlier)).is_some() {}
+                    last_flushes.push(flush);
                 }
             }
             reply_at += verb.reply_bytes();
@@ -91,6 +94,11 @@ impl Translator {
         }
         is_due
     }
+}
+
+fn covers(outer: &Verb, inner: &Verb) -> bool {
+    let ((start, length), (inner_start, inner_length)) = (outer.span(), inner.span());
+    start <= inner_start && inner_start + inner_length as u64 <= start + length as u64
 }
 
 /// What a card adds to every address during one boot of its box. A request that was meant for an earlier boot may

@@ -20,8 +20,8 @@
 //!
 //! **Durability.** A change is visible at once, and durable only after a flush that covers it, whoever sends that flush.
 //! A verb's own flush covers what that verb wrote or returned, and is complete before its frame is answered. The flush of
-//! a *write* is also complete before any later CAS of the connection takes effect. Other flushes may be grouped, which is
-//! what lets a disk serve a whole frame with two syncs.
+//! a *write* is also complete before any later CAS of the connection takes effect, unless it is [`Flush::Grouped`].
+//! All other flushes may be grouped, which is what lets a disk serve a whole frame with two syncs.
 //!
 //! **Leases.** A frame carries a [`Pass`], and each of its verbs takes effect only while the lease table holds that
 //! key in that slot. A frame without a pass reaches the scratch space only. A refused verb ends the connection.
@@ -32,7 +32,7 @@
 //!
 //! ```text
 //! request  length u32 | 0 u32 | slot u32 | key u64 | verbs         the length counts all after the zero
-//! verb     address u56, opcode u8 | operands                       opcode | 0x80: then flush the same bytes
+//! verb     address u56, opcode u8 | operands                       opcode | 0x80: then flush the same bytes; | 0xc0: grouped
 //!            read: length u32    write: length u32, bytes    cas: expected u64, new u64    flush: length u32    fence: none
 //! reply    length u32 | 0 u32 | for each read its bytes, for each CAS the word that it found
 //! refusal  (1 << 31 | reason) u32 | 0 u32
@@ -64,6 +64,7 @@ const CAS: u8 = 3;
 const FLUSH: u8 = 4;
 const FENCE: u8 = 5;
 const THEN_FLUSH: u8 = 0x80;
+const GROUPED: u8 = 0x40;
 
 /// Names one run of a box's process. Random, and never zero.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -97,6 +98,8 @@ pub const fn lease_address(slot: u32) -> u64 {
 pub enum Flush {
     No,
     Yes,
+    /// The same, but no later CAS waits for it even if the verb is a write.
+    Grouped,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -156,11 +159,17 @@ impl Verb<'_> {
     pub fn flushes(&self) -> bool {
         match *self {
             Verb::Read { flush, .. } | Verb::Write { flush, .. } | Verb::Cas { flush, .. } => {
-                flush == Flush::Yes
+                flush != Flush::No
             }
             Verb::Flush { .. } => true,
             Verb::Fence => false,
         }
+    }
+
+    /// Whether later CASes wait for its flush.
+    #[inline]
+    pub fn flushes_before_cas(&self) -> bool {
+        matches!(self, Verb::Write { flush: Flush::Yes, .. })
     }
 
     /// Whether it claims or revokes a lease. No card can do that, so the box's agent does.
@@ -199,7 +208,11 @@ impl Verb<'_> {
 #[inline]
 fn opcode_word(opcode: u8, flush: Flush, address: u64) -> u64 {
     assert!(address >> ADDRESS_BITS == 0);
-    let opcode = if flush == Flush::Yes { opcode | THEN_FLUSH } else { opcode };
+    let opcode = match flush {
+        Flush::No => opcode,
+        Flush::Yes => opcode | THEN_FLUSH,
+        Flush::Grouped => opcode | THEN_FLUSH | GROUPED,
+    };
     u64::from(opcode) << ADDRESS_BITS | address
 }
 
@@ -224,8 +237,13 @@ impl<'a> Verbs<'a> {
         let word = self.0.try_get_u64_le().ok()?;
         let opcode = (word >> ADDRESS_BITS) as u8;
         let address = word & ((1 << ADDRESS_BITS) - 1);
-        let flush = if opcode & THEN_FLUSH == 0 { Flush::No } else { Flush::Yes };
-        match opcode & !THEN_FLUSH {
+        let flush = match opcode & (THEN_FLUSH | GROUPED) {
+            0 => Flush::No,
+            THEN_FLUSH => Flush::Yes,
+            GROUPED => return None,
+            _ => Flush::Grouped,
+        };
+        match opcode & !(THEN_FLUSH | GROUPED) {
             READ => Some(Verb::Read { address, length: self.0.try_get_u32_le().ok()?, flush }),
             FLUSH => Some(Verb::Flush { address, length: self.0.try_get_u32_le().ok()? }),
             WRITE => {

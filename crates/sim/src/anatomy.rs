@@ -176,7 +176,7 @@ impl Anatomy<'_> {
         let Verb::Write { address, bytes, .. } = verb else { return Vec::new() };
         match self.place(address) {
             // The ledger judges a swap's summary as it does a CAS there.
-            Place::Summary { .. } if matches!(verb, Verb::Write { flush: Flush::Grouped, .. }) => Vec::new(),
+            Place::Summary { .. } if bytes.len() < SLOT_BYTES => Vec::new(),
             Place::Head { array, .. } | Place::Summary { array, .. } => vec![array],
             Place::ArrayWord { array: first } => {
                 let changes = |&(array, word): &(Array, u64)| {

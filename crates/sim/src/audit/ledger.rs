@@ -355,8 +355,10 @@ impl Ledger {
                 self.spares_evidence(anatomy, bucket, address, anatomy.rank_shown(bucket, address, new))?;
                 self.note_swap(target, bucket, array, new)
             }
-            // A server that replaces a summary has built its own state on it.
-            (Verb::Cas { .. }, Place::Summary { array, index }) if !sender.name.starts_with("server") => {
+            // A server that replaces a summary found the replica sound, earlier in the same step.
+            (Verb::Cas { .. } | Verb::Write { .. }, Place::Summary { array, index })
+                if !sender.name.starts_with("server") =>
+            {
                 let Some(bucket) = bucket_at(array, index) else { return Ok(()) };
                 let slot = anatomy.plan.slot(array, index);
                 // Beside a sound record, the summary is no evidence of its own.

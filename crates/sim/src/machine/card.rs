@@ -122,7 +122,9 @@ impl<'a> QueuePair<'a> {
         network.frames.update(|frames| frames + 1);
 
         let mut reads = verbs.iter().filter(|verb| matches!(verb, Verb::Read { .. }));
-        for Request { verb, fenced, reply_at } in self.translator.requests(verbs.iter().copied()) {
+        let requests = self.translator.requests(verbs.iter().copied());
+        network.observe_requests(&requests);
+        for Request { verb, fenced, reply_at } in requests {
             // The audit wants to know whether a read was meant to be flushed. Running it flushes nothing.
             let verb =
                 if let Verb::Read { .. } = verb { *reads.next().expect("reads stay reads") } else { verb };

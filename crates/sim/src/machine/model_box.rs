@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 
+use fabric::card::Request;
 use fabric::wire::{SCRATCH, Verb};
 use fabric::{BootId, Greeting, Time};
 
@@ -24,6 +25,8 @@ pub trait Observer {
     fn before(&self, access: &Access) -> bool;
     /// A flush has just made some words durable.
     fn flushed(&self, _target: &ModelBox) {}
+    /// A card has been given the requests of one frame.
+    fn requested(&self, _requests: &[Request]) {}
 }
 
 /// A disk that finishes no flush for a while, whether or not its box restarts.

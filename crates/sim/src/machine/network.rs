@@ -10,6 +10,7 @@ use std::rc::{Rc, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use fabric::card::Request;
 use fabric::wire::{self, Refusal, Verb};
 use fabric::{ConnectError, Greeting, Host, Link, LocalFuture, Port, Time};
 
@@ -270,6 +271,10 @@ impl Network {
 
     pub(super) fn observe_flush(&self, target: &ModelBox) {
         self.observers.borrow().iter().for_each(|observer| observer.flushed(target));
+    }
+
+    pub(super) fn observe_requests(&self, requests: &[Request]) {
+        self.observers.borrow().iter().for_each(|observer| observer.requested(requests));
     }
 
     /// What a box may do between any two steps of a connection.

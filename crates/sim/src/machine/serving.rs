@@ -64,7 +64,7 @@ impl ModelBox {
             self.perform(network, sender, pass, verb, &mut reply[reply_start..], &mut owed).await?;
             if address < SCRATCH && verb.flushes() {
                 let flush = Owed::new(address, length, self.medium.borrow().serial());
-                owed.push(Owed { of_write: matches!(verb, Verb::Write { .. }), ..flush });
+                owed.push(Owed { of_write: verb.flushes_before_cas(), ..flush });
             }
         }
         if !owed.is_empty() {

@@ -1,0 +1,128 @@
+//! What one call asks of the cards. `journal/fewer-atomics.md` has these figures, and what follows from them.
+
+use fabric::card::{Flushing, Request as Work};
+use fabric::wire::SCRATCH;
+use layout::{SLOT_BYTES, Slot};
+
+use super::*;
+use crate::machine::{Card, Observer, Weather};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Cost {
+    frames: usize,
+    /// With atomics and flushes, but without the read of the epoch that ends each frame.
+    requests: usize,
+    atomics: usize,
+    fences: usize,
+    /// Until the call is answered. On a card, each fence on the way adds one.
+    round_trips: u128,
+}
+
+impl Observer for Cell<Cost> {
+    fn before(&self, _: &Access) -> bool {
+        false
+    }
+
+    fn requested(&self, requests: &[Work]) {
+        // Idle polls stay in the scratch space.
+        let in_region = requests.iter().filter(|it| it.verb.span().0 < SCRATCH).count();
+        if in_region > 0 {
+            let mut cost = self.get();
+            cost.frames += 1;
+            cost.requests += in_region;
+            cost.atomics += requests.iter().filter(|it| matches!(it.verb, Verb::Cas { .. })).count();
+            cost.fences += requests.iter().filter(|it| it.fenced).count();
+            self.set(cost);
+        }
+    }
+}
+
+/// `expected` is for an insert, an overwrite and a get: frames, requests, atomics, fences and round trips.
+fn costs_are(flushing: Flushing, expected: [[usize; 5]; 3]) {
+    let adjust = |recipe: &mut Recipe| {
+        make_roomy(recipe, 3, 1);
+        recipe.card = Some(Card { flushing, late_one_in: 0 });
+        recipe.client.timing.release_after = ms(60_000);
+    };
+    play_on(adjust, async move |pool, caller| {
+        // This takes space, which later calls find at hand.
+        lone_key(pool, &caller).await;
+        kill_all(pool, Role::Meta);
+        let weather = Weather { is_steady: true, ..Weather::CALM };
+        pool.network.set_weather(weather);
+        pool.world.sleep(ms(100)).await;
+        let tally = Rc::new(Cell::new(Cost::default()));
+        pool.network.add_observer(tally.clone());
+
+        let bucket_of = |key| pool.plan.geometry.locate(&pool.workload.name(key)).0;
+        let key = (1..KEYS).find(|&key| bucket_of(key) != bucket_of(0)).ok_or("all keys share a bucket")?;
+        let mut costs = Vec::new();
+        for is_put in [true, true, false] {
+            let began = pool.world.now();
+            done(if is_put { put(pool, &caller, key).await } else { get(pool, &caller, key).await })?;
+            let round_trips = (pool.world.now() - began).as_nanos() / (weather.delay * 2).as_nanos();
+            pool.world.sleep(ms(10)).await;
+            costs.push(Cost { round_trips, ..tally.take() });
+        }
+        let expected = expected.map(|[frames, requests, atomics, fences, round_trips]| Cost {
+            frames,
+            requests,
+            atomics,
+            fences,
+            round_trips: round_trips as u128,
+        });
+        require(costs == expected, &format!("an insert, an overwrite and a get cost {costs:?}"))
+    });
+}
+
+#[test]
+fn a_put_takes_three_atomics_and_no_fence_where_visible_is_durable() {
+    costs_are(Flushing::Needless, [[6, 16, 3, 0, 3], [6, 16, 3, 0, 3], [2, 4, 0, 0, 2]]);
+}
+
+#[test]
+fn flushes_add_a_fence_to_each_look_and_two_to_each_swap() {
+    costs_are(Flushing::ByRequest, [[6, 26, 3, 9, 3], [6, 26, 3, 9, 3], [2, 6, 0, 2, 2]]);
+}
+
+/// A writer sleeps before its copies, and another overtakes it. The first time it takes no care, and must mend.
+#[test]
+fn a_copy_that_loses_leaves_its_follower_with_a_summary() {
+    let adjust = |recipe: &mut Recipe| {
+        (recipe.client.timing.release_after, recipe.meta.idle_sweep_every) = (ms(60_000), ms(60_000));
+    };
+    play_on(adjust, async |pool, sleeper| {
+        let rival = pool.start(Role::Server);
+        let (bucket, _, followers) = lone_key(pool, &sleeper).await;
+        kill_all(pool, Role::Meta);
+        let rival = rival.caller().ok_or("the rival has not connected")?;
+        let slots = || {
+            let read =
+                |model: Rc<ModelBox>| model.peek(slot_on(pool, &model, bucket), SLOT_BYTES, Slot::from_bytes);
+            followers.map(|follower| read(box_of(pool, bucket, follower)))
+        };
+        for has_lost_before in [false, true] {
+            let has_swapped = upon(pool, |pool, access, place| {
+                swaps_head(access, place)
+                    .then(|| access.sender.pause_until(pool.world.now() + ms(100)))
+                    .is_some()
+            });
+            let overtake = async {
+                has_swapped.await?;
+                done(put(pool, &rival, 0).await)?;
+                pool.world.sleep(ms(10)).await;
+                Ok::<_, String>(slots())
+            };
+            let (slept, left_by_rival) = futures::join!(put(pool, &sleeper, 0), overtake);
+            done(slept)?;
+            pool.world.sleep(ms(50)).await;
+            let has_summary = |slot: &Slot| slot.summary(&pool.plan.geometry, bucket).is_some();
+            require(slots().iter().all(has_summary), "a follower is left without a summary")?;
+            require(
+                has_lost_before == (slots() == left_by_rival?),
+                "only the first loss should touch the slots",
+            )?;
+        }
+        Ok(())
+    });
+}
