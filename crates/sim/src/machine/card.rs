@@ -8,34 +8,18 @@
 //! - **An agent changes the leases,** in its own time, and may be paused while the card goes on.
 //! - **Keys repeat after a reboot.** What is sent to an earlier boot is let in.
 
-use std::cell::Cell;
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::Poll;
 
-use fabric::card::{Flushing, Request, Translator, base_address};
+use fabric::card::{Request, Translator, base_address};
 use fabric::wire::{self, PREFIX_BYTES, Refusal, Verb};
 use fabric::{Greeting, Pass, Time};
 
 use super::network::Connection;
 use super::serving::Owed;
-use super::{ModelBox, Network, Process};
-
-#[derive(Clone, Copy, Debug)]
-pub struct Card {
-    pub flushing: Flushing,
-    /// The requests that are late, of those that may be.
-    pub late_one_in: usize,
-}
-
-/// What a box has only behind a card.
-#[derive(Default)]
-pub struct CardState {
-    pub agent_paused_until: Cell<Time>,
-    /// The word of the latest CAS, its connection, and until when it may still undo a write.
-    last_cas: Cell<(u64, Option<*const Connection>, Time)>,
-}
+use super::{Card, ModelBox, Network, Process};
 
 /// A request that has been passed over.
 struct Late {
@@ -50,7 +34,7 @@ struct Late {
 }
 
 /// The card's end of one connection.
-pub(super) struct QueuePair<'a> {
+struct QueuePair<'a> {
     network: &'a Network,
     connection: &'a Connection,
     target: &'a Rc<ModelBox>,
@@ -63,20 +47,37 @@ pub(super) struct QueuePair<'a> {
     for_agent: VecDeque<Late>,
 }
 
-impl<'a> QueuePair<'a> {
-    pub fn new(
-        network: &'a Network,
-        connection: &'a Connection,
-        target: &'a Rc<ModelBox>,
+impl ModelBox {
+    pub(super) async fn serve_as_card(
+        self: &Rc<Self>,
+        network: &Network,
+        connection: &Connection,
         card: Card,
-    ) -> Self {
-        let translator = Translator::new(target.greeting(), card.flushing);
+    ) -> Result<(), Refusal> {
+        let translator = Translator::new(self.greeting(), card.flushing);
         let (replies, answered, late, for_agent) = Default::default();
-        QueuePair { network, connection, target, card, translator, replies, answered, late, for_agent }
+        QueuePair { network, connection, target: self, card, translator, replies, answered, late, for_agent }
+            .serve()
+            .await
     }
 
+    /// A frame for an earlier boot meets a card whose keys are the same again. Only its addresses can keep it out.
+    pub(super) fn admit_stray(&self, network: &Network, sender: &Process, old: Greeting, frame: &[u8]) {
+        let Ok((_, verbs)) = wire::open_request(frame) else { return };
+        network.count("card: frames for an old boot");
+        let shift = base_address(old.boot).wrapping_sub(base_address(self.greeting().boot));
+        let changes = verbs.flatten().filter(|verb| matches!(verb, Verb::Write { .. } | Verb::Cas { .. }));
+        if changes.map(|verb| verb.span().0.wrapping_add(shift)).any(|address| address < old.region_bytes) {
+            network
+                .world
+                .fail(format!("{} changes {} by a key of an earlier boot", sender.name, self.address));
+        }
+    }
+}
+
+impl QueuePair<'_> {
     /// Serves the connection until it has ended, and nothing more will come of it.
-    pub async fn serve(mut self) -> Result<(), Refusal> {
+    async fn serve(mut self) -> Result<(), Refusal> {
         let (network, world) = (self.network, &self.network.world);
         let mut is_open = true;
         while is_open || self.next_due().is_some() {
@@ -104,6 +105,10 @@ impl<'a> QueuePair<'a> {
             }
         }
         Ok(())
+    }
+
+    fn id(&self) -> usize {
+        std::ptr::from_ref(self.connection).addr()
     }
 
     fn next_due(&self) -> Option<Time> {
@@ -216,7 +221,7 @@ impl<'a> QueuePair<'a> {
             Verb::Cas { .. } => {
                 // No answer gets to another node, and a write back from it, in so short a time.
                 let until = network.world.now() + network.weather().delay / 4;
-                target.card_state.last_cas.set((address, Some(self.connection), until));
+                target.card_state.last_cas.set((address, self.id(), until));
             }
             _ => {}
         }
@@ -228,7 +233,7 @@ impl<'a> QueuePair<'a> {
         let (address, connection, until) = self.target.card_state.last_cas.get();
         matches!(verb, Verb::Write { .. })
             && verb.span() == (address, 8)
-            && connection != Some(self.connection)
+            && connection != self.id()
             && self.network.world.now() < until
     }
 
@@ -252,27 +257,5 @@ fn without_bytes(verb: Verb) -> Option<Verb<'static>> {
         Verb::Cas { address, expected, new, flush } => Some(Verb::Cas { address, expected, new, flush }),
         Verb::Flush { address, length } => Some(Verb::Flush { address, length }),
         Verb::Write { .. } | Verb::Fence => None,
-    }
-}
-
-/// A frame for an earlier boot of the box meets a card whose keys are the same again. Only its addresses can keep it out.
-pub(super) fn strays_in(
-    network: &Network,
-    sender: &Rc<Process>,
-    target: &Rc<ModelBox>,
-    old: Greeting,
-    frame: &[u8],
-) {
-    let Ok((_, verbs)) = wire::open_request(frame) else { return };
-    network.count("card: frames for an old boot");
-    let shift = base_address(old.boot).wrapping_sub(base_address(target.greeting().boot));
-    for verb in verbs.flatten().filter(|verb| matches!(verb, Verb::Write { .. } | Verb::Cas { .. })) {
-        let address = verb.span().0.wrapping_add(shift);
-        if address < old.region_bytes {
-            let (sender, target) = (&sender.name, &target.address);
-            return network
-                .world
-                .fail(format!("{sender} changes {target} at {address}, by a key of an earlier boot"));
-        }
     }
 }

@@ -8,9 +8,8 @@ mod network;
 mod serving;
 mod world;
 
-pub use card::Card;
 pub use dice::Dice;
 pub use medium::Medium;
-pub use model_box::{Access, Hang, ModelBox, Observer};
+pub use model_box::{Access, Card, Hang, ModelBox, Observer};
 pub use network::{Network, Weather};
 pub use world::{Clock, Process, World};

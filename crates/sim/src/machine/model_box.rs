@@ -4,12 +4,11 @@ use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 
-use fabric::card::Request;
+use fabric::card::{Flushing, Request};
 use fabric::wire::{SCRATCH, Verb};
 use fabric::{BootId, Greeting, Time};
 
-use super::card::CardState;
-use super::{Card, Clock, Medium, Process, World};
+use super::{Clock, Medium, Process, World};
 
 /// One verb, or one piece of a torn verb, that is about to take effect.
 pub struct Access<'a> {
@@ -35,6 +34,21 @@ pub struct Hang {
     pub until: Time,
     /// A flush of bytes that are durable already still ends.
     pub spares_clean_bytes: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Card {
+    pub flushing: Flushing,
+    /// The requests that are late, of those that may be.
+    pub late_one_in: usize,
+}
+
+/// What a box has only behind a card.
+#[derive(Default)]
+pub struct CardState {
+    pub agent_paused_until: Cell<Time>,
+    /// The word of the latest CAS, the id of its connection, and until when it may still undo a write.
+    pub(super) last_cas: Cell<(u64, usize, Time)>,
 }
 
 pub struct ModelBox {

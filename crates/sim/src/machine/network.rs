@@ -14,7 +14,6 @@ use fabric::card::Request;
 use fabric::wire::{self, Refusal, Verb};
 use fabric::{ConnectError, Greeting, Host, Link, LocalFuture, Port, Time};
 
-use super::card::{QueuePair, strays_in};
 use super::{Access, ModelBox, Observer, Process, World};
 
 const CONNECT_LIMIT: Duration = Duration::from_millis(40);
@@ -337,7 +336,7 @@ async fn answer(end: End, target: Rc<ModelBox>) {
             let paused_until = target.card_state.agent_paused_until.get();
             network.world.sleep(paused_until.saturating_sub(network.world.now())).await;
             replies.send(network, Some(hello));
-            QueuePair::new(network, &end.connection, &target, card).serve().await
+            target.serve_as_card(network, &end.connection, card).await
         }
         None => {
             replies.send(network, Some(hello));
@@ -386,7 +385,7 @@ async fn drive(end: End, port: Port, target: Rc<ModelBox>, greeting: Greeting) {
             }
             if let Some(frame) = port.take_frame(now) {
                 if target.card.is_some() && target.greeting().boot != greeting.boot {
-                    strays_in(network, &requests.from, &target, greeting, &frame);
+                    target.admit_stray(network, &requests.from, greeting, &frame);
                 }
                 requests.send(network, Some(frame));
             }
