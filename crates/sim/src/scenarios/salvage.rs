@@ -107,7 +107,8 @@ fn after_an_uncommitted_change(one_was_never_written: bool, one_is_moving: bool)
             let moves = |map: &Map| map.partitions[0].membership.moving().is_some();
             await_map(pool, "no move begins", moves).await?;
         }
-        salvage(pool, bucket).await?;
+        let told = salvage(pool, bucket).await?;
+        require(told.older_keys.len() == 2, &format!("the operator is told: {told}"))?;
         require(values(pool, &caller, PAIR).await? == acknowledged, "an acknowledged value is gone")
     });
 }
