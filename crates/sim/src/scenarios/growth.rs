@@ -50,15 +50,24 @@ pub async fn leave_a_child_unborn(pool: &Rc<Pool>, caller: &Caller) -> Result<Bu
 /// A mender has decided to make room, and sleeps before it takes the segments. Its successor doubles the index.
 #[test]
 fn a_deposed_mender_does_not_empty_the_new_slots() {
-    play_on(one_partition, async |pool, caller| {
+    // It reads the level twice to judge the room, and then once to see what it must add.
+    (1..=3).for_each(sleeps_after_reading_the_level);
+}
+
+fn sleeps_after_reading_the_level(times: u32) {
+    play_on_seeds(3, one_partition, async move |pool, caller| {
         put_all(pool, &caller).await?;
         kill_all(pool, Role::Mender);
         kill_all(pool, Role::Meta);
         start_growing_mender(pool);
         let first = pool.with_role(Role::Mender)[0].clone();
+        let reads = Cell::new(0);
         upon(pool, move |pool, access, place| {
-            let reads_table = is_from(access, Role::Mender) && place == Place::SegmentWord { segment: 0 };
-            reads_table.then(|| access.sender.pause_until(pool.world.now() + ms(2500))).is_some()
+            let is_first_box = Rc::ptr_eq(access.target, &pool.network.boxes[0]);
+            reads.update(|it| {
+                it + u32::from(is_from(access, Role::Mender) && is_first_box && place == Place::Level)
+            });
+            (reads.get() == times).then(|| access.sender.pause_until(pool.world.now() + ms(2500))).is_some()
         })
         .await?;
         // It keeps its leases, as if it went on acknowledging epochs.
