@@ -29,6 +29,12 @@ fn delay_next_swap(pool: &Rc<Pool>, delay: Duration) {
     });
 }
 
+/// Meta first revokes the leases of the mender, which is dead. Grace would wait for those until the late swap had landed.
+async fn stop_meta_once_grace_is_quick(pool: &Pool) {
+    pool.world.sleep(ms(1000)).await;
+    kill_all(pool, Role::Meta);
+}
+
 async fn connect(pool: &Pool, model: &ModelBox) -> Result<Link, String> {
     pool.operator().connect(&model.address).await.map_err(|error| error.to_string())
 }
@@ -69,7 +75,7 @@ fn an_acknowledgement_passes_no_swap() {
     };
     play_on(keeps_its_space, async |pool, caller| {
         let (bucket, primary, _) = lone_key(pool, &caller).await;
-        kill_all(pool, Role::Meta);
+        stop_meta_once_grace_is_quick(pool).await;
         let model = box_of(pool, bucket, primary);
         let link = connect(pool, &model).await?;
         // The step lasts until its server has learnt of the epoch.
@@ -95,7 +101,7 @@ fn grace_waits_for_a_paused_agent() {
 fn a_segment_is_given_back_after_the_swaps_that_name_it() {
     play_on(behind_cards_that_never_flush, async |pool, caller| {
         let (bucket, primary, _) = lone_key(pool, &caller).await;
-        kill_all(pool, Role::Meta);
+        stop_meta_once_grace_is_quick(pool).await;
         let model = box_of(pool, bucket, primary);
         model.store(fabric::wire::lease_address(layout::META_SLOT), &[0; 8]);
         abandon_a_swap(pool, &caller, bucket, primary, ms(0)).await;
