@@ -51,23 +51,24 @@ pub async fn leave_a_child_unborn(pool: &Rc<Pool>, caller: &Caller) -> Result<Bu
 #[test]
 fn a_deposed_mender_does_not_empty_the_new_slots() {
     // It reads the level twice to judge the room, and then once to see what it must add.
-    (1..=3).for_each(sleeps_after_reading_the_level);
-}
-
-fn sleeps_after_reading_the_level(times: u32) {
-    play_on_seeds(3, one_partition, async move |pool, caller| {
+    const LEVEL_READS: u32 = 3;
+    play_on_seeds(30, one_partition, async |pool, caller| {
         put_all(pool, &caller).await?;
         kill_all(pool, Role::Mender);
         kill_all(pool, Role::Meta);
-        start_growing_mender(pool);
-        let first = pool.with_role(Role::Mender)[0].clone();
+        // Its rounds are far apart, so in some seeds it goes on for a while before it finds itself deposed.
+        let first = start_dogged_mender(pool, |config| {
+            (config.levels_max, config.timeout, config.round_every) = (1, ms(300), ms(2900));
+        });
         let reads = Cell::new(0);
         upon(pool, move |pool, access, place| {
             let is_first_box = Rc::ptr_eq(access.target, &pool.network.boxes[0]);
             reads.update(|it| {
                 it + u32::from(is_from(access, Role::Mender) && is_first_box && place == Place::Level)
             });
-            (reads.get() == times).then(|| access.sender.pause_until(pool.world.now() + ms(2500))).is_some()
+            (reads.get() == LEVEL_READS)
+                .then(|| access.sender.pause_until(pool.world.now() + ms(2500)))
+                .is_some()
         })
         .await?;
         // It keeps its leases, as if it went on acknowledging epochs.
@@ -81,7 +82,13 @@ fn sleeps_after_reading_the_level(times: u32) {
         start_growing_mender(pool);
         has_doubled(pool).await?;
         put_all(pool, &caller).await?;
+        pool.world.sleep(ms(100)).await;
+        let child = Bucket { index: 1, ..Bucket::default() };
+        let rank_on = |model: &Rc<ModelBox>| header_on(pool, model, child).map(|header| header.state.rank);
+        let before = Vec::from_iter(pool.network.boxes.iter().map(rank_on));
         pool.world.sleep(ms(3500)).await;
+        let is_kept = pool.network.boxes.iter().zip(before).all(|(model, rank)| rank_on(model) >= rank);
+        require(is_kept, "a new slot has been emptied")?;
         pool.kill(&first);
         pool.network.boxes.iter().for_each(|model| pool.anatomy(model).revoke_servers());
         pool.start(Role::Meta);

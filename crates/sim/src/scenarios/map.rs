@@ -341,3 +341,27 @@ fn flipped_bits_in_labels_erase_no_values() {
         });
     }
 }
+
+/// A server's read of a new map hangs on one box. The other boxes tell it of their new epochs meanwhile.
+#[test]
+fn a_server_acknowledges_no_epoch_while_it_still_fetches_the_map() {
+    play(async |pool, caller| {
+        kill_all(pool, Role::Meta);
+        pool.world.sleep(ms(200)).await;
+        let hangs = upon(pool, |pool, access, place| {
+            let strikes = is_from(access, Role::Server) && place == Place::Shown;
+            strikes.then(|| pool.network.stall(access.sender.clone(), pool.world.now() + ms(300))).is_some()
+        });
+        let node = caller.server.node().clone();
+        let version = node.map().version;
+        let acknowledged = upon(pool, move |pool, access, place| {
+            let strikes = is_from(access, Role::Server) && matches!(place, Place::LeaseEpoch { .. });
+            if strikes && node.map().version == version {
+                pool.world.fail("an epoch is acknowledged without its map".into());
+            }
+            strikes
+        });
+        leave_request(&pool.network.boxes[0], &Wish::Pace { bytes_per_s: Some(1 << 30) });
+        hangs.await.and(acknowledged.await)
+    });
+}
