@@ -22,7 +22,7 @@ The loser kept the 32-byte slots, so it did not get the benefit of a quarter of 
 
 **A wrong guess: that the hint could simply be written.** No verb is conditional on another, so the loser of a race
 would overwrite the winner's hint, and on hot keys, where it matters, it would nearly always be wrong. Each word of the
-hint is changed by CAS instead. Head words repeat when space is reused, so a writer also never publishes a head that
+hint is changed by CAS instead ([now only where there are races](fewer-atomics.md)). Head words repeat when space is reused, so a writer also never publishes a head that
 the hint it found would vouch for. That was not enough: the simulator found a torn hint that was void, and came true
 once the new swap had put its subject back. So the checksum word now ends in the head's check bits, and alone rules a head out.
 

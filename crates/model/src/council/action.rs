@@ -3,7 +3,7 @@
 use protocol::{Ballot, BoxId, BoxSet, Census, Stamp, Term, Voters, Welcome};
 
 use super::suites::{Changes, Config, OldRule, Wrong};
-use super::world::{BEHIND, Contents, LEADERS, Label, Leader, LeaderId, Map, Session, Standing, Violation};
+use super::world::{Admission, BEHIND, Contents, LEADERS, Label, Leader, LeaderId, Map, Session, Violation};
 use super::world::{World, first_boxes};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,11 +86,11 @@ fn offer_leading(world: &World, config: &Config, id: LeaderId, actions: &mut Vec
     let is_confirmed =
         has_own_map && leader.taken_by.is_none() && world.is_majority(map, world.seated(id), config);
     for box_id in map.members.iter() {
-        let action = match world.standing(id, box_id) {
-            Some(Standing::Seated) if world.disk(box_id).label == Some(label) => continue,
-            Some(Standing::Seated | Standing::Believed) => Action::Write(id, box_id),
-            Some(Standing::Uncounted) if has_own_map => Action::Write(id, box_id),
-            Some(Standing::ToBeFormatted) if is_confirmed => Action::Format(id, box_id),
+        let action = match world.admission(id, box_id) {
+            Some(Admission::Seated) if world.disk(box_id).label == Some(label) => continue,
+            Some(Admission::Seated | Admission::Believed) => Action::Write(id, box_id),
+            Some(Admission::Uncounted) if has_own_map => Action::Write(id, box_id),
+            Some(Admission::ToBeFormatted) if is_confirmed => Action::Format(id, box_id),
             None if has_own_map && world.budget.reconnections > 0 => {
                 let promised = world.disk(box_id).label.map_or(Term::default(), |label| label.promised);
                 match world.judge(map, box_id).welcome(promised, leader.term) {
@@ -115,7 +115,7 @@ fn changes(world: &World, config: &Config, id: LeaderId, is_confirmed: bool) -> 
     // Where the voters may change, a map that changes nothing adds little, unless it is a term's first.
     let is_wanted = config.changes == Changes::Nothing || map.ballot.term != leader.term;
     let mut changes = Vec::from_iter(is_wanted.then_some(Change::Nothing));
-    let is_unbelieved = |&box_id: &BoxId| world.standing(id, box_id) == Some(Standing::Unbelieved);
+    let is_unbelieved = |&box_id: &BoxId| world.admission(id, box_id) == Some(Admission::Unbelieved);
     changes.extend(map.members.iter().filter(is_unbelieved).map(Change::GiveUp));
     if config.changes == Changes::Nothing {
         return changes;
@@ -154,12 +154,12 @@ pub fn apply(world: &mut World, action: Action, config: &Config) {
             }
             let disk = world.judge(world.map(world.leader(id).map), box_id);
             let is_believed = disk.is_believed() || config.old_rule == Some(OldRule::WrongDiskVotes);
-            open(world, id, box_id, if is_believed { Standing::Believed } else { Standing::Unbelieved });
+            open(world, id, box_id, if is_believed { Admission::Believed } else { Admission::Unbelieved });
         }
         Action::Propose(id, change) => propose(world, id, change),
         Action::Format(id, box_id) => {
             world.boxes[box_id.index()].disk.stamp = None;
-            open(world, id, box_id, Standing::Believed);
+            open(world, id, box_id, Admission::Believed);
         }
         Action::Restart(box_id) => {
             world.budget.restarts -= 1;
@@ -199,8 +199,8 @@ pub fn apply(world: &mut World, action: Action, config: &Config) {
     }
 }
 
-fn open(world: &mut World, leader: LeaderId, box_id: BoxId, standing: Standing) {
-    world.boxes[box_id.index()].session = Some(Session { leader, standing });
+fn open(world: &mut World, leader: LeaderId, box_id: BoxId, admission: Admission) {
+    world.boxes[box_id.index()].session = Some(Session { leader, admission });
 }
 
 fn restart(world: &mut World, box_id: BoxId) {
@@ -228,12 +228,12 @@ fn elect(world: &mut World, id: LeaderId, reached: BoxSet, config: &Config) {
     for box_id in (reached & map.members).iter() {
         let is_believed =
             world.judge(&map, box_id).is_believed() || config.old_rule == Some(OldRule::WrongDiskVotes);
-        let standing = match (counted.contains(box_id), is_believed) {
-            (true, _) => Standing::Believed,
-            (false, true) => Standing::Uncounted,
-            (false, false) => Standing::Unbelieved,
+        let admission = match (counted.contains(box_id), is_believed) {
+            (true, _) => Admission::Believed,
+            (false, true) => Admission::Uncounted,
+            (false, false) => Admission::Unbelieved,
         };
-        open(world, id, box_id, standing);
+        open(world, id, box_id, admission);
     }
     world.leaders[usize::from(id)] =
         Some(Leader { term, map: newest, taken_by: Some(BoxSet::EMPTY), late: BoxSet::EMPTY });
@@ -247,7 +247,7 @@ fn write(world: &mut World, id: LeaderId, box_id: BoxId, config: &Config) {
     // A box that has been formatted is stamped once it has its label.
     let lowest = map.lowest_stamps[box_id.index()];
     disk.stamp = disk.stamp.or((lowest > Stamp::default()).then_some(lowest));
-    open(world, id, box_id, Standing::Seated);
+    open(world, id, box_id, Admission::Seated);
     leader.taken_by =
         leader.taken_by.map(|boxes| if leader.late.contains(box_id) { boxes } else { boxes.with(box_id) });
     let has_majority = leader.taken_by.take_if(|boxes| world.is_majority(&map, *boxes, config)).is_some();
@@ -269,14 +269,14 @@ fn propose(world: &mut World, id: LeaderId, change: Change) {
         Change::GiveUp(box_id) => {
             map.holding = map.holding.without(box_id);
             map.lowest_stamps[box_id.index()] = next_stamp;
-            open(world, id, box_id, Standing::ToBeFormatted);
+            open(world, id, box_id, Admission::ToBeFormatted);
         }
         Change::Add(box_id) => {
             map.members = map.members.with(box_id);
             map.lowest_stamps[box_id.index()] = next_stamp;
             let label = Label { promised: leader.term, map: leader.map, is_of_this_boot: true };
             world.boxes[box_id.index()].disk = Contents { label: Some(label), stamp: Some(next_stamp) };
-            open(world, id, box_id, Standing::Seated);
+            open(world, id, box_id, Admission::Seated);
         }
         Change::Activate(box_id) => map.holding = map.holding.with(box_id),
         Change::Drain(box_id) => map.holding = map.holding.without(box_id),

@@ -63,11 +63,11 @@ pub struct Machine {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Session {
     pub leader: LeaderId,
-    pub standing: Standing,
+    pub admission: Admission,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Standing {
+pub enum Admission {
     Unbelieved,
     /// The leader's last map gives up its replicas.
     ToBeFormatted,
@@ -120,7 +120,7 @@ impl World {
         boxes[..config.members].fill(Machine {
             disk: Contents { label: Some(label), stamp: Some(NOTED) },
             spare: None,
-            session: Some(Session { leader: 0, standing: Standing::Seated }),
+            session: Some(Session { leader: 0, admission: Admission::Seated }),
         });
         let leaders = [Some(Leader { term: ballot.term, map: 0, taken_by: None, late: BoxSet::EMPTY }), None];
         let (hurt, budget) = (BoxSet::EMPTY, config.budget);
@@ -139,14 +139,14 @@ impl World {
         self.boxes[box_id.index()].disk
     }
 
-    pub fn standing(&self, leader: LeaderId, box_id: BoxId) -> Option<Standing> {
-        self.boxes[box_id.index()].session.filter(|it| it.leader == leader).map(|it| it.standing)
+    pub fn admission(&self, leader: LeaderId, box_id: BoxId) -> Option<Admission> {
+        self.boxes[box_id.index()].session.filter(|it| it.leader == leader).map(|it| it.admission)
     }
 
     pub fn seated(&self, leader: LeaderId) -> BoxSet {
         first_boxes(BOXES_MAX)
             .iter()
-            .filter(|&it| self.standing(leader, it) == Some(Standing::Seated))
+            .filter(|&it| self.admission(leader, it) == Some(Admission::Seated))
             .collect()
     }
 
