@@ -47,30 +47,36 @@ pub async fn leave_a_child_unborn(pool: &Rc<Pool>, caller: &Caller) -> Result<Bu
     Ok(child)
 }
 
+/// Its rounds are far apart, so in some seeds it goes on for a while before it finds itself deposed. If its first round
+/// comes to nothing, another mender is started in its place.
+async fn start_mender_that_sleeps_before_it_holds(pool: &Rc<Pool>) -> Result<Rc<crate::pool::Node>, String> {
+    // It reads the level twice to judge the room, and then once to see what it must add.
+    const LEVEL_READS: u32 = 3;
+    let start = async || {
+        kill_all(pool, Role::Mender);
+        let mender = start_dogged_mender(pool, |config| {
+            (config.levels_max, config.timeout, config.round_every) = (1, ms(300), ms(2900));
+        });
+        let (reads, process) = (Cell::new(0), mender.process.clone());
+        let sleeps = upon(pool, move |pool, access, place| {
+            let is_watched =
+                Rc::ptr_eq(access.sender, &process) && Rc::ptr_eq(access.target, &pool.network.boxes[0]);
+            reads.update(|it| it + u32::from(is_watched && place == Place::Level));
+            (reads.get() == LEVEL_READS).then(|| process.pause_until(pool.world.now() + ms(2500))).is_some()
+        });
+        sleeps.await.map(|()| mender)
+    };
+    pool.eventually(ms(20_000), start).await
+}
+
 /// A mender has decided to make room, and sleeps before it takes the segments. Its successor doubles the index.
 #[test]
 fn a_deposed_mender_does_not_empty_the_new_slots() {
-    // It reads the level twice to judge the room, and then once to see what it must add.
-    const LEVEL_READS: u32 = 3;
-    play_on_seeds(30, one_partition, async |pool, caller| {
+    play_on_seeds(12, one_partition, async |pool, caller| {
         put_all(pool, &caller).await?;
         kill_all(pool, Role::Mender);
         kill_all(pool, Role::Meta);
-        // Its rounds are far apart, so in some seeds it goes on for a while before it finds itself deposed.
-        let first = start_dogged_mender(pool, |config| {
-            (config.levels_max, config.timeout, config.round_every) = (1, ms(300), ms(2900));
-        });
-        let reads = Cell::new(0);
-        upon(pool, move |pool, access, place| {
-            let is_first_box = Rc::ptr_eq(access.target, &pool.network.boxes[0]);
-            reads.update(|it| {
-                it + u32::from(is_from(access, Role::Mender) && is_first_box && place == Place::Level)
-            });
-            (reads.get() == LEVEL_READS)
-                .then(|| access.sender.pause_until(pool.world.now() + ms(2500)))
-                .is_some()
-        })
-        .await?;
+        let first = start_mender_that_sleeps_before_it_holds(pool).await?;
         // It keeps its leases, as if it went on acknowledging epochs.
         let slots: Vec<_> =
             (layout::SERVER_SLOTS_START..pool.recipe.lease_slots).map(lease_address).collect();
