@@ -2,8 +2,9 @@
 //! catching up on that box.
 //!
 //! ```text
-//! board    the leader's sealed report, 256 bytes | a row of words for each array
+//! board    the leader's sealed report, 256 bytes | a word for each patrol | a row of words for each array
 //! word     state 3 | tag 45 | progress 8 | beat 8                                    one for each range
+//! patrol   zero 15 | finding 2 | under way 1 | partition 14 | index 32
 //! ```
 //!
 //! The **tag** is a hash of the task that the word speaks of. For any other task the word counts as free, so
@@ -15,7 +16,7 @@ use fabric::wire::{LEASE_SLOT_BYTES, SCRATCH};
 use protocol::CatchUp;
 
 use crate::bits::{bits, checksum_words};
-use crate::geometry::{Array, Geometry, PartitionId};
+use crate::geometry::{Array, Bucket, Geometry, PartitionId};
 
 const RANGES_MAX: u64 = 64;
 const TAG_BITS: u32 = 45;
@@ -31,19 +32,59 @@ pub struct WorkBoard {
 
 impl WorkBoard {
     pub const REPORT_BYTES: u64 = 256;
+    pub const PATROLS: usize = 3;
 
     pub fn of(greeting: Greeting, geometry: &Geometry) -> WorkBoard {
         let report = SCRATCH + u64::from(greeting.lease_slots) * LEASE_SLOT_BYTES;
-        let rows = report + WorkBoard::REPORT_BYTES;
+        let rows = report + WorkBoard::REPORT_BYTES + WorkBoard::PATROLS as u64 * 8;
         let words = (SCRATCH + greeting.scratch_bytes / 4).saturating_sub(rows) / 8;
         let ranges_max = (words / u64::from(geometry.arrays)).min(RANGES_MAX) as u32;
         assert!(ranges_max > 0, "a box's scratch space has a word for each of its arrays");
         WorkBoard { report, rows, ranges_max }
     }
 
+    pub fn patrol(&self, index: usize) -> u64 {
+        self.report + WorkBoard::REPORT_BYTES + index as u64 * 8
+    }
+
     /// The first word of the replica in `array`.
     pub fn row(&self, array: Array) -> u64 {
         self.rows + u64::from(array.0) * u64::from(self.ranges_max) * 8
+    }
+}
+
+/// What a walk over some buckets has met.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Finding {
+    /// There is nothing to do there until something is written.
+    Nothing,
+    /// There was something to do, or will be soon.
+    Some,
+    /// There was so much to do that the next walk should not wait.
+    Plenty,
+}
+
+/// How far the workers have come in one pass over all buckets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PatrolWord {
+    /// The first bucket that nobody has taken. `None` between passes.
+    pub next: Option<Bucket>,
+    /// The most that the pass has met anywhere.
+    pub found: Finding,
+}
+
+impl PatrolWord {
+    pub fn to_word(self) -> u64 {
+        (self.found as u64) << 47 | self.next.map_or(0, |next| 1 << 46 | next.to_word())
+    }
+
+    pub fn from_word(word: u64) -> PatrolWord {
+        let found = match bits(word, 47, 2) {
+            0 => Finding::Nothing,
+            1 => Finding::Some,
+            _ => Finding::Plenty,
+        };
+        PatrolWord { next: (bits(word, 46, 1) == 1).then(|| Bucket::from_word(bits(word, 0, 46))), found }
     }
 }
 

@@ -1,5 +1,6 @@
 //! A mender's settings, and what it counts.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use replica::Timing;
@@ -15,9 +16,14 @@ pub struct Config {
     /// The index doubles once more than this share of its buckets hold a key, and at most so often.
     pub occupied_share_max: f64,
     pub levels_max: u8,
+    /// How many workers this mender has. They share its `scrub_bytes_per_s`.
+    pub threads: u16,
+    /// What each patrol may read.
     pub scrub_bytes_per_s: u64,
-    /// The rest between two passes of the scrub.
+    /// The rest between two passes of a patrol.
     pub scrub_rest: Duration,
+    /// The same, while nothing is written and the last pass has left nothing to do.
+    pub quiet_rest: Duration,
     /// How often boxes are stamped, absent ones sought, and the map reconsidered.
     pub round_every: Duration,
     /// How long a box may take to answer, and a server to acknowledge an epoch.
@@ -44,13 +50,41 @@ impl Default for Config {
             // That is about 1.1 keys for each bucket.
             occupied_share_max: 2.0 / 3.0,
             levels_max: layout::LEVEL_MAX,
+            threads: 1,
             scrub_bytes_per_s: 32 << 20,
             scrub_rest: Duration::from_secs(1),
+            quiet_rest: Duration::from_secs(300),
             round_every: Duration::from_millis(100),
             patience: Duration::from_secs(1),
             timeout: Duration::from_secs(5),
             // Grace waits for the idlest node.
             timing: Timing { poll_every: Duration::from_millis(25), ..Timing::default() },
+        }
+    }
+}
+
+/// What all workers of one mender have done. [`Report`] has the meanings.
+#[derive(Default)]
+pub(crate) struct Counts {
+    pub ranges_finished: AtomicU64,
+    pub repaired: AtomicU64,
+    pub expired: AtomicU64,
+    pub scrub_passes: AtomicU64,
+}
+
+impl Counts {
+    pub fn add(counter: &AtomicU64, more: u64) {
+        counter.fetch_add(more, Ordering::Relaxed);
+    }
+
+    pub fn complete(&self, report: Report) -> Report {
+        let read = |counter: &AtomicU64| counter.load(Ordering::Relaxed);
+        Report {
+            ranges_finished: read(&self.ranges_finished),
+            repaired: read(&self.repaired),
+            expired: read(&self.expired),
+            scrub_passes: read(&self.scrub_passes),
+            ..report
         }
     }
 }
@@ -62,7 +96,7 @@ pub struct Report {
     pub clock_disagrees: bool,
     /// Replicas that have caught up after a restart, a rebuild or a move.
     pub replicas_joined: u64,
-    /// Ranges that its first worker has finished, as a leader or a standby.
+    /// Ranges that its workers have finished, as a leader or a standby.
     pub ranges_finished: u64,
     pub repaired: u64,
     pub expired: u64,

@@ -9,13 +9,16 @@
 //! | `activate` | fences old generations, and activates replicas |
 //! | `tally` | gathers the proofs of the workers, and reports on their progress |
 //! | `relocate`, `placement` | starts and abandons moves, which also rebuild lost replicas, and changes the voters |
-//! | `scrub` | finds and repairs damage, and raises replicas that lag |
-//! | `reap` | deletes keys that have expired |
 //! | `grow`, `widen` | doubles the index when it gets crowded |
 //! | `requests`, `salvage` | does what operators ask |
 //!
-//! Leading or not, each of its threads is a [`Worker`], which takes restarted and new replicas through their buckets
-//! (`worker`, `tasks`, `catch_up`, `window`).
+//! Leading or not, each of its threads is a **worker**. The workers of all menders share these jobs:
+//!
+//! | module | job |
+//! |---|---|
+//! | `worker`, `tasks`, `catch_up`, `window` | takes restarted and new replicas through their buckets |
+//! | `patrol`, `scrub` | finds and repairs damage, and raises replicas that lag |
+//! | `patrol`, `reap` | deletes keys that have expired |
 //!
 //! The mender changes a bucket only through the steps of the `replica` crate, as a server does.
 
@@ -32,6 +35,7 @@ mod grow;
 mod jobs;
 mod leader;
 mod memory;
+mod patrol;
 mod placement;
 mod reap;
 mod relocate;
@@ -60,9 +64,9 @@ pub use crate::config::{Config, Report};
 use crate::council::Council;
 use crate::leader::Leader;
 use crate::memory::Memory;
-use crate::scrub::Depth;
 use crate::setback::Setback;
-pub use crate::worker::Worker;
+pub use crate::worker::Crew;
+use crate::worker::Worker;
 
 pub struct Mender {
     host: Rc<dyn Host>,
@@ -75,12 +79,17 @@ pub struct Mender {
 
 impl Mender {
     pub fn new(host: Rc<dyn Host>, addresses: &[String], catalog: Rc<dyn Catalog>, config: Config) -> Mender {
-        let worker = Worker::new(host.clone(), addresses, config.clone());
+        let worker = Worker::new(host.clone(), Crew::new(addresses, config.clone()));
         Mender { host, catalog, config, memory: Memory::new(addresses), worker }
     }
 
     pub fn report(&self) -> Report {
-        Report { ranges_finished: self.worker.ranges_finished(), ..self.memory.report.borrow().clone() }
+        self.worker.crew.counts.complete(self.memory.report.borrow().clone())
+    }
+
+    /// What each of its other [threads](Config::threads) needs.
+    pub fn crew(&self) -> Crew {
+        self.worker.crew.clone()
     }
 
     /// Runs for ever.
@@ -88,7 +97,7 @@ impl Mender {
         // A leader gets the map from its election.
         let find_pool = self.worker.find_pool(|| !self.catalog.leads());
         let parts =
-            [self.campaign().boxed_local(), find_pool.boxed_local(), self.worker.work().boxed_local()];
+            [self.campaign().boxed_local(), find_pool.boxed_local(), self.worker.work(true).boxed_local()];
         FuturesUnordered::from_iter(parts).next().await;
     }
 
@@ -139,10 +148,10 @@ impl Mender {
         admit::begin_term(&council, &self.config, &self.memory, &*self.catalog).await?;
         let map = council.map();
         tracing::info!(term = council.term.0, map = map.version.0, "leading");
-        self.memory.keep_only_jobs_of(map.pool());
         let node = self.worker.node_with((*map).clone());
 
         let leader = &Leader::new(&self.config, &self.memory, &*self.catalog, council, node);
+        let kit = patrol::Kit { node: &leader.node, config: &self.config, counts: &self.worker.crew.counts };
         let duties = [
             leader.keep_stamping().boxed_local(),
             leader.keep_labels().boxed_local(),
@@ -156,10 +165,7 @@ impl Mender {
             relocate::run(leader).boxed_local(),
             grow::run(leader).boxed_local(),
             requests::run(leader).boxed_local(),
-            reap::run(leader).boxed_local(),
-            scrub::mend_reported(leader).boxed_local(),
-            scrub::run(leader, Depth::Light).boxed_local(),
-            scrub::run(leader, Depth::Deep).boxed_local(),
+            scrub::mend_reported(leader, kit).boxed_local(),
         ];
         let mut duties: FuturesUnordered<_> = duties.into_iter().collect();
         Err(duties.next().await.expect("there are duties"))

@@ -1,11 +1,11 @@
 //! What a mender remembers from one term to the next. Nothing is lost without it but time.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fabric::{BootId, Time};
-use layout::{Bucket, Map, MapVersion, PoolId, Stamp};
+use layout::{Map, MapVersion, PoolId, Stamp};
 use protocol::Wait;
 
 use crate::absence::{Absence, Attempt};
@@ -30,10 +30,6 @@ pub struct Memory {
     booted: RefCell<BTreeMap<String, (BootId, Time)>>,
     absent: RefCell<BTreeMap<String, Absence>>,
     pub report: RefCell<Report>,
-    /// The pool that the cursors speak of.
-    pool_of_jobs: Cell<PoolId>,
-    /// Where the light and the deep scrub go on.
-    pub scrub_cursors: [Cell<Bucket>; 2],
 }
 
 impl Memory {
@@ -80,13 +76,6 @@ impl Memory {
         }
         memo.version = memo.version.max(self.agreed(memo.pool));
         self.memo.replace(memo);
-    }
-
-    /// The next pool on these boxes may be smaller.
-    pub fn keep_only_jobs_of(&self, pool: PoolId) {
-        if self.pool_of_jobs.replace(pool) != pool {
-            self.scrub_cursors.iter().for_each(|cursor| cursor.set(Bucket::default()));
-        }
     }
 
     pub fn note_answer(&self, address: &str, boot: BootId, now: Time) {

@@ -6,23 +6,20 @@
 //! for more of them, and pays more as the box fills. So a pool without expired keys is walked slowly however full it is,
 //! and one with many is walked without a pause.
 
-use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use client::internal::Janitor;
 use fabric::Flush;
 use futures::{StreamExt, stream};
-use layout::{Bucket, Entry, Head, Header, Parsed, PartitionId, Role, SLOT_BYTES, Tier, reapable_at_ms};
+use layout::{Bucket, Entry, Finding, Head, Header, Parsed, Role, SLOT_BYTES, Tier, reapable_at_ms};
 use protocol::Replica;
-use replica::{Fault, Node, Outlook, Retry, Step, write};
+use replica::{Fault, Outlook, Retry, Step, write};
 
-use crate::config::Config;
-use crate::leader::Leader;
-use crate::setback::Setback;
+use crate::config::Counts;
+use crate::patrol::Kit;
 
-const SLOTS_PER_SURVEY: u32 = 1024;
-const SURVEYS_AT_ONCE: usize = 4;
+pub const STRETCH_BUCKETS: u32 = 1024;
+pub const STRETCHES_AT_ONCE: usize = 4;
 const STEPS_PER_SURVEY_MAX: usize = 64;
 /// On a box that is full, each byte that is freed pays for reading this many. On an empty one it pays for one.
 const PAY_MAX: u64 = 64;
@@ -33,6 +30,8 @@ const TIDIED_BYTES: u64 = 256;
 struct Survey {
     /// The buckets that may have an expired key, or an entry of a transaction.
     due: Vec<Bucket>,
+    /// Some key will expire within the time that was asked about, or the buckets could not be read.
+    has_more_soon: bool,
     read_bytes: u64,
     /// The bytes of reading that each freed byte pays for.
     pay: u64,
@@ -47,74 +46,46 @@ struct Reaped {
     untidy: Vec<Bytes>,
 }
 
-pub async fn run(leader: &Leader<'_>) -> Setback {
-    let geometry = leader.node.geometry;
-    let count = |keys| leader.memory.report.borrow_mut().expired += keys;
-    let janitor = Janitor::new(leader.node.clone());
-    loop {
-        // Leaders that change often must not all begin at the same place.
-        let first = (leader.host().random() % u64::from(geometry.partitions)) as u32;
-        let partitions = (first..geometry.partitions).chain(0..first).map(PartitionId);
-        let has_paid = pass(&leader.node, &janitor, leader.config, partitions, count).await;
-        leader
-            .host()
-            .sleep(if has_paid { leader.config.round_every } else { leader.config.scrub_rest })
-            .await;
-    }
-}
-
-/// Reaps some partitions once, and tells `count` of the keys as they go. Returns whether that has paid for itself.
-async fn pass(
-    node: &Rc<Node>,
-    janitor: &Janitor,
-    config: &Config,
-    partitions: impl Iterator<Item = PartitionId>,
-    count: impl Fn(u64),
-) -> bool {
+/// Reaps the buckets from `first` on, and then waits for as long as that has not paid for.
+pub async fn stretch(kit @ Kit { node, janitor, config, counts }: Kit<'_>, first: Bucket) -> Finding {
     let host = &node.context.host;
-    let reap_run = async |first: Bucket| {
-        let Ok(survey) = Retry::mending(node, first, config.timeout).run(survey).await else { return -1 };
-        let visit = async |bucket| {
-            let mut reaped = Retry::new(node, bucket, host.now() + config.timeout).run(reap).await.ok()?;
-            for key in reaped.untidy.drain(..) {
-                reaped.bytes += janitor.tidy(key, config.timeout).await.ok()? * TIDIED_BYTES;
-            }
-            Some(reaped)
-        };
-        let steps = survey.due.into_iter().map(visit);
-        let mut steps = stream::iter(steps).buffer_unordered(STEPS_PER_SURVEY_MAX);
-        let mut profit_bytes = -(survey.read_bytes as i64);
-        while let Some(outcome) = steps.next().await {
-            // What fails is met again in the next pass.
-            let reaped = outcome.unwrap_or_default();
-            count(reaped.keys);
-            profit_bytes += (reaped.bytes * survey.pay) as i64;
+    let surveyed =
+        Retry::mending(node, first, config.timeout).run(async |step| survey(step, config.quiet_rest).await);
+    let Ok(survey) = surveyed.await else { return Finding::Some };
+    let visit = async |bucket| {
+        let mut reaped = Retry::new(node, bucket, host.now() + config.timeout).run(reap).await.ok()?;
+        for key in reaped.untidy.drain(..) {
+            reaped.bytes += janitor.tidy(key, config.timeout).await.ok()? * TIDIED_BYTES;
         }
-        if profit_bytes < 0 {
-            let bytes_per_s = config.scrub_bytes_per_s.max(1) as f64 / SURVEYS_AT_ONCE as f64;
-            host.sleep(Duration::from_secs_f64(-profit_bytes as f64 / bytes_per_s)).await;
-        }
-        profit_bytes
+        Some(reaped)
     };
-    let runs = partitions.flat_map(|partition| {
-        let indexes = (0..node.map().buckets(partition)).step_by(SLOTS_PER_SURVEY as usize);
-        indexes.map(move |index| Bucket { partition, index })
-    });
-    let profits = stream::iter(runs).map(reap_run).buffer_unordered(SURVEYS_AT_ONCE);
-    profits.fold(0, async |sum, profit_bytes| sum + profit_bytes).await > 0
+    let steps = survey.due.iter().copied().map(visit);
+    let mut steps = stream::iter(steps).buffer_unordered(STEPS_PER_SURVEY_MAX);
+    let mut paid_bytes = 0;
+    while let Some(outcome) = steps.next().await {
+        // What fails is met again in the next pass.
+        let reaped = outcome.unwrap_or_default();
+        Counts::add(&counts.expired, reaped.keys);
+        paid_bytes += reaped.bytes * survey.pay;
+    }
+    if paid_bytes >= survey.read_bytes {
+        return Finding::Plenty;
+    }
+    kit.pay((survey.read_bytes - paid_bytes) * STRETCHES_AT_ONCE as u64).await;
+    if survey.has_more_soon || !survey.due.is_empty() { Finding::Some } else { Finding::Nothing }
 }
 
 /// Looks over the buckets from the step's on. Any active replica will do: the steps that follow judge for themselves.
-async fn survey(step: &Step) -> Result<Survey, Fault> {
+async fn survey(step: &Step, soon: Duration) -> Result<Survey, Fault> {
     let (geometry, first) = (step.geometry(), step.bucket);
     let choices: Vec<Replica> = (step.willing() & step.group().active()).iter().collect();
     let choice = step.context().host.random() as usize % choices.len().max(1);
     let Some(&replica) = choices.get(choice) else {
-        return Ok(Survey { due: Vec::new(), read_bytes: 1, pay: 1 });
+        return Ok(Survey { due: Vec::new(), has_more_soon: true, read_bytes: 1, pay: 1 });
     };
     let lease = &step.route(replica)?.lease;
     let outlook = lease.link.read(Outlook::ADDRESS, 8, Flush::No);
-    let count = SLOTS_PER_SURVEY.min(step.map().buckets(first.partition) - first.index);
+    let count = STRETCH_BUCKETS.min(step.map().buckets(first.partition) - first.index);
     let slots = step.read_slots(replica.into(), count).await;
 
     let mut headers = Vec::new();
@@ -131,13 +102,18 @@ async fn survey(step: &Step) -> Result<Survey, Fault> {
     }
     let now = step.context().clock.now();
     let is_due = |entry: &Entry| now.has_passed(entry.expires_at_ms) || entry.role != Role::Value;
+    let soon_ms = now.unix_ms() + soon.as_millis() as u64;
+    let mut has_more_soon = false;
     let mut due = Vec::new();
     let mut read_bytes = u64::from(count) * SLOT_BYTES as u64;
     for (bucket, head, ticket) in &headers {
         let start = step.answer(replica, ticket).await?;
         read_bytes += start.len() as u64;
         match Header::parse(geometry, *bucket, *head, start) {
-            Parsed::Sound(it) if !it.state.entries.iter().any(is_due) => {}
+            Parsed::Sound(it) if !it.state.entries.iter().any(is_due) => {
+                has_more_soon |=
+                    it.state.entries.iter().any(|it| it.expires_at_ms.is_some_and(|at| at < soon_ms));
+            }
             Parsed::Sound(_) => due.push(*bucket),
             // It takes a step to read this one. That may be in vain, so it is charged.
             Parsed::Longer(_) | Parsed::Damaged => {
@@ -149,7 +125,7 @@ async fn survey(step: &Step) -> Result<Survey, Fault> {
     let outlook = layout::words(step.answer(replica, &outlook).await?).map(Outlook::from_word).next();
     let room_bytes = outlook.map_or(0, |it| it.room_bytes(&lease.plan, Tier::Put));
     let shortage = lease.plan.capacity_bytes() as f64 / room_bytes.max(1) as f64;
-    Ok(Survey { due, read_bytes, pay: ((shortage * shortage) as u64).min(PAY_MAX) })
+    Ok(Survey { due, has_more_soon, read_bytes, pay: ((shortage * shortage) as u64).min(PAY_MAX) })
 }
 
 /// Deletes the expired keys of the step's bucket, by an ordinary write.

@@ -38,6 +38,10 @@ impl Task {
     }
 }
 
+pub fn has_laggards(map: &Map) -> bool {
+    map.partitions.iter().any(|it| it.membership.members() != it.membership.active())
+}
+
 /// The replicas that are catching up, those of the weakest partitions first.
 pub fn laggards(map: &Map, present: impl Fn(&Partition) -> ReplicaSet) -> Vec<Laggard> {
     let mut laggards = Vec::new();

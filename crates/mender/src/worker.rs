@@ -7,16 +7,19 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
+use std::sync::Arc;
 
 use fabric::{Flush, Host, Time};
-use futures::FutureExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use layout::{Map, MapVersion, TaskState, TaskTag};
 use replica::{Error, Lease, Node, board};
 
 use crate::catch_up::{Stop, Walk};
-use crate::config::Config;
+use crate::config::{Config, Counts};
 use crate::jobs::Jobs;
+use crate::patrol::{self, Kit};
 use crate::tasks::{self, Task};
 use crate::window::Window;
 
@@ -26,12 +29,31 @@ const TASKS_AT_ONCE_MAX: usize = 4;
 /// workers from all reaching for the same one.
 const SHUFFLED_TASKS: usize = 64;
 
-pub struct Worker {
-    host: Rc<dyn Host>,
+/// What the workers of one mender have in common. It can be sent to another thread.
+#[derive(Clone)]
+pub struct Crew {
     addresses: Vec<String>,
     config: Config,
+    pub(crate) counts: Arc<Counts>,
+}
+
+impl Crew {
+    pub(crate) fn new(addresses: &[String], config: Config) -> Crew {
+        Crew { addresses: addresses.to_vec(), config, counts: Arc::default() }
+    }
+
+    /// Makes this thread one more worker, for ever.
+    pub async fn work(self, host: Rc<dyn Host>) {
+        let worker = Worker::new(host, self);
+        futures::join!(worker.find_pool(|| true), worker.work(false));
+    }
+}
+
+pub struct Worker {
+    host: Rc<dyn Host>,
+    pub crew: Crew,
+    config: Config,
     node: RefCell<Option<Rc<Node>>>,
-    ranges_finished: Cell<u64>,
 }
 
 /// What a worker has last read on the boards.
@@ -55,23 +77,8 @@ fn reach_of(node: &Node) -> Reach {
 }
 
 impl Worker {
-    pub fn new(host: Rc<dyn Host>, addresses: &[String], config: Config) -> Worker {
-        Worker {
-            host,
-            addresses: addresses.to_vec(),
-            config,
-            node: RefCell::default(),
-            ranges_finished: Cell::new(0),
-        }
-    }
-
-    pub fn ranges_finished(&self) -> u64 {
-        self.ranges_finished.get()
-    }
-
-    /// Runs for ever, on a thread that has no [`Mender`](crate::Mender).
-    pub async fn run(&self) {
-        futures::join!(self.find_pool(|| true), self.work());
+    pub fn new(host: Rc<dyn Host>, crew: Crew) -> Worker {
+        Worker { host, config: crew.config.clone(), crew, node: RefCell::default() }
     }
 
     /// The node that runs this thread's steps, once it has taken an agreed map.
@@ -90,10 +97,11 @@ impl Worker {
     /// Asks the boxes for the map whenever no box is in reach, as long as `has_to` says so.
     pub(crate) async fn find_pool(&self, has_to: impl Fn() -> bool) {
         loop {
-            self.host.sleep(self.config.round_every).await;
+            let has_node = self.node.borrow().is_some();
+            self.host.sleep(if has_node { self.config.patience / 2 } else { self.config.round_every }).await;
             let is_lost = self.node.borrow().as_ref().is_none_or(|node| node.era().leases().next().is_none());
             if is_lost && has_to() {
-                match board::discover(&*self.host, &self.addresses, self.config.patience).await {
+                match board::discover(&*self.host, &self.crew.addresses, self.config.patience).await {
                     Ok(map) => drop(self.node_with(map)),
                     Err(error) => tracing::debug!(%error, "a worker has no map"),
                 }
@@ -102,11 +110,16 @@ impl Worker {
         }
     }
 
-    pub(crate) async fn work(&self) {
+    pub(crate) async fn work(&self, is_first: bool) {
         loop {
             let node = self.node.borrow().clone();
             match node {
-                Some(node) => self.work_with(&node).await,
+                Some(node) => {
+                    let kit = Kit { node: &node, config: &self.config, counts: &self.crew.counts };
+                    let jobs =
+                        [self.work_with(&node).boxed_local(), patrol::run(kit, is_first).boxed_local()];
+                    FuturesUnordered::from_iter(jobs).next().await;
+                }
                 None => self.host.sleep(self.config.look_every()).await,
             }
         }
@@ -136,7 +149,11 @@ impl Worker {
             }
             let own = running.count().max(1);
             window.share.set(own as f64 / outlook.claimed.max(own) as f64);
-            running.run_until(self.host.sleep(self.config.look_every())).await;
+            if running.count() == 0 && !tasks::has_laggards(&node.map()) {
+                self.host.timeout(self.config.patience, node.next_map()).await;
+            } else {
+                running.run_until(self.host.sleep(self.config.look_every())).await;
+            }
         }
     }
 
@@ -199,7 +216,7 @@ impl Worker {
             Err(Stop::Failed(_)) => TaskState::Claimed,
         };
         match outcome {
-            Ok(_) => self.ranges_finished.update(|count| count + 1),
+            Ok(_) => Counts::add(&self.crew.counts.ranges_finished, 1),
             Err(stop) => {
                 tracing::warn!(partition = task.partition.0, %stop, "catching up will be tried again")
             }

@@ -13,7 +13,7 @@ use metrics::prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 
 use crate::health::{self, Health};
 
-const REFRESH: Duration = Duration::from_secs(1);
+pub const REFRESH: Duration = Duration::from_secs(1);
 /// How far back the growth of live data is measured.
 const TREND_WINDOW: Duration = Duration::from_secs(6 * 3600);
 const TREND_POINTS_MAX: usize = 360;

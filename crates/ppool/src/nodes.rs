@@ -3,9 +3,11 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::rc::Rc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
+use fabric::Host;
 use mender::catalog::{self, EtcdConfig};
 use mender::{Catalog, Mender};
 use meta::Meta;
@@ -69,6 +71,12 @@ pub struct MetaArgs {
     /// Serve Prometheus metrics here. A bare port means loopback
     #[arg(long, value_name = "ADDRESS", value_parser = metrics::parse_address)]
     metrics: Option<SocketAddr>,
+    /// Threads that share the boxes out. Each scans up to four at a time
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=64))]
+    threads: u16,
+    /// The memory for one scan, which needs 8 bytes for each record. A box with more takes several [default: 128M]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    scan_memory: Option<u64>,
 }
 
 #[derive(clap::Args)]
@@ -102,10 +110,10 @@ pub struct MenderArgs {
     /// Never serve such a partition without its third box
     #[arg(long, conflicts_with = "wait_for_third")]
     require_third: bool,
-    /// Threads that take replicas through catching up, moves and rebuilds. Those of all menders share the work
+    /// Threads for catching up, moves, rebuilds, expiry and the scrub. Those of all menders share the work
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=64))]
     threads: u16,
-    /// How much the scrub reads each second [default: 32M]
+    /// How much this mender's scrub reads each second [default: 32M]
     #[arg(long, value_name = "SIZE", value_parser = parse_size, env = "PPOOL_SCRUB_RATE")]
     scrub_rate: Option<u64>,
 }
@@ -129,12 +137,52 @@ pub fn run_box(args: BoxArgs) -> Result<()> {
     Err(running.wait().into())
 }
 
+/// Starts one more thread of this node, with a host of its own.
+fn spawn(
+    name: String,
+    pool: &PoolPath,
+    run: impl AsyncFnOnce(Rc<dyn Host>, &[String]) + Send + 'static,
+) -> Result<()> {
+    let pool = PoolPath { path: pool.path.clone() };
+    let work = move || {
+        let run = async |host, addresses: &[String]| {
+            run(host, addresses).await;
+            Ok(())
+        };
+        pool.with_host(run).expect("the first thread can use the same pool file");
+    };
+    Ok(std::thread::Builder::new().name(name).spawn(work).map(drop)?)
+}
+
 pub fn run_meta(args: MetaArgs) -> Result<()> {
+    let threads = usize::from(args.threads);
+    let config_of = |thread| {
+        let config = meta::Config { share: meta::Share { thread, threads }, ..meta::Config::default() };
+        meta::Config {
+            marks_max: args.scan_memory.map_or(config.marks_max, |bytes| bytes as usize / 8),
+            ..config
+        }
+    };
+    let others = Arc::new(Mutex::new(vec![Vec::new(); threads]));
+    for thread in 1..threads {
+        let (config, others) = (config_of(thread), others.clone());
+        spawn(format!("sweeper{thread}"), &args.pool, async move |host, addresses| {
+            let meta = Meta::new(host.clone(), addresses, config);
+            let keep_reporting = async {
+                loop {
+                    others.lock().expect("a panic aborts")[thread] = meta.report();
+                    host.sleep(gauges::REFRESH).await;
+                }
+            };
+            futures::join!(meta.run(), keep_reporting);
+        })?;
+    }
     args.pool.with_host(async |host, addresses| {
-        let meta = Meta::new(host, addresses, meta::Config::default());
+        let meta = Meta::new(host, addresses, config_of(0));
         let (observed, mut trend) = (meta.clone(), gauges::Trend::default());
         gauges::publish(args.metrics, args.pool.load()?, move || {
-            let mut families = gauges::of_meta(&observed.report(), &mut trend);
+            let reports = [observed.report(), others.lock().expect("a panic aborts").concat()].concat();
+            let mut families = gauges::of_meta(&reports, &mut trend);
             families.push(gauges::of_clock(observed.clock_disagrees()));
             families
         })?;
@@ -160,19 +208,13 @@ pub fn run_mender(args: MenderArgs) -> Result<()> {
     config.rebuild_after = args.rebuild_after.unwrap_or(config.rebuild_after);
     config.wait_for_third = args.wait_for_third.or(config.wait_for_third).filter(|_| !args.require_third);
     config.scrub_bytes_per_s = args.scrub_rate.unwrap_or(config.scrub_bytes_per_s);
-    for index in 1..args.threads {
-        let (pool, config) = (PoolPath { path: args.pool.path.clone() }, config.clone());
-        let work = move || {
-            let run = async |host, addresses: &[String]| {
-                mender::Worker::new(host, addresses, config).run().await;
-                Ok(())
-            };
-            pool.with_host(run).expect("the first thread can use the same pool file");
-        };
-        std::thread::Builder::new().name(format!("worker{index}")).spawn(work)?;
-    }
+    config.threads = args.threads;
     args.pool.with_host(async |host, addresses| {
         let mender = Rc::new(Mender::new(host, addresses, catalog, config));
+        for index in 1..args.threads {
+            let crew = mender.crew();
+            spawn(format!("worker{index}"), &args.pool, async move |host, _| crew.work(host).await)?;
+        }
         let observed = mender.clone();
         gauges::publish(args.metrics, args.pool.load()?, move || gauges::of_mender(&observed.report()))?;
         tracing::info!(boxes = addresses.len(), "the mender is running");

@@ -115,20 +115,30 @@ impl CatchUp {
         self.fenced.holds_in(membership)
     }
 
-    /// What the target needs, given what a step under `membership` has heard.
+    /// What the target needs, given what a step under `membership` has heard. The first case that fits decides.
+    /// The **top** state is the highest on a sound replica.
+    ///
+    /// | case | need |
+    /// |---|---|
+    /// | 1. The target's own vote is lost to damage, or is above the top state | to give in |
+    /// | 2. A fenced quorum of witnesses shows that nothing above the top state was committed | that state, once it is committed |
+    /// | 3. Damage hides that, but the target's stamp is believed, and no remains show a later state | nothing, once the damage is quarantined |
+    /// | 4. Otherwise | to give in |
+    ///
+    /// To **give in** is to be quarantined in this bucket, or to wait if the target is to replace a replica.
     pub fn need(&self, membership: &Membership, heard: &Heard) -> Result<Need, Stuck> {
         assert!(heard.group == Group::new(membership, heard.group.bucket()));
         if !self.holds_in(membership) || heard.lowest_open_view().generation > membership.generation() {
             return Err(Stuck::OldMap);
         }
         let target = self.target();
-        let passed = || Need::Nothing(Passed { fenced: self.fenced.clone(), bucket: heard.group.bucket() });
         let replaces_one = target == Replica::Incoming
             && membership.moving().is_some_and(|moving| membership.members().contains(moving.position));
         let give_in = if replaces_one { Need::Wait } else { Need::Quarantine(target) };
         let own = match heard.answers[target] {
             Answer::Silent => return Err(Stuck::NoQuorum),
-            Answer::Quarantined(_) if !replaces_one => return Ok(passed()),
+            // It has given in already.
+            Answer::Quarantined(_) if !replaces_one => return Ok(self.nothing(heard)),
             // Quarantine would take away a witness that the other two may need.
             Answer::Damaged(Remains::Exactly(rank)) if !replaces_one => Vote { rank, promised: rank.view },
             Answer::Quarantined(_) | Answer::Damaged(_) => return Ok(give_in),
@@ -140,36 +150,59 @@ impl CatchUp {
             return Err(Stuck::NoQuorum);
         }
         let Some(top) = heard.top().filter(|&top| own.rank <= top) else { return Ok(give_in) };
+        let need =
+            self.by_witnesses(heard, is_quorum, own, top).or_else(|| self.by_stamp(membership, heard, top));
+        Ok(need.unwrap_or(give_in))
+    }
 
-        // A damaged replica is still a witness if its rank is known, and a sound one has as much.
+    fn nothing(&self, heard: &Heard) -> Need {
+        Need::Nothing(Passed { fenced: self.fenced.clone(), bucket: heard.group.bucket() })
+    }
+
+    /// Case 2. A damaged replica is still a witness if its rank is known, and a sound one has as much.
+    fn by_witnesses(
+        &self,
+        heard: &Heard,
+        is_quorum: impl Fn(ReplicaSet) -> bool,
+        own: Vote,
+        top: Rank,
+    ) -> Option<Need> {
         let known = |wanted: &dyn Fn(Rank) -> bool| {
             let is_wanted =
                 |answer| matches!(answer, Answer::Damaged(Remains::Exactly(rank)) if wanted(rank));
             heard.holding(|vote| wanted(vote.rank))
                 | ReplicaSet::of(|replica| is_wanted(heard.answers[replica]))
         };
-        if is_quorum(known(&|rank| rank <= top)) {
-            if own.rank == top {
-                return Ok(passed());
-            } else if heard.is_committed_by(known(&|rank| rank == top), top) {
-                return Ok(Need::Raise(own.raised_to(top)));
-            } else if is_quorum(heard.sound()) {
-                return Ok(Need::Commit);
-            }
+        if !is_quorum(known(&|rank| rank <= top)) {
+            None
+        } else if own.rank == top {
+            Some(self.nothing(heard))
+        } else if heard.is_committed_by(known(&|rank| rank == top), top) {
+            Some(Need::Raise(own.raised_to(top)))
+        } else {
+            // Only sound replicas can commit it.
+            is_quorum(heard.sound()).then_some(Need::Commit)
         }
+    }
 
-        // A damaged bucket counts as its box being out, unless what is left of it shows a later state.
+    /// Case 3. A damaged bucket counts as its box being out, unless what is left of it shows a later state.
+    fn by_stamp(&self, membership: &Membership, heard: &Heard, top: Rank) -> Option<Need> {
+        let target = self.target();
         let has_stamp =
             self.stamps == Stamps::Believed && target != Replica::Incoming && heard.vote(target).is_some();
         if !has_stamp || heard.answers.0.iter().any(|answer| answer.shown_rank() > Some(top)) {
-            return Ok(give_in);
+            return None;
         }
         if membership.moving().is_some() {
             // The top state may be on one half of the move alone, which no quorum need include.
-            return Ok(Need::Wait);
+            return Some(Need::Wait);
         }
-        // It must then stay out. If it healed, it and the target could be a quorum that lacks the top state.
-        Ok(heard.damaged().minus(heard.quarantined()).iter().next().map_or_else(passed, Need::Quarantine))
+        // If a damaged replica healed, it and the target could be a quorum that lacks the top state.
+        let could_heal = heard.restorable().iter().next();
+        Some(match could_heal {
+            Some(replica) => Need::Quarantine(replica),
+            None => self.nothing(heard),
+        })
     }
 
     /// Counts the next bucket as done.

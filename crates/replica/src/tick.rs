@@ -13,6 +13,9 @@ use crate::lease::Lease;
 use crate::node::{Node, Reach};
 use crate::{board, keeper};
 
+/// A node is idle after this many of its [idle polls](Timing::idle_poll_every) without a step or a new era.
+const IDLE_AFTER_POLLS: u32 = 8;
+
 /// Starts a node with a map that a majority of the boxes holds. It runs until it is closed.
 pub fn start(host: Rc<dyn Host>, timing: Timing, map: Map) -> Rc<Node> {
     let node = Rc::new(Node::new(Context::new(host, timing), map));
@@ -63,14 +66,22 @@ async fn compare_clocks(node: Rc<Node>) {
 async fn run(node: Rc<Node>) {
     let Context { host, timing, tick_at, .. } = &*node.context;
     let mut kept = None;
+    let mut era = std::rc::Weak::new();
+    let mut stirred_at = host.now();
     while !node.is_closed() {
         let version = node.era().map.version;
         if kept.replace(version) != Some(version) {
             keeper::keep_all(&node);
         }
-        let waiting = tick(&node);
+        let is_new_era = !std::mem::replace(&mut era, Rc::downgrade(&node.era())).ptr_eq(&era);
+        if node.busy.get() || is_new_era {
+            stirred_at = host.now();
+        }
+        let is_idle = host.now() > stirred_at + timing.idle_poll_every * IDLE_AFTER_POLLS;
+        let poll_every = if is_idle { timing.idle_poll_every } else { timing.poll_every };
+        let waiting = tick(&node, poll_every);
         if !node.busy.replace(false) && !waiting {
-            host.timeout(timing.poll_every / 4, node.rouse.next()).await;
+            host.timeout(if is_idle { poll_every } else { poll_every / 4 }, node.rouse.next()).await;
             tick_at.set(host.now());
         }
         // The nodes of one thread tick together, and so wake it once.
@@ -83,7 +94,7 @@ async fn run(node: Rc<Node>) {
 }
 
 /// Returns whether anything is being waited for.
-fn tick(node: &Rc<Node>) -> bool {
+fn tick(node: &Rc<Node>, poll_every: Duration) -> bool {
     let context = &node.context;
     let now = context.host.now();
     // A thread that was not running heard nothing, through no fault of the boxes.
@@ -100,7 +111,7 @@ fn tick(node: &Rc<Node>) -> bool {
         if was_listening {
             lease.judge(now);
         }
-        tend(lease, now);
+        tend(lease, now, poll_every);
         round_trips.push(lease.slow_round_trip());
         waiting |= lease.links().any(|link| link.waiting_since().is_some()) || lease.following.get();
     }
@@ -152,7 +163,8 @@ async fn fetch(node: &Node, map: impl Future<Output = Result<Option<Map>, Broken
     node.fetching_map.set(false);
 }
 
-fn tend(lease: &Rc<Lease>, now: Time) {
+fn tend(lease: &Rc<Lease>, now: Time, poll_every: Duration) {
+    lease.tell_of_swaps(now);
     lease.count_traffic();
     lease.nudge_if_due(now);
     lease.release_if_idle(now);
@@ -162,7 +174,7 @@ fn tend(lease: &Rc<Lease>, now: Time) {
         lease.ended.raise();
     } else if lease.link.waiting_since().is_none() {
         let timing = &lease.context.timing;
-        let every = if lease.lateness().is_some() { timing.tick * 2 } else { timing.poll_every };
+        let every = if lease.lateness().is_some() { timing.tick * 2 } else { poll_every };
         if now.saturating_sub(lease.link.last_reply().0) >= every {
             // Every frame brings the epoch back, so an empty read is enough.
             lease.link.read(fabric::wire::SCRATCH, 0, Flush::No);

@@ -74,7 +74,9 @@ fn a_mender_with_a_fast_clock_says_so_and_expires_only_what_is_due() {
     eventually("a key expires", || node_metric(&pool, "mender0", "ppool_expired_keys_total") >= Some(1.0));
     let passes = || node_metric(&pool, "mender0", "ppool_scrub_passes_total").unwrap();
     let before = passes();
-    eventually("every bucket has been visited", || passes() >= before + 2.0);
+    // The scrub rests for minutes while nothing is written.
+    let write = || pool.redis().call(&["SET", "stir", "x"]).is_ok();
+    eventually("every bucket has been visited", || write() && passes() >= before + 2.0);
     assert_holds(&mut pool.redis());
     wait_for_disagreement(&pool, "mender0", true);
     wait_for_disagreement(&pool, "gateway0", false);

@@ -159,7 +159,10 @@ fn a_watermark_covers_what_is_committed_and_nothing_else() {
 /// The server is idle, and its write first makes way for other writers, so no step wakes the tick.
 #[test]
 fn a_write_that_makes_way_keeps_its_deadline() {
-    let adjust = |recipe: &mut Recipe| recipe.client.timing.poll_every = ms(400);
+    let adjust = |recipe: &mut Recipe| {
+        let timing = &mut recipe.client.timing;
+        (timing.poll_every, timing.idle_poll_every) = (ms(400), ms(400))
+    };
     play_on(adjust, async |pool, caller| {
         let (world, (bucket, ..), key) = (&pool.world, lone_key(pool, &caller).await, pool.workload.name(0));
         kill_all(pool, Role::Meta);
