@@ -52,6 +52,17 @@ impl dyn Host {
         self.timeout(duration, std::future::pending::<()>()).await;
     }
 
+    /// Sleeps until the next multiple of `period`. Chores that come round at such times wake their thread once between
+    /// them, and share their frames.
+    pub async fn sleep_to_beat(&self, period: Duration) {
+        self.sleep(self.until_beat(period)).await;
+    }
+
+    /// The time until the next multiple of `period`.
+    pub fn until_beat(&self, period: Duration) -> Duration {
+        period - Duration::from_nanos((self.now().as_nanos() % period.as_nanos().max(1)) as u64)
+    }
+
     /// The output of `future`, or `None` if it takes longer than `limit`.
     pub async fn timeout<T>(&self, limit: Duration, future: impl Future<Output = T>) -> Option<T> {
         let deadline = self.now() + limit;

@@ -2,8 +2,9 @@
 //! catching up on that box.
 //!
 //! ```text
-//! board    the leader's sealed report, 256 bytes | a word for each patrol | a row of words for each array
+//! board    the leader's sealed report, 256 bytes | a word for each patrol | for each array: a split, and a row of words
 //! word     state 3 | tag 45 | progress 8 | beat 8                                    one for each range
+//! split    partition 32 | index 32
 //! patrol   zero 15 | finding 2 | under way 1 | partition 14 | index 32
 //! ```
 //!
@@ -25,6 +26,7 @@ const TAG_BITS: u32 = 45;
 #[derive(Clone, Copy, Debug)]
 pub struct WorkBoard {
     pub report: u64,
+    splits: u64,
     rows: u64,
     /// Into how many ranges a replica can be cut.
     pub ranges_max: u32,
@@ -36,15 +38,21 @@ impl WorkBoard {
 
     pub fn of(greeting: Greeting, geometry: &Geometry) -> WorkBoard {
         let report = SCRATCH + u64::from(greeting.lease_slots) * LEASE_SLOT_BYTES;
-        let rows = report + WorkBoard::REPORT_BYTES + WorkBoard::PATROLS as u64 * 8;
+        let splits = report + WorkBoard::REPORT_BYTES + WorkBoard::PATROLS as u64 * 8;
+        let rows = splits + u64::from(geometry.arrays) * 8;
         let words = (SCRATCH + greeting.scratch_bytes / 4).saturating_sub(rows) / 8;
         let ranges_max = (words / u64::from(geometry.arrays)).min(RANGES_MAX) as u32;
         assert!(ranges_max > 0, "a box's scratch space has a word for each of its arrays");
-        WorkBoard { report, rows, ranges_max }
+        WorkBoard { report, splits, rows, ranges_max }
     }
 
     pub fn patrol(&self, index: usize) -> u64 {
         self.report + WorkBoard::REPORT_BYTES + index as u64 * 8
+    }
+
+    /// The [`SplitWord`] of the replica in `array`.
+    pub fn split(&self, array: Array) -> u64 {
+        self.splits + u64::from(array.0) * 8
     }
 
     /// The first word of the replica in `array`.
@@ -85,6 +93,25 @@ impl PatrolWord {
             _ => Finding::Plenty,
         };
         PatrolWord { next: (bits(word, 46, 1) == 1).then(|| Bucket::from_word(bits(word, 0, 46))), found }
+    }
+}
+
+/// How far the workers have come in splitting a partition's buckets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SplitWord {
+    pub partition: PartitionId,
+    /// The first child that nobody has taken.
+    pub next: u32,
+}
+
+impl SplitWord {
+    pub fn to_word(self) -> u64 {
+        Bucket { partition: self.partition, index: self.next }.to_word()
+    }
+
+    pub fn from_word(word: u64) -> SplitWord {
+        let Bucket { partition, index } = Bucket::from_word(word);
+        SplitWord { partition, next: index }
     }
 }
 

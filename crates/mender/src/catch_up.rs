@@ -1,15 +1,15 @@
 //! Taking a restarted or an incoming replica through one range of its buckets. [`protocol::recovery`] has the rules.
 //!
 //! Most buckets are passed on their slots alone, which are read in bulk. So a box that comes back with its own disk
-//! reads a record only where something has changed.
+//! reads a record only where something has changed. Replicas of one partition that catch up together share that reading.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use layout::{Bucket, Geometry, Head, SLOT_BYTES, Tier};
-use protocol::{CatchUp, Covered, Passed, Replica};
+use protocol::{CatchUp, Covered, Passed, Replica, ReplicaSet};
 use replica::recover::{self, Progress};
 use replica::{Error, Fault, Node, Retry, Slots, Step};
 
@@ -25,7 +25,7 @@ const BUCKET_BYTES: u64 = 1024;
 const EXTERNAL_BYTES_GUESS: u64 = 8 << 10;
 
 /// Why a walk has ended early.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Copy, Debug, thiserror::Error)]
 pub enum Stop {
     #[error("the replica has restarted, or is no longer wanted")]
     Unwanted,
@@ -50,18 +50,16 @@ struct Size {
     has_external: bool,
 }
 
-/// One worker's way through one task.
-pub struct Walk<'a> {
-    node: &'a Rc<Node>,
-    config: &'a Config,
-    task: &'a Task,
-    window: &'a Window,
+/// One task's part in a walk.
+pub struct Leg {
+    pub task: Task,
     progress: RefCell<CatchUp>,
+    stop: Cell<Option<Stop>>,
 }
 
-impl<'a> Walk<'a> {
-    pub fn new(node: &'a Rc<Node>, config: &'a Config, task: &'a Task, window: &'a Window) -> Walk<'a> {
-        Walk { node, config, task, window, progress: RefCell::new(task.catch_up.clone()) }
+impl Leg {
+    pub fn new(task: Task) -> Leg {
+        Leg { progress: RefCell::new(task.catch_up.clone()), stop: Cell::new(None), task }
     }
 
     /// In 256ths, rounded down.
@@ -70,43 +68,103 @@ impl<'a> Walk<'a> {
         (u64::from(self.progress.borrow().next() - range.start) * 256 / range.len() as u64).min(255) as u8
     }
 
-    pub async fn run(&self) -> Result<Covered, Stop> {
-        let range = self.task.catch_up.next()..self.task.catch_up.range().end;
+    /// Call it once the walk has ended.
+    pub fn outcome(&self) -> Result<Covered, Stop> {
+        self.progress
+            .borrow()
+            .finished()
+            .ok_or_else(|| self.stop.get().expect("a leg that is not finished has stopped"))
+    }
+
+    fn goes_on(&self) -> bool {
+        self.stop.get().is_none()
+    }
+
+    /// The first reason stays.
+    fn stop(&self, stop: Stop) {
+        self.stop.update(|earlier| earlier.or(Some(stop)));
+    }
+
+    fn is_wanted(&self, step: &Step) -> bool {
+        self.task.catch_up.holds_in(&step.partition().membership)
+    }
+
+    /// A move can wait for room. A partition that is short of a replica may use the reserve.
+    fn tier(&self, step: &Step) -> Tier {
+        let is_move = self.task.catch_up.target() == Replica::Incoming && step.group().active().len() == 3;
+        if is_move { Tier::Put } else { Tier::Repair }
+    }
+}
+
+/// One worker's way through the same buckets of one partition, for one or more of its replicas.
+pub struct Walk<'a> {
+    pub node: &'a Rc<Node>,
+    pub config: &'a Config,
+    pub window: &'a Window,
+    pub legs: &'a [Leg],
+}
+
+impl Walk<'_> {
+    /// Ends when each leg is finished, or has stopped.
+    pub async fn run(&self) {
+        let Some(Leg { task, .. }) = self.legs.first() else { return };
+        let range = task.catch_up.next()..task.catch_up.range().end;
         let starts = range.clone().step_by(SLOTS_PER_SURVEY as usize);
         let runs =
             stream::iter(starts).map(|index| self.pass_run(index, SLOTS_PER_SURVEY.min(range.end - index)));
         let mut runs = runs.buffered(SURVEYS_AHEAD);
-        while let Some(proofs) = runs.try_next().await? {
-            proofs.into_iter().for_each(|passed| self.progress.borrow_mut().pass(passed));
-        }
-        Ok(self.progress.borrow().finished().expect("every bucket has been passed"))
-    }
-
-    /// Runs `attempt` in steps, for as long as the map wants the task.
-    async fn in_steps<T>(
-        &self,
-        index: u32,
-        attempt: impl AsyncFn(&Step) -> Result<T, Fault>,
-    ) -> Result<T, Stop> {
-        let checked = async |step: &Step| {
-            if self.task.catch_up.holds_in(&step.partition().membership) {
-                attempt(step).await.map(Some)
-            } else {
-                Ok(None)
+        while self.legs.iter().any(Leg::goes_on)
+            && let Some(outcomes) = runs.next().await
+        {
+            for (leg, outcome) in self.legs.iter().zip(outcomes).filter(|(leg, _)| leg.goes_on()) {
+                match outcome {
+                    Ok(proofs) => {
+                        proofs.into_iter().for_each(|passed| leg.progress.borrow_mut().pass(passed))
+                    }
+                    Err(stop) => leg.stop(stop),
+                }
             }
-        };
-        let retry =
-            Retry::mending(self.node, Bucket { partition: self.task.partition, index }, self.config.timeout);
-        Box::pin(retry.run(checked)).await?.ok_or(Stop::Unwanted)
+        }
     }
 
-    /// Passes `count` buckets from `first` on.
-    async fn pass_run(&self, first: u32, count: u32) -> Result<Vec<Passed>, Stop> {
-        let mut findings = self.survey(first, count).await?;
-        let lagging = (first..).zip(&mut findings).filter_map(|(index, finding)| {
-            let Finding::Lags(size) = *finding else { return None };
-            Some(async move { self.pass(index, size).await.map(|passed| *finding = Finding::Passed(passed)) })
-        });
+    fn retry(&self, index: u32) -> Retry {
+        Retry::mending(
+            self.node,
+            Bucket { partition: self.legs[0].task.partition, index },
+            self.config.timeout,
+        )
+    }
+
+    /// Passes `count` buckets from `first` on, for each leg.
+    async fn pass_run(&self, first: u32, count: u32) -> Vec<Result<Vec<Passed>, Stop>> {
+        let surveys = match self.survey(first, count).await {
+            Ok(surveys) => surveys,
+            Err(error) => return vec![Err(error.into()); self.legs.len()],
+        };
+        let mut outcomes = Vec::new();
+        // One after another, or the legs would race each other to commit the same states.
+        for (leg, findings) in self.legs.iter().zip(surveys) {
+            outcomes.push(match findings {
+                Some(findings) => self.pass_lagging(leg, first, findings).await,
+                None => Err(Stop::Unwanted),
+            });
+        }
+        outcomes
+    }
+
+    async fn pass_lagging(
+        &self,
+        leg: &Leg,
+        first: u32,
+        mut findings: Vec<Finding>,
+    ) -> Result<Vec<Passed>, Stop> {
+        let lagging =
+            (first..).zip(&mut findings).filter_map(|(index, finding)| {
+                let Finding::Lags(size) = *finding else { return None };
+                Some(async move {
+                    self.pass(leg, index, size).await.map(|passed| *finding = Finding::Passed(passed))
+                })
+            });
         try_join_all(lagging).await?;
         let proof = |finding| match finding {
             Finding::Passed(passed) => passed,
@@ -115,28 +173,45 @@ impl<'a> Walk<'a> {
         Ok(findings.into_iter().map(proof).collect())
     }
 
-    /// Reads the slots of `count` buckets from `first` on.
-    async fn survey(&self, first: u32, count: u32) -> Result<Vec<Finding>, Stop> {
-        let catch_up = &self.task.catch_up;
+    /// Reads the slots of `count` buckets from `first` on. Returns what they say for each leg that is still wanted.
+    async fn survey(&self, first: u32, count: u32) -> Result<Vec<Option<Vec<Finding>>>, Error> {
         let read = async |step: &Step| {
-            step.insist_on(catch_up.target().into());
+            let is_live = |leg: &&Leg| leg.goes_on() && leg.is_wanted(step);
+            let targets = self.legs.iter().filter(is_live).map(|leg| leg.task.catch_up.target());
+            let targets = targets.fold(ReplicaSet::EMPTY, ReplicaSet::with);
+            if targets.is_empty() {
+                return Ok(self.legs.iter().map(|_| None).collect());
+            }
+            step.insist_on(targets);
             let slots = step.read_slots(step.willing(), count).await;
-            if !slots.replicas().contains(catch_up.target()) || !step.group().is_quorum(slots.replicas()) {
+            if !slots.replicas().includes(targets) || !step.group().is_quorum(slots.replicas()) {
                 return Err(Fault::Silent);
             }
-            let judge = |offset| match recover::pass_by_slots(step, catch_up, &slots, offset) {
-                Some(passed) => Finding::Passed(passed),
-                None => Finding::Lags(size_of_bucket(step.geometry(), &slots, offset)),
+            let heard: Vec<_> = (0..count).map(|offset| slots.heard(step, offset)).collect();
+            let judge = |leg: &Leg| {
+                let finding = |(offset, heard): (u32, &Option<_>)| match heard
+                    .as_ref()
+                    .and_then(|heard| recover::pass_by_slots(step, &leg.task.catch_up, heard))
+                {
+                    Some(passed) => Finding::Passed(passed),
+                    None => Finding::Lags(size_of_bucket(step.geometry(), &slots, offset)),
+                };
+                (0..).zip(&heard).map(finding).collect()
             };
-            Ok((0..count).map(judge).collect())
+            Ok(self.legs.iter().map(|leg| is_live(&leg).then(|| judge(leg))).collect())
         };
         let bytes = u64::from(count) * 3 * SLOT_BYTES as u64;
         self.window.pay(bytes).await;
         let _room = self.window.enter(bytes).await;
-        self.in_steps(first, read).await
+        Box::pin(self.retry(first).run(read)).await
     }
 
-    async fn pass(&self, index: u32, Size { record_bytes, has_external }: Size) -> Result<Passed, Stop> {
+    async fn pass(
+        &self,
+        leg: &Leg,
+        index: u32,
+        Size { record_bytes, has_external }: Size,
+    ) -> Result<Passed, Stop> {
         // The window must have room for a guess that is generous. The cap is paid for the likely case: one more such value.
         let mut bytes = record_bytes + if has_external { EXTERNAL_BYTES_GUESS } else { 0 };
         let mut paid_bytes = record_bytes + if has_external { record_bytes } else { 0 };
@@ -144,9 +219,12 @@ impl<'a> Walk<'a> {
         loop {
             let _room = self.window.enter(BUCKET_BYTES + bytes).await;
             let attempt = async |step: &Step| {
-                recover::catch_up(step, &self.task.catch_up, self.tier(step), bytes).await
+                if !leg.is_wanted(step) {
+                    return Ok(None);
+                }
+                recover::catch_up(step, &leg.task.catch_up, leg.tier(step), bytes).await.map(Some)
             };
-            match self.in_steps(index, attempt).await? {
+            match Box::pin(self.retry(index).run(attempt)).await?.ok_or(Stop::Unwanted)? {
                 Progress::Passed(passed) => return Ok(passed),
                 Progress::Waits => return Err(Stop::Waits),
                 Progress::TooLarge(true_bytes) => {
@@ -155,12 +233,6 @@ impl<'a> Walk<'a> {
                 }
             }
         }
-    }
-
-    /// A move can wait for room. A partition that is short of a replica may use the reserve.
-    fn tier(&self, step: &Step) -> Tier {
-        let is_move = self.task.catch_up.target() == Replica::Incoming && step.group().active().len() == 3;
-        if is_move { Tier::Put } else { Tier::Repair }
     }
 }
 

@@ -1,23 +1,24 @@
 //! Doubling the index when most of its buckets hold a key. [`protocol::growth`] has the rules.
 //!
-//! Every box first makes room for the next level ([`widen`]). Then a few partitions at a time are split. All that
+//! Every box first makes room for the next level ([`widen`]). Then a few partitions at a time are split ([`bear`]). All that
 //! this duty knows is in the map, so the next leader goes on where it stopped.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use futures::future::{join_all, try_join_all};
-use futures::{StreamExt, TryStreamExt, stream};
-use layout::{BoxId, Bucket, Map, Partition, PartitionId, Tier};
-use replica::{Fault, Retry, Step};
+use layout::{BoxId, Bucket, Map, Partition, PartitionId};
+use replica::{Fault, Step};
 
+use crate::bear::{self, Brood};
 use crate::leader::Leader;
 use crate::setback::Setback;
 use crate::widen::{keep_level_words, require_room, splits_that_fit, widen};
 
 /// A call that needs an unborn child waits for its birth. So only about this many are unborn at a time.
-const CHILDREN_AT_ONCE: u32 = 64 << 10;
-const SPLITS_IN_FLIGHT_MAX: usize = 256;
+const CHILDREN_AT_ONCE: u32 = 256 << 10;
+/// The leader checks this many partitions' children at a time.
+const PARTITIONS_AT_ONCE: usize = 4;
 /// The index is judged by this many slots in each of this many partitions.
 const SAMPLED_SLOTS: u32 = 128;
 const SAMPLED_PARTITIONS: usize = 4;
@@ -41,7 +42,7 @@ pub async fn run(leader: &Leader<'_>) -> Setback {
             Err(setback) if std::mem::replace(&mut said, setback.to_string()) == said => {}
             Err(setback) => tracing::warn!(%setback, "the index cannot grow for now"),
         }
-        leader.host().sleep(leader.config.round_every * REST_ROUNDS).await;
+        leader.host().sleep_to_beat(leader.config.round_every * REST_ROUNDS).await;
     }
 }
 
@@ -170,12 +171,20 @@ async fn begin_some(leader: &Leader<'_>, level: u8) -> Result<bool, Setback> {
 async fn split_some(leader: &Leader<'_>, level: u8) -> Result<bool, Setback> {
     let lacks_room = begin_some(leader, level).await?;
     let map = leader.node.map();
-    let splitting: Vec<_> =
-        map.each_partition().filter(|(_, it)| it.growth.is_splitting()).map(|(id, _)| id).collect();
+    let broods = Brood::all(&leader.node, leader.config, &map);
+    let splitting: Vec<_> = broods.iter().map(Brood::partition).collect();
     await_fences(leader, &splitting).await;
 
-    let in_flight = SPLITS_IN_FLIGHT_MAX.div_ceil(splitting.len().max(1));
-    let outcomes = join_all(splitting.iter().map(|&id| bear_all(leader, &map, id, in_flight))).await;
+    let mut outcomes = Vec::new();
+    // The workers take the partitions in this order too.
+    for brood in &broods {
+        if brood.await_workers().await.is_none() {
+            break;
+        }
+    }
+    for broods in broods.chunks(PARTITIONS_AT_ONCE) {
+        outcomes.extend(join_all(broods.iter().map(Brood::finish)).await);
+    }
     let finished: Vec<_> =
         splitting.iter().zip(&outcomes).filter(|(_, it)| it.is_ok()).map(|(&id, _)| id).collect();
     if finished.is_empty() {
@@ -204,25 +213,8 @@ async fn split_some(leader: &Leader<'_>, level: u8) -> Result<bool, Setback> {
 /// Behind fences most parents are frozen without a write. That is worth a short wait, and no long one.
 async fn await_fences(leader: &Leader<'_>, partitions: &[PartitionId]) {
     let until = leader.host().now() + leader.config.patience * 2;
-    let is_fenced = |&partition: &PartitionId| {
-        let group = leader.node.map().group(Bucket { partition, index: 0 });
-        group.fenced() == group.members()
-    };
+    let is_fenced = |&partition: &PartitionId| bear::is_fenced(&leader.node.map(), partition);
     while !partitions.iter().all(is_fenced) && leader.host().now() < until {
         leader.next_round().await;
     }
-}
-
-async fn bear_all(
-    leader: &Leader<'_>,
-    map: &Map,
-    partition: PartitionId,
-    in_flight: usize,
-) -> Result<(), Setback> {
-    let split = |index| {
-        let deadline = leader.host().now() + leader.config.timeout;
-        Retry::split(&leader.node, Bucket { partition, index }, deadline, Tier::Put)
-    };
-    let children = map.geometry.added_at(map.partition(partition).growth.level());
-    Ok(stream::iter(children).map(split).buffer_unordered(in_flight).try_collect().await?)
 }

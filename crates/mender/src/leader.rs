@@ -82,7 +82,7 @@ impl<'a> Leader<'a> {
     /// Ends after a round, or as soon as something has changed since this was called.
     pub fn next_round(&self) -> impl Future<Output = ()> {
         let changed = self.changed.next();
-        async move { _ = self.host().timeout(self.config.round_every, changed).await }
+        async move { _ = self.host().timeout(self.host().until_beat(self.config.round_every), changed).await }
     }
 
     /// Runs `duty` once in each round, for ever. What fails is tried again.
@@ -108,7 +108,7 @@ impl<'a> Leader<'a> {
             self.memory.report.borrow_mut().leading = true;
             self.memory.report.borrow_mut().clock_disagrees = self.node.context.clock.disagrees();
             self.memory.report.borrow_mut().term = self.council.term.0;
-            self.host().sleep(self.config.round_every).await;
+            self.host().sleep_to_beat(self.config.round_every).await;
         }
         Setback::Changed("the catalog names another leader")
     }
@@ -126,7 +126,7 @@ impl<'a> Leader<'a> {
             let stored =
                 self.catalog.store(self.memory.note_down(&self.council.map(), self.council.stamps()));
             self.host().timeout(self.config.round_every, stored).await;
-            self.host().sleep(self.config.round_every).await;
+            self.host().sleep_to_beat(self.config.round_every).await;
         }
     }
 }

@@ -17,6 +17,7 @@
 //! | module | job |
 //! |---|---|
 //! | `worker`, `tasks`, `catch_up`, `window` | takes restarted and new replicas through their buckets |
+//! | `bear` | splits buckets while the index doubles |
 //! | `patrol`, `scrub` | finds and repairs damage, and raises replicas that lag |
 //! | `patrol`, `reap` | deletes keys that have expired |
 //!
@@ -26,6 +27,7 @@ mod absence;
 mod activate;
 pub mod admin;
 mod admit;
+mod bear;
 mod canvass;
 pub mod catalog;
 mod catch_up;

@@ -81,7 +81,7 @@ pub async fn run(kit: Kit<'_>, counts_passes: bool) {
             if let Some((words, written)) = look(kit).await {
                 beats.iter().zip(words).for_each(|(beat, word)| beat.consider(word, written));
             }
-            kit.node.context.host.sleep(kit.config.scrub_rest.min(kit.config.patience) / 4).await;
+            kit.node.context.host.sleep_to_beat(kit.config.scrub_rest.min(kit.config.patience) / 4).await;
         }
     };
     futures::join!(watch, join_all(beats.iter().map(|beat| beat.keep_walking(counts_passes))));

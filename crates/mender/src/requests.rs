@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use fabric::Flush;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use layout::{BOXES_MAX, BoxId, Bucket, Map, Member, Scratch};
 use protocol::ReplicaSet;
 use replica::board;
@@ -96,16 +96,19 @@ impl Request {
 
 pub async fn run(leader: &Leader<'_>) -> Setback {
     loop {
-        for session in BoxId::all().filter_map(|box_id| leader.council.serving(box_id)) {
-            if let Err(setback) = read_mail(leader, &session).await {
+        let sessions: Vec<_> = BoxId::all().filter_map(|box_id| leader.council.serving(box_id)).collect();
+        // These reads leave with the stamps. A box that fails has lost its session, which `admit` sees to.
+        let requests = join_all(sessions.iter().map(|session| read_mail(leader, session))).await;
+        for request in requests.into_iter().flatten().flatten() {
+            if let Err(setback) = grant(leader, request).await {
                 tracing::warn!(%setback, "a request was not carried out");
             }
         }
-        leader.host().sleep(leader.config.round_every).await;
+        leader.host().sleep_to_beat(leader.config.round_every).await;
     }
 }
 
-async fn read_mail(leader: &Leader<'_>, session: &Session) -> Result<(), Setback> {
+async fn read_mail(leader: &Leader<'_>, session: &Session) -> Result<Option<Request>, Setback> {
     let link = &session.link;
     let scratch = session.scratch();
     let reports = link.read(scratch.damage, Scratch::DAMAGE_WORDS * 8, Flush::No);
@@ -118,9 +121,10 @@ async fn read_mail(leader: &Leader<'_>, session: &Session) -> Result<(), Setback
             damaged.insert(bucket);
         }
     }
-    let Some(request) = request else { return Ok(()) };
-    link.write(scratch.request, &[0; 16], Flush::No);
-    grant(leader, request).await
+    if request.is_some() {
+        link.write(scratch.request, &[0; 16], Flush::No);
+    }
+    Ok(request)
 }
 
 async fn grant(leader: &Leader<'_>, request: Request) -> Result<(), Setback> {

@@ -3,6 +3,8 @@
 //!
 //! Nobody hands tasks out: every worker, and the leader, derives the same ones from the map.
 
+use std::collections::BTreeMap;
+
 use fabric::{Broken, Flush, Link};
 use layout::{BoxId, Map, Partition, PartitionId, Site, TaskState, TaskTag, WorkBoard};
 use protocol::{CatchUp, Fenced, Group, Replica, ReplicaSet};
@@ -36,6 +38,24 @@ impl Task {
     pub fn state(&self) -> TaskState {
         self.tag.state_in(self.word)
     }
+
+    /// The same for the tasks that can share a walk. An incoming replica walks alone: the others need not wait for its box.
+    pub fn stretch(&self) -> (PartitionId, u32, bool) {
+        (self.partition, self.catch_up.range().end, self.catch_up.target() == Replica::Incoming)
+    }
+}
+
+/// Puts together the tasks that one walk can serve, in the order of the first of each. After a power loss, those are
+/// the same range of all three replicas.
+pub fn side_by_side(tasks: Vec<Task>) -> Vec<Vec<Task>> {
+    let mut places = BTreeMap::new();
+    let mut walks: Vec<Vec<Task>> = Vec::new();
+    for task in tasks {
+        let place = *places.entry((task.stretch(), task.catch_up.next())).or_insert(walks.len());
+        walks.resize_with(walks.len().max(place + 1), Vec::new);
+        walks[place].push(task);
+    }
+    walks
 }
 
 pub fn has_laggards(map: &Map) -> bool {

@@ -5,7 +5,7 @@
 //! it lives, and any other may take over a word that has stood still. Two workers on one range do no harm.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -16,7 +16,8 @@ use futures::{FutureExt, StreamExt};
 use layout::{Map, MapVersion, TaskState, TaskTag};
 use replica::{Error, Lease, Node, board};
 
-use crate::catch_up::{Stop, Walk};
+use crate::bear;
+use crate::catch_up::{Leg, Stop, Walk};
 use crate::config::{Config, Counts};
 use crate::jobs::Jobs;
 use crate::patrol::{self, Kit};
@@ -61,9 +62,9 @@ pub struct Worker {
 struct Outlook {
     /// When, and with what in reach.
     read: Option<(Time, Reach)>,
-    /// The tasks that it may try to claim, the most urgent first.
-    open: VecDeque<Task>,
-    /// How many tasks all workers together have claimed.
+    /// The tasks that it may try to claim, the most urgent first. Those that one walk can serve are together.
+    open: VecDeque<Vec<Task>>,
+    /// How many walks all workers together have claimed.
     claimed: usize,
     /// The words of the tasks that are neither free nor finished, and since when each has stood still.
     watched: BTreeMap<TaskTag, (u64, Time)>,
@@ -98,7 +99,9 @@ impl Worker {
     pub(crate) async fn find_pool(&self, has_to: impl Fn() -> bool) {
         loop {
             let has_node = self.node.borrow().is_some();
-            self.host.sleep(if has_node { self.config.patience / 2 } else { self.config.round_every }).await;
+            self.host
+                .sleep_to_beat(if has_node { self.config.patience / 2 } else { self.config.round_every })
+                .await;
             let is_lost = self.node.borrow().as_ref().is_none_or(|node| node.era().leases().next().is_none());
             if is_lost && has_to() {
                 match board::discover(&*self.host, &self.crew.addresses, self.config.patience).await {
@@ -116,8 +119,11 @@ impl Worker {
             match node {
                 Some(node) => {
                     let kit = Kit { node: &node, config: &self.config, counts: &self.crew.counts };
-                    let jobs =
-                        [self.work_with(&node).boxed_local(), patrol::run(kit, is_first).boxed_local()];
+                    let jobs = [
+                        self.work_with(&node).boxed_local(),
+                        patrol::run(kit, is_first).boxed_local(),
+                        bear::keep_helping(&node, &self.config).boxed_local(),
+                    ];
                     FuturesUnordered::from_iter(jobs).next().await;
                 }
                 None => self.host.sleep(self.config.look_every()).await,
@@ -141,10 +147,10 @@ impl Worker {
                 window = Window::new(node);
             }
             while running.count() < TASKS_AT_ONCE_MAX
-                && let Some(task) = outlook.open.pop_front()
+                && let Some(tasks) = outlook.open.pop_front()
             {
-                if !running.has(task.tag) {
-                    running.start(task.tag, self.take(node, task, window.clone()));
+                if !running.has(tasks[0].tag) {
+                    running.start(tasks[0].tag, self.take(node, tasks, window.clone()));
                 }
             }
             let own = running.count().max(1);
@@ -170,42 +176,56 @@ impl Worker {
         let now = self.host.now();
         let watched = std::mem::take(&mut outlook.watched);
         let mut open = Vec::new();
-        outlook.claimed = 0;
+        let mut claimed = BTreeSet::new();
         for task in rows.into_iter().flatten().flatten().filter(|task| task.state() != TaskState::Finished) {
             if task.state() != TaskState::Free {
                 let still = watched.get(&task.tag).filter(|&&(word, _)| word == task.word);
                 let since = still.map_or(now, |&(_, since)| since);
                 outlook.watched.insert(task.tag, (task.word, since));
                 if now < since + self.config.patience {
-                    outlook.claimed += usize::from(task.state() == TaskState::Claimed);
+                    claimed.extend((task.state() == TaskState::Claimed).then(|| task.stretch()));
                     continue;
                 }
             }
             open.push(task);
         }
+        outlook.claimed = claimed.len();
+        let mut open = tasks::side_by_side(open);
         open.chunks_mut(SHUFFLED_TASKS).for_each(|tasks| tasks.sort_by_cached_key(|_| self.host.random()));
         outlook.open = open.into();
         outlook.read = Some((now, reach));
     }
 
-    /// Claims a task, unless another worker has been quicker. Then carries it out, and says how that ended.
-    async fn take(&self, node: &Rc<Node>, task: Task, window: Rc<Window>) {
-        let walk = Walk::new(node, &self.config, &task, &window);
-        let claim = Claim { node, task: &task, walk: &walk, word: Cell::new(task.word) };
-        if claim.change(TaskState::Claimed).await != Some(true) {
-            return;
+    /// Claims some tasks, unless another worker has been quicker. Then carries them out, and says how each has ended.
+    async fn take(&self, node: &Rc<Node>, tasks: Vec<Task>, window: Rc<Window>) {
+        let legs: Vec<Leg> = tasks.into_iter().map(Leg::new).collect();
+        let mut claims = Vec::new();
+        for leg in &legs {
+            let claim = Claim { node, leg, word: Cell::new(leg.task.word) };
+            if claim.change(TaskState::Claimed).await != Some(true) {
+                // Whoever has got this one is about to claim the rest.
+                break;
+            }
+            claims.push(claim);
         }
-        let keep_claim = async {
-            // If the word has been taken over, both workers go on, and the first to finish stops the other.
-            while claim.stands() {
+        let keep_claims = async {
+            // If a word has been taken over, both workers go on, and the first to finish stops the other.
+            while claims.iter().any(Claim::stands) {
                 self.host.sleep(self.config.patience / 4).await;
-                claim.change(TaskState::Claimed).await;
+                join_all(claims.iter().filter(|it| it.stands()).map(|it| it.change(TaskState::Claimed)))
+                    .await;
             }
         };
-        let outcome = futures::select_biased! {
-            outcome = walk.run().fuse() => outcome,
-            () = keep_claim.fuse() => return,
+        let walk = Walk { node, config: &self.config, window: &window, legs: &legs[..claims.len()] };
+        futures::select_biased! {
+            () = walk.run().fuse() => {},
+            () = keep_claims.fuse() => return,
         };
+        join_all(claims.iter().map(|claim| self.conclude(claim))).await;
+    }
+
+    async fn conclude(&self, claim: &Claim<'_>) {
+        let (task, outcome) = (&claim.leg.task, claim.leg.outcome());
         let state = match &outcome {
             Ok(_covered) => TaskState::Finished,
             Err(Stop::Waits) => TaskState::Waits,
@@ -232,24 +252,24 @@ impl Worker {
 /// A task's word, as a worker has last seen it.
 struct Claim<'a> {
     node: &'a Node,
-    task: &'a Task,
-    walk: &'a Walk<'a>,
+    leg: &'a Leg,
     word: Cell<u64>,
 }
 
 impl Claim<'_> {
     /// Whether the task was still claimed, by this worker or another.
     fn stands(&self) -> bool {
-        self.task.tag.state_in(self.word.get()) == TaskState::Claimed
+        self.leg.task.tag.state_in(self.word.get()) == TaskState::Claimed
     }
 
     /// Returns whether the word was still the same, and so has been changed. `None` if the box is out of reach.
     async fn change(&self, state: TaskState) -> Option<bool> {
-        let lease: Rc<Lease> = self.node.era().lease(self.task.box_id)?.clone();
+        let task = &self.leg.task;
+        let lease: Rc<Lease> = self.node.era().lease(task.box_id)?.clone();
         let old = self.word.get();
-        let progress = self.walk.progress().max(self.task.tag.progress_in(old));
-        let new = self.task.tag.word(state, progress, (old as u8).wrapping_add(1));
-        let found = lease.link.cas(self.task.address, old, new, Flush::No).word().await.ok()?;
+        let progress = self.leg.progress().max(task.tag.progress_in(old));
+        let new = task.tag.word(state, progress, (old as u8).wrapping_add(1));
+        let found = lease.link.cas(task.address, old, new, Flush::No).word().await.ok()?;
         self.word.set(if found == old { new } else { found });
         Some(found == old)
     }

@@ -77,7 +77,7 @@ async fn await_stir(
     while host.now() < until
         && futures::try_join!(read(scratch.sweep_wanted), read(scratch.written))? == (0, written)
     {
-        host.sleep(config.take_over_after / 5).await;
+        host.sleep_to_beat(config.take_over_after / 5).await;
     }
     Ok(())
 }

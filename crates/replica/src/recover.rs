@@ -2,9 +2,8 @@
 
 use fabric::Flush;
 use layout::{Slot, Tier};
-use protocol::{CatchUp, Need, Passed, Rank, Repair, Replica, Stuck, Vote};
+use protocol::{CatchUp, Heard, Need, Passed, Rank, Repair, Replica, Stuck, Vote};
 
-use crate::hear::Slots;
 use crate::restore::restore;
 use crate::space::Earmark;
 use crate::step::{Fault, Route, Step};
@@ -22,9 +21,9 @@ pub enum Progress {
     Waits,
 }
 
-/// Passes a bucket on its slots alone, if it can. The step must have read them, and `offset` places after its own.
-pub fn pass_by_slots(step: &Step, catch_up: &CatchUp, slots: &Slots, offset: u32) -> Option<Passed> {
-    match catch_up.need(&step.partition().membership, &slots.heard(step, offset)?) {
+/// Passes a bucket on its slots alone, if it can. `heard` is from [`Slots::heard`](crate::Slots::heard), of slots that the step has read.
+pub fn pass_by_slots(step: &Step, catch_up: &CatchUp, heard: &Heard) -> Option<Passed> {
+    match catch_up.need(&step.partition().membership, heard) {
         Ok(Need::Nothing(passed)) => Some(passed),
         _ => None,
     }

@@ -78,15 +78,18 @@ async fn run(node: Rc<Node>) {
             stirred_at = host.now();
         }
         let is_idle = host.now() > stirred_at + timing.idle_poll_every * IDLE_AFTER_POLLS;
-        let poll_every = if is_idle { timing.idle_poll_every } else { timing.poll_every };
-        let waiting = tick(&node, poll_every);
+        // An idle node looks only once for each poll, so it must not find the last reply a little too recent.
+        let waiting = tick(&node, if is_idle { timing.idle_poll_every / 2 } else { timing.poll_every });
         if !node.busy.replace(false) && !waiting {
-            host.timeout(if is_idle { poll_every } else { poll_every / 4 }, node.rouse.next()).await;
+            let rest = if is_idle { host.until_beat(timing.idle_poll_every) } else { timing.poll_every / 4 };
+            let is_roused = host.timeout(rest, node.rouse.next()).await.is_some();
             tick_at.set(host.now());
+            if is_idle && !is_roused {
+                continue;
+            }
         }
         // The nodes of one thread tick together, and so wake it once.
-        let into_tick = Duration::from_nanos((host.now().as_nanos() % timing.tick.as_nanos()) as u64);
-        host.sleep(timing.tick - into_tick).await;
+        host.sleep_to_beat(timing.tick).await;
     }
     if let Some(on_tick) = node.on_tick.take() {
         on_tick(Time::MAX);

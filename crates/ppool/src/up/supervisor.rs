@@ -7,7 +7,8 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use tokio::time::sleep;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{sleep, timeout};
 
 use super::POLL;
 use super::directory::{Directory, NODES};
@@ -15,6 +16,8 @@ use super::plan::Node;
 
 /// Set for the children, and not in their `argv`, so that a node started by hand stands alone.
 const SUPERVISOR_PID: &str = "PPOOL_SUPERVISOR_PID";
+/// While all nodes run, only their logs need a look.
+const QUIET_POLL: Duration = Duration::from_secs(1);
 const RESTART_DELAY_MIN: Duration = Duration::from_millis(100);
 const RESTART_DELAY_MAX: Duration = Duration::from_secs(5);
 const LOG_TAIL_BYTES: u64 = 2048;
@@ -76,8 +79,13 @@ impl<'a> Supervisor<'a> {
     /// Runs for ever. Nothing that goes wrong here is worth stopping the living nodes for.
     pub async fn keep(&self, restart: bool) -> ! {
         let mut list_is_stale = false;
+        let mut deaths = signal(SignalKind::child()).expect("the runtime has a driver for signals");
         loop {
-            sleep(POLL).await;
+            if self.nodes.borrow().iter().all(|it| matches!(it.life, Life::Running { .. })) || !restart {
+                let _ = timeout(QUIET_POLL, deaths.recv()).await;
+            } else {
+                sleep(POLL).await;
+            }
             for supervised in self.nodes.borrow_mut().iter_mut() {
                 if let Some(status) = supervised.reap() {
                     let (node, log) = (&supervised.node.name, self.directory.log(&supervised.node.name));
