@@ -20,6 +20,7 @@ pub struct Needs {
 impl Needs {
     const INDEX_BYTES_PER_KEY: f64 = 70.0;
     const GARBAGE_S: f64 = 4.0;
+    const REAPING_S: f64 = 3.0;
 
     pub fn of(workload: &Workload, cores: usize) -> Needs {
         let key_bytes = (workload.key_bytes.0 + workload.key_bytes.1) / 2;
@@ -40,8 +41,11 @@ impl Needs {
             let overwrites = count(mix.put + mix.cas);
             present = all.min(present + overwrites);
             mean_bytes += (bytes - mean_bytes) * (overwrites / present.max(1.0)).min(1.0);
-            inserted += count(mix.insert);
-            inserted_bytes += count(mix.insert) * bytes;
+            // Most keys with a deadline are gone again before the phase ends.
+            let stay_s = phase.ttl_s.map_or(phase.seconds, |(_, longest)| longest + Needs::REAPING_S);
+            let gone = phase.expiring_share() * (1.0 - stay_s / phase.seconds).max(0.0);
+            inserted += count(mix.insert) * (1.0 - gone);
+            inserted_bytes += count(mix.insert) * (1.0 - gone) * bytes;
             counters = all.min(counters + count(mix.incr));
             needs.end_bytes = present * mean_bytes + inserted_bytes + counters * record(8);
             needs.peak_bytes = needs.peak_bytes.max(needs.end_bytes);

@@ -44,7 +44,8 @@ impl Pool {
     pub fn up_command(&self, flags: &[&str]) -> Command {
         let mut command = ppool(&["up", "--dir", &self.path("")]);
         let is_new = !Path::new(&self.path("pool.toml")).exists();
-        let defaults = [("--port", "0"), ("--box-threads", "1"), ("--gateway-threads", "2")];
+        let defaults =
+            [("--port", "0"), ("--box-threads", "1"), ("--gateway-threads", "2"), ("--mender-threads", "2")];
         for (flag, default) in defaults.into_iter().chain(is_new.then_some(("--box-size", "64M"))) {
             if !flags.contains(&flag) {
                 command.args([flag, default]);

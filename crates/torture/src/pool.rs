@@ -122,7 +122,7 @@ impl Pool {
         // Few buckets, so that most keys have neighbours.
         let flags = format!(
             "up --no-restart --boxes {boxes} --box-size {box_mib}M --keys 2000 --metas 2 --gateways {gateways} \
-             --port 0 --box-threads 2 --gateway-threads 4 --menders {menders} --rebuild-after {rebuild_after_s} --dir"
+             --port 0 --box-threads 2 --gateway-threads 4 --mender-threads 3 --menders {menders} --rebuild-after {rebuild_after_s} --dir"
         );
         let mut command = testkit::ppool(&Vec::from_iter(flags.split(' ')));
         let mut up = testkit::start_up(supervised(command.arg(directory.path())), &logs.join("up.log"))?;
@@ -130,9 +130,6 @@ impl Pool {
         up.signal(Signal::TERM)?;
         until("`up` has ended", || Ok(up.ended()?))?;
 
-        for node in nodes.iter_mut().filter(|node| node.role == "mender") {
-            node.argv.extend(["--threads", "3"].map(String::from));
-        }
         for (index, node) in (0..).zip(nodes.iter_mut().filter(|node| node.role == "gateway")) {
             // In every other gateway, each thread both has connections and is a home.
             node.argv.extend(["--home-threads", ["2", "4"][usize::from(index % 2)]].map(String::from));

@@ -71,12 +71,15 @@ pub struct Args {
     /// Metas, which share the boxes out and take over from one another
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=BOXES_MAX as i64))]
     metas: u16,
-    /// Menders. One leads, and all share catching up, moves and rebuilds
+    /// Menders. One leads, and all share catching up, moves, rebuilds, expiry and the scrub
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=64))]
     menders: u16,
     /// Threads in each box
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     box_threads: Option<u16>,
+    /// Threads in each mender
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=64))]
+    mender_threads: Option<u16>,
     /// Threads in each gateway
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     gateway_threads: Option<u16>,

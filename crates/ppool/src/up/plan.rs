@@ -208,6 +208,7 @@ impl Planner<'_> {
             let mut node = self.node(Role::Mender, "mender", format!("mender{index}"), None)?;
             node.serve_metrics(node.addr);
             node.flag("--catalog", self.directory.join("catalog.redb").display());
+            node.flag("--threads", args.mender_threads.unwrap_or_else(|| share_of_cores(4 * args.menders)));
             if let Some(delay) = args.rebuild_after {
                 node.flag("--rebuild-after", delay.as_secs_f64());
             }
