@@ -6,8 +6,8 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use futures::future::try_join_all;
-use futures::{StreamExt, stream};
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt, stream};
 use layout::{Bucket, Geometry, Head, SLOT_BYTES, Tier};
 use protocol::{CatchUp, Covered, Passed, Replica, ReplicaSet};
 use replica::recover::{self, Progress};
@@ -18,7 +18,7 @@ use crate::tasks::Task;
 use crate::window::Window;
 
 const SLOTS_PER_SURVEY: u32 = 256;
-const SURVEYS_AHEAD: usize = 4;
+const SURVEYS_AHEAD: usize = 8;
 /// The room in the window for a bucket's verbs, besides its values.
 const BUCKET_BYTES: u64 = 1024;
 /// Room for the values that lie outside a record, until the record tells their size.
@@ -39,7 +39,13 @@ pub enum Stop {
 enum Finding {
     Passed(Passed),
     /// It needs a step of its own.
-    Lags(Size),
+    Lags,
+}
+
+/// The slots of a run of buckets, and what they say for each leg that is still wanted.
+struct Survey {
+    slots: Slots,
+    findings: Vec<Option<Vec<Finding>>>,
 }
 
 /// What a bucket's heads tell of its size.
@@ -137,15 +143,15 @@ impl Walk<'_> {
 
     /// Passes `count` buckets from `first` on, for each leg.
     async fn pass_run(&self, first: u32, count: u32) -> Vec<Result<Vec<Passed>, Stop>> {
-        let surveys = match self.survey(first, count).await {
-            Ok(surveys) => surveys,
+        let Survey { slots, findings } = match self.survey(first, count).await {
+            Ok(survey) => survey,
             Err(error) => return vec![Err(error.into()); self.legs.len()],
         };
         let mut outcomes = Vec::new();
         // One after another, or the legs would race each other to commit the same states.
-        for (leg, findings) in self.legs.iter().zip(surveys) {
+        for (leg, findings) in self.legs.iter().zip(findings) {
             outcomes.push(match findings {
-                Some(findings) => self.pass_lagging(leg, first, findings).await,
+                Some(findings) => self.pass_lagging(leg, first, &slots, findings).await,
                 None => Err(Stop::Unwanted),
             });
         }
@@ -156,31 +162,34 @@ impl Walk<'_> {
         &self,
         leg: &Leg,
         first: u32,
+        slots: &Slots,
         mut findings: Vec<Finding>,
     ) -> Result<Vec<Passed>, Stop> {
-        let lagging =
-            (first..).zip(&mut findings).filter_map(|(index, finding)| {
-                let Finding::Lags(size) = *finding else { return None };
-                Some(async move {
-                    self.pass(leg, index, size).await.map(|passed| *finding = Finding::Passed(passed))
-                })
-            });
-        try_join_all(lagging).await?;
+        let lagging = (0..).zip(&mut findings).filter_map(|(offset, finding)| {
+            let Finding::Lags = *finding else { return None };
+            Some(async move {
+                self.pass(leg, first, slots, offset).await.map(|passed| *finding = Finding::Passed(passed))
+            })
+        });
+        lagging.collect::<FuturesUnordered<_>>().try_collect::<()>().await?;
         let proof = |finding| match finding {
             Finding::Passed(passed) => passed,
-            Finding::Lags(_) => unreachable!("each has had its step"),
+            Finding::Lags => unreachable!("each has had its step"),
         };
         Ok(findings.into_iter().map(proof).collect())
     }
 
-    /// Reads the slots of `count` buckets from `first` on. Returns what they say for each leg that is still wanted.
-    async fn survey(&self, first: u32, count: u32) -> Result<Vec<Option<Vec<Finding>>>, Error> {
+    /// Reads the slots of `count` buckets from `first` on.
+    async fn survey(&self, first: u32, count: u32) -> Result<Survey, Error> {
         let read = async |step: &Step| {
             let is_live = |leg: &&Leg| leg.goes_on() && leg.is_wanted(step);
             let targets = self.legs.iter().filter(is_live).map(|leg| leg.task.catch_up.target());
             let targets = targets.fold(ReplicaSet::EMPTY, ReplicaSet::with);
             if targets.is_empty() {
-                return Ok(self.legs.iter().map(|_| None).collect());
+                return Ok(Survey {
+                    slots: Slots::default(),
+                    findings: self.legs.iter().map(|_| None).collect(),
+                });
             }
             step.insist_on(targets);
             let slots = step.read_slots(step.willing(), count).await;
@@ -189,16 +198,14 @@ impl Walk<'_> {
             }
             let heard: Vec<_> = (0..count).map(|offset| slots.heard(step, offset)).collect();
             let judge = |leg: &Leg| {
-                let finding = |(offset, heard): (u32, &Option<_>)| match heard
-                    .as_ref()
-                    .and_then(|heard| recover::pass_by_slots(step, &leg.task.catch_up, heard))
-                {
-                    Some(passed) => Finding::Passed(passed),
-                    None => Finding::Lags(size_of_bucket(step.geometry(), &slots, offset)),
-                };
-                (0..).zip(&heard).map(finding).collect()
+                let pass = |heard| recover::pass_by_slots(step, &leg.task.catch_up, heard);
+                heard
+                    .iter()
+                    .map(|heard| heard.as_ref().and_then(pass).map_or(Finding::Lags, Finding::Passed))
+                    .collect()
             };
-            Ok(self.legs.iter().map(|leg| is_live(&leg).then(|| judge(leg))).collect())
+            let findings = self.legs.iter().map(|leg| is_live(&leg).then(|| judge(leg))).collect();
+            Ok(Survey { slots, findings })
         };
         let bytes = u64::from(count) * 3 * SLOT_BYTES as u64;
         self.window.pay(bytes).await;
@@ -206,12 +213,10 @@ impl Walk<'_> {
         Box::pin(self.retry(first).run(read)).await
     }
 
-    async fn pass(
-        &self,
-        leg: &Leg,
-        index: u32,
-        Size { record_bytes, has_external }: Size,
-    ) -> Result<Passed, Stop> {
+    /// Passes the bucket that is `offset` places after the `first` of some `slots`.
+    async fn pass(&self, leg: &Leg, first: u32, slots: &Slots, offset: u32) -> Result<Passed, Stop> {
+        let Size { record_bytes, has_external } = size_of_bucket(&self.node.geometry, slots, offset);
+        let is_first_step = Cell::new(true);
         // The window must have room for a guess that is generous. The cap is paid for the likely case: one more such value.
         let mut bytes = record_bytes + if has_external { EXTERNAL_BYTES_GUESS } else { 0 };
         let mut paid_bytes = record_bytes + if has_external { record_bytes } else { 0 };
@@ -222,9 +227,12 @@ impl Walk<'_> {
                 if !leg.is_wanted(step) {
                     return Ok(None);
                 }
+                if is_first_step.take() {
+                    step.recall(slots, offset);
+                }
                 recover::catch_up(step, &leg.task.catch_up, leg.tier(step), bytes).await.map(Some)
             };
-            match Box::pin(self.retry(index).run(attempt)).await?.ok_or(Stop::Unwanted)? {
+            match Box::pin(self.retry(first + offset).run(attempt)).await?.ok_or(Stop::Unwanted)? {
                 Progress::Passed(passed) => return Ok(passed),
                 Progress::Waits => return Err(Stop::Waits),
                 Progress::TooLarge(true_bytes) => {

@@ -2,7 +2,7 @@
 
 use fabric::Flush;
 use layout::{Slot, Tier};
-use protocol::{CatchUp, Heard, Need, Passed, Rank, Repair, Replica, Stuck, Vote};
+use protocol::{CatchUp, Heard, Need, Passed, Rank, Repair, Replica, ReplicaSet, Stuck, Vote};
 
 use crate::restore::restore;
 use crate::space::Earmark;
@@ -21,7 +21,8 @@ pub enum Progress {
     Waits,
 }
 
-/// Passes a bucket on its slots alone, if it can. `heard` is from [`Slots::heard`](crate::Slots::heard), of slots that the step has read.
+/// Passes a bucket on its slots alone, if it can.
+/// `heard` is from [`Slots::heard`](crate::Slots::heard), of slots that the step has read.
 pub fn pass_by_slots(step: &Step, catch_up: &CatchUp, heard: &Heard) -> Option<Passed> {
     match catch_up.need(&step.partition().membership, heard) {
         Ok(Need::Nothing(passed)) => Some(passed),
@@ -29,7 +30,7 @@ pub fn pass_by_slots(step: &Step, catch_up: &CatchUp, heard: &Heard) -> Option<P
     }
 }
 
-/// Does whatever the target of `catch_up` needs in the step's bucket.
+/// Does whatever the target of `catch_up` needs in the step's bucket. The step may have [recalled](Step::recall) its slots.
 pub async fn catch_up(
     step: &Step,
     catch_up: &CatchUp,
@@ -38,7 +39,8 @@ pub async fn catch_up(
 ) -> Result<Progress, Fault> {
     let target = catch_up.target();
     step.insist_on(target.into());
-    step.hear_all().await;
+    step.ask(step.willing().minus(step.heard().sound()));
+    step.hear(ReplicaSet::ALL).await;
     let mut has_heard_twice = false;
     for _ in 0..ROUNDS_MAX {
         let acted = match catch_up.need(&step.partition().membership, &step.heard())? {
