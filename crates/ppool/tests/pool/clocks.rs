@@ -75,7 +75,10 @@ fn a_mender_with_a_fast_clock_says_so_and_expires_only_what_is_due() {
     let passes = || node_metric(&pool, "mender0", "ppool_scrub_passes_total").unwrap();
     let before = passes();
     // The scrub rests for minutes while nothing is written.
-    let write = || pool.redis().call(&["SET", "stir", "x"]).is_ok();
+    let write = || {
+        let mut redis = pool.redis();
+        redis.call(&["SET", "stir", "x"]).is_ok() && redis.call(&["DEL", "stir"]) == Reply::Integer(1)
+    };
     eventually("every bucket has been visited", || write() && passes() >= before + 2.0);
     assert_holds(&mut pool.redis());
     wait_for_disagreement(&pool, "mender0", true);
