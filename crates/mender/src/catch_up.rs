@@ -18,7 +18,7 @@ use crate::tasks::Task;
 use crate::window::Window;
 
 const SLOTS_PER_SURVEY: u32 = 256;
-const SURVEYS_AHEAD: usize = 8;
+const SURVEYS_AHEAD: usize = 4;
 /// The room in the window for a bucket's verbs, besides its values.
 const BUCKET_BYTES: u64 = 1024;
 /// Room for the values that lie outside a record, until the record tells their size.

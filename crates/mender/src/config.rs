@@ -26,6 +26,8 @@ pub struct Config {
     pub quiet_rest: Duration,
     /// How often boxes are stamped, absent ones sought, and the map reconsidered.
     pub round_every: Duration,
+    /// The same, while all boxes serve and nothing is written.
+    pub quiet_round_every: Duration,
     /// How long a box may take to answer, and a server to acknowledge an epoch.
     pub patience: Duration,
     /// How long the work on one bucket may take.
@@ -55,6 +57,7 @@ impl Default for Config {
             scrub_rest: Duration::from_secs(1),
             quiet_rest: Duration::from_secs(300),
             round_every: Duration::from_millis(100),
+            quiet_round_every: Duration::from_millis(250),
             patience: Duration::from_secs(1),
             timeout: Duration::from_secs(5),
             // Grace waits for the idlest node.

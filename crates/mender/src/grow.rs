@@ -35,8 +35,16 @@ const RECOVERED: Setback =
 
 pub async fn run(leader: &Leader<'_>) -> Setback {
     let mut said = String::new();
+    let mut is_done = false;
     loop {
-        match round(leader).await {
+        // Only a write can make the index crowded.
+        while is_done && leader.is_quiet() {
+            keep_level_words(leader, &leader.council.map()).await;
+            leader.next_beat().await;
+        }
+        let outcome = round(leader).await;
+        is_done = matches!(outcome, Ok(false));
+        match outcome {
             Ok(true) => continue,
             Ok(false) => said.clear(),
             Err(setback) if std::mem::replace(&mut said, setback.to_string()) == said => {}

@@ -1,8 +1,9 @@
 //! What the duties of one term share.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::time::Duration;
 
 use fabric::{Host, Time};
 use layout::{BoxId, Bucket, Map, Partition};
@@ -18,6 +19,9 @@ use crate::tasks::Target;
 
 /// Labels and array tables are looked over for damage this often.
 pub const SCRUB_EVERY_ROUNDS: u32 = 32;
+
+/// A pool is quiet once nothing has changed for this long.
+const QUIET_AFTER_ROUNDS: u32 = 20;
 
 pub struct Leader<'a> {
     pub config: &'a Config,
@@ -36,6 +40,8 @@ pub struct Leader<'a> {
     pub caught_up: RefCell<BTreeMap<Target, CaughtUp>>,
     /// Raised when some duty may have new work.
     pub changed: Signal,
+    /// When something was last seen to be written, changed in the map, or out of order.
+    pub stirred_at: Cell<Time>,
 }
 
 impl<'a> Leader<'a> {
@@ -47,11 +53,38 @@ impl<'a> Leader<'a> {
         node: Rc<Node>,
     ) -> Leader<'a> {
         let (damaged, overflowed, waiting, caught_up, changed) = Default::default();
-        Leader { config, memory, catalog, council, node, damaged, overflowed, waiting, caught_up, changed }
+        let stirred_at = council.host.now().into();
+        Leader {
+            config,
+            memory,
+            catalog,
+            council,
+            node,
+            damaged,
+            overflowed,
+            waiting,
+            caught_up,
+            changed,
+            stirred_at,
+        }
     }
 
     pub fn host(&self) -> &(dyn Host + 'static) {
         &*self.council.host
+    }
+
+    pub fn is_quiet(&self) -> bool {
+        self.host().now() > self.stirred_at.get() + self.config.round_every * QUIET_AFTER_ROUNDS
+    }
+
+    /// How long a round lasts at present. All duties begin theirs together, so that they share their frames.
+    pub fn beat(&self) -> Duration {
+        let Config { round_every, quiet_round_every, .. } = *self.config;
+        if self.is_quiet() { quiet_round_every.max(round_every) } else { round_every }
+    }
+
+    pub async fn next_beat(&self) {
+        self.host().sleep_to_beat(self.beat()).await;
     }
 
     /// The attempts at one bucket.
@@ -76,13 +109,14 @@ impl<'a> Leader<'a> {
 
     pub async fn show(&self) {
         self.node.adopt(Map::clone(&*self.council.show().await));
+        self.stirred_at.set(self.host().now());
         self.changed.raise();
     }
 
     /// Ends after a round, or as soon as something has changed since this was called.
     pub fn next_round(&self) -> impl Future<Output = ()> {
         let changed = self.changed.next();
-        async move { _ = self.host().timeout(self.host().until_beat(self.config.round_every), changed).await }
+        async move { _ = self.host().timeout(self.host().until_beat(self.beat()), changed).await }
     }
 
     /// Runs `duty` once in each round, for ever. What fails is tried again.
@@ -108,7 +142,7 @@ impl<'a> Leader<'a> {
             self.memory.report.borrow_mut().leading = true;
             self.memory.report.borrow_mut().clock_disagrees = self.node.context.clock.disagrees();
             self.memory.report.borrow_mut().term = self.council.term.0;
-            self.host().sleep_to_beat(self.config.round_every).await;
+            self.next_beat().await;
         }
         Setback::Changed("the catalog names another leader")
     }
@@ -126,7 +160,7 @@ impl<'a> Leader<'a> {
             let stored =
                 self.catalog.store(self.memory.note_down(&self.council.map(), self.council.stamps()));
             self.host().timeout(self.config.round_every, stored).await;
-            self.host().sleep_to_beat(self.config.round_every).await;
+            self.next_beat().await;
         }
     }
 }

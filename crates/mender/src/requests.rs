@@ -95,22 +95,30 @@ impl Request {
 }
 
 pub async fn run(leader: &Leader<'_>) -> Setback {
+    let mut notices = Vec::new();
     loop {
         let sessions: Vec<_> = BoxId::all().filter_map(|box_id| leader.council.serving(box_id)).collect();
         // These reads leave with the stamps. A box that fails has lost its session, which `admit` sees to.
-        let requests = join_all(sessions.iter().map(|session| read_mail(leader, session))).await;
-        for request in requests.into_iter().flatten().flatten() {
+        let mail = join_all(sessions.iter().map(|session| read_mail(leader, session))).await;
+        let (requests, written): (Vec<_>, Vec<_>) = mail.into_iter().flatten().unzip();
+        let all_serve = written.len() == leader.council.map().members().count();
+        if std::mem::replace(&mut notices, written) != notices || !all_serve {
+            leader.stirred_at.set(leader.host().now());
+        }
+        for request in requests.into_iter().flatten() {
             if let Err(setback) = grant(leader, request).await {
                 tracing::warn!(%setback, "a request was not carried out");
             }
         }
-        leader.host().sleep_to_beat(leader.config.round_every).await;
+        leader.next_beat().await;
     }
 }
 
-async fn read_mail(leader: &Leader<'_>, session: &Session) -> Result<Option<Request>, Setback> {
+/// Returns an operator's request, if there is one, and the box's [notice of writes](Scratch::written).
+async fn read_mail(leader: &Leader<'_>, session: &Session) -> Result<(Option<Request>, u64), Setback> {
     let link = &session.link;
     let scratch = session.scratch();
+    let written = link.read(scratch.written, 8, Flush::No);
     let reports = link.read(scratch.damage, Scratch::DAMAGE_WORDS * 8, Flush::No);
     let request = board::read_sealed(link, scratch.request, Scratch::REQUEST_BYTES as u64, Flush::No).await?;
     for (index, word) in (0..).zip(layout::words(&reports.await?)).filter(|&(_, word)| word != 0) {
@@ -124,7 +132,7 @@ async fn read_mail(leader: &Leader<'_>, session: &Session) -> Result<Option<Requ
     if request.is_some() {
         link.write(scratch.request, &[0; 16], Flush::No);
     }
-    Ok(request)
+    Ok((request, written.word().await?))
 }
 
 async fn grant(leader: &Leader<'_>, request: Request) -> Result<(), Setback> {

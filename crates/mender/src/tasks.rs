@@ -62,6 +62,14 @@ pub fn has_laggards(map: &Map) -> bool {
     map.partitions.iter().any(|it| it.membership.members() != it.membership.active())
 }
 
+/// Whether all three replicas are catching up, and some cannot begin yet. The others wait for the same fences, so that
+/// one walk can serve them all.
+pub fn awaits_company(Partition { membership, .. }: &Partition) -> bool {
+    let is_unfenced = |replica| Fenced::shown_by(membership, replica).is_none();
+    let is_catching_up = |replica| membership.members().minus(membership.active()).contains(replica);
+    Replica::POSITIONS.into_iter().all(is_catching_up) && Replica::POSITIONS.into_iter().any(is_unfenced)
+}
+
 /// The replicas that are catching up, those of the weakest partitions first.
 pub fn laggards(map: &Map, present: impl Fn(&Partition) -> ReplicaSet) -> Vec<Laggard> {
     let mut laggards = Vec::new();

@@ -25,7 +25,7 @@ use crate::tasks::{self, Task};
 use crate::window::Window;
 
 /// Enough to keep the window full, and few enough to leave tasks for the other workers.
-const TASKS_AT_ONCE_MAX: usize = 4;
+const TASKS_AT_ONCE_MAX: usize = 8;
 /// Tasks of about the same urgency are taken in a random order. That spreads the load over the boxes, and keeps the
 /// workers from all reaching for the same one.
 const SHUFFLED_TASKS: usize = 64;
@@ -167,7 +167,8 @@ impl Worker {
         let (map, reach) = (node.map(), reach_of(node));
         let is_leased = |box_id| node.era().lease(box_id).is_some_and(|lease| lease.link.broken().is_none());
         let mut laggards = tasks::laggards(&map, |partition| partition.on(is_leased));
-        laggards.retain(|laggard| laggard.is_in_reach);
+        laggards
+            .retain(|laggard| laggard.is_in_reach && !tasks::awaits_company(map.partition(laggard.target.0)));
         let read = async |laggard: &tasks::Laggard| {
             let lease = node.era().lease(laggard.site.box_id)?.clone();
             self.host.timeout(self.config.patience, laggard.read_tasks(&map, &lease.link)).await?.ok()
@@ -190,6 +191,8 @@ impl Worker {
             open.push(task);
         }
         outlook.claimed = claimed.len();
+        // Whoever has claimed one task of a walk is about to claim the others.
+        open.retain(|task| !claimed.contains(&task.stretch()));
         let mut open = tasks::side_by_side(open);
         open.chunks_mut(SHUFFLED_TASKS).for_each(|tasks| tasks.sort_by_cached_key(|_| self.host.random()));
         outlook.open = open.into();

@@ -166,6 +166,7 @@ impl Recipe {
             scrub_bytes_per_s: dice.pick(&[100 << 10, 1 << 20]),
             scrub_rest: ms(dice.pick(&[30, 150, 600])),
             round_every: ms(dice.pick(&[15, 30])),
+            quiet_round_every: ms(30),
             patience: ms(dice.pick(&[40, 100])),
             timeout: ms(300),
             timing,

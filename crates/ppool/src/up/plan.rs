@@ -208,7 +208,10 @@ impl Planner<'_> {
             let mut node = self.node(Role::Mender, "mender", format!("mender{index}"), None)?;
             node.serve_metrics(node.addr);
             node.flag("--catalog", self.directory.join("catalog.redb").display());
-            node.flag("--threads", args.mender_threads.unwrap_or_else(|| share_of_cores(4 * args.menders)));
+            node.flag(
+                "--threads",
+                args.mender_threads.unwrap_or_else(|| share_of_cores_up_to(4 * args.menders, 8)),
+            );
             if let Some(delay) = args.rebuild_after {
                 node.flag("--rebuild-after", delay.as_secs_f64());
             }
@@ -281,6 +284,10 @@ fn loopback(port: u16) -> SocketAddr {
 
 /// Threads for a node that shares this machine. More than a few only break up the batches.
 fn share_of_cores(sharers: u16) -> u16 {
+    share_of_cores_up_to(sharers, 4)
+}
+
+fn share_of_cores_up_to(sharers: u16, threads_max: usize) -> u16 {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    (cores / usize::from(sharers)).clamp(1, 4) as u16
+    (cores / usize::from(sharers)).clamp(1, threads_max) as u16
 }

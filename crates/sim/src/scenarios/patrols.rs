@@ -36,10 +36,6 @@ fn reads_slots(verb: Verb, place: Place) -> bool {
     matches!((verb, place), (Verb::Read { length, .. }, Place::Head { .. }) if length > layout::SLOT_BYTES as u32)
 }
 
-fn swaps_head(verb: Verb, place: Place) -> bool {
-    matches!((verb, place), (Verb::Cas { .. }, Place::Head { .. }))
-}
-
 fn many_buckets(recipe: &mut Recipe, partitions: u32, buckets: u32) {
     make_roomy(recipe, 3, partitions);
     recipe.geometry.buckets_per_partition = buckets;
@@ -69,9 +65,10 @@ fn a_standby_shares_the_reaping() {
             Software::Mender(mender) => mender.report().expired,
             _ => 0,
         };
+        // A put deletes the expired keys of its bucket too.
         let shares = || Vec::from_iter(pool.with_role(Role::Mender).iter().map(expired));
         pool.eventually(ms(10_000), async || {
-            require(shares().iter().sum::<u64>() >= HOLDS, "holds are left")
+            require(shares().iter().sum::<u64>() >= HOLDS / 2, "holds are left")
         })
         .await?;
         require(shares().iter().all(|&share| share > 0), &format!("the menders have reaped {:?}", shares()))
@@ -137,11 +134,12 @@ fn the_leader_bears_the_children_that_a_dead_worker_had_taken() {
         }
         kill_all(pool, Role::Mender);
         start_dogged_mender(pool, |config| (config.levels_max, config.occupied_share_max) = (1, -1.0));
+        pool.world.sleep(ms(5)).await;
         let standby = start_dogged_mender(pool, |_| ());
         upon(pool, {
             let name = standby.process.name.clone();
             move |pool, access, place| {
-                let strikes = access.sender.name == name && swaps_head(access.verb, place);
+                let strikes = access.sender.name == name && swaps_head(access, place);
                 strikes.then(|| access.sender.pause_until(pool.world.now() + ms(60_000))).is_some()
             }
         })
