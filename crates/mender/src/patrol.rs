@@ -10,6 +10,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use client::internal::Janitor;
 use fabric::{Flush, Time};
 use futures::future::join_all;
 use layout::{Bucket, Finding, PatrolWord, Scratch, WorkBoard};
@@ -47,6 +48,7 @@ impl Kit<'_> {
 /// One worker's part in one patrol.
 struct Beat<'a> {
     kit: Kit<'a>,
+    janitor: &'a Janitor,
     patrol: Patrol,
     /// Which of the board's words is the patrol's.
     index: usize,
@@ -64,8 +66,10 @@ struct Beat<'a> {
 
 /// Runs for ever. Only the first worker of a mender `counts_passes`.
 pub async fn run(kit: Kit<'_>, counts_passes: bool) {
+    let janitor = &Janitor::new(kit.node.clone());
     let beat = |(index, patrol)| Beat {
         kit,
+        janitor,
         patrol,
         index,
         word: Cell::default(),
@@ -158,7 +162,7 @@ impl Beat<'_> {
             let mut found = Finding::Nothing;
             while let Some(first) = self.take(post, found).await? {
                 found = match self.patrol {
-                    Patrol::Reap => reap::stretch(self.kit, first).await,
+                    Patrol::Reap => reap::stretch(self.kit, self.janitor, first).await,
                     Patrol::Scrub(depth) => scrub::stretch(self.kit, first, depth).await,
                 };
             }

@@ -9,6 +9,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use client::internal::Janitor;
 use fabric::Flush;
 use futures::{StreamExt, stream};
 use layout::{Bucket, Entry, Finding, Head, Header, Parsed, Role, SLOT_BYTES, Tier, reapable_at_ms};
@@ -47,7 +48,11 @@ struct Reaped {
 }
 
 /// Reaps the buckets from `first` on, and then waits for as long as that has not paid for.
-pub async fn stretch(kit @ Kit { node, janitor, config, counts }: Kit<'_>, first: Bucket) -> Finding {
+pub async fn stretch(
+    kit @ Kit { node, config, counts }: Kit<'_>,
+    janitor: &Janitor,
+    first: Bucket,
+) -> Finding {
     let host = &node.context.host;
     let surveyed =
         Retry::mending(node, first, config.timeout).run(async |step| survey(step, config.quiet_rest).await);
