@@ -128,7 +128,8 @@ impl Crowd {
             boxes: self.boxes,
             spares: 0,
             region_bytes: (1 << 20) + (2048 + servers * 16) * (4096 + 136),
-            scratch_bytes: 1 << 20,
+            // As much for each lease as a real box has.
+            scratch_bytes: (servers * 2 + 512) << 13,
             lease_slots: servers as u32 * 2 + 512,
             geometry: Geometry {
                 partitions,

@@ -2,6 +2,8 @@
 
 use std::future::Future;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::tasks::Runner;
@@ -19,10 +21,11 @@ pub fn block_on<T>(future: impl Future<Output = T>) -> T {
     let _entered = runtime.enter();
     tokio::task::LocalSet::new().block_on(&runtime, async {
         Timers::start().expect("cannot create a timer; raise the limit on open files");
-        // The runner is a task of its own, so that waking it does not also poll `future`.
         let runner = tokio::task::spawn_local(Runner::new().run());
+        // This block is polled whenever any task of the thread is. In the set, `future` has a waker of its own.
+        let mut main = FuturesUnordered::from_iter([future]);
         tokio::select! {
-            output = future => output,
+            Some(output) = main.next() => output,
             Err(failure) = runner => std::panic::resume_unwind(failure.into_panic()),
         }
     })
