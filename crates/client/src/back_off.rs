@@ -18,7 +18,7 @@ const LEVEL_MAX: u32 = 56;
 const WRITE_ROUND_TRIPS: u32 = 4;
 /// How long a server looks out for claims, and makes no [chain](crate::chain), once it has met a rival.
 const RIVALS_ROUND_TRIPS: u32 = 32;
-const HOT_BUCKETS_MAX: usize = 16;
+const HOT_BUCKETS_MAX: usize = 64;
 const COMBINE_MEMORY: Duration = Duration::from_millis(500);
 
 /// Attempts are spread over this long. It doubles with every fourth level.

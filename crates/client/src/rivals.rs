@@ -8,7 +8,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::Time;
-use layout::State;
+use layout::{Bucket, State};
+use protocol::{Heard, View};
 use replica::{Claim, ClaimWord, Claims, Fault, Retry, Step, write};
 
 use crate::absorb;
@@ -29,6 +30,8 @@ const POST_ROUND_TRIPS: u32 = 12;
 const LISTEN_ONE_IN: u64 = 8;
 /// The longest pause of a writer that has stood back.
 const STAND_BACK_ROUND_TRIPS: u32 = 2;
+/// A bucket that nobody has written for this many round trips has no crowd.
+const QUIET_ROUND_TRIPS: u32 = 32;
 
 /// An older claim, and when it was first seen.
 type Senior = (ClaimWord, Time);
@@ -75,7 +78,7 @@ impl Rivals {
             && let Some(deadline) = open.map(|call| call.deadline).min()
         {
             let time_left = deadline.saturating_sub(context.host.now());
-            Box::pin(context.host.sleep(context.host.jitter(window.min(time_left / 4)))).await;
+            Box::pin(pause(shared, bucket, context.host.jitter(window.min(time_left / 4)))).await;
         }
     }
 
@@ -162,6 +165,24 @@ impl Rivals {
         self.own =
             (self.races + head_start >= CLAIM_AFTER_RACES && !takes_turns).then(|| claims.make(waited, next));
     }
+}
+
+/// Waits for `length`, or for less if the crowd that called for it has gone.
+async fn pause(shared: &Shared, bucket: Bucket, length: Duration) {
+    let (host, quiet_for) = (shared.host(), shared.context().round_trip.get() * QUIET_ROUND_TRIPS);
+    let end = host.now() + length;
+    let latest = async || {
+        let step = Retry::new(&shared.node, bucket, end).step();
+        step.hear_quorum(View::default()).await.ok().and(step.judge(Heard::top))
+    };
+    if length > quiet_for * 2 {
+        let before = latest().await;
+        host.sleep(quiet_for).await;
+        if before.is_some() && latest().await == before {
+            return;
+        }
+    }
+    host.sleep(end.saturating_sub(host.now())).await;
 }
 
 /// Whether an increment should stop racing. Nobody may start to wait for a combiner too late to be served.
