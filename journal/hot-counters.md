@@ -48,8 +48,18 @@ box, so its fate was lost with the lease there. A lease also ends when its serve
 | Ask the box before each post | Tried. It cured only the cut, and costs a round trip. |
 | **A stub on a second box** | Chosen. A combiner must claim both the post and the stub, and the poster may withdraw either. Receipts go to both. It costs the same round trip, and one more frame for the poster. |
 
-A server now has one post at a time, where it had one for each box. In `sim crowd`, 300 servers on one counter wait 11.6 round trips at the
-median, where they waited 8.1 at 03add5c. With 100 servers on 30 counters it is 51 against 47.
+**Lanes.** A lease had room for one post, so a server's different counters waited for each other. We had never seen that, because we had only run one counter, or no other
+writes beside them. In the on-sale's mix it was the slowest thing by far. A box now has 19 lanes of posts, chosen by the key, each with its own combiners' words. Round trips
+for an increment in `sim crowd`, median and p99:
+
+| | 24 busy servers, the on-sale's writes on 100 keys | 100 servers on 30 counters | 300 servers on one |
+|---|---|---|---|
+| one post for each server | 46, 278 | 50, 175 | 12, 26 |
+| lanes | 16, 71 | 16, 134 | 12, 26 |
+| and looking for the receipt when it is due, and 64 hot buckets remembered, not 16 | 15, 57 | 13, 133 | 9, 34 |
+| and combiners' words in each lane, so that two counters seldom share one | 15, 43 | 13, 35 | 9, 34 |
+
+The price is 16 MiB of scratch space on each box, where it was 2.
 
 **A wrong guess.** Some increments starved beside a combiner, in one seed of 60, and we had blamed the races. The cause was a clock: an order carries its
 deadline, and a combiner whose clock was ahead by more than the timeout turned down every post of some servers. The deadline now allows for the

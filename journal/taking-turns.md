@@ -29,13 +29,32 @@ below are in round trips, from single seeds. The real runs had four cores of a b
 
 The last row is a price: puts now stand back for updates that used to starve.
 
-**What is left.** An update takes a turn of four or five round trips, and no other server can make it. So 24 servers that all keep updating
+**What is left.** A bucket has a capacity. An update takes a turn of four or five round trips, and no other server can make it. So 24 servers that all keep updating
 one bucket wait about 110, and with a deadline of 133 a few in a thousand fail. A pause of one, two or four round trips for those who stand back made no
 difference to that, nor did the share of its age that a finished claim leaves behind, as long as it leaves some. Only a home cures it.
 Two counters may still share a combiner's word, about one pair in 2,048, and the second then waits some tens of milliseconds.
 
 **Tried first: a knock** (632ec15), a word that only told a chain to stop. A server that looked, read and swapped back to back still left no gap,
 and its rival waited 341. A pause after each knock cured that case alone.
+
+## The shared pause is gone
+
+**Problem.** We had only run very large crowds of updates, and small ones beside puts. A few gateways that all run a script on one key are a small crowd of
+updates, and there some calls waited for more than a thousand round trips. The pause in the state overshot: one unlucky winner could lengthen it 2.4 times,
+and whoever drew a long pause slept through its fall.
+
+Servers that all keep updating one key, for 3,000 round trips. Each cell has the longest wait in round trips, and the swaps for each call, from the worse of two seeds.
+
+| servers | 8 | 24 | 60 | 300 |
+|---|---|---|---|---|
+| a shared pause, and claims only while it is short | 1,298 | 1,323 | 1,680 | 2,730 |
+| the same, but it rises by one level at most | 162, 1.9 | 1,288, 2.5 | 1,865, 3.4 | 2,389, 8.3 |
+| claims alone, looking every round trip or two | 51, 1.9 | 117, 3.3 | 240, 5.9 | 907, 22 |
+| claims alone, sleeping until one's turn is near | 60, 1.6 | 164, 2.1 | 358, 3.0 | 1,273, 13 |
+| **the same, with up to a quarter of each wait discounted at random** | 62, 1.7 | 183, 2.2 | 364, 2.8 | 1,456, 5.9 |
+
+The first row took 1.7 to 4.7 swaps. The discount matters because a crowd that comes all at once has one age, and so no order. The price is exchanges in the largest
+crowd: 116 for each call, where it was 54. In return the state carries no advice but one bit, and `back_off.rs` is deleted. Its last commit is BACKOFF_COMMIT.
 
 ## One server with all the calls
 

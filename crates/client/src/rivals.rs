@@ -1,15 +1,14 @@
 //! What a batch of writes does about other servers that want its bucket. This is the only place where the plain path
-//! of [`write`](crate::write) meets [`absorb`], [`back_off`](crate::back_off), [`combine`](crate::combine) and claims.
+//! of [`write`](crate::write) meets [`absorb`], [`combine`](crate::combine) and claims.
 //!
-//! Nobody backs off from puts that are absorbed, nor does a [chain](crate::chain). So beside those, a write that must
-//! swap could lose for ever. It then [claims](replica::Claim) the bucket, and those who have waited less stand back.
+//! A write that keeps losing races [claims](replica::Claim) the bucket, and says how long it has waited. Those who
+//! have waited less stand back. So a crowd takes turns, about in the order in which it came.
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::Time;
-use layout::{Bucket, State};
-use protocol::{Heard, View};
+use layout::State;
 use replica::{Claim, ClaimWord, Claims, Fault, Retry, Step, write};
 
 use crate::absorb;
@@ -20,18 +19,14 @@ use crate::update::Needs;
 
 /// Most losers need no swap after all: their put is absorbed, their condition fails, or their increment is combined.
 const CLAIM_AFTER_RACES: u32 = 2;
-/// A crowd that pauses for longer than this many round trips takes turns without claims.
-const CLAIM_BELOW_ROUND_TRIPS: u32 = 16;
 /// A writer renews its claim with each attempt. One that stays the same for this many round trips has been left behind.
 const CLAIM_ROUND_TRIPS: u32 = 8;
 /// About how long an increment has waited by the time that a combiner has it.
 const POST_ROUND_TRIPS: u32 = 12;
 /// The share of other writes that look for a claim.
 const LISTEN_ONE_IN: u64 = 8;
-/// The longest pause of a writer that has stood back.
+/// A writer that stands back looks again within about this many round trips, once its turn is near.
 const STAND_BACK_ROUND_TRIPS: u32 = 2;
-/// A bucket that nobody has written for this many round trips has no crowd.
-const QUIET_ROUND_TRIPS: u32 = 32;
 
 /// An older claim, and when it was first seen.
 type Senior = (ClaimWord, Time);
@@ -41,6 +36,9 @@ type Senior = (ClaimWord, Time);
 pub struct Rivals {
     races: u32,
     losing_since: Option<Time>,
+    /// Up to a quarter of its wait is not counted, in 1,024ths. It is drawn at random, so that
+    /// a crowd that came all at once still has an order.
+    discount: u8,
     /// The claim that this batch stands back for.
     senior: Option<Senior>,
     own: Option<Claim>,
@@ -51,9 +49,11 @@ impl Rivals {
     pub async fn give_way(&mut self, shared: &Shared, retry: &Retry, batch: &Batch) {
         let (context, bucket) = (shared.context(), retry.bucket());
         if std::mem::replace(&mut self.races, retry.races()) < retry.races() {
-            self.losing_since.get_or_insert(context.host.now());
+            if self.losing_since.is_none() {
+                (self.losing_since, self.discount) = (Some(context.host.now()), context.host.random() as u8);
+            }
             shared.hot.note_loss(bucket);
-            if !batch.iter().any(|call| call.origin == Origin::Combined) {
+            if !has_posts(batch) {
                 shared.hot.note_rival(context, bucket);
             }
             send_back(batch, |call| has_raced_enough(shared, call, batch));
@@ -64,22 +64,21 @@ impl Rivals {
             // Nobody else should wait while this batch waits for a box or for space.
             self.own = None;
         }
-        let open = batch.iter().filter(|call| call.is_open());
-        // A get is never made to wait, an increment stops racing soon enough, and a put that has lost is
-        // usually absorbed or finds its condition false.
-        let is_patient = |call: &Rc<Call>| {
-            call.origin == Origin::Write && matches!(call.needs, Needs::Entries | Needs::Values)
-        };
-        let backs_off = self.own.is_none() && open.clone().any(is_patient);
-        // Whoever has lost many races tries more often, so that nobody is unlucky for long.
-        let window = shared.hot.window(context, bucket).filter(|_| backs_off).map(|it| it / (self.races + 1));
-        let standing_back = self.senior.map(|_| context.round_trip.get() * STAND_BACK_ROUND_TRIPS);
-        if let Some(window) = window.max(standing_back)
-            && let Some(deadline) = open.map(|call| call.deadline).min()
-        {
-            let time_left = deadline.saturating_sub(context.host.now());
-            Box::pin(pause(shared, bucket, context.host.jitter(window.min(time_left / 4)))).await;
+        let deadline = batch.iter().filter(|call| call.is_open()).map(|call| call.deadline).min();
+        if let Some(((senior, _), deadline)) = self.senior.zip(deadline) {
+            // Its turn comes when it has waited about as long as the senior has. Until then it need not look often.
+            let now = context.host.now();
+            let turn_in = senior.waited().saturating_sub(self.waited(shared, batch, now));
+            let longest = turn_in.max(context.round_trip.get() * STAND_BACK_ROUND_TRIPS);
+            let pause = context.host.jitter(longest.min(deadline.saturating_sub(now) / 4));
+            Box::pin(context.host.sleep(pause)).await;
         }
+    }
+
+    fn waited(&self, shared: &Shared, batch: &Batch, now: Time) -> Duration {
+        let head_start = shared.context().round_trip.get() * POST_ROUND_TRIPS * u32::from(has_posts(batch));
+        let waited = now - self.losing_since.unwrap_or(now);
+        waited - waited * u32::from(self.discount) / 1024 + head_start
     }
 
     /// Like [`write::look`], but it ends the puts that another server's put stands in for, and drops them from `batch`.
@@ -102,7 +101,7 @@ impl Rivals {
         absorb::absorb(&shared.overtaking, step, batch).await?;
         let seen_before = self.senior.take();
         if let Some(claims) = claims.filter(|_| !batch.is_empty()) {
-            self.heed(shared, step, batch, claims, seen_before);
+            self.heed(shared, batch, claims, seen_before);
         }
         // A call that may turn out to change nothing is in nobody's way, so it gets to run first. A
         // condition that held may have ceased to, so the others also run now and then.
@@ -111,39 +110,25 @@ impl Rivals {
         if self.senior.is_some() && !is_worth_running { Err(Fault::Raced) } else { Ok(()) }
     }
 
-    /// Takes the advice that the last writer has left in `state`, and leaves its own for the next. An error means that
-    /// the state must not be written: another server goes first, or some calls have left the batch.
-    pub fn advise(
-        &mut self,
-        shared: &Shared,
-        step: &Step,
-        state: &mut State,
-        batch: &Batch,
-    ) -> Result<(), Fault> {
-        let (context, bucket) = (shared.context(), step.bucket);
+    /// Leaves marks in `state` for other servers' puts and increments. An error means that the state must not be
+    /// written: another server goes first, or some calls have left the batch.
+    pub fn advise(&self, state: &mut State, batch: &Batch) -> Result<(), Fault> {
         absorb::offer(batch, state);
         // Winning this race would cost the combining server a turn, and all who wait on it.
-        if state.contention.combined && send_back(batch, |call| call.origin == Origin::Counter) {
+        if state.combined && send_back(batch, |call| call.origin == Origin::Counter) {
             return Err(Fault::Raced);
         }
-        state.contention = shared.hot.advise(context, bucket, state, batch, self.races);
+        // A combining server that has one post and no rival lets the others go their own way again.
+        let posts = batch.iter().filter(|call| call.origin == Origin::Combined).count();
+        state.combined = posts > usize::from(self.races == 0);
         if self.senior.is_some() { Err(Fault::Raced) } else { Ok(()) }
     }
 
     /// Stands back for a server that has waited longer, or else claims the bucket if it is time to.
-    fn heed(
-        &mut self,
-        shared: &Shared,
-        step: &Step,
-        batch: &Batch,
-        claims: Claims,
-        seen_before: Option<Senior>,
-    ) {
+    fn heed(&mut self, shared: &Shared, batch: &Batch, claims: Claims, seen_before: Option<Senior>) {
         let context = shared.context();
         let (now, round_trip) = (context.host.now(), context.round_trip.get());
-        // The servers whose increments are combined have lost their races before they posted them.
-        let head_start = u32::from(batch.iter().any(|call| call.origin == Origin::Combined));
-        let waited = now - self.losing_since.unwrap_or(now) + round_trip * POST_ROUND_TRIPS * head_start;
+        let waited = self.waited(shared, batch, now);
         let senior = claims.found().filter(|claim| claim.waited() > waited);
         if let Some(senior) = senior {
             let since = seen_before.filter(|&(claim, _)| claim == senior).map_or(now, |(_, since)| since);
@@ -160,29 +145,14 @@ impl Rivals {
         // But whoever has only waited for a claim that was left behind leaves none.
         let has_rivals = senior.is_none() && waited > round_trip * CLAIM_ROUND_TRIPS * 2;
         let next = if has_rivals { waited / 2 } else { Duration::ZERO };
-        let takes_turns =
-            shared.hot.window(context, step.bucket) > Some(round_trip * CLAIM_BELOW_ROUND_TRIPS);
-        self.own =
-            (self.races + head_start >= CLAIM_AFTER_RACES && !takes_turns).then(|| claims.make(waited, next));
+        let has_lost_enough = self.races + u32::from(has_posts(batch)) >= CLAIM_AFTER_RACES;
+        self.own = has_lost_enough.then(|| claims.make(waited, next));
     }
 }
 
-/// Waits for `length`, or for less if the crowd that called for it has gone.
-async fn pause(shared: &Shared, bucket: Bucket, length: Duration) {
-    let (host, quiet_for) = (shared.host(), shared.context().round_trip.get() * QUIET_ROUND_TRIPS);
-    let end = host.now() + length;
-    let latest = async || {
-        let step = Retry::new(&shared.node, bucket, end).step();
-        step.hear_quorum(View::default()).await.ok().and(step.judge(Heard::top))
-    };
-    if length > quiet_for * 2 {
-        let before = latest().await;
-        host.sleep(quiet_for).await;
-        if before.is_some() && latest().await == before {
-            return;
-        }
-    }
-    host.sleep(end.saturating_sub(host.now())).await;
+/// The servers that have posted increments have lost their races before that, so such a batch has a head start.
+fn has_posts(batch: &Batch) -> bool {
+    batch.iter().any(|call| call.origin == Origin::Combined)
 }
 
 /// Whether an increment should stop racing. Nobody may start to wait for a combiner too late to be served.

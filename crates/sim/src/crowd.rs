@@ -246,6 +246,13 @@ mod tests {
         assert!(fortunes.wait(Act::Update, 1.0) < 3400.0, "{fortunes}");
     }
 
+    /// A turn for each server takes about 100 round trips.
+    #[test]
+    fn a_small_crowd_takes_turns() {
+        let fortunes = gather("--servers 24 --acts update");
+        assert!(fortunes.wait(Act::Update, 1.0) < 300.0, "{fortunes}");
+    }
+
     /// It waits for the swap before its own, and then takes two round trips.
     #[test]
     fn a_busy_server_swaps_at_every_round_trip() {

@@ -1,8 +1,6 @@
 //! Values to encode.
 
-use layout::{
-    Array, BoxId, Bucket, Contention, Entry, Extent, Fingerprint, Geometry, Head, Header, Hole, Label, Role,
-};
+use layout::{Array, BoxId, Bucket, Entry, Extent, Fingerprint, Geometry, Head, Header, Hole, Label, Role};
 use layout::{Map, MapVersion, Member, Owner, PARTS_MAX, Parsed, Partition, PartitionId, Site, Slot, Stamp};
 use layout::{StampTable, State, Summary, TagHash, Term, Version, ViewHistory, WriteId};
 use proptest::collection::{btree_set, vec};
@@ -119,24 +117,24 @@ fn entry() -> impl Strategy<Value = Entry> {
 pub fn header() -> impl Strategy<Value = Header> {
     let marks = vec((rank(RECORD_WIDTHS), bits(64)).prop_map(|(rank, author)| Mark { rank, author }), 0..=8);
     let history = (marks, any::<u32>()).prop_map(|(marks, made_at_s)| ViewHistory { marks, made_at_s });
-    let contention = (0..64u8, any::<bool>()).prop_map(|(level, combined)| Contention { level, combined });
+
     (
         rank(RECORD_WIDTHS),
         rank(RECORD_WIDTHS),
         bits(64),
         any::<bool>(),
-        contention,
+        any::<bool>(),
         history,
         vec(entry(), 0..6),
     )
-        .prop_map(|(promised, rank, author, blind, contention, history, entries)| Header {
+        .prop_map(|(promised, rank, author, blind, combined, history, entries)| Header {
             promised: promised.view,
             state: State {
                 rank,
                 author,
                 blind,
                 unborn: author % 8 == 0,
-                contention,
+                combined,
                 history,
                 entries: entries.into(),
             },

@@ -156,7 +156,7 @@ fn a_watermark_covers_what_is_committed_and_nothing_else() {
     });
 }
 
-/// The server is idle, and its write first makes way for other writers, so no step wakes the tick.
+/// The server is idle, and stands back for a claim that nobody will ever withdraw.
 #[test]
 fn a_write_that_makes_way_keeps_its_deadline() {
     let adjust = |recipe: &mut Recipe| {
@@ -166,16 +166,15 @@ fn a_write_that_makes_way_keeps_its_deadline() {
     play_on(adjust, async |pool, caller| {
         let (world, (bucket, ..), key) = (&pool.world, lone_key(pool, &caller).await, pool.workload.name(0));
         kill_all(pool, Role::Meta);
-        for _ in 0..8 {
-            for replica in Replica::POSITIONS {
-                tamper(&caller, bucket, replica, |header| header.state.contention.level = 56).await;
-            }
-            assert_eq!(caller.server.expire(key.clone(), Expiry::Never).await, Ok(true));
-            world.sleep(ms(30)).await;
+        // A server that has met no rival looks for a claim only now and then.
+        for _ in 0..64 {
+            let step = replica::Retry::new(caller.server.node(), bucket, fabric::Time::MAX).step();
+            drop(step.ask_claims().ok_or("no box takes a claim")?.make(ms(60_000), ms(60_000)));
+            drop(step);
+            world.sleep(ms(330)).await;
             let began = world.now();
             let _ = caller.server.with_timeout(ms(10)).expire(key.clone(), Expiry::Never).await;
             assert!(world.now() - began <= ms(10), "it took {:?}", world.now() - began);
-            world.sleep(ms(300)).await;
         }
         Ok(())
     });

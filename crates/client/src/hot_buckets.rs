@@ -1,0 +1,74 @@
+//! What a server remembers of the buckets on which it has lost races.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use fabric::Time;
+use layout::Bucket;
+use replica::Context;
+
+/// How long a server looks out for claims, and makes no [chain](crate::chain), once it has met a rival.
+const RIVALS_ROUND_TRIPS: u32 = 32;
+const HOT_BUCKETS_MAX: usize = 64;
+const COMBINE_MEMORY: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+struct Hot {
+    bucket: Bucket,
+    losses: u64,
+    combine_until: Time,
+    rivals_until: Time,
+}
+
+/// The buckets on which this server has lost most races.
+#[derive(Default)]
+pub struct HotBuckets(RefCell<Vec<Hot>>);
+
+impl HotBuckets {
+    fn with<T>(&self, bucket: Bucket, look: impl FnOnce(&mut Hot) -> T) -> Option<T> {
+        self.0.borrow_mut().iter_mut().find(|hot| hot.bucket == bucket).map(look)
+    }
+
+    /// The same, but a bucket that is not there takes the place of the one with the fewest losses.
+    fn with_place<T>(&self, bucket: Bucket, look: impl FnOnce(&mut Hot) -> T) -> T {
+        let mut all = self.0.borrow_mut();
+        if all.len() < HOT_BUCKETS_MAX && all.iter().all(|hot| hot.bucket != bucket) {
+            all.push(Hot { bucket, ..Hot::default() });
+        }
+        let hot = all.iter_mut().min_by_key(|hot| (hot.bucket != bucket, hot.losses)).expect("there is one");
+        if hot.bucket != bucket {
+            *hot = Hot { bucket, losses: hot.losses, ..Hot::default() };
+        }
+        look(hot)
+    }
+
+    pub fn note_loss(&self, bucket: Bucket) {
+        self.with_place(bucket, |hot| hot.losses += 1);
+    }
+
+    pub fn note_rival(&self, context: &Context, bucket: Bucket) {
+        let until = context.host.now() + context.round_trip.get() * RIVALS_ROUND_TRIPS;
+        self.with_place(bucket, |hot| hot.rivals_until = until);
+    }
+
+    pub fn has_rivals(&self, context: &Context, bucket: Bucket) -> bool {
+        self.with(bucket, |hot| hot.rivals_until > context.host.now()).unwrap_or(false)
+    }
+
+    pub fn combines(&self, bucket: Bucket, now: Time) -> bool {
+        self.with(bucket, |hot| hot.combine_until > now).unwrap_or(false)
+    }
+
+    /// Begins or goes on combining, or stops.
+    pub fn keep_combining(&self, bucket: Bucket, worthwhile: bool, now: Time) {
+        self.with_place(bucket, |hot| {
+            hot.combine_until = if worthwhile { now + COMBINE_MEMORY } else { now }
+        });
+    }
+
+    pub fn losses(&self) -> Vec<(Bucket, u64)> {
+        let mut all: Vec<_> = self.0.borrow().iter().map(|hot| (hot.bucket, hot.losses)).collect();
+        all.sort_by_key(|&(_, losses)| std::cmp::Reverse(losses));
+        all
+    }
+}
