@@ -54,7 +54,7 @@ Servers that all keep updating one key, for 3,000 round trips. Each cell has the
 | **the same, with up to a quarter of each wait discounted at random** | 62, 1.7 | 183, 2.2 | 364, 2.8 | 1,456, 5.9 |
 
 The first row took 1.7 to 4.7 swaps. The discount matters because a crowd that comes all at once has one age, and so no order. The price is exchanges in the largest
-crowd: 116 for each call, where it was 54. In return the state carries no advice but one bit, and `back_off.rs` is deleted. Its last commit is BACKOFF_COMMIT.
+crowd: 116 for each call, where it was 54. In return the state carries no advice but one bit, and `back_off.rs` is deleted. Its last commit is c22a774.
 
 ## One server with all the calls
 
