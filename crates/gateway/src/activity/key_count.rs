@@ -5,17 +5,18 @@ use std::time::Duration;
 
 use client::Server;
 use client::internal::Census;
-use fabric::Time;
+use fabric::{Host, Time};
 
 use super::lock;
 
-const INTERVAL: Duration = Duration::from_secs(1);
-/// INFO waits for the count, and must answer promptly also while the pool does not.
-const TIME_MAX: Duration = Duration::from_millis(100);
+const PAUSE_MIN: Duration = Duration::from_secs(1);
+/// A count of a nearly empty index reads all of it. So the pause after a count is this many times its length.
+const PAUSE_FACTOR: u32 = 10;
 
 #[derive(Default)]
 pub struct KeyCount {
     latest: Mutex<Option<Census>>,
+    /// When the next count may begin. [`Time::MAX`] while one runs.
     due_at: Mutex<Time>,
 }
 
@@ -24,21 +25,23 @@ impl KeyCount {
         *lock(&self.latest)
     }
 
-    /// Counts again, unless that was tried lately. If the pool does not answer, the last count stays.
-    pub async fn refresh(&self, server: &Server, now: Time) {
-        if self.take_turn(now)
-            && let Ok(census) = server.with_timeout(TIME_MAX).census().await
-        {
-            *lock(&self.latest) = Some(census);
-        }
-    }
-
-    fn take_turn(&self, now: Time) -> bool {
+    /// Whether it is time for a count. If so, the caller must run [`KeyCount::count`] to its end.
+    pub fn take_turn(&self, now: Time) -> bool {
         let mut due_at = lock(&self.due_at);
         let is_due = now >= *due_at;
         if is_due {
-            *due_at = now + INTERVAL;
+            *due_at = Time::MAX;
         }
         is_due
+    }
+
+    /// If the pool does not answer, the last count stays.
+    pub async fn count(&self, server: &Server, host: &dyn Host) {
+        let began_at = host.now();
+        if let Ok(census) = server.census().await {
+            *lock(&self.latest) = Some(census);
+        }
+        let pause = PAUSE_MIN.max((host.now() - began_at) * PAUSE_FACTOR);
+        *lock(&self.due_at) = host.now() + pause;
     }
 }

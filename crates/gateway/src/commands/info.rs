@@ -1,6 +1,9 @@
 //! INFO. But for the count of keys, it speaks of this gateway and not of the pool. It leaves out what it would have to make up.
 
+use std::time::Duration;
+
 use bytes::Bytes;
+use tokio::sync::oneshot;
 
 use super::local::REDIS_VERSION;
 use super::name_at;
@@ -8,6 +11,9 @@ use crate::activity::Usage;
 use crate::reply::{Answer, Reply};
 use crate::script_cache;
 use crate::session::Session;
+
+/// INFO must answer promptly also while the pool does not. A count that takes longer is for the next INFO.
+const COUNT_WAIT_MAX: Duration = Duration::from_millis(250);
 
 type Section = fn(&Session) -> Vec<String>;
 
@@ -34,8 +40,16 @@ fn is_wanted(section: &str, words: &[Bytes]) -> bool {
 /// [`info`], where it may wait for the pool. In a transaction it may not.
 pub async fn with_fresh_key_count(session: &mut Session, words: &[Bytes]) -> Answer {
     let worker = &session.store.worker;
-    if let Some(server) = worker.server.get().filter(|_| is_wanted("Keyspace", words)) {
-        Box::pin(worker.shared.activity.key_count.refresh(server, worker.now())).await;
+    if is_wanted("Keyspace", words)
+        && let Some(server) = worker.server.get().cloned()
+        && worker.shared.activity.key_count.take_turn(worker.now())
+    {
+        let (counter, (done, counted)) = (worker.clone(), oneshot::channel());
+        worker.host.spawn(Box::pin(async move {
+            counter.shared.activity.key_count.count(&server, &*counter.host).await;
+            let _ = done.send(());
+        }));
+        worker.host.timeout(COUNT_WAIT_MAX, counted).await;
     }
     info(session, words)
 }

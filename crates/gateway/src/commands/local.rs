@@ -40,6 +40,12 @@ pub fn time_at(unix_ms: u64) -> Reply {
     Reply::Array([unix_ms / 1000, unix_ms % 1000 * 1000].map(|part| Reply::bulk(part.to_string())).into())
 }
 
+/// Every write that was acknowledged is durable on two boxes, which Redis would call a primary and one replica.
+pub fn wait(_: &mut Session, words: &[Bytes]) -> Answer {
+    words[1..].iter().try_for_each(|word| integer(word).map(drop))?;
+    Ok(Reply::Integer(1))
+}
+
 pub fn select(_: &mut Session, words: &[Bytes]) -> Answer {
     if integer(&words[1])? == 0 {
         Ok(Reply::OK)

@@ -174,6 +174,7 @@ pub static COMMANDS: &[Command] = &[
     command("info", -1, Action::Local(info::info)),
     command("hello", -1, Action::Local(local::hello)),
     command("auth", -2, Action::Local(local::auth)),
+    command("wait", 3, Action::Local(local::wait)),
     command("select", 2, Action::Local(local::select)),
     command("client", -2, Action::Local(inspect::client)),
     command("slowlog", -2, Action::Local(inspect::slow_log)),

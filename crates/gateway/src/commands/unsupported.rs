@@ -1,4 +1,5 @@
-//! The error for a command that this gateway lacks. Where a whole family is left out on purpose, it says so.
+//! The error for a command that this gateway lacks. Where a whole family is left out on purpose, it says so,
+//! and where the pool has another way, it names that.
 
 use bytes::Bytes;
 
@@ -34,6 +35,14 @@ const FAMILIES: [(&str, &str); 6] = [
     ("functions", "fcall fcall_ro"),
 ];
 
+/// Commands that an operator may try, and what to do instead.
+const ADVICE: [(&str, &str); 4] = [
+    ("bgrewriteaof bgsave lastsave save", "every write is durable before its reply; for a backup, run `ppool export`"),
+    ("failover psync replicaof role slaveof sync", "the pool keeps three copies by itself; see `ppool status` and `ppool export`"),
+    ("latency monitor", "try SLOWLOG, HOTKEYS or `ppool status --watch`"),
+    ("shutdown", "stop a gateway with SIGTERM"),
+];
+
 pub fn error(words: &[Bytes]) -> Reply {
     let name = quoted(&words[0]);
     let lowercase = lowercase(&words[0]);
@@ -42,6 +51,9 @@ pub fn error(words: &[Bytes]) -> Reply {
         return Reply::error(format!(
             "ERR unknown command '{name}': Passive Pool has strings, hashes and scripts, and {family} are not a goal"
         ));
+    }
+    if let Some((_, advice)) = ADVICE.iter().find(|(names, _)| has_it(names)) {
+        return Reply::error(format!("ERR unknown command '{name}': {advice}"));
     }
     let mut arguments = String::new();
     for word in &words[1..] {

@@ -71,7 +71,7 @@ pub fn export(args: Args) -> Result<()> {
 
 pub fn import(args: Args) -> Result<()> {
     let file = File::open(&args.file).with_context(|| format!("cannot open {}", args.file.display()))?;
-    if is_from_redis(&file)? {
+    if is_from_redis(&file).with_context(|| format!("cannot read {}", args.file.display()))? {
         redis_snapshot::verify(&file)?;
     }
     let map = args.pool.with_server(async |server| Ok(Map::clone(&server.node().map())))?;

@@ -43,6 +43,8 @@ fn what_is_not_allowed_is_refused_whole() {
          MGET b nobody a => *3 $1 2 $-1 $1 3
          DEL a b a => :2
          FLUSHALL => -ERR flushing is off...
+         WAIT 1 0 => :1
+         BGSAVE => -ERR unknown command 'BGSAVE': every write is durable ...
          LPUSH list 1 => -ERR unknown command 'LPUSH'...",
     );
 }
