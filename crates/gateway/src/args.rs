@@ -42,7 +42,7 @@ pub struct Args {
     #[arg(long, value_enum, default_value_t = Order::Strict)]
     pub order: Order,
     /// Serve Prometheus metrics on this port or address
-    #[arg(long, value_name = "ADDRESS", value_parser = metrics::parse_address)]
+    #[arg(long, value_name = "ADDRESS", value_parser = crate::metrics::parse_address)]
     pub metrics: Option<SocketAddr>,
     /// Clients beyond this many are refused. Connections count once they have given the password
     #[arg(long, default_value_t = 10_000)]

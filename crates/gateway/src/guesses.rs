@@ -8,7 +8,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
 use std::time::Duration;
 
-use metrics::prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::counter::Counter;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 

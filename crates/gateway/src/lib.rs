@@ -16,6 +16,7 @@
 //! | `shared`, `helpers`, `activity`, `meters`, `args` | What all threads share. |
 //! | `cluster` | Which gateway a cluster client should ask for a key. |
 //! | `homes`, `post` | Which thread makes a key's calls, and how they get there. |
+//! | `metrics` | The port that Prometheus reads. Meta and the mender use it too. |
 //! | `request`, `reply`, `words` | The wire format. |
 
 mod activity;
@@ -37,6 +38,7 @@ mod listener;
 mod lobby;
 mod lua;
 mod meters;
+pub mod metrics;
 mod output;
 mod pipeline;
 mod post;

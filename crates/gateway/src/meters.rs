@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use client::{Server, Stats};
-use metrics::Registry;
-use metrics::prometheus_client::metrics::counter::Counter;
-use metrics::prometheus_client::metrics::family::Family;
-use metrics::prometheus_client::metrics::gauge::Gauge;
-use metrics::prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
 
 use crate::reply::Reply;
 

@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use fabric::PoolFile;
-use metrics::prometheus_client::collector::Collector;
-use metrics::prometheus_client::encoding::DescriptorEncoder;
-use metrics::prometheus_client::metrics::MetricType::{self, Counter, Gauge};
+use gateway::metrics;
+use gateway::metrics::prometheus_client::collector::Collector;
+use gateway::metrics::prometheus_client::encoding::DescriptorEncoder;
+use gateway::metrics::prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 
 use crate::health::{self, Health};
 

@@ -26,7 +26,7 @@ pub struct StatusArgs {
     #[arg(long)]
     watch: bool,
     /// Where gateways serve their --metrics [default: those of `ppool up`]
-    #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',', value_parser = metrics::parse_address, requires = "watch")]
+    #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',', value_parser = gateway::metrics::parse_address, requires = "watch")]
     gateway: Vec<SocketAddr>,
 }
 

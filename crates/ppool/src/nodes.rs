@@ -69,7 +69,7 @@ pub struct MetaArgs {
     #[command(flatten)]
     pool: PoolPath,
     /// Serve Prometheus metrics here. A bare port means loopback
-    #[arg(long, value_name = "ADDRESS", value_parser = metrics::parse_address)]
+    #[arg(long, value_name = "ADDRESS", value_parser = gateway::metrics::parse_address)]
     metrics: Option<SocketAddr>,
     /// Threads that share the boxes out. Each scans up to four at a time
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=64))]
@@ -84,7 +84,7 @@ pub struct MenderArgs {
     #[command(flatten)]
     pool: PoolPath,
     /// Serve Prometheus metrics here. A bare port means loopback
-    #[arg(long, value_name = "ADDRESS", value_parser = metrics::parse_address)]
+    #[arg(long, value_name = "ADDRESS", value_parser = gateway::metrics::parse_address)]
     metrics: Option<SocketAddr>,
     /// The embedded catalog [default: catalog.redb beside the pool file]
     #[arg(long, value_name = "FILE", conflicts_with = "etcd")]

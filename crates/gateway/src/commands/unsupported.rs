@@ -37,8 +37,14 @@ const FAMILIES: [(&str, &str); 6] = [
 
 /// Commands that an operator may try, and what to do instead.
 const ADVICE: [(&str, &str); 4] = [
-    ("bgrewriteaof bgsave lastsave save", "every write is durable before its reply; for a backup, run `ppool export`"),
-    ("failover psync replicaof role slaveof sync", "the pool keeps three copies by itself; see `ppool status` and `ppool export`"),
+    (
+        "bgrewriteaof bgsave lastsave save",
+        "every write is durable before its reply; for a backup, run `ppool export`",
+    ),
+    (
+        "failover psync replicaof role slaveof sync",
+        "the pool keeps three copies by itself; see `ppool status` and `ppool export`",
+    ),
     ("latency monitor", "try SLOWLOG, HOTKEYS or `ppool status --watch`"),
     ("shutdown", "stop a gateway with SIGTERM"),
 ];

@@ -51,7 +51,8 @@ fn take_the_addresses() -> UdpSocket {
 fn start_box(pool: &mut Pool, index: usize) {
     let (name, address) = (format!("box{index}"), BOXES[index]);
     let file = pool.path(&format!("{name}.region"));
-    let mut command = pool.command(&["box", "--file", &file, "--size", "16M", "--listen", address]);
+    let mut command =
+        pool.command(&["box", "--file", &file, "--size", "16M", "--volatile", "--listen", address]);
     pool.spawn_server(&name, &mut command, address);
 }
 
