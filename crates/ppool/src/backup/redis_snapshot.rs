@@ -17,6 +17,8 @@ use super::file::Entry;
 pub const MAGIC: &[u8] = b"REDIS";
 const CHECKSUM_BYTES: u64 = 8;
 const DAMAGED: &str = "the snapshot is damaged or cut short; have Redis write another, with SAVE";
+/// Under `rdbchecksum no`, Redis writes zeros. So does a crash that loses the end of a file.
+const NO_CHECKSUM: &str = "the snapshot has no checksum, so damage would go unnoticed; load it into a Redis that has `rdbchecksum yes`, and SAVE";
 
 /// How many keys were left, by the reason.
 #[derive(Default)]
@@ -67,8 +69,8 @@ pub fn verify(mut file: &File) -> Result<()> {
     let mut checksum = [0; CHECKSUM_BYTES as usize];
     file.read_exact(&mut checksum)?;
     let checksum = u64::from_le_bytes(checksum);
-    // Under `rdbchecksum no`, Redis writes zeros.
-    ensure!(checksum == digest.finalize() || checksum == 0, DAMAGED);
+    ensure!(checksum != 0, NO_CHECKSUM);
+    ensure!(checksum == digest.finalize(), DAMAGED);
     Ok(())
 }
 
