@@ -58,7 +58,7 @@ None gave a wrong answer. Seeds 801 to 810 ran on the dev profile and two cores.
 | the same, both times | 6 and then 3 increments ended unknown as a box was killed. | They were posted on that box. The fine print of promise 9 allows that, and the test did not. | **The test was loosened** to that fine print in `e6378c9`, for increments only, and a third person checked the change. These two records lack the moment of the kill, and keep promise 9 only once it is added by hand from the box's log. |
 | `chaos --homes --rounds 8 --seed 810`, and seed 823 | 38 and 3 increments ended unknown while one box was damaged. | They followed meta's revoking every lease on that box. | **Open.** Seeds 902 and 907 showed it again. |
 | `chaos --homes --rounds 28 --seed 823` | One increment was refused at its deadline. It began as a box and another server were frozen. | Not traced. `539c5c9` may have fixed it. | **Open.** It did not recur. |
-| the same | After 320 s the free lists never got back to a quarter of a box. | By the record, about 53 MiB were live on boxes of 64: the load never stops adding keys. | That is why the 28 rounds were then split between seeds 903 and 907. Since fixed in the test: the load uses its keys again after three minutes. |
+| the same | After 320 s the free lists never got back to a quarter of a box. | By the record, about 53 MiB were live on boxes of 64: the load never stops adding keys. | That is why the 28 rounds were then split between seeds 903 and 907. Since fixed in the test: the load uses its keys again after a minute. Three minutes were too many: 31 MB of values were then live. |
 | seed 824, the command of 904 | `drain-box` was interrupted, and failed when it was run again. | By the logs and the code, the box left between the command's look at the pool and its request. | **Open.** |
 
 ## The fault runs

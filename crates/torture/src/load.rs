@@ -15,7 +15,7 @@ pub const SEAT_EVERY_MS: u64 = 250;
 /// Keys that see every kind of call are busy only this long, so that porcupine can judge their histories.
 const GENERATION_MS: u64 = 100;
 /// After so many generations the same keys are used again, or a long run would outgrow its boxes.
-const GENERATIONS: u64 = 1800;
+const GENERATIONS: u64 = 600;
 /// Under [`Load::Holds`], so many seats are on sale for this long, and no deadline is further away.
 const SEATS_AT_ONCE: u64 = 64;
 pub const HOLD_MS_MAX: u64 = 40;

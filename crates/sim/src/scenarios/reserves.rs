@@ -146,3 +146,57 @@ fn many_servers_share_the_reserves() {
         futures::future::join_all(servers.iter().enumerate().map(get_expired)).await.into_iter().collect()
     });
 }
+
+/// The mender dies as a move begins, and so do meta and another box. The old and the incoming replica count as one, so
+/// some gets must first copy their buckets to the incoming one, whose box has nothing left but the last reserve.
+#[test]
+fn gets_beside_a_stalled_move_are_refused_only_once_the_last_reserve_is_gone() {
+    const VALUE_BYTES: usize = 900;
+    play_on_seeds(
+        2,
+        |recipe| make_roomy(recipe, 4, 1),
+        async |pool, caller| {
+            let keys = Vec::from_iter((0..150).map(|index| format!("key{index}")));
+            for key in &keys {
+                assert_eq!(caller.server.put(key.clone(), vec![1; VALUE_BYTES]).await, Ok(()));
+            }
+            let [leaving, dying] = [Replica::A, Replica::B].map(|it| box_of(pool, Bucket::default(), it));
+            let incoming = &pool.network.boxes[idle_box(&caller.server.node().map())?];
+            leave_request(&leaving, &Wish::Drain { address: leaving.address.clone() });
+            upon(pool, |pool, access, _| {
+                let is_moving = |model| {
+                    pool.map_on(model).is_some_and(|it| it.partitions[0].membership.moving().is_some())
+                };
+                let is_shown =
+                    raises_epoch(access) && pool.network.boxes.iter().all(|model| is_moving(model));
+                is_shown.then(|| access.sender.pause_until(pool.world.now() + ms(60_000))).is_some()
+            })
+            .await?;
+            stop_workers(pool).await;
+            dying.lose_power(&pool.world);
+            hog(pool, &caller, incoming, |tier| tier == Tier::Settle);
+
+            let mut refused = Vec::new();
+            for key in &keys {
+                if caller.server.get(key).await.is_err() {
+                    refused.push(key);
+                    pool.world.sleep(ms(300)).await;
+                    let (bucket, _) = pool.plan.geometry.locate(key.as_bytes());
+                    let entries = header_on(pool, &leaving, bucket).map_or(0, |it| it.state.entries.len());
+                    let needed_bytes = entries as u64 * layout::room_for(VALUE_BYTES + 100);
+                    let room_bytes = pool.anatomy(incoming).room_bytes(Tier::Settle);
+                    require(room_bytes < needed_bytes, "a get is refused beside room for its copy")?;
+                }
+            }
+            require(!refused.is_empty(), "the reserve was to run out")?;
+            pool.start(Role::Meta);
+            pool.anatomy(incoming).revoke_servers();
+            for key in refused {
+                let is_served =
+                    async || require(caller.server.get(key).await.is_ok(), "a get is refused beside meta");
+                pool.eventually(ms(3000), is_served).await?;
+            }
+            Ok(())
+        },
+    );
+}
