@@ -18,7 +18,7 @@ was not its own, and a real bug could hide among the known ones. Each kind was t
 | 4 | Ballast had filled the bucket of the run's last put. | the test's | 30199603 |
 | 3 | A server with a wrong clock could hear no other node, which the promises allow. [Below.](#a-lone-clock) | the test's | 30366766 |
 | 1 | A label's "only sound copy" was overwritten. Some pieces of this very write had completed a torn copy. A write is now judged before its first piece lands. | the audit's | 30204375 |
-| 1 | The pool did not heal under `--require-third`. A map had admitted a box that the next leader kept out, and the simulated operator took it for running. So it was in seed 20140042 at `03add5c`. | the test's | 30677101 |
+| 1 | The pool did not heal under `--require-third`. A map had admitted a box that the next leader kept out, and the simulated operator took it for running. The trace of seed 20140042 at `03add5c` shows the same. | the test's | 30677101 |
 
 ## Who may use which reserve
 - **A get that finds its key expired** must delete it. That write could use only the reserve for deletes, so the get was refused beside an untouched last reserve.
@@ -53,3 +53,10 @@ The scripts get no such help. With the changes above, 4 of the 27 heal without i
 The history's checker cannot tell a key that a lone server expired from one that a bug did. So the search keeps that server from making calls, and excuses nothing afterwards.
 It goes by the bytes: the server must have read a box's table of clocks three times, and no word of any table may have changed by another's hand. A server that
 does not listen is not excused, which the planted bug `alone-without-listening` shows.
+
+## The refusals of `chaos --seed 703`
+That run's record is gone, and the same seed keeps every promise today. We first guessed that an empty free list alone refuses gets, as expired keys use up the reserve for deletes.
+It does not: under the same load and with no meta or mender, `2aa0fd8` refused no get in 18 s without a free list, and today's code none in 12 s.
+
+What the run had besides was a stalled move and a dead box. The old and the incoming replica count as one, so a state that only the old one has is not known to be committed. Each such get
+copies its bucket to the incoming replica, and without meta that ends the last reserve. A script shows exactly this, and that the gets are served once meta is back. The promises allow it.
