@@ -65,6 +65,7 @@ pub fn shape(settings: &Settings) -> Shape {
         cluster: if settings.homes { 3 } else { 0 },
         menders: if settings.homes { 2 } else { 1 },
         proxies: true,
+        is_lean: false,
         rebuild_after_s: 3,
         etcd: settings.etcd.clone(),
     }

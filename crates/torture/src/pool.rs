@@ -90,6 +90,8 @@ pub struct Shape {
     pub cluster: u16,
     pub menders: u16,
     pub proxies: bool,
+    /// For a slow machine: one meta, and one thread in each node.
+    pub is_lean: bool,
     pub rebuild_after_s: u64,
     pub etcd: Option<String>,
 }
@@ -119,10 +121,12 @@ impl Pool {
         let directory = tempfile::Builder::new().prefix("ppool-torture-").tempdir_in(regions)?;
         let Shape { boxes, box_mib, menders, rebuild_after_s, .. } = shape;
         let gateways = shape.gateways + shape.cluster;
+        let (metas, gateway_threads, mender_threads) = if shape.is_lean { (1, 1, 1) } else { (2, 4, 3) };
         // Few buckets, so that most keys have neighbours.
         let flags = format!(
-            "up --no-restart --boxes {boxes} --box-size {box_mib}M --keys 2000 --metas 2 --gateways {gateways} \
-             --port 0 --box-threads 2 --gateway-threads 4 --mender-threads 3 --menders {menders} --rebuild-after {rebuild_after_s} --dir"
+            "up --no-restart --boxes {boxes} --box-size {box_mib}M --keys 2000 --metas {metas} --gateways {gateways} \
+             --port 0 --box-threads 2 --gateway-threads {gateway_threads} --mender-threads {mender_threads} \
+             --menders {menders} --rebuild-after {rebuild_after_s} --dir"
         );
         let mut command = testkit::ppool(&Vec::from_iter(flags.split(' ')));
         let mut up = testkit::start_up(supervised(command.arg(directory.path())), &logs.join("up.log"))?;
@@ -130,7 +134,9 @@ impl Pool {
         up.signal(Signal::TERM)?;
         until("`up` has ended", || Ok(up.ended()?))?;
 
-        for (index, node) in (0..).zip(nodes.iter_mut().filter(|node| node.role == "gateway")) {
+        for (index, node) in
+            (0..).zip(nodes.iter_mut().filter(|node| node.role == "gateway" && !shape.is_lean))
+        {
             // In every other gateway, each thread both has connections and is a home.
             node.argv.extend(["--home-threads", ["2", "4"][usize::from(index % 2)]].map(String::from));
             if index >= shape.gateways {

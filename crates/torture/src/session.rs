@@ -23,6 +23,7 @@ pub fn scenario(scenario: Scenario, seed: u64, settings: &Settings) -> Result<bo
         cluster: 0,
         menders: 1,
         proxies: false,
+        is_lean: false,
         rebuild_after_s: 3600,
         etcd: None,
     };
@@ -35,7 +36,7 @@ pub fn scenario(scenario: Scenario, seed: u64, settings: &Settings) -> Result<bo
         Scenario::Race => (Shape { box_mib: 256, ..plain }, scenarios::race),
         Scenario::Relay => (Shape { box_mib: 256, ..plain }, scenarios::relay),
         Scenario::Deadlines => (Shape { gateways: 2, ..plain }, scenarios::deadlines),
-        Scenario::Card => (Shape { gateways: 1, ..plain }, card::card),
+        Scenario::Card => (Shape { gateways: 1, is_lean: true, ..plain }, card::card),
         Scenario::Pieces => (Shape { gateways: 1, menders: 2, ..plain }, pieces::pieces),
     };
     let regions = settings.regions.as_deref().or(testkit::roomy_tmpfs()).unwrap_or(&settings.out);
