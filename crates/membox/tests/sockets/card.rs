@@ -117,10 +117,17 @@ fn an_answer_is_right_or_the_link_breaks() {
             link.fence();
             link.write(0, &new.to_le_bytes(), Flush::No);
             let found = link.cas(0, new, 1, Flush::No);
-            link.write(8, &new.to_le_bytes(), Flush::No);
-            match futures::try_join!(before.word(), found.word()) {
+            let mut copies = Vec::new();
+            for address in [8, 16, 24] {
+                link.write(address, &new.to_le_bytes(), Flush::No);
+                copies.extend([
+                    link.read(address, 8, Flush::No).word(),
+                    link.cas(address, 0, 0, Flush::No).word(),
+                ]);
+            }
+            match futures::try_join!(before.word(), found.word(), futures::future::try_join_all(copies)) {
                 Ok(answers) => {
-                    assert_eq!(answers, (0, new));
+                    assert_eq!(answers, (0, new, vec![new; 6]));
                     answered += 1;
                 }
                 Err(_) => link = target.lease(0).await,
