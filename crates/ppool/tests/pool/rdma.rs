@@ -1,7 +1,7 @@
 //! Pools on RDMA and on persistent memory, and boxes that doubt their medium.
 //!
 //! `scripts/test-rdma` runs the tests that are ignored here. It names the card in `PPOOL_RDMA`, which makes every pool of
-//! every other test use RDMA too.
+//! every other test use RDMA too, and runs those in `on_rdma.txt`.
 
 use std::path::Path;
 use std::process::Command;
@@ -22,6 +22,15 @@ fn assert_logged(log: &str, words: &str) {
     eventually(&format!("{log} says {words}"), || {
         fs::read_to_string(log).is_ok_and(|text| text.contains(words))
     });
+}
+
+/// So that renaming one does not show only once a guest has booted.
+#[test]
+fn the_tests_that_also_run_on_rdma_exist() {
+    let listed = testkit::succeeds(Command::new(env::current_exe().unwrap()).arg("--list"));
+    for name in include_str!("on_rdma.txt").lines() {
+        assert!(listed.contains(&format!("{name}: test")), "on_rdma.txt names {name}, which is gone");
+    }
 }
 
 #[test]
