@@ -10,9 +10,12 @@ use crate::heap::Demand;
 use crate::lease::Lease;
 use crate::step::{Fault, Record, Step};
 
-/// The entry under which a replica's record has the blob of `entry`.
-pub(crate) fn shared<'a>(own: &'a Option<Rc<Record>>, entry: &Entry) -> Option<&'a Entry> {
-    own.as_ref()?.header.state.entries.iter().find(|own| own.same_blob(entry))
+/// How a step would put a state on one replica. It is made afresh after each wait, since the replica may have moved on.
+pub(crate) struct Placement<'a> {
+    step: &'a Step,
+    replica: Replica,
+    /// The record whose blobs the next one may point to. Nothing of a damaged replica is used again.
+    own: Option<Rc<Record>>,
 }
 
 /// What an entry's address will hold.
@@ -42,54 +45,58 @@ fn room_for_swap<'a>(state: &State, fresh: impl Iterator<Item = &'a Entry>) -> u
     room_for(header_bytes) + fresh.map(|entry| room_for(entry.whole_bytes() as usize)).sum::<u64>()
 }
 
-impl Step {
-    /// The record whose blobs a replica's next record may point to. Nothing of a damaged replica is used again.
-    pub(crate) fn own_record(&self, replica: Replica) -> Option<Rc<Record>> {
-        self.sights.borrow()[replica].record.clone().filter(|_| !self.is_damaged(replica))
+impl<'a> Placement<'a> {
+    #[inline]
+    pub fn on(step: &'a Step, replica: Replica) -> Placement<'a> {
+        let own = step.sights.borrow()[replica].record.clone().filter(|_| !step.is_damaged(replica));
+        Placement { step, replica, own }
     }
 
-    /// The space that `state` takes on a replica: the blobs that this step has, less those that the replica is
+    /// The entry under which the replica's record has the blob of `entry`.
+    #[inline]
+    pub fn kept(&self, entry: &Entry) -> Option<&Entry> {
+        self.own.as_ref()?.header.state.entries.iter().find(|own| own.same_blob(entry))
+    }
+
+    /// The space that `state` takes on the replica: the blobs that this step has, less those that the replica is
     /// known to hold. What was fetched for one that lags must not be charged to one that is full.
-    pub(crate) fn demand(&self, replica: Replica, state: &State, tier: Tier) -> Demand {
-        let own = self.own_record(replica);
-        let is_fresh = |entry: &&Entry| self.has_blob(entry) && shared(&own, entry).is_none();
+    pub fn demand(&self, state: &State, tier: Tier) -> Demand {
+        let is_fresh = |entry: &&Entry| self.step.has_blob(entry) && self.kept(entry).is_none();
         Demand { bytes: room_for_swap(state, state.entries.iter().filter(is_fresh)), tier }
     }
 
     /// The tier for the mender's copy to a replica that lags. A bucket can be so large that its old and its new state fit
     /// side by side only with the reserves. The copy may use them all, if the values that it replaces will refill them.
-    pub(crate) fn raise_tier(&self, replica: Replica, state: &State, least: Tier) -> Result<Tier, Fault> {
-        let plan = &self.route(replica)?.lease.plan;
+    pub fn raise_tier(&self, state: &State, least: Tier) -> Result<Tier, Fault> {
+        let plan = &self.step.route(self.replica)?.lease.plan;
         let reserved_bytes: u64 =
             Tier::ALL.iter().map(|tier| tier.reserve_bytes(&plan.geometry, plan.segments)).sum();
-        let own = self.own_record(replica);
-        let old_entries = own.iter().flat_map(|own| &own.header.state.entries);
+        let old_entries = self.own.iter().flat_map(|own| &own.header.state.entries);
         let replaced = old_entries.filter(|old| !state.entries.iter().any(|new| new.same_blob(old)));
         let freed_bytes: u64 = replaced.map(|old| old.blob_bytes() as u64).sum();
-        Ok(if freed_bytes >= reserved_bytes { Tier::Settle } else { self.copy_tier(replica, state, least) })
+        Ok(if freed_bytes >= reserved_bytes { Tier::Settle } else { self.copy_tier(state, least) })
     }
 
     /// The tier for giving a prepared replica a state that another has already. It is `least`, but a copy that frees
     /// more than it takes may use the reserve for deletes. So a full box that lags gets its deletes first.
     #[inline]
-    pub(crate) fn copy_tier(&self, replica: Replica, state: &State, least: Tier) -> Tier {
-        let own = self.own_record(replica);
-        let shrinks = own.is_some_and(|own| state.total_bytes() < own.header.state.total_bytes());
+    pub fn copy_tier(&self, state: &State, least: Tier) -> Tier {
+        let shrinks =
+            self.own.as_ref().is_some_and(|own| state.total_bytes() < own.header.state.total_bytes());
         if shrinks { least.max(Tier::Delete) } else { least }
     }
 
     /// Whether a prepared replica needs only a new header, which frees as much as it takes.
     #[inline]
-    pub(crate) fn has_all_blobs(&self, replica: Replica, state: &State) -> bool {
-        let own = self.own_record(replica);
-        state.entries.iter().all(|entry| shared(&own, entry).is_some())
+    pub fn has_all_blobs(&self, state: &State) -> bool {
+        state.entries.iter().all(|entry| self.kept(entry).is_some())
     }
 
-    /// Whether a write should do without a replica that has no room at hand, if the others are enough.
+    /// Whether a write should do without the replica, which has no room at hand, if the others are enough.
     /// Nobody waits for the sake of one that is still catching up.
-    pub(crate) fn may_skip(&self, replica: Replica, lease: &Lease, demand: Demand) -> bool {
+    pub fn may_skip(&self, lease: &Lease, demand: Demand) -> bool {
         let adds_nothing = demand.tier >= Tier::Delete;
-        !self.group().active().contains(replica)
+        !self.step.group().active().contains(self.replica)
             || (lease.is_worth_skipping(demand) && (adds_nothing || self.could_catch_up(lease)))
     }
 
@@ -97,27 +104,20 @@ impl Step {
     /// One that is simply too small must not be skipped. It would lag for good, and after the loss of another box
     /// its keys could be neither read nor deleted.
     fn could_catch_up(&self, lease: &Lease) -> bool {
-        let replicas_on = |lease: &Lease| self.map().replicas_on(lease.box_id).count().max(1) as u64;
-        let routes = self.group().active().iter().filter_map(|replica| self.route(replica).ok());
+        let replicas_on = |lease: &Lease| self.step.map().replicas_on(lease.box_id).count().max(1) as u64;
+        let routes = self.step.group().active().iter().filter_map(|other| self.step.route(other).ok());
         let others = routes.map(|route| &route.lease).filter(|other| other.box_id != lease.box_id);
         let replica_bytes = others.map(|other| other.used_bytes.get() / replicas_on(other)).max();
         replica_bytes.unwrap_or(0) * replicas_on(lease) <= lease.plan.capacity_bytes() * FULL_PERCENT / 100
     }
 
     /// Writes the record and the blobs that it needs, fills in their addresses, and returns the head.
-    pub(crate) fn stage(
-        &self,
-        replica: Replica,
-        header: &mut Header,
-        tier: Tier,
-        renew: &[Entry],
-    ) -> Result<u64, Fault> {
-        let lease = &self.route(replica)?.lease;
-        let own = self.own_record(replica);
-        let blobs = self.blobs.borrow();
+    pub fn stage(&self, header: &mut Header, tier: Tier, renew: &[Entry]) -> Result<u64, Fault> {
+        let lease = &self.step.route(self.replica)?.lease;
+        let blobs = self.step.blobs.borrow();
         let mut fresh = SmallVec::<[(usize, &Blob); 1]>::new();
         for (index, entry) in header.state.entries.iter_mut().enumerate() {
-            let kept = shared(&own, entry).filter(|_| !renew.iter().any(|renewed| renewed.same_blob(entry)));
+            let kept = self.kept(entry).filter(|_| !renew.iter().any(|renewed| renewed.same_blob(entry)));
             match (kept, blobs.iter().find(|(held, _)| held.same_blob(entry))) {
                 (Some(kept), _) => (entry.address, entry.list_bytes) = (kept.address, kept.list_bytes),
                 (None, Some((_, blob))) => fresh.push((index, blob)),
@@ -133,11 +133,11 @@ impl Step {
         // A reserve is not touched for the sake of its larger holes.
         let is_enough = |&least: &Tier| least <= tier && lease.heap.borrow().room_bytes(least) >= bytes;
         let least = Tier::ALL.into_iter().find(is_enough);
-        let Some(head) = least.and_then(|least| self.place(replica, lease, header, &fresh, least)) else {
+        let Some(head) = least.and_then(|least| self.place(lease, header, &fresh, least)) else {
             // A caller that does not wait for space would otherwise never learn that some has come.
             let demand = Demand { bytes, tier };
             lease.start_refill(demand);
-            return Err(Fault::NoSpace { replica, lease: lease.clone(), demand });
+            return Err(Fault::NoSpace { replica: self.replica, lease: lease.clone(), demand });
         };
         lease.note_use(bytes, largest_bytes);
         Ok(head)
@@ -145,14 +145,7 @@ impl Step {
 
     /// Writes the `fresh` blobs, each given with the index of its entry, and then the record. Returns the head.
     #[inline]
-    fn place(
-        &self,
-        replica: Replica,
-        lease: &Lease,
-        header: &mut Header,
-        fresh: &[(usize, &Blob)],
-        tier: Tier,
-    ) -> Option<u64> {
+    fn place(&self, lease: &Lease, header: &mut Header, fresh: &[(usize, &Blob)], tier: Tier) -> Option<u64> {
         let header_bytes = header.state.header_bytes();
         let may_inline = header.state.inlines();
         let entries = &mut header.state.entries;
@@ -196,9 +189,9 @@ impl Step {
         let external = external || scattered.is_some();
         let (address, head) = loop {
             let extent = Extent { address: lease.heap.borrow_mut().allocate(bytes, tier)?, bytes };
-            let head = Head::Record { extent, external, expires }.to_word(self.geometry());
+            let head = Head::Record { extent, external, expires }.to_word(self.step.geometry());
             // A summary left over from an earlier record at this address must not come true again.
-            if !self.slot(replica).may_vouch_for(head) {
+            if !self.step.slot(self.replica).may_vouch_for(head) {
                 break (extent.address, head);
             }
         };
@@ -208,7 +201,7 @@ impl Step {
             length += entries[0].stored_bytes();
         }
         let encode = |out: &mut Vec<u8>| {
-            header.encode(self.geometry(), self.bucket, head, out);
+            header.encode(self.step.geometry(), self.step.bucket, head, out);
             inline.iter().for_each(|stored| stored.append_to(out));
         };
         let Some(scattered) = scattered else {

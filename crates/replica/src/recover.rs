@@ -4,6 +4,7 @@ use fabric::Flush;
 use layout::{Slot, Tier};
 use protocol::{CatchUp, Heard, Need, Passed, Rank, Repair, Replica, ReplicaSet, Stuck, Vote};
 
+use crate::place::Placement;
 use crate::restore::restore;
 use crate::space::Earmark;
 use crate::step::{Fault, Route, Step};
@@ -92,7 +93,7 @@ pub async fn raise(
     if step.slot(replica).head != head {
         return Err(Fault::Raced);
     }
-    step.replace(replica, state, vote.promised, step.raise_tier(replica, state, tier)?, &[])
+    step.replace(replica, state, vote.promised, Placement::on(step, replica).raise_tier(state, tier)?, &[])
         .await
         .map(|()| None)
 }
@@ -160,7 +161,8 @@ async fn earmark_repair(step: &Step) -> Result<Vec<Earmark>, Fault> {
             step.record(replica, false).await?;
         }
         let lease = &step.route(replica)?.lease;
-        let demand = step.demand(replica, state, step.raise_tier(replica, state, Tier::Repair)?);
+        let placement = Placement::on(step, replica);
+        let demand = placement.demand(state, placement.raise_tier(state, Tier::Repair)?);
         let earmark =
             lease.earmark(demand).ok_or_else(|| Fault::NoSpace { replica, lease: lease.clone(), demand })?;
         earmarks.extend((!lagging.contains(replica)).then_some(earmark));
