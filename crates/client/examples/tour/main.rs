@@ -40,7 +40,7 @@ async fn with_a_client(pool_file: &Path) -> Result<(), Box<dyn Error>> {
     client.delete("ada:savings").await?;
     assert!(transfer::save(&client, 70).await?);
     assert!(!transfer::save(&client, 70).await?);
-    for (key, amount) in [("ada:balance", "30"), ("{ada}:savings", "70")] {
+    for (key, amount) in [("ada:balance", "30"), ("ada:savings", "70")] {
         assert_eq!(client.get(key).await?.expect("it was written").value, amount);
     }
     println!("ada has saved 70 of her 100");
