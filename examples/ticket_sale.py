@@ -62,12 +62,21 @@ class Buyer:
             except (redis.ConnectionError, redis.TimeoutError, redis.ResponseError) as error:
                 # UNAVAILABLE was not applied. UNKNOWN may have been, and so may a command whose
                 # connection broke. Any other error would only come again.
-                word = str(error).split()[0] if isinstance(error, redis.ResponseError) else "UNKNOWN"
+                # A pipeline puts some words of its own before the error's.
+                text = str(error).rpartition("caused error: ")[2]
+                word = text.split()[0] if isinstance(error, redis.ResponseError) else "UNKNOWN"
                 if word not in ("UNAVAILABLE", "UNKNOWN") or time.monotonic() > deadline:
                     raise
                 self.events[f"retries after {word}"] += 1
             time.sleep(random.uniform(0, pause_s))
             pause_s = min(2 * pause_s, 0.5)
+
+    def browse(self, seats):
+        """MGET would show all seats at one instant. That is slow while they keep changing, and a glance does not need it."""
+        pipeline = self.pool.pipeline(transaction=False)
+        for seat in seats:
+            pipeline.get(seat)
+        return pipeline.execute()
 
     def hold(self, seats):
         return self.call(self.pool.eval, HOLD, len(seats), *seats, self.held, int(HOLD_S * 1000)) == 1
@@ -110,7 +119,7 @@ def shop(pool, show, seats):
         buyer = Buyer(pool, show)
         # Everybody wants the front rows.
         front = seats[:50]
-        states = dict(zip(front, buyer.call(pool.mget, front)))
+        states = dict(zip(front, buyer.call(buyer.browse, front)))
         seats = [seat for seat in seats if not (states.get(seat) or "").startswith("sold:")]
         free = [seat for seat in front if states[seat] is None]
         wanted = random.sample(free, min(len(free), random.randint(1, 3)))
