@@ -19,6 +19,8 @@ const GENERATIONS: u64 = 600;
 /// Under [`Load::Holds`], so many seats are on sale for this long, and no deadline is further away.
 const SEATS_AT_ONCE: u64 = 64;
 pub const HOLD_MS_MAX: u64 = 40;
+/// So many accounts add up to zero.
+pub const ACCOUNTS: u64 = 4;
 const TOKEN_LARGE: u64 = 1 << 63;
 const TOKEN_ANY_SIZE: u64 = 1 << 62;
 
@@ -36,6 +38,10 @@ pub enum Family {
     Ladder,
     /// The members of a tag are the fields of one hash, which only gateways can read.
     Field,
+    /// Each member has a tag of its own, so they meet in transactions.
+    Spread,
+    /// The same, but only transfers change them. So the members add up to zero.
+    Account,
 }
 
 impl Family {
@@ -61,6 +67,9 @@ impl Names {
         let tag = format!("{}:{:x}", self.prefix, key >> 8);
         match key {
             _ if Family::Tagged.has(key) => format!("{{{tag}}}{}", key & 0xff).into(),
+            _ if Family::Spread.has(key) || Family::Account.has(key) => {
+                format!("{tag}:{}", key & 0xff).into()
+            }
             _ if Family::Field.has(key) => format!("{tag}#{}", key & 0xff).into(),
             _ => tag.into(),
         }
@@ -104,6 +113,8 @@ pub enum Load {
     Contended,
     /// Gets of the cold keys, and puts of any size up to 73 KiB
     Resize,
+    /// Transfers between a few accounts at a time, and snapshots of them
+    Bank,
 }
 
 /// Values that no other worker writes, rising in the order they are made.
@@ -165,6 +176,7 @@ impl Caller<'_> {
             Load::HotGet => Request::Get { key: Family::Hot.key(0) },
             Load::HotCount => count(Family::Counter.key(0)),
             Load::Contended => self.contend(),
+            Load::Bank => self.bank(),
             Load::Resize if self.random.random() => Request::Get { key: cold },
             Load::Resize => self.tokens.put_any_size(cold),
         }
@@ -203,7 +215,10 @@ impl Caller<'_> {
         let age = if self.random.random_bool(0.1) { self.random.random_range(0..50) } else { 0 };
         let passing = first_tag_of(age) + self.random.random_range(0..4);
         match self.random.random_range(0..100) {
-            0..45 => self.get_or_put(cold),
+            0..38 => self.get_or_put(cold),
+            38..41 => self.bank(),
+            41..43 => self.update(Family::Spread.key(passing)),
+            43..45 => self.any_call(Family::Spread.key(passing) + few),
             45..65 => self.get_or_put(Family::Hot.key(few)),
             65..72 => count(Family::Counter.key(few)),
             72..75 => Request::Get { key: Family::Counter.key(few) },
@@ -213,6 +228,21 @@ impl Caller<'_> {
             92..98 => self.update(Family::Tagged.key(passing)),
             _ => self.put_if(Family::Seat.key(passing), Condition::Absent),
         }
+    }
+
+    fn bank(&mut self) -> Request {
+        let age = if self.random.random_bool(0.1) { self.random.random_range(0..50) } else { 0 };
+        let first =
+            Family::Account.key((now_ms() / GENERATION_MS - age) * 4 + self.random.random_range(0..4));
+        let from = self.random.random_range(0..ACCOUNTS);
+        let to = (from + self.random.random_range(1..ACCOUNTS)) % ACCOUNTS;
+        let amount = self.random.random_range(1..1000);
+        let changes = match self.random.random_range(0..4) {
+            0 => return Request::Get { key: first + from },
+            1 => (first..first + ACCOUNTS).map(|key| (key, Change::Keep)).collect(),
+            _ => vec![(first + from, Change::Add(-amount)), (first + to, Change::Add(amount))],
+        };
+        Request::Update { changes }
     }
 
     fn hold(&mut self) -> Request {

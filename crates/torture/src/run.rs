@@ -175,7 +175,7 @@ impl Run {
         let mut report = serde_json::Value::Null;
         let sound = until("`ppool check` finds the pool sound", || {
             report = self.pool.check()?;
-            Ok((report["sound"] == true).then_some(()))
+            Ok((report["sound"] == true && report["transaction_entries"] == 0).then_some(()))
         });
         sound.with_context(|| report.to_string())?;
         self.pool.heal()?;

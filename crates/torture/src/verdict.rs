@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 
-use history::{Anomaly, Call, Kind, Options, Outcome, Refusal, Report, Request};
+use history::{Anomaly, Call, Item, Kind, Options, Outcome, Refusal, Reply, Report, Request, Value};
 
-use crate::load::Family;
+use crate::load::{ACCOUNTS, Family};
 use crate::record::{Record, Rule, Tally, Window, worker_of};
 use crate::{free_list, order};
 
@@ -70,6 +70,7 @@ pub fn judge(record: &Record, allowance: &Allowance) -> Vec<Verdict> {
     };
     let mut verdicts = safety(record, &history::check(&record.history, &options));
     verdicts.extend(served(record, Rule::MetaDown, "4 without meta"));
+    verdicts.extend(balances(record));
     verdicts.extend(full(record));
     verdicts.extend(refused(record));
     verdicts.extend(served(record, Rule::Serve, "6 with a box out"));
@@ -130,6 +131,22 @@ fn safety(record: &Record, report: &Report) -> Vec<Verdict> {
         verdicts.push(Verdict::unless("8 conditions and tags", wrong, rich.to_string()));
     }
     verdicts
+}
+
+/// The search for an order would notice too, but this needs no search.
+fn balances(record: &Record) -> Option<Verdict> {
+    let sum_seen = |call: &Call| {
+        let Outcome::Done(Reply::Read(items)) = &call.outcome else { return None };
+        let number = |item: &Item| if let Value::Number(number) = item.value { number } else { 0 };
+        (items.len() as u64 == ACCOUNTS).then(|| items.iter().flatten().map(number).sum::<i64>())
+    };
+    let calls =
+        record.history.calls.iter().filter(|call| call.request.keys().all(|key| Family::Account.has(key)));
+    let audits = calls.clone().filter(|call| sum_seen(call).is_some());
+    let wrong = audits.clone().filter(|call| sum_seen(call) != Some(0)).map(show).collect();
+    let (audits, transfers) = (audits.count(), Tally::of(calls).writes);
+    let figures = format!("{audits} snapshots of accounts with different tags, among {transfers} transfers");
+    (audits > 0).then(|| Verdict::unless("8 balances add up", wrong, figures))
 }
 
 /// The windows with this rule, and the calls that began and ended inside each.
@@ -231,7 +248,6 @@ fn steady(record: &Record) -> Option<Verdict> {
 
 #[cfg(test)]
 mod tests {
-    use history::{Reply, Value};
 
     use super::*;
 

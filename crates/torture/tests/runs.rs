@@ -93,6 +93,11 @@ fn values_in_pieces_outlast_a_lost_box_and_damage() {
 }
 
 #[test]
+fn balances_add_up_and_dead_coordinators_leave_nothing() {
+    torture("bank --rounds 5", &["8 balances", "half-finished transactions", "9 with no fault"]);
+}
+
+#[test]
 fn sleepers_touch_no_reused_memory() {
     torture("sleepers", &["reclamation"]);
 }
