@@ -3,9 +3,12 @@
 /// Why a call did not end as done. All but [`Error::Unknown`] mean that it certainly was not applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// Two of the key's three boxes did not answer in time, or the server has been closed. Try again after a
+    /// Two of the key's three boxes did not answer in time, the call never got its turn at a very hot key,
+    /// or the server has been closed. Try again after a
     /// pause. Keys on other boxes are not affected.
-    #[error("two of the key's three boxes did not answer in time; nothing was changed, try again")]
+    #[error(
+        "two of the key's three boxes did not answer in time, or too many others write it; nothing was changed, try again"
+    )]
     Unavailable,
     /// This server has [too many calls](crate::Config::calls_max) in flight. Slow down, and try again.
     #[error("this server has too many calls in flight; nothing was changed, slow down and try again")]

@@ -20,8 +20,10 @@ use crate::shared::Shared;
 use crate::types::Found;
 use crate::update::{Needs, Noted, Update};
 
-/// How long a transaction that has intents of its own waits for a younger one. Each may be waiting for the other.
+/// The least that a transaction that has intents of its own waits for a younger one. Each may be waiting for the other.
 const YOUNGER_ROUND_TRIPS: u32 = 16;
+/// However long a blocked call pauses, it has time for this many more pauses.
+const PAUSES_MIN: u32 = 48;
 /// One transaction has at most this many calls in flight.
 const CALLS_AT_ONCE_MAX: usize = 256;
 
@@ -133,7 +135,8 @@ impl<'a> Errand<'a> {
         // Its coordinator may be dead, and no call may fail for that.
         let mut patience = intent.note.patience.min(self.time_left()? / 4);
         if own.is_some_and(|own| own < (intent.note.began_ms, intent.id)) {
-            patience = patience.min(round_trip * YOUNGER_ROUND_TRIPS);
+            patience =
+                patience.min(self.shared.context().suspect_after().max(round_trip * YOUNGER_ROUND_TRIPS));
         }
         let began = host.now();
         while self.settle(intent, host.now() - began >= patience).await? == Verdict::Wait {
@@ -145,7 +148,20 @@ impl<'a> Errand<'a> {
     }
 
     /// Waits out the intents that are now on some keys of one tag. A coordinator that has intents of its own names itself.
-    pub async fn clear(self, keys: &[Bytes], own: Option<Seniority>) -> Result<(), Error> {
+    ///
+    /// A call that is blocked again and again has many rivals, so it first pauses for longer and longer.
+    pub async fn clear(
+        self,
+        keys: &[Bytes],
+        own: Option<Seniority>,
+        times_blocked: &mut u32,
+    ) -> Result<(), Error> {
+        if *times_blocked > 0 {
+            let window = self.shared.context().round_trip.get() * (2 << (*times_blocked).min(16));
+            let host = self.shared.host();
+            host.sleep(host.jitter(window.min(self.time_left()? / PAUSES_MIN))).await;
+        }
+        *times_blocked += 1;
         let intents = self.repeatable(keys, NOTES, None, |update| update.intents()).await?;
         for intent in intents.iter().filter(|intent| own.is_none_or(|(_, id)| id != intent.id)) {
             self.wait_out(intent, own).await?;
@@ -163,9 +179,10 @@ impl<'a> Errand<'a> {
             (found, has_expired, update.effect_on_keys().map(|effect| (effect, update.intents())))
         };
         let needs = Needs::Intents { values: true, notes: true };
+        let mut times_blocked = 0;
         loop {
             match self.repeatable(&keys, needs, None, look.clone()).await? {
-                (_, true, _) => self.clear(&keys, None).await?,
+                (_, true, _) => self.clear(&keys, None, &mut times_blocked).await?,
                 (found, _, None | Some((Effect::Keep, _))) => return Ok(found),
                 (found, _, Some((_, intents))) if self.are_pending(&intents).await? => return Ok(found),
                 _ => {}

@@ -14,12 +14,15 @@
 
 use std::cell::Cell;
 use std::collections::HashMap;
+use std::ops::ControlFlow;
+use std::pin::pin;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use fabric::Time;
 use foldhash::fast::FixedState;
 use futures::channel::oneshot;
+use futures::future::select;
 use futures::{StreamExt, stream};
 use layout::{Bucket, Note, TransactionId, Version};
 use protocol::Fate;
@@ -27,6 +30,7 @@ use protocol::transaction::Decision;
 
 use crate::call::{Origin, Trail};
 use crate::error::Error;
+use crate::line::Places;
 use crate::meet::{Errand, Place, Seniority, calls_at_once};
 use crate::once::{Terms, check_key};
 use crate::shared::Shared;
@@ -36,6 +40,10 @@ use crate::update::{Changes, Directory, Excerpt, KeyChange, Needs, Update};
 
 /// Others wait for a transaction this many times as long as they would for a silent box, and as its call has lasted.
 const PATIENCE_FACTOR: u32 = 4;
+
+/// After this many transactions from one [line](crate::line), a break of so many round trips gives other servers a chance.
+const STREAK_MAX: u32 = 6;
+const BREAK_ROUND_TRIPS: u32 = 12;
 
 const TOO_MANY_KEYS: Error = Error::Invalid(
     "an update names from 1 to 4096 keys, and at most 256 of one {tag}; split it into several",
@@ -51,8 +59,14 @@ const NAMES_TOO_LONG: Error =
 pub struct Reading {
     /// If not, the change may ask for versions, kinds and lengths, and may put and delete. Anything else panics.
     pub values: bool,
-    /// Asked before values are kept, with their length so far. If it says no, the update fails as too large.
+    /// Asked before values are kept, with their length so far. If it says no, the update fails with
+    /// [`Reading::REFUSED`], after asking once more for all that it needs.
     pub may_keep: Box<dyn Fn(usize) -> bool>,
+}
+
+impl Reading {
+    /// The update is within the limits, but its caller has no memory for it now.
+    pub const REFUSED: Error = Error::Invalid("no memory was granted for the values of an update");
 }
 
 /// Counts the bytes of values that a transaction has read.
@@ -80,6 +94,13 @@ enum Staging {
     Changed(Box<Excerpt>),
 }
 
+/// A run of the change, and what it ran on.
+struct Run<T> {
+    excerpts: Vec<Excerpt>,
+    output: T,
+    changes: Option<Changes>,
+}
+
 /// One attempt. It has a decision of its own.
 struct Attempt {
     id: TransactionId,
@@ -91,6 +112,8 @@ struct Coordinator {
     shared: Rc<Shared>,
     deadline: Time,
     began: Time,
+    /// When it had done waiting in line.
+    began_work: Cell<Time>,
     began_ms: u64,
     /// The first has the anchor. They are sorted, so transactions on the same two tags queue at the first of them.
     tags: Vec<Tag>,
@@ -122,7 +145,10 @@ pub async fn run<T: 'static>(
     let (answer, outcome) = oneshot::channel();
     shared.context().stats().transactions += 1;
     shared.spawn_awaited(async move {
-        let outcome = coordinator.run(&mut change).await;
+        let outcome = match coordinator.run(&mut change).await {
+            Err(Reading::REFUSED) => Err(coordinator.explain_refusal().await.unwrap_or_else(|error| error)),
+            outcome => outcome,
+        };
         drop((change, coordinator));
         _ = answer.send(outcome);
     });
@@ -137,7 +163,7 @@ impl Meter {
             let total_bytes = self.total_bytes.get() - kept_bytes.replace(bytes) + bytes;
             self.total_bytes.set(total_bytes);
             if total_bytes > UPDATE_BYTES_MAX || !(self.reading.may_keep)(total_bytes) {
-                return Err(TOO_MANY_BYTES);
+                return Err(Reading::REFUSED);
             }
         }
         Ok(update.excerpt(self.reading.values))
@@ -180,6 +206,7 @@ impl Coordinator {
             shared: shared.clone(),
             deadline,
             began: shared.host().now(),
+            began_work: shared.host().now().into(),
             began_ms: shared.context().clock.now().unix_ms(),
             tags: tags.into_iter().zip(buckets).map(tag).collect(),
             directory,
@@ -192,9 +219,67 @@ impl Coordinator {
     }
 
     async fn run<T>(&self, change: &mut impl FnMut(&mut Update) -> T) -> Result<T, Error> {
+        let keys = || self.tags.iter().flat_map(|tag| &tag.keys);
+        let mut first_run = None;
+        if !self.shared.lines.have_writer(keys()) {
+            match self.read_and_run(change).await {
+                Ok(ControlFlow::Break(output)) => return Ok(output),
+                Ok(ControlFlow::Continue(run)) => first_run = Some(run),
+                Err(Error::Unknown) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let places = self.shared.lines.join(keys());
+        if !places.is_first() {
+            first_run = None;
+            self.await_turn(&places).await?;
+        }
+        // It may be waiting for boxes that those behind it do not need.
+        let step_aside = async {
+            self.shared.host().sleep(self.shared.context().suspect_after() * PATIENCE_FACTOR * 2).await;
+            places.leave();
+            std::future::pending().await
+        };
+        let attempts = self.keep_trying(first_run, &places, change);
+        select(pin!(attempts), pin!(step_aside)).await.factor_first().0
+    }
+
+    async fn await_turn(&self, places: &Places<'_>) -> Result<(), Error> {
+        let host = self.shared.host();
+        match host.timeout(self.errand().time_left()? * 3 / 4, places.turn()).await {
+            Some(streak) if streak.is_multiple_of(STREAK_MAX) => {
+                let pause = self.shared.context().round_trip.get() * BREAK_ROUND_TRIPS;
+                host.sleep(pause.min(self.errand().time_left()? / 4)).await;
+            }
+            Some(_) => {}
+            None => places.leave(),
+        }
+        self.began_work.set(host.now());
+        Ok(())
+    }
+
+    async fn keep_trying<T>(
+        &self,
+        mut first_run: Option<Run<T>>,
+        places: &Places<'_>,
+        change: &mut impl FnMut(&mut Update) -> T,
+    ) -> Result<T, Error> {
         loop {
             self.errand().time_left()?;
-            match self.attempt(change).await {
+            let attempt = async {
+                let run = match first_run.take() {
+                    Some(run) => run,
+                    None => match self.read_and_run(change).await? {
+                        ControlFlow::Break(output) => return Ok(Some(Ok(output))),
+                        ControlFlow::Continue(run) => run,
+                    },
+                };
+                if run.changes.is_some() {
+                    places.note_write();
+                }
+                self.attempt(run, change).await
+            };
+            match attempt.await {
                 Ok(Some(outcome)) => return outcome,
                 // No commit has been sent, so whatever became of that write, the transaction has not happened.
                 Ok(None) | Err(Error::Unknown) => self.shared.context().stats().transactions_repeated += 1,
@@ -203,16 +288,25 @@ impl Coordinator {
         }
     }
 
+    /// Breaks with the output if the change only reads, and needs no intents.
+    async fn read_and_run<T>(
+        &self,
+        change: &mut impl FnMut(&mut Update) -> T,
+    ) -> Result<ControlFlow<T, Run<T>>, Error> {
+        let excerpts = self.for_tags(0.., |number| self.read(number)).await?;
+        let (output, changes) = self.apply(&excerpts, change)?;
+        if changes.is_none() && self.are_unchanged(&excerpts).await? {
+            return Ok(ControlFlow::Break(output));
+        }
+        Ok(ControlFlow::Continue(Run { excerpts, output, changes }))
+    }
+
     /// `None` if the attempt was aborted. The outer error comes from a call before the commit.
     async fn attempt<T>(
         &self,
+        Run { mut excerpts, output, changes }: Run<T>,
         change: &mut impl FnMut(&mut Update) -> T,
     ) -> Result<Option<Result<T, Error>>, Error> {
-        let mut excerpts = self.for_tags(0.., |number| self.read(number)).await?;
-        let (output, changes) = self.apply(&excerpts, change)?;
-        if changes.is_none() && self.are_unchanged(&excerpts).await? {
-            return Ok(Some(Ok(output)));
-        }
         let attempt = self.new_attempt()?;
         let prepared = self.prepare(&attempt, &mut excerpts, (output, changes), change).await;
         drop(excerpts);
@@ -254,6 +348,24 @@ impl Coordinator {
         submit::run_on_trail(&self.shared, tag.keys.clone(), terms, Some(tag.trail.clone()), look).await?
     }
 
+    /// Adds up the lengths of the values, without fetching them. So nobody waits for memory that could not help.
+    async fn explain_refusal(&self) -> Result<Error, Error> {
+        let measure = |number: usize| {
+            let keys = self.tags[number].keys.clone();
+            self.errand().call(keys, Needs::HEADER_ONLY, None, |update| update.bytes_of_keys())
+        };
+        let measured = self.for_tags(0.., measure).await;
+        let total_bytes = measured
+            .map_err(|error| if error == Error::Unknown { Error::Unavailable } else { error })?
+            .into_iter()
+            .sum();
+        if total_bytes > UPDATE_BYTES_MAX {
+            return Ok(TOO_MANY_BYTES);
+        }
+        (self.meter.reading.may_keep)(total_bytes);
+        Ok(Reading::REFUSED)
+    }
+
     fn apply<T>(
         &self,
         excerpts: &[Excerpt],
@@ -280,7 +392,8 @@ impl Coordinator {
     fn new_attempt(&self) -> Result<Attempt, Error> {
         let (host, began_ms) = (self.shared.host(), self.began_ms);
         // It grows with each attempt, so that even a large transaction gets the time that it needs.
-        let patience = (self.shared.context().suspect_after() + (host.now() - self.began)) * PATIENCE_FACTOR;
+        let patience =
+            (self.shared.context().suspect_after() + (host.now() - self.began_work.get())) * PATIENCE_FACTOR;
         let patience = patience.min(self.deadline.saturating_sub(self.began));
         let note = |tags: &[Tag]| {
             Note { began_ms, patience, keys: tags.iter().map(|tag| tag.keys[0].clone()).collect() }.encode()
@@ -365,13 +478,14 @@ impl Coordinator {
             decision_note.iter().for_each(|note| update.begin_transaction(id, note.clone()));
             Ok::<_, Error>(staging)
         };
+        let mut times_blocked = 0;
         loop {
             match self
                 .errand()
                 .call(tag.keys.clone(), needs, Some(tag.trail.clone()), write.clone())
                 .await??
             {
-                Staging::Blocked => self.errand().clear(&tag.keys, own).await?,
+                Staging::Blocked => self.errand().clear(&tag.keys, own, &mut times_blocked).await?,
                 Staging::Staged => return Ok(None),
                 Staging::Changed(newer) => return Ok(Some(newer)),
             }
