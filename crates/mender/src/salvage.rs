@@ -9,7 +9,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use fabric::Ticket;
-use layout::{Bucket, Entry, Map, PieceList, State, Tier, Version};
+use layout::{Bucket, Entry, Map, PieceList, Role, State, Tier, Version};
 use protocol::{Answer, Rank, Remains, Replica, View};
 use replica::{Fault, PieceReader, Step, recover, write};
 use serde::Serialize;
@@ -94,13 +94,16 @@ pub async fn survey(step: &Step) -> Result<Option<LostBucket>, Fault> {
     } else {
         Survivor::PerhapsStale
     };
+    let is_dropped = |entry: &&Entry| entry.part == 0 && kept.parts(entry.fingerprint).next().is_none();
+    let dropped =
+        highest.entries.iter().filter(is_dropped).filter(|it| matches!(it.role, Role::Value | Role::Staged));
     for entry in kept.entries.iter().filter(|entry| entry.is_key()) {
-        let is_newest = highest.entries.iter().any(|it| it.unplaced() == entry.unplaced());
+        let is_newest = highest.entries.iter().any(|it| it.unplaced() == entry.unplaced())
+            && !dropped.clone().any(|it| it.key_fingerprint() == entry.fingerprint);
         let list = if is_newest { &mut lost.readable_keys } else { &mut lost.older_keys };
         list.push(key_name(step, holder, entry).await?);
     }
-    let is_dropped = |entry: &&Entry| entry.part == 0 && kept.parts(entry.fingerprint).next().is_none();
-    for entry in highest.entries.iter().filter(is_dropped) {
+    for entry in dropped.filter(|entry| kept.parts(entry.key_fingerprint()).next().is_none()) {
         lost.unreadable_keys.push(key_name(step, holder, entry).await?);
     }
     Ok(Some(lost))

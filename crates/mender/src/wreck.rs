@@ -123,5 +123,10 @@ fn readable_values(step: &Step, chosen: &State, sources: &[&State]) -> Vec<Entry
         spare_entries -= value.len();
         kept.extend(value);
     }
+    // An intent without its staged value would delete the key. So the two go together, and the key keeps its old value.
+    let is_change = |entry: &&Entry| matches!(entry.role, Role::Intent | Role::Staged);
+    let dropped = chosen.entries.iter().filter(is_change).filter(|entry| !kept.contains(entry));
+    let harmed = Vec::from_iter(dropped.map(Entry::key_fingerprint));
+    kept.retain(|entry| !(is_change(&entry) && harmed.contains(&entry.key_fingerprint())));
     kept
 }

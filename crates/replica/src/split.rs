@@ -80,8 +80,13 @@ pub async fn freeze(step: &Step, split: &Split) -> Result<Load, Fault> {
     let mut entries = Vec::new();
     let mut is_last = true;
     let mut bytes = 0;
-    let keys = state.entries.chunk_by(|one, next| one.fingerprint == next.fingerprint);
-    for parts in keys.filter(|parts| split.moves(step, &parts[0]) && !split.has_moved(step, &parts[0])) {
+    // A value moves together with its intent, which keeps it from expiring.
+    let is_due = |entry: &&Entry| split.moves(step, entry) && !split.has_moved(step, entry);
+    let mut due = Vec::from_iter(state.entries.iter().filter(is_due).copied());
+    due.sort_by_cached_key(|it| {
+        state.entries.iter().position(|first| first.key_fingerprint() == it.key_fingerprint())
+    });
+    for parts in due.chunk_by(|one, next| one.key_fingerprint() == next.key_fingerprint()) {
         bytes += parts.iter().map(Entry::blob_bytes).sum::<usize>();
         if bytes > 2 * step.geometry().part_bytes() && !entries.is_empty() {
             is_last = false;

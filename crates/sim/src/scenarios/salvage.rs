@@ -61,7 +61,7 @@ async fn mend_what_can_be(pool: &Rc<Pool>) -> Result<(), String> {
 }
 
 /// Returns what the operator is told.
-async fn salvage(pool: &Pool, bucket: Bucket) -> Result<LostBucket, String> {
+pub async fn salvage(pool: &Pool, bucket: Bucket) -> Result<LostBucket, String> {
     let told = Cell::new(None);
     // The command's own lease may be revoked by the fence, and it then says to try again.
     let salvage = async || {

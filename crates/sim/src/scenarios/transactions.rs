@@ -3,7 +3,10 @@
 use client::{Error, Update};
 use futures::future::join_all;
 use history::{Change, Reply, Value};
+use replica::split::{Split, bear, freeze, shed};
 
+use super::growth::{first_key_in, leave_a_child_unborn, one_partition_of_many_keys};
+use super::salvage::salvage;
 use super::*;
 use crate::machine::Clock;
 use crate::run::has_no_transaction_left;
@@ -225,5 +228,87 @@ fn a_full_pool_deletes_across_tags_and_refuses_a_put_whole() {
         let deleted =
             server.update(["cart", "hold"], |update| [update.delete("cart"), update.delete("hold")]).await;
         require(deleted == Ok([true, true]), &format!("the deletes end as {deleted:?}"))
+    });
+}
+
+/// A split takes several rounds, and the key's deadline passes between two. Its value must not be left without its intent.
+#[test]
+fn a_key_that_has_an_intent_does_not_expire_amid_a_split() {
+    let adjust = |recipe: &mut Recipe| {
+        one_partition_of_many_keys(recipe);
+        (recipe.wall_skew_ms, recipe.client.timeout) = (0, ms(60_000));
+        recipe.mender.scrub_rest = ms(60_000);
+    };
+    play_on(adjust, async |pool, caller| {
+        let (server, geometry) = (&caller.server, pool.plan.geometry);
+        let names = (0..).map(|number| format!("k{number}"));
+        let mut moving = names.filter(|key| geometry.index_at(1, geometry.tag_hash(key.as_bytes())) == 1);
+        let (paid, hold) = (moving.next().unwrap(), moving.next().unwrap());
+        let expiry = client::Expiry::After(ms(9000));
+        let end = pool.world.now() + ms(9100);
+        let long = vec![1u8; 2 * geometry.part_bytes()];
+        server.put_expiring(hold.clone(), long, expiry).await.map_err(|error| error.to_string())?;
+
+        let (node, coordinator) = another_server(pool).await?;
+        let (sleeper, print) = (node.process.clone(), geometry.fingerprint(hold.as_bytes()));
+        let asleep = upon(pool, move |pool, access, _| {
+            let has_intent = |model: &Rc<ModelBox>| {
+                header_on(pool, model, Bucket::default())
+                    .is_some_and(|it| layout::intent_on(&it.state.entries, print).is_some())
+            };
+            let strikes = Rc::ptr_eq(access.sender, &sleeper)
+                && pool.network.boxes.iter().filter(|model| has_intent(model)).count() >= 2;
+            strikes.then(|| sleeper.pause_until(end + ms(3000))).is_some()
+        });
+        let outcome = Rc::new(Cell::new(None));
+        let (told, keys) = (outcome.clone(), [paid.clone(), hold.clone()]);
+        coordinator.server.node().context.host.clone().spawn(Box::pin(async move {
+            let pay = move |[paid, hold]: [String; 2]| {
+                move |update: &mut Update| update.version(&hold).map(|_| update.put(&paid, "1")).is_some()
+            };
+            told.set(Some(coordinator.server.update(keys.clone(), pay(keys)).await));
+        }));
+        asleep.await?;
+        let child = leave_a_child_unborn(pool, &caller).await?;
+        pool.world.sleep(ms(100)).await;
+        let split = Split::new(child, 1);
+        let load = in_steps(&caller, Bucket::default(), async |step| freeze(step, &split).await).await;
+        let split = in_steps(&caller, child, async |step| bear(step, &split, &load, Tier::Put).await).await;
+        in_steps(&caller, Bucket::default(), async |step| shed(step, &split, false, Tier::Put).await).await;
+        pool.world.sleep(end.saturating_sub(pool.world.now())).await;
+        // A write to a key that stays in the parent.
+        done(put(pool, &caller, first_key_in(pool, 0)).await)?;
+        let is_held = server.get(&hold).await.map_err(|error| error.to_string())?.is_some();
+        let is_paid = server.get(&paid).await.map_err(|error| error.to_string())?.is_some();
+        pool.world.sleep(ms(8000)).await;
+        let outcome = outcome.get();
+
+        require(is_held || is_paid || outcome != Some(Ok(true)), "a hold is paid for after it was seen gone")
+    });
+}
+
+#[test]
+fn a_salvage_that_loses_a_staged_value_keeps_the_old_one() {
+    play_on(in_pairs, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        done(pool.workload.call(&caller, transfer(0, 1)).await)?;
+        // By its eighth swap it has committed, and it has not yet applied its second intent.
+        let coordinator = begin_and_sleep(pool, transfer(0, 1), 8, ms(1000)).await?;
+        pool.kill(&coordinator);
+        pool.world.sleep(ms(100)).await;
+        let name = pool.workload.name(1);
+        let (bucket, _) = pool.plan.geometry.locate(&name);
+        for model in &pool.network.boxes {
+            let entries = header_on(pool, model, bucket).ok_or("no record")?.state.entries;
+            for staged in entries.iter().filter(|entry| entry.role == layout::Role::Staged) {
+                pool.auditor.damaged.borrow_mut().push(model.address.clone());
+                flip_two_bits(model, staged.address);
+            }
+        }
+        start_dogged_mender(pool, |_| ());
+        let told = salvage(pool, bucket).await?;
+        let value = caller.server.get(&name).await.map(|item| item.map(|item| item.value));
+        require(value == Ok(Some("7".into())), &format!("the key holds {value:?}"))?;
+        require(told.older_keys.len() == 1 && told.unreadable_keys.is_empty(), &told.to_string())
     });
 }
