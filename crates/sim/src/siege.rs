@@ -5,18 +5,20 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use history::{Key, Outcome, Refusal, Request};
-use layout::{Tier, room_for};
+use layout::{Bucket, Fingerprint, Tier, room_for};
 
 use crate::anatomy::{MapFacts, ReplicaFacts};
 use crate::demands::Demand;
 use crate::faults::Saboteur;
-use crate::machine::{Hang, ModelBox, Weather};
+use crate::machine::{Clock, Hang, ModelBox, Weather};
 use crate::pool::{Pool, Role};
 use crate::recipe::ms;
 use crate::trap;
 
 /// How long two replicas may take to serve, once all other faults are over.
 const SERVICE_LIMIT: Duration = Duration::from_secs(8);
+/// What a view change adds to a header's history.
+const VIEW_CHANGE_BYTES: usize = 64;
 
 /// What is wrong with the one box.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -165,12 +167,15 @@ fn is_open(pool: &Pool, address: &str) -> bool {
     running.any(|model| model.address == address && pool.map_on(model).is_some())
 }
 
-/// Whether one of the two other replicas lags, and the room on its box could not take the latest state.
+/// Whether a get has to write, and the room on one of the two other boxes could not take that. A replica that lags
+/// needs the whole of the latest state, and one that has it needs a new header.
 fn lacks_room(pool: &Pool, key: Key, third: &ModelBox) -> bool {
-    pool.auditor.homes(&pool.workload.name(key)).into_iter().any(|bucket| lacks_room_in(pool, bucket, third))
+    let name = pool.workload.name(key);
+    let (_, fingerprint) = pool.plan.geometry.locate(&name);
+    pool.auditor.homes(&name).into_iter().any(|bucket| lacks_room_in(pool, bucket, fingerprint, third))
 }
 
-fn lacks_room_in(pool: &Pool, bucket: layout::Bucket, third: &ModelBox) -> bool {
+fn lacks_room_in(pool: &Pool, bucket: Bucket, key: Fingerprint, third: &ModelBox) -> bool {
     let others = pool.network.boxes.iter().filter(|model| model.address != third.address);
     let look = |model: &Rc<ModelBox>| {
         let anatomy = pool.anatomy(model);
@@ -179,9 +184,22 @@ fn lacks_room_in(pool: &Pool, bucket: layout::Bucket, third: &ModelBox) -> bool 
         let room = anatomy.room_bytes(Tier::Settle);
         Some((anatomy.rank_shown(bucket, slot, model.word(slot)), bytes, room))
     };
-    let looks: Vec<_> = others.filter_map(look).collect();
+    let looks: Vec<_> = others.clone().filter_map(look).collect();
     let Some(&(latest, needed, _)) = looks.iter().max() else { return false };
-    looks.iter().any(|&(rank, _, room)| rank < latest && room < needed)
+    let state_on = |model: &Rc<ModelBox>| {
+        let anatomy = pool.anatomy(model);
+        Some(anatomy.header(bucket, model.word(anatomy.slots_of(bucket).next()?))?.state)
+    };
+    let lacks_room_for_header =
+        others.filter_map(state_on).max_by_key(|state| state.rank).is_some_and(|state| {
+            let now_ms = Clock::TRUE.unix_ms(pool.world.now()) + pool.recipe.wall_skew_ms as u64;
+            let has_expired =
+                state.parts(key).any(|entry| entry.expires_at_ms.is_some_and(|at_ms| at_ms <= now_ms));
+            let has_to_write = has_expired || looks.iter().any(|&(rank, ..)| rank < latest);
+            let needed = room_for(state.header_bytes() + VIEW_CHANGE_BYTES);
+            has_to_write && looks.iter().any(|&(.., room)| room < needed)
+        });
+    lacks_room_for_header || looks.iter().any(|&(rank, _, room)| rank < latest && room < needed)
 }
 
 /// Whether the boxes of a key's other replicas have room to spare for its values.
