@@ -67,6 +67,29 @@ Under Zipf 0.99 the hottest of 8 homes has about 18% of the calls. We first cut 
 (542 against 563 and 581), because a cut in the middle of a triple gives most homes six boxes, and a hot key's calls are cheap ones: its writes share steps, and its reads hit
 the cache. So the runs are cut by load only if that gains 40%. The reads of a hash slot that has more than a whole home's share go to all homes.
 
+## The gateway that `up` starts
+
+All of the above was measured with pinned threads, which poll. We had not looked at the default, and it had become slower: 400 clients got 95,000 calls a second from
+`ppool up`, where cd4b3cd gave 135,000. It had four threads, so only two served connections, and those are the limit for thin clients. And a thread that may sleep was woken
+by a system call for nearly every call that it was handed.
+
+Unpinned threads, three boxes, single runs of 1 s on a quiet machine. The builds of this commit had no link-time optimisation, and cd4b3cd does not sign its frames.
+
+| threads | 400 clients, thousands a second | at 100,000 a second: write p50 and p99, ms | 50 clients with 32 in flight |
+|---|---|---|---|
+| 8, half are homes, and they sleep at once | 199 | 1.4, 3.9 | 149 |
+| 8, half are homes, and they poll for 0.3 ms under load | 217 | 0.8, 2.0 | 265 |
+| 8, all do both, and hand only writes on | 271 | 1.1, 2.6 | 327 |
+| 2, one is a home | 52 | overloaded | 128 |
+| 2, both do both | 70 | overloaded | 144 |
+| 4, all do both | 138 | 3.9, 15 | 224 |
+| 16, half are homes | 416 | 0.8, 2.4 | 319 |
+| 16, all do both | 393 | 0.9, 2.9 | 405 |
+| cd4b3cd, with 4 and with 16 | 160, 418 | 2.1, 8.4 and 0.9, 2.6 | 303, 455 |
+
+With 17 pinned threads at 350,000 a second, the write p99 was 1.6 ms with separate homes and 2.7 ms without. So separate homes have the better tail, and shared ones the
+better peak when threads are few. A gateway with under 8 threads on under 6 boxes now shares, unpinned threads poll briefly under load, and `up` gives a gateway up to 16 threads.
+
 ## Redis's own order
 
 With 32 calls in flight on each connection, strict order does 0.53 to 0.68 of `--order key`, where it did a third. The homes are then the limit, since each read is two

@@ -22,3 +22,12 @@ For boxes that share a core there were three options:
 
 **A thread that loses its core** stops all its servers and, if it is a box's, all their calls. So a few milliseconds of that in a probe of two seconds fail the probe. The search
 gives a rate a second chance, and `waiting_threads` in the report shows whether something else ran there.
+
+## Stalls that we had not traced
+
+**At the end of a closed loop, calls stalled for 50 to 280 ms,** the longer the phase, the longer the stall. That was the generator's. Its sleep set a timer each time that it was
+polled, which was at every turn of its event loop, and millions of timers then fell due together. A profile by tenths of a second showed both load threads popping a heap.
+
+**With 400 library servers, a box that was late stayed late.** Every server asked a suspect box again 2 ms after each answer. That is 200,000 frames a second, for a box that was
+late because it had too many. A server now waits four times the box's lateness. With uniform keys on 24 boxes, single runs went from 93,000 calls a second to 170,000. With skewed keys they
+went from 48,000 to 81,000, and single servers still stall for 300 ms there: the closed loop overloads the core that the hottest boxes share.

@@ -95,6 +95,11 @@ impl Rig {
         if self.layout.cores.is_some() && own_cores.is_none() && self.up_has_flag(SHARE_CORES_FLAG)? {
             up.arg(SHARE_CORES_FLAG);
         }
+        if let Some(cores) = &self.layout.cores
+            && self.up_has_flag("--mender-threads")?
+        {
+            up.arg(format!("--mender-threads={}", cores.spare.len()));
+        }
         let up = self.spawn(up.stdout(Stdio::piped()))?;
         let (up_pid, mut output) = (up.id(), BufReader::new(up.stdout.take().expect("piped")));
         let ready = (&mut output).lines().map_while(Result::ok).any(|line| line.starts_with("ready"));

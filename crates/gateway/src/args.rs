@@ -20,7 +20,8 @@ pub struct Args {
     #[arg(long, default_value = "1")]
     pub threads: NonZeroUsize,
     /// How many of them talk to the boxes, each for a share of the keys. The others talk to clients. If it is all of
-    /// them, each does both [default: half]
+    /// them, each does both, and hands only writes on [default: half, or all if there are under 8 threads and
+    /// under 6 boxes]
     #[arg(long, value_name = "N")]
     pub home_threads: Option<NonZeroUsize>,
     /// Give each thread a core of its own, from this one on
@@ -58,7 +59,18 @@ pub struct Args {
     pub timeout_ms: u64,
 }
 
+const SMALL_BELOW_THREADS: usize = 8;
+const SMALL_BELOW_BOXES: usize = 6;
+
 impl Args {
+    /// Chooses the number of homes, unless the operator has. A small gateway cannot spare half of its threads, and on a
+    /// few boxes its frames fill anyway.
+    pub(crate) fn fit_homes_to(&mut self, boxes: usize) {
+        let is_small = self.threads.get() < SMALL_BELOW_THREADS && boxes < SMALL_BELOW_BOXES;
+        let all = is_small.then_some(self.threads);
+        self.home_threads = self.home_threads.or(all);
+    }
+
     /// The threads that are [homes](crate::homes).
     pub(crate) fn homes(&self) -> Range<usize> {
         let threads = self.threads.get();

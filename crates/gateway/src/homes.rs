@@ -25,6 +25,7 @@ const GAIN_MIN: f64 = 0.4;
 /// The homes are the first of a gateway's threads.
 pub struct Homes {
     count: usize,
+    keeps_reads: bool,
     /// These three are by hash slot.
     homes: Box<[AtomicU16]>,
     is_too_hot: Box<[AtomicBool]>,
@@ -35,10 +36,16 @@ impl Homes {
     pub fn new(count: usize) -> Homes {
         Homes {
             count,
+            keeps_reads: false,
             homes: cut_equally(0..HashSlot::COUNT, count).into_iter().map(AtomicU16::new).collect(),
             is_too_hot: (0..HashSlot::COUNT).map(|_| AtomicBool::new(false)).collect(),
             loads: (0..HashSlot::COUNT).map(|_| AtomicU32::new(0)).collect(),
         }
+    }
+
+    /// Whether each thread makes its own reads. That suits homes that have connections too, for reads never race.
+    pub fn keeping_reads(self, keeps_reads: bool) -> Homes {
+        Homes { keeps_reads, ..self }
     }
 
     pub fn of(&self, slot: HashSlot) -> usize {
@@ -47,7 +54,8 @@ impl Homes {
 
     /// Where the reads of one `thread` go.
     pub fn for_reads(&self, slot: HashSlot, thread: usize) -> usize {
-        if self.is_too_hot[slot.index()].load(Relaxed) { thread % self.count } else { self.of(slot) }
+        let goes_anywhere = self.keeps_reads || self.is_too_hot[slot.index()].load(Relaxed);
+        if goes_anywhere { thread % self.count } else { self.of(slot) }
     }
 
     pub fn count_call(&self, slot: HashSlot) {
@@ -169,6 +177,12 @@ mod tests {
         count(&homes, [9000; 10_000]);
         homes.balance(ALL);
         assert_eq!([4, 5, 6, 7].map(|thread| homes.for_reads(HashSlot(9000), thread)), [0, 1, 2, 3]);
+    }
+
+    #[test]
+    fn homes_that_keep_their_reads_still_share_the_writes_out() {
+        let (homes, slot) = (Homes::new(4).keeping_reads(true), HashSlot(9000));
+        assert_eq!((homes.for_reads(slot, 1), homes.of(slot)), (1, 2));
     }
 
     #[test]

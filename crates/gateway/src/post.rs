@@ -33,16 +33,25 @@ enum Letter<C> {
 #[repr(align(128))]
 pub struct Inbox<C> {
     /// Its thread is taking errands.
-    is_open: AtomicBool,
+    is_open: OwnCacheLine<AtomicBool>,
     /// Spares a thread that polls the lock.
     has_letters: AtomicBool,
     /// The letters, and the waker of a thread that has stopped polling.
     contents: Mutex<(Vec<Letter<C>>, Option<Waker>)>,
 }
 
+/// For a word that all threads read at every call, beside others that change as often.
+#[derive(Default)]
+#[repr(align(128))]
+struct OwnCacheLine<T>(T);
+
 impl<C> Inbox<C> {
     pub fn for_threads(threads: usize) -> Arc<[Inbox<C>]> {
-        let empty = || Inbox { is_open: false.into(), has_letters: false.into(), contents: Mutex::default() };
+        let empty = || Inbox {
+            is_open: OwnCacheLine::default(),
+            has_letters: false.into(),
+            contents: Mutex::default(),
+        };
         std::iter::repeat_with(empty).take(threads).collect()
     }
 
@@ -117,12 +126,12 @@ impl<C: Clone + 'static> Post<C> {
 
     /// Whether `thread` is another one, and takes errands.
     pub fn reaches(&self, thread: usize) -> bool {
-        thread != self.thread && self.inboxes[thread].is_open.load(Relaxed)
+        thread != self.thread && self.inboxes[thread].is_open.0.load(Relaxed)
     }
 
     /// Tells the other threads that they may send errands from now on.
     pub fn open(&self) {
-        self.inboxes[self.thread].is_open.store(true, Relaxed);
+        self.inboxes[self.thread].is_open.0.store(true, Relaxed);
     }
 
     /// Has `thread` run `errand`. Errands from one thread to another begin in the order of these calls.

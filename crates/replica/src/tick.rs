@@ -177,7 +177,9 @@ fn tend(lease: &Rc<Lease>, now: Time, poll_every: Duration) {
         lease.ended.raise();
     } else if lease.link.waiting_since().is_none() {
         let timing = &lease.context.timing;
-        let every = if lease.lateness().is_some() { timing.tick * 2 } else { poll_every };
+        // A box may be late because it is overloaded. Hundreds of servers that kept asking would keep it so.
+        let probe_every = |lateness: Duration| (lateness * 4).max(timing.tick * 2).min(timing.poll_every / 2);
+        let every = lease.lateness().map_or(poll_every, probe_every);
         if now.saturating_sub(lease.link.last_reply().0) >= every {
             // Every frame brings the epoch back, so an empty read is enough.
             lease.link.read(fabric::wire::SCRATCH, 0, Flush::No);

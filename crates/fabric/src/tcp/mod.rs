@@ -30,7 +30,7 @@ mod timer;
 
 pub use self::connection::{Accepted, AcceptedSocket, Acceptor, Connection, tune_for_latency};
 pub use self::conversation::Conversation;
-pub use self::cores::{expect_more, pin_thread, share_core};
+pub use self::cores::{expect_more, pin_thread, share_core, spin_under_load};
 pub use self::handshake::Welcome;
 pub use self::host::host;
 pub use self::inbox::{Frames, Inbox};

@@ -226,7 +226,7 @@ impl Planner<'_> {
             node.serve_metrics(self.address(&format!("{}-metrics", node.name))?);
             give_threads(
                 &mut node,
-                args.gateway_threads.unwrap_or_else(|| share_of_cores(2 * args.gateways)),
+                args.gateway_threads.unwrap_or_else(|| share_of_cores_up_to(2 * args.gateways, 16)),
             );
             node.argv.extend(args.gateway_order.iter().flat_map(|order| ["--order".into(), order.clone()]));
             node.argv.extend(args.cluster.then(|| "--cluster".into()));
