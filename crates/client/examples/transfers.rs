@@ -2,6 +2,8 @@
 //!
 //!     cargo run --release --example transfers -- pool/pool.toml
 
+#![allow(clippy::disallowed_methods, reason = "it times real calls")]
+
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
