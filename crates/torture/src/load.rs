@@ -204,6 +204,7 @@ impl Caller<'_> {
     fn anything(&mut self, cold: Key) -> Request {
         if let Some((key, version)) = self.seen.take()
             && !Family::Counter.has(key)
+            && !Family::Account.has(key)
             && self.random.random_bool(0.3)
         {
             let condition = Condition::At(version);
