@@ -82,6 +82,9 @@ The first version of that test never met a missing answer. It took a CAS with a 
 No test can show that a flush is needed or enough, because the emulator loses no byte. The simulator tests where flushes go. The instructions that write cache lines back
 have only been seen to run. The refusal of a card without FLUSH has not run at all, as Soft-RoCE has that verb.
 
+Two things are only argued. A real card must finish a write that it has begun before it reports its queue pair reset. And a box that is killed must lose its queue pairs
+before its lock on the region, which follows from the order in which Linux closes a dead process's files.
+
 ## What went wrong
 
 - **We wrote the order of verbs twice.** The first plan fenced every write and CAS behind a read or CAS, which is a round trip for each swap of a frame. It was replaced, before it ran, by the translator that the simulator tests.
@@ -90,3 +93,4 @@ have only been seen to run. The refusal of a card without FLUSH has not run at a
 - **The emulated kernel crashed once,** as it patched its own code after distrusting its clock. It now boots with `tsc=reliable`.
 - **The guest numbers its NVDIMMs anew at each boot,** so the tests find them by address.
 - **One emulated processor is too few,** and `chaos` is too heavy for two. So the guest has a lighter fault run, `card`, which demands right answers and progress, and no speed.
+  With four processors, `chaos --seed 5 --rounds 4 --faults kill,wipe,roll-back,blackout --pause-us 300000` was run once, and kept every promise in 26,000 calls.
