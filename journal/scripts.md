@@ -43,3 +43,6 @@ And a gateway's slow scripts on one tag now take turns, from the snapshot to the
 script could stall them. So those, and other gateways, can still overtake it.
 
 The options were argued, and only the kept one was built. `gateway::scripts` has the attacks.
+
+**What fuzzing found.** Ten minutes found no crash, but one slow input: a script of a few instructions that returns a table which holds another twice, 60 deep. The clock was read only while Lua ran, and making
+the reply then held the serving thread for 160 ms. The clock is now read at each table of a reply too. Decoding 64 KiB of many empty arrays still takes 4 ms in JSON, and 9 in MessagePack.

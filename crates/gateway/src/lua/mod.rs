@@ -187,7 +187,8 @@ impl Interpreter {
             self.runner.call((function, call, keys, arguments))
         })?;
         Ok(if succeeded {
-            Ending::Returned(values::to_reply(&result, room_bytes).ok_or_else(stop)?)
+            let is_late = || self.deadline.get().is_some_and(Deadline::has_passed);
+            Ending::Returned(values::to_reply(&result, room_bytes, &is_late).ok_or_else(stop)?)
         } else {
             Ending::Failed(Reply::error(format!(
                 "{} script: {}",

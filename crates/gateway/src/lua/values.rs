@@ -58,24 +58,32 @@ pub fn from_reply(lua: &Lua, reply: &Reply) -> mlua::Result<Value> {
     }
 }
 
-pub fn to_reply(value: &Value, mut room_bytes: usize) -> Option<Reply> {
-    to_reply_at(value, 0, &mut room_bytes)
+/// This is part of the script's time, so it also gives up once it `is_late`.
+pub fn to_reply(value: &Value, mut room_bytes: usize, is_late: &dyn Fn() -> bool) -> Option<Reply> {
+    to_reply_at(value, 0, &mut room_bytes, is_late)
 }
 
-fn to_reply_at(value: &Value, depth: usize, room_bytes: &mut usize) -> Option<Reply> {
+fn to_reply_at(
+    value: &Value,
+    depth: usize,
+    room_bytes: &mut usize,
+    is_late: &dyn Fn() -> bool,
+) -> Option<Reply> {
     let reply = match value {
         Value::Boolean(true) => Reply::Integer(1),
         Value::Integer(number) => Reply::Integer(*number),
         Value::Number(number) => Reply::Integer(*number as i64),
         Value::String(text) => Reply::Bulk(Bytes::copy_from_slice(&text.as_bytes())),
+        Value::Table(_) if is_late() => return None,
         Value::Table(_) if depth == DEPTH_MAX => Reply::fixed_error("ERR reached lua stack limit"),
         Value::Table(table) => match (text_field(table, "err"), text_field(table, "ok")) {
             (Some(error), _) => Reply::error(error),
             (None, Some(status)) => Reply::Line(status.replace(['\r', '\n'], " ")),
             (None, None) => {
                 *room_bytes = room_bytes.checked_sub(size_of::<Reply>())?;
-                let items =
-                    table.sequence_values().map(|item| to_reply_at(&item.ok()?, depth + 1, room_bytes));
+                let items = table
+                    .sequence_values()
+                    .map(|item| to_reply_at(&item.ok()?, depth + 1, room_bytes, is_late));
                 return items.collect::<Option<_>>().map(Reply::Array);
             }
         },

@@ -123,6 +123,12 @@ fn hostile_scripts_end_with_an_error_and_never_keep_the_serving_thread() {
         assert_eq!(scene.slow_scripts(), before + 1.0, "{unseen}");
     }
 
+    // This script is over at once, and making a reply of its 8,191 tables is not.
+    let before = scene.slow_scripts();
+    let tables = scene.eval("local twice = {} for _ = 1, 12 do twice = {twice, twice} end return twice", &[]);
+    assert!(matches!(tables, Reply::Array(_)));
+    assert_eq!(scene.slow_scripts(), before + 1.0);
+
     let many = "local words = {} for index = 1, 7900 do words[index] = 'w' .. index end";
     let with_many = |call: &str| format!("{many} return redis.call({call}, unpack(words))");
     assert_eq!(scene.eval(&with_many("'HSET', KEYS[1]"), &["k"]), Reply::Integer(3950));
