@@ -12,6 +12,7 @@ const TABLE: &str = "rules.toml";
 fn nearest_model(bug: &Bug) -> &'static str {
     match bug.file().and_then(|file| file.file_stem()?.to_str()) {
         Some("growth") => "growth",
+        Some("transaction") => "transactions",
         Some("election" | "term" | "voters") => "map",
         _ => "bucket",
     }
