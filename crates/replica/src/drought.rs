@@ -31,9 +31,17 @@ impl Lease {
 
     /// It is dry, and no room is on its way.
     pub(crate) fn is_full(&self, demand: Demand) -> bool {
+        self.is_unswept(demand)
+            || self
+                .drought(demand)
+                .is_some_and(|it| it.outlook.room_bytes(&self.plan, demand.tier) < demand.bytes)
+    }
+
+    /// It is dry, though meta's last sweep saw room. But meta has fallen silent there.
+    pub(crate) fn is_unswept(&self, demand: Demand) -> bool {
         self.drought(demand).is_some_and(|it| {
-            it.outlook.room_bytes(&self.plan, demand.tier) < demand.bytes
-                || it.searched_at - it.beat_at >= self.context.timing.space_patience / 4
+            it.outlook.room_bytes(&self.plan, demand.tier) >= demand.bytes
+                && it.searched_at - it.beat_at >= self.context.timing.space_patience / 4
         })
     }
 

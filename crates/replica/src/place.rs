@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 
 use crate::heap::Demand;
 use crate::lease::Lease;
+use crate::outlook::Outlook;
 use crate::step::{Fault, Record, Step};
 
 /// How a step would put a state on one replica. It is made afresh after each wait, since the replica may have moved on.
@@ -97,18 +98,23 @@ impl<'a> Placement<'a> {
     pub fn may_skip(&self, lease: &Lease, demand: Demand) -> bool {
         let adds_nothing = demand.tier >= Tier::Delete;
         !self.step.group().active().contains(self.replica)
-            || (lease.is_worth_skipping(demand) && (adds_nothing || self.could_catch_up(lease)))
+            || (lease.is_worth_skipping(demand) && (adds_nothing || self.could_catch_up(lease, demand)))
     }
 
     /// Whether a box would have room if it held only current states, judging by the boxes of the other replicas.
     /// One that is simply too small must not be skipped. It would lag for good, and after the loss of another box
     /// its keys could be neither read nor deleted.
-    fn could_catch_up(&self, lease: &Lease) -> bool {
+    fn could_catch_up(&self, lease: &Lease, demand: Demand) -> bool {
         let replicas_on = |lease: &Lease| self.step.map().replicas_on(lease.box_id).count().max(1) as u64;
         let routes = self.step.group().active().iter().filter_map(|other| self.step.route(other).ok());
         let others = routes.map(|route| &route.lease).filter(|other| other.box_id != lease.box_id);
         let replica_bytes = others.map(|other| other.used_bytes.get() / replicas_on(other)).max();
-        replica_bytes.unwrap_or(0) * replicas_on(lease) <= lease.plan.capacity_bytes() * FULL_PERCENT / 100
+        let share_bytes = replica_bytes.unwrap_or(0) * replicas_on(lease);
+        let capacity_bytes = lease.plan.capacity_bytes();
+        // The share is a guess, so it gets a wide margin, unless the box is known to lack only a sweep.
+        let once_swept = Outlook { beat: 0, unused_bytes: capacity_bytes.saturating_sub(share_bytes) };
+        share_bytes <= capacity_bytes * FULL_PERCENT / 100
+            || (lease.is_unswept(demand) && once_swept.room_bytes(&lease.plan, demand.tier) >= demand.bytes)
     }
 
     /// Writes the record and the blobs that it needs, fills in their addresses, and returns the head.

@@ -210,6 +210,27 @@ fn a_box_that_meta_cannot_reach_stops_no_put() {
 }
 
 #[test]
+fn a_box_that_meta_cannot_reach_stops_no_put_in_a_pool_that_is_nearly_full() {
+    play_on_seeds(2, adjust, async |pool, caller| {
+        pool.auditor.is_hasty.set(true);
+        let unswept = &pool.network.boxes[2];
+        let is_nearly_full = || pool.anatomy(unswept).live_bytes() > pool.plan.capacity_bytes() * 81 / 100;
+        for index in (0..).take_while(|_| !is_nearly_full()) {
+            assert_eq!(caller.server.put(format!("key{index}"), vec![0; 900]).await, Ok(()));
+        }
+        pool.world.sleep(ms(1000)).await;
+        let meta = pool.with_role(Role::Meta)[0].process.clone();
+        pool.network.cut(Some(meta), Some(unswept.process()), pool.world.now() + ms(600_000));
+        let skipped_before = caller.server.stats().copies_skipped;
+        for count in 0..300 {
+            let outcome = caller.server.put(format!("key{}", count % 9), vec![1; 900]).await;
+            require(outcome.is_ok(), &format!("put {count} ends as {outcome:?}"))?;
+        }
+        require(caller.server.stats().copies_skipped > skipped_before, "the box was to run out of room")
+    });
+}
+
+#[test]
 fn a_pool_that_has_room_takes_values_of_any_size() {
     play_on_seeds(3, Recipe::make_room_for_ballast, async |pool, _| {
         let mut ballast = Ballast::default();
