@@ -47,5 +47,5 @@ A swap is safe from that, since its segment is not swept until it has landed. So
 **Wrong guess: that the summary could be staged with the record.** Staged writes go to the front of their frame, so each get of a hot key in the same frame would find a
 summary without its head. The write stays beside its CAS. Its flush is *grouped* with the head's, or a disk would sync once more for each swap.
 
-**What it costs.** A loser may leave the *primary* without a summary until the next write, which then takes one more round trip. Gets ask the followers.
-And a spoiled summary cannot say what a head held if that is damaged later.
+**What it costs.** A loser may leave the *primary* without a summary until the scrub comes by, or the next write, which then takes one more round trip. Gets ask the followers.
+Until then the summary cannot say what the replica held, should its head or record be damaged. At first the scrub did not mend summaries, and one lost race kept it from ever resting.

@@ -126,3 +126,22 @@ fn a_copy_that_loses_leaves_its_follower_with_a_summary() {
         Ok(())
     });
 }
+
+/// Otherwise one lost race would keep the scrub from ever resting.
+#[test]
+fn the_scrub_mends_a_summary_that_a_loser_has_spoiled() {
+    play(async |pool, caller| {
+        let (bucket, primary, _) = lone_key(pool, &caller).await;
+        let model = box_of(pool, bucket, primary);
+        let address = slot_on(pool, &model, bucket);
+        let slot = || model.peek(address, SLOT_BYTES, Slot::from_bytes);
+        let has_summary = || slot().summary(&pool.plan.geometry, bucket).is_some();
+        let of_another_head = slot().summary;
+        done(put(pool, &caller, 0).await)?;
+        model.store(address + 8, of_another_head.map(u64::to_le_bytes).as_flattened());
+        require(!has_summary(), "the summary is not spoiled")?;
+        pool.start(Role::Mender);
+        pool.eventually(ms(3000), async || require(has_summary(), "the summary stays spoiled")).await?;
+        done(get(pool, &caller, 0).await)
+    });
+}
