@@ -91,8 +91,18 @@ pub async fn status(host: Rc<dyn Host>, addresses: &[String]) -> Result<Status, 
     let serving = map.partitions.iter().filter(|it| is_whole(it) || serves(it)).count() as u32;
     // A box that waits to be let in will get its share, so the pool is not at rest.
     let answers = |box_id| matches!(state(box_id), Some(BoxState::Up | BoxState::Restarted));
-    let presence: Vec<_> =
-        BoxId::all().map(|it| if answers(it) { Presence::Here } else { Presence::Away }).collect();
+    // Only the leader knows how long a box has been out. But once it rebuilds one of its replicas, the others will follow.
+    let is_replaced = |box_id| {
+        let leaves =
+            |(id, replica, _)| map.partition(id).membership.moving().is_some_and(|it| it.position == replica);
+        map.replicas_on(box_id).any(leaves)
+    };
+    let presence_of = |box_id| match (answers(box_id), is_replaced(box_id)) {
+        (true, _) => Presence::Here,
+        (false, true) => Presence::Gone,
+        (false, false) => Presence::Away,
+    };
+    let presence: Vec<_> = BoxId::all().map(presence_of).collect();
     let to_begin = placement::moves(&map, |box_id| presence[box_id.index()]).len();
     let moving = map.partitions.iter().filter(|it| it.membership.moving().is_some()).count();
     let leaving: u32 = boxes.iter().filter(|it| it.draining).map(|it| it.replicas + 1).sum();
