@@ -7,19 +7,20 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use fabric::Flush;
-use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use layout::{Bucket, Map, PartitionId, SplitWord, Tier, WorkBoard};
 use protocol::Taken;
 use replica::{Error, Lease, Node, Retry, Step};
 
 use crate::config::Config;
+use crate::window::steps_in_flight;
 
-const CHILDREN_PER_TAKE: u32 = 256;
+/// Only about one CAS on a word wins in each round trip. So a worker takes what it can split at once, and twice as many
+/// after each CAS that it has lost, up to this many.
+const CHILDREN_PER_TAKE_MAX: u32 = 8192;
 const CHILDREN_PER_SURVEY: u32 = 1024;
 /// So many takes, or surveys, are under way at once.
 const LANES: usize = 2;
-const SPLITS_PER_LANE_MAX: usize = 128;
 
 /// One partition's doubling.
 pub struct Brood<'a> {
@@ -40,10 +41,11 @@ pub async fn keep_helping(node: &Rc<Node>, config: &Config) {
     loop {
         let next_map = node.next_map();
         let map = node.map();
-        for brood in Brood::all(node, config, &map).into_iter().filter(|it| is_fenced(&map, it.partition)) {
-            // What fails is left to the leader.
-            join_all((0..LANES).map(|_| brood.help())).await;
-        }
+        let mut broods = Brood::all(node, config, &map);
+        broods.retain(|it| is_fenced(&map, it.partition));
+        let lanes = broods.iter().flat_map(|brood| [brood; LANES]);
+        // What fails is left to the leader.
+        stream::iter(lanes).map(Brood::help).buffer_unordered(LANES).count().await;
         node.context.host.timeout(config.patience, next_map).await;
     }
 }
@@ -57,6 +59,11 @@ impl<'a> Brood<'a> {
 
     pub fn partition(&self) -> PartitionId {
         self.partition
+    }
+
+    /// How many splits each lane runs at once.
+    fn in_flight(&self) -> usize {
+        steps_in_flight(self.node) / LANES
     }
 
     fn children(&self) -> Range<u32> {
@@ -82,15 +89,18 @@ impl<'a> Brood<'a> {
     async fn help(&self) -> Option<()> {
         let (lease, address) = self.word_place()?;
         let mut word = 0;
+        let mut count = self.in_flight() as u32;
         loop {
             let first = Some(self.first_free(word)).filter(|it| self.children().contains(it))?;
-            let next = self.children().end.min(first + CHILDREN_PER_TAKE);
+            let next = self.children().end.min(first + count);
             let taken = SplitWord { partition: self.partition, next }.to_word();
             let cas = lease.link.cas(address, word, taken, Flush::No).word();
             let found = self.node.context.host.timeout(self.config.patience, cas).await?.ok()?;
-            if std::mem::replace(&mut word, found) == found {
-                word = taken;
+            if found == word {
+                (word, count) = (taken, self.in_flight() as u32);
                 self.split(first..next).await.ok()?;
+            } else {
+                (word, count) = (found, (count * 2).min(CHILDREN_PER_TAKE_MAX));
             }
         }
     }
@@ -129,7 +139,7 @@ impl<'a> Brood<'a> {
             let deadline = self.node.context.host.now() + self.config.timeout;
             Retry::split(self.node, Bucket { partition: self.partition, index }, deadline, Tier::Put)
         };
-        stream::iter(children).map(split).buffer_unordered(SPLITS_PER_LANE_MAX).try_collect().await
+        stream::iter(children).map(split).buffer_unordered(self.in_flight()).try_collect().await
     }
 }
 

@@ -1,18 +1,20 @@
 //! A **patrol** is a walk over every bucket that is made again and again: reaping, and the two scrubs. All workers share
 //! each **pass** of it, and no leader is needed.
 //!
-//! A pass is one [word](PatrolWord) on the first box. A worker takes the next **stretch** of buckets by a CAS that moves
-//! the word on. Like a claim, that only saves work: a stretch that is lost with its worker is met in the next pass.
+//! A pass is one [word](PatrolWord) on the first box. A worker takes the next few **stretches** of buckets by a CAS that
+//! moves the word on. Like a claim, that only saves work: a stretch that is lost with its worker is met in the next pass.
 //!
 //! Between passes the workers rest. They rest for long if nothing has been written, and the last pass left nothing to do.
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
 use client::internal::Janitor;
 use fabric::{Flush, Time};
 use futures::future::join_all;
+use futures::lock::Mutex;
 use layout::{Bucket, Finding, PatrolWord, Scratch, WorkBoard};
 use replica::{Lease, Node, Signal};
 
@@ -28,6 +30,10 @@ enum Patrol {
 
 const PATROLS: [Patrol; WorkBoard::PATROLS] =
     [Patrol::Reap, Patrol::Scrub(Depth::Light), Patrol::Scrub(Depth::Deep)];
+
+/// Only about one CAS on a word wins in each round trip, however many try. So a worker takes twice as many stretches after
+/// each that it has lost, up to this many.
+const STRETCHES_PER_TAKE_MAX: usize = 64;
 
 /// What a worker brings to a stretch.
 #[derive(Clone, Copy)]
@@ -158,48 +164,60 @@ impl Beat<'_> {
             // If this loses, another worker has begun the pass.
             self.swap(post, PatrolWord { next: Some(self.place.get()), found: Finding::Nothing }).await?;
         }
+        let lanes = if matches!(self.patrol, Patrol::Reap) { reap::lanes(self.kit.node) } else { 1 };
+        let taken = Mutex::new(VecDeque::new());
+        let found = Cell::new(Finding::Nothing);
+        let next = async || {
+            let mut taken = taken.lock().await;
+            if taken.is_empty() {
+                *taken = self.take(post, lanes, found.replace(Finding::Nothing)).await?;
+            }
+            Some(taken.pop_front())
+        };
         let lane = async |_| {
-            let mut found = Finding::Nothing;
-            while let Some(first) = self.take(post, found).await? {
-                found = match self.patrol {
+            while let Some(first) = next().await? {
+                // The word may be that of a worker with a newer map, and so more buckets.
+                let finding = match self.patrol {
+                    _ if !self.kit.node.map().contains(first) => Finding::Some,
                     Patrol::Reap => reap::stretch(self.kit, self.janitor, first).await,
                     Patrol::Scrub(depth) => scrub::stretch(self.kit, first, depth).await,
                 };
+                found.update(|found| found.max(finding));
             }
             Some(())
         };
-        let lanes = if matches!(self.patrol, Patrol::Reap) { reap::STRETCHES_AT_ONCE } else { 1 };
         join_all((0..lanes).map(lane)).await.into_iter().collect()
     }
 
-    /// Adds what has been `found` to the word, and takes the next stretch, if there is one. Returns its first bucket.
-    async fn take(&self, post: &Lease, found: Finding) -> Option<Option<Bucket>> {
+    /// Adds what has been `found` to the word, and takes the next `count` stretches or more. Returns their first buckets,
+    /// which are none once the pass is over.
+    async fn take(&self, post: &Lease, mut count: usize, found: Finding) -> Option<VecDeque<Bucket>> {
         let length =
             if matches!(self.patrol, Patrol::Reap) { reap::STRETCH_BUCKETS } else { scrub::SLOTS_PER_READ };
         // Each swap that loses means that another has won, so this ends with the pass.
         loop {
             let map = self.kit.node.map();
             let seen = PatrolWord::from_word(self.word.get());
-            let found = seen.found.max(found);
-            let Some(first) = seen.next.or((found == Finding::Plenty).then(Bucket::default)) else {
-                if found == seen.found || self.swap(post, PatrolWord { next: None, found }).await? {
-                    return Some(None);
-                }
-                continue;
-            };
-            // A pass that has found plenty is followed by the next at once.
-            let found = if seen.next.is_some() { found } else { Finding::Some };
-            let next = map.wrap(Bucket { index: first.index.saturating_add(length), ..first });
-            if self
-                .swap(post, PatrolWord { next: Some(next).filter(|&it| it != Bucket::default()), found })
-                .await?
-            {
-                self.place.set(next);
-                // The word may be that of a worker with a newer map, and so more buckets.
-                if map.contains(first) {
-                    return Some(Some(first));
-                }
+            let mut word = PatrolWord { found: seen.found.max(found), ..seen };
+            if word == (PatrolWord { next: None, found: Finding::Plenty }) {
+                // The next pass begins at once.
+                word = PatrolWord { next: Some(Bucket::default()), found: Finding::Some };
             }
+            let after = |first: &Bucket| {
+                let next = map.wrap(Bucket { index: first.index.saturating_add(length), ..*first });
+                Some(next).filter(|&next| next != Bucket::default())
+            };
+            let mut firsts = std::iter::successors(word.next, after);
+            let taken: VecDeque<_> = firsts.by_ref().take(count).collect();
+            word.next = firsts.next();
+            if word == seen && taken.is_empty() {
+                return Some(taken);
+            }
+            if self.swap(post, word).await? {
+                self.place.set(word.next.unwrap_or_default());
+                return Some(taken);
+            }
+            count = (count * 2).min(STRETCHES_PER_TAKE_MAX);
         }
     }
 

@@ -14,14 +14,13 @@ use fabric::Flush;
 use futures::{StreamExt, stream};
 use layout::{Bucket, Entry, Finding, Head, Header, Parsed, Role, SLOT_BYTES, Tier, reapable_at_ms};
 use protocol::Replica;
-use replica::{Fault, Outlook, Retry, Step, write};
+use replica::{Fault, Node, Outlook, Retry, Step, write};
 
 use crate::config::Counts;
 use crate::patrol::Kit;
+use crate::window::steps_in_flight;
 
 pub const STRETCH_BUCKETS: u32 = 1024;
-pub const STRETCHES_AT_ONCE: usize = 4;
-const STEPS_PER_SURVEY_MAX: usize = 64;
 /// On a box that is full, each byte that is freed pays for reading this many. On an empty one it pays for one.
 const PAY_MAX: u64 = 64;
 
@@ -47,6 +46,11 @@ struct Reaped {
     untidy: Vec<Bytes>,
 }
 
+/// How many stretches a worker reaps at once.
+pub fn lanes(node: &Node) -> usize {
+    (steps_in_flight(node) / 64).min(16)
+}
+
 /// Reaps the buckets from `first` on, and then waits for as long as that has not paid for.
 pub async fn stretch(
     kit @ Kit { node, config, counts }: Kit<'_>,
@@ -65,7 +69,7 @@ pub async fn stretch(
         Some(reaped)
     };
     let steps = survey.due.iter().copied().map(visit);
-    let mut steps = stream::iter(steps).buffer_unordered(STEPS_PER_SURVEY_MAX);
+    let mut steps = stream::iter(steps).buffer_unordered(steps_in_flight(node) / lanes(node));
     let mut paid_bytes = 0;
     while let Some(outcome) = steps.next().await {
         // What fails is met again in the next pass.
@@ -76,7 +80,7 @@ pub async fn stretch(
     if paid_bytes >= survey.read_bytes {
         return Finding::Plenty;
     }
-    kit.pay((survey.read_bytes - paid_bytes) * STRETCHES_AT_ONCE as u64).await;
+    kit.pay((survey.read_bytes - paid_bytes) * lanes(node) as u64).await;
     if survey.has_more_soon || !survey.due.is_empty() { Finding::Some } else { Finding::Nothing }
 }
 

@@ -17,6 +17,11 @@ const WINDOW_BYTES_MAX: u64 = 16 << 20;
 /// Time that was left unused may be made up for this long.
 const BURST: Duration = Duration::from_millis(20);
 
+/// How many steps a worker keeps in flight for one job, so that it has work to do while it waits for a round trip.
+pub fn steps_in_flight(node: &Node) -> usize {
+    (node.context.round_trip.get().as_micros() as usize / 2).clamp(256, 4096)
+}
+
 pub struct Window {
     node: Rc<Node>,
     bytes: u64,
