@@ -36,8 +36,14 @@ Under `pace 50M`, a rejoin that reads 192 MB of slots took 4.2 s. `status` said 
 - *The window's guess of a bucket's size will do for the cap.* It allows 8 KiB for values outside the record, so a rebuild under a cap of 50 MB a second copied about 16. The cap is now paid for the likely size.
 - *The leader can wait to activate until all replicas have caught up.* One whose board it cannot read then held up the others for a round.
 
+## Later: one reading, and a round trip less
+- **After a power loss each of the three replicas read all three sets of slots.** One walk now serves them all, which halved the time to health. Our first version still read twice. The replicas are let in one after
+  another, so the first has its fences at once and set off alone. Now it waits for the others. A script that counts the reads found that.
+- **A bucket's step began by reading its slots again.** It now takes them from the survey, if no grace can have passed since. Together with more tasks at once, a rebuild on one thread went from 10.2 s to 7.0.
+- We looked for a hot spot in the rest, and found none. A path that copies buckets in bulk, without steps, would be a second swap to keep right, and was not built.
+
+[SCALE.md](../SCALE.md#long-jobs-at-size) has the runs, also those under load on 24 machines.
+
 ## Not done
-- **A rejoin still reads every slot,** 96 bytes a bucket, however little has changed. To read less, every write would have to mark its bucket's neighbourhood on the other two boxes, which is one more verb on the main path.
-- The scrub, expiry and the vetting of an old disk still run in the leader alone.
-- After a power loss each of the three replicas reads all three sets of slots. One pass could serve them all.
-- Nothing was measured under load, on separate machines, or with more than three threads.
+- [A rejoin still reads every slot](rejoin-by-changes.md).
+- The vetting of an old disk, and making room for a larger index, still run in the leader alone.
