@@ -183,9 +183,10 @@ async fn rewrite_labels(
     // A box that has not restarted may show a later map than any label that is left.
     let staged = try_join_all(believed().map(|(.., session)| board::fetch_staged_map(&session.link)));
     let Some(Ok(staged)) = host.timeout(PATIENCE, staged).await else { return Ok(None) };
-    if !is_deadlocked(canvass) {
-        // An attempt that was cut short may have written enough labels.
-        return begun_from.map(Some).ok_or_else(|| Error::Refused(NOT_DEADLOCKED.into()));
+    // An attempt that was cut short may have written just enough to look sound. A mender that waits for every box
+    // would still never be elected, so what has been begun is finished.
+    if !is_deadlocked(canvass) && begun_from.is_none() {
+        return Err(Error::Refused(NOT_DEADLOCKED.into()));
     }
     let voters = rescuers(canvass).ok_or_else(|| {
         Error::Refused(

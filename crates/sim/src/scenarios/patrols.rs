@@ -180,8 +180,21 @@ fn a_worker_follows_no_pointer_from_before_a_grace() {
             pool.network.boxes[0].boot(&pool.world);
             await_map(pool, "the box is not let in", |map| !is_all_active(map)).await?;
             pool.world.sleep(ms(1000)).await;
+            let has_strayed = Rc::new(Cell::new(false));
+            let strays = has_strayed.clone();
+            drop(upon(pool, move |pool, access, place| {
+                let (Verb::Read { address, .. }, Place::Heap { segment, .. }) = (access.verb, place) else {
+                    return false;
+                };
+                let word = Segment::from_word(access.target.word(pool.plan.segment_word(segment)));
+                let is_free =
+                    pool.anatomy(access.target).holes(segment, word).iter().any(|it| it.contains(&address));
+                strays.update(|has| has || (is_free && is_from(access, Role::Mender)));
+                false
+            }));
             write_all().await?;
-            pool.eventually(ms(10_000), async || all_active(pool).await).await
+            pool.eventually(ms(10_000), async || all_active(pool).await).await?;
+            require(!has_strayed.get(), "a worker has read bytes that were freed")
         },
     );
 }
