@@ -39,6 +39,7 @@ Under `pace 50M`, a rejoin that reads 192 MB of slots took 4.2 s. `status` said 
 ## Later: one reading, and a round trip less
 - **After a power loss each of the three replicas read all three sets of slots.** One walk now serves them all, which halved the time to health. Our first version still read twice. The replicas are let in one after
   another, so the first has its fences at once and set off alone. Now it waits for the others. A script that counts the reads found that.
+  A reader then showed that a replica with a backlog kept the other two waiting for all of it. Such a replica now leaves the walk.
 - **A bucket's step began by reading its slots again.** It now takes them from the survey, if no grace can have passed since. Together with more tasks at once, a rebuild on one thread went from 10.2 s to 7.0.
 - We looked for a hot spot in the rest, and found none. A path that copies buckets in bulk, without steps, would be a second swap to keep right, and was not built.
 

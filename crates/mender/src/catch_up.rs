@@ -23,6 +23,8 @@ const SURVEYS_AHEAD: usize = 4;
 const BUCKET_BYTES: u64 = 1024;
 /// Room for the values that lie outside a record, until the record tells their size.
 const EXTERNAL_BYTES_GUESS: u64 = 8 << 10;
+/// A replica shares a walk as long as it has no more to copy than a survey reads.
+const BACKLOG_BYTES_MAX: u64 = SLOTS_PER_SURVEY as u64 * 3 * SLOT_BYTES as u64;
 
 /// Why a walk has ended early.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -31,6 +33,8 @@ pub enum Stop {
     Unwanted,
     #[error("a damaged bucket needs the replica that is being replaced; see `ppool check`")]
     Waits,
+    #[error("it has much to copy, and would keep the other replicas waiting")]
+    Behind,
     #[error(transparent)]
     Failed(#[from] Error),
 }
@@ -147,15 +151,36 @@ impl Walk<'_> {
             Ok(survey) => survey,
             Err(error) => return vec![Err(error.into()); self.legs.len()],
         };
+        self.leave_one_behind(&slots, &findings);
         let mut outcomes = Vec::new();
         // One after another, or the legs would race each other to commit the same states.
         for (leg, findings) in self.legs.iter().zip(findings) {
             outcomes.push(match findings {
-                Some(findings) => self.pass_lagging(leg, first, &slots, findings).await,
-                None => Err(Stop::Unwanted),
+                Some(findings) if leg.goes_on() => self.pass_lagging(leg, first, &slots, findings).await,
+                _ => Err(Stop::Unwanted),
             });
         }
         outcomes
+    }
+
+    /// Stops the leg that has most to copy, if that is much. It then gets a walk of its own, and
+    /// the others become a quorum without waiting for it.
+    fn leave_one_behind(&self, slots: &Slots, findings: &[Option<Vec<Finding>>]) {
+        if self.legs.len() == 1 || !self.legs.iter().all(Leg::goes_on) {
+            return;
+        }
+        let backlog_bytes = |findings: &Option<Vec<Finding>>| -> u64 {
+            let lagging = (0..).zip(findings.iter().flatten()).filter(|(_, it)| matches!(it, Finding::Lags));
+            lagging
+                .map(|(offset, _)| {
+                    BUCKET_BYTES + size_of_bucket(&self.node.geometry, slots, offset).record_bytes
+                })
+                .sum()
+        };
+        let worst = findings.iter().map(backlog_bytes).zip(self.legs).max_by_key(|&(bytes, _)| bytes);
+        if let Some((_, leg)) = worst.filter(|&(bytes, _)| bytes > BACKLOG_BYTES_MAX) {
+            leg.stop(Stop::Behind);
+        }
     }
 
     async fn pass_lagging(

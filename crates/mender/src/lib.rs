@@ -35,6 +35,7 @@ mod config;
 mod council;
 mod grow;
 mod jobs;
+mod kit;
 mod leader;
 mod memory;
 mod patrol;
@@ -153,7 +154,7 @@ impl Mender {
         let node = self.worker.node_with((*map).clone());
 
         let leader = &Leader::new(&self.config, &self.memory, &*self.catalog, council, node);
-        let kit = patrol::Kit { node: &leader.node, config: &self.config, counts: &self.worker.crew.counts };
+        let kit = kit::Kit { node: &leader.node, config: &self.config, counts: &self.worker.crew.counts };
         let duties = [
             leader.keep_stamping().boxed_local(),
             leader.keep_labels().boxed_local(),

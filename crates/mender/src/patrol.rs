@@ -9,7 +9,6 @@
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::rc::Rc;
-use std::time::Duration;
 
 use client::internal::Janitor;
 use fabric::{Flush, Time};
@@ -18,7 +17,8 @@ use futures::lock::Mutex;
 use layout::{Bucket, Finding, PatrolWord, Scratch, WorkBoard};
 use replica::{Lease, Node, Signal};
 
-use crate::config::{Config, Counts};
+use crate::config::Counts;
+use crate::kit::Kit;
 use crate::scrub::Depth;
 use crate::{reap, scrub};
 
@@ -34,22 +34,6 @@ const PATROLS: [Patrol; WorkBoard::PATROLS] =
 /// Only about one CAS on a word wins in each round trip, however many try. So a worker takes twice as many stretches after
 /// each that it has lost, up to this many.
 const STRETCHES_PER_TAKE_MAX: usize = 64;
-
-/// What a worker brings to a stretch.
-#[derive(Clone, Copy)]
-pub struct Kit<'a> {
-    pub node: &'a Rc<Node>,
-    pub config: &'a Config,
-    pub counts: &'a Counts,
-}
-
-impl Kit<'_> {
-    /// Waits for as long as reading `bytes` takes at this thread's part of the scrub's rate.
-    pub async fn pay(self, bytes: u64) {
-        let bytes_per_s = self.config.scrub_bytes_per_s.max(1) as f64 / f64::from(self.config.threads);
-        self.node.context.host.sleep(Duration::from_secs_f64(bytes as f64 / bytes_per_s)).await;
-    }
-}
 
 /// One worker's part in one patrol.
 struct Beat<'a> {

@@ -17,7 +17,7 @@ use protocol::Replica;
 use replica::{Fault, Node, Outlook, Retry, Step, write};
 
 use crate::config::Counts;
-use crate::patrol::Kit;
+use crate::kit::Kit;
 use crate::window::steps_in_flight;
 
 pub const STRETCH_BUCKETS: u32 = 1024;

@@ -20,7 +20,8 @@ use crate::bear;
 use crate::catch_up::{Leg, Stop, Walk};
 use crate::config::{Config, Counts};
 use crate::jobs::Jobs;
-use crate::patrol::{self, Kit};
+use crate::kit::Kit;
+use crate::patrol;
 use crate::tasks::{self, Task};
 use crate::window::Window;
 
@@ -178,21 +179,24 @@ impl Worker {
         let watched = std::mem::take(&mut outlook.watched);
         let mut open = Vec::new();
         let mut claimed = BTreeSet::new();
+        let mut just_claimed = BTreeSet::new();
         for task in rows.into_iter().flatten().flatten().filter(|task| task.state() != TaskState::Finished) {
             if task.state() != TaskState::Free {
                 let still = watched.get(&task.tag).filter(|&&(word, _)| word == task.word);
                 let since = still.map_or(now, |&(_, since)| since);
                 outlook.watched.insert(task.tag, (task.word, since));
                 if now < since + self.config.patience {
-                    claimed.extend((task.state() == TaskState::Claimed).then(|| task.stretch()));
+                    let stretch = (task.state() == TaskState::Claimed).then(|| task.stretch());
+                    claimed.extend(stretch);
+                    just_claimed.extend(stretch.filter(|_| !watched.contains_key(&task.tag)));
                     continue;
                 }
             }
             open.push(task);
         }
         outlook.claimed = claimed.len();
-        // Whoever has claimed one task of a walk is about to claim the others.
-        open.retain(|task| !claimed.contains(&task.stretch()));
+        // Whoever has just claimed one task of a walk is about to claim the others.
+        open.retain(|task| !just_claimed.contains(&task.stretch()));
         let mut open = tasks::side_by_side(open);
         open.chunks_mut(SHUFFLED_TASKS).for_each(|tasks| tasks.sort_by_cached_key(|_| self.host.random()));
         outlook.open = open.into();
@@ -234,12 +238,13 @@ impl Worker {
             Err(Stop::Waits) => TaskState::Waits,
             Err(Stop::Failed(Error::Full)) => TaskState::Full,
             Err(Stop::Unwanted) => return,
-            Err(Stop::Failed(Error::Unavailable)) => TaskState::Free,
+            Err(Stop::Behind | Stop::Failed(Error::Unavailable)) => TaskState::Free,
             // Its claim then keeps everybody from trying again at once.
             Err(Stop::Failed(_)) => TaskState::Claimed,
         };
         match outcome {
             Ok(_) => Counts::add(&self.crew.counts.ranges_finished, 1),
+            Err(Stop::Behind) => {}
             Err(stop) => {
                 tracing::warn!(partition = task.partition.0, %stop, "catching up will be tried again")
             }

@@ -120,6 +120,30 @@ fn after_a_power_loss_each_slot_is_read_once() {
     });
 }
 
+/// The cap makes the third replica's copying take many seconds.
+#[test]
+fn after_a_power_loss_two_replicas_do_not_wait_for_the_backlog_of_the_third() {
+    let adjust = |recipe: &mut Recipe| {
+        many_buckets(recipe, 1, 256);
+        recipe.mender.range_buckets = 256;
+    };
+    play_on_seeds(3, adjust, async |pool, caller| {
+        pool.auditor.is_hasty.set(true);
+        ask(pool, Wish::Pace { bytes_per_s: Some(30_000) }).await?;
+        box_of(pool, Bucket::default(), Replica::C).lose_power(&pool.world);
+        for index in 0..200 {
+            caller.server.put(format!("key{index}"), vec![7; 900]).await.map_err(|it| it.to_string())?;
+        }
+        kill_all(pool, Role::Mender);
+        restart(pool, &pool.network.boxes);
+        start_dogged_mender(pool, |_| ());
+        let active = |map: &Map| map.partitions[0].membership.active().len();
+        await_map(pool, "no box is let in", |map| active(map) == 0).await?;
+        await_map(pool, "two replicas wait for the third", |map| active(map) == 2).await?;
+        pool.eventually(ms(20_000), async || all_active(pool).await).await
+    });
+}
+
 /// A standby takes children to split, and dies with some of them unborn.
 #[test]
 fn the_leader_bears_the_children_that_a_dead_worker_had_taken() {
