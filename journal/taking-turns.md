@@ -56,6 +56,9 @@ Servers that all keep updating one key, for 3,000 round trips. Each cell has the
 The first row took 1.7 to 4.7 swaps. The discount matters because a crowd that comes all at once has one age, and so no order. The price is exchanges in the largest
 crowd: 116 for each call, where it was 54. In return the state carries no advice but one bit, and `back_off.rs` is deleted. Its last commit is c22a774.
 
+**A mistake on the way.** At first every call slept until its turn was near. The on-sale's write p99 through the library then doubled, and in the simulator it went from 11 round trips to 27. A put
+usually needs no turn, so a batch with a put in it looks every round trip or two, as before.
+
 ## One server with all the calls
 
 A batch that has waited for its turn inherits what the batch before it had heard, and swaps at once. To the boxes the two are one slow step, which

@@ -92,11 +92,11 @@ impl Rig {
         ]);
         let own_cores = self.layout.cores.as_ref().filter(|_| self.layout.pins_boxes());
         up.args(own_cores.map(|cores| format!("--pin-from={}", cores.boxes.start)));
-        if self.layout.cores.is_some() && own_cores.is_none() && self.up_has_flag(SHARE_CORES_FLAG)? {
+        if self.layout.cores.is_some() && own_cores.is_none() && self.has_flag("up", SHARE_CORES_FLAG)? {
             up.arg(SHARE_CORES_FLAG);
         }
         if let Some(cores) = &self.layout.cores
-            && self.up_has_flag("--mender-threads")?
+            && self.has_flag("up", "--mender-threads")?
         {
             up.arg(format!("--mender-threads={}", cores.spare.len()));
         }
@@ -119,8 +119,8 @@ impl Rig {
     }
 
     /// An older release may not.
-    fn up_has_flag(&self, flag: &str) -> Result<bool> {
-        let help = Command::new(&self.program).args(["up", "--help"]).output();
+    fn has_flag(&self, command: &str, flag: &str) -> Result<bool> {
+        let help = Command::new(&self.program).args([command, "--help"]).output();
         let help = help.with_context(|| format!("cannot run {}", self.program.display()))?;
         Ok(String::from_utf8_lossy(&help.stdout).contains(flag))
     }
@@ -151,11 +151,15 @@ impl Rig {
                 format!("--listen={address}"),
                 format!("--threads={gateway_threads}"),
             ];
-            let first_core = self.layout.cores.as_ref().map(|cores| cores.gateways.start);
-            argv.extend(first_core.map(|first| format!("--pin-from={}", first + index * gateway_threads)));
+            let first_core = self.layout.cores.as_ref().map(|it| it.gateways.start + index * gateway_threads);
+            let pins = self.has_flag("gateway", "--pin-from")?;
+            argv.extend(first_core.filter(|_| pins).map(|first| format!("--pin-from={first}")));
             argv.extend_from_slice(flags);
             let mut node = Node { role: "gateway".into(), pid: 0, argv, addr: Some(address.to_string()) };
             node.pid = self.start_node(&node)?;
+            if let Some(first) = first_core.filter(|_| !pins) {
+                confine(node.pid, &core_set(&self.allowed[first..first + gateway_threads]))?;
+            }
             self.nodes.push(node);
         }
         Ok(())

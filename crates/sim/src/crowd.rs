@@ -253,6 +253,14 @@ mod tests {
         assert!(fortunes.wait(Act::Update, 1.0) < 300.0, "{fortunes}");
     }
 
+    #[test]
+    fn puts_do_not_sleep_until_a_turn_that_they_do_not_need() {
+        let acts = format!("{}put-if,put-if,put-if,increment", "put,".repeat(11));
+        let servers = "--servers 16 --depth 30 --keys 100 --rest-round-trips 4";
+        let fortunes = gather(&format!("{servers} --acts {acts} --round-trip-us 600 --round-trips 600"));
+        assert!(fortunes.wait(Act::Put, 0.99) < 18.0, "{fortunes}");
+    }
+
     /// It waits for the swap before its own, and then takes two round trips.
     #[test]
     fn a_busy_server_swaps_at_every_round_trip() {
