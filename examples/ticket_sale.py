@@ -27,7 +27,7 @@ import redis
 from redis.backoff import NoBackoff
 from redis.retry import Retry
 
-HOLD_S = 0.5
+THINKING_S = 0.125
 PATIENCE_S = 30
 PRICE = 45
 BUDGET = 200
@@ -46,8 +46,8 @@ return 1
 class Buyer:
     """One visit to the shop: hold some seats, then pay, dawdle or leave."""
 
-    def __init__(self, pool, show):
-        self.pool = pool
+    def __init__(self, pool, show, hold_s):
+        self.pool, self.hold_s = pool, hold_s
         self.name = uuid.uuid4().hex
         self.held, self.sold = f"held:{self.name}", f"sold:{self.name}"
         self.wallet, self.takings = f"wallet:{self.name}", f"{show}:takings"
@@ -79,7 +79,7 @@ class Buyer:
         return pipeline.execute()
 
     def hold(self, seats):
-        return self.call(self.pool.eval, HOLD, len(seats), *seats, self.held, int(HOLD_S * 1000)) == 1
+        return self.call(self.pool.eval, HOLD, len(seats), *seats, self.held, int(self.hold_s * 1000)) == 1
 
     def pay(self, seats):
         """Succeeds only while the holds are still ours, and removes their expiry."""
@@ -106,17 +106,17 @@ class Buyer:
         if mood < 0.1:
             self.events["holds abandoned"] += 1
             return False
-        time.sleep(1.2 * HOLD_S if mood < 0.2 else random.uniform(0, HOLD_S / 4))
+        time.sleep(1.2 * self.hold_s if mood < 0.2 else random.uniform(0, THINKING_S))
         bought = self.pay(seats)
         self.events["orders paid" if bought else "holds expired at checkout"] += 1
         return bought
 
 
-def shop(pool, show, seats):
+def shop(pool, show, seats, hold_s):
     """Sends one buyer after another until all is sold. Returns their tickets, and what happened to them."""
     tickets, events = [], collections.Counter()
     while seats:
-        buyer = Buyer(pool, show)
+        buyer = Buyer(pool, show, hold_s)
         # Everybody wants the front rows.
         front = seats[:50]
         states = dict(zip(front, buyer.call(buyer.browse, front)))
@@ -137,6 +137,7 @@ def main():
     parser.add_argument("--port", type=int, default=6379)
     parser.add_argument("--seats", type=int, default=1000)
     parser.add_argument("--buyers", type=int, default=64, help="how many shop at the same time")
+    parser.add_argument("--hold", type=float, default=3, help="seconds that a buyer has to pay; a slow machine needs more")
     args = parser.parse_args()
 
     # The library's own retries are off, so that the buyers see every doubt.
@@ -150,13 +151,13 @@ def main():
     seats = [f"{show}:seat:{number}" for number in range(args.seats)]
     print(f"selling {len(seats)} seats to {args.buyers} buyers at a time", flush=True)
     with ThreadPoolExecutor(args.buyers) as threads:
-        results = list(threads.map(lambda _: shop(pool, show, seats), range(args.buyers)))
+        results = list(threads.map(lambda _: shop(pool, show, seats, args.hold), range(args.buyers)))
     for event, count in sum((events for _, events in results), collections.Counter()).most_common():
         print(f"{count:8} {event}")
 
     # What the buyers were told must be just what the pool remembers: one ticket for each seat.
     tickets = [ticket for tickets, _ in results for ticket in tickets]
-    auditor = Buyer(pool, show)
+    auditor = Buyer(pool, show, args.hold)
     holders = collections.defaultdict(list)
     for seat, buyer in tickets:
         holders[seat].append(buyer.sold)

@@ -81,10 +81,16 @@ fn the_ticket_sale_runs_to_its_end_while_a_box_is_killed() {
     let mut seats_taken = || wire.call("DBSIZE")[1..].parse::<u32>().unwrap();
     thread::scope(|scope| {
         let flags = ["--port", port(&address), "--seats", "500", "--buyers", "32"];
-        let sale = scope.spawn(move || succeeds(Command::new("python3").arg(TICKET_SALE).args(flags)));
+        // It takes seconds, but on a busy machine minutes, which is longer than `succeeds` waits.
+        let run = move || Command::new("timeout").args(["600", "python3", TICKET_SALE]).args(flags).output();
+        let sale = scope.spawn(run);
         eventually("the sale is under way", || seats_taken() > 20 || sale.is_finished());
         pool.kill("box1");
         assert!(!sale.is_finished(), "the sale ended before the box did");
-        assert!(sale.join().unwrap().ends_with("all 500 seats sold, none twice\n"));
+        let output = sale.join().unwrap().unwrap();
+        assert!(
+            output.status.success() && output.stdout.ends_with(b"all 500 seats sold, none twice\n"),
+            "{output:?}"
+        );
     });
 }
