@@ -10,6 +10,8 @@ use std::process::Command;
 use layout::FORMAT_VERSION;
 use testkit::{Pool, Wire, eventually, free_address, scratch, succeeds};
 
+/// That of release 0.2.0.
+const FIRST_STABLE_FORMAT: u8 = 4;
 /// The map names its boxes by address, so a kept pool always runs at the same ones.
 const BOXES: [&str; 3] = ["127.71.0.1:7100", "127.71.0.2:7100", "127.71.0.3:7100"];
 const FILES: [&str; 7] =
@@ -22,11 +24,11 @@ fn kept_pool(format: u8) -> String {
 }
 
 #[test]
-fn a_pool_that_is_kept_now_is_read() {
-    let directory = scratch();
-    let archive = directory.path().join("now.tar.xz").display().to_string();
-    keep_a_pool(&archive);
-    assert_is_read(&archive);
+fn the_kept_pools_of_this_format_and_the_one_before_are_read() {
+    for format in [FORMAT_VERSION - 1, FORMAT_VERSION].into_iter().filter(|&it| it >= FIRST_STABLE_FORMAT) {
+        println!("if format {format} has not been released, `cargo xtask keep-pool` writes its pool again");
+        assert_is_read(&kept_pool(format));
+    }
 }
 
 #[test]
