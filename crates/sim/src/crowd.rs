@@ -24,6 +24,8 @@ pub enum Act {
     Put,
     /// A get, and then a put if the key is still at that version. Only the put is timed.
     PutIf,
+    /// The same as a gateway does it: by an update, which finds out for itself that it need not write.
+    UpdateIf,
     Increment,
     /// Reads a value and replaces it. No other server can do that for it, and no other write can stand in for it.
     Update,
@@ -196,7 +198,7 @@ async fn call(world: &World, server: &Server, act: Act, key: usize) -> (Duration
     let update = |key: String| {
         server.update([key.clone()], move |update| update.put(&key, update.value_bytes(&key).to_string()))
     };
-    let seen = if act == Act::PutIf { server.get(&value).await } else { Ok(None) };
+    let seen = if matches!(act, Act::PutIf | Act::UpdateIf) { server.get(&value).await } else { Ok(None) };
     let began = world.now();
     let outcome = match (act, seen) {
         (_, Err(error)) => Err(error),
@@ -204,6 +206,15 @@ async fn call(world: &World, server: &Server, act: Act, key: usize) -> (Duration
         (Act::PutIf, Ok(seen)) => {
             let condition = seen.map_or(Condition::Absent, |item| Condition::At(item.version));
             server.put_if(value, "put if", Expiry::Never, condition).await.map(drop)
+        }
+        (Act::UpdateIf, Ok(seen)) => {
+            let seen = seen.map(|item| item.version);
+            let put_if_unchanged = move |update: &mut client::Update| {
+                if update.version(&value) == seen {
+                    update.put(&value, "update if");
+                }
+            };
+            server.update([format!("{{value {key}}}")], put_if_unchanged).await
         }
         (Act::Increment, _) => server.increment(counter, 1, 0..=i64::MAX).await.map(drop),
         (Act::Update, _) => update(value).await,
