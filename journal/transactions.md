@@ -28,8 +28,8 @@ All are from four shared cores of a busy virtual machine, with three boxes, so r
 | | aim | measured |
 |---|---|---|
 | a transfer between two tags, by the library (`examples/transfers.rs`) | at most 3 times a put | 2.7, 3.3 and 3.8 times, in three runs of three builds. It has 8 round trips, and a put 3 |
-| one connection, 16 `SET`s in a pipeline | 4 times as fast | 3.7, 5.2 and 3.9 times (2,600 a second before), alternating. A first trial gave 2.5 |
-| `redis-cli --pipe` on a disk | 20 times as fast | **8 to 9 times** (500 to 530 a second before, 3,900 to 4,800 now), alternating. No load got more than 6,600 `SET`s a second from that disk |
+| one connection, 16 `SET`s in a pipeline | 4 times as fast | **No gain is kept.** With write runs (below), 3.7, 5.2 and 3.9 times (2,600 a second before), alternating. A first trial gave 2.5 |
+| `redis-cli --pipe` on a disk | 20 times as fast | **No gain is kept.** With write runs, 8 to 9 times (500 to 530 a second before, 3,900 to 4,800 now), alternating. No load got more than 6,600 `SET`s a second from that disk |
 | `onsale`, closed loop, by the library | within 3% | 125,500, 125,300 and 122,000 a second before; 121,600, 123,900 and 133,800 after |
 | 32 mixed calls in flight, strict order | two thirds of `--order key` | 1.02 and 0.86 of it, but with 16 connections on one saturated gateway thread. Nothing was built for this, and the real shape was not measured |
 
@@ -37,7 +37,7 @@ The pipelines were timed with `redis-benchmark` and `redis-cli`, which do not ch
 
 **Each write begins where the last on its bucket ended.** A transaction keeps what each step has heard, as a chain of batches does. Without that it would take 14 round trips.
 
-**A pipeline's writes as one transaction** win only while the gateway has time to spare, for each key is written twice. `SET`s a second, one run each:
+**A pipeline's writes as one transaction** (*write runs*, added in `2a91cc3` and removed again) win only while the gateway has time to spare, for each key is written twice. `SET`s a second, one run each:
 
 | connections x depth | one by one | always as a transaction |
 |---|---|---|
@@ -49,8 +49,10 @@ The pipelines were timed with `redis-benchmark` and `redis-cli`, which do not ch
 | 32 x 16 | 52,600 | 21,600 |
 | 4 x 16, on only 100 keys | 9,900 | 3,300 |
 
-So it is used from six writes on, with at most four busy connections on a thread, and a connection gives it up for a while when it was slower. It is also kept to keys on the same three boxes. Otherwise a plain `SET`
-would inherit the exception to promise 5. So on a pool of many boxes it is seldom used. Reads are left out, for each would take an intent.
+So they were used from six writes on, with at most four busy connections on a thread, and only for keys on the same three boxes: otherwise a plain `SET` would inherit the exception to promise 5.
+That was not enough. With three gateways, 24 connections that each pipelined 250 `INCR`s on 400 keys had over half of their commands refused, with no fault, and on 20,000 keys still a ninth. One by one, none was.
+Long runs overlap, and wait for and abort each other until their time is up. A run of large `APPEND`s was also seven times slower. Another try must give a run one attempt, which ends at the first intent
+that it meets, and then go on one by one.
 
 **Hot keys.** At first every blocked transaction polled for itself. With 50 clients on two keys the slowest waited 1.2 s, and with 200 on one key no run finished. Now one server's transactions stand in line, and
 take a break after every six, so that other servers get in. Calls that are blocked again back off. With 50 clients the slowest then waited 0.16 s, and 200 on two gateways all got through, within 0.7 s.

@@ -76,7 +76,7 @@ async fn in_own_update(store: &Store, request: &Request) -> Answer {
     }
 }
 
-/// Runs commands on one tag, or a write run, in their order, in as few calls as it can.
+/// Runs commands on one tag in their order, in as few calls as it can.
 pub async fn folded(store: &Store, requests: Vec<Request>) -> Vec<Reply> {
     let mut replies = Vec::with_capacity(requests.len());
     while requests.len() - replies.len() > 1 {

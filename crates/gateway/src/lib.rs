@@ -55,7 +55,6 @@ mod task;
 mod transaction;
 mod words;
 mod worker;
-mod write_runs;
 
 pub use crate::args::{Args, Order};
 pub use crate::commands::hashes::{decode_hash, encode_hash};

@@ -305,7 +305,7 @@ impl Request {
         self.writes().is_some() && !is_blind
     }
 
-    pub fn is_script(&self) -> bool {
+    fn is_script(&self) -> bool {
         matches!(self.command.action, Action::Keyed { keys: Keys::Counted, .. })
     }
 
