@@ -16,7 +16,7 @@ use tokio::sync::Notify;
 use crate::task::{Closed, Task};
 
 /// The state of one call in flight, without its value. Measured on gets that wait their turn for a large value.
-const CALL_BYTES: usize = 20 << 10;
+pub const CALL_BYTES: usize = 20 << 10;
 
 pub struct Budget {
     limit_bytes: usize,

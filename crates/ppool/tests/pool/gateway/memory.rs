@@ -20,13 +20,13 @@ struct Scene {
 impl Scene {
     /// A gateway with a large value under the key `big`.
     fn start() -> Scene {
-        Scene::with_threads(1)
+        Scene::with_threads(1, 1)
     }
 
-    fn with_threads(threads: u64) -> Scene {
+    fn with_threads(threads: u64, homes: u64) -> Scene {
         let mut pool = Pool::start(&["--gateways", "0", "--box-size", "256M"]);
         let flags = format!(
-            "--memory-mib {LIMIT_MIB} --cache-mib {CACHE_MIB} --timeout-ms 60000 --threads {threads}"
+            "--memory-mib {LIMIT_MIB} --cache-mib {CACHE_MIB} --timeout-ms 60000 --threads {threads} --home-threads {homes}"
         );
         let address = spawn_gateway(&mut pool, &Vec::from_iter(flags.split(' ')));
         let mut bystander = Wire::connect(&address);
@@ -112,7 +112,12 @@ fn large_values_are_fetched_a_few_at_a_time() {
 /// Here the calls are made by other threads than those whose clients are charged, and closed.
 #[test]
 fn large_values_are_fetched_a_few_at_a_time_by_home_threads() {
-    flood_with_large_reads(Scene::with_threads(4));
+    flood_with_large_reads(Scene::with_threads(4, 2));
+}
+
+#[test]
+fn large_values_are_fetched_a_few_at_a_time_by_threads_that_do_both() {
+    flood_with_large_reads(Scene::with_threads(4, 4));
 }
 
 fn flood_with_large_reads(mut scene: Scene) {
