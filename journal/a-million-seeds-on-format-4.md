@@ -46,12 +46,14 @@ writes while it was out or skipped. The simulator's smallest boxes keep 28% in r
 | Refuse a put that a box which is out could not hold. | The third replica would then stop the two others, against promise 9. |
 | **Say so**, and let the search's operator delete keys. | Chosen. `status` shows that the box has no room, and `check` counts the buckets. |
 
-The operator acts only if each bucket that `check` complains of has a replica on a fully swept box whose room is less than its copy needs. Then the pool must heal.
+The operator acts only if some replica is behind or quarantined, and every such replica is on a fully swept box whose room is less than its copy needs. `check` may find damage only in
+the heads of those buckets. Then the pool must heal. At first only counts were compared, so a pool that was merely slow got twice the time, and other damage could pass for a starved bucket.
 The scripts get no such help. With the changes above, 4 of the 27 heal without it.
 
 ## A lone clock
 The history's checker cannot tell a key that a lone server expired from one that a bug did. So the search keeps that server from making calls, and excuses nothing afterwards.
-It goes by the bytes: the server must have read a box's table of clocks three times, and no word of any table may have changed by another's hand. A server that
+It goes by the bytes: the server must have read a box's table of clocks three times, and no word of any table may have changed by another's hand. That shows only that it heard nobody.
+So, besides, no other live and unpaused node may have shared a box with it, which means that verbs of both reached that box in each third of the time that it listened. A server that
 does not listen is not excused, which the planted bug `alone-without-listening` shows.
 
 ## The refusals of `chaos --seed 703`

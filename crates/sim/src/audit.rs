@@ -290,7 +290,7 @@ impl Observer for Auditor {
         let excused = by_server && self.chances.excuses(access, anatomy);
         let place = anatomy.place_meant_by(access);
         self.boards.note(access, place, self.world.now());
-        self.hearing.note(access);
+        self.hearing.note(access, self.world.now());
         if length == 0
             || (!matches!(place, Place::Shown | Place::StagedMap | Place::Epoch)
                 && self.damaged.borrow().contains(&target.address))

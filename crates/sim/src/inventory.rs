@@ -39,25 +39,38 @@ pub fn note_inventory(pool: &Pool) {
     }
 }
 
-/// How many buckets have a replica that is behind or quarantined, on a box that has too little room for its copy.
-pub fn starved_buckets(pool: &Pool) -> u64 {
-    let Some(map) = pool.map() else { return 0 };
-    let is_starved = |bucket: &Bucket| {
+/// The buckets that have a replica which is behind or quarantined. It is an error if there is none, or if one of
+/// those replicas is on a box that has room for its copy.
+pub fn starved_buckets(pool: &Pool) -> Result<Vec<Bucket>, String> {
+    let map = pool.map().ok_or("no box shows a map")?;
+    let mut starved = Vec::new();
+    let buckets = map
+        .each_partition()
+        .flat_map(|(partition, _)| (0..map.buckets(partition)).map(move |index| Bucket { partition, index }));
+    for bucket in buckets {
         let look = |replica: ReplicaFacts| {
             let anatomy = pool.anatomy(pool.auditor.running_box(&replica)?);
             let head = anatomy.model.word(pool.plan.slot(replica.array, bucket.index));
-            Some((anatomy, anatomy.header(*bucket, head).map(|header| header.state)))
+            Some((anatomy, anatomy.header(bucket, head).map(|header| header.state)))
         };
         let replicas = map.replicas(bucket.partition).filter(|replica| !replica.is_incoming);
         let looks = Vec::from_iter(replicas.filter_map(look));
         let states = looks.iter().filter_map(|(_, state)| state.as_ref());
-        let Some(latest) = states.max_by_key(|state| state.rank) else { return false };
-        looks.iter().any(|(anatomy, own)| lacks_room_for_copy(*anatomy, own.as_ref(), latest))
-    };
-    let buckets = map
-        .each_partition()
-        .flat_map(|(partition, _)| (0..map.buckets(partition)).map(move |index| Bucket { partition, index }));
-    buckets.filter(is_starved).count() as u64
+        let Some(latest) = states.max_by_key(|state| state.rank) else { continue };
+        for (anatomy, own) in
+            looks.iter().filter(|(_, own)| own.as_ref().is_none_or(|it| it.rank < latest.rank))
+        {
+            if !lacks_room_for_copy(*anatomy, own.as_ref(), latest) {
+                return Err(format!(
+                    "{} is not shown to lack room for bucket {bucket}",
+                    anatomy.model.address
+                ));
+            }
+            starved.push(bucket);
+        }
+    }
+    starved.dedup();
+    if starved.is_empty() { Err("no replica lacks room".into()) } else { Ok(starved) }
 }
 
 /// Whether all the room that the mender may use on a box is too little to take a replica from `own` to `latest`.
@@ -80,5 +93,5 @@ fn lacks_room_for_copy(anatomy: Anatomy, own: Option<&State>, latest: &State) ->
     // Space that somebody holds, or that no sweep has freed yet, must not pass for a lack of room.
     let free_bytes: u64 = anatomy.segments().map(Segment::free_bytes).sum();
     let is_swept = anatomy.live_bytes() + free_bytes == anatomy.plan.capacity_bytes();
-    own.is_none_or(|own| own.rank < latest.rank) && is_swept && anatomy.room_bytes(tier) < needed_bytes
+    is_swept && anatomy.room_bytes(tier) < needed_bytes
 }

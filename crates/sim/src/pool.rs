@@ -196,7 +196,9 @@ impl Pool {
             let host = self.network.host(&node.process);
             match Server::connect(host, &self.addresses(), self.recipe.client.clone()).await {
                 // Expiry assumes that a lone node's clock is right. So this one makes no call, and connects again.
-                Ok(_) if hearing.was_alone(name) => self.count("lone servers with a wrong clock", 1),
+                Ok(_) if hearing.was_alone(name, self.world.now()) => {
+                    self.count("lone servers with a wrong clock", 1)
+                }
                 Ok(server) => break server,
                 Err(_) => self.world.sleep(ms(5)).await,
             }

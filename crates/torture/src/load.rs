@@ -15,6 +15,7 @@ pub const SEAT_EVERY_MS: u64 = 250;
 /// Keys that see every kind of call are busy only this long, so that porcupine can judge their histories.
 const GENERATION_MS: u64 = 100;
 /// After so many generations the same keys are used again, or a long run would outgrow its boxes.
+/// Seats and accounts are always new.
 const GENERATIONS: u64 = 600;
 /// Under [`Load::Holds`], so many seats are on sale for this long, and no deadline is further away.
 const SEATS_AT_ONCE: u64 = 64;
@@ -214,7 +215,8 @@ impl Caller<'_> {
         let few = self.random.random_range(0..2);
         // One call in ten goes back to keys that have been at rest through the latest faults.
         let age = if self.random.random_bool(0.1) { self.random.random_range(0..50) } else { 0 };
-        let passing = first_tag_of(age) + self.random.random_range(0..4);
+        let tag = self.random.random_range(0..4);
+        let passing = first_tag_of(age) + tag;
         match self.random.random_range(0..100) {
             0..38 => self.get_or_put(cold),
             38..41 => self.bank(),
@@ -227,14 +229,14 @@ impl Caller<'_> {
             83..89 => self.any_call(Family::Expiring.key(passing)),
             89..92 => self.any_call(Family::Tagged.key(passing) + few),
             92..98 => self.update(Family::Tagged.key(passing)),
-            _ => self.put_if(Family::Seat.key(passing), Condition::Absent),
+            // Nothing frees a seat, so a race for one that had been used before would have no winner.
+            _ => self.put_if(Family::Seat.key(generation(age) * 4 + tag), Condition::Absent),
         }
     }
 
     fn bank(&mut self) -> Request {
         let age = if self.random.random_bool(0.1) { self.random.random_range(0..50) } else { 0 };
-        let first =
-            Family::Account.key((now_ms() / GENERATION_MS - age) * 4 + self.random.random_range(0..4));
+        let first = Family::Account.key(generation(age) * 4 + self.random.random_range(0..4));
         let from = self.random.random_range(0..ACCOUNTS);
         let to = (from + self.random.random_range(1..ACCOUNTS)) % ACCOUNTS;
         let amount = self.random.random_range(1..1000);
@@ -299,7 +301,11 @@ impl Caller<'_> {
 
 /// The first of the four tags that were busy `age` generations ago.
 fn first_tag_of(age: u64) -> u64 {
-    (now_ms() / GENERATION_MS - age) % GENERATIONS * 4
+    generation(age) % GENERATIONS * 4
+}
+
+fn generation(age: u64) -> u64 {
+    now_ms() / GENERATION_MS - age
 }
 
 fn count(key: Key) -> Request {

@@ -21,7 +21,7 @@ use protocol::Rank;
 use super::Auditor;
 use super::lineage::{Lineage, StateId};
 use crate::anatomy::{Anatomy, MapFacts, Place, ReplicaFacts, StateFacts};
-use crate::machine::{Access, ModelBox, Observer};
+use crate::machine::{Access, ModelBox, Observer, Process};
 
 /// A swap that has landed and is not yet durable.
 struct Unflushed {
@@ -43,6 +43,9 @@ struct Image {
     states: Vec<(Bucket, u64, StateId)>,
 }
 
+/// A mender, a box and a slot.
+type SwapSite = (String, String, u64);
+
 pub struct Ledger {
     auditor: Rc<Auditor>,
     lineages: RefCell<BTreeMap<Bucket, Lineage>>,
@@ -54,10 +57,10 @@ pub struct Ledger {
     written_off: RefCell<BTreeSet<String>>,
     /// By box: the newest map that had been shown when it last got another disk.
     disk_replaced_at: RefCell<BTreeMap<String, u64>>,
-    /// By box: the newest map on any label when it was last damaged or got another disk.
-    harmed_at: RefCell<BTreeMap<String, u64>>,
-    /// A mender, a box and a slot: that mender's swap has replaced the last evidence, a summary, and its head is to follow.
-    summaries_replaced: RefCell<BTreeSet<(String, String, u64)>>,
+    /// By bucket and box: the newest map on any label when harm last struck evidence of the committed state there.
+    harmed_at: RefCell<BTreeMap<(Bucket, String), u64>>,
+    /// Each of these swaps has replaced the last evidence, a summary, and its head is to follow while its box runs.
+    summaries_replaced: RefCell<BTreeMap<SwapSite, (Bucket, Rc<Process>)>>,
     maps_judged: Cell<usize>,
 }
 
@@ -92,15 +95,19 @@ impl Ledger {
     pub fn note_replacement(&self, model: &ModelBox) {
         let version = self.auditor.shown.borrow().keys().last().copied().unwrap_or(0);
         self.disk_replaced_at.borrow_mut().insert(model.address.clone(), version);
-        self.note_image(model);
+        self.note_harm(model, None);
     }
 
-    /// To be called just before a box is damaged.
-    pub fn note_image(&self, model: &ModelBox) {
+    /// To be called just before a box is damaged: in one bucket, or else in what may cost it any.
+    pub fn note_harm(&self, model: &ModelBox, only_in: Option<Bucket>) {
         let labels = self.auditor.boxes.iter().filter_map(|it| self.auditor.anatomy(it).label());
         let version = labels.map(|label| label.map.version.0).max().unwrap_or(0);
-        self.harmed_at.borrow_mut().insert(model.address.clone(), version);
         let anatomy = self.auditor.anatomy(model);
+        for (bucket, slot) in anatomy.slots().filter(|&(bucket, _)| only_in.is_none_or(|it| it == bucket)) {
+            if anatomy.rank_shown(bucket, slot, model.word(slot)) >= self.committed_rank(bucket) {
+                self.harmed_at.borrow_mut().insert((bucket, model.address.clone()), version);
+            }
+        }
         let Some(table) = anatomy.stamps() else { return };
         let lineages = self.lineages.borrow();
         let held = |(bucket, slot)| {
@@ -147,6 +154,17 @@ impl Ledger {
         let may_have_held =
             |bucket| self.salvaged.borrow().contains(bucket) || lineages.get(bucket).is_some_and(was_held);
         !self.auditor.homes(name).iter().any(may_have_held)
+    }
+
+    /// To be called at the end of a run. Only the death of its link or its box may keep a head from following its summary.
+    pub fn has_no_head_overdue(&self) -> Result<(), String> {
+        let replaced = self.summaries_replaced.borrow();
+        let overdue = replaced.iter().find(|(_, (_, target))| target.is_alive());
+        overdue.map_or(Ok(()), |((mender, address, _), (bucket, _))| {
+            Err(format!(
+                "{mender} replaced the last evidence of bucket {bucket} on {address}, and sent no head"
+            ))
+        })
     }
 
     fn committed_rank(&self, bucket: Bucket) -> Option<Rank> {
@@ -304,9 +322,9 @@ impl Ledger {
         last.is_none_or(|it| it.is_incoming || Some(it.owner) != self.auditor.anatomy(model).owner(array))
     }
 
-    /// Whether a move away from an array had ended before a box that still has the partition was harmed. The array
-    /// could have been freed by then, so nothing may count on it.
-    fn was_left_before_harm(&self, model: &ModelBox, array: Array) -> bool {
+    /// Whether a move away from an array had ended before harm struck a replica that had the bucket's committed state.
+    /// The array was not the last evidence then and could have been freed, so nothing may count on it.
+    fn was_left_before_harm(&self, model: &ModelBox, array: Array, bucket: Bucket) -> bool {
         let shown = self.auditor.shown.borrow();
         let is_it = |it: &ReplicaFacts| it.address == model.address && it.array == array;
         let successor = || {
@@ -317,7 +335,8 @@ impl Ledger {
             let (_, next) = shown.range(version + 1..).next()?;
             let took_over =
                 next.replicas(old.owner.partition).any(|it| it.address == new.address && it.is_active);
-            let is_harmed = |it: ReplicaFacts| self.harmed_at.borrow().get(it.address) > Some(&version);
+            let is_harmed =
+                |it: ReplicaFacts| self.harmed_at.borrow().get(&(bucket, it.address.into())) > Some(&version);
             Some(took_over && next.replicas(old.owner.partition).any(is_harmed))
         };
         successor().unwrap_or(false)
@@ -329,21 +348,21 @@ impl Ledger {
             anatomy.bucket(array, index).filter(|bucket| !self.salvaged.borrow().contains(bucket))
         };
 
-        for array in anatomy
-            .arrays_destroyed_by(verb)
-            .into_iter()
-            .filter(|&it| !self.was_abandoned(target, it) && !self.was_left_before_harm(target, it))
+        for array in
+            anatomy.arrays_destroyed_by(verb).into_iter().filter(|&it| !self.was_abandoned(target, it))
         {
             for bucket in (0..anatomy.buckets()).filter_map(|it| bucket_at(array, it)) {
-                self.spares_evidence(anatomy, bucket, anatomy.plan.slot(array, bucket.index), None)?;
+                if !self.was_left_before_harm(target, array, bucket) {
+                    self.spares_evidence(anatomy, bucket, anatomy.plan.slot(array, bucket.index), None)?;
+                }
             }
         }
         let address = verb.span().0;
         let swap_at = |slot| (sender.name.clone(), target.address.clone(), slot);
         // Won or lost, such a swap must be of a state that is built on what the summary showed.
         if let (Verb::Cas { new, .. }, Place::Head { array, index }) = (verb, anatomy.place(address))
+            && self.summaries_replaced.borrow_mut().remove(&swap_at(address)).is_some()
             && let Some(bucket) = bucket_at(array, index)
-            && self.summaries_replaced.borrow_mut().remove(&swap_at(address))
             && anatomy.rank_shown(bucket, address, new) < self.committed_rank(bucket)
         {
             return Err(format!("has destroyed the last evidence of bucket {bucket}'s committed state"));
@@ -365,7 +384,7 @@ impl Ledger {
                 let is_alone =
                     target.was_ever_damaged() && anatomy.state(bucket, target.word(slot)).is_none();
                 if is_alone && self.spares_evidence(anatomy, bucket, slot, None).is_err() {
-                    self.summaries_replaced.borrow_mut().insert(swap_at(slot));
+                    self.summaries_replaced.borrow_mut().insert(swap_at(slot), (bucket, target.process()));
                 }
                 Ok(())
             }
@@ -389,6 +408,12 @@ impl Observer for Ledger {
             self.auditor.report(access, self.judge(access));
         }
         false
+    }
+
+    fn hung_up(&self, sender: &Process, target: &ModelBox) {
+        let is_cut_off =
+            |(mender, address, _): &SwapSite| *mender == sender.name && *address == target.address;
+        self.summaries_replaced.borrow_mut().retain(|swap, _| !is_cut_off(swap));
     }
 
     fn flushed(&self, target: &ModelBox) {

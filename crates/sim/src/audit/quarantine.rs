@@ -7,13 +7,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::Time;
-use fabric::wire::Verb;
+use fabric::wire::{self, Verb};
 use layout::{Bucket, Map};
 use protocol::Rank;
 
 use super::Auditor;
 use crate::anatomy::{Anatomy, MapFacts, Place, ReplicaFacts};
-use crate::machine::{Access, ModelBox, Observer};
+use crate::machine::{Access, ModelBox, Observer, Process};
 
 /// No step of a mender lasts longer, and none begins with a map that was replaced longer ago.
 const STEP_AGE_MAX: Duration = Duration::from_millis(120);
@@ -48,31 +48,39 @@ pub struct QuarantineAudit {
     heard: RefCell<BTreeMap<Reader, Vec<(Time, Look)>>>,
     /// By box: when it first announced each map.
     announced: RefCell<BTreeMap<String, BTreeMap<u64, Time>>>,
+    /// By the head that it sets: when a mender sent each quarantine, unless it was paused after its read.
+    sent_at: RefCell<BTreeMap<u64, Time>>,
 }
 
 impl QuarantineAudit {
     pub fn new(auditor: Rc<Auditor>, waits_for_third: bool) -> QuarantineAudit {
-        QuarantineAudit { auditor, waits_for_third, heard: RefCell::default(), announced: RefCell::default() }
+        let (heard, announced, sent_at) = Default::default();
+        QuarantineAudit { auditor, waits_for_third, heard, announced, sent_at }
     }
 
     fn readings(&self, mender: &str, bucket: Bucket, address: &str) -> Vec<(Time, Look)> {
         self.heard.borrow().get(&(mender.into(), bucket, address.into())).cloned().unwrap_or_default()
     }
 
-    /// The oldest map that a step may have which has just read `bucket` on `target`.
-    fn oldest_map(&self, mender: &str, target: &ModelBox, bucket: Bucket) -> Option<u64> {
-        let (read_at, _) = *self.readings(mender, bucket, &target.address).last()?;
+    fn read_at(&self, mender: &str, target: &ModelBox, bucket: Bucket) -> Option<Time> {
+        self.readings(mender, bucket, &target.address).last().map(|&(time, _)| time)
+    }
+
+    /// The oldest map that a step may have which has read `bucket` on `target`, and then sent `head`.
+    fn oldest_map(&self, mender: &str, target: &ModelBox, bucket: Bucket, head: u64) -> Option<u64> {
+        let ran_at = self.read_at(mender, target, bucket).max(self.sent_at.borrow().get(&head).copied())?;
         let announced = self.announced.borrow();
         let mut versions = announced.get(&target.address)?.iter();
-        Some(versions.rfind(|&(_, &time)| time + STEP_AGE_MAX < read_at).map_or(0, |(&version, _)| version))
+        Some(versions.rfind(|&(_, &time)| time + STEP_AGE_MAX < ran_at).map_or(0, |(&version, _)| version))
     }
 
     /// A step cannot read and swap at one instant, so it is enough that a map which it may have allows it.
-    fn allows(&self, mender: &str, target: &ModelBox, bucket: Bucket) -> Result<(), String> {
+    fn allows(&self, mender: &str, target: &ModelBox, bucket: Bucket, head: u64) -> Result<(), String> {
         let Some(newest) = self.auditor.newest_map() else { return Ok(()) };
         let shown = self.auditor.shown.borrow();
-        let older =
-            shown.range(self.oldest_map(mender, target, bucket).unwrap_or(u64::MAX)..).map(|(_, map)| map);
+        let older = shown
+            .range(self.oldest_map(mender, target, bucket, head).unwrap_or(u64::MAX)..)
+            .map(|(_, map)| map);
         let verdict = |map: &Map| self.allows_under(map, mender, target, bucket);
         older.fold(verdict(&newest), |so_far, map| so_far.or_else(|breach| verdict(map).or(Err(breach))))
     }
@@ -125,6 +133,24 @@ impl QuarantineAudit {
 }
 
 impl Observer for QuarantineAudit {
+    fn sent(&self, sender: &Process, target: &ModelBox, frame: &[u8]) {
+        if !sender.name.starts_with("mender") || self.auditor.past_undoing.borrow().is_empty() {
+            return;
+        }
+        let Ok((_, verbs)) = wire::open_request(frame) else { return };
+        let anatomy = self.auditor.anatomy(target);
+        for verb in verbs.flatten() {
+            if let Verb::Cas { address, new, .. } = verb
+                && let Place::Head { array, index } = anatomy.place(address)
+                && let Some(bucket) = anatomy.bucket(array, index)
+                && anatomy.is_quarantined(new)
+                && self.read_at(&sender.name, target, bucket) >= Some(sender.paused_until())
+            {
+                self.sent_at.borrow_mut().insert(new, self.auditor.world.now());
+            }
+        }
+    }
+
     fn before(&self, access @ &Access { sender, target, verb, .. }: &Access) -> bool {
         let anatomy = self.auditor.anatomy(target);
         let now = self.auditor.world.now();
@@ -163,7 +189,7 @@ impl Observer for QuarantineAudit {
                     Err("quarantines a replica, though only single bits have flipped".into()),
                 );
             } else if anatomy.is_sound(bucket, address) {
-                self.auditor.report(access, self.allows(&sender.name, target, bucket));
+                self.auditor.report(access, self.allows(&sender.name, target, bucket, new));
                 self.auditor.unprovable.borrow_mut().insert(bucket);
             }
         }

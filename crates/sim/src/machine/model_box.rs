@@ -26,6 +26,10 @@ pub trait Observer {
     fn flushed(&self, _target: &ModelBox) {}
     /// A card has been given the requests of one frame.
     fn requested(&self, _requests: &[Request]) {}
+    /// A frame leaves its sender. It may be long on its way.
+    fn sent(&self, _sender: &Process, _target: &ModelBox, _frame: &[u8]) {}
+    /// A connection has ended, and its box will run no more of its verbs.
+    fn hung_up(&self, _sender: &Process, _target: &ModelBox) {}
 }
 
 /// A disk that finishes no flush for a while, whether or not its box restarts.

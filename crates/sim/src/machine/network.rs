@@ -343,6 +343,7 @@ async fn answer(end: End, target: Rc<ModelBox>) {
             serve_in_order(network, &end.connection, &target).await
         }
     };
+    network.observers.borrow().iter().for_each(|observer| observer.hung_up(&requests.from, &target));
     let Err(reason) = served else { return };
     let (sender, address) = (&requests.from.name, &target.address);
     network.world.note(format_args!("{sender} is refused by {address}: {reason}"));
@@ -387,6 +388,7 @@ async fn drive(end: End, port: Port, target: Rc<ModelBox>, greeting: Greeting) {
                 if target.card.is_some() && target.greeting().boot != greeting.boot {
                     target.admit_stray(network, &requests.from, greeting, &frame);
                 }
+                network.observers.borrow().iter().for_each(|it| it.sent(&requests.from, &target, &frame));
                 requests.send(network, Some(frame));
             }
         }
