@@ -3,6 +3,44 @@
 [TESTING.md](../TESTING.md) says how things are tested, and what is open now. This page keeps the figures of earlier runs. Each
 belongs to the commit that it names, and what it calls open may have been closed since.
 
+## The fault runs with transactions across tags
+
+These are from `214e4c9`, by a tester who wrote none of the store. It was a release build, with regions on tmpfs, and four commands at a time on eight cores of a busy machine.
+Each command ran once. **Every verdict was "kept".** The increments that ended unknown beside a damaged box in earlier runs of seeds 902 and 907 did not recur.
+
+    ppool-torture sleepers massacre meta-down two-out race relay deadlines pieces --seed 901
+    ppool-torture chaos --seed 902
+    ppool-torture chaos --homes --rounds 14 --seed 903
+    ppool-torture chaos --homes --rounds 15 --boxes 6 --etcd URL --seed 904
+    ppool-torture chaos --homes --rounds 16 --pause-us 500 --faults kill,freeze,cut,split --seed 905
+    ppool-torture chaos --homes --rounds 6 --boxes 5 --faults members,third --seed 906
+    ppool-torture chaos --homes --rounds 14 --seed 907
+    ppool-torture bank --seed 908
+    ppool-torture chaos --homes --rounds 10 --faults flip,third,split,blackout,roll-back --seed 909
+
+| promise | verdict | the runs showed |
+|---|---|---|
+| **1, 2.** Durable and linearizable | kept | 1,990,600 writes and 1,466,257 reads, on 161,990 keys or tags. Porcupine agreed on the 159,891 that it could take. The 99 rounds of `chaos` had every kind of fault, with 12 power losses on all boxes. |
+| **3.** Whole values | kept | In `chaos`, 7,000 bytes were changed, `check` found 2,140 damaged, and all was repaired. Servers met damage 348 times, and no byte read was wrong. |
+| **4.** Without meta | kept | 147,742 calls were done in 30 spells. 214 writes were refused as full, all in `meta-down` once a box had no room. |
+| **5.** Two boxes out | kept | Without a majority, 1,818 calls were refused and none done. With two of five out, their keys had 767 refused and none done, and other keys had 1,414 done and none refused. |
+| **6.** Faults cost only time | kept | 262,753 calls were done in 48 spells with a box out or damaged, most with other nodes hurt too. No library server was refused without an excuse, and every pool healed. |
+| **7.** On time, and once | kept | Of 2,711,711 calls with a deadline, the latest was 9 ms past it, frozen servers aside. None of 8,494 refused calls took effect, and none of 11,036 unknown ones did twice. |
+| **8.** Conditions, increments, expiry and tags | kept | 1,667,541 such calls. Each of 41 seats had one winner. Over 290,000 increments were combined in `relay`, and over 43,000 in `chaos`. |
+| **8.** Transactions | kept | All 27,873 snapshots of accounts added up, among 55,908 transfers. The 40 faults of `bank` cut 406 calls short. Its last kill left 110 entries, and none after 16 s. |
+| **9.** With no fault, no call fails | kept | All 48,221 calls of 7 spells were done. |
+| **9.** Two sound replicas serve | kept | All 508,361 calls of 38 spells were done. Among them were 13,567 transactions across tags and 31,586 increments of hot counters, 15,395 of those beside a damaged box. |
+| Hot keys | kept, **narrowly** | With 300 servers, 0.58 swaps for a seat, 0.04 for a put and 0.05 for an increment. A get took 4.34 exchanges, against 2.25 beside 10 writers. That is 1.93 times, and the test allows 2. At `398d588` it was 1.45. The cause is not traced. |
+| Reclamation | kept | 32 gets and 32 puts slept while three times a box's size was written, and damaged nothing. |
+| Half-finished writes | kept | Ten times 100 servers were killed with 7,999 puts in flight. No key was blocked, and all 354.2 MiB were free again 7.8 s later. The slowest put took 3.9 s. |
+| A connection's order | kept | 211,804 pipelined reads, none out of order. |
+
+For the first 75 s of seed 909, two more workers ran `work --load bank --servers 3 --depth 2 --pause-us 4000 --timeout-ms 10000` under a prefix of their own, and were judged apart.
+Their 2,898 snapshots added up, among 5,858 transfers. 23 calls were refused and one ended unknown, all in rounds in which every box lost power.
+
+The checker can fail: in a copy of the record of `bank`, one transfer that was done was marked as refused, and the verdict was "not linearizable".
+These runs do not aim at the exception to promise 5 for transactions, nor at hostile bytes. Nothing in them counts summaries, so a wrong one would show only as a wrong answer.
+
 ## The fault runs with homes, pieces and a growing index
 
 These are from `398d588`, by a tester who wrote none of the store. It was a release build, with regions on tmpfs, and three commands at a time on six cores.
