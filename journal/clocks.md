@@ -25,7 +25,7 @@ early end and a time to live runs from its late end, so doubt makes keys live lo
 | the node finds | its time |
 |---|---|
 | a majority with it | its own clock |
-| its first majority | covers every clock that it has heard, until four checks in a row have found a majority |
+| its first majority | covers every clock that it has heard, until four checks in a row have found a majority. Two others that agree, and none that ever disagreed, are enough at once. |
 | a majority against it | theirs, for deadlines and for times to live alike. It says so. |
 | another majority than before | covers both, until four checks in a row have agreed. One check can miss voters. |
 | a tie, and has seen a majority before | stays as it was. It says so. |

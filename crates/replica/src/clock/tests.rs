@@ -72,6 +72,14 @@ fn the_last_reading_of_a_dead_node_makes_no_majority() {
 }
 
 #[test]
+fn a_new_node_that_two_others_agree_with_is_not_swayed_by_a_later_tie() {
+    let mut belief = Belief::default();
+    count(&mut belief, &[(1, 0), (2, 100)]);
+    count(&mut belief, &[(3, HOUR_MS)]);
+    assert_eq!(interval(&belief), (0, 0));
+}
+
+#[test]
 fn a_later_time_expires_keys_only_after_several_checks_in_a_row() {
     let mut belief = after(&[(1, 0)]);
     for _ in 1..CHECKS_REMEMBERED {
