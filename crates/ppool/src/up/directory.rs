@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
@@ -30,6 +31,8 @@ pub struct State {
     pub ports: BTreeMap<String, u16>,
 }
 
+const LOCK_PATIENCE: Duration = Duration::from_secs(3);
+
 pub struct Directory {
     path: PathBuf,
     created: bool,
@@ -43,6 +46,11 @@ impl Directory {
         let handle = fs::create_dir_all(path).and_then(|()| File::open(path)).with_context(|| {
             format!("cannot use {} as a directory; choose another with --dir", path.display())
         })?;
+        // The child of an `up` that was killed shares its lock, until that child has started its own program.
+        let give_up_at = Instant::now() + LOCK_PATIENCE;
+        while matches!(handle.try_lock(), Err(fs::TryLockError::WouldBlock)) && Instant::now() < give_up_at {
+            std::thread::sleep(LOCK_PATIENCE / 100);
+        }
         match handle.try_lock() {
             Err(fs::TryLockError::WouldBlock) => {
                 bail!("another `ppool up` is running on {}; stop it, or choose another --dir", path.display())
