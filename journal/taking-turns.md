@@ -59,6 +59,25 @@ crowd: 116 for each call, where it was 54. In return the state carries no advice
 **A mistake on the way.** At first every call slept until its turn was near. The on-sale's write p99 through the library then doubled, and in the simulator it went from 11 round trips to 27. A put
 usually needs no turn, so a batch with a put in it looks every round trip or two, as before.
 
+## Still open: hot keys on a slow network
+
+On 48 machines, with a round trip of about 7 ms, 24 gateways race for the hottest keys. A few calls then miss their deadline with no fault, and a connection's other writes wait
+behind the slow one ([BENCHMARKS.md](../BENCHMARKS.md#on-separate-machines)). In single runs the on-sale did 583 thousand calls a second, 562 without its increments, and 1,100 without
+its conditional writes. So those are the slow ones. With even delays the simulator shows nothing of this. With late frames it shows a part:
+
+    cargo xtask sim crowd --servers 48 --depth 20 --keys 20 --late-one-in 10 --boxes 12 --round-trip-us 4000 --round-trips 600 --acts put,...
+
+| the on-sale's writes, one seed | puts done | their p99, round trips |
+|---|---|---|
+| as it is | 27,700 | 51 |
+| without sleeping until one's turn | 27,500 | 39 |
+| with every summary set by CAS, as [before](fewer-atomics.md) | 32,600 | 37 |
+| with a late box probed every 2 ms, as [before](measuring.md) | 30,500 | 43 |
+| all three undone, and no discount | 36,000 | 28 |
+
+So three changes that each won elsewhere each cost something here. Not yet tried: summaries by CAS over TCP; a quick first probe; answering a false condition from a state that
+is not yet committed, once it is; and passing a contended key's writes to one gateway, which would end the race.
+
 ## One server with all the calls
 
 A batch that has waited for its turn inherits what the batch before it had heard, and swaps at once. To the boxes the two are one slow step, which
