@@ -3,6 +3,7 @@
 use client::{Error, Update};
 use futures::future::join_all;
 use history::{Change, Reply, Value};
+use layout::{State, intent_on};
 use replica::split::{Split, bear, freeze, shed};
 
 use super::growth::{first_key_in, leave_a_child_unborn, one_partition_of_many_keys};
@@ -231,59 +232,111 @@ fn a_full_pool_deletes_across_tags_and_refuses_a_put_whole() {
     });
 }
 
-/// A split takes several rounds, and the key's deadline passes between two. Its value must not be left without its intent.
-#[test]
-fn a_key_that_has_an_intent_does_not_expire_amid_a_split() {
-    let adjust = |recipe: &mut Recipe| {
+/// A transaction that pays for a hold if that is alive. Its coordinator has fallen asleep with an intent on the hold.
+struct Payment {
+    hold: String,
+    paid: String,
+    /// By then the hold's deadline has passed. The coordinator wakes three seconds later.
+    end: std::time::Duration,
+    outcome: Rc<Cell<Option<Result<bool, Error>>>>,
+}
+
+impl Payment {
+    /// One bucket, calls that outlast the coordinator's sleep, and a mender that comes by only when it starts.
+    fn adjust(recipe: &mut Recipe) {
         one_partition_of_many_keys(recipe);
         (recipe.wall_skew_ms, recipe.client.timeout) = (0, ms(60_000));
         recipe.mender.scrub_rest = ms(60_000);
-    };
-    play_on(adjust, async |pool, caller| {
-        let (server, geometry) = (&caller.server, pool.plan.geometry);
-        let names = (0..).map(|number| format!("k{number}"));
+    }
+
+    /// A split moves both keys, and the hold's value is long enough to fill a round of it.
+    async fn begin(pool: &Rc<Pool>, caller: &Caller) -> Result<Payment, String> {
+        let geometry = pool.plan.geometry;
+        // The hold sorts first and is the anchor, so its value comes after all of the transaction's entries.
+        let names = (0..).map(|number| format!("k{number:04}"));
         let mut moving = names.filter(|key| geometry.index_at(1, geometry.tag_hash(key.as_bytes())) == 1);
-        let (paid, hold) = (moving.next().unwrap(), moving.next().unwrap());
-        let expiry = client::Expiry::After(ms(9000));
-        let end = pool.world.now() + ms(9100);
+        let (hold, paid) = (moving.next().unwrap(), moving.next().unwrap());
+        let (expiry, end) = (client::Expiry::After(ms(9000)), pool.world.now() + ms(9100));
         let long = vec![1u8; 2 * geometry.part_bytes()];
-        server.put_expiring(hold.clone(), long, expiry).await.map_err(|error| error.to_string())?;
+        caller.server.put_expiring(hold.clone(), long, expiry).await.map_err(|error| error.to_string())?;
 
         let (node, coordinator) = another_server(pool).await?;
         let (sleeper, print) = (node.process.clone(), geometry.fingerprint(hold.as_bytes()));
         let asleep = upon(pool, move |pool, access, _| {
-            let has_intent = |model: &Rc<ModelBox>| {
-                header_on(pool, model, Bucket::default())
-                    .is_some_and(|it| layout::intent_on(&it.state.entries, print).is_some())
-            };
             let strikes = Rc::ptr_eq(access.sender, &sleeper)
-                && pool.network.boxes.iter().filter(|model| has_intent(model)).count() >= 2;
+                && two_boxes_show(pool, |state| intent_on(&state.entries, print).is_some());
             strikes.then(|| sleeper.pause_until(end + ms(3000))).is_some()
         });
         let outcome = Rc::new(Cell::new(None));
-        let (told, keys) = (outcome.clone(), [paid.clone(), hold.clone()]);
+        let (told, keys) = (outcome.clone(), [hold.clone(), paid.clone()]);
         coordinator.server.node().context.host.clone().spawn(Box::pin(async move {
-            let pay = move |[paid, hold]: [String; 2]| {
+            let pay = move |[hold, paid]: [String; 2]| {
                 move |update: &mut Update| update.version(&hold).map(|_| update.put(&paid, "1")).is_some()
             };
             told.set(Some(coordinator.server.update(keys.clone(), pay(keys)).await));
         }));
         asleep.await?;
+        Ok(Payment { hold, paid, end, outcome })
+    }
+
+    async fn outlive_the_hold(&self, pool: &Pool) {
+        pool.world.sleep(self.end.saturating_sub(pool.world.now())).await;
+    }
+
+    /// Once somebody has seen the hold gone and not paid for, the payment must find it gone too.
+    async fn comes_too_late(&self, pool: &Pool, caller: &Caller) -> Result<(), String> {
+        for key in [&self.hold, &self.paid] {
+            let item = caller.server.get(key).await.map_err(|error| error.to_string())?;
+            require(item.is_none(), &format!("{key} has a value"))?;
+        }
+        pool.world.sleep(ms(8000)).await;
+        let outcome = self.outcome.get();
+        require(
+            outcome == Some(Ok(false)),
+            &format!("the hold was seen gone, and its payment ends as {outcome:?}"),
+        )
+    }
+}
+
+fn two_boxes_show(pool: &Pool, is_so: impl Fn(&State) -> bool) -> bool {
+    let headers = pool.network.boxes.iter().filter_map(|model| header_on(pool, model, Bucket::default()));
+    headers.filter(|header| is_so(&header.state)).count() >= 2
+}
+
+/// The mender first comes by after the deadline, and stops as soon as the value is gone. So it must have aborted the
+/// transaction before that.
+#[test]
+fn the_mender_aborts_a_transaction_before_it_reaps_its_key() {
+    play_on(Payment::adjust, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        let payment = Payment::begin(pool, &caller).await?;
+        payment.outlive_the_hold(pool).await;
+        let mender = pool.start(Role::Mender).process.clone();
+        let print = pool.plan.geometry.fingerprint(payment.hold.as_bytes());
+        let reaped = upon(pool, move |pool, _, _| {
+            let is_gone = two_boxes_show(pool, |state| state.parts(print).next().is_none());
+            is_gone.then(|| mender.pause_until(pool.world.now() + ms(60_000))).is_some()
+        });
+        reaped.await?;
+        payment.comes_too_late(pool, &caller).await
+    });
+}
+
+/// A split takes several rounds, and the key's deadline passes between two. Its value must not be left without its intent.
+#[test]
+fn a_key_that_has_an_intent_does_not_expire_amid_a_split() {
+    play_on(Payment::adjust, async |pool, caller| {
+        let payment = Payment::begin(pool, &caller).await?;
         let child = leave_a_child_unborn(pool, &caller).await?;
         pool.world.sleep(ms(100)).await;
         let split = Split::new(child, 1);
         let load = in_steps(&caller, Bucket::default(), async |step| freeze(step, &split).await).await;
         let split = in_steps(&caller, child, async |step| bear(step, &split, &load, Tier::Put).await).await;
         in_steps(&caller, Bucket::default(), async |step| shed(step, &split, false, Tier::Put).await).await;
-        pool.world.sleep(end.saturating_sub(pool.world.now())).await;
-        // A write to a key that stays in the parent.
+        payment.outlive_the_hold(pool).await;
+        // A write to a key that stays in the parent drops what has expired there.
         done(put(pool, &caller, first_key_in(pool, 0)).await)?;
-        let is_held = server.get(&hold).await.map_err(|error| error.to_string())?.is_some();
-        let is_paid = server.get(&paid).await.map_err(|error| error.to_string())?.is_some();
-        pool.world.sleep(ms(8000)).await;
-        let outcome = outcome.get();
-
-        require(is_held || is_paid || outcome != Some(Ok(true)), "a hold is paid for after it was seen gone")
+        payment.comes_too_late(pool, &caller).await
     });
 }
 
