@@ -304,8 +304,6 @@ impl Recipe {
         // A transaction takes three times as long as a put, and its keys three times as many entries.
         self.client.timeout = self.client.timeout.max(ms(200));
         self.faults.push((Fault::Crash, 2));
-        // To salvage the bucket of a decision may cost half a transaction in buckets that were never harmed.
-        self.harms_several_boxes = false;
     }
 
     /// One bucket, one victim and few calls, so that the faults meet the same few bytes again and again.

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use history::{Key, Outcome, Refusal, Request};
-use layout::{Bucket, Fingerprint, Tier, room_for};
+use layout::{Bucket, Fingerprint, Tier, intent_on, room_for};
 
 use crate::anatomy::{MapFacts, ReplicaFacts};
 use crate::demands::Demand;
@@ -67,13 +67,11 @@ pub async fn besiege(pool: &Rc<Pool>, saboteur: &Saboteur) -> Result<(), String>
         && plight != Plight::HasNoRoom;
     let is_served = async |key: Key| {
         let attempt = async || {
+            let is_owed = |key| is_owed(pool, key, &third, has_mender, lets_boxes_in);
             // An intent blocks its key while the bucket of its decision cannot be read.
-            let mut group = pool.recipe.mix.group_of(key);
-            if group.all(|key| is_owed(pool, key, &third, has_mender, lets_boxes_in)) {
-                serves(pool, key, &third, has_meta).await
-            } else {
-                Ok(())
-            }
+            let may_be_blocked =
+                || has_intent(pool, key, &third) && !pool.recipe.mix.group_of(key).all(is_owed);
+            if is_owed(key) && !may_be_blocked() { serves(pool, key, &third, has_meta).await } else { Ok(()) }
         };
         pool.eventually(SERVICE_LIMIT, attempt).await
     };
@@ -159,6 +157,18 @@ fn is_owed(pool: &Pool, key: Key, third: &ModelBox, has_mender: bool, lets_boxes
         };
         let sound = map.replicas(bucket.partition).filter(|it| !it.is_incoming && !is_out(it));
         sound.filter(|it| lets_boxes_in || is_caught_up(it, map.version.0)).count() >= 2
+    })
+}
+
+/// Whether a box other than the third shows an intent on `key`.
+fn has_intent(pool: &Pool, key: Key, third: &ModelBox) -> bool {
+    let name = pool.workload.name(key);
+    let (homes, fingerprint) = (pool.auditor.homes(&name), pool.plan.geometry.fingerprint(&name));
+    pool.network.boxes.iter().filter(|model| model.address != third.address).any(|model| {
+        let anatomy = pool.anatomy(model);
+        let slots = anatomy.slots().filter(|(bucket, _)| homes.contains(bucket));
+        let mut headers = slots.filter_map(|(bucket, slot)| anatomy.header(bucket, model.word(slot)));
+        headers.any(|header| intent_on(&header.state.entries, fingerprint).is_some())
     })
 }
 
