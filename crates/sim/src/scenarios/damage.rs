@@ -260,9 +260,11 @@ fn no_replica_is_quarantined_for_a_copy_that_was_on_its_way() {
         pool.auditor.damaged.borrow_mut().push(primary.address.clone());
         flip_two_bits(&primary, record.address);
         restarted.boot(world);
-        let has_begun = Cell::new(false);
+        let (has_begun, target) = (Cell::new(false), restarted.clone());
         let landed = upon(pool, move |_, access, place| {
-            has_begun.update(|it| it || (is_cas(access) && place == Place::WorkBoard));
+            // Only catching up counts, which is claimed on its target's board. Other work reads the record earlier.
+            let claims = is_cas(access) && place == Place::WorkBoard && Rc::ptr_eq(access.target, &target);
+            has_begun.update(|it| it || claims);
             let reads_record = Rc::ptr_eq(access.target, &primary) && access.verb.span().0 == record.address;
             (has_begun.get() && reads_record).then(|| follower.store(slot, &after)).is_some()
         });
