@@ -4,6 +4,7 @@
 //! saw. With `SEED` set, only that seed runs, and its trace is printed.
 
 mod deadlines;
+mod handover;
 mod order;
 
 use std::cell::{Cell, RefCell};
@@ -116,8 +117,12 @@ impl Scene {
     }
 
     fn connect(&self) -> Client {
+        self.connect_to(self.pool.world.dice.below(GATEWAYS * self.threads_per_gateway))
+    }
+
+    fn connect_to(&self, thread: usize) -> Client {
         let dice = &self.pool.world.dice;
-        let service = self.threads.borrow()[dice.below(GATEWAYS * self.threads_per_gateway)].service.clone();
+        let service = self.threads.borrow()[thread].service.clone();
         // A small buffer cuts requests and replies at any byte.
         let (ours, theirs) = tokio::io::duplex(dice.pick(&[7, 100, 10_000]));
         self.connections_made.update(|count| count + 1);
