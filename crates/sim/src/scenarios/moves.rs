@@ -156,13 +156,22 @@ fn a_move_takes_no_array_that_the_map_names() {
         let load = |&box_id: &usize| map.replicas_on(id(box_id)).count();
         let (leaving, target) = ((0..4).max_by_key(load).unwrap(), (0..4).min_by_key(load).unwrap());
         let (model, word) = (boxes[target].clone(), pool.plan.array_word(Array(0)));
-        let flipped = upon(pool, move |pool, _, _| {
+        let is_named = map.replicas_on(id(target)).any(|(.., site)| site.array == Array(0));
+        require(is_named, "the target's first array is not in use")?;
+        // The leader mends the table, looks for room, and reads the table again. Earlier damage would be mended.
+        let has_sought_room = Cell::new(false);
+        let flipped = upon(pool, move |pool, access, place| {
             let drains = pool.map().is_some_and(|map| map.members().any(|(_, member)| member.draining));
-            if drains {
+            if !(drains && is_from(access, Role::Mender) && Rc::ptr_eq(access.target, &model)) {
+                return false;
+            }
+            has_sought_room.update(|has| has || matches!(place, Place::SegmentWord { .. }));
+            let strikes = has_sought_room.get() && matches!(place, Place::ArrayWord { .. });
+            if strikes {
                 pool.auditor.damaged.borrow_mut().push(model.address.clone());
                 model.store(word, &(model.word(word) >> 42 << 42).to_le_bytes());
             }
-            drains
+            strikes
         });
         let wish = Wish::Drain { address: boxes[leaving].address.clone() };
         ask(pool, wish).await.and(flipped.await)?;
