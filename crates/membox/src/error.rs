@@ -25,7 +25,11 @@ pub enum Error {
     DamagedHeader(PathBuf),
     #[error("the region file {0} belongs to another pool; use that pool's file, or another region file")]
     OtherPool(PathBuf),
-    #[error("the region file {0} has format {1}, not {FORMAT}; run the release that wrote it", FORMAT = header::FORMAT)]
+    #[error(
+        "the region file {0} has format {1}, not {FORMAT}; run the release that wrote it, or `export` with that \
+         and `import` into a new pool",
+        FORMAT = header::FORMAT
+    )]
     OtherFormat(PathBuf, u64),
     #[error("a box cannot have {0} bytes; choose a size between 8 KiB and 64 TiB")]
     Size(u64),

@@ -8,10 +8,10 @@ use std::net::UdpSocket;
 use std::process::Command;
 
 use layout::FORMAT_VERSION;
-use testkit::{Pool, Wire, eventually, free_address, scratch, succeeds};
+use testkit::{Pool, Wire, eventually, free_address, refuses, scratch, succeeds};
 
 /// That of release 0.2.0.
-const FIRST_STABLE_FORMAT: u8 = 4;
+const FIRST_STABLE_FORMAT: u8 = 5;
 /// The map names its boxes by address, so a kept pool always runs at the same ones.
 const BOXES: [&str; 3] = ["127.71.0.1:7100", "127.71.0.2:7100", "127.71.0.3:7100"];
 const FILES: [&str; 7] =
@@ -29,6 +29,20 @@ fn the_kept_pools_of_this_format_and_the_one_before_are_read() {
         println!("if format {format} has not been released, `cargo xtask keep-pool` writes its pool again");
         assert_is_read(&kept_pool(format));
     }
+}
+
+/// Its checksums do not say where their bytes belong, so it cannot be served safely.
+#[test]
+fn a_pool_of_format_4_is_refused_and_left_alone_and_its_export_is_taken() {
+    let _addresses = take_the_addresses();
+    let pool = unpack(&kept_pool(4));
+    let file = pool.path("box0.region");
+    let before = fs::read(&file).unwrap();
+    let flags = ["box", "--file", &file, "--size", "16M", "--volatile", "--listen", BOXES[0]];
+    refuses(&mut pool.command(&flags), "has format 4");
+    refuses(&mut pool.command(&flags), "`export` with that and `import` into a new pool");
+    assert!(fs::read(&file).unwrap() == before, "the region has been changed");
+    assert_export_is_taken(&pool);
 }
 
 #[test]
@@ -128,10 +142,15 @@ fn keep_a_pool(archive: &str) {
     succeeds(Command::new("tar").args(flags).args(["--directory", &pool.path("")]).args(FILES));
 }
 
+fn unpack(archive: &str) -> Pool {
+    let pool = Pool::unstarted(scratch());
+    succeeds(Command::new("tar").args(["--extract", "--file", archive, "--directory", &pool.path("")]));
+    pool
+}
+
 fn assert_is_read(archive: &str) {
     let _addresses = take_the_addresses();
-    let mut pool = Pool::unstarted(scratch());
-    succeeds(Command::new("tar").args(["--extract", "--file", archive, "--directory", &pool.path("")]));
+    let mut pool = unpack(archive);
     let contents = fs::read_to_string(pool.path("contents.txt")).unwrap();
     (0..BOXES.len()).for_each(|index| start_box(&mut pool, index));
     let mut wire = start_servers(&mut pool);
@@ -145,8 +164,12 @@ fn assert_is_read(archive: &str) {
     );
     expect_all(&mut wire, &contents);
     pool.assert_sound();
+    assert_export_is_taken(&pool);
+}
 
+fn assert_export_is_taken(kept: &Pool) {
+    let contents = fs::read_to_string(kept.path("contents.txt")).unwrap();
     let other = Pool::start(&[]);
-    other.run(&["import", &pool.path("export")]);
+    other.run(&["import", &kept.path("export")]);
     expect_all(&mut Wire::connect(&other.node("gateway0").addr), &contents);
 }
