@@ -10,6 +10,7 @@ use layout::{Bucket, Fingerprint, Tier, intent_on, room_for};
 use crate::anatomy::{MapFacts, ReplicaFacts};
 use crate::demands::Demand;
 use crate::faults::Saboteur;
+use crate::inventory::cannot_catch_up;
 use crate::machine::{Clock, Hang, ModelBox, Weather};
 use crate::pool::{Pool, Role};
 use crate::recipe::ms;
@@ -67,7 +68,7 @@ pub async fn besiege(pool: &Rc<Pool>, saboteur: &Saboteur) -> Result<(), String>
         && plight != Plight::HasNoRoom;
     let is_served = async |key: Key| {
         let attempt = async || {
-            let is_owed = |key| is_owed(pool, key, &third, has_mender, lets_boxes_in);
+            let is_owed = |key| is_owed(pool, key, &third, has_meta, has_mender, lets_boxes_in);
             // An intent blocks its key while the bucket of its decision cannot be read.
             let may_be_blocked =
                 || has_intent(pool, key, &third) && !pool.recipe.mix.group_of(key).all(is_owed);
@@ -117,7 +118,14 @@ async fn afflict(pool: &Pool, saboteur: &Saboteur, third: &Rc<ModelBox>, plight:
 }
 
 /// Whether the promises hold the pool to serving `key` without the third box.
-fn is_owed(pool: &Pool, key: Key, third: &ModelBox, has_mender: bool, lets_boxes_in: bool) -> bool {
+fn is_owed(
+    pool: &Pool,
+    key: Key,
+    third: &ModelBox,
+    has_meta: bool,
+    has_mender: bool,
+    lets_boxes_in: bool,
+) -> bool {
     let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(key));
     if pool
         .auditor
@@ -156,7 +164,11 @@ fn is_owed(pool: &Pool, key: Key, third: &ModelBox, has_mender: bool, lets_boxes
             replica.address == third.address || (!abandons_moves && ends.any(holds_up))
         };
         let sound = map.replicas(bucket.partition).filter(|it| !it.is_incoming && !is_out(it));
-        sound.filter(|it| lets_boxes_in || is_caught_up(it, map.version.0)).count() >= 2
+        // Only a sweep frees the segments that were held when a box restarted.
+        let gets_in = |it: &ReplicaFacts| {
+            lets_boxes_in && (has_meta || !cannot_catch_up(pool, map, bucket.partition, it))
+        };
+        sound.filter(|it| is_caught_up(it, map.version.0) || gets_in(it)).count() >= 2
     })
 }
 

@@ -66,6 +66,13 @@ impl QuarantineAudit {
         self.readings(mender, bucket, &target.address).last().map(|&(time, _)| time)
     }
 
+    /// Another job may undo the damage between a step's read and its quarantine. The same repair then ends it.
+    fn has_just_seen_damage(&self, mender: &str, target: &ModelBox, bucket: Bucket) -> bool {
+        let is_recent = |time: Time| time + STEP_AGE_MAX >= self.auditor.world.now();
+        let readings = self.readings(mender, bucket, &target.address);
+        readings.into_iter().any(|(time, look)| !look.is_sound && is_recent(time))
+    }
+
     /// The oldest map that a step may have which has read `bucket` on `target`, and then sent `head`.
     fn oldest_map(&self, mender: &str, target: &ModelBox, bucket: Bucket, head: u64) -> Option<u64> {
         let ran_at = self.read_at(mender, target, bucket).max(self.sent_at.borrow().get(&head).copied())?;
@@ -188,7 +195,9 @@ impl Observer for QuarantineAudit {
                     access,
                     Err("quarantines a replica, though only single bits have flipped".into()),
                 );
-            } else if anatomy.is_sound(bucket, address) {
+            } else if anatomy.is_sound(bucket, address)
+                && !self.has_just_seen_damage(&sender.name, target, bucket)
+            {
                 self.auditor.report(access, self.allows(&sender.name, target, bucket, new));
                 self.auditor.unprovable.borrow_mut().insert(bucket);
             }

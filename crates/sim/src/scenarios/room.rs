@@ -4,6 +4,7 @@ use client::{Error, Expiry};
 
 use super::*;
 use crate::ballast::Ballast;
+use crate::machine::Hang;
 
 /// The default timings, on three roomy boxes.
 fn adjust(recipe: &mut Recipe) {
@@ -287,6 +288,27 @@ fn holds_that_lapse_unread_never_fill_the_pool() {
             let outcome = futures::future::try_join_all((0..if batch < 200 { 1 } else { 8 }).map(hold)).await;
             require(outcome.is_ok(), &format!("batch {batch} ends as {outcome:?}"))?;
             pool.world.sleep(ms(10)).await;
+        }
+        Ok(())
+    });
+}
+
+/// The put tries to do without the full box, and each time waits in vain for the third.
+#[test]
+fn a_put_beside_a_full_box_and_a_hanging_disk_is_told_that_there_is_no_room() {
+    let adjust = |recipe: &mut Recipe| {
+        make_roomy(recipe, 3, 1);
+        (recipe.client.timing.space_patience, recipe.client.timing.step_limit) = (ms(150), ms(80));
+        recipe.client.timing.hang_up_after = ms(60_000);
+    };
+    play_on_seeds(2, adjust, async |pool, caller| {
+        [Role::Meta, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
+        hog(pool, &caller, &pool.network.boxes[2], |tier| tier > Tier::Put);
+        let hang = Hang { until: pool.world.now() + ms(60_000), spares_clean_bytes: false };
+        pool.network.boxes[1].hang.set(hang);
+        for index in 0..6 {
+            let outcome = caller.server.put(format!("key{index}"), "x").await;
+            require(outcome == Err(Error::Full), &format!("put {index} ends as {outcome:?}"))?;
         }
         Ok(())
     });
