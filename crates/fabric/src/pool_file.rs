@@ -101,7 +101,7 @@ impl PoolFile {
         Ok(pool)
     }
 
-    /// Replaces the file atomically. Only its owner can read it.
+    /// Replaces the file atomically, and keeps its owner and mode. Only its owner can read a new one.
     pub fn save(&self, path: &Path) -> Result<(), PoolFileError> {
         let text = toml::to_string(self).map_err(io::Error::other);
         text.and_then(|text| write_private(path, &text))
@@ -122,7 +122,7 @@ impl PoolFile {
 #[cfg(test)]
 mod tests {
     use std::fs;
-    use std::os::unix::fs::PermissionsExt;
+    use std::os::unix::fs::{MetadataExt, PermissionsExt};
 
     use super::*;
 
@@ -135,6 +135,23 @@ mod tests {
         pool.save(&path).unwrap();
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
         assert_eq!(PoolFile::load(&path).unwrap(), pool);
+    }
+
+    #[test]
+    fn a_pool_file_that_is_saved_again_keeps_its_readers_and_its_link() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, link] = ["pool.toml", "link.toml"].map(|name| directory.path().join(name));
+        PoolFile::generate(Vec::new()).save(&path).unwrap();
+        std::os::unix::fs::symlink(&path, &link).unwrap();
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
+        // Only root can give a file away.
+        let _ = std::os::unix::fs::chown(&path, Some(65534), Some(65534));
+        let access = |path| fs::metadata(path).map(|it| (it.uid(), it.gid(), it.mode())).unwrap();
+        let before = access(&path);
+        let changed = PoolFile::generate(Vec::new());
+        changed.save(&link).unwrap();
+        assert_eq!(access(&link), before);
+        assert_eq!(PoolFile::load(&path).unwrap(), changed);
     }
 
     #[test]

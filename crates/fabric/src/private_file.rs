@@ -2,17 +2,35 @@
 
 use std::fs;
 use std::io::{self, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
-/// Replaces the file at `path` atomically and durably. Only its owner can read it.
+/// Replaces the file at `path`, or the one that it links to, atomically and durably. Only its owner can read a new
+/// file. One that is replaced can be read by the same users as before, whoever runs this.
 pub(crate) fn write_private(path: &Path, text: &str) -> io::Result<()> {
+    let path = &path.canonicalize().or_else(|_| std::path::absolute(path))?;
     let draft = path.with_extension(format!("{:08x}.new", rand::random::<u32>()));
     let mut file = fs::File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
-    let written = file.write_all(text.as_bytes()).and_then(|()| file.sync_all());
-    written.and_then(|()| fs::rename(&draft, path)).inspect_err(|_| drop(fs::remove_file(&draft)))?;
+    let mut write = || {
+        if let Ok(old) = fs::metadata(path) {
+            inherit_access(&file, &old)?;
+        }
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(&draft, path)
+    };
+    write().inspect_err(|_| drop(fs::remove_file(&draft)))?;
     // The rename is durable once its directory is.
-    fs::File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
+    fs::File::open(path.with_file_name(""))?.sync_all()
+}
+
+fn inherit_access(file: &fs::File, old: &fs::Metadata) -> io::Result<()> {
+    match std::os::unix::fs::fchown(file, Some(old.uid()), Some(old.gid())) {
+        // An owner need not be in the file's group, which does not matter if that group has no rights.
+        Err(_) if file.metadata()?.uid() == old.uid() && old.mode() & 0o070 == 0 => {}
+        outcome => outcome?,
+    }
+    file.set_permissions(old.permissions())
 }
 
 /// Reads a file that holds a secret, and warns if every user of the machine could.

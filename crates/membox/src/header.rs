@@ -14,6 +14,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 pub const FORMAT: u64 = fabric::FORMAT_VERSION as u64;
+/// The region begins this far into its file.
 pub const HEADER_BYTES: u64 = 4096;
 
 const MAGIC: &[u8; 8] = b"PPOOLREG";

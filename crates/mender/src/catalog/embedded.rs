@@ -57,7 +57,11 @@ impl Store for Embedded {
                 }
                 // The boxes hold all that the catalog does, so a damaged one is not worth an outage.
                 Err(DatabaseError::Storage(error)) if is_damage(&error) => {
-                    let aside = self.path.with_added_extension("damaged");
+                    // It may be no catalog at all, so it is kept, and so is any that was set aside before.
+                    let mut aside = self.path.with_added_extension("damaged");
+                    while aside.exists() {
+                        aside.add_extension("again");
+                    }
                     tracing::warn!(%error, moved_to = %aside.display(), "starting a new catalog");
                     std::fs::rename(&self.path, aside)?;
                     create_private(&self.path)?;
@@ -107,11 +111,14 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("catalog.redb");
         std::fs::write(&path, [7; 10_000]).unwrap();
+        let earlier = path.with_added_extension("damaged");
+        std::fs::write(&earlier, "earlier").unwrap();
         block_on(async {
             let (first, second) = (embedded(&path, "pool").unwrap(), embedded(&path, "pool").unwrap());
             first.campaign().await;
             assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600, "others could lock it");
             assert_eq!(first.load().await, None);
+            assert!(std::fs::read(&earlier).unwrap() == b"earlier", "a file was overwritten");
             first.store(b"memo".to_vec()).await;
             assert_eq!(first.load().await.unwrap(), b"memo");
 

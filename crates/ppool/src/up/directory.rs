@@ -1,15 +1,16 @@
 //! The directory that `up` keeps a pool in.
 //!
-//! `up.json` is written before any other file, and says `formatted` before any client is served. So a
-//! directory whose `up.json` does not say so holds nothing of value, and no other is ever cleared.
+//! `up.json` is written before any other file, and says `formatted` before `up` serves a client. No other directory is
+//! ever cleared. Nor is one in which a box runs or has a label, for somebody may have finished that pool by hand.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::membership::CERTIFICATES;
@@ -47,16 +48,11 @@ impl Directory {
             format!("cannot use {} as a directory; choose another with --dir", path.display())
         })?;
         // The child of an `up` that was killed shares its lock, until that child has started its own program.
-        let give_up_at = Instant::now() + LOCK_PATIENCE;
-        while matches!(handle.try_lock(), Err(fs::TryLockError::WouldBlock)) && Instant::now() < give_up_at {
-            std::thread::sleep(LOCK_PATIENCE / 100);
-        }
-        match handle.try_lock() {
-            Err(fs::TryLockError::WouldBlock) => {
-                bail!("another `ppool up` is running on {}; stop it, or choose another --dir", path.display())
-            }
-            outcome => outcome?,
-        }
+        ensure!(
+            lock_patiently(&handle)?,
+            "another `ppool up` is running on {}; stop it, or choose another --dir",
+            path.display()
+        );
         let directory = Directory { path: path.canonicalize()?, created, handle };
         directory.clear_if_unformatted()?;
         Ok(directory)
@@ -160,10 +156,69 @@ impl Directory {
 
     fn clear_if_unformatted(&self) -> Result<()> {
         let Some(State { formatted: false, boxes, .. }) = self.state()? else { return Ok(()) };
+        // They stay locked until they are gone.
+        let regions = (0..boxes).filter_map(|index| lock_region(&self.region(index)).transpose());
+        let regions = regions.collect::<Result<Vec<File>>>()?;
+        let mut labelled = 0;
+        for region in &regions {
+            labelled += u16::from(has_label(region)?);
+        }
+        if labelled == boxes {
+            return self.mark_formatted();
+        }
+        ensure!(
+            labelled == 0,
+            "{} has a pool that `up` did not finish, and which may hold data. Start its nodes by hand, as {NODES} \
+             lists them, or delete it, or choose another --dir",
+            self.path.display()
+        );
         for path in self.files_of_new_pool(boxes).chain([self.join(STATE)]).filter(|path| path.exists()) {
             let removed = if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) };
             removed.with_context(|| format!("cannot remove {}", path.display()))?;
         }
         Ok(())
     }
+}
+
+/// Returns false if somebody else keeps the lock.
+fn lock_patiently(file: &File) -> std::io::Result<bool> {
+    let give_up_at = Instant::now() + LOCK_PATIENCE;
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(true),
+            Err(fs::TryLockError::Error(error)) => return Err(error),
+            Err(fs::TryLockError::WouldBlock) if Instant::now() > give_up_at => return Ok(false),
+            Err(fs::TryLockError::WouldBlock) => std::thread::sleep(LOCK_PATIENCE / 100),
+        }
+    }
+}
+
+/// `None` if there is no such file.
+fn lock_region(path: &Path) -> Result<Option<File>> {
+    let file = match File::open(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        file => file.with_context(|| format!("cannot read {}", path.display()))?,
+    };
+    ensure!(
+        lock_patiently(&file)?,
+        "a box is running on {}; stop it, or choose another --dir",
+        path.display()
+    );
+    Ok(Some(file))
+}
+
+/// Whether anything has been written where a label goes, however damaged it is now.
+fn has_label(region: &File) -> Result<bool> {
+    let region_bytes = region.metadata()?.len().saturating_sub(membox::HEADER_BYTES);
+    if region_bytes == 0 {
+        return Ok(false);
+    }
+    for address in layout::Label::place(region_bytes).addresses {
+        let mut start = [0; 16];
+        region.read_exact_at(&mut start, membox::HEADER_BYTES + address)?;
+        if start != [0; 16] {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

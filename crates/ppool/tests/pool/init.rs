@@ -91,3 +91,40 @@ fn a_mender_that_outlives_its_pool_mends_the_next() {
     pool.kill("box1");
     assert_eq!(pool.run(&["get", "seat"]), "held");
 }
+
+#[test]
+fn a_meta_that_outlives_its_pool_sweeps_a_box_that_joins_the_next() {
+    let mut pool = Pool::start(&[]);
+    // Each makes a map, so that those of the next pool stay behind.
+    for cap in ["1G", "off"].repeat(10) {
+        pool.run(&["pace", cap]);
+    }
+    pool.kill("mender0");
+    for name in ["box0", "box1", "box2"] {
+        pool.kill(name);
+        fs::remove_file(pool.node(name).file.unwrap()).unwrap();
+    }
+    let added = free_address();
+    let mut file = PoolFile::load(pool.path("pool.toml").as_ref()).unwrap();
+    file.boxes.push(fabric::BoxEntry { address: added.clone(), rack: "added".into() });
+    file.save(pool.path("pool.toml").as_ref()).unwrap();
+    pool.spawn_box("box3", &added);
+    for name in ["box0", "box1", "box2"] {
+        pool.revive(name);
+    }
+    pool.run(&["init"]);
+    let is_swept = |line: &str| line.starts_with("ppool_live_bytes") && line.contains(&added);
+    let meta = pool.node("meta0").addr;
+    eventually("the new box is swept", || scrape(&meta).is_some_and(|page| page.lines().any(is_swept)));
+}
+
+#[test]
+fn init_leaves_the_certificates_of_another_pool_alone() {
+    let pool = Pool::unstarted(scratch());
+    let arguments = ["init", "--write-only", "--tls", "a:1", "b:1", "c:1"];
+    pool.run(&arguments);
+    let key = fs::read(pool.path("tls/key.pem")).unwrap();
+    refuses(ppool(&arguments).args(["--pool", &pool.path("second.toml")]), "certificates of another pool");
+    assert_eq!(fs::read(pool.path("tls/key.pem")).unwrap(), key);
+    pool.run(&arguments);
+}

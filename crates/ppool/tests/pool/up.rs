@@ -125,3 +125,33 @@ fn a_pool_can_be_put_together_by_hand() {
     refuses(&mut pool.command(&["init"]), "data");
     assert_eq!(pool.run(&["get", "seat"]), "held");
 }
+
+/// Leaves a pool that holds keys as `up` finds one that it had begun, and that was finished by hand.
+fn finished_by_hand() -> Pool {
+    let mut pool = Pool::start(&[]);
+    pool.redis().write(0..100, 0, 100);
+    pool.kill_everything();
+    let state = fs::read_to_string(pool.path("up.json")).unwrap();
+    assert!(state.contains(r#""formatted": true"#));
+    fs::write(pool.path("up.json"), state.replace("true", "false")).unwrap();
+    pool
+}
+
+#[test]
+fn up_reopens_a_pool_that_was_finished_by_hand() {
+    let mut pool = finished_by_hand();
+    pool.open(&[]);
+    pool.redis().verify(0..100, 0, 100);
+}
+
+#[test]
+fn up_deletes_no_region_that_is_in_use_or_has_a_label() {
+    let mut pool = finished_by_hand();
+    fs::remove_file(pool.path("box2.region")).unwrap();
+    refuses(&mut pool.up_command(&[]), "may hold data");
+    pool.revive("box2");
+    refuses(&mut pool.up_command(&[]), "a box is running");
+    for name in ["pool.toml", "box0.region", "box1.region", "box2.region"] {
+        assert!(Path::new(&pool.path(name)).exists());
+    }
+}
