@@ -130,7 +130,7 @@ impl<'a> Errand<'a> {
     }
 
     /// Waits for the transaction of an intent to end, and aborts it if that takes long. Then the intent is gone.
-    async fn wait_out(self, intent: &Noted, own: Option<Seniority>) -> Result<(), Error> {
+    pub async fn wait_out(self, intent: &Noted, own: Option<Seniority>) -> Result<(), Error> {
         let (host, round_trip) = (self.shared.host(), self.shared.context().round_trip.get());
         // Its coordinator may be dead, and no call may fail for that.
         let mut patience = intent.note.patience.min(self.time_left()? / 4);

@@ -15,6 +15,8 @@ use crate::geometry::{Array, Geometry, Plan, SLOT_BYTES, TagHash};
 
 /// A tag's hash has this many bits to spare.
 pub const LEVEL_MAX: u8 = 20;
+/// The index of a bucket has at most this many bits.
+pub(crate) const INDEX_BITS: u32 = 30;
 
 /// The word in which a box keeps its level.
 pub fn level_word(level: u8) -> u64 {
@@ -88,7 +90,7 @@ impl Plan {
     /// Whether the index may grow to this level on this box. It never takes more than a third of the heap.
     pub fn allows(&self, level: u8) -> bool {
         level <= LEVEL_MAX
-            && u64::from(self.geometry.buckets_per_partition) << level <= 1 << 30
+            && u64::from(self.geometry.buckets_per_partition) << level <= 1 << INDEX_BITS
             && self.level_bytes(level) <= self.capacity_bytes() / 3
     }
 

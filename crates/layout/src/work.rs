@@ -17,6 +17,7 @@ use fabric::wire::{LEASE_SLOT_BYTES, SCRATCH};
 use protocol::CatchUp;
 
 use crate::bits::{bits, checksum_words};
+use crate::export::ExportBoard;
 use crate::geometry::{Array, Bucket, Geometry, PartitionId};
 
 const RANGES_MAX: u64 = 64;
@@ -40,7 +41,7 @@ impl WorkBoard {
         let report = SCRATCH + u64::from(greeting.lease_slots) * LEASE_SLOT_BYTES;
         let splits = report + WorkBoard::REPORT_BYTES + WorkBoard::PATROLS as u64 * 8;
         let rows = splits + u64::from(geometry.arrays) * 8;
-        let words = (SCRATCH + greeting.scratch_bytes / 4).saturating_sub(rows) / 8;
+        let words = ExportBoard::of(greeting).notice.saturating_sub(rows) / 8;
         let ranges_max = (words / u64::from(geometry.arrays)).min(RANGES_MAX) as u32;
         assert!(ranges_max > 0, "a box's scratch space has a word for each of its arrays");
         WorkBoard { report, splits, rows, ranges_max }

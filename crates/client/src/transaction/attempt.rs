@@ -10,6 +10,7 @@ use protocol::transaction::Decision;
 use super::{Coordinator, PATIENCE_FACTOR, Run, Tag, refresh};
 use crate::error::Error;
 use crate::meet::{Errand, Place, Seniority};
+use crate::notices;
 use crate::types::{ABSENT, VALUE_BYTES_MAX};
 use crate::update::{Changes, Excerpt, KeyChange, Needs, Update};
 
@@ -63,6 +64,9 @@ impl Coordinator {
         Run { mut excerpts, output, changes }: Run<T>,
         change: &mut impl FnMut(&mut Update) -> T,
     ) -> Result<Option<Result<T, Error>>, Error> {
+        if changes.is_some() {
+            notices::await_hold(self.errand(), &self.tags[0].keys[0]).await?;
+        }
         let attempt = self.new_attempt()?;
         let prepared = self.prepare(&attempt, &mut excerpts, (output, changes), change).await;
         drop(excerpts);
@@ -184,6 +188,7 @@ impl Coordinator {
             update.decide(id, decision);
             decision
         };
+        notices::mark(self.errand(), &Vec::from_iter(self.tags.iter().map(|tag| &tag.keys[0]))).await?;
         let mut in_doubt = false;
         loop {
             let (anchor, trail) = self.tags[0].place();

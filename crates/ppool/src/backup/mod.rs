@@ -10,8 +10,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use client::internal::expiry_at_ms;
-use client::{Server, TAG_KEYS_MAX, TAG_VALUE_BYTES_MAX, Update, ValueKind};
+use client::internal::{ExportError, Selection, expiry_at_ms};
+use client::{Item, Server, TAG_KEYS_MAX, TAG_VALUE_BYTES_MAX, Update, ValueKind};
 use futures::{TryStreamExt, stream};
 use layout::Map;
 
@@ -21,6 +21,8 @@ use crate::options::{PoolPath, patiently, progress};
 
 /// A page of an export may hold many large values.
 const PAGE_TIME_MAX: Duration = Duration::from_secs(10);
+/// An export that boxes have failed under begins again, so many times in all.
+const EXPORT_ATTEMPTS_MAX: u32 = 3;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -37,36 +39,60 @@ pub fn export(args: Args) -> Result<()> {
     ensure!(!path.exists(), "{} exists; remove it or choose another name", path.display());
     let directory = path.parent().context("name a file to export to")?;
     // Only a finished export gets the name, and only its owner can read it.
-    let partial = tempfile::Builder::new().prefix(".ppool-export").tempfile_in(directory)?;
-    let mut writer = Writer::new(BufWriter::new(partial.as_file()))?;
+    let new_file = || tempfile::Builder::new().prefix(".ppool-export").tempfile_in(directory);
     let bar = progress(None, "keys");
-    args.pool.with_server(async |server| {
+    let (mut partial, mut count, selection) = args.pool.with_server(async |server| {
         let server = server.with_timeout(PAGE_TIME_MAX);
-        let mut cursor = 0;
+        let mut attempts = 0;
         loop {
-            let (next, items) = patiently(|| server.scan_items(cursor, args.depth.into())).await?;
-            for (key, item) in items {
-                writer.add(&Entry {
-                    key,
-                    expires_at_ms: item.expires_at_ms(),
-                    kind: item.kind,
-                    value: item.value,
-                })?;
+            attempts += 1;
+            bar.reset();
+            let partial = new_file()?;
+            let mut writer = Writer::new(BufWriter::new(partial.as_file()))?;
+            let mut written = Ok(());
+            let write = |key, item: Item| {
+                let expires_at_ms = item.expires_at_ms();
+                written = writer.add(&Entry { key, expires_at_ms, kind: item.kind, value: item.value });
                 bar.inc(1);
+                written.is_ok()
+            };
+            let outcome = server.export(args.depth.into(), write).await;
+            written?;
+            let count = writer.finish()?;
+            match outcome {
+                Err(ExportError::LostTrack | ExportError::Read(client::Error::Unavailable))
+                    if attempts < EXPORT_ATTEMPTS_MAX =>
+                {
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                }
+                outcome => return Ok((partial, count, outcome?)),
             }
-            if next == 0 {
-                return Ok(());
-            }
-            cursor = next;
         }
     })?;
-    let count = writer.finish()?;
+    if !selection.keeps_all() {
+        let selected = new_file()?;
+        count = select(partial.as_file(), &selection, selected.as_file())?;
+        partial = selected;
+    }
     partial.as_file().sync_all()?;
     partial.persist_noclobber(&path)?;
     File::open(directory)?.sync_all()?;
     bar.finish_and_clear();
     println!("exported {count} keys to {}", args.file.display());
     Ok(())
+}
+
+/// Copies the entries that were not read again later. Returns how many those are.
+fn select(mut all: &File, selection: &Selection, selected: &File) -> Result<u64> {
+    all.rewind()?;
+    let mut writer = Writer::new(BufWriter::new(selected))?;
+    for (number, entry) in (0..).zip(file::entries(BufReader::new(all))?) {
+        let entry = entry?;
+        if selection.keeps(number, &entry.key) {
+            writer.add(&entry)?;
+        }
+    }
+    writer.finish()
 }
 
 pub fn import(args: Args) -> Result<()> {

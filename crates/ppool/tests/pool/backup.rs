@@ -63,6 +63,35 @@ fn an_export_keeps_each_tag_whole() {
 }
 
 #[test]
+fn an_export_keeps_each_transfer_whole() {
+    const ACCOUNTS: usize = 200;
+    let (source, target) = (Pool::start(&[]), Pool::start(&["--allow-flush"]));
+    source.redis().write(0..3000, 0, 100);
+    let mut writer = Wire::connect(&source.node("gateway0").addr);
+    let is_over = AtomicBool::new(false);
+    let files = Vec::from_iter((0..3).map(|round| source.path(&format!("backup{round}"))));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for turn in (0..).take_while(|_| !is_over.load(Ordering::Relaxed)) {
+                let take = format!("DECRBY account{} {turn}", turn % ACCOUNTS);
+                let give = format!("INCRBY account{} {turn}", (turn * 7 + 1) % ACCOUNTS);
+                writer.pipeline(&["MULTI", &take, &give, "EXEC"]);
+            }
+        });
+        files.iter().for_each(|file| _ = finish(&mut source.command(&["export", file])));
+        is_over.store(true, Ordering::Relaxed);
+    });
+    let mut reader = Wire::connect(&target.node("gateway0").addr);
+    for file in &files {
+        target.run(&["import", file]);
+        let balances =
+            reader.pipeline(&Vec::from_iter((0..ACCOUNTS).map(|it| format!("INCRBY account{it} 0"))));
+        assert_eq!(balances.iter().map(|it| it[1..].parse::<i64>().unwrap()).sum::<i64>(), 0);
+        reader.expect("FLUSHALL => +OK");
+    }
+}
+
+#[test]
 fn a_redis_snapshot_is_imported_and_what_is_left_is_reported() {
     let Some(_) = installed("redis-server", &["redis-server", "--version"]) else { return };
     let mut pool = Pool::start(&[]);

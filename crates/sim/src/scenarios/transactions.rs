@@ -13,20 +13,20 @@ use crate::machine::Clock;
 use crate::run::has_no_transaction_left;
 
 /// A transaction on two keys swaps this many heads, with its tidying up.
-const SWAPS: usize = 15;
+pub const SWAPS: usize = 15;
 
 /// Each key has a tag of its own, and each two in a row are a group.
-fn in_pairs(recipe: &mut Recipe) {
+pub fn in_pairs(recipe: &mut Recipe) {
     make_roomy(recipe, 3, 2);
     (recipe.mix.keys_per_tag, recipe.mix.tags_per_group) = (1, 2);
     recipe.mender.scrub_rest = ms(30);
 }
 
-fn transfer(from: Key, to: Key) -> Request {
+pub fn transfer(from: Key, to: Key) -> Request {
     Request::Update { changes: vec![(from, Change::Add(-7)), (to, Change::Add(7))] }
 }
 
-async fn another_server(pool: &Rc<Pool>) -> Result<(Rc<crate::pool::Node>, Caller), String> {
+pub async fn another_server(pool: &Rc<Pool>) -> Result<(Rc<crate::pool::Node>, Caller), String> {
     let node = pool.start(Role::Server);
     let caller =
         pool.eventually(ms(1000), async || node.caller().ok_or("a server has not connected".into())).await?;
@@ -34,7 +34,7 @@ async fn another_server(pool: &Rc<Pool>) -> Result<(Rc<crate::pool::Node>, Calle
 }
 
 /// A new server begins `request`, and falls asleep for `nap` at its `nth` swap of a head. Returns that server.
-async fn begin_and_sleep(
+pub async fn begin_and_sleep(
     pool: &Rc<Pool>,
     request: Request,
     nth: usize,
