@@ -46,6 +46,8 @@ pub enum SentReply {
     Nil,
     Array(Vec<SentReply>),
     Pairs(Vec<SentReply>),
+    Set(Vec<SentReply>),
+    Marked(u8, Word),
 }
 
 /// Bytes that are sent in one piece, where a `Vec` would go byte by byte.
@@ -146,6 +148,8 @@ impl From<Reply> for SentReply {
             Reply::Bulk(bytes) => SentReply::Bulk(Word(bytes)),
             Reply::Array(items) => SentReply::Array(convert(items)),
             Reply::Pairs(items) => SentReply::Pairs(convert(items)),
+            Reply::Set(items) => SentReply::Set(convert(items)),
+            Reply::Marked(marker, text) => SentReply::Marked(marker, Word(text)),
             // No command on keys answers with any other kind.
             _ => SentReply::Nil,
         }
@@ -160,6 +164,8 @@ impl From<SentReply> for Reply {
             SentReply::Integer(number) => Reply::Integer(number),
             SentReply::Bulk(Word(bytes)) => Reply::Bulk(bytes),
             SentReply::Nil => Reply::Nil,
+            SentReply::Set(items) => Reply::Set(convert(items)),
+            SentReply::Marked(marker, Word(text)) => Reply::Marked(marker, text),
             SentReply::Array(items) => Reply::Array(convert(items)),
             SentReply::Pairs(items) => Reply::Pairs(convert(items)),
         }

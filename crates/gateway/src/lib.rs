@@ -42,6 +42,7 @@ pub mod metrics;
 mod output;
 mod pipeline;
 mod post;
+mod queued_scripts;
 mod read_batch;
 mod reply;
 mod request;

@@ -34,6 +34,9 @@ pub enum Reply {
     Map(Vec<(&'static str, Reply)>),
     /// A map, as each name followed by its value.
     Pairs(Vec<Reply>),
+    Set(Vec<Reply>),
+    /// A script's double, big number or verbatim string, with its marker in RESP3. In RESP2 it is a bulk string.
+    Marked(u8, Bytes),
     /// Never sent. A script has been undone because it was too slow, and must run again in the slow lane.
     Deferred,
 }
@@ -87,9 +90,11 @@ impl Reply {
                 Reply::Status(text) => text.len(),
                 Reply::Error(text) => text.len(),
                 Reply::Text(text) | Reply::Line(text) => text.len(),
-                Reply::Bulk(bytes) => bytes.len(),
+                Reply::Bulk(bytes) | Reply::Marked(_, bytes) => bytes.len(),
                 Reply::Integer(_) | Reply::Nil | Reply::NilArray | Reply::Deferred => 0,
-                Reply::Array(items) | Reply::Pairs(items) => items.iter().map(Reply::footprint_bytes).sum(),
+                Reply::Array(items) | Reply::Pairs(items) | Reply::Set(items) => {
+                    items.iter().map(Reply::footprint_bytes).sum()
+                }
                 Reply::Map(pairs) => pairs.iter().map(|(_, value)| 64 + value.footprint_bytes()).sum(),
             }
     }
@@ -113,6 +118,18 @@ impl Reply {
             Reply::NilArray => put_number(out, b"*", -1),
             Reply::Array(items) => {
                 put_number(out, b"*", items.len());
+                items.iter().for_each(|item| item.encode(protocol, out));
+            }
+            Reply::Marked(b'=', text) if resp3 => {
+                put_number(out, b"=", text.len());
+                put_line(out, b"", text);
+            }
+            // It begins with its format and a colon.
+            Reply::Marked(b'=', text) => put_bulk(out, &text[4..]),
+            Reply::Marked(marker, text) if resp3 => put_line(out, &[*marker], text),
+            Reply::Marked(_, text) => put_bulk(out, text),
+            Reply::Set(items) => {
+                put_number(out, if resp3 { b"~" } else { b"*" }, items.len());
                 items.iter().for_each(|item| item.encode(protocol, out));
             }
             Reply::Pairs(items) => {

@@ -20,7 +20,7 @@ impl Digest {
         Digest(digest(&SHA1_FOR_LEGACY_USE_ONLY, bytes).as_ref().try_into().expect("SHA-1 has 20 bytes"))
     }
 
-    fn parse(text: &[u8]) -> Option<Digest> {
+    pub fn parse(text: &[u8]) -> Option<Digest> {
         hex::FromHex::from_hex(text).ok().map(Digest)
     }
 }

@@ -8,6 +8,7 @@ use crate::words::lowercase;
 
 /// In the year 6429, and well within the 48 bits that the pool keeps of a deadline.
 const DEADLINE_MS_MAX: i64 = (1 << 47) - 1;
+pub const TOO_LATE: Reply = Reply::fixed_error("ERR invalid expire time: it is after the year 6429");
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Clock {
@@ -46,6 +47,8 @@ impl Clock {
     fn deadline_ms(self, time: i64, now_ms: u64, command: &[u8]) -> Result<u64, Reply> {
         match time.checked_mul(self.unit_ms).and_then(|ms| ms.checked_add(self.origin_ms(now_ms))) {
             Some(deadline_ms @ ..=DEADLINE_MS_MAX) => Ok(deadline_ms.max(0) as u64),
+            // Beyond this it overflows once the present time is added.
+            Some(deadline_ms) if !self.from_now || deadline_ms < i64::MAX - DEADLINE_MS_MAX => Err(TOO_LATE),
             _ => Err(invalid_time(command)),
         }
     }

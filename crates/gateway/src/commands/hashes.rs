@@ -20,6 +20,8 @@ use crate::words::{WORD_OVERHEAD_BYTES, lowercase, parse_integer};
 const MARKER: u8 = 0xff;
 const WORD_HEADER_BYTES: usize = 5;
 
+pub const TOO_LARGE: Reply = Reply::fixed_error("ERR a hash holds at most 1 MiB; split it over several keys");
+
 type Fields = IndexMap<Bytes, Bytes>;
 
 /// The stored form of a hash. No field may come twice.
@@ -62,7 +64,7 @@ fn read_one(draft: &mut Draft, words: &[Bytes]) -> Result<Option<Bytes>, Reply> 
 fn write(draft: &mut Draft, key: &[u8], fields: &Fields) -> Result<(), Reply> {
     let length = fields.iter().map(|(field, value)| 2 * WORD_HEADER_BYTES + field.len() + value.len()).sum();
     if length > VALUE_BYTES_MAX {
-        return Err(Reply::fixed_error("ERR a hash holds at most 1 MiB; split it over several keys"));
+        return Err(TOO_LARGE);
     } else if fields.is_empty() {
         draft.delete(key);
     } else if draft.spend(length) {

@@ -347,27 +347,41 @@ pub fn apply_all(requests: &[Request], draft: &mut Draft) -> Result<Vec<Reply>, 
     Ok(replies)
 }
 
+/// A [`scripts::Call`].
 fn call_from_script(draft: &mut Draft, declared: &[Bytes], words: Vec<Bytes>) -> Answer {
     if words.iter().any(|word| word.len() > client::VALUE_BYTES_MAX) {
         return Err(Reply::fixed_error("ERR too large: a value may have 1 MiB"));
     }
-    let request = Request::new(words)?;
+    find(&words[0]).ok_or_else(|| unsupported::error(&words))?;
+    let Ok(request) = Request::new(words) else {
+        return Ok(Reply::fixed_error("ERR Wrong number of args calling Redis command from script"));
+    };
     match (request.command.name, &request.words[..]) {
         ("ping", [_]) => Ok(Reply::Status("PONG")),
         ("ping" | "echo", [_, message]) => Ok(Reply::Bulk(message.clone())),
         _ if request.is_script() || !request.runs_on_draft() => {
             Err(Reply::fixed_error("ERR This Redis command is not allowed from script"))
         }
-        _ if !request.keys().all(|key| declared.contains(key)) => {
+        _ if !request.keys().all(|key| declared.binary_search(key).is_ok()) => {
             Err(Reply::fixed_error("ERR a script may use only the keys that it is given in KEYS"))
         }
-        _ => Ok(request.apply(draft)),
+        _ => {
+            let reply = request.apply(draft);
+            let own_limits = [
+                Reply::TOO_LARGE,
+                strings::TOO_LONG,
+                hashes::TOO_LARGE,
+                expiry::TOO_LATE,
+                keyspace::PATTERN_TOO_LONG,
+            ];
+            if own_limits.contains(&reply) { Err(reply) } else { Ok(reply) }
+        }
     }
 }
 
 fn read_from_script(draft: &mut Draft, declared: &[Bytes], words: Vec<Bytes>) -> Answer {
     if let Some(Action::Keyed { writes: true, .. }) = find(&words[0]).map(|command| command.action) {
-        return Err(Reply::fixed_error("ERR Write commands are not allowed from read-only scripts."));
+        return Ok(Reply::fixed_error("ERR Write commands are not allowed from read-only scripts."));
     }
     call_from_script(draft, declared, words)
 }

@@ -19,7 +19,7 @@ use crate::script_cache::{self, Script};
 use crate::session::Session;
 use crate::words::{footprint_bytes, lowercase};
 
-const TIGHT: Limits = Limits {
+pub const TIGHT: Limits = Limits {
     time: Duration::from_millis(1),
     memory_bytes: 1 << 20,
     source_bytes: 8 << 10,
@@ -49,7 +49,10 @@ fn with_interpreter<T>(work: impl FnOnce(&Interpreter) -> T) -> T {
     INTERPRETER.with(|interpreter| work(interpreter.get_or_init(|| Interpreter::new(TIGHT))))
 }
 
-/// Answers one command of a script, which has declared these keys.
+/// Answers one command of a script, which has declared these keys. They are sorted.
+///
+/// An error that Redis would give too is a reply, which the script may catch. Any other ends the script: it would
+/// otherwise go on by a branch that it never takes in Redis, and store what it never stores there.
 pub type Call = fn(draft: &mut Draft, declared: &[Bytes], words: Vec<Bytes>) -> Answer;
 
 /// How many of the words after the first three are keys.
@@ -82,9 +85,12 @@ fn run(draft: &mut Draft, script: &Script, words: &[Bytes], call: Call) -> Answe
     let before = draft.savepoint();
     let mut time_used = draft.script_time;
     let run = Run { script, keys, arguments, time_used: &mut time_used };
+    let mut declared = keys.to_vec();
+    declared.sort_unstable();
+    let mut refusal = None;
     let answer_command = |words: Vec<Bytes>| {
         draft.spend(footprint_bytes(&words));
-        let reply = Reply::of(call(draft, keys, words));
+        let reply = call(draft, &declared, words).map_err(|error| refusal = Some(error)).ok()?;
         draft.spend(0).then_some(reply)
     };
     let ending = with_interpreter(|interpreter| interpreter.run(run, answer_command));
@@ -95,7 +101,7 @@ fn run(draft: &mut Draft, script: &Script, words: &[Bytes], call: Call) -> Answe
             return Ok(reply);
         }
         Ending::Failed(error) => error,
-        Ending::Stopped => Reply::Deferred,
+        Ending::Stopped => refusal.unwrap_or(Reply::Deferred),
     };
     draft.roll_back(before);
     Err(error)

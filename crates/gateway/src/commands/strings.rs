@@ -10,7 +10,8 @@ use crate::reply::{Answer, REPLY_BYTES_MAX, Reply, integer, quoted};
 use crate::words::lowercase;
 
 pub const OVERFLOW: Reply = Reply::fixed_error("ERR increment or decrement would overflow");
-const TOO_LONG: Reply = Reply::fixed_error("ERR string exceeds maximum allowed size (proto-max-bulk-len)");
+pub const TOO_LONG: Reply =
+    Reply::fixed_error("ERR string exceeds maximum allowed size (proto-max-bulk-len)");
 /// As in Redis.
 const FLOAT_BYTES_MAX: usize = 5 << 10;
 

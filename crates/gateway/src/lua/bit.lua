@@ -27,8 +27,8 @@ function bit.bnot(subject) return bit.bxor(subject, -1) end
 function bit.bswap(subject) return operate("bswap", number(subject), 0) end
 
 -- A negative count of digits asks for capitals.
-function bit.tohex(subject, digits)
-  digits = bit.tobit(digits or 8)
+function bit.tohex(subject, ...)
+  local digits = select("#", ...) == 0 and 8 or bit.tobit(...)
   local text = string.format(digits < 0 and "%08X" or "%08x", bit.tobit(subject) % 2^32)
   return text:sub(9 - math.min(math.abs(digits), 8))
 end

@@ -3,7 +3,7 @@
 local host = ...
 local byte, concat, format, gsub, huge = string.byte, table.concat, string.format, string.gsub, math.huge
 
-local DEPTH_MAX = 100
+local DEPTH_MAX = 1000
 local ESCAPES = { ['"'] = '\\"', ["\\"] = "\\\\", ["/"] = "\\/", ["\b"] = "\\b", ["\f"] = "\\f", ["\n"] = "\\n",
   ["\r"] = "\\r", ["\t"] = "\\t" }
 
@@ -38,28 +38,34 @@ local function encode(value, depth)
   elseif kind == "number" and -huge < value and value < huge then
     return format("%.14g", value)
   elseif kind ~= "table" then
-    error("Cannot serialise " .. tostring(value), 0)
+    error("Cannot serialise " .. kind .. (kind == "number" and ": must not be NaN or Inf" or ": type not supported"), 0)
   elseif depth > DEPTH_MAX then
     error("Cannot serialise, excessive nesting", 0)
   end
 
+  value = host.contents(value)
   local parts = {}
-  for index = 1, array_length(value) do parts[index] = encode(value[index], depth + 1) end
+  for index = 1, array_length(value) do parts[index] = encode(rawget(value, index), depth + 1) end
   if #parts > 0 then return "[" .. concat(parts, ",") .. "]" end
   for key, item in pairs(value) do
     if type(key) ~= "string" and type(key) ~= "number" then
-      error("Cannot serialise table: a key must be a number or a string", 0)
+      error("Cannot serialise table: table key must be a number or string", 0)
     end
-    parts[#parts + 1] = quote(tostring(key)) .. ":" .. encode(item, depth + 1)
+    parts[#parts + 1] = quote(type(key) == "number" and encode(key) or key) .. ":" .. encode(item, depth + 1)
   end
   return "{" .. concat(parts, ",") .. "}"
 end
 
+local function only(...)
+  if select("#", ...) ~= 1 then error("bad argument #1 (expected 1 argument)", 3) end
+  return ...
+end
+
 return {
   null = host.null,
-  encode = function(value) return encode(value, 1) end,
-  decode = function(text)
-    local value, problem = host.decode_json(tostring(text))
+  encode = function(...) return encode(only(...), 1) end,
+  decode = function(...)
+    local value, problem = host.decode_json(host.text(only(...)))
     if problem then error(problem, 2) end
     return value
   end,

@@ -20,6 +20,7 @@ local function pack(parts, value, depth)
     parts[#parts + 1] = host.pack_scalar(value)
     return
   end
+  value = host.contents(value)
   local count, is_array = measure(value)
   parts[#parts + 1] = host.pack_header(count, is_array)
   if is_array then
@@ -40,8 +41,8 @@ return {
     return table.concat(parts)
   end,
   unpack = function(packed)
-    local values, count = host.unpack_all(tostring(packed))
-    if not values then error("Bad data format or missing bytes in input.", 2) end
+    local values, count, problem = host.unpack_all(host.text(packed))
+    if problem then error(problem, 2) end
     return unpack(values, 1, count)
   end,
 }

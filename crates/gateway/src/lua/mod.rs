@@ -3,7 +3,9 @@
 //! Each thread has one interpreter, which keeps the scripts that it has compiled. `sandbox.lua` decides what a
 //! script can see and do.
 
+mod json;
 mod libraries;
+mod numbers;
 mod patterns;
 mod values;
 
@@ -92,6 +94,7 @@ impl Interpreter {
         let lua = Lua::new_with(StdLib::STRING | StdLib::TABLE | StdLib::MATH, LuaOptions::new())?;
         let host = lua.create_table()?;
         host.set("steps_max", limits.library_steps)?;
+        host.set("is_last_resort", limits.library_steps.is_infinite())?;
         host.set("give_up", lua.create_function(|_, ()| Err::<(), _>(stop()))?)?;
         host.set("afford_search", lua.create_function(move |lua, call| afford_search(lua, call, limits))?)?;
         let sha1hex = |_: &Lua, text: LuaString| Ok(Digest::of(&text.as_bytes()).to_string());
@@ -241,3 +244,6 @@ fn stop() -> mlua::Error {
 fn processor_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
+
+#[cfg(test)]
+mod tests;

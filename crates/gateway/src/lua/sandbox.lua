@@ -1,15 +1,41 @@
 -- Builds the only globals that a script can see. Returns them, and the function that runs a script among them.
 --
--- Two rules keep a script in its bounds:
+-- Three rules keep a script in its bounds, and keep it from storing what it would not store in Redis:
 --
 -- 1. The gateway looks at the clock at every call of a function, and every hundred instructions. It cannot interrupt
 --    a function that is written in C. So those that can run for long on little memory are wrapped, and say
 --    beforehand how long at worst. For a search, that is found by a rehearsal (patterns.rs).
 -- 2. A script cannot catch the error that stops it.
+-- 3. Nor can it catch an error that Redis would not have raised. It would go on by a branch that it never takes there.
 
 local host, libraries = ...
 local error, pcall, rawset, select, tostring, type = error, pcall, rawset, select, tostring, type
-local abs, insert, remove, rep, sort = math.abs, table.insert, table.remove, string.rep, table.sort
+local abs, find, insert, remove, rep, sort = math.abs, string.find, table.insert, table.remove, string.rep, table.sort
+
+-- Rule 3. Once this is set, the script ends with it.
+local refusal
+
+local function refuse(text)
+  refusal = text
+  error(text, 0)
+end
+
+-- Arguments, as a function in C takes them.
+
+function host.text(argument)
+  if type(argument) ~= "string" and type(argument) ~= "number" then
+    error("bad argument (string expected, got " .. type(argument) .. ")", 0)
+  end
+  return argument .. ""
+end
+
+function host.integer(argument)
+  local number = tonumber(argument) or error("bad argument (number expected, got " .. type(argument) .. ")", 0)
+  -- What C makes of such a number depends on the machine.
+  if not (abs(number) < 2^63) then refuse("a number is too large for an integer") end
+  local low_bits = math.modf(number) % 2^32
+  return low_bits < 2^31 and low_bits or low_bits - 2^32
+end
 
 -- Scripts share one interpreter, so nothing that they share can be changed.
 
@@ -21,9 +47,15 @@ end
 
 local function freeze(contents)
   local proxy = setmetatable({}, { __index = contents, __newindex = refuse_change, __metatable = false })
-  frozen[proxy] = true
+  frozen[proxy] = contents
   return proxy
 end
+
+-- What this returns must never reach a script.
+local function contents(subject)
+  return frozen[subject] or subject
+end
+host.contents = contents
 
 local function changeable(subject)
   if frozen[subject] then refuse_change() end
@@ -59,6 +91,8 @@ function strings.gmatch(subject, pattern)
   return string.gmatch(subject, pattern)
 end
 
+strings.gfind = strings.gmatch
+
 function strings.gsub(subject, pattern, replacement, count)
   host.afford_search("gsub", subject, pattern, replacement)
   return string.gsub(subject, pattern, replacement, count)
@@ -83,17 +117,30 @@ end
 
 -- With a comparison in Lua, the clock is looked at meanwhile.
 function tables.sort(list, is_before)
+  if is_before ~= nil and type(is_before) ~= "function" then error("bad argument #2 to 'sort' (function expected)", 2) end
   return sort(changeable(list), function(one, other)
     if is_before then return is_before(one, other) end
     return one < other
   end)
 end
 
--- Rule 2. Whatever error the gateway raises is a userdata, which a script cannot make.
+-- Rules 2 and 3.
+
+local function is_fatal(problem)
+  -- Whatever error the gateway raises is a userdata, which a script cannot make.
+  if type(problem) == "userdata" then return problem ~= host.null end
+  if type(problem) ~= "string" or #problem > 200 then return false end
+  -- When the limit on memory keeps Lua's stack from growing, its libraries raise these as ordinary errors. The stack
+  -- is also deeper here than in Redis.
+  if find(problem, "stack overflow", 1, true) or find(problem, "too many results to unpack", 1, true) then
+    if not host.is_last_resort then return true end
+    refusal = problem
+  end
+  return problem == "not enough memory"
+end
 
 local function pass_on_fatal(succeeded, ...)
-  local problem = ...
-  if not succeeded and (type(problem) == "userdata" or problem == "not enough memory") then error(problem, 0) end
+  if not succeeded and (is_fatal((...)) or refusal) then error((...), 0) end
   return succeeded, ...
 end
 
@@ -114,6 +161,7 @@ local call_command
 
 local redis = {
   LOG_DEBUG = 0, LOG_VERBOSE = 1, LOG_NOTICE = 2, LOG_WARNING = 3,
+  REPL_NONE = 0, REPL_AOF = 1, REPL_SLAVE = 2, REPL_REPLICA = 2, REPL_ALL = 3,
   REDIS_VERSION = "7.2.0", REDIS_VERSION_NUM = 0x070200,
 }
 
@@ -125,32 +173,89 @@ function redis.call(...)
   return reply
 end
 
-function redis.error_reply(text) return { err = text } end
-function redis.status_reply(text) return { ok = text } end
-function redis.sha1hex(text) return host.sha1hex(tostring(text)) end
-function redis.replicate_commands() return true end
--- A script may run several times, so what it logged would mislead.
-function redis.log() end
+local BAD_ARGUMENTS = "ERR wrong number or type of arguments"
 
-function redis.setresp(version)
-  if version ~= 2 then error("scripts see replies only as in RESP2", 2) end
+local function is_one_string(...)
+  return select("#", ...) == 1 and type((...)) == "string"
 end
 
-local globals = pick(_G, [[_VERSION assert error getmetatable ipairs next pairs rawequal rawget select setmetatable
-  tonumber tostring type]])
-globals.pcall = try
+-- The first word of an error is its code, so one word alone gets the code ERR.
+function redis.error_reply(...)
+  if not is_one_string(...) then return { err = BAD_ARGUMENTS } end
+  local text = strings.match(..., "^%-?(%Z*)")
+  local code, message = strings.match(text, "^([^ ]*) (.*)")
+  return { err = (code or "ERR") .. " " .. strings.match(message or text, "^[\r\n]*(.-)[\r\n]*$") }
+end
+
+function redis.status_reply(...)
+  return is_one_string(...) and { ok = ... } or { err = BAD_ARGUMENTS }
+end
+
+-- What is no string counts as an empty one.
+function redis.sha1hex(...)
+  if select("#", ...) ~= 1 then error({ err = "ERR wrong number of arguments" }) end
+  local text = ...
+  return host.sha1hex((type(text) == "string" or type(text) == "number") and text or "")
+end
+
+function redis.replicate_commands() return true end
+function redis.set_repl() end
+
+-- A script may run several times, so what it logged would mislead.
+function redis.log(level, ...)
+  if select("#", ...) == 0 then error({ err = "ERR redis.log() requires two arguments or more." }) end
+  level = tonumber(level) or error({ err = "ERR First argument must be a number (log level)." })
+  if not (-1 < level and level < 4) then error({ err = "ERR Invalid debug level." }) end
+end
+
+function redis.setresp(version)
+  if tonumber(version) ~= 2 then refuse("scripts see replies only as in RESP2") end
+end
+
+local globals = pick(_G, "_VERSION assert error getmetatable ipairs rawequal select setmetatable tonumber tostring type")
+
+-- As in Redis, a command's error is caught as its text.
+local function as_text(succeeded, ...)
+  local problem = ...
+  if succeeded or type(problem) ~= "table" then return succeeded, ... end
+  local text = problem.err
+  if type(text) == "string" or type(text) == "number" then return false, text end
+  return false, problem, text
+end
+
+function globals.pcall(...) return as_text(try(...)) end
 function globals.xpcall(body, handler) return handle(handler, try(body)) end
+function globals.rawget(subject, key) return rawget(contents(subject), key) end
+function globals.next(subject, key) return next(contents(subject), key) end
+function globals.pairs(subject)
+  if frozen[subject] then return globals.next, subject, nil end
+  return pairs(subject)
+end
 function globals.rawset(subject, key, value) return rawset(changeable(subject), key, value) end
 
 -- Lua's own check of the range overflows, and it then writes beyond its stack.
 function globals.unpack(list, first, last)
-  first, last = first or 1, last or #list
-  if not (abs(first) < 2^29 and abs(last) < 2^29) then error("too many results to unpack", 2) end
+  first, last = first == nil and 1 or host.integer(first), last == nil and #list or host.integer(last)
+  if first <= last and (last - first > 2^20 or last == 2^31 - 1) then refuse("too many results to unpack") end
   return unpack(list, first, last)
 end
 
+-- What Redis has, and this has not.
+for library, names in pairs({
+  [libraries.cjson] = [[decode_array_with_array_mt decode_invalid_numbers decode_max_depth encode_invalid_numbers
+    encode_keep_buffer encode_max_depth encode_number_precision encode_sparse_array new]],
+  [libraries.cmsgpack] = "unpack_limit unpack_one",
+  [redis] = "acl_check_cmd breakpoint debug",
+  [strings] = "dump",
+  [tables] = "foreach foreachi",
+}) do
+  for name in names:gmatch("%S+") do
+    library[name] = function() refuse("Passive Pool's scripts have no function '" .. name .. "'") end
+  end
+end
+local LACKING = " collectgarbage coroutine gcinfo getfenv load loadstring newproxy os setfenv struct "
+
 for name, library in pairs(libraries) do globals[name] = freeze(library) end
-globals.math = freeze(math)
 globals.redis = freeze(redis)
 globals.server = globals.redis
 globals.string = freeze(strings)
@@ -159,19 +264,24 @@ globals._G = freeze(globals)
 
 setmetatable(globals, {
   __index = function(_, name)
-    error("Script attempted to access nonexistent global variable '" .. tostring(name) .. "'", 2)
+    local problem = "Script attempted to access nonexistent global variable '" .. tostring(name) .. "'"
+    if #problem < 100 and find(LACKING, " " .. tostring(name) .. " ", 1, true) then refuse(problem) end
+    error(problem, 2)
   end,
 })
 local string_metatable = getmetatable("")
 string_metatable.__index = strings
 string_metatable.__metatable = false
 
-local function finish(...)
+local function finish(succeeded, result)
   call_command, globals.KEYS, globals.ARGV = nil, nil, nil
-  return pass_on_fatal(...)
+  if not succeeded and is_fatal(result) then error(result, 0) end
+  if refusal then return false, refusal end
+  return succeeded, result
 end
 
 return globals._G, function(script, call, keys, arguments)
   call_command, globals.KEYS, globals.ARGV = call, keys, arguments
+  refusal, host.random_state = nil, nil
   return finish(pcall(script))
 end

@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use mlua::{Lua, LuaString, Table, Value};
 
+use super::numbers;
 use crate::reply::Reply;
 
 /// Encoding and dropping a reply are recursive.
@@ -27,8 +28,8 @@ pub fn command(arguments: &Table, count: usize, mut room_bytes: usize) -> Option
     for index in 1..=count {
         let word = match arguments.raw_get(index).ok()? {
             Value::String(text) => Bytes::copy_from_slice(&text.as_bytes()),
-            Value::Integer(number) => number.to_string().into(),
-            Value::Number(number) => number.to_string().into(),
+            Value::Integer(number) => numbers::argument(number as f64).into(),
+            Value::Number(number) => numbers::argument(number).into(),
             _ => {
                 let error = "ERR Lua redis lib command arguments must be strings or integers";
                 return Some(Err(Reply::fixed_error(error)));
@@ -76,21 +77,63 @@ fn to_reply_at(
         Value::String(text) => Reply::Bulk(Bytes::copy_from_slice(&text.as_bytes())),
         Value::Table(_) if is_late() => return None,
         Value::Table(_) if depth == DEPTH_MAX => Reply::fixed_error("ERR reached lua stack limit"),
-        Value::Table(table) => match (text_field(table, "err"), text_field(table, "ok")) {
-            (Some(error), _) => Reply::error(error),
-            (None, Some(status)) => Reply::Line(status.replace(['\r', '\n'], " ")),
-            (None, None) => {
+        Value::Table(table) => match scalar_in(table) {
+            Some(reply) => reply,
+            None => {
                 *room_bytes = room_bytes.checked_sub(size_of::<Reply>())?;
-                let items = table
-                    .sequence_values()
-                    .map(|item| to_reply_at(&item.ok()?, depth + 1, room_bytes, is_late));
-                return items.collect::<Option<_>>().map(Reply::Array);
+                return collection_in(table, |item| to_reply_at(&item, depth + 1, room_bytes, is_late));
             }
         },
         _ => Reply::Nil,
     };
     *room_bytes = room_bytes.checked_sub(reply.footprint_bytes())?;
     Some(reply)
+}
+
+/// A table with one of these fields stands for a reply that Lua has no type for.
+fn scalar_in(table: &Table) -> Option<Reply> {
+    let field = |table: &Table, name| table.raw_get::<Value>(name).ok();
+    let string = |table: &Table, name| Some(field(table, name)?.as_string()?.as_bytes().to_vec());
+    let double = || {
+        let number = field(table, "double")?;
+        let number = number.as_number().or(number.as_integer().map(|whole| whole as f64))?;
+        Some(Reply::Marked(b',', numbers::double(number).into()))
+    };
+    let big_number = || {
+        let digits = string(table, "big_number")?.into_iter();
+        Some(Reply::Marked(
+            b'(',
+            digits.map(|byte| if b"\r\n".contains(&byte) { b' ' } else { byte }).collect(),
+        ))
+    };
+    let verbatim = || {
+        let parts = field(table, "verbatim_string")?;
+        let (mut format, text) = (string(parts.as_table()?, "format")?, string(parts.as_table()?, "string")?);
+        format.resize(3, b' ');
+        Some(Reply::Marked(b'=', [&format[..], b":", &text].concat().into()))
+    };
+    let status = || Some(Reply::Line(text_field(table, "ok")?.replace(['\r', '\n'], " ")));
+    text_field(table, "err")
+        .map(Reply::error)
+        .or_else(status)
+        .or_else(double)
+        .or_else(big_number)
+        .or_else(verbatim)
+}
+
+fn collection_in(table: &Table, mut convert: impl FnMut(Value) -> Option<Reply>) -> Option<Reply> {
+    let mut items = Vec::new();
+    if let Value::Table(map) = table.raw_get("map").ok()? {
+        for pair in map.pairs() {
+            let (name, item) = pair.ok()?;
+            items.extend([convert(name)?, convert(item)?]);
+        }
+        Some(Reply::Pairs(items))
+    } else if let Value::Table(set) = table.raw_get("set").ok()? {
+        set.pairs::<Value, Value>().map(|pair| convert(pair.ok()?.0)).collect::<Option<_>>().map(Reply::Set)
+    } else {
+        table.sequence_values().map(|item| convert(item.ok()?)).collect::<Option<_>>().map(Reply::Array)
+    }
 }
 
 /// What a script has raised, as the text of an error reply.

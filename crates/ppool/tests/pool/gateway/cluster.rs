@@ -41,9 +41,45 @@ fn a_client_is_sent_to_the_home_of_its_key() {
     assert_eq!(first.call("READONLY"), "+OK");
     assert_eq!(first.call("STRLEN foo"), ":1");
     assert_eq!(first.call("INCR foo"), moved);
+}
 
-    let sizes: Vec<_> = addresses.iter().map(|address| Wire::connect(address).call("DBSIZE")).collect();
-    assert_eq!(sizes, [":3"; 3], "a gateway hides keys");
+/// Three gateways that know each other, with one key at home in each.
+fn start_with_keys() -> (Pool, Vec<String>) {
+    let (pool, addresses) = start();
+    eventually("each gateway lists all", || addresses.iter().all(|address| serving(address).len() == 3));
+    assert_eq!(Wire::connect(&addresses[0]).call("MSET hello 1 c 1 foo 1"), "+OK");
+    (pool, addresses)
+}
+
+/// What `KEYS` and `DBSIZE` come to for a client that asks these gateways, and joins their answers.
+fn listed_by(addresses: &[String]) -> (Vec<String>, usize) {
+    let (mut keys, mut count) = (Vec::new(), 0);
+    for mut wire in addresses.iter().map(|address| Wire::connect(address)) {
+        keys.extend(wire.call("KEYS *").split(' ').skip(2).step_by(2).map(String::from));
+        count += wire.call("DBSIZE")[1..].parse::<usize>().unwrap();
+    }
+    keys.sort();
+    (keys, count)
+}
+
+fn each_key_once() -> (Vec<String>, usize) {
+    (["c", "foo", "hello"].map(String::from).into(), 3)
+}
+
+#[test]
+fn a_client_that_asks_any_one_gateway_gets_each_key_once() {
+    let (_pool, addresses) = start_with_keys();
+    for one in addresses.chunks(1) {
+        assert_eq!(listed_by(one), each_key_once(), "a gateway hides keys");
+    }
+}
+
+/// A known issue. journal/bug-cluster-listings-repeat.md shows that this test and the one above cannot both pass.
+#[test]
+#[should_panic(expected = "a key is listed once for each gateway")]
+fn a_client_that_asks_every_gateway_gets_each_key_once() {
+    let (_pool, addresses) = start_with_keys();
+    assert_eq!(listed_by(&addresses), each_key_once(), "a key is listed once for each gateway");
 }
 
 #[test]

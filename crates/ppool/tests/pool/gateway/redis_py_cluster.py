@@ -12,7 +12,9 @@ pipeline = client.pipeline()
 for key in keys:
     pipeline.set(key, 0)
 assert pipeline.execute() == [True] * len(keys)
-assert sorted(client.scan_iter("counter:*")) == sorted(3 * [key.encode() for key in keys]), "each gateway lists all"
+assert set(client.scan_iter("counter:*")) == {key.encode() for key in keys}
+# This goes to one gateway only.
+assert sorted(client.keys("counter:*")) == sorted(key.encode() for key in keys)
 assert client.mget_nonatomic(keys) == [b"0"] * len(keys)
 
 

@@ -7,7 +7,7 @@ use testkit::{Pool, Redis, Reply, Wire, free_address, metric};
 use super::spawn_gateway;
 
 /// Too much for a serving thread on any machine, so a script that has it goes to the slow lane.
-const SLOWLY: &str = "local ballast = string.rep('x', 2e6) ";
+pub const SLOWLY: &str = "local ballast = string.rep('x', 2e6) ";
 
 struct Scene {
     _pool: Pool,
@@ -57,6 +57,34 @@ fn a_script_that_raises_an_error_changes_nothing() {
         scene.assert_fails(&write_then("redis.call('SET', KEYS[2], 1) error('no')"), &["k", "other"], "no");
         assert_eq!(scene.redis.call(&["EXISTS", "k", "other"]), Reply::Integer(0));
     }
+}
+
+#[test]
+fn a_script_cannot_catch_an_error_that_redis_would_not_raise() {
+    let mut scene = Scene::start();
+    for (attempt, complaint) in [
+        ("redis.pcall('GET', 'other')", "given in KEYS"),
+        ("redis.pcall('LPUSH', KEYS[1], 1)", "lists are not a goal"),
+        ("redis.pcall('DBSIZE')", "not allowed from script"),
+        ("redis.pcall('SETRANGE', KEYS[1], 2e6, 'x')", "maximum allowed size"),
+        ("redis.pcall('HSET', KEYS[1], ('f'):rep(6e5), ('v'):rep(6e5))", "at most 1 MiB"),
+        ("redis.pcall('SET', KEYS[1], 1, 'EXAT', 1e12)", "6429"),
+        ("pcall(function() return struct.pack('b', 1) end)", "'struct'"),
+        ("xpcall(function() cjson.encode_sparse_array(true) end, type)", "'encode_sparse_array'"),
+        ("pcall(pcall, redis.setresp, 3)", "RESP2"),
+    ] {
+        for lane in ["", SLOWLY] {
+            scene.assert_fails(&format!("{lane} {attempt} redis.call('SET', KEYS[1], 1)"), &["k"], complaint);
+        }
+    }
+    assert_eq!(scene.eval("return redis.call('EXISTS', KEYS[1])", &["k"]), Reply::Integer(0));
+}
+
+#[test]
+fn slow_scripts_draw_different_random_numbers() {
+    let mut scene = Scene::start();
+    let draw = format!("{SLOWLY} return {{math.random(2^30), math.random(2^30)}}");
+    assert_ne!(scene.eval(&draw, &[]), scene.eval(&draw, &[]));
 }
 
 #[test]

@@ -1,0 +1,23 @@
+# A client that asks every gateway gets each key from each (open: no rule avoids it)
+
+**How it shows.** With `--cluster` and three gateways, redis-py's `scan_iter()` yields each key three times. So does `KEYS`, if it is sent to all, and `DBSIZE` adds up to
+three times the count. Two tests had come to demand that. They now demand only that no key is missed.
+
+**Cause.** Each gateway answers for the whole pool. We promise that any one gateway lists every key, and a gap is worse than a repeat.
+
+**No rule gives both.** Take gateways A and B, and a pool with one key. In one run, a client asks A for `KEYS *` and then B, and joins the answers. In another, one client asks
+only A, and then a second on the same machine asks only B. The gateways get the same bytes at the same times in both. In the second run both must list the key, so they do in the first.
+
+Both runs are made by stock clients. We recorded what redis-py 8's `RedisCluster` sends. Its `keys()` and `dbsize()` ask **one** gateway, and `scan_iter()` and
+`keys(target_nodes="primaries")` ask all. A connection carries the same greeting either way. `CLUSTER SLOTS` goes over another connection, to one gateway.
+
+| rule | fault |
+|---|---|
+| The first gateway answers, and the others find nothing (built, and taken out) | A client that asks another one, or has an old map, finds an empty pool. |
+| The gateway that has run longest answers (built, and not kept) | The same, for a client that asks one. |
+| Each answers for its own hash slots, as in Redis | `RedisCluster.keys()` misses most keys, and any scan misses the hash slots that move meanwhile. |
+| The same, but only on a connection that has sent `CLUSTER SLOTS` | The connections that list have not sent it. |
+| The same, but only on a second port, which `CLUSTER SLOTS` names | `RedisCluster.keys()` goes to that port too. |
+| A gateway finds nothing if that address has just asked another | The second of two clients on one machine finds nothing. |
+
+**Tests.** `gateway::cluster::a_client_that_asks_every_gateway_gets_each_key_once` is expected to fail. `a_client_that_asks_any_one_gateway_gets_each_key_once` holds the promise.
