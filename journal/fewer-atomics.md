@@ -1,5 +1,7 @@
 # Three atomics for a put
 
+**This choice has been undone:** [a late copy could hide a write](bug-late-copy-hides-a-write.md). A put takes twelve atomics.
+
 **Problem.** An overwrite took 9 CASes and an insert 12. Three swap heads, and the rest set the words of the summaries, so that the loser of a race
 leaves the winner's summary alone ([layout.md](layout.md)). A card does about 2 million atomics a second, by public benchmarks, so three boxes would take 0.67 million puts.
 
@@ -31,7 +33,7 @@ Thousand overwrites a second on four cores, alternating:
 | CAS | 196 | 184 | 206 | 155 | 86 | 128 |
 | both | 262 | 180 | 212 | 125 | 147 | 150 |
 
-**What a call asks of the cards,** on a quiet server, for a bucket with one key. [A test](../crates/sim/src/scenarios/costs.rs) holds these figures. Each frame also reads the epoch.
+**What a call asks of the cards,** on a quiet server, for a bucket with one key. [A test](../crates/sim/src/scenarios/costs.rs) holds today's figures. Each frame also reads the epoch.
 
 | | frames | round trips | atomics | requests, if visible is durable | fences | requests, with flushes | fences | of which a call waits for |
 |---|---|---|---|---|---|---|---|---|

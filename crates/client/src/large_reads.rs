@@ -57,7 +57,7 @@ impl LargeReads {
 
     /// [`Step::record`]. The value that it holds comes along if that is `wanted`, and there is room.
     pub async fn record(&self, step: &Step, source: Replica, wanted: bool) -> Result<Rc<Record>, Fault> {
-        let room = match Head::from_word(step.slot(source).head, step.geometry()) {
+        let room = match step.slot(source).sound_head(step.geometry(), step.bucket) {
             Some(Head::Record { extent, .. }) if wanted => self.try_reserve(extent.bytes as usize),
             _ => None,
         };

@@ -1,25 +1,41 @@
-//! Finding the one bit that has flipped in a header or a blob, by trying each against the checksum.
+//! Finding the one bit that has flipped in a header, a list of pieces or a blob.
 //!
-//! A checksum has 64 bits and there are at most 2^16 bits to try, so a wrong one passes once in 2^48 searches.
+//! Every sweep looks at each damaged header and list, and a box may have millions. So the last 16 bits of their checksum
+//! are a **locator**, which tells the bit. In a blob each bit is tried: at most 2^16, against a checksum of 64 bits.
 
-use std::ops::Range;
-
+use crate::bits::{checksum, words};
 use crate::geometry::{Bucket, Geometry};
-use crate::record::{Entry, FIXED_BYTES, Header, Parsed};
+use crate::record::{Entry, Header, LENGTH_BITS, Parsed, header_checksum};
 
 /// The time of a search grows with the square of the length. At this length it takes some tens of milliseconds.
 const SEARCHED_BYTES_MAX: usize = 8 << 10;
+const LOCATOR_BITS: u32 = 16;
 
-/// Flips each bit within `range` in turn, and leaves flipped the first that makes `bytes` sound.
+/// A checksum of whole words: `hash 48 | locator 16`. The locator is the XOR of the positions of all bits that are set.
+#[inline]
+pub(crate) fn locating_checksum(seed: u64, bytes: &[u8]) -> u64 {
+    let parity = |word: u64| u64::from(word.count_ones() & 1);
+    let fold = |(all, rows), (index, word)| (all ^ word, rows ^ (index * parity(word)));
+    let (all, rows) = (0..).zip(words(bytes)).fold((0, 0), fold);
+    let positions = (0..64).fold(rows << 6, |sum, bit| sum ^ (bit * (all >> bit & 1)));
+    checksum(seed, bytes) << LOCATOR_BITS | u64::from(positions as u16)
+}
+
+/// The bits of which one may have flipped, if `bytes` begin with the [`locating_checksum`] of their rest, which is now `found`.
+pub(crate) fn suspects(bytes: &[u8], found: u64) -> impl Iterator<Item = usize> + use<> {
+    let difference = words(bytes).next().unwrap_or_default() ^ found;
+    let in_rest = (64 + usize::from(difference as u16)..bytes.len() * 8).step_by(1 << LOCATOR_BITS);
+    [difference.trailing_zeros() as usize].into_iter().chain(in_rest)
+}
+
+/// Flips each of `bits` in turn, and leaves flipped the first that makes `bytes` sound.
 pub(crate) fn undo_flip<T>(
     bytes: &mut [u8],
-    range: Range<usize>,
+    bits: impl Iterator<Item = usize>,
     open: impl Fn(&[u8]) -> Option<T>,
 ) -> Option<T> {
-    if range.end > SEARCHED_BYTES_MAX.min(bytes.len()) {
-        return None;
-    }
-    for (byte, bit) in range.flat_map(|byte| (0..8).map(move |bit| (byte, 1 << bit))) {
+    let length = bytes.len();
+    for (byte, bit) in bits.map(|bit| (bit / 8, 1 << (bit % 8))).filter(|&(byte, _)| byte < length) {
         bytes[byte] ^= bit;
         if let Some(opened) = open(bytes) {
             return Some(opened);
@@ -36,13 +52,11 @@ impl Header {
             Parsed::Sound(header) => Some(header),
             Parsed::Longer(_) | Parsed::Damaged => None,
         };
-        parse(record).or_else(|| undo_flip(record, 0..FIXED_BYTES, parse)).or_else(|| {
-            // The flip is not in the fixed part, so the length that it states is true.
-            let Parsed::Longer(length) = Header::parse(geometry, bucket, head, record.get(..FIXED_BYTES)?)
-            else {
-                return None;
-            };
-            undo_flip(record, FIXED_BYTES..length, parse)
+        parse(record).or_else(|| undo_flip(record, LENGTH_BITS, parse)).or_else(|| {
+            // The length that it states is true, then.
+            let header = record.get(..Header::stated_bytes(record)?)?;
+            let suspects = suspects(header, header_checksum(geometry, bucket, head, &header[8..]));
+            undo_flip(record, suspects, parse)
         })
     }
 }
@@ -53,7 +67,8 @@ impl Entry {
         let blob = blob.get_mut(..self.blob_bytes());
         let Some((key, value)) = blob.map(|it| it.split_at_mut(self.key_bytes.into())) else { return false };
         let restore = |bytes: &mut [u8], is_sound: &dyn Fn(&[u8]) -> bool| {
-            is_sound(bytes) || undo_flip(bytes, 0..bytes.len(), |it| is_sound(it).then_some(())).is_some()
+            let bits = 0..if bytes.len() > SEARCHED_BYTES_MAX { 0 } else { bytes.len() * 8 };
+            is_sound(bytes) || undo_flip(bytes, bits, |it| is_sound(it).then_some(())).is_some()
         };
         restore(key, &|key| geometry.fingerprint(key) == self.key_fingerprint())
             && restore(value, &|value| self.vouches_for(geometry, value))

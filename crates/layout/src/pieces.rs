@@ -1,21 +1,23 @@
 //! A blob or a header for which no hole is large enough lies in **pieces**, and a list takes its place.
 //!
 //! ```text
-//! list    checksum 63, nested 1 | a word for each piece, in order
+//! list    nested 1, checksum 63 | a word for each piece, in order
 //! piece   address / 8: 39 | bytes 25
 //! ```
 //!
 //! A list for which no hole is large enough lies in pieces too, and the list of those is *nested*. So any bytes fit
 //! in any holes, and free space is one number.
 
-use crate::bits::{bits, checksum, words};
-use crate::flip::undo_flip;
+use crate::bits::{bits, words};
+use crate::flip::{locating_checksum, suspects, undo_flip};
 use crate::geometry::{Extent, Plan};
+use crate::head::RECORD_BYTES_MAX;
 
 /// Smaller holes are left until a neighbour is freed. Each must hold more than the words that list it.
 pub const HOLE_BYTES_MIN: u32 = 32;
 /// What a hole may lose to lists, with nesting.
 const HOLE_LOSS_BYTES: u32 = 16;
+const NESTED_BIT: usize = 63;
 /// What one blob or header may lose to the checksums of its lists, and to the end of its last hole.
 const ITEM_LOSS_BYTES: u64 = 48;
 
@@ -70,7 +72,11 @@ impl PieceList {
     /// The list that is in `bytes`, but for at most one flipped bit. That bit is put right.
     pub fn restore(plan: &Plan, bytes: &mut [u8]) -> Option<PieceList> {
         let parse = |bytes: &[u8]| PieceList::parse(plan, bytes);
-        parse(bytes).or_else(|| undo_flip(bytes, 0..bytes.len(), parse))
+        parse(bytes).or_else(|| {
+            let (&first, listed) = bytes.split_first_chunk()?;
+            let found = first_word(plan, u64::from_le_bytes(first) >> NESTED_BIT == 1, listed);
+            undo_flip(bytes, suspects(bytes, found).chain([NESTED_BIT]), parse)
+        })
     }
 
     /// The same, but the bit stays as it is. This is for a sweep, which must keep the pieces until the list is restored.
@@ -82,7 +88,7 @@ impl PieceList {
     pub fn parse(plan: &Plan, bytes: &[u8]) -> Option<PieceList> {
         let (&first, listed) = bytes.split_first_chunk()?;
         let first = u64::from_le_bytes(first);
-        let nested = first & 1 == 1;
+        let nested = first >> NESTED_BIT == 1;
         if first != first_word(plan, nested, listed) {
             return None;
         }
@@ -90,11 +96,13 @@ impl PieceList {
         let pieces: Vec<_> = words(listed).map(piece).collect();
         let total_bytes: u64 = pieces.iter().map(|piece| u64::from(piece.bytes)).sum();
         let is_in_heap = |piece: &Piece| plan.segment_of(piece.extent()).is_some();
-        let is_possible = total_bytes <= plan.geometry.segment_bytes.into() && pieces.iter().all(is_in_heap);
+        let is_possible = total_bytes <= plan.geometry.segment_bytes.min(RECORD_BYTES_MAX).into()
+            && pieces.iter().all(is_in_heap);
         is_possible.then_some(PieceList { pieces, nested })
     }
 }
 
 fn first_word(plan: &Plan, nested: bool, listed: &[u8]) -> u64 {
-    checksum(plan.geometry.seed ^ u64::from(nested), listed) << 1 | u64::from(nested)
+    let sum = locating_checksum(plan.geometry.seed ^ u64::from(nested), listed);
+    u64::from(nested) << NESTED_BIT | bits(sum, 0, NESTED_BIT as u32)
 }

@@ -6,6 +6,12 @@
 //! tie       the head, with a checksum of the bucket, the fields and the subject XORed into its upper 50 bits
 //! ```
 //!
+//! The fields and the subject are stored with the head XORed in. So every swap changes all three words, and the CASes of
+//! one that has lost find nothing that they expect.
+//!
+//! Where there is no summary, the words still say what the head is for. Beside a folded head, the subject is its bucket.
+//! Beside a record it is a **pledge**, a hash of the record's vote and author, and the tie's checksum is inverted.
+//!
 //! A summary is believed only if its tie names the head beside it. Head words repeat when space is reused, and a
 //! power loss may keep any mix of old and new words. So a swap never publishes a head that the tie it found could
 //! name, whatever the other two words are.
@@ -13,13 +19,14 @@
 use protocol::{Answer, Rank, Remains, Replica, Vote};
 
 use crate::bits::{RankPacking, bits, checksum_words, class_bytes};
-use crate::geometry::{Bucket, Extent, Fingerprint, Geometry};
+use crate::geometry::{Bucket, Extent, Fingerprint, Geometry, SLOT_BYTES};
 use crate::head::{CHECK_BITS, Head};
 use crate::record::{Entry, Header, Role, Version};
 
 /// A state whose rank fits none of these has no summary, and costs one more round trip.
 const SUMMARY_RANK: RankPacking<4> = RankPacking([[8, 6, 43], [14, 6, 37], [12, 14, 31], [26, 6, 25]]);
 const FLAG_BITS: u32 = 5;
+const PLEDGE_MARK: u64 = !0 << CHECK_BITS;
 
 /// What most steps need to know of a replica's state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -83,10 +90,70 @@ fn tie_mask(geometry: &Geometry, bucket: Bucket, fields: u64, subject: u64) -> u
     checksum_words(geometry.seed, [bucket.to_word(), fields, subject]) << CHECK_BITS
 }
 
+#[inline]
+fn tied_words(geometry: &Geometry, bucket: Bucket, head: u64, fields: u64, subject: u64) -> [u64; 3] {
+    let (fields, subject) = (fields ^ head, subject ^ head);
+    [fields, subject, head ^ tie_mask(geometry, bucket, fields, subject)]
+}
+
+#[inline]
+fn folded_words(geometry: &Geometry, bucket: Bucket, head: u64) -> [u64; 3] {
+    tied_words(geometry, bucket, head, 0, bucket.to_word())
+}
+
+fn pledge_words(geometry: &Geometry, bucket: Bucket, head: u64, header: &Header) -> [u64; 3] {
+    let (Header { promised, state }, view) = (header, header.state.rank.view);
+    let (Rank { seq, .. }, author) = (state.rank, state.author);
+    let vouched = [view.generation.0, view.number, seq, promised.generation.0, promised.number, author];
+    let [fields, pledge, tie] = tied_words(geometry, bucket, head, 0, checksum_words(geometry.seed, vouched));
+    [fields, pledge, tie ^ PLEDGE_MARK]
+}
+
 impl Slot {
-    /// What every slot of a new array holds.
-    pub fn initial(geometry: &Geometry) -> Slot {
-        Slot { head: Head::Folded(Rank::default()).to_word(geometry), summary: [0; 3] }
+    /// What a slot of a new array holds.
+    pub fn initial(geometry: &Geometry, bucket: Bucket) -> Slot {
+        let head = Slot::initial_head(geometry, bucket.index);
+        Slot { head, summary: folded_words(geometry, bucket, head) }
+    }
+
+    /// The head of a bucket that has never been written. It is the same in every partition.
+    #[inline]
+    pub fn initial_head(geometry: &Geometry, index: u32) -> u64 {
+        Head::Folded(Rank::default()).to_word(geometry, Bucket { index, ..Bucket::default() })
+    }
+
+    /// The words to put beside the `head` of `header`.
+    #[inline]
+    pub fn words_beside(geometry: &Geometry, bucket: Bucket, head: u64, header: &Header) -> [u64; 3] {
+        if Head::is_folded(head) {
+            return folded_words(geometry, bucket, head);
+        }
+        Slot::summary_words(geometry, bucket, head, &Summary::of(header))
+            .unwrap_or_else(|| pledge_words(geometry, bucket, head, header))
+    }
+
+    /// Whether this is the folded slot of another bucket, whose head's short hash fits here by chance.
+    #[inline]
+    fn is_misplaced(&self, geometry: &Geometry, bucket: Bucket) -> bool {
+        let named = Bucket::from_word(self.summary[1] ^ self.head);
+        Head::is_folded(self.head)
+            && named != bucket
+            && self.summary == folded_words(geometry, named, self.head)
+    }
+
+    /// The head, if it is sound and belongs here.
+    #[inline]
+    pub fn sound_head(&self, geometry: &Geometry, bucket: Bucket) -> Option<Head> {
+        Head::from_word(self.head, geometry, bucket).filter(|_| !self.is_misplaced(geometry, bucket))
+    }
+
+    /// Whether the words beside the head were made for another record than `header`. Head words repeat, so an earlier
+    /// record of the bucket passes its checksum if the write that should have replaced it was lost.
+    #[inline]
+    pub fn disowns(&self, geometry: &Geometry, bucket: Bucket, header: &Header) -> bool {
+        let tied_head = self.tied_head(geometry, bucket);
+        (tied_head == self.head || tied_head ^ PLEDGE_MARK == self.head)
+            && self.summary != Slot::words_beside(geometry, bucket, self.head, header)
     }
 
     #[inline]
@@ -95,9 +162,10 @@ impl Slot {
         Slot { head: word(0), summary: [word(1), word(2), word(3)] }
     }
 
-    pub fn to_bytes(self) -> Vec<u8> {
+    pub fn to_bytes(self) -> [u8; SLOT_BYTES] {
         let [fields, subject, tie] = self.summary;
-        [self.head, fields, subject, tie].map(u64::to_le_bytes).concat()
+        let words = [self.head, fields, subject, tie].map(u64::to_le_bytes);
+        words.as_flattened().try_into().expect("a slot is four words")
     }
 
     /// The words to put beside `head`, unless the summary is one of the rare ones that do not fit.
@@ -121,7 +189,7 @@ impl Slot {
         ];
         let fields = flags.into_iter().fold(rank, |fields, flag| fields << 1 | u64::from(flag));
         let subject = summary.subject.unwrap_or_default().0;
-        Some([fields, subject, head ^ tie_mask(geometry, bucket, fields, subject)])
+        Some(tied_words(geometry, bucket, head, fields, subject))
     }
 
     /// False if no summary with this slot's tie can count beside `head`.
@@ -141,14 +209,14 @@ impl Slot {
     #[inline]
     pub fn summary(&self, geometry: &Geometry, bucket: Bucket) -> Option<Summary> {
         if Head::is_folded(self.head) {
-            let Head::Folded(rank) = Head::from_word(self.head, geometry)? else { return None };
+            let Head::Folded(rank) = self.sound_head(geometry, bucket)? else { return None };
             return Some(Summary { vote: Vote { rank, promised: rank.view }, ..Summary::default() });
         }
         // The same bit flipped in the head and in the tie would pass, so the head's own check must hold too.
-        if self.tied_head(geometry, bucket) != self.head || Head::from_word(self.head, geometry).is_none() {
+        if self.tied_head(geometry, bucket) != self.head || self.sound_head(geometry, bucket).is_none() {
             return None;
         }
-        let [fields, subject, _] = self.summary;
+        let [fields, subject, _] = self.summary.map(|word| word ^ self.head);
         let rank = SUMMARY_RANK.unpack(fields >> FLAG_BITS);
         Some(Summary {
             vote: Vote { rank, promised: rank.view },
@@ -162,19 +230,19 @@ impl Slot {
     }
 
     /// Whether the mender has taken this slot out of agreement. Unlike a flipped bit, that cannot undo itself.
-    pub fn is_quarantined(&self, geometry: &Geometry) -> bool {
-        Head::from_word(self.head, geometry).is_none()
-            && Head::from_word(Head::toggle_quarantine(self.head), geometry).is_some()
+    pub fn is_quarantined(&self) -> bool {
+        Head::passes_check(Head::toggle_quarantine(self.head))
     }
 
     /// The head if it is sound. Otherwise what it was before it was quarantined, or before one of its bits flipped,
     /// or two if the summary still names it. A sweep keeps what this names, so that such damage destroys no evidence.
     pub fn readable_head(&self, geometry: &Geometry, bucket: Bucket) -> Option<u64> {
-        Head::restore(self.head, geometry).or_else(|| {
+        let readable = Head::restore(self.head, geometry, bucket).or_else(|| {
             let tied = Some(self.tied_head(geometry, bucket)).filter(|it| (it ^ self.head).count_ones() == 2);
             let mut candidates = tied.into_iter().chain([Head::toggle_quarantine(self.head)]);
-            candidates.find(|&word| Head::from_word(word, geometry).is_some())
-        })
+            candidates.find(|&word| Head::from_word(word, geometry, bucket).is_some())
+        });
+        readable.filter(|&head| !Slot { head, ..*self }.is_misplaced(geometry, bucket))
     }
 
     /// What this slot still tells of a replica whose head or record is not sound.
@@ -183,7 +251,7 @@ impl Slot {
         let exactly = self.readable_head(geometry, bucket).and_then(rank_under);
         // The summary may be that of an earlier head, or of a swap that lost.
         let trace = rank_under(self.tied_head(geometry, bucket));
-        if self.is_quarantined(geometry) {
+        if self.is_quarantined() {
             return Answer::Quarantined(exactly.or(trace));
         }
         Answer::Damaged(
@@ -195,7 +263,8 @@ impl Slot {
     pub fn quarantined_head(geometry: &Geometry, readable: Option<u64>, nonce: u64) -> u64 {
         // If nothing is left, it names an empty record at a random address, so that no two are alike.
         let extent = Extent { address: (bits(nonce, 0, 39) | 1) * 8, bytes: 0 };
-        let nothing = || Head::Record { extent, external: false, expires: false }.to_word(geometry);
+        let nothing =
+            || Head::Record { extent, external: false, expires: false }.to_word(geometry, Bucket::default());
         Head::toggle_quarantine(readable.unwrap_or_else(nothing))
     }
 }

@@ -270,7 +270,8 @@ impl Walk<'_> {
 }
 
 fn size_of_bucket(geometry: &Geometry, slots: &Slots, offset: u32) -> Size {
-    let size = |(_, slot): (Replica, layout::Slot)| match Head::from_word(slot.head, geometry) {
+    // Only a folded head depends on its bucket.
+    let size = |(_, slot): (Replica, layout::Slot)| match slot.sound_head(geometry, Bucket::default()) {
         Some(Head::Record { extent, external, .. }) => {
             Size { record_bytes: extent.bytes.into(), has_external: external }
         }

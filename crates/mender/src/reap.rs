@@ -100,12 +100,12 @@ async fn survey(step: &Step, soon: Duration) -> Result<Survey, Fault> {
     let mut headers = Vec::new();
     for offset in 0..count {
         let (_, slot) = slots.at(offset).next().ok_or(Fault::Silent)?;
+        let bucket = Bucket { index: first.index + offset, ..first };
         if !Head::is_folded(slot.head)
-            && let Some(Head::Record { extent, expires: true, .. }) = Head::from_word(slot.head, geometry)
+            && let Some(Head::Record { extent, expires: true, .. }) = slot.sound_head(geometry, bucket)
             && lease.plan.segment_of(extent).is_some()
         {
             let length = Header::GUESS_BYTES.min(extent.bytes as usize);
-            let bucket = Bucket { index: first.index + offset, ..first };
             headers.push((bucket, slot.head, lease.link.read(extent.address, length, Flush::No)));
         }
     }

@@ -126,7 +126,7 @@ async fn add_levels(leader: &Leader<'_>, lease: &Rc<Lease>, had: u8, level: u8) 
     board::grace(leader.host(), link, leader.config.patience).await?;
 
     let indexes = plan.geometry.buckets_at(had)..plan.geometry.buckets_at(level);
-    fill_slots(link, plan, (0..plan.geometry.arrays).map(Array), indexes).await?;
+    fill_slots(link, plan, (0..plan.geometry.arrays).map(|it| (Array(it), None)), indexes).await?;
     // By CAS, since a write could be lost to the CAS that mends this word.
     let old = link.read(plan.level_word(), 8, Flush::No).word().await?;
     let found = link.cas(plan.level_word(), old, level_word(level), Flush::Yes).word().await?;

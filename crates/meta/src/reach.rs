@@ -32,33 +32,34 @@ pub async fn reachable(
     let mut extents = Vec::new();
     let mut directories = Vec::new();
     let mut has_read_all = true;
-    let initial = Slot::initial(geometry).head;
     let slots = (first.index..).zip(slots.chunks(SLOT_BYTES).map(Slot::from_bytes));
-    for (index, slot) in slots.filter(|(_, slot)| slot.head != initial) {
+    for (index, slot) in slots.filter(|&(index, slot)| slot.head != Slot::initial_head(geometry, index)) {
         // What a damaged or quarantined head named is kept too. It may be all that is left of a write.
         let Some(word) = slot.readable_head(geometry, Bucket { index, ..first }) else {
             has_read_all = false;
             continue;
         };
-        let Some(Head::Record { extent, external, .. }) = Head::from_word(word, geometry) else { continue };
-        extents.push((Bucket { index, ..first }, extent));
+        let (bucket, slot) = (Bucket { index, ..first }, Slot { head: word, ..slot });
+        let Some(Head::Record { extent, external, .. }) = slot.sound_head(geometry, bucket) else { continue };
+        extents.push((bucket, extent));
         if external && plan.segment_of(extent).is_some() {
             let header = link.read(extent.address, Header::GUESS_BYTES.min(extent.bytes as usize), Flush::No);
-            directories.push((Bucket { index, ..first }, word, extent, header));
+            directories.push((bucket, slot, extent, header));
         }
     }
     // Each further read is sent before any is waited for.
     let mut lists = Vec::new();
     let mut unusual = Vec::new();
-    for (bucket, word, extent, start) in directories {
+    for (bucket, slot, extent, start) in directories {
         let start = start.await?;
-        match Header::parse(geometry, bucket, word, &start) {
+        match Header::parse(geometry, bucket, slot.head, &start) {
+            Parsed::Sound(header) if slot.disowns(geometry, bucket, &header) => has_read_all = false,
             Parsed::Sound(header) => {
                 extents.extend(repeat(bucket).zip(outside(&header, extent)));
                 lists.extend(lists_of(&header).map(|list| (bucket, read_list(link, list, extent, &start))));
             }
             _ => unusual.push(
-                reach_of_unusual(link, plan, bucket, word, extent, start).map_ok(move |it| (bucket, it)),
+                reach_of_unusual(link, plan, bucket, slot, extent, start).map_ok(move |it| (bucket, it)),
             ),
         }
     }
@@ -142,7 +143,7 @@ async fn reach_of_unusual(
     link: &Link,
     plan: &Plan,
     bucket: Bucket,
-    head: u64,
+    slot: Slot,
     record: Extent,
     start: Bytes,
 ) -> Result<Unusual, Broken> {
@@ -153,6 +154,7 @@ async fn reach_of_unusual(
         bytes = link.read(record.address, record.bytes as usize, Flush::No).await?.to_vec();
     }
     // The mender will undo one flipped bit, and the record then needs its blobs.
-    let header = Header::restore(&plan.geometry, bucket, head, &mut bytes);
+    let header = Header::restore(&plan.geometry, bucket, slot.head, &mut bytes);
+    let header = header.filter(|header| !slot.disowns(&plan.geometry, bucket, header));
     Ok(Unusual { record, header, pieces })
 }

@@ -95,7 +95,7 @@ pub enum Action {
 
 fn head_of(address: usize) -> u64 {
     let extent = Extent { address: 4096 + 64 * address as u64, bytes: 64 };
-    Head::Record { extent, external: false, expires: false }.to_word(&GEOMETRY)
+    Head::Record { extent, external: false, expires: false }.to_word(&GEOMETRY, Bucket::default())
 }
 
 fn slot([head, fields, subject, tie]: [u64; 4]) -> Slot {
@@ -155,7 +155,7 @@ impl Model for Rules {
     type Action = Action;
 
     fn init_states(&self) -> Vec<World> {
-        let words = [Slot::initial(&GEOMETRY).head, 0, 0, 0];
+        let words = [Slot::initial_head(&GEOMETRY, 0), 0, 0, 0];
         let spaces = [Space::Free; ADDRESSES];
         vec![World { words, earlier: Default::default(), spaces, steps: [None; 2], swaps: 0 }]
     }

@@ -195,7 +195,8 @@ impl<'a> Placement<'a> {
         let external = external || scattered.is_some();
         let (address, head) = loop {
             let extent = Extent { address: lease.heap.borrow_mut().allocate(bytes, tier)?, bytes };
-            let head = Head::Record { extent, external, expires }.to_word(self.step.geometry());
+            let head =
+                Head::Record { extent, external, expires }.to_word(self.step.geometry(), self.step.bucket);
             // A summary left over from an earlier record at this address must not come true again.
             if !self.step.slot(self.replica).may_vouch_for(head) {
                 break (extent.address, head);

@@ -3,11 +3,11 @@
 //! It needs no other replica and no space, so it comes before any quarantine. What it follows is still there,
 //! because a sweep looks through one flipped bit in a head, a header or a list of pieces in the same way.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use fabric::Flush;
 use futures::future::try_join_all;
-use layout::{Entry, Extent, Head, Header, Piece, PieceList};
+use layout::{Entry, Extent, Head, Header, Piece, PieceList, Slot};
 use protocol::{Heard, Replica};
 
 use crate::pieces::PieceReader;
@@ -42,19 +42,26 @@ pub async fn restore(step: &Step) -> Result<bool, Fault> {
 async fn find_flips(step: &Step, replica: Replica) -> Result<Option<Vec<Flip>>, Fault> {
     let (geometry, route) = (step.geometry(), step.route(replica)?);
     let found = step.slot(replica).head;
-    let Some(right) = Head::restore(found, geometry) else { return Ok(None) };
+    let Some(right) = Head::restore(found, geometry, step.bucket) else { return Ok(None) };
+    let slot = Slot { head: right, ..step.slot(replica) };
     let flips = RefCell::new(Vec::new());
-    match Head::from_word(right, geometry) {
+    match slot.sound_head(geometry, step.bucket) {
         // No record can confirm a folded head. Noise that passes for one nearly always shows a generation to come.
         Some(Head::Folded(rank)) if rank.view.generation <= step.group().generation() => {}
         Some(Head::Record { extent, .. }) => {
             let restore = |record: &mut [u8]| Header::restore(geometry, step.bucket, right, record);
-            let Some(header) = examine(step, replica, extent, true, &flips, restore).await? else {
+            let header = examine(step, replica, extent, true, &flips, restore).await?;
+            let Some(header) = header.filter(|header| !slot.disowns(geometry, step.bucket, header)) else {
                 return Ok(None);
             };
+            // A search takes long, and one that fails settles the matter.
+            let has_hope = Cell::new(true);
             // All at once, or a large bucket would take longer than a step may.
             let examine_blob = async |entry: &Entry| {
-                let restore = |blob: &mut [u8]| entry.restore(geometry, blob).then_some(());
+                let restore = |blob: &mut [u8]| {
+                    has_hope.set(has_hope.get() && entry.restore(geometry, blob));
+                    has_hope.get().then_some(())
+                };
                 examine(step, replica, entry.extent(), entry.is_in_pieces(), &flips, restore).await
             };
             if try_join_all(header.state.entries.iter().map(examine_blob)).await?.contains(&None) {

@@ -175,8 +175,6 @@ impl Anatomy<'_> {
     pub fn arrays_destroyed_by(self, verb: Verb) -> Vec<Array> {
         let Verb::Write { address, bytes, .. } = verb else { return Vec::new() };
         match self.place(address) {
-            // The ledger judges a swap's summary as it does a CAS there.
-            Place::Summary { .. } if bytes.len() < SLOT_BYTES => Vec::new(),
             Place::Head { array, .. } | Place::Summary { array, .. } => vec![array],
             Place::ArrayWord { array: first } => {
                 let changes = |&(array, word): &(Array, u64)| {
@@ -218,7 +216,7 @@ impl Anatomy<'_> {
 
     /// Whether the word `head` takes a replica out of a bucket's agreement until it is repaired.
     pub fn is_quarantined(self, head: u64) -> bool {
-        Slot { head, ..Slot::default() }.is_quarantined(&self.plan.geometry)
+        Slot { head, ..Slot::default() }.is_quarantined()
     }
 
     /// `head` if it is sound, and otherwise what it was before it was quarantined or had a bit flipped.
@@ -232,7 +230,7 @@ impl Anatomy<'_> {
     }
 
     fn header_and_pieces(self, bucket: Bucket, head: u64) -> (Option<Header>, Vec<Piece>) {
-        let extent = match Head::from_word(head, &self.plan.geometry) {
+        let extent = match Head::from_word(head, &self.plan.geometry, bucket) {
             Some(Head::Folded(rank)) => return (Some(Header::folded(rank)), Vec::new()),
             Some(Head::Record { extent, .. }) if self.plan.segment_of(extent).is_some() => extent,
             _ => return (None, Vec::new()),
@@ -281,7 +279,9 @@ impl Anatomy<'_> {
     /// The record that `head` names, and the blobs and pieces outside it.
     pub fn reach(self, bucket: Bucket, head: u64) -> impl Iterator<Item = Extent> {
         let mut extents = Vec::new();
-        if let Some(Head::Record { extent, external, .. }) = Head::from_word(head, &self.plan.geometry) {
+        if let Some(Head::Record { extent, external, .. }) =
+            Head::from_word(head, &self.plan.geometry, bucket)
+        {
             extents.push(extent);
             if external {
                 let (header, mut pieces) = self.header_and_pieces(bucket, head);

@@ -27,6 +27,7 @@ pub fn read_record(head: u64, bytes: &[u8]) -> Option<Header> {
     Slot::summary_words(&GEOMETRY, BUCKET, head, &Summary::of(&header));
     for entry in &header.state.entries {
         GEOMETRY.plan(1 << 30).unwrap().segment_of(entry.extent());
+        samples::largest_plan().segment_of(entry.extent());
         entry.open(&GEOMETRY, bytes[..entry.blob_bytes().min(bytes.len())].to_vec().into(), None);
     }
     Some(header)
@@ -45,22 +46,32 @@ pub fn noise(word: u64, bytes: &[u8]) {
         segment.to_word();
         let _ = (LabelError::of(word, false), layout::array_owner(word));
         assert_eq!(Shown::from_word(word).to_word(), word);
-        let head = Head::from_word(word, &GEOMETRY);
-        assert!(head.is_none_or(|head| Head::from_word(head.to_word(&GEOMETRY), &GEOMETRY) == Some(head)));
+        let head = Head::from_word(word, &GEOMETRY, BUCKET);
+        assert!(head.is_none_or(fits_one_read));
+        assert!(head.is_none_or(
+            |head| Head::from_word(head.to_word(&GEOMETRY, BUCKET), &GEOMETRY, BUCKET) == Some(head)
+        ));
     }
     for slot in bytes.chunks_exact(SLOT_BYTES).map(Slot::from_bytes) {
         can_be_quarantined(slot, word);
     }
 }
 
+/// On a large box a segment is longer than a read may be, so it is no bound.
+pub fn fits_one_read(head: Head) -> bool {
+    !matches!(head, Head::Record { extent, .. } if extent.bytes as usize > fabric::wire::FRAME_BYTES_MAX / 2)
+}
+
 /// Whatever a slot holds, it can be taken out of agreement, and what was readable of it stays so.
 fn can_be_quarantined(slot: Slot, nonce: u64) {
     slot.remains(&GEOMETRY, BUCKET);
+    let named = slot.readable_head(&GEOMETRY, BUCKET).and_then(|it| Head::from_word(it, &GEOMETRY, BUCKET));
+    assert!(named.is_none_or(fits_one_read));
     let quarantined = Slot {
         head: Slot::quarantined_head(&GEOMETRY, slot.readable_head(&GEOMETRY, BUCKET), nonce),
         ..slot
     };
-    assert!(quarantined.is_quarantined(&GEOMETRY));
+    assert!(quarantined.is_quarantined());
     assert_eq!(quarantined.summary(&GEOMETRY, BUCKET), None);
     let readable = slot.readable_head(&GEOMETRY, BUCKET);
     assert!(readable.is_none() || quarantined.readable_head(&GEOMETRY, BUCKET) == readable);
@@ -71,13 +82,13 @@ pub fn slot(word: u64, fields: u64, subject: u64) {
     let sum =
         checksum(GEOMETRY.seed, [BUCKET.to_word(), fields, subject].map(u64::to_le_bytes).as_flattened());
     let extent = Extent { address: (word >> 25) * 8, bytes: 64 };
-    let sound = Head::Record { extent, external: false, expires: false }.to_word(&GEOMETRY);
+    let sound = Head::Record { extent, external: false, expires: false }.to_word(&GEOMETRY, BUCKET);
     for head in [word, sound] {
         let slot = Slot { head, summary: [fields, subject, head ^ sum << 14] };
         assert_eq!(Slot::from_bytes(&slot.to_bytes()[..SLOT_BYTES]), slot);
         can_be_quarantined(slot, subject);
         let found = slot.summary(&GEOMETRY, BUCKET);
-        assert_eq!(found.is_some(), Head::from_word(head, &GEOMETRY).is_some());
+        assert_eq!(found.is_some(), Head::from_word(head, &GEOMETRY, BUCKET).is_some());
         if let Some(found) = found {
             let summary = Slot::summary_words(&GEOMETRY, BUCKET, head, &found).expect("it came from a slot");
             assert_eq!(Slot { head, summary }.summary(&GEOMETRY, BUCKET), Some(found));
@@ -92,7 +103,9 @@ pub fn record(entries: u16, marks: u8, bytes: &[u8]) {
     record[48..50].copy_from_slice(&entries.to_le_bytes());
     record[50] = marks;
     let seed = checksum(GEOMETRY.seed, [BUCKET.to_word(), head].map(u64::to_le_bytes).as_flattened());
-    let sum = checksum(seed, &record[8..length]);
+    let is_set = |&bit: &usize| record[8 + bit / 8] >> (bit % 8) & 1 == 1;
+    let locator = (0..(length - 8) * 8).filter(is_set).fold(0, |sum, bit| sum ^ bit as u16);
+    let sum = checksum(seed, &record[8..length]) << 16 | u64::from(locator);
     record[..8].copy_from_slice(&sum.to_le_bytes());
 
     let header = read_record(head, &record).expect("the checksum is right");

@@ -30,7 +30,7 @@ proptest! {
     #[test]
     fn a_head_or_summary(head in samples::record_head(), mut header in samples::header(), rank in rank(SUMMARY_WIDTHS)) {
         (header.promised, header.state.rank, header.state.unborn) = (rank.view, rank, false);
-        let head = head.to_word(&GEOMETRY);
+        let head = head.to_word(&GEOMETRY, BUCKET);
         let summary = Slot::summary_words(&GEOMETRY, BUCKET, head, &Summary::of(&header)).unwrap();
         let slot = Slot { head, summary };
         for flipped in flips(&slot.to_bytes()) {
@@ -47,9 +47,9 @@ proptest! {
 
     #[test]
     fn a_folded_head(rank in rank(FOLDED_WIDTHS)) {
-        for head in flips_of_word(Head::Folded(rank).to_word(&GEOMETRY)) {
+        for head in flips_of_word(Head::Folded(rank).to_word(&GEOMETRY, BUCKET)) {
             prop_assert_eq!(Slot { head, summary: [0; 3] }.summary(&GEOMETRY, BUCKET), None);
-            prop_assert!(!matches!(Head::from_word(head, &GEOMETRY), Some(Head::Folded(_))));
+            prop_assert!(!matches!(Head::from_word(head, &GEOMETRY, BUCKET), Some(Head::Folded(_))));
         }
     }
 
@@ -132,9 +132,9 @@ proptest! {
 
 #[test]
 fn a_zero_head_is_not_an_empty_bucket() {
-    assert_eq!(Head::from_word(0, &GEOMETRY), None);
+    assert_eq!(Head::from_word(0, &GEOMETRY, BUCKET), None);
     assert_eq!(Slot::default().summary(&GEOMETRY, BUCKET), None);
-    assert_eq!(Slot::initial(&GEOMETRY).summary(&GEOMETRY, BUCKET), Some(Summary::default()));
+    assert_eq!(Slot::initial(&GEOMETRY, BUCKET).summary(&GEOMETRY, BUCKET), Some(Summary::default()));
 }
 
 #[test]

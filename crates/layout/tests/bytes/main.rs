@@ -6,6 +6,7 @@ mod decoders;
 mod flips;
 mod fuzz;
 mod labels;
+mod places;
 mod ranks;
 mod remains;
 mod round_trips;

@@ -27,7 +27,7 @@ fn around_the_limits(ways: &[Widths]) -> Vec<([u64; 3], bool)> {
 #[test]
 fn a_summary_holds_exactly_the_ranks_that_fit() {
     let extent = layout::Extent { address: 4096, bytes: 64 };
-    let head = Head::Record { extent, external: false, expires: false }.to_word(&GEOMETRY);
+    let head = Head::Record { extent, external: false, expires: false }.to_word(&GEOMETRY, BUCKET);
     for (fields, fits) in around_the_limits(SUMMARY_WIDTHS) {
         let summary = summary_at(rank_of(fields));
         let words = Slot::summary_words(&GEOMETRY, BUCKET, head, &summary);
@@ -42,7 +42,7 @@ fn a_folded_head_holds_exactly_the_ranks_that_fit() {
         let rank = rank_of(fields);
         assert_eq!(State { rank, ..State::default() }.folds(rank.view), fits, "{fields:?}");
         if fits {
-            let slot = Slot { head: Head::Folded(rank).to_word(&GEOMETRY), summary: [0; 3] };
+            let slot = Slot { head: Head::Folded(rank).to_word(&GEOMETRY, BUCKET), summary: [0; 3] };
             assert_eq!(slot.summary(&GEOMETRY, BUCKET), Some(summary_at(rank)));
         }
     }

@@ -43,17 +43,17 @@ proptest! {
 
     #[test]
     fn a_flipped_head_without_a_summary_is_neither_sound_nor_quarantined(head in samples::head()) {
-        for head in flips_of_word(head.to_word(&GEOMETRY)) {
-            prop_assert_eq!(Head::from_word(head, &GEOMETRY), None);
+        for head in flips_of_word(head.to_word(&GEOMETRY, BUCKET)) {
+            prop_assert_eq!(Head::from_word(head, &GEOMETRY, BUCKET), None);
             let slot = Slot { head, summary: [0; 3] };
-            prop_assert!(!slot.is_quarantined(&GEOMETRY));
+            prop_assert!(!slot.is_quarantined());
         }
     }
 
     #[test]
     fn quarantine_keeps_everything_readable((slot, rank) in samples::slot(), nonce: u64) {
         let quarantined = quarantine(slot, nonce);
-        prop_assert!(quarantined.is_quarantined(&GEOMETRY) && !slot.is_quarantined(&GEOMETRY));
+        prop_assert!(quarantined.is_quarantined() && !slot.is_quarantined());
         prop_assert_eq!(quarantined.summary(&GEOMETRY, BUCKET), None);
         prop_assert_eq!(remains(quarantined), Answer::Quarantined(Some(rank)));
         prop_assert_eq!(readable_head(quarantined), Some(slot.head));
@@ -63,7 +63,7 @@ proptest! {
     #[test]
     fn no_flip_makes_a_quarantined_slot_usable_or_changes_its_rank((slot, rank) in samples::slot()) {
         for flipped in flips(&quarantine(slot, 1).to_bytes()).map(|bytes| Slot::from_bytes(&bytes)) {
-            prop_assert_eq!(Head::from_word(flipped.head, &GEOMETRY), None);
+            prop_assert_eq!(Head::from_word(flipped.head, &GEOMETRY, BUCKET), None);
             prop_assert_eq!(flipped.summary(&GEOMETRY, BUCKET), None);
             let answer = remains(flipped);
             prop_assert!(!matches!(answer, Answer::Damaged(Remains::Exactly(other)) if other != rank));
@@ -85,7 +85,7 @@ proptest! {
 
     #[test]
     fn the_summary_of_another_head_is_only_a_trace((old, rank) in samples::slot(), head in samples::record_head()) {
-        let head = head.to_word(&GEOMETRY);
+        let head = head.to_word(&GEOMETRY, BUCKET);
         if head != old.head && !Head::is_folded(old.head) {
             prop_assert_eq!(remains(Slot { head, ..old }), Answer::Damaged(Remains::Trace(rank)));
         }

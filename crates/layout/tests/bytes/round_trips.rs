@@ -12,7 +12,7 @@ use crate::samples::{self, BUCKET, GEOMETRY, SUMMARY_WIDTHS, bits, encode, parse
 proptest! {
     #[test]
     fn heads(head in samples::head()) {
-        prop_assert_eq!(Head::from_word(head.to_word(&GEOMETRY), &GEOMETRY), Some(head));
+        prop_assert_eq!(Head::from_word(head.to_word(&GEOMETRY, BUCKET), &GEOMETRY, BUCKET), Some(head));
     }
 
     #[test]
@@ -24,7 +24,7 @@ proptest! {
     ) {
         let subject = subject.map(Fingerprint);
         let summary = Summary { subject, neighbours, blind, read_record, plain, ..samples::summary_at(rank) };
-        let head = head.to_word(&GEOMETRY);
+        let head = head.to_word(&GEOMETRY, BUCKET);
         let slot = Slot { head, summary: Slot::summary_words(&GEOMETRY, BUCKET, head, &summary).unwrap() };
         prop_assert!(slot.may_vouch_for(head));
         prop_assert_eq!(Slot::from_bytes(&slot.to_bytes()).summary(&GEOMETRY, BUCKET), Some(summary));
@@ -87,7 +87,7 @@ proptest! {
 
     #[test]
     fn location_hints(head in samples::head(), rank in rank(SUMMARY_WIDTHS)) {
-        let hint = LocationHint::to(head.to_word(&GEOMETRY), rank);
+        let hint = LocationHint::to(head.to_word(&GEOMETRY, BUCKET), rank);
         let extent = if let Head::Record { extent, .. } = head { Some(extent) } else { None };
         prop_assert_eq!(hint.extent(rank), extent);
         prop_assert_eq!(hint.extent(protocol::Rank { seq: rank.seq + 1, ..rank }), None);
@@ -140,7 +140,7 @@ proptest! {
         prop_assert_eq!(plan.segment_of(tail), Some((last, GEOMETRY.segment_bytes - 8)));
         prop_assert_eq!(plan.segment_of(Extent { bytes: 16, ..tail }), None);
         let head = Head::Record { extent: tail, external: false, expires: false };
-        prop_assert_eq!(Head::from_word(head.to_word(&GEOMETRY), &GEOMETRY), Some(head));
+        prop_assert_eq!(Head::from_word(head.to_word(&GEOMETRY, BUCKET), &GEOMETRY, BUCKET), Some(head));
     }
 }
 

@@ -17,6 +17,11 @@ pub const GEOMETRY: Geometry = Geometry {
 };
 pub const BUCKET: Bucket = Bucket { partition: PartitionId(5), index: 9 };
 
+/// A box of 1.5 TB, with the largest segments.
+pub fn largest_plan() -> layout::Plan {
+    Geometry { segment_bytes: 8 << 20, ..GEOMETRY }.plan(1536 << 30).expect("it has room")
+}
+
 /// The bits for a rank's generation, view number and seq.
 pub type Widths = [u32; 3];
 pub const SUMMARY_WIDTHS: &[Widths] = &[[8, 6, 43], [14, 6, 37], [12, 14, 31], [26, 6, 25]];
@@ -58,9 +63,9 @@ pub fn summary_at(rank: Rank) -> Summary {
 
 /// A sound slot and its rank: a folded head, or that of a record with its summary.
 pub fn slot() -> impl Strategy<Value = (Slot, Rank)> {
-    let folded = |rank| (Slot { head: Head::Folded(rank).to_word(&GEOMETRY), summary: [0; 3] }, rank);
+    let folded = |rank| (Slot { head: Head::Folded(rank).to_word(&GEOMETRY, BUCKET), summary: [0; 3] }, rank);
     let summarised = |(head, rank): (Head, Rank)| {
-        let head = head.to_word(&GEOMETRY);
+        let head = head.to_word(&GEOMETRY, BUCKET);
         let summary = Slot::summary_words(&GEOMETRY, BUCKET, head, &summary_at(rank)).expect("the rank fits");
         (Slot { head, summary }, rank)
     };

@@ -49,7 +49,7 @@ fn damage(pool: &Pool, map: &Map, box_id: usize, key: &str, part: Part) {
         u64::from_le_bytes(bytes)
     };
     let slot = plan.slot(replica.array, bucket.index);
-    let Some(Head::Record { extent, .. }) = Head::from_word(word(slot), &map.geometry) else {
+    let Some(Head::Record { extent, .. }) = Head::from_word(word(slot), &map.geometry, bucket) else {
         panic!("no record")
     };
     let address = match part {

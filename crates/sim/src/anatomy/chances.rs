@@ -66,7 +66,7 @@ impl Chances {
                     pieces.push(address..end);
                     reader.last_heads.insert(boot, (head, pieces));
                     let covers = |extent: Extent| extent.address <= address && end <= span(extent).end;
-                    let named = Head::from_word(head, &anatomy.plan.geometry);
+                    let named = Head::from_word(head, &anatomy.plan.geometry, Default::default());
                     return !matches!(named, Some(Head::Record { extent, .. }) if covers(extent));
                 }
             }

@@ -119,7 +119,7 @@ impl Anatomy<'_> {
         let addresses = (self.plan.segment_start(segment)..).step_by(bytes as usize);
         for ((bucket, slot), address) in self.slots().filter(|(bucket, _)| bucket.index < 4).zip(addresses) {
             let extent = Extent { address, bytes };
-            let head = Head::Record { extent, external: false, expires: false }.to_word(geometry);
+            let head = Head::Record { extent, external: false, expires: false }.to_word(geometry, bucket);
             let mut record = Vec::new();
             header.encode(geometry, bucket, head, &mut record);
             self.store_durably(address, &record);

@@ -115,12 +115,12 @@ impl Anatomy<'_> {
         let geometry = &self.plan.geometry;
         let Some(header) = self.header(bucket, head) else {
             // A restored head names the record that it had, and damage may have hit that since it was examined.
-            let is_restored = Head::restore(old_head, geometry) == Some(head);
+            let is_restored = Head::restore(old_head, geometry, bucket) == Some(head);
             let is_damaged = self.reach(bucket, head).any(|it| self.model.is_damaged(super::span(it)));
             return (is_restored && is_damaged).then_some(()).ok_or("publishes an unsound record".into());
         };
         let is_durable = |it: &Piece| self.is_durable_but_for_damage(it);
-        if let Some(Head::Record { extent, .. }) = Head::from_word(head, geometry) {
+        if let Some(Head::Record { extent, .. }) = Head::from_word(head, geometry, bucket) {
             let first = Piece {
                 address: extent.address,
                 bytes: extent.bytes.min(header.state.header_bytes() as u32),

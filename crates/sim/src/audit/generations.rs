@@ -81,7 +81,7 @@ impl GenerationAudit {
     fn judge_menders_swap(&self, access: &Access, bucket: Bucket, old: u64, new: u64) -> Result<(), String> {
         let anatomy = self.0.anatomy(access.target);
         let is_damaged =
-            Head::from_word(old, &self.0.plan.geometry).is_none() && !anatomy.is_quarantined(old);
+            Head::from_word(old, &self.0.plan.geometry, bucket).is_none() && !anatomy.is_quarantined(old);
         let has_caught_up_here = |map: &Map| {
             map.replicas(bucket.partition).any(|it| it.boot == access.target.greeting().boot && !it.is_active)
         };

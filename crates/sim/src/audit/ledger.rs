@@ -43,7 +43,7 @@ struct Image {
     states: Vec<(Bucket, u64, StateId)>,
 }
 
-/// A mender, a box and a slot.
+/// A node, a box and a slot.
 type SwapSite = (String, String, u64);
 
 pub struct Ledger {
@@ -374,10 +374,7 @@ impl Ledger {
                 self.spares_evidence(anatomy, bucket, address, anatomy.rank_shown(bucket, address, new))?;
                 self.note_swap(target, bucket, array, new)
             }
-            // A server that replaces a summary found the replica sound, earlier in the same step.
-            (Verb::Cas { .. } | Verb::Write { .. }, Place::Summary { array, index })
-                if !sender.name.starts_with("server") =>
-            {
+            (Verb::Cas { .. }, Place::Summary { array, index }) => {
                 let Some(bucket) = bucket_at(array, index) else { return Ok(()) };
                 let slot = anatomy.plan.slot(array, index);
                 // Beside a sound record, the summary is no evidence of its own.

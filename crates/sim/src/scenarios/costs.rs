@@ -76,18 +76,18 @@ fn costs_are(flushing: Flushing, expected: [[usize; 5]; 3]) {
 }
 
 #[test]
-fn a_put_takes_three_atomics_and_no_fence_where_visible_is_durable() {
-    costs_are(Flushing::Needless, [[6, 16, 3, 0, 3], [6, 16, 3, 0, 3], [2, 4, 0, 0, 2]]);
+fn a_put_takes_twelve_atomics_and_no_fence_where_visible_is_durable() {
+    costs_are(Flushing::Needless, [[6, 22, 12, 0, 3], [6, 22, 12, 0, 3], [2, 4, 0, 0, 2]]);
 }
 
 #[test]
 fn flushes_add_a_fence_to_each_look_and_two_to_each_swap() {
-    costs_are(Flushing::ByRequest, [[6, 26, 3, 9, 3], [6, 26, 3, 9, 3], [2, 6, 0, 2, 2]]);
+    costs_are(Flushing::ByRequest, [[6, 32, 12, 9, 3], [6, 32, 12, 9, 3], [2, 6, 0, 2, 2]]);
 }
 
-/// A writer sleeps before its copies, and another overtakes it. The first time it takes no care, and must mend.
+/// A writer sleeps before its copies, and another overtakes it with a put of the same key or of its neighbour.
 #[test]
-fn a_copy_that_loses_leaves_its_follower_with_a_summary() {
+fn a_copy_that_loses_leaves_its_followers_slots_alone() {
     let adjust = |recipe: &mut Recipe| {
         (recipe.client.timing.release_after, recipe.meta.idle_sweep_every) = (ms(60_000), ms(60_000));
     };
@@ -101,7 +101,7 @@ fn a_copy_that_loses_leaves_its_follower_with_a_summary() {
                 |model: Rc<ModelBox>| model.peek(slot_on(pool, &model, bucket), SLOT_BYTES, Slot::from_bytes);
             followers.map(|follower| read(box_of(pool, bucket, follower)))
         };
-        for has_lost_before in [false, true] {
+        for sleepers_key in [0, 1] {
             let has_swapped = upon(pool, |pool, access, place| {
                 swaps_head(access, place)
                     .then(|| access.sender.pause_until(pool.world.now() + ms(100)))
@@ -113,17 +113,33 @@ fn a_copy_that_loses_leaves_its_follower_with_a_summary() {
                 pool.world.sleep(ms(10)).await;
                 Ok::<_, String>(slots())
             };
-            let (slept, left_by_rival) = futures::join!(put(pool, &sleeper, 0), overtake);
+            let (slept, left_by_rival) = futures::join!(put(pool, &sleeper, sleepers_key), overtake);
             done(slept)?;
             pool.world.sleep(ms(50)).await;
             let has_summary = |slot: &Slot| slot.summary(&pool.plan.geometry, bucket).is_some();
             require(slots().iter().all(has_summary), "a follower is left without a summary")?;
-            require(
-                has_lost_before == (slots() == left_by_rival?),
-                "only the first loss should touch the slots",
-            )?;
+            require(slots() == left_by_rival?, "the loser has touched the slots")?;
         }
         Ok(())
+    });
+}
+
+/// A rival's swap gets the first word of a follower's summary, and no more.
+#[test]
+fn a_copy_that_wins_only_some_words_mends_its_followers_summary() {
+    play(async |pool, caller| {
+        let (bucket, _, [follower, _]) = lone_key(pool, &caller).await;
+        let model = box_of(pool, bucket, follower);
+        let (address, target) = (slot_on(pool, &model, bucket), model.clone());
+        let torn = upon(pool, move |_, access, _| {
+            let strikes =
+                Rc::ptr_eq(access.target, &target) && is_cas(access) && access.verb.span().0 == address + 8;
+            strikes.then(|| target.store(address + 8, &[7; 8])).is_some()
+        });
+        done(put(pool, &caller, 0).await).and(torn.await)?;
+        pool.world.sleep(ms(50)).await;
+        let slot = model.peek(address, SLOT_BYTES, Slot::from_bytes);
+        require(slot.summary(&pool.plan.geometry, bucket).is_some(), "the follower is left without a summary")
     });
 }
 

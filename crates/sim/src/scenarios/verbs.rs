@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use fabric::wire::Verb;
-use layout::{Label, Map, Scratch, Slot, StampTable};
+use layout::{Label, Map, Scratch, StampTable};
 
 use crate::anatomy::Place;
 use crate::machine::{Access, Observer};
@@ -58,18 +58,16 @@ pub fn swaps_head(access: &Access, place: Place) -> bool {
     is_cas(access) && matches!(place, Place::Head { .. })
 }
 
-pub fn is_quarantined(pool: &Pool, head: u64) -> bool {
-    Slot { head, ..Slot::default() }.is_quarantined(&pool.plan.geometry)
-}
-
 pub fn quarantines(pool: &Pool, access: &Access, place: Place) -> bool {
-    swaps_head(access, place) && matches!(access.verb, Verb::Cas { new, .. } if is_quarantined(pool, new))
+    swaps_head(access, place)
+        && matches!(access.verb, Verb::Cas { new, .. } if pool.anatomy(access.target).is_quarantined(new))
 }
 
 /// The swap that ends a repair.
 pub fn ends_quarantine(pool: &Pool, access: &Access, place: Place) -> bool {
     let Verb::Cas { expected, new, .. } = access.verb else { return false };
-    swaps_head(access, place) && is_quarantined(pool, expected) && !is_quarantined(pool, new)
+    let anatomy = pool.anatomy(access.target);
+    swaps_head(access, place) && anatomy.is_quarantined(expected) && !anatomy.is_quarantined(new)
 }
 
 fn scratch(access: &Access) -> Scratch {

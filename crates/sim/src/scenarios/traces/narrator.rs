@@ -12,7 +12,7 @@ use protocol::{Replica, Status};
 use crate::anatomy::Place;
 use crate::machine::{Access, Observer};
 use crate::pool::{Pool, Role};
-use crate::scenarios::verbs::{is_from, is_quarantined, map_staged};
+use crate::scenarios::verbs::{is_from, map_staged};
 
 /// Part of a line of the trace.
 struct Event {
@@ -84,7 +84,9 @@ impl Narrator {
                 self.won.borrow_mut().push(here);
                 let is_primary = |view| self.map.borrow().group(Bucket::default()).primary(view) == replica;
                 match (vote(head), vote(new)) {
-                    (_, None) if is_quarantined(&self.pool, new) => tell("quarantines"),
+                    (_, None) if (layout::Slot { head: new, ..Default::default() }).is_quarantined() => {
+                        tell("quarantines")
+                    }
                     (_, None) => tell("damages"),
                     (None, Some(new)) => tell(&format!("puts {} in place of the damage on", new.rank)),
                     (Some(old), Some(new)) if old == new => {}
