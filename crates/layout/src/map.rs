@@ -83,6 +83,9 @@ impl Site {
 pub struct Partition {
     pub membership: Membership,
     pub growth: Growth,
+    /// After `recover-map`, the positions that have yet to be searched for buckets that this map does not name.
+    /// Empty once two have been.
+    pub unsearched: ReplicaSet,
     /// That of a lost replica means nothing.
     sites: PerReplica<Site>,
 }
@@ -92,6 +95,7 @@ impl Partition {
         Partition {
             membership: Membership::new(Default::default()),
             growth: Growth::default(),
+            unsearched: ReplicaSet::EMPTY,
             sites: PerReplica([a, b, c, Site::default()]),
         }
     }

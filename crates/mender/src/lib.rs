@@ -5,7 +5,7 @@
 //!
 //! | module | duty |
 //! |---|---|
-//! | `admit`, `vet` | finds boxes that are back, and lets them in |
+//! | `admit`, `vet`, `forgotten` | finds boxes that are back, and lets them in |
 //! | `activate` | fences old generations, and activates replicas |
 //! | `tally` | gathers the proofs of the workers, and reports on their progress |
 //! | `relocate`, `placement` | starts and abandons moves, which also rebuild lost replicas, and changes the voters |
@@ -33,6 +33,7 @@ pub mod catalog;
 mod catch_up;
 mod config;
 mod council;
+mod forgotten;
 mod grow;
 mod jobs;
 mod kit;

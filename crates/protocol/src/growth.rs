@@ -56,6 +56,14 @@ impl Growth {
         membership.begin_generation();
     }
 
+    /// Takes up a doubling to `level` that only a forgotten map knew of, before any step has run without it. Whether
+    /// that doubling had ended does not matter: a child that is born stays so.
+    pub fn resume(&mut self, level: u8, membership: &mut Membership) {
+        assert!(level > self.level);
+        *self = Growth { level, is_splitting: true };
+        membership.begin_generation();
+    }
+
     /// Call it once every child is [born](Taken::is_born).
     pub fn end(&mut self) {
         self.is_splitting = false;

@@ -23,7 +23,7 @@ impl Replica {
 }
 
 /// A set of replicas.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReplicaSet(u8);
 
 #[allow(missing_docs)]

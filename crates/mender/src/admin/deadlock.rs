@@ -14,6 +14,7 @@ use replica::board;
 use super::common::{Error, PATIENCE, visit};
 use super::request::request;
 use crate::canvass::{self, Answer, Canvass};
+use crate::forgotten;
 use crate::requests::Request;
 use crate::session::{Identity, Session};
 
@@ -199,6 +200,23 @@ async fn rewrite_labels(
     let term = Term(canvass.term().0 + MAPS_LEAP);
     let mut map = Map { term, version: MapVersion(found.version.0 + MAPS_LEAP), voters, ..found.clone() };
     map.partitions.iter_mut().for_each(|partition| partition.membership.leap_generations(GENERATIONS_LEAP));
+    // No doubling begins under a map that was recovered.
+    if !found.has_been_recovered() {
+        forgotten::doubt(&mut map);
+    }
+    let searches =
+        believed().map(|(box_id, _, session)| forgotten::search(host, PATIENCE, &map, *box_id, session));
+    let Ok(mut traces) = try_join_all(searches).await else { return Ok(None) };
+    traces.sort_by_key(|it| it.box_level);
+    for traces in traces {
+        if let Some(member) = traces.conflict(&map).and_then(|box_id| map.member(box_id)) {
+            return Err(Error::Refused(format!(
+                "{} has replicas from before a doubling of the index that the others have made; stop it, and run this again",
+                member.address
+            )));
+        }
+        traces.apply(&mut map);
+    }
     begun_from.get_or_insert(found.version);
     let write = async |&(box_id, disk, ref session): &(BoxId, Disk, Session)| {
         if disk == Disk::Unstamped {

@@ -124,6 +124,59 @@ fn an_index_does_not_double_after_its_map_was_recovered() {
     });
 }
 
+/// The index doubles while two boxes without a replica are down, and only their map is left afterwards. The others have
+/// either lost their labels, or come back after the new map was made.
+fn recovers_a_map_from_before_a_doubling(others_come_late: bool) {
+    let adjust = |recipe: &mut Recipe| {
+        one_partition_of_many_keys(recipe);
+        recipe.boxes = 5;
+    };
+    play_on(adjust, async move |pool, caller| {
+        let keys = [first_key_in(pool, 0), first_key_in(pool, 1)];
+        for key in keys {
+            done(put(pool, &caller, key).await)?;
+        }
+        let map = caller.server.node().map();
+        let (holders, idle): (Vec<_>, Vec<_>) =
+            pool.network.boxes.iter().partition(|it| has_replica(&map, it));
+        kill_all(pool, Role::Mender);
+        idle.iter().for_each(|model| model.lose_power(&pool.world));
+        start_growing_mender(pool);
+        has_doubled(pool).await?;
+        done(put(pool, &caller, keys[1]).await)?;
+        kill_all(pool, Role::Mender);
+        for model in &holders {
+            model.lose_power(&pool.world);
+            pool.auditor.damaged.borrow_mut().push(model.address.clone());
+        }
+        for model in holders.iter().filter(|_| !others_come_late) {
+            for address in layout::Label::place(pool.recipe.region_bytes).addresses {
+                model.medium.borrow_mut().flip(address + 20, 0);
+            }
+            model.boot(&pool.world);
+        }
+        idle.iter().for_each(|model| model.boot(&pool.world));
+        mender::admin::recover_map(pool.operator(), &pool.addresses()).await.map_err(|it| it.to_string())?;
+        start_growing_mender(pool);
+        await_map(pool, "no mender is elected", |_| true).await?;
+        holders.iter().filter(|_| others_come_late).for_each(|model| model.boot(&pool.world));
+        for key in keys {
+            pool.eventually(ms(20_000), async || done(get(pool, &caller, key).await)).await?;
+        }
+        has_doubled(pool).await
+    });
+}
+
+#[test]
+fn a_recovered_map_finds_the_keys_that_a_forgotten_doubling_has_moved() {
+    recovers_a_map_from_before_a_doubling(false);
+}
+
+#[test]
+fn a_forgotten_doubling_is_found_on_boxes_that_come_back_later() {
+    recovers_a_map_from_before_a_doubling(true);
+}
+
 /// The disk has a good stamp, but the end of its heap has no slots.
 #[test]
 fn a_disk_from_before_a_doubling_is_old() {

@@ -1,0 +1,127 @@
+//! Doublings that only the maps knew of which `recover-map` has given up. Without them, calls would look in the parents
+//! for keys that those have dropped.
+//!
+//! A parent drops a key only once its child has it on two replicas. So any two replicas show every doubling that
+//! matters, and each of the first two is searched before it serves. What only the third has was never committed, and
+//! must be ignored: the parent may have taken writes since.
+
+use std::time::Duration;
+
+use fabric::{Flush, Host};
+use layout::{Array, BoxId, Bucket, Map, PartitionId, SLOT_BYTES, Slot};
+use meta::sweep;
+use protocol::{Rank, Replica, ReplicaSet};
+
+use crate::session::Session;
+use crate::setback::Setback;
+
+const SLOTS_PER_READ: u32 = 8192;
+
+/// What one box has shown.
+pub struct Traces {
+    box_id: BoxId,
+    pub box_level: u8,
+    /// For each replica that was searched, the highest level at which it has a bucket that was written.
+    levels: Vec<(PartitionId, Replica, u8)>,
+}
+
+/// Puts the level of every partition in doubt.
+pub fn doubt(map: &mut Map) {
+    for partition in &mut map.partitions {
+        partition.unsearched = ReplicaSet::ALL.without(Replica::Incoming);
+    }
+}
+
+async fn within<T>(
+    host: &(dyn Host + 'static),
+    patience: Duration,
+    read: impl Future<Output = Result<T, fabric::Broken>>,
+) -> Result<T, Setback> {
+    Ok(host.timeout(patience, read).await.ok_or(Setback::Changed("a box hangs"))??)
+}
+
+/// Searches those of a box's replicas whose level is in doubt. `patience` is for each read.
+pub async fn search(
+    host: &(dyn Host + 'static),
+    patience: Duration,
+    map: &Map,
+    box_id: BoxId,
+    session: &Session,
+) -> Result<Traces, Setback> {
+    let mut traces = Traces { box_id, box_level: 0, levels: Vec::new() };
+    let in_doubt =
+        Vec::from_iter(map.replicas_on(box_id).filter(|&(id, ..)| !map.partition(id).unsearched.is_empty()));
+    if in_doubt.is_empty() {
+        return Ok(traces);
+    }
+    let (link, plan) = (&session.link, &session.plan(map)?);
+    let has_children = async |partition: PartitionId, array: Array, level: u8| {
+        for run in map.geometry.runs(map.geometry.added_at(level), SLOTS_PER_READ) {
+            let read = link.read(plan.slot(array, run.start), run.len() * SLOT_BYTES, Flush::Yes);
+            let slots = within(host, patience, read).await?;
+            let is_written = |(index, slot): (u32, &[u8])| {
+                let (slot, bucket) = (Slot::from_bytes(slot), Bucket { partition, index });
+                match slot.summary(&map.geometry, bucket) {
+                    Some(summary) => summary.rank() != Rank::default(),
+                    None => slot.readable_head(&map.geometry, bucket).is_some(),
+                }
+            };
+            if run.zip(slots.chunks(SLOT_BYTES)).any(is_written) {
+                return Ok::<_, Setback>(true);
+            }
+        }
+        Ok(false)
+    };
+    let (level, table) = (sweep::level(link, plan), sweep::array_table(link, plan));
+    traces.box_level = within(host, patience, level).await?;
+    let table = within(host, patience, table).await?;
+    for (id, replica, site) in in_doubt {
+        if table[site.array.0 as usize] != Some(site.owner(id)) {
+            continue;
+        }
+        let mut level = map.partition(id).growth.level();
+        while level < traces.box_level && has_children(id, site.array, level + 1).await? {
+            level += 1;
+        }
+        traces.levels.push((id, replica, level));
+    }
+    Ok(traces)
+}
+
+impl Traces {
+    /// A box that has been searched already, and has no slots for the buckets that this one has shown. A forgotten map
+    /// has moved the replica off it, so the two must not serve together.
+    pub fn conflict(&self, map: &Map) -> Option<BoxId> {
+        self.levels.iter().find_map(|&(id, _, level)| {
+            let partition = Some(map.partition(id)).filter(|it| !it.unsearched.is_empty())?;
+            let is_searched =
+                |replica| replica != Replica::Incoming && !partition.unsearched.contains(replica);
+            let mut searched =
+                partition.replicas().filter(|it| is_searched(it.0)).map(|(_, site)| site.box_id);
+            searched.find(|&box_id| map.member(box_id).is_some_and(|member| member.level < level))
+        })
+    }
+
+    /// Gives the map what has been found. There must be no [conflict](Traces::conflict).
+    pub fn apply(&self, map: &mut Map) {
+        let raise = |map: &mut Map, box_id, level: u8| {
+            map.member_mut(box_id).into_iter().for_each(|member| member.level = member.level.max(level));
+        };
+        raise(map, self.box_id, self.box_level);
+        for &(id, replica, level) in &self.levels {
+            let partition = map.partition_mut(id);
+            if partition.unsearched.is_empty() {
+                continue;
+            }
+            let left = partition.unsearched.without(replica);
+            partition.unsearched = if left.len() < 2 { ReplicaSet::EMPTY } else { left };
+            if level > partition.growth.level() {
+                partition.growth.resume(level, &mut partition.membership);
+                // One of them that turns out to lack the level then counts as an old disk.
+                for (_, site) in Vec::from_iter(partition.replicas()) {
+                    raise(map, site.box_id, level);
+                }
+            }
+        }
+    }
+}
