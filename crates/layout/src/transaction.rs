@@ -18,8 +18,10 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, Bytes};
 use protocol::transaction::{Decision, Effect};
 
-use crate::geometry::Fingerprint;
-use crate::record::{Entry, Role, ValueKind, WriteId};
+use crate::geometry::{Fingerprint, Geometry};
+use crate::record::{Blob, Entry, Role, ValueKind, WriteId};
+
+const RELIC: ValueKind = ValueKind(3);
 
 /// A random number that names one attempt at a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -88,6 +90,27 @@ impl Entry {
 
     pub fn set_committed(&mut self) {
         self.kind = ValueKind(1);
+    }
+
+    /// What a salvage makes of a committed decision whose blob is lost. It still says that the transaction has
+    /// committed. But nobody knows where its intents are, so nobody but its coordinator may remove it.
+    pub fn as_relic(&self, geometry: &Geometry) -> (Entry, Blob) {
+        let blob = Blob { key: Bytes::new(), value: Note::default().encode() };
+        let mut relic = Entry {
+            fingerprint: Fingerprint(geometry.fingerprint(&blob.key).0 ^ self.write.0),
+            kind: RELIC,
+            key_bytes: 0,
+            value_bytes: blob.value.len() as u16,
+            ..self.unplaced()
+        };
+        relic.checksum = relic.checksum_of(geometry, &blob.value);
+        (relic, blob)
+    }
+
+    /// Whether this belongs to a transaction, and is yet to be tidied up. A [relic](Entry::as_relic) never is.
+    #[inline]
+    pub fn is_untidy(&self) -> bool {
+        self.role != Role::Value && (self.role, self.kind) != (Role::Decision, RELIC)
     }
 }
 

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use fabric::{Flush, Host};
-use layout::{Array, BoxId, Bucket, Map, PartitionId, SLOT_BYTES, Slot};
+use layout::{Array, BoxId, Bucket, Head, Map, PartitionId, SLOT_BYTES, Slot};
 use meta::sweep;
 use protocol::{Rank, Replica, ReplicaSet};
 
@@ -63,7 +63,7 @@ pub async fn search(
                 let (slot, bucket) = (Slot::from_bytes(slot), Bucket { partition, index });
                 match slot.summary(&map.geometry, bucket) {
                     Some(summary) => summary.rank() != Rank::default(),
-                    None => slot.readable_head(&map.geometry, bucket).is_some(),
+                    None => Head::from_word(slot.head, &map.geometry).is_some(),
                 }
             };
             if run.zip(slots.chunks(SLOT_BYTES)).any(is_written) {

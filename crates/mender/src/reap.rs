@@ -12,7 +12,7 @@ use bytes::Bytes;
 use client::internal::Janitor;
 use fabric::Flush;
 use futures::{StreamExt, stream};
-use layout::{Bucket, Entry, Finding, Head, Header, Parsed, Role, SLOT_BYTES, Tier, reapable_at_ms};
+use layout::{Bucket, Entry, Finding, Head, Header, Parsed, SLOT_BYTES, Tier, reapable_at_ms};
 use protocol::Replica;
 use replica::{Fault, Node, Outlook, Retry, Step, write};
 
@@ -110,7 +110,7 @@ async fn survey(step: &Step, soon: Duration) -> Result<Survey, Fault> {
         }
     }
     let now = step.context().clock.now();
-    let is_due = |entry: &Entry| now.has_passed(entry.expires_at_ms) || entry.role != Role::Value;
+    let is_due = |entry: &Entry| now.has_passed(entry.expires_at_ms) || entry.is_untidy();
     let soon_ms = now.unix_ms() + soon.as_millis() as u64;
     let mut has_more_soon = false;
     let mut due = Vec::new();
@@ -143,8 +143,7 @@ async fn reap(step: &Step) -> Result<Reaped, Fault> {
     let plan = write::plan(step, Default::default())?;
     let (source, record) = step.record_at(plan.write.base, false).await?;
     let entries = &record.header.state.entries;
-    let of_transactions =
-        Vec::from_iter(entries.iter().filter(|it| it.role != Role::Value && it.part == 0).copied());
+    let of_transactions = Vec::from_iter(entries.iter().filter(|it| it.is_untidy() && it.part == 0).copied());
     step.fetch(source, &of_transactions, None).await?;
     let blobs = step.blobs.take().into_iter();
     let mut untidy = Vec::from_iter(blobs.map(|(_, blob)| Bytes::copy_from_slice(&blob.key)));

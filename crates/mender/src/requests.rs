@@ -1,6 +1,8 @@
 //! What is left for the mender in the boxes' mailboxes: reports of damage, and the requests of operators.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use fabric::Flush;
 use futures::future::{join_all, try_join_all};
@@ -16,6 +18,9 @@ use crate::session::{Session, Standing};
 use crate::setback::Setback;
 
 const DAMAGED_KNOWN_MAX: usize = 4096;
+/// Consent to a loss is for now, and a command that is interrupted leaves its request behind. So it counts only if the
+/// leader has found the mailbox without it this recently. A command that still runs asks again.
+const REQUEST_AGE_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -46,6 +51,10 @@ pub enum Request {
 }
 
 impl Request {
+    fn accepts_loss(&self) -> bool {
+        !matches!(self, Request::Add { .. } | Request::Drain { .. } | Request::Pace { .. })
+    }
+
     /// `asked` is the map under which the request was made.
     pub(crate) fn is_granted(&self, asked: &Map, map: &Map) -> bool {
         match self {
@@ -96,16 +105,26 @@ impl Request {
 
 pub async fn run(leader: &Leader<'_>) -> Setback {
     let mut notices = Vec::new();
+    let mut emptied_at = BTreeMap::new();
     loop {
         let sessions: Vec<_> = BoxId::all().filter_map(|box_id| leader.council.serving(box_id)).collect();
+        let began = leader.host().now();
         // These reads leave with the stamps. A box that fails has lost its session, which `admit` sees to.
         let mail = join_all(sessions.iter().map(|session| read_mail(leader, session))).await;
-        let (requests, written): (Vec<_>, Vec<_>) = mail.into_iter().flatten().unzip();
+        let (mut requests, mut written) = (Vec::new(), Vec::new());
+        for (session, mail) in sessions.iter().zip(mail) {
+            let Ok((request, notice)) = mail else { continue };
+            let before = emptied_at.insert(session.address.clone(), began);
+            let is_recent =
+                before.is_some_and(|at| leader.host().now() < at + leader.beat() + REQUEST_AGE_MAX);
+            requests.extend(request.filter(|it| is_recent || !it.accepts_loss()));
+            written.push(notice);
+        }
         let all_serve = written.len() == leader.council.map().members().count();
         if std::mem::replace(&mut notices, written) != notices || !all_serve {
             leader.stirred_at.set(leader.host().now());
         }
-        for request in requests.into_iter().flatten() {
+        for request in requests {
             if let Err(setback) = grant(leader, request).await {
                 tracing::warn!(%setback, "a request was not carried out");
             }

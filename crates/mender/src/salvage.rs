@@ -10,6 +10,7 @@ use std::fmt;
 use bytes::Bytes;
 use fabric::Ticket;
 use layout::{Bucket, Entry, Map, PieceList, Role, State, Tier, Version};
+use protocol::transaction::Effect;
 use protocol::{Answer, Rank, Remains, Replica, View};
 use replica::{Fault, PieceReader, Step, recover, write};
 use serde::Serialize;
@@ -95,8 +96,9 @@ pub async fn survey(step: &Step) -> Result<Option<LostBucket>, Fault> {
         Survivor::PerhapsStale
     };
     let is_dropped = |entry: &&Entry| entry.part == 0 && kept.parts(entry.fingerprint).next().is_none();
-    let dropped =
-        highest.entries.iter().filter(is_dropped).filter(|it| matches!(it.role, Role::Value | Role::Staged));
+    // An intent stands for its staged value, or for a delete.
+    let is_change = |it: &&Entry| it.role == Role::Value || it.effect() == Some(Effect::Replace);
+    let dropped = highest.entries.iter().filter(is_dropped).filter(is_change);
     for entry in kept.entries.iter().filter(|entry| entry.is_key()) {
         let is_newest = highest.entries.iter().any(|it| it.unplaced() == entry.unplaced())
             && !dropped.clone().any(|it| it.key_fingerprint() == entry.fingerprint);
@@ -131,14 +133,17 @@ async fn key_name(step: &Step, holder: Replica, entry: &Entry) -> Result<String,
 pub async fn salvage(leader: &Leader<'_>, buckets: impl Iterator<Item = Bucket>) -> Result<(), Setback> {
     let mut lost = Vec::new();
     for bucket in buckets.filter(|&bucket| leader.node.map().contains(bucket)) {
-        let is_lost = async |step: &Step| Ok(can_judge(step) && Wreck::find(step).await?.is_some());
-        if leader.retry(bucket).run(is_lost).await? {
+        let look = async |step: &Step| if can_judge(step) { survey(step).await } else { Ok(None) };
+        if let Some(found) = leader.retry(bucket).run(look).await? {
+            // Afterwards nothing can name the keys that are dropped.
+            tracing::warn!("salvaging {found}");
             lost.push(bucket);
         }
     }
+    let unix_ms = leader.node.context.clock.now().unix_ms();
     let begin_generations = |map: &mut Map| {
         let partitions: BTreeSet<_> = lost.iter().map(|bucket| bucket.partition).collect();
-        partitions.into_iter().for_each(|id| map.partition_mut(id).membership.begin_salvage());
+        partitions.into_iter().for_each(|id| map.partition_mut(id).membership.begin_salvage(unix_ms));
         !lost.is_empty()
     };
     leader.publish(begin_generations).await?;

@@ -7,6 +7,7 @@
 use std::cmp::Reverse;
 
 use layout::{Entry, Role, State};
+use protocol::transaction::Decision;
 use protocol::{Answer, Rank, Replica, ReplicaSet};
 use replica::{Fault, Step};
 
@@ -119,7 +120,7 @@ fn readable_values(step: &Step, chosen: &State, sources: &[&State]) -> Vec<Entry
         let sources = if own[0].role == Role::Value { sources } else { &sources[..1] };
         let mut values = sources.iter().map(|state| Vec::from_iter(state.parts(own[0].fingerprint).copied()));
         let value = values.find(|parts| (1..=spare_entries).contains(&parts.len()) && is_whole(step, parts));
-        let value = value.unwrap_or_default();
+        let value = value.or_else(|| relic(step, &own[0])).unwrap_or_default();
         spare_entries -= value.len();
         kept.extend(value);
     }
@@ -129,4 +130,12 @@ fn readable_values(step: &Step, chosen: &State, sources: &[&State]) -> Vec<Entry
     let harmed = Vec::from_iter(dropped.map(Entry::key_fingerprint));
     kept.retain(|entry| !(is_change(&entry) && harmed.contains(&entry.key_fingerprint())));
     kept
+}
+
+/// To drop a committed decision would undo the half of its transaction that lies in other buckets.
+fn relic(step: &Step, entry: &Entry) -> Option<Vec<Entry>> {
+    entry.decision().filter(|&decision| decision == Decision::Committed)?;
+    let (relic, blob) = entry.as_relic(step.geometry());
+    step.blobs.borrow_mut().push((relic, blob));
+    Some(vec![relic])
 }

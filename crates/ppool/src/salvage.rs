@@ -46,11 +46,11 @@ let mut is_all_judged = true;
             unlisted = report.lost - buckets.len() as u64;
 is_all_judged = admin::status(host.clone(), addresses).await?.healthy && report.unreachable_boxes == 0;
         }
-        let done = |lost| {
+        let announce = |lost| {
             salvaged += 1;
-            println!("salvaged {lost}");
+            println!("salvaging {lost}");
         };
-        admin::salvage(host, addresses, &buckets, done).await?;
+        admin::salvage(host, addresses, &buckets, announce).await?;
         println!("{salvaged} salvaged, {} not lost and left alone", buckets.len() - salvaged);
         if unlisted > 0 {
             println!("{unlisted} more are lost; run this again");

@@ -45,13 +45,22 @@ pub struct Membership {
     moving: Option<Move>,
     /// How often an operator has had buckets salvaged.
     salvages: u32,
+    /// The latest time at which that has been, in milliseconds since 1970.
+    salvaged_at_ms: u64,
 }
 
 impl Membership {
     /// Three active replicas that no step has used yet.
     pub fn new(generation: Generation) -> Membership {
         let status = PerReplica([Status::Active, Status::Active, Status::Active, Status::Lost]);
-        Membership { generation, status, fenced: PerReplica([generation; 4]), moving: None, salvages: 0 }
+        Membership {
+            generation,
+            status,
+            fenced: PerReplica([generation; 4]),
+            moving: None,
+            salvages: 0,
+            salvaged_at_ms: 0,
+        }
     }
 
     /// The only generation in which a step under this map makes or commits states.
@@ -102,15 +111,20 @@ impl Membership {
     }
 
     /// Begins the generation in which lost buckets get new states. Those are then above whatever may turn up later.
-    pub fn begin_salvage(&mut self) {
+    pub fn begin_salvage(&mut self, unix_ms: u64) {
         self.begin_generation();
-        self.salvages += 1;
+        // Both are bounded, so that a version still fits its 64 bits. The second lasts until the year 2500.
+        self.salvages = (self.salvages + 1).min(1 << 15);
+        self.salvaged_at_ms = self.salvaged_at_ms.max(unix_ms).min(1 << 44);
     }
 
     /// The seq of a salvaged state, given that of the highest state that can still be read. It leaps, so that no
     /// version of a key comes twice: not one of the states that are gone, nor one from after an earlier salvage.
+    ///
+    /// Nothing may be left to say how often the bucket was written. But a step takes more than a microsecond, so no
+    /// seq outruns the clock. The count of salvages is for a clock that is wrong.
     pub fn seq_after_loss(&self, survivor: u64) -> u64 {
-        (survivor + (1 << 32)).max(u64::from(self.salvages) << 40)
+        (survivor + (1 << 32)).max((self.salvaged_at_ms << 10) + (u64::from(self.salvages) << 40))
     }
 
     /// Lets a replica back in after its box has restarted.

@@ -64,13 +64,15 @@ impl Update {
 
     /// The decisions that are anchored at the call's keys.
     pub(crate) fn decisions(&self) -> Vec<Noted> {
-        Noted::all(&self.entries, &self.blobs, |entry| entry.role == Role::Decision && self.is_named(entry))
+        Noted::all(&self.entries, &self.blobs, |entry| {
+            entry.role == Role::Decision && entry.is_untidy() && self.is_named(entry)
+        })
     }
 
     /// Whether some transaction has yet to tidy up in this bucket. That will change the witness of an absent key.
     #[doc(hidden)]
     pub fn has_transactions(&self) -> bool {
-        self.entries.iter().any(|entry| entry.role != Role::Value)
+        self.entries.iter().any(Entry::is_untidy)
     }
 
     /// The call's first key must be the transaction's anchor.

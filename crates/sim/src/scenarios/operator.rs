@@ -102,3 +102,31 @@ fn a_drain_that_has_just_ended_can_be_asked_for_again() {
         },
     );
 }
+
+/// A command was interrupted while no mender was at work: none ran, or it stood still.
+#[test]
+fn a_request_that_was_left_behind_is_not_granted_later() {
+    for is_asleep in [false, true] {
+        play(async move |pool, _| {
+            if is_asleep {
+                pool.with_role(Role::Mender)[0].process.pause_until(pool.world.now() + ms(10_000));
+            } else {
+                kill_all(pool, Role::Mender);
+            }
+            pool.world.sleep(ms(100)).await;
+            pool.network.boxes[2].lose_power(&pool.world);
+            let wish = Wish::WriteOff { address: pool.network.boxes[2].address.clone() };
+            leave_request(&pool.network.boxes[0], &wish);
+            pool.world.sleep(ms(10_000)).await;
+            if !is_asleep {
+                pool.start(Role::Mender);
+            }
+            pool.world.sleep(ms(2000)).await;
+            require(
+                pool.map().is_some_and(|map| has_replica(&map, &pool.network.boxes[2])),
+                "it has been granted",
+            )?;
+            ask(pool, wish).await
+        });
+    }
+}

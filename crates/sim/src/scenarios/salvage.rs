@@ -190,3 +190,53 @@ fn salvage_amid_a_split_reads_the_parent_and_brings_back_no_deleted_key() {
         require(found[0] == kept, "a key that the parent had is gone")
     });
 }
+
+/// Damages the only value of key 0 on every box. No mender runs.
+async fn lose_a_value(pool: &Pool, caller: &Caller) -> Result<Bucket, String> {
+    let (bucket, ..) = lone_key(pool, caller).await;
+    pool.network.boxes.iter().try_for_each(|model| spoil_value(pool, model, bucket, 0))?;
+    Ok(bucket)
+}
+
+/// The command is ended as soon as it has left its request.
+#[test]
+fn an_interrupted_salvage_has_named_its_keys() {
+    play_on(one_partition, async |pool, caller| {
+        let bucket = lose_a_value(pool, &caller).await?;
+        let (mut told, addresses) = (Vec::new(), pool.addresses());
+        let buckets = [bucket];
+        let command = mender::admin::salvage(pool.operator(), &addresses, &buckets, |lost| told.push(lost));
+        let has_mail = |model: &Rc<ModelBox>| model.word(layout::Scratch::of(model.greeting()).request) != 0;
+        let is_posted = async {
+            while !pool.network.boxes.iter().any(has_mail) {
+                pool.world.sleep(ms(1)).await;
+            }
+        };
+        drop(futures::future::select(Box::pin(command), Box::pin(is_posted)).await);
+        require(told.iter().any(|lost| lost.unreadable_keys.len() == 1), "the key was not named")
+    });
+}
+
+/// The bucket has been written as often as it could be in a few weeks, and nothing is left to say so.
+#[test]
+fn versions_go_on_rising_after_the_loss_of_a_busy_bucket() {
+    play_on(one_partition, async |pool, caller| {
+        let (bucket, primary, [first, second]) = lone_key(pool, &caller).await;
+        let seq = 1 << 41;
+        for replica in [primary, first, second] {
+            tamper(&caller, bucket, replica, |header| header.state.rank.seq = seq).await;
+        }
+        for model in &pool.network.boxes {
+            wipe_slot(pool, model, bucket);
+        }
+        start_dogged_mender(pool, |_| ());
+        salvage(pool, bucket).await?;
+        let name = pool.workload.name(0);
+        caller.server.put(name.clone(), "new").await.map_err(|error| error.to_string())?;
+        let item = caller.server.get(&name).await.map_err(|error| error.to_string())?;
+        require(
+            item.is_some_and(|item| item.version > layout::Version::first_of(seq)),
+            "a version has gone back",
+        )
+    });
+}

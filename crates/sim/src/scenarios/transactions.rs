@@ -365,3 +365,38 @@ fn a_salvage_that_loses_a_staged_value_keeps_the_old_one() {
         require(told.older_keys.len() == 1 && told.unreadable_keys.is_empty(), &told.to_string())
     });
 }
+
+#[test]
+fn a_salvage_keeps_a_decision_that_it_can_read() {
+    play_on(in_pairs, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        done(pool.workload.call(&caller, transfer(0, 1)).await)?;
+        // By its eighth swap it has committed, and it has not yet applied its second intent.
+        let coordinator = begin_and_sleep(pool, transfer(0, 1), 8, ms(1000)).await?;
+        pool.kill(&coordinator);
+        pool.world.sleep(ms(100)).await;
+        let value = async |key| {
+            let item = caller.server.get(pool.workload.name(key)).await.map_err(|error| error.to_string())?;
+            Ok::<_, String>(item.map(|item| String::from_utf8_lossy(&item.value).into_owned()))
+        };
+        require(value(0).await?.as_deref() == Some("-14"), "it has not committed, so this shows nothing")?;
+        let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(0));
+        for model in &pool.network.boxes {
+            let entries = header_on(pool, model, bucket).ok_or("no record")?.state.entries;
+            for decision in entries.iter().filter(|entry| entry.role == layout::Role::Decision) {
+                pool.auditor.damaged.borrow_mut().push(model.address.clone());
+                flip_two_bits(model, decision.address);
+            }
+        }
+        start_dogged_mender(pool, |_| ());
+        let told = salvage(pool, bucket).await?;
+        // The mender's walk must not take the decision away either.
+        pool.start(Role::Mender);
+        pool.world.sleep(ms(3000)).await;
+        let values = [value(0).await?, value(1).await?];
+        require(
+            values == [Some("-14".into()), Some("14".into())],
+            &format!("the accounts hold {values:?}, and the operator was told only: {told}"),
+        )
+    });
+}
