@@ -63,7 +63,7 @@ pub async fn search(
                 let (slot, bucket) = (Slot::from_bytes(slot), Bucket { partition, index });
                 match slot.summary(&map.geometry, bucket) {
                     Some(summary) => summary.rank() != Rank::default(),
-                    None => Head::from_word(slot.head, &map.geometry).is_some(),
+                    None => Head::from_word(slot.head, &map.geometry, bucket).is_some(),
                 }
             };
             if run.zip(slots.chunks(SLOT_BYTES)).any(is_written) {
