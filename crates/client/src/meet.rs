@@ -2,6 +2,7 @@
 //!
 //! Everything here may be done by anybody, at any time, and any number of times.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use crate::error::Error;
 use crate::once::{Terms, once, with_result};
 use crate::shared::Shared;
 use crate::types::Found;
-use crate::update::{Needs, Noted, Update};
+use crate::update::{BLOCKED, CROWDED, Needs, Noted, Update};
 
 /// The least that a transaction that has intents of its own waits for a younger one. Each may be waiting for the other.
 const YOUNGER_ROUND_TRIPS: u32 = 16;
@@ -40,24 +41,45 @@ pub fn calls_at_once(shared: &Shared) -> usize {
     (shared.spare_calls() / 8).clamp(1, CALLS_AT_ONCE_MAX)
 }
 
-/// Makes calls that see intents, and so are never blocked by one.
+/// Tells a transaction that works, or waits for a rival, from one that waits for a box.
+#[derive(Default)]
+pub struct Progress {
+    /// How many of its calls pause for a rival.
+    pauses: Cell<usize>,
+    has_moved: Cell<bool>,
+}
+
+impl Progress {
+    /// Whether it has neither ended a call nor paused since this was last asked.
+    pub fn is_stuck(&self) -> bool {
+        !self.has_moved.take() && self.pauses.get() == 0
+    }
+}
+
+/// Makes the calls of a transaction, or of somebody who has met one.
 #[derive(Clone, Copy)]
 pub struct Errand<'a> {
     pub shared: &'a Rc<Shared>,
     pub deadline: Time,
     origin: Origin,
+    progress: Option<&'a Progress>,
 }
 
 impl<'a> Errand<'a> {
     pub fn new(shared: &'a Rc<Shared>, deadline: Time) -> Errand<'a> {
-        Errand { shared, deadline, origin: Origin::Transaction }
+        Errand { shared, deadline, origin: Origin::Transaction, progress: None }
     }
 
     /// Its writes may use the last reserve of space, for a reader has nothing to delete.
     pub fn for_reader(shared: &'a Rc<Shared>, deadline: Time) -> Errand<'a> {
-        Errand { shared, deadline, origin: Origin::Get }
+        Errand { shared, deadline, origin: Origin::Get, progress: None }
     }
 
+    pub fn noting(self, progress: &'a Progress) -> Errand<'a> {
+        Errand { progress: Some(progress), ..self }
+    }
+
+    /// It fails as [`BLOCKED`] or [`CROWDED`] if intents are in its way.
     pub async fn call<T: 'static>(
         self,
         keys: impl IntoIterator<Item = Bytes>,
@@ -67,8 +89,30 @@ impl<'a> Errand<'a> {
     ) -> Result<T, Error> {
         let terms = Terms { needs, origin: self.origin, deadline: self.deadline };
         let (change, result) = with_result(change);
-        once(self.shared, keys, terms, trail, change).await?;
-        Ok(result())
+        let outcome = once(self.shared, keys, terms, trail, change).await;
+        self.progress.inspect(|progress| progress.has_moved.set(true));
+        outcome?.map_or_else(|| Ok(result()), |blocked| Err(blocked.obstacle))
+    }
+
+    /// Like [`Errand::call`], but it waits out the intents in its way, as `change` may ask by failing as [`BLOCKED`].
+    pub async fn call_past_rivals<T: 'static>(
+        self,
+        keys: &[Bytes],
+        needs: Needs,
+        trail: Option<&Trail>,
+        own: Option<Seniority>,
+        change: impl Fn(&mut Update) -> Result<T, Error> + Clone + 'static,
+    ) -> Result<T, Error> {
+        let mut times_blocked = 0;
+        loop {
+            match self.call(keys.iter().cloned(), needs, trail.cloned(), change.clone()).await.flatten() {
+                Err(obstacle @ (BLOCKED | CROWDED)) => {
+                    self.clear(obstacle, keys, own, &mut times_blocked).await?
+                }
+                outcome => return outcome,
+            }
+            trail.inspect(|trail| trail.set(None));
+        }
     }
 
     /// A call that does no harm if it is made twice. So it is never in doubt: it is done, or may be tried again.
@@ -85,6 +129,16 @@ impl<'a> Errand<'a> {
                 Err(Error::Unknown) => {}
                 outcome => return outcome,
             }
+        }
+    }
+
+    /// Lets a rival work for a while.
+    pub async fn pause(self, length: Duration) {
+        self.progress.inspect(|progress| progress.pauses.update(|count| count + 1));
+        self.shared.host().sleep(length).await;
+        if let Some(progress) = self.progress {
+            progress.pauses.update(|count| count - 1);
+            progress.has_moved.set(true);
         }
     }
 
@@ -142,16 +196,18 @@ impl<'a> Errand<'a> {
         while self.settle(intent, host.now() - began >= patience).await? == Verdict::Wait {
             let waited = host.now() - began;
             let pause = host.jitter((round_trip * 2).max(waited / 2));
-            host.sleep(pause.min(patience.saturating_sub(waited))).await;
+            self.pause(pause.min(patience.saturating_sub(waited))).await;
         }
         Ok(())
     }
 
-    /// Waits out the intents that are now on some keys of one tag. A coordinator that has intents of its own names itself.
+    /// Waits out the intents that are now on some keys of one bucket, or on any if the `obstacle` is [`CROWDED`]. A
+    /// coordinator that has intents of its own names itself.
     ///
     /// A call that is blocked again and again has many rivals, so it first pauses for longer and longer.
     pub async fn clear(
         self,
+        obstacle: Error,
         keys: &[Bytes],
         own: Option<Seniority>,
         times_blocked: &mut u32,
@@ -159,12 +215,21 @@ impl<'a> Errand<'a> {
         if *times_blocked > 0 {
             let window = self.shared.context().round_trip.get() * (2 << (*times_blocked).min(16));
             let host = self.shared.host();
-            host.sleep(host.jitter(window.min(self.time_left()? / PAUSES_MIN))).await;
+            self.pause(host.jitter(window.min(self.time_left()? / PAUSES_MIN))).await;
         }
         *times_blocked += 1;
-        let intents = self.repeatable(keys, NOTES, None, |update| update.intents()).await?;
-        for intent in intents.iter().filter(|intent| own.is_none_or(|(_, id)| id != intent.id)) {
+        let (intents, committed) = match obstacle {
+            CROWDED => self.repeatable(keys, Needs::AllNotes, None, |update| update.crowd()).await?,
+            _ => (self.repeatable(keys, NOTES, None, |update| update.intents()).await?, Vec::new()),
+        };
+        let is_own = |intent: &Noted| own.is_some_and(|(_, id)| id == intent.id);
+        for intent in intents.iter().filter(|intent| !is_own(intent)) {
             self.wait_out(intent, own).await?;
+        }
+        // What a dead coordinator has left takes room too, but only this call's last resort is to tidy up after it.
+        for decision in committed.into_iter().filter(|_| intents.iter().all(is_own)) {
+            let others = decision.note.keys.into_iter().map(|key| (key, None)).collect();
+            self.tidy_up(decision.id, Decision::Committed, (decision.key, None), others).await?;
         }
         Ok(())
     }
@@ -182,7 +247,7 @@ impl<'a> Errand<'a> {
         let mut times_blocked = 0;
         loop {
             match self.repeatable(&keys, needs, None, look.clone()).await? {
-                (_, true, _) => self.clear(&keys, None, &mut times_blocked).await?,
+                (_, true, _) => self.clear(BLOCKED, &keys, None, &mut times_blocked).await?,
                 (found, _, None | Some((Effect::Keep, _))) => return Ok(found),
                 (found, _, Some((_, intents))) if self.are_pending(&intents).await? => return Ok(found),
                 _ => {}

@@ -60,7 +60,7 @@ pub async fn await_hold(errand: Errand<'_>, anchor: &Bytes) -> Result<(), Error>
         if !on_quorum(errand, anchor, holds).await?.contains(&true) || waited >= patience {
             break;
         }
-        host.sleep((context.round_trip.get() * 2).max(waited / 4).min(patience - waited)).await;
+        errand.pause((context.round_trip.get() * 2).max(waited / 4).min(patience - waited)).await;
     }
     Ok(())
 }

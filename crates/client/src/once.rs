@@ -10,7 +10,7 @@ use crate::call::{Call, Origin, Trail};
 use crate::error::Error;
 use crate::shared::Shared;
 use crate::types::KEY_BYTES_MAX;
-use crate::update::{BLOCKED, Change, Keys, Needs, Update};
+use crate::update::{BLOCKED, CROWDED, Change, Keys, Needs, PARTED, Update};
 use crate::write;
 
 pub fn check_key(key: &[u8]) -> Result<(), Error> {
@@ -31,6 +31,8 @@ pub struct Terms {
 
 /// A call that an intent has kept from running. It has changed nothing.
 pub struct Blocked {
+    /// [`BLOCKED`] or [`CROWDED`].
+    pub obstacle: Error,
     pub keys: Vec<Bytes>,
     pub change: Change,
 }
@@ -49,7 +51,9 @@ pub async fn once(
     for key in keys {
         check_key(&key)?;
         let (located, fingerprint) = map.locate(&key);
-        assert!(bucket.replace(located).is_none_or(|other| other == located), "one call, one bucket");
+        if bucket.replace(located).is_some_and(|other| other != located) {
+            return Err(PARTED);
+        }
         named.push((key, fingerprint));
     }
     if shared.node.is_closed() {
@@ -65,9 +69,10 @@ pub async fn once(
     call.level.set(map.partition(bucket.partition).growth.level());
     write::enqueue(shared, bucket, call.clone());
     match call.outcome().await {
-        Err(BLOCKED) => {
+        Err(obstacle @ (BLOCKED | CROWDED)) => {
             let keys = call.keys.iter().map(|(key, _)| key.clone()).collect();
-            Ok(Some(Box::new(Blocked { keys, change: call.change.take().expect("a blocked call keeps it") })))
+            let change = call.change.take().expect("a blocked call keeps it");
+            Ok(Some(Box::new(Blocked { obstacle, keys, change })))
         }
         outcome => outcome.map(|()| None),
     }

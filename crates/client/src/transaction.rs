@@ -10,33 +10,30 @@
 //! intents are in, the change runs a second time, on keys that can no longer move. So a hot key makes no transaction
 //! begin again. Only an abort does, and the oldest transaction is aborted by no other until its patience is over.
 //!
-//! A change that only reads usually writes nothing: it is enough that every key is still the same afterwards.
+//! A change that only reads usually writes nothing: it is enough that every key is still the same afterwards. An
+//! error is an answer like any other. A run that fails has only read, and counts only if its keys were a snapshot.
 
 mod attempt;
 
 use std::cell::Cell;
-use std::collections::HashMap;
 use std::ops::ControlFlow;
 use std::pin::pin;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use fabric::Time;
-use foldhash::fast::FixedState;
 use futures::channel::oneshot;
 use futures::future::select;
 use futures::{StreamExt, stream};
-use layout::Bucket;
 
-use crate::call::{Origin, Trail};
+use crate::call::Trail;
 use crate::error::Error;
 use crate::line::Places;
-use crate::meet::{Errand, calls_at_once};
-use crate::once::{Terms, check_key};
+use crate::meet::{Errand, Progress, calls_at_once};
+use crate::once::check_key;
 use crate::shared::Shared;
-use crate::submit;
 use crate::types::{TAG_KEYS_MAX, UPDATE_BYTES_MAX, UPDATE_KEYS_MAX};
-use crate::update::{Changes, Directory, Excerpt, KeyChange, Needs, Update};
+use crate::update::{Changes, Directory, Excerpt, KeyChange, Needs, PARTED, Update};
 
 /// Others wait for a transaction this many times as long as they would for a silent box, and as its call has lasted.
 const PATIENCE_FACTOR: u32 = 4;
@@ -81,19 +78,23 @@ struct Meter {
 /// The keys of one tag.
 struct Tag {
     keys: Vec<Bytes>,
-    /// Another tag of this transaction is in the same bucket, so the transaction itself changes that bucket.
-    shares_bucket: bool,
     /// Its part of the meter's total.
     kept_bytes: Rc<Cell<usize>>,
     trail: Trail,
 }
 
-/// A run of the change, and what it ran on.
+/// A run of the change.
 struct Run<T> {
-    excerpts: Vec<Excerpt>,
-    output: T,
+    output: Result<T, Error>,
+    /// `None` if it has only read.
     changes: Option<Changes>,
 }
+
+/// What has been read of each tag, and the run on that.
+type FirstRun<T> = (Vec<Excerpt>, Run<T>);
+
+/// The number of a tag whose keys have changed, and how they are now.
+type Newer = (usize, Box<Excerpt>);
 
 struct Coordinator {
     shared: Rc<Shared>,
@@ -106,6 +107,7 @@ struct Coordinator {
     tags: Vec<Tag>,
     directory: Rc<Directory>,
     meter: Rc<Meter>,
+    progress: Progress,
 }
 
 /// Sorts distinct keys into tags, and checks the limits.
@@ -132,9 +134,14 @@ pub async fn run<T: 'static>(
     let (answer, outcome) = oneshot::channel();
     shared.context().stats().transactions += 1;
     shared.spawn_awaited(async move {
-        let outcome = match coordinator.run(&mut change).await {
-            Err(Reading::REFUSED) => Err(coordinator.explain_refusal().await.unwrap_or_else(|error| error)),
-            outcome => outcome,
+        let outcome = loop {
+            match coordinator.run(&mut change).await {
+                Err(Reading::REFUSED) => match coordinator.check_length().await {
+                    Ok(()) => {}
+                    Err(error) => break Err(error),
+                },
+                outcome => break outcome,
+            }
         };
         drop((change, coordinator));
         _ = answer.send(outcome);
@@ -142,10 +149,9 @@ pub async fn run<T: 'static>(
     outcome.await.unwrap_or(Err(Error::Unknown))
 }
 
-/// Replaces the excerpts for which there are newer ones. Returns whether there were any.
-fn refresh(excerpts: &mut [Excerpt], newer: impl IntoIterator<Item = Option<Box<Excerpt>>>) -> bool {
-    let pairs = excerpts.iter_mut().zip(newer).filter_map(|(excerpt, newer)| Some((excerpt, newer?)));
-    pairs.map(|(excerpt, newer)| *excerpt = *newer).count() > 0
+/// Replaces the excerpts of some tags by newer ones. Returns whether there were any.
+fn refresh(excerpts: &mut [Excerpt], newer: impl IntoIterator<Item = Newer>) -> bool {
+    newer.into_iter().map(|(number, newer)| excerpts[number] = *newer).count() > 0
 }
 
 impl Meter {
@@ -165,33 +171,25 @@ impl Meter {
 
 impl Coordinator {
     fn new(shared: &Rc<Shared>, tags: Vec<Vec<Bytes>>, reading: Reading, deadline: Time) -> Coordinator {
-        let map = shared.node.map();
-        let buckets: Vec<Bucket> = tags.iter().map(|keys| map.locate(&keys[0]).0).collect();
-        let mut tags_in: HashMap<Bucket, usize, FixedState> = HashMap::default();
-        buckets.iter().for_each(|&bucket| *tags_in.entry(bucket).or_default() += 1);
         let numbered = tags.iter().enumerate();
         let directory = numbered.flat_map(|(number, keys)| keys.iter().map(move |key| (key.clone(), number)));
         let directory = Rc::new(directory.collect());
-        let tag = |(keys, bucket)| Tag {
-            keys,
-            shares_bucket: tags_in[&bucket] > 1,
-            kept_bytes: Rc::default(),
-            trail: Trail::default(),
-        };
+        let tag = |keys| Tag { keys, kept_bytes: Rc::default(), trail: Trail::default() };
         Coordinator {
             shared: shared.clone(),
             deadline,
             began: shared.host().now(),
             began_work: shared.host().now().into(),
             began_ms: shared.context().clock.now().unix_ms(),
-            tags: tags.into_iter().zip(buckets).map(tag).collect(),
+            tags: tags.into_iter().map(tag).collect(),
             directory,
             meter: Rc::new(Meter { reading, total_bytes: Cell::new(0) }),
+            progress: Progress::default(),
         }
     }
 
     fn errand(&self) -> Errand<'_> {
-        Errand::new(&self.shared, self.deadline)
+        Errand::new(&self.shared, self.deadline).noting(&self.progress)
     }
 
     async fn run<T>(&self, change: &mut impl FnMut(&mut Update) -> T) -> Result<T, Error> {
@@ -199,7 +197,7 @@ impl Coordinator {
         let mut first_run = None;
         if !(self.meter.reading.may_write && self.shared.lines.have_writer(keys())) {
             match self.read_and_run(change).await {
-                Ok(ControlFlow::Break(output)) => return Ok(output),
+                Ok(ControlFlow::Break(output)) => return output,
                 Ok(ControlFlow::Continue(run)) => first_run = Some(run),
                 Err(Error::Unknown) => {}
                 Err(error) => return Err(error),
@@ -210,9 +208,14 @@ impl Coordinator {
             first_run = None;
             self.await_turn(&places).await?;
         }
-        // It may be waiting for boxes that those behind it do not need.
+        // It may be waiting for boxes that those behind it do not need. Otherwise they would only be more rivals.
         let step_aside = async {
-            self.shared.host().sleep(self.shared.context().suspect_after() * PATIENCE_FACTOR * 2).await;
+            let patience = || self.shared.context().suspect_after() * PATIENCE_FACTOR * 2;
+            self.progress.is_stuck();
+            self.shared.host().sleep(patience()).await;
+            while !self.progress.is_stuck() {
+                self.shared.host().sleep(patience()).await;
+            }
             places.leave();
             std::future::pending().await
         };
@@ -236,29 +239,31 @@ impl Coordinator {
 
     async fn keep_trying<T>(
         &self,
-        mut first_run: Option<Run<T>>,
+        mut first_run: Option<FirstRun<T>>,
         places: &Places<'_>,
         change: &mut impl FnMut(&mut Update) -> T,
     ) -> Result<T, Error> {
         loop {
             self.errand().time_left()?;
             let attempt = async {
-                let run = match first_run.take() {
+                let (excerpts, run) = match first_run.take() {
                     Some(run) => run,
                     None => match self.read_and_run(change).await? {
-                        ControlFlow::Break(output) => return Ok(Some(Ok(output))),
+                        ControlFlow::Break(output) => return Ok(Some(output)),
                         ControlFlow::Continue(run) => run,
                     },
                 };
                 if run.changes.is_some() {
                     places.note_write();
                 }
-                self.attempt(run, change).await
+                self.attempt(excerpts, run, change).await
             };
             match attempt.await {
                 Ok(Some(outcome)) => return outcome,
                 // No commit has been sent, so whatever became of that write, the transaction has not happened.
-                Ok(None) | Err(Error::Unknown) => self.shared.context().stats().transactions_repeated += 1,
+                Ok(None) | Err(Error::Unknown | PARTED) => {
+                    self.shared.context().stats().transactions_repeated += 1
+                }
                 Err(error) => return Err(error),
             }
         }
@@ -268,33 +273,35 @@ impl Coordinator {
     async fn read_and_run<T>(
         &self,
         change: &mut impl FnMut(&mut Update) -> T,
-    ) -> Result<ControlFlow<T, Run<T>>, Error> {
-        let mut excerpts = self.for_tags(0.., |number| self.read(number)).await?;
-        let (mut output, mut changes) = self.apply(&excerpts, change)?;
+    ) -> Result<ControlFlow<Result<T, Error>, FirstRun<T>>, Error> {
+        let numbers = || 0..self.tags.len();
+        let mut excerpts = self.for_each(numbers(), |number| self.read(number)).await?;
+        let mut run = self.apply(&excerpts, change);
         for _ in 0..SNAPSHOT_ROUNDS_MAX {
-            if changes.is_some() {
+            if run.changes.is_some() {
                 break;
             }
-            let newer = self.for_tags(0.., |number| self.read_if_changed(number, &excerpts[number])).await?;
+            let newer =
+                self.for_each(numbers(), |number| self.read_if_changed(number, &excerpts[number])).await?;
             // If none has changed, all keys were as they were read at the instant at which the change ran.
-            if !refresh(&mut excerpts, newer) {
-                return Ok(ControlFlow::Break(output));
+            if !refresh(&mut excerpts, newer.into_iter().flatten()) {
+                return Ok(ControlFlow::Break(run.output));
             }
-            (output, changes) = self.apply(&excerpts, change)?;
+            run = self.apply(&excerpts, change);
         }
-        Ok(ControlFlow::Continue(Run { excerpts, output, changes }))
+        Ok(ControlFlow::Continue((excerpts, run)))
     }
 
-    /// Makes a call for each of some tags, and returns the results in order. After an error it starts no more, but
+    /// Makes a call for each of some items, and returns the results in order. After an error it starts no more, but
     /// waits for those in flight: the tidying up must come after them.
-    async fn for_tags<T, F: Future<Output = Result<T, Error>>>(
+    async fn for_each<Item, T, F: Future<Output = Result<T, Error>>>(
         &self,
-        numbers: std::ops::RangeFrom<usize>,
-        call: impl Fn(usize) -> F,
+        items: impl IntoIterator<Item = Item>,
+        call: impl Fn(Item) -> F,
     ) -> Result<Vec<T>, Error> {
         let failure = Cell::new(None);
-        let numbers = (numbers.start..self.tags.len()).take_while(|_| failure.get().is_none());
-        let calls = stream::iter(numbers).map(call).buffered(calls_at_once(&self.shared));
+        let items = items.into_iter().take_while(|_| failure.get().is_none());
+        let calls = stream::iter(items).map(call).buffered(calls_at_once(&self.shared));
         let note_failure = |error| failure.set(failure.get().or(Some(error)));
         let results = calls.filter_map(async |result| result.map_err(note_failure).ok()).collect().await;
         failure.get().map_or(Ok(results), Err)
@@ -303,47 +310,72 @@ impl Coordinator {
     async fn read(&self, number: usize) -> Result<Excerpt, Error> {
         let tag = &self.tags[number];
         let needs = if self.meter.reading.values { Needs::Values } else { Needs::Entries };
-        let terms = Terms { needs, origin: Origin::Transaction, deadline: self.deadline };
         let (meter, kept_bytes) = (self.meter.clone(), tag.kept_bytes.clone());
         let look = move |update: &mut Update| meter.excerpt(update, &kept_bytes);
-        submit::run_on_trail(&self.shared, tag.keys.clone(), terms, Some(tag.trail.clone()), look).await?
+        self.errand().call_past_rivals(&tag.keys, needs, Some(&tag.trail), None, look).await
     }
 
-    /// Adds up the lengths of the values, without fetching them. So nobody waits for memory that could not help.
-    async fn explain_refusal(&self) -> Result<Error, Error> {
-        let measure = |number: usize| {
-            let keys = self.tags[number].keys.clone();
-            self.errand().call(keys, Needs::HEADER_ONLY, None, |update| update.bytes_of_keys())
-        };
-        let measured = self.for_tags(0.., measure).await;
-        let total_bytes = measured
-            .map_err(|error| if error == Error::Unknown { Error::Unavailable } else { error })?
-            .into_iter()
-            .sum();
-        if total_bytes > UPDATE_BYTES_MAX {
-            return Ok(TOO_MANY_BYTES);
+    async fn read_if_changed(&self, number: usize, read: &Excerpt) -> Result<Option<Newer>, Error> {
+        let look = |update: &mut Update| Ok(update.witnesses());
+        let keys = &self.tags[number].keys;
+        if self.errand().call_past_rivals(keys, Needs::Versions, None, None, look).await? == read.witnesses()
+        {
+            return Ok(None);
         }
-        (self.meter.reading.may_keep)(total_bytes);
-        Ok(Reading::REFUSED)
+        Ok(Some((number, Box::new(self.read(number).await?))))
     }
 
-    fn apply<T>(
-        &self,
-        excerpts: &[Excerpt],
-        change: &mut impl FnMut(&mut Update) -> T,
-    ) -> Result<(T, Option<Changes>), Error> {
+    /// For values that seemed too long to keep. Adds up their lengths, without fetching them, so that nobody waits for
+    /// memory that could not help. If it finds nothing wrong, the transaction may begin again.
+    async fn check_length(&self) -> Result<(), Error> {
+        let measure_tag = async |tag: &Tag| {
+            let look = |update: &mut Update| Ok((update.versions(), update.bytes_of_keys()));
+            match self.errand().call_past_rivals(&tag.keys, Needs::Entries, None, None, look).await {
+                Err(Error::Unknown) => Err(Error::Unavailable),
+                measured => measured,
+            }
+        };
+        let mut before = Vec::new();
+        loop {
+            self.errand().time_left()?;
+            let now = self.for_each(&self.tags, measure_tag).await?;
+            let total_bytes = now.iter().map(|(_, bytes)| bytes).sum();
+            if total_bytes <= UPDATE_BYTES_MAX {
+                self.tags.iter().for_each(|tag| tag.kept_bytes.set(0));
+                self.meter.total_bytes.set(0);
+                return if (self.meter.reading.may_keep)(total_bytes) {
+                    Ok(())
+                } else {
+                    Err(Reading::REFUSED)
+                };
+            }
+            // A value that moves from one tag to another may be counted twice. Those that stood still were there together.
+            let steady = now.iter().zip(&before).filter(|(now, before)| now == before);
+            if steady.map(|((_, bytes), _)| bytes).sum::<usize>() > UPDATE_BYTES_MAX {
+                return Err(TOO_MANY_BYTES);
+            }
+            before = now;
+        }
+    }
+
+    fn apply<T>(&self, excerpts: &[Excerpt], change: &mut impl FnMut(&mut Update) -> T) -> Run<T> {
         let now = self.shared.context().clock.now();
-        let (output, changes) = Update::run_across(excerpts.iter(), &self.directory, now, change)?;
         let bytes =
             |change: &KeyChange| if let KeyChange::Put { value, .. } = change { value.len() } else { 0 };
-        let written_bytes: usize = changes.iter().flatten().flat_map(|tag| tag.iter()).map(bytes).sum();
-        if written_bytes > UPDATE_BYTES_MAX { Err(TOO_MANY_BYTES) } else { Ok((output, changes)) }
+        let written_bytes =
+            |changes: &Changes| changes.iter().flat_map(|tag| tag.iter()).map(bytes).sum::<usize>();
+        match Update::run_across(excerpts.iter(), &self.directory, now, change) {
+            Ok((_, Some(changes))) if written_bytes(&changes) > UPDATE_BYTES_MAX => {
+                Run::failed(TOO_MANY_BYTES)
+            }
+            Ok((output, changes)) => Run { output: Ok(output), changes },
+            Err(error) => Run::failed(error),
+        }
     }
+}
 
-    async fn read_if_changed(&self, number: usize, read: &Excerpt) -> Result<Option<Box<Excerpt>>, Error> {
-        let terms = Terms { needs: Needs::Versions, origin: Origin::Transaction, deadline: self.deadline };
-        let look =
-            submit::run(&self.shared, self.tags[number].keys.clone(), terms, |update| update.witnesses());
-        if look.await? == read.witnesses() { Ok(None) } else { Ok(Some(Box::new(self.read(number).await?))) }
+impl<T> Run<T> {
+    fn failed(error: Error) -> Run<T> {
+        Run { output: Err(error), changes: None }
     }
 }

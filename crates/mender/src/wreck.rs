@@ -112,7 +112,7 @@ fn was_never_committed(step: &Step, states: &[(Replica, State)]) -> bool {
 /// For each key of `chosen`, the parts of its value in the first of `sources` in which they can all be read.
 fn readable_values(step: &Step, chosen: &State, sources: &[&State]) -> Vec<Entry> {
     // An older value may have more parts than the one that it stands in for, and a record holds only so many.
-    let mut spare_entries = step.geometry().entries_max() - chosen.entries.len();
+    let mut spare_entries = step.geometry().record_entries_max() - chosen.entries.len();
     let mut kept = Vec::new();
     for own in chosen.entries.chunk_by(|one, next| one.fingerprint == next.fingerprint) {
         spare_entries += own.len();

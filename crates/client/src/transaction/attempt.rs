@@ -1,18 +1,20 @@
 //! The writes of one attempt at a transaction: its decision, its intents, its commit, and the tidying up.
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use fabric::Time;
 use layout::{Note, TransactionId, Version};
 use protocol::Fate;
 use protocol::transaction::Decision;
 
-use super::{Coordinator, PATIENCE_FACTOR, Run, Tag, refresh};
+use super::{Coordinator, Newer, PATIENCE_FACTOR, Reading, Run, Tag, refresh};
 use crate::error::Error;
 use crate::meet::{Errand, Place, Seniority};
 use crate::notices;
-use crate::types::{ABSENT, VALUE_BYTES_MAX};
-use crate::update::{Changes, Excerpt, KeyChange, Needs, Update};
+use crate::types::VALUE_BYTES_MAX;
+use crate::update::{BLOCKED, Changes, Excerpt, KeyChange, Needs, PARTED, Update};
 
 const NAMES_TOO_LONG: Error =
     Error::Invalid("the keys of an update across tags are too long together; split it into several");
@@ -22,15 +24,16 @@ struct Attempt {
     id: TransactionId,
     intent_note: Bytes,
     decision_note: Bytes,
+    /// From then on, others may have lost patience and aborted it.
+    overdue_at: Time,
 }
 
-/// What has become of a tag's intents.
-enum Staging {
-    /// Another transaction has an intent there.
-    Blocked,
-    Staged,
-    /// The keys were not as they had been read. Their intents keep them as they are now.
-    Changed(Box<Excerpt>),
+/// One tag's part in a write of intents.
+struct Part {
+    number: usize,
+    witnesses: Option<Vec<Version>>,
+    changes: Rc<[KeyChange]>,
+    kept_bytes: Rc<Cell<usize>>,
 }
 
 /// How an attempt has ended that got all its intents in.
@@ -41,44 +44,39 @@ enum Ending {
 }
 
 impl Tag {
-    /// Whether the keys are as they were. A key that was absent may have come and gone, if its bucket has changed. That
-    /// would not harm the transaction, but a caller that compares witnesses wants to know.
-    fn is_unchanged(shares_bucket: bool, before: &[Version], now: &[Version]) -> bool {
-        let both_absent = |before: &Version, now: &Version| before.0 & now.0 & ABSENT != 0;
-        before.iter().zip(now).all(|(before, now)| before == now || shares_bucket && both_absent(before, now))
-    }
-
     fn place(&self) -> Place {
         (self.keys[0].clone(), Some(self.trail.clone()))
     }
+}
 
-    fn no_changes(&self) -> Rc<[KeyChange]> {
-        vec![KeyChange::Keep; self.keys.len()].into()
-    }
+/// Whether a write was refused for what it would have stored. That depends on what the change has read.
+fn is_refusal(error: Error) -> bool {
+    matches!(error, Error::Invalid(_) | Error::Full) && !matches!(error, PARTED | Reading::REFUSED)
 }
 
 impl Coordinator {
     /// `None` if the attempt was aborted. The outer error comes from a call before the commit.
     pub(super) async fn attempt<T>(
         &self,
-        Run { mut excerpts, output, changes }: Run<T>,
+        mut excerpts: Vec<Excerpt>,
+        run: Run<T>,
         change: &mut impl FnMut(&mut Update) -> T,
     ) -> Result<Option<Result<T, Error>>, Error> {
-        if changes.is_some() {
+        if run.changes.is_some() {
             notices::await_hold(self.errand(), &self.tags[0].keys[0]).await?;
         }
         let attempt = self.new_attempt()?;
-        let prepared = self.prepare(&attempt, &mut excerpts, (output, changes), change).await;
+        let prepared = self.prepare(&attempt, &mut excerpts, run, change).await;
         drop(excerpts);
         let ending = match prepared {
-            Ok((output, true)) => Ok((output, self.commit(attempt.id).await)),
+            Ok((output, true)) => Ok((output, self.commit(&attempt).await)),
             Ok((output, false)) => self.confirm(attempt.id).await.map(|fate| (output, Ok(fate))),
             Err(error) => Err(error),
         };
         let has_committed = matches!(ending, Ok((_, Ok(Ending::Committed))));
         self.tidy_up(attempt.id, has_committed);
         Ok(match ending? {
-            (output, Ok(Ending::Committed | Ending::OnlyRead)) => Some(Ok(output)),
+            (output, Ok(Ending::Committed | Ending::OnlyRead)) => Some(output),
             (_, Ok(Ending::Aborted)) => None,
             (_, Err(error)) => Some(Err(error)),
         })
@@ -98,7 +96,12 @@ impl Coordinator {
             return Err(NAMES_TOO_LONG);
         }
         // The lowest bits tell the entries of a key apart.
-        Ok(Attempt { id: TransactionId(host.random().max(4)), intent_note, decision_note })
+        Ok(Attempt {
+            id: TransactionId(host.random().max(4)),
+            intent_note,
+            decision_note,
+            overdue_at: host.now() + patience,
+        })
     }
 
     /// Writes the decision and all intents. Returns the output of the change's last run, and whether that has changes.
@@ -106,83 +109,144 @@ impl Coordinator {
         &self,
         attempt: &Attempt,
         excerpts: &mut [Excerpt],
-        (output, changes): (T, Option<Changes>),
+        run: Run<T>,
         change: &mut impl FnMut(&mut Update) -> T,
-    ) -> Result<(T, bool), Error> {
-        let has_changes = changes.is_some();
-        let changes = changes.unwrap_or_else(|| self.tags.iter().map(Tag::no_changes).collect());
-        let stage = |number: usize| self.stage(attempt, number, Some(&excerpts[number]), &changes[number]);
-        // An intent that came before its decision would be taken for that of an aborted transaction.
-        let at_anchor = stage(0).await?;
-        let elsewhere = self.for_tags(1.., stage).await?;
-
-        if !refresh(excerpts, [at_anchor].into_iter().chain(elsewhere)) {
-            return Ok((output, has_changes));
-        }
-        drop(output);
-        let (output, new_changes) = self.apply(excerpts, change)?;
-        let Some(new_changes) = new_changes else { return Ok((output, false)) };
-        let only_keeps = |changes: &[KeyChange]| changes.iter().all(|it| matches!(it, KeyChange::Keep));
-        let stage_again = async |number: usize| {
-            if !only_keeps(&changes[number]) || !only_keeps(&new_changes[number]) {
-                self.stage(attempt, number, None, &new_changes[number]).await?;
+    ) -> Result<(Result<T, Error>, bool), Error> {
+        let has_changes = run.changes.is_some();
+        let changes = run.changes.unwrap_or_else(|| self.no_changes());
+        let mut groups = self.tags_by_bucket();
+        let (mut newer, refusal) = self.stage_all(attempt, &mut groups, excerpts, &changes).await?;
+        if let Some(refusal) = refusal {
+            // It counts only if the keys were as they were read, for a second run may not make that change. A look can
+            // show that, and takes no room in a full pool.
+            let look = |&number: &usize| self.read_if_changed(number, &excerpts[number]);
+            let looks = self.for_each(groups.iter().flatten(), look).await?;
+            if newer.is_empty() && looks.iter().all(Option::is_none) {
+                let has_decision = groups[0][0] != 0;
+                return if has_decision { Ok((Err(refusal), false)) } else { Err(refusal) };
             }
-            Ok(())
-        };
-        self.for_tags(0.., stage_again).await?;
-        Ok((output, true))
+            let (more, refusal) = self.stage_all(attempt, &mut groups, excerpts, &self.no_changes()).await?;
+            refusal.map_or(Ok(()), Err)?;
+            newer.extend(more);
+        }
+        if !refresh(excerpts, newer) && refusal.is_none() {
+            return Ok((run.output, has_changes));
+        }
+        drop(run.output);
+        let run = self.apply(excerpts, change);
+        let Some(new_changes) = run.changes else { return Ok((run.output, false)) };
+        let only_keeps = |changes: &[KeyChange]| changes.iter().all(|it| matches!(it, KeyChange::Keep));
+        let due =
+            (0..self.tags.len()).filter(|&it| !only_keeps(&changes[it]) || !only_keeps(&new_changes[it]));
+        match self
+            .for_each(due, async |number| self.stage(attempt, &[number], None, &new_changes).await)
+            .await
+        {
+            Ok(_) => Ok((run.output, true)),
+            Err(error) if is_refusal(error) => Ok((Err(error), false)),
+            Err(error) => Err(error),
+        }
     }
 
-    /// Writes a tag's intents. The first time, its keys must be as in `read`, or else it returns how they are.
+    fn no_changes(&self) -> Changes {
+        self.tags.iter().map(|tag| vec![KeyChange::Keep; tag.keys.len()].into()).collect()
+    }
+
+    /// Gives `groups` their first intents, until one is refused. It leaves in `groups` those that have got none.
+    async fn stage_all(
+        &self,
+        attempt: &Attempt,
+        groups: &mut Vec<Vec<usize>>,
+        read: &[Excerpt],
+        changes: &Changes,
+    ) -> Result<(Vec<Newer>, Option<Error>), Error> {
+        let refusal = Cell::new(None);
+        let stage = async |group: &Vec<usize>| {
+            if refusal.get().is_none() {
+                match self.stage(attempt, group, Some(read), changes).await {
+                    Err(error) if is_refusal(error) => refusal.set(Some(error)),
+                    staged => return staged.map(Some),
+                }
+            }
+            Ok(None)
+        };
+        // An intent that came before its decision would be taken for that of an aborted transaction.
+        let at_anchor = stage(&groups[0]).await?;
+        let elsewhere = self.for_each(&groups[1..], stage).await?;
+
+        let staged = Vec::from_iter([at_anchor].into_iter().chain(elsewhere));
+        let mut have_none = staged.iter().map(Option::is_none);
+        groups.retain(|_| have_none.next() == Some(true));
+        Ok((staged.into_iter().flatten().flatten().collect(), refusal.get()))
+    }
+
+    /// The numbers of the tags in each bucket. The anchor's comes first.
+    ///
+    /// The witness of an absent key is its bucket's last change. So all tags of a bucket get their first intents in one
+    /// write, or the transaction could not tell its own change from a key that has come and gone.
+    fn tags_by_bucket(&self) -> Vec<Vec<usize>> {
+        let map = self.shared.node.map();
+        let bucket_of = |(number, tag): (usize, &Tag)| (map.locate(&tag.keys[0]).0.to_word(), number);
+        let mut tags = Vec::from_iter(self.tags.iter().enumerate().map(bucket_of));
+        tags.sort_unstable();
+        let groups = tags.chunk_by(|one, next| one.0 == next.0);
+        let mut groups = Vec::from_iter(groups.map(|group| Vec::from_iter(group.iter().map(|tag| tag.1))));
+        groups.sort_unstable();
+        groups
+    }
+
+    /// Writes the intents of a `group` of tags that share a bucket. The first time, their keys must be as in `read`. For
+    /// each tag whose keys are not, it returns how they are, and its intents keep them so.
     async fn stage(
         &self,
         attempt: &Attempt,
-        number: usize,
-        read: Option<&Excerpt>,
-        changes: &Rc<[KeyChange]>,
-    ) -> Result<Option<Box<Excerpt>>, Error> {
-        let (tag, id) = (&self.tags[number], attempt.id);
-        let decision_note = (number == 0 && read.is_some()).then(|| attempt.decision_note.clone());
+        group: &[usize],
+        read: Option<&[Excerpt]>,
+        changes: &Changes,
+    ) -> Result<Vec<Newer>, Error> {
+        let (id, note, meter) = (attempt.id, attempt.intent_note.clone(), self.meter.clone());
+        let decision_note = (group[0] == 0 && read.is_some()).then(|| attempt.decision_note.clone());
         // Whoever has no intent yet is in nobody's way, and need not hurry anybody.
         let own: Option<Seniority> = decision_note.is_none().then_some((self.began_ms, id));
         let needs = Needs::Intents { values: self.meter.reading.values && read.is_some(), notes: false };
-        let (note, changes, witnesses) =
-            (attempt.intent_note.clone(), changes.clone(), read.map(Excerpt::witnesses));
-        let (meter, kept_bytes, shares_bucket) =
-            (self.meter.clone(), tag.kept_bytes.clone(), tag.shares_bucket);
+        let part = |&number: &usize| Part {
+            number,
+            witnesses: read.map(|read| read[number].witnesses()),
+            changes: changes[number].clone(),
+            kept_bytes: self.tags[number].kept_bytes.clone(),
+        };
+        let parts: Rc<[Part]> = group.iter().map(part).collect();
         let write = move |update: &mut Update| {
             if update.has_rival_of(id) {
-                return Ok(Staging::Blocked);
+                return Err(BLOCKED);
             }
-            let has_changed =
-                |before: &Vec<_>| !Tag::is_unchanged(shares_bucket, before, &update.witnesses());
-            let staging = if witnesses.as_ref().is_some_and(has_changed) {
-                let newer = meter.excerpt(update, &kept_bytes)?;
-                update.stage(id, &note, &vec![KeyChange::Keep; changes.len()]);
-                Staging::Changed(Box::new(newer))
-            } else {
-                update.stage(id, &note, &changes);
-                Staging::Staged
-            };
+            let newer = update.for_each_tag(|index, update| {
+                let Part { number, witnesses, kept_bytes, .. } = &parts[index];
+                let has_changed = witnesses.as_ref().is_some_and(|before| *before != update.witnesses());
+                has_changed.then(|| Ok((*number, Box::new(meter.excerpt(update, kept_bytes)?)))).transpose()
+            });
+            let newer = newer.into_iter().collect::<Result<Vec<_>, Error>>()?;
+            update.for_each_tag(|index, update| match (&newer[index], &parts[index].changes) {
+                (None, changes) => update.stage(id, &note, changes),
+                (Some(_), changes) => update.stage(id, &note, &vec![KeyChange::Keep; changes.len()]),
+            });
             decision_note.iter().for_each(|note| update.begin_transaction(id, note.clone()));
-            Ok::<_, Error>(staging)
+            Ok(newer.into_iter().flatten().collect())
         };
-        let mut times_blocked = 0;
-        loop {
-            match self
-                .errand()
-                .call(tag.keys.clone(), needs, Some(tag.trail.clone()), write.clone())
-                .await??
-            {
-                Staging::Blocked => self.errand().clear(&tag.keys, own, &mut times_blocked).await?,
-                Staging::Staged => return Ok(None),
-                Staging::Changed(newer) => return Ok(Some(newer)),
-            }
-        }
+        let keys = Vec::from_iter(group.iter().flat_map(|&number| &self.tags[number].keys).cloned());
+        self.errand().call_past_rivals(&keys, needs, Some(&self.tags[group[0]].trail), own, write).await
     }
 
     /// A commit may be sent again, for only one can find the decision pending.
-    async fn commit(&self, id: TransactionId) -> Result<Ending, Error> {
+    async fn commit(&self, &Attempt { id, overdue_at, .. }: &Attempt) -> Result<Ending, Error> {
+        // After a pause the first write may get no answer, and a commit would then be in doubt for no reason.
+        if self.shared.host().now() > overdue_at {
+            match self.confirm(id).await {
+                Ok(Ending::OnlyRead) => {}
+                Err(Error::Unknown) => return Ok(Ending::Aborted),
+                other => return other,
+            }
+        }
         let commit = move |update: &mut Update| {
             let decision = update.decision(id).after_commit();
             update.decide(id, decision);

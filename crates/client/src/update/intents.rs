@@ -69,6 +69,25 @@ impl Update {
         })
     }
 
+    /// All intents in the bucket, and all decisions that say "committed".
+    pub(crate) fn crowd(&self) -> (Vec<Noted>, Vec<Noted>) {
+        let intents = Noted::all(&self.entries, &self.blobs, |entry| entry.role == Role::Intent);
+        let is_committed = |entry: &Entry| entry.decision() == Some(Decision::Committed);
+        (intents, Noted::all(&self.entries, &self.blobs, is_committed))
+    }
+
+    /// For a call on several tags, whose keys are in order. Runs `work` as if the call named only one of them, in turn.
+    pub(crate) fn for_each_tag<T>(&mut self, mut work: impl FnMut(usize, &mut Update) -> T) -> Vec<T> {
+        let all = std::mem::take(&mut self.keys);
+        let mut outputs = Vec::new();
+        for keys in all.chunk_by(|one, next| layout::tag(&one.0) == layout::tag(&next.0)) {
+            self.keys = keys.into();
+            outputs.push(work(outputs.len(), self));
+        }
+        self.keys = all;
+        outputs
+    }
+
     /// Whether some transaction has yet to tidy up in this bucket. That will change the witness of an absent key.
     #[doc(hidden)]
     pub fn has_transactions(&self) -> bool {
@@ -123,6 +142,7 @@ impl Update {
 
     /// Puts an intent beside each of the call's keys, in place of this transaction's earlier ones. They must have no other.
     pub(crate) fn stage(&mut self, id: TransactionId, note: &Bytes, changes: &[KeyChange]) {
+        self.staging = Some(id);
         for (named, change) in self.keys.clone().into_iter().zip(changes) {
             let key = named.1;
             self.remove_where(|entry| is_staged_for(entry, key));

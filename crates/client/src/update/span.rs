@@ -70,6 +70,10 @@ impl Update {
         self.keys.iter().map(|(key, _)| self.witness(key)).collect()
     }
 
+    pub(crate) fn versions(&self) -> Vec<Option<Version>> {
+        self.keys.iter().map(|(key, _)| self.version(key)).collect()
+    }
+
     /// Values are copied, for they may be slices of a large reply.
     pub(crate) fn excerpt(&self, with_values: bool) -> Excerpt {
         let copy = |(key, entry): (&Bytes, &Entry)| {

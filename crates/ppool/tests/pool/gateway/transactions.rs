@@ -80,6 +80,19 @@ fn what_is_too_large_is_refused_and_changes_nothing() {
     await_tidy(&pool);
 }
 
+/// Each of these values takes two entries of its bucket, and for a moment so does its successor.
+#[test]
+fn all_values_of_a_full_tag_change_together_with_another_tag() {
+    let mut pool = Pool::start(&["--box-size", "256M", "--gateways", "0"]);
+    let mut wire = Wire::connect(&spawn_gateway(&mut pool, &["--timeout-ms", "30000"]));
+    for (letter, other_tag) in [("a", ""), ("b", " other 1")] {
+        let pairs = (0..254).map(|number| format!(" {{cart}}{number} {}", letter.repeat(33_000)));
+        wire.expect(&format!("MSET{}{other_tag} => +OK", String::from_iter(pairs)));
+    }
+    wire.expect("GETRANGE {cart}253 0 0 => $1 b \n GET other => $1 1");
+    await_tidy(&pool);
+}
+
 /// Every transaction also increments one counter that plain commands keep changing. It is not watched.
 #[test]
 fn rivals_all_get_through_and_no_snapshot_is_torn() {
