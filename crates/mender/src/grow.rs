@@ -1,4 +1,4 @@
-//! Doubling the index when most of its buckets hold a key. [`protocol::growth`] has the rules.
+//! Doubling the index when most of its buckets hold a key, or one is nearly full. [`protocol::growth`] has the rules.
 //!
 //! Every box first makes room for the next level ([`widen`]). Then a few partitions at a time are split ([`bear`]). All that
 //! this duty knows is in the map, so the next leader goes on where it stopped.
@@ -6,8 +6,9 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 
+use fabric::Flush;
 use futures::future::{join_all, try_join_all};
-use layout::{BoxId, Bucket, Map, Partition, PartitionId};
+use layout::{BoxId, Bucket, Map, Partition, PartitionId, Scratch};
 use replica::{Fault, Step};
 
 use crate::bear::{self, Brood};
@@ -65,7 +66,9 @@ async fn round(leader: &Leader<'_>) -> Result<bool, Setback> {
         return Ok(true);
     }
     widened?;
-    if level >= leader.config.levels_max || !is_crowded(leader, &map).await? {
+    if level >= leader.config.levels_max
+        || !(level_wanted(leader, &map).await > level.into() || is_crowded(leader, &map).await?)
+    {
         return Ok(false);
     }
     if map.has_been_recovered() {
@@ -86,6 +89,18 @@ fn narrow(leader: &Leader, level: u8) -> Vec<BoxId> {
 
 async fn widen_all(leader: &Leader<'_>, level: u8) -> Result<(), Setback> {
     join_all(narrow(leader, level).into_iter().map(|it| widen(leader, it, level))).await.into_iter().collect()
+}
+
+/// Large tags can fill one bucket while most others are empty, and only its writers see that. One box alone is not believed.
+async fn level_wanted(leader: &Leader<'_>, map: &Map) -> u64 {
+    let ask = async |(box_id, _)| {
+        let link = &leader.council.serving(box_id)?.link;
+        let read = link.read(Scratch::of(link.greeting()).level_wanted, 8, Flush::No).word();
+        leader.host().timeout(leader.config.patience, read).await?.ok()
+    };
+    let mut levels: Vec<u64> = join_all(map.members().map(ask)).await.into_iter().flatten().collect();
+    levels.sort_unstable();
+    levels.into_iter().nth_back(1).unwrap_or(0)
 }
 
 /// Whether so many buckets hold a key that calls often read a neighbour's record too. The keys of one tag count as

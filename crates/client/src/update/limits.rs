@@ -23,7 +23,7 @@ const NO_ROOM_FOR_INTENTS: Error = Error::Invalid(
      one {tag} at once, or change that tag by itself",
 );
 
-const BUCKET_FULL: Error = Error::Invalid(
+pub(crate) const BUCKET_FULL: Error = Error::Invalid(
     "too many keys share this key's bucket; the index grows while a mender runs and the boxes have room, or make \
      the pool with a larger --keys",
 );
@@ -88,10 +88,21 @@ impl Update {
         }
     }
 
+    /// For an import, which must take whatever a pool has acknowledged. Call it last, in an update of one tag.
+    /// Returns whether the tag is past a limit.
+    #[doc(hidden)]
+    pub fn waive_tag_limits(&mut self) -> bool {
+        let is_past = matches!(self.check_values(usize::min), Err(TOO_MANY_KEYS | TOO_MANY_BYTES));
+        self.waives_tag_limits = true;
+        is_past
+    }
+
     /// `pick` chooses between the ways in which another transaction may leave a key.
     fn check_values(&self, pick: fn(usize, usize) -> usize) -> Result<(), Error> {
         if self.load(pick, |_| true).entries > self.geometry.entries_max() {
             return Err(BUCKET_FULL);
+        } else if self.waives_tag_limits {
+            return Ok(());
         }
         for keys in self.keys.chunk_by(|one, next| layout::tag(&one.0) == layout::tag(&next.0)) {
             let tag = self.geometry.tag_hash(&keys[0].0);

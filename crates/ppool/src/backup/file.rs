@@ -102,6 +102,7 @@ impl<R: Read> Reader<R> {
             return Ok(None);
         }
         ensure!(key_bytes as usize <= KEY_BYTES_MAX && value_bytes as usize <= VALUE_BYTES_MAX, DAMAGED);
+        ensure!([ValueKind::STRING, ValueKind::HASH].contains(&kind), DAMAGED);
         let key = self.read(key_bytes as usize)?;
         let value = self.read(value_bytes as usize)?;
         self.verify()?;

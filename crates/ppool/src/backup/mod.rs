@@ -2,25 +2,27 @@
 
 mod file;
 mod redis_snapshot;
+mod source;
+mod survey;
 
-use std::collections::HashMap;
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::{BufReader, BufWriter, Read, Seek};
+use std::io::{BufReader, BufWriter, Seek};
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use client::internal::{ExportError, Selection, expiry_at_ms};
-use client::{Item, Server, TAG_KEYS_MAX, TAG_VALUE_BYTES_MAX, Update, ValueKind};
+use client::{Item, Server, Update, ValueKind};
 use futures::{TryStreamExt, stream};
-use layout::Map;
 
 use self::file::{Entry, Writer};
-use self::redis_snapshot::Left;
+use self::source::Source;
 use crate::options::{PoolPath, patiently, progress};
 
-/// A page of an export may hold many large values.
-const PAGE_TIME_MAX: Duration = Duration::from_secs(10);
+/// A page of an export may hold many large values, and a put of an import waits behind as many.
+const CALL_TIME_MAX: Duration = Duration::from_secs(10);
 /// An export that boxes have failed under begins again, so many times in all.
 const EXPORT_ATTEMPTS_MAX: u32 = 3;
 
@@ -42,7 +44,7 @@ pub fn export(args: Args) -> Result<()> {
     let new_file = || tempfile::Builder::new().prefix(".ppool-export").tempfile_in(directory);
     let bar = progress(None, "keys");
     let (mut partial, mut count, selection) = args.pool.with_server(async |server| {
-        let server = server.with_timeout(PAGE_TIME_MAX);
+        let server = server.with_timeout(CALL_TIME_MAX);
         let mut attempts = 0;
         loop {
             attempts += 1;
@@ -96,103 +98,77 @@ fn select(mut all: &File, selection: &Selection, selected: &File) -> Result<u64>
 }
 
 pub fn import(args: Args) -> Result<()> {
-    let file = File::open(&args.file).with_context(|| format!("cannot open {}", args.file.display()))?;
-    if is_from_redis(&file).with_context(|| format!("cannot read {}", args.file.display()))? {
-        redis_snapshot::verify(&file)?;
-    }
-    let map = args.pool.with_server(async |server| Ok(Map::clone(&server.node().map())))?;
-    let count = survey(entries(&file, &Left::default())?, &map)?;
+    let source = Source::open(&args.file)?;
+    let count = source.entries()?.try_fold(0, |count, entry| entry.map(|_| count + 1))?;
     let bar = progress(Some(count), "keys");
-    let left = Left::default();
+    let overgrown = RefCell::new(BTreeSet::new());
     let imported = args.pool.with_server(async |server| {
+        survey::make_ready(&server, &source, args.depth.into()).await?;
+        let server = server.with_timeout(CALL_TIME_MAX);
         let import_one = async |entry: Entry| {
             let is_live = !server.has_passed(entry.expires_at_ms);
-            if is_live {
-                patiently(|| store(&server, &entry)).await?;
+            let name = || format!("cannot store \"{}\"", entry.key.escape_ascii());
+            if is_live && store(&server, &entry).await.with_context(name)? == Stored::PastLimits {
+                overgrown.borrow_mut().insert(client::tag(&entry.key).to_vec());
             }
             bar.inc(1);
             Ok(u64::from(is_live))
         };
-        let stored = stream::iter(entries(&file, &left)?).map_ok(&import_one);
+        let stored = stream::iter(source.entries()?).map_ok(&import_one);
         let total =
             stored.try_buffer_unordered(args.depth.into()).try_fold(0, async |sum, one| Ok(sum + one));
-        total.await.context("the import stopped part-way, and can be run again")
+        let stopped = || {
+            format!("the import stopped after about {} of {count} keys, and can be run again", bar.position())
+        };
+        total.await.with_context(stopped)
     })?;
     bar.finish_and_clear();
     println!("imported {imported} keys; {} had expired", count - imported);
-    for (reason, count) in left.counts() {
+    for (reason, count) in source.left.take_counts() {
         println!("left out {reason}: {count}");
+    }
+    for tag in overgrown.into_inner() {
+        let tag = tag.escape_ascii();
+        println!(
+            "the tag {{{tag}}} has more than 256 keys or 8 MiB; all are there, but it takes no puts until some are deleted"
+        );
     }
     Ok(())
 }
 
-fn is_from_redis(mut file: &File) -> Result<bool> {
-    let mut start = Vec::new();
-    file.rewind()?;
-    file.take(redis_snapshot::MAGIC.len() as u64).read_to_end(&mut start)?;
-    file.rewind()?;
-    Ok(start == redis_snapshot::MAGIC)
+#[derive(PartialEq)]
+enum Stored {
+    Plainly,
+    /// Its tag is now too large. An earlier release let that happen, and so can the keys that the pool had before.
+    PastLimits,
 }
 
-/// From the start of a file of either kind.
-fn entries<'a>(file: &'a File, left: &'a Left) -> Result<Box<dyn Iterator<Item = Result<Entry>> + 'a>> {
-    Ok(if is_from_redis(file)? {
-        Box::new(redis_snapshot::entries(BufReader::new(file), left)?)
-    } else {
-        Box::new(file::entries(BufReader::new(file))?)
-    })
+async fn store(server: &Server, entry: &Entry) -> Result<Stored, client::Error> {
+    let began = Instant::now();
+    let mut waives_limits = false;
+    loop {
+        match patiently(|| put(server, entry, waives_limits)).await {
+            Err(client::Error::Invalid(_)) if !waives_limits => waives_limits = true,
+            // Its bucket is full, for the pool had keys of its own there. The refusal has asked for a larger index.
+            Err(client::Error::Invalid(_)) if began.elapsed() < survey::GROWTH_PATIENCE * 2 => {
+                waives_limits = false;
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+            outcome => return outcome,
+        }
+    }
 }
 
-async fn store(server: &Server, entry: &Entry) -> Result<(), client::Error> {
+async fn put(server: &Server, entry: &Entry, waives_limits: bool) -> Result<Stored, client::Error> {
     let Entry { kind, expires_at_ms, .. } = *entry;
-    let key = entry.key.clone();
-    let value = entry.value.clone();
-    if kind == ValueKind::STRING {
-        return server.put_expiring(key, value, expiry_at_ms(expires_at_ms)).await;
+    let (key, value) = (entry.key.clone(), entry.value.clone());
+    if kind == ValueKind::STRING && !waives_limits {
+        return server.put_expiring(key, value, expiry_at_ms(expires_at_ms)).await.map(|()| Stored::Plainly);
     }
     let keys = [key.clone()];
-    server
-        .update(keys, move |update: &mut Update| update.put_kind(&key, value.clone(), kind, expires_at_ms))
-        .await
-}
-
-/// A first pass, so that nothing is changed by a file that is damaged, or that the pool has no room for.
-/// Returns the number of keys.
-fn survey(entries: impl Iterator<Item = Result<Entry>>, map: &Map) -> Result<u64> {
-    let geometry = &map.geometry;
-    let buckets_per_partition = geometry.buckets_at(map.level()) as usize;
-    let mut parts_by_bucket = vec![0u16; geometry.partitions as usize * buckets_per_partition];
-    // The number of keys and the bytes of values.
-    let mut by_tag: HashMap<u64, (usize, usize)> = HashMap::new();
-    let mut keys = 0;
-    let mut parts = 0;
-    let mut fits = true;
-    for entry in entries {
-        let Entry { key, value, .. } = entry?;
-        let tag = client::tag(&key);
-        if tag != key {
-            let (tag_keys, tag_bytes) = by_tag.entry(geometry.tag_hash(&key).0).or_default();
-            *tag_keys += 1;
-            *tag_bytes += value.len();
-            ensure!(
-                *tag_keys <= TAG_KEYS_MAX && *tag_bytes <= TAG_VALUE_BYTES_MAX,
-                "the tag {{{}}} has more than 256 keys or 8 MiB, so nothing was imported; give its keys several tags",
-                tag.escape_ascii()
-            );
-        }
-        let (bucket, _) = map.locate(&key);
-        let own_parts = geometry.parts(value.len());
-        let index = bucket.partition.0 as usize * buckets_per_partition + bucket.index as usize;
-        parts_by_bucket[index] = parts_by_bucket[index].saturating_add(own_parts as u16);
-        fits &= usize::from(parts_by_bucket[index]) <= geometry.entries_max();
-        keys += 1;
-        parts += own_parts;
-    }
-    // An index in which every bucket gets a key grows as the import goes on.
-    let grows = parts_by_bucket.iter().all(|&parts| parts > 0);
-    ensure!(
-        fits || grows,
-        "this pool's index is too small, so nothing was imported; make a pool with --keys {parts} or more"
-    );
-    Ok(keys)
+    let change = move |update: &mut Update| {
+        update.put_kind(&key, value.clone(), kind, expires_at_ms);
+        if waives_limits && update.waive_tag_limits() { Stored::PastLimits } else { Stored::Plainly }
+    };
+    server.update(keys, change).await
 }

@@ -29,8 +29,8 @@ impl Left {
         *self.0.borrow_mut().entry(reason).or_default() += 1;
     }
 
-    pub fn counts(self) -> BTreeMap<&'static str, u64> {
-        self.0.into_inner()
+    pub fn take_counts(&self) -> BTreeMap<&'static str, u64> {
+        self.0.take()
     }
 }
 
@@ -74,7 +74,58 @@ pub fn verify(mut file: &File) -> Result<()> {
     Ok(())
 }
 
+/// The parser allocates whatever a compressed string claims to hold, and no error can be made of an allocation that fails.
+/// So this watches what the parser reads, which is one field at a time, and refuses a claim that cannot be true.
+struct Guard<R> {
+    input: R,
+    /// The latest reads, the newest first: the length of each, and its bytes as a number.
+    fields: [(usize, u64); 5],
+}
+
+impl<R> Guard<R> {
+    /// A compressed string is this byte, its length, the length that it claims, and its bytes.
+    const COMPRESSED: u64 = 0xc3;
+    /// Three bytes of LZF stand for at most 264.
+    const RATIO_MAX: u64 = 88;
+    /// Other fields can look like a small claim by chance, and it does no harm.
+    const HARMLESS_BYTES: u64 = 16 << 20;
+
+    fn has_read_a_false_claim(&self) -> bool {
+        let [(4 | 8, claimed), (1, 0x80 | 0x81), before @ ..] = self.fields else { return false };
+        let is_false =
+            |length: u64| claimed > length.saturating_mul(Self::RATIO_MAX).max(Self::HARMLESS_BYTES);
+        let is_short = matches!(before, [(1, length @ ..0x40), (1, Self::COMPRESSED), _] if is_false(length));
+        is_short
+            || match before {
+                [(1, low), (1, high @ 0x40..0x80), (1, Self::COMPRESSED)] => {
+                    is_false((high & 0x3f) << 8 | low)
+                }
+                [(4 | 8, length), (1, 0x80 | 0x81), (1, Self::COMPRESSED)] => is_false(length),
+                _ => false,
+            }
+    }
+}
+
+impl<R: Read> Read for Guard<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.fields = Default::default();
+        self.input.read(buffer)
+    }
+
+    /// The parser reads numbers in this way, and strings in the other.
+    fn read_exact(&mut self, buffer: &mut [u8]) -> io::Result<()> {
+        self.input.read_exact(buffer)?;
+        self.fields.rotate_right(1);
+        self.fields[0] = (buffer.len(), buffer.iter().fold(0, |number, &byte| number << 8 | u64::from(byte)));
+        match self.has_read_a_false_claim() {
+            true => Err(io::Error::other("a compressed string claims more bytes than it can hold")),
+            false => Ok(()),
+        }
+    }
+}
+
 pub fn entries(input: impl Read, left: &Left) -> Result<impl Iterator<Item = Result<Entry>>> {
+    let input = Guard { input, fields: Default::default() };
     let items = RdbDecoder::new(input, left).context("cannot read this kind of Redis snapshot")?;
     Ok(items.filter_map(|item| item.map(|item| entry(item, left)).context(DAMAGED).transpose()))
 }
@@ -92,4 +143,23 @@ fn entry(item: RdbValue, left: &Left) -> Option<Entry> {
         return None;
     }
     Some(Entry { key: key.into(), value, kind, expires_at_ms })
+}
+
+#[test]
+fn a_compressed_string_cannot_claim_more_than_it_can_hold() {
+    let long = |length: u64| [&[0x81][..], &length.to_be_bytes()].concat();
+    let read = |length: &[u8], claim: &[u8], compressed: &[u8]| {
+        let file = [b"REDIS0011\x00\x01k\xc3", length, claim, compressed, b"\xff"].concat();
+        let left = Left::default();
+        entries(&file[..], &left).unwrap().collect::<Result<Vec<_>>>().map_err(|error| format!("{error:#}"))
+    };
+    for length in [&[2][..], &[0x40, 2], &[0x80, 0, 0, 0, 2], &long(2)] {
+        assert_eq!(read(length, &long(1), b"\x00v").unwrap()[0].value, "v");
+        for claim in [&[0x80, 0xff, 0xff, 0xff, 0xff][..], &long(1 << 60)] {
+            assert!(read(length, claim, b"\x00v").unwrap_err().contains("claims more"));
+        }
+    }
+    // It is sound, and left out only because it is too large.
+    let densest = [&b"\x00v"[..], &b"\xe0\xff\x00".repeat(100_000)].concat();
+    assert_eq!(read(&long(densest.len() as u64), &long(1 + 264 * 100_000), &densest), Ok(Vec::new()));
 }

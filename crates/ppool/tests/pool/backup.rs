@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use crc_fast::{CrcAlgorithm, Digest};
 use testkit::{Wire, installed};
 
 use crate::common::*;
@@ -136,4 +137,87 @@ fn a_redis_snapshot_is_imported_and_what_is_left_is_reported() {
          HGETALL cart => *4 $4 seat $1 7 $3 row $1 a \n HSTRLEN wide f => :5000"
     ));
     assert_eq!(pool.run(&["get", "cart"]), "seat 7\nrow a\n");
+}
+
+/// An export as release 0.1.0 wrote it, with its checksums.
+fn write_export(path: &str, entries: impl IntoIterator<Item = (String, Vec<u8>)>) {
+    let mut file = [&b"PPOOLEXP"[..], &1u32.to_le_bytes()].concat();
+    let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
+    digest.update(&file);
+    let mut add = |bytes: Vec<u8>| {
+        digest.update(&bytes);
+        file.extend(bytes.into_iter().chain(digest.finalize().to_le_bytes()));
+    };
+    let mut count = 0u64;
+    for (key, value) in entries {
+        let lengths = [key.len() as u32, value.len() as u32].map(u32::to_le_bytes);
+        add([lengths.as_flattened(), &[0; 8], key.as_bytes(), &value].concat());
+        count += 1;
+    }
+    add([u64::from(u32::MAX), count].map(u64::to_le_bytes).concat());
+    fs::write(path, file).unwrap();
+}
+
+fn tagged(tag: &str, keys: usize, value_bytes: usize) -> impl Iterator<Item = (String, Vec<u8>)> + use<> {
+    let tag = tag.to_string();
+    (0..keys).map(move |index| (format!("{{{tag}}}{index}"), vec![b'v'; value_bytes]))
+}
+
+/// An earlier release could acknowledge such writes.
+#[test]
+fn an_export_with_tags_past_their_limits_is_imported() {
+    let pool = Pool::start(&[]);
+    let file = pool.path("backup");
+    write_export(&file, tagged("many", 260, 1).chain(tagged("large", 9, 1 << 20)));
+    let report = pool.run(&["import", &file]);
+    for line in ["imported 269 keys", "{many} has more than", "{large} has more than"] {
+        assert!(report.contains(line), "{report}");
+    }
+    assert_eq!(pool.check()["keys"], 269);
+    Wire::connect(&pool.node("gateway0").addr)
+        .expect("GET {many}259 => $1 v \n STRLEN {large}8 => :1048576 \n DEL {large}7 {large}8 => :2 \n SET {large}7 v => +OK");
+}
+
+/// All its tags are in one partition, so most buckets stay empty.
+#[test]
+fn an_import_has_the_index_doubled_before_it_writes() {
+    let pool = Pool::start(&["--keys", "1024"]);
+    let tags = (0..).map(|number: u32| number.to_string());
+    let tags = tags.filter(|tag| client::HashSlot::of(tag.as_bytes()).run(1024) == 0);
+    let status = pool.status();
+    let count = status["buckets"].as_u64().unwrap() / status["partitions"].as_u64().unwrap() * 5;
+    let file = pool.path("backup");
+    write_export(&file, tags.take(count as usize).flat_map(|tag| tagged(&tag, 256, 1)));
+    pool.run(&["import", &file]);
+    assert_eq!(pool.check()["keys"], count * 256);
+}
+
+#[test]
+fn an_import_that_does_not_fit_changes_nothing_and_one_that_does_can_be_run_again() {
+    let pool = Pool::start(&["--box-size", "32M"]);
+    let file = pool.path("backup");
+    let values = |count| (0..count).map(|index| (format!("key{index}"), vec![b'v'; 100 << 10]));
+    write_export(&file, values(400));
+    refuses(&mut pool.command(&["import", &file]), "nothing was imported");
+    assert_eq!(pool.check()["keys"], 0);
+
+    write_export(&file, values(170));
+    pool.run(&["import", &file]);
+    eventually("a sweep has seen the keys", || pool.status()["writable_bytes"].as_u64() < Some(16 << 20));
+    pool.run(&["import", &file]);
+    assert_eq!(pool.check()["keys"], 170);
+}
+
+#[test]
+fn a_key_without_braces_counts_for_its_tag_in_a_snapshot() {
+    let pool = Pool::start(&[]);
+    let mut snapshot = b"REDIS0011".to_vec();
+    for key in tagged("cart", 256, 0).map(|(key, _)| key).chain(["cart".into()]) {
+        snapshot.extend([&[0, key.len() as u8], key.as_bytes(), b"\x01v"].concat());
+    }
+    snapshot.push(0xff);
+    snapshot.extend(crc_fast::checksum(CrcAlgorithm::Crc64Redis, &snapshot).to_le_bytes());
+    fs::write(pool.path("dump.rdb"), snapshot).unwrap();
+    refuses(&mut pool.command(&["import", &pool.path("dump.rdb")]), "{cart} has more than 256 keys");
+    assert_eq!(pool.check()["keys"], 0);
 }

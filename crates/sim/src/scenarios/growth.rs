@@ -102,6 +102,27 @@ fn a_deposed_mender_does_not_empty_the_new_slots() {
     });
 }
 
+/// The mender's samples never find the index crowded, as when a few large tags meet among many empty buckets.
+#[test]
+fn the_index_doubles_for_one_bucket_that_fills() {
+    let adjust = |recipe: &mut Recipe| {
+        make_roomy(recipe, 3, 1);
+        recipe.geometry.buckets_per_partition = 4;
+        (recipe.mender.levels_max, recipe.mender.occupied_share_max) = (4, 1.0);
+    };
+    play_on(adjust, async |pool, caller| {
+        let geometry = pool.plan.geometry;
+        let names = (0..).map(|number| format!("k{number}"));
+        let neighbours = names.filter(|key| geometry.locate(key.as_bytes()).0.index == 0);
+        for key in neighbours.take(geometry.entries_max() * 3 / 2) {
+            let put = async || caller.server.put(key.clone(), "1").await.map_err(|error| error.to_string());
+            pool.eventually(ms(5000), put).await?;
+        }
+        pool.world.sleep(ms(2000)).await;
+        require(pool.map().is_some_and(|map| map.level() < 4), "the index never stops growing")
+    });
+}
+
 /// Nobody can tell whether the maps that were given up had doubled it.
 #[test]
 fn an_index_does_not_double_after_its_map_was_recovered() {

@@ -1,0 +1,202 @@
+//! What `import` finds out before it writes, so that nothing is changed by a file that is damaged or does not fit.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use client::{Server, TAG_KEYS_MAX, TAG_VALUE_BYTES_MAX};
+use futures::{TryStreamExt, stream};
+use indicatif::HumanBytes;
+use layout::{Geometry, LEVEL_MAX, Map};
+use mender::admin;
+
+use super::file::Entry;
+use super::source::Source;
+use crate::options::patiently;
+
+/// An index that has not changed for so long is not going to.
+pub const GROWTH_PATIENCE: Duration = Duration::from_secs(30);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// Keys that were deleted just now count as room only after a sweep. It is waited for this many times.
+const SWEEPS_MAX: u32 = 3;
+const SWEEP_TIME: Duration = Duration::from_secs(1);
+/// What an entry takes in a record's header. The rest of a header takes as much.
+const ENTRY_BYTES: u64 = 56;
+
+/// How the keys of a file would fill an index of one level.
+struct Fill {
+    level: u8,
+    /// The entries of the fullest bucket.
+    fullest: usize,
+    occupied_share: f64,
+    /// What each partition would take on each of its boxes.
+    bytes: Vec<u64>,
+}
+
+/// Sees to it that the pool can take the file, or fails. It changes no key, but may have the index doubled.
+pub async fn make_ready(server: &Server, source: &Source, depth: usize) -> Result<()> {
+    if source.is_from_redis {
+        check_tags(server, source)?;
+    }
+    let mut fill = fill_at(server, source, least_level(&server.node().map()))?;
+    if fill.fullest > server.node().geometry.entries_max() {
+        // Only to spare the index a growth that could not help.
+        check_room(server, source, &fill, depth).await?;
+        fill = grow_index(server, source, fill).await?;
+    }
+    check_room(server, source, &fill, depth).await
+}
+
+fn live<'a>(server: &'a Server, source: &'a Source) -> Result<impl Iterator<Item = Result<Entry>> + 'a> {
+    let has_expired = |entry: &Entry| server.has_passed(entry.expires_at_ms);
+    Ok(source.entries()?.filter(move |entry| !entry.as_ref().is_ok_and(has_expired)))
+}
+
+/// Redis has no limits on a tag. An export is not checked, for whatever a pool has acknowledged must be taken.
+fn check_tags(server: &Server, source: &Source) -> Result<()> {
+    // The number of keys and the bytes of values.
+    let mut by_tag: HashMap<u64, (usize, usize)> = HashMap::new();
+    // A key without braces is its own tag, which others may name. To count all of those would take too much memory.
+    for has_braces in [true, false] {
+        for entry in live(server, source)? {
+            let Entry { key, value, .. } = entry?;
+            let (tag, hash) = (client::tag(&key), server.node().geometry.tag_hash(&key).0);
+            if (tag != key) != has_braces || !(has_braces || by_tag.contains_key(&hash)) {
+                continue;
+            }
+            let (keys, bytes) = by_tag.entry(hash).or_default();
+            (*keys, *bytes) = (*keys + 1, *bytes + value.len());
+            ensure!(
+                *keys <= TAG_KEYS_MAX && *bytes <= TAG_VALUE_BYTES_MAX,
+                "the tag {{{}}} has more than 256 keys or 8 MiB, so nothing was imported; give its keys several tags",
+                tag.escape_ascii()
+            );
+        }
+    }
+    Ok(())
+}
+
+fn least_level(map: &Map) -> u8 {
+    map.partitions.iter().map(|partition| partition.growth.level()).min().unwrap_or(0)
+}
+
+/// What a key takes on one box.
+fn stored_bytes(geometry: &Geometry, key: &[u8], value_bytes: usize) -> u64 {
+    let parts = geometry.parts(value_bytes);
+    (parts * key.len() + value_bytes).next_multiple_of(8) as u64 + parts as u64 * ENTRY_BYTES
+}
+
+fn fill_at(server: &Server, source: &Source, level: u8) -> Result<Fill> {
+    let geometry = &server.node().geometry;
+    let buckets = geometry.buckets_at(level) as usize;
+    let mut entries = vec![0u16; geometry.partitions as usize * buckets];
+    let mut bytes = vec![0; geometry.partitions as usize];
+    let (mut fullest, mut occupied) = (0, 0);
+    for entry in live(server, source)? {
+        let Entry { key, value, .. } = entry?;
+        let finest = geometry.finest_bucket(&key);
+        let partition = finest.partition.0 as usize;
+        let count = &mut entries[partition * buckets + finest.index as usize % buckets];
+        let is_first = u64::from(*count == 0);
+        *count = count.saturating_add(geometry.parts(value.len()) as u16);
+        (fullest, occupied) = (fullest.max(usize::from(*count)), occupied + is_first);
+        bytes[partition] += stored_bytes(geometry, &key, value.len()) + is_first * ENTRY_BYTES;
+    }
+    Ok(Fill { level, fullest, occupied_share: occupied as f64 / entries.len() as f64, bytes })
+}
+
+/// An export has one partition after another, so its first buckets would overflow before the mender saw any reason to act.
+async fn grow_index(server: &Server, source: &Source, mut fill: Fill) -> Result<Fill> {
+    let map = server.node().map();
+    let entries_max = map.geometry.entries_max();
+    let allows = |level| {
+        let plans = map.members().filter_map(|(_, member)| map.geometry.plan(member.region_bytes));
+        level <= LEVEL_MAX && plans.into_iter().all(|plan| plan.allows(level))
+    };
+    let too_small = |why: &str| {
+        format!(
+            "this pool's index is too small and {why}, so nothing was imported; or make a pool with a larger --keys"
+        )
+    };
+    while fill.fullest > entries_max {
+        ensure!(allows(fill.level + 1), too_small("has no room to grow; use larger boxes"));
+        fill = fill_at(server, source, fill.level + 1)?;
+    }
+    if !await_level(server, fill.level).await {
+        bail!(too_small("does not grow; see that a mender runs, and read its log"));
+    }
+    // The mender would go on by itself, and it is cheapest while the pool is empty.
+    while fill.occupied_share > mender::Config::default().occupied_share_max && allows(fill.level + 1) {
+        let next = fill_at(server, source, fill.level + 1)?;
+        // A larger index only saves time, so it must not take the room of the keys.
+        let has_room = |(box_id, member): (_, &layout::Member)| {
+            let bytes: u64 = map.replicas_on(box_id).map(|(id, ..)| next.bytes[id.0 as usize]).sum();
+            let plan = map.geometry.plan(member.region_bytes);
+            plan.is_some_and(|plan| bytes + plan.level_bytes(next.level) <= plan.capacity_bytes() * 3 / 4)
+        };
+        if !map.members().all(has_room) || !await_level(server, next.level).await {
+            break;
+        }
+        fill = next;
+    }
+    Ok(fill)
+}
+
+/// Asks the mender for an index of this level. Returns whether it has come.
+async fn await_level(server: &Server, level: u8) -> bool {
+    let node = server.node();
+    let progress = || node.map().partitions.iter().map(|it| u32::from(it.growth.level())).sum::<u32>();
+    let (mut before, mut changed_at) = (progress(), Instant::now());
+    while least_level(&node.map()) < level && changed_at.elapsed() < GROWTH_PATIENCE {
+        node.era().leases().for_each(|lease| lease.ask_for_level(level));
+        tokio::time::sleep(LOOK_EVERY).await;
+        if std::mem::replace(&mut before, progress()) != before {
+            changed_at = Instant::now();
+        }
+    }
+    least_level(&node.map()) >= level
+}
+
+async fn check_room(server: &Server, source: &Source, fill: &Fill, depth: usize) -> Result<()> {
+    if shortage(server, &fill.bytes).await?.is_none() {
+        return Ok(());
+    }
+    // Keys that are replaced give their room back, or an import that had stopped could not be run again.
+    let geometry = &server.node().geometry;
+    let replaced_bytes = async |Entry { key, .. }: Entry| {
+        let item = patiently(|| server.get(&key)).await?;
+        let bytes = item.map_or(0, |item| stored_bytes(geometry, &key, item.value.len()) + ENTRY_BYTES);
+        Ok((geometry.locate(&key).0.partition, bytes))
+    };
+    let mut bytes = fill.bytes.clone();
+    let mut replaced = stream::iter(live(server, source)?).map_ok(replaced_bytes).try_buffer_unordered(depth);
+    while let Some((partition, replaced_bytes)) = replaced.try_next().await? {
+        let left = &mut bytes[partition.0 as usize];
+        *left = left.saturating_sub(replaced_bytes);
+    }
+    for _ in 0..SWEEPS_MAX {
+        server.node().era().leases().for_each(|lease| replica::board::ask_for_sweep(&lease.link));
+        tokio::time::sleep(SWEEP_TIME).await;
+        if shortage(server, &bytes).await?.is_none() {
+            return Ok(());
+        }
+    }
+    shortage(server, &bytes).await?.map_or(Ok(()), |complaint| bail!(complaint))
+}
+
+/// Names a box that has no room for its share of `bytes`, which are by partition.
+async fn shortage(server: &Server, bytes: &[u64]) -> Result<Option<String>> {
+    let map = server.node().map();
+    let addresses = Vec::from_iter(map.members().map(|(_, member)| member.address.clone()));
+    let status = admin::status(server.node().context.host.clone(), &addresses).await?;
+    Ok(status.boxes.iter().find_map(|it| {
+        let needed: u64 = map.replicas_on(map.find(&it.address)?).map(|(id, ..)| bytes[id.0 as usize]).sum();
+        let room = it.room_bytes.filter(|&room| room < needed)?;
+        Some(format!(
+            "the file needs {} on {}, which has room for {}, so nothing was imported; add boxes, or use larger ones",
+            HumanBytes(needed),
+            it.address,
+            HumanBytes(room)
+        ))
+    }))
+}
