@@ -19,6 +19,8 @@ use crate::shared::Shared;
 /// The rest between two visits to a box that has marks, and how many of those make the rest of one that has none.
 const REST_TICKS: u32 = 4;
 const IDLE_RESTS: u32 = 8;
+/// A lease may end just as the notice is posted.
+const POST_REPEATS_MAX: u32 = 3;
 
 /// A box on which the notice was posted before the first read.
 struct Post {
@@ -78,7 +80,6 @@ async fn await_leases(shared: &Shared, timeout: Duration) {
 
 impl<'a> Collector<'a> {
     pub async fn post(shared: &'a Rc<Shared>, timeout: Duration) -> Result<Collector<'a>, ExportError> {
-        await_leases(shared, timeout).await;
         let read = async |link: &Link| link.read(board(link).notice, 8, Flush::No).word().await.ok();
         let mut before = on_all(shared, read).await;
         before.retain(|&(_, notice)| notice != 0);
@@ -89,13 +90,23 @@ impl<'a> Collector<'a> {
                 return Err(ExportError::Rival);
             }
         }
-        let map = shared.node.map();
-        let notice = (shared.host().random() >> 32).max(1) << 32;
-        let write = async |link: &Link| {
-            link.write(board(link).hold, &[0; 8], Flush::No);
-            link.write(board(link).notice, &notice.to_le_bytes(), Flush::No).await.ok()
+        let (map, mut repeats) = (shared.node.map(), 0);
+        let (notice, posted) = loop {
+            // Each try has a new id, or a notice that had been lost meanwhile could come back.
+            let notice = (shared.host().random() >> 32).max(1) << 32;
+            let write = async |link: &Link| {
+                link.write(board(link).hold, &[0; 8], Flush::No);
+                link.write(board(link).notice, &notice.to_le_bytes(), Flush::No).await.ok()
+            };
+            await_leases(shared, timeout).await;
+            let leases = shared.node.era().leases().count();
+            let posted = on_all(shared, write).await;
+            if posted.len() == leases || repeats == POST_REPEATS_MAX {
+                break (notice, posted);
+            }
+            repeats += 1;
+            shared.host().sleep(shared.context().timing.reconnect_every).await;
         };
-        let posted = on_all(shared, write).await;
         let post = |(box_id, _)| Post { box_id, notice: Some(notice).into(), collected: 0.into() };
         let collector = Collector {
             shared,
