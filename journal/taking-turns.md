@@ -59,7 +59,9 @@ crowd: 116 for each call, where it was 54. In return the state carries no advice
 **A mistake on the way.** At first every call slept until its turn was near. The on-sale's write p99 through the library then doubled, and in the simulator it went from 11 round trips to 27. A put
 usually needs no turn, so a batch with a put in it looks every round trip or two, as before.
 
-## Still open: hot keys on a slow network
+## Hot keys on a slow network
+
+The failures below have [since been traced](bug-hot-keys-fail-with-no-fault.md).
 
 On 48 machines, with a round trip of about 7 ms, 24 gateways race for the hottest keys. A few calls then miss their deadline with no fault, and a connection's other writes wait
 behind the slow one ([BENCHMARKS.md](../BENCHMARKS.md#on-separate-machines)). In single runs the on-sale did 583 thousand calls a second, 562 without its increments, and 1,100 without

@@ -1,6 +1,7 @@
 //! What a server remembers of the buckets on which it has lost races.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fabric::Time;
@@ -9,12 +10,11 @@ use replica::Context;
 
 /// How long a server looks out for claims, and makes no [chain](crate::chain), once it has met a rival.
 const RIVALS_ROUND_TRIPS: u32 = 32;
-const HOT_BUCKETS_MAX: usize = 64;
-const COMBINE_MEMORY: Duration = Duration::from_millis(500);
+const HOT_BUCKETS_MAX: usize = 1024;
+const COMBINE_MEMORY: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 struct Hot {
-    bucket: Bucket,
     losses: u64,
     combine_until: Time,
     rivals_until: Time,
@@ -22,24 +22,23 @@ struct Hot {
 
 /// The buckets on which this server has lost most races.
 #[derive(Default)]
-pub struct HotBuckets(RefCell<Vec<Hot>>);
+pub struct HotBuckets(RefCell<BTreeMap<Bucket, Hot>>);
 
 impl HotBuckets {
     fn with<T>(&self, bucket: Bucket, look: impl FnOnce(&mut Hot) -> T) -> Option<T> {
-        self.0.borrow_mut().iter_mut().find(|hot| hot.bucket == bucket).map(look)
+        self.0.borrow_mut().get_mut(&bucket).map(look)
     }
 
     /// The same, but a bucket that is not there takes the place of the one with the fewest losses.
     fn with_place<T>(&self, bucket: Bucket, look: impl FnOnce(&mut Hot) -> T) -> T {
         let mut all = self.0.borrow_mut();
-        if all.len() < HOT_BUCKETS_MAX && all.iter().all(|hot| hot.bucket != bucket) {
-            all.push(Hot { bucket, ..Hot::default() });
+        if all.len() >= HOT_BUCKETS_MAX && !all.contains_key(&bucket) {
+            let (&coldest, hot) = all.iter().min_by_key(|(_, hot)| hot.losses).expect("there is one");
+            let heir = Hot { losses: hot.losses, ..Hot::default() };
+            all.remove(&coldest);
+            all.insert(bucket, heir);
         }
-        let hot = all.iter_mut().min_by_key(|hot| (hot.bucket != bucket, hot.losses)).expect("there is one");
-        if hot.bucket != bucket {
-            *hot = Hot { bucket, losses: hot.losses, ..Hot::default() };
-        }
-        look(hot)
+        look(all.entry(bucket).or_default())
     }
 
     pub fn note_loss(&self, bucket: Bucket) {
@@ -67,7 +66,7 @@ impl HotBuckets {
     }
 
     pub fn losses(&self) -> Vec<(Bucket, u64)> {
-        let mut all: Vec<_> = self.0.borrow().iter().map(|hot| (hot.bucket, hot.losses)).collect();
+        let mut all: Vec<_> = self.0.borrow().iter().map(|(&bucket, hot)| (bucket, hot.losses)).collect();
         all.sort_by_key(|&(_, losses)| std::cmp::Reverse(losses));
         all
     }

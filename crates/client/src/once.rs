@@ -63,6 +63,7 @@ pub async fn once(
     shared.context().stats().writes += 1;
     let mut call = Call::new(named, terms.needs, terms.origin, change, terms.deadline);
     call.trail = trail;
+    call.swap_by = shared.swap_by(terms.deadline, terms.origin);
     let call = Rc::new(call);
     shared.enforce_deadline(call.clone());
     let bucket = bucket.expect("a call has a key");

@@ -80,7 +80,11 @@ impl Rivals {
 
     fn waited(&self, shared: &Shared, batch: &Batch, now: Time) -> Duration {
         let head_start = shared.context().round_trip.get() * POST_ROUND_TRIPS * u32::from(has_posts(batch));
-        let waited = now - self.losing_since.unwrap_or(now);
+        // An increment that has been posted is as old as its deadline shows.
+        let posted = batch.iter().filter(|call| call.origin.has_been_posted());
+        let left = posted.map(|call| call.deadline.saturating_sub(now) + shared.post_margin());
+        let ages = left.map(|left| shared.timeout.saturating_sub(left));
+        let waited = ages.fold(now - self.losing_since.unwrap_or(now), Duration::max);
         waited - waited * u32::from(self.discount) / 1024 + head_start
     }
 
@@ -165,12 +169,9 @@ fn has_raced_enough(shared: &Shared, call: &Call, batch: &Batch) -> bool {
         Origin::Counter => shared.combine_after_races.saturating_add(batch.len().ilog2()),
         // It would go on costing the combiner turns.
         Origin::Unserved => 3,
-        // Its own server must have the receipt before it gives up, or it could only say "unknown". It began with
-        // twice that server's patience.
-        Origin::Combined => return call.deadline < shared.host().now() + shared.post_patience() * 3 / 2,
-        Origin::Write | Origin::Get | Origin::Transaction => return false,
+        Origin::Combined | Origin::Write | Origin::Get | Origin::Transaction => return false,
     };
-    call.races.get() >= enough
+    call.races.get() >= enough && shared.host().now() < shared.post_by(call.deadline)
 }
 
 /// Ends some increments as `Busy`, which has them posted for a combiner. Returns whether there were any.

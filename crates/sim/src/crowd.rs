@@ -52,6 +52,9 @@ pub struct Crowd {
     /// The key of rank n is drawn in proportion to 1 / n.
     #[arg(long, default_value_t = 1)]
     pub keys: usize,
+    /// All keys are equally likely instead.
+    #[arg(long)]
+    pub even: bool,
     /// The mean pause between two calls of a caller, in round trips. It stands for its calls on other keys.
     #[arg(long, default_value_t = 0)]
     pub rest_round_trips: u32,
@@ -166,7 +169,8 @@ impl Crowd {
         world.sleep(ms(50)).await;
 
         let end = world.now() + round_trip * self.round_trips;
-        let keys: Vec<_> = (0..self.keys).map(|key| (key, 1_000_000 / (key + 1))).collect();
+        let keys: Vec<_> =
+            (0..self.keys).map(|key| (key, 1_000_000 / if self.even { 1 } else { key + 1 })).collect();
         let keep_calling = async |(server, acts): (&Server, &[Act])| {
             loop {
                 world.sleep(world.dice.up_to(round_trip * self.rest_round_trips * 2)).await;
@@ -242,6 +246,29 @@ mod tests {
         gather(
             "--servers 100 --depth 8 --keys 30 --rest-round-trips 25 --round-trip-us 6000 --round-trips 500",
         );
+    }
+
+    /// One frame in twenty is up to 70 ms late.
+    #[test]
+    fn no_increment_fails_on_a_slow_and_uneven_network() {
+        gather("--servers 200 --depth 8 --keys 30 --round-trip-us 7000 --late-one-in 20 --round-trips 600");
+    }
+
+    /// The rate that docs/guarantees.md promises: the deadline is 285 round trips away, and each server needs eight of them.
+    #[test]
+    fn no_update_fails_while_the_deadline_has_eight_round_trips_for_each_server() {
+        gather("--servers 35 --depth 4 --acts update --round-trip-us 7000 --round-trips 1500");
+    }
+
+    /// An open bug. One frame in ten is up to 100 ms late, and some commits outlast the time that is kept for them.
+    #[test]
+    #[should_panic(expected = "writes have ended unknown")]
+    fn no_write_ends_unknown_under_overload_on_a_very_uneven_network() {
+        let flags = "crowd --servers 12 --depth 300 --keys 100 --even --rest-round-trips 60 --round-trip-us 10000 \
+                     --late-one-in 10 --round-trips 1000";
+        let fortunes = Crowd::parse_from(flags.split(' ')).gather().unwrap();
+        let unknown = fortunes.failures.iter().filter(|&&(_, error)| error == Error::Unknown).count();
+        assert!(unknown == 0, "{unknown} writes have ended unknown");
     }
 
     #[test]

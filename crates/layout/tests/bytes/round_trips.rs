@@ -101,7 +101,7 @@ proptest! {
         prop_assert!(post.awaits(fingerprint) && !post.claimed().awaits(fingerprint));
         prop_assert!(!Post(post.stub()).awaits(fingerprint));
 
-        let order = Order { bucket: BUCKET, fingerprint, by, least, most, deadline_ms };
+        let order = Order { bucket: BUCKET, fingerprint, by, least, most, deadline_ms, patience_ms: Order::PATIENCE_MS_MAX - 1 };
         let stub = layout::StubPlace { box_id: layout::BoxId(95), slot: 2047 };
         let bytes = order.encode(post, stub);
         prop_assert_eq!(bytes.len(), Order::BYTES);

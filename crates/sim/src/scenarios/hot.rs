@@ -1,0 +1,167 @@
+//! Hot keys, with the default settings: calls that must not fail, for nothing that they need has failed.
+
+use std::task::Waker;
+use std::time::Duration;
+
+use clap::Parser;
+use client::{Error, Server};
+use fabric::{ConnectError, Host, Link, LocalFuture, Time};
+use futures::future::{join_all, try_join_all};
+
+use super::*;
+use crate::crowd::Crowd;
+use crate::machine::Weather;
+
+/// Runs `script` with that many servers, on a network with this mean round trip.
+fn play_with_servers(
+    servers: usize,
+    round_trip: Duration,
+    script: impl AsyncFnOnce(&Rc<Pool>, Vec<Rc<crate::pool::Node>>) -> Result<(), String> + Clone + 'static,
+) {
+    let adjust = |recipe: &mut Recipe| {
+        make_roomy(recipe, 3, 1);
+        recipe.region_bytes = (1 << 20) + 2048 * (4096 + 136);
+        (recipe.lease_slots, recipe.scratch_bytes) = (512, 512 << 13);
+        (recipe.client, recipe.meta, recipe.mender) = Default::default();
+        // The server that every script is given must connect within 200 ms.
+        recipe.client.timing.clock.beat = ms(20);
+        (recipe.wall_skew_ms, recipe.wrong_clock, recipe.card, recipe.on_disk) = (0, None, None, false);
+    };
+    play_on_seeds(2, adjust, async move |pool, _| {
+        pool.network.set_weather(Weather { delay: round_trip * 4 / 5, ..Weather::CALM });
+        let nodes = (0..servers).map(|_| pool.start(Role::Server)).collect();
+        pool.world.sleep(ms(1500)).await;
+        script(pool, nodes).await
+    });
+}
+
+fn server_of(node: &crate::pool::Node) -> Server {
+    node.caller().expect("it has connected").server
+}
+
+/// 100 servers are more than the key can take. But a call that is short of time can still be refused before its swap.
+#[test]
+fn an_overloaded_key_refuses_calls_and_leaves_none_unknown() {
+    let flags = "crowd --servers 100 --acts update --round-trip-us 7000 --round-trips 1000";
+    let fortunes = Crowd::parse_from(flags.split(' ')).gather().unwrap();
+    assert!(fortunes.failures.iter().all(|&(_, error)| error != Error::Unknown), "{fortunes}");
+}
+
+/// The writer's thread loses its core for 600 ms. Meanwhile another server finds each primary in turn 25 ms late.
+#[test]
+fn a_write_is_not_unknown_for_seven_view_changes() {
+    play_with_servers(2, ms(1), async |pool, nodes| {
+        let (slow, other) = (nodes[0].clone(), nodes[1].clone());
+        let (writer, rival) = (server_of(&slow), other.caller().expect("it has connected"));
+        let (bucket, _) = pool.plan.geometry.locate(b"seat");
+        require(writer.put("seat", "warm").await.is_ok(), "the first put has failed")?;
+        pool.world.sleep(ms(20)).await;
+        let paused = upon(pool, move |pool, access, place| {
+            let has_swapped = swaps_head(access, place) && Rc::ptr_eq(access.sender, &slow.process);
+            has_swapped.then(|| slow.process.pause_until(pool.world.now() + ms(600))).is_some()
+        });
+        let meanwhile = async {
+            paused.await?;
+            for _ in 0..7 {
+                let primary = box_of(pool, bucket, roles(&rival, bucket).await.0).process();
+                pool.network.cut(Some(primary), Some(other.process.clone()), pool.world.now() + ms(25));
+                require(rival.server.put("seat", "rival").await.is_ok(), "the rival has failed")?;
+                pool.world.sleep(ms(45)).await;
+            }
+            require(rival.server.stats().view_changes >= 7, "too few view changes")
+        };
+        let (outcome, staged) = futures::join!(writer.put("seat", "first"), meanwhile);
+        staged.and(require(outcome.is_ok(), &format!("the put ended as {outcome:?}")))
+    });
+}
+
+/// Each server in turn is frozen. Increments that it had claimed may end unknown. Those that begin later must be done.
+#[test]
+fn a_frozen_combiner_fails_no_increment_that_it_never_had() {
+    play_with_servers(8, ms(15), async |pool, nodes| {
+        let (world, frozen, is_over) = (&pool.world, Cell::new(None), Cell::new(false));
+        let count = async |(index, node): (usize, &Rc<crate::pool::Node>)| {
+            let server = server_of(node);
+            let caller = async |_| {
+                while !is_over.get() {
+                    world.sleep(world.dice.up_to(ms(200))).await;
+                    let other = frozen.get().filter(|&other| other != index);
+                    let outcome = server.increment("sold", 1, 0..=i64::MAX).await;
+                    if outcome.is_err() && other.is_some() && frozen.get() == other {
+                        return Err(format!("an increment began after the freeze, and ended as {outcome:?}"));
+                    }
+                }
+                Ok(())
+            };
+            try_join_all((0..4).map(caller)).await
+        };
+        let faults = async {
+            for (index, node) in nodes.iter().enumerate() {
+                world.sleep(ms(2000)).await;
+                node.process.pause_until(world.now() + ms(4000));
+                frozen.set(Some(index));
+                world.sleep(ms(3900)).await;
+                frozen.set(None);
+            }
+            is_over.set(true);
+        };
+        let (counted, ()) = futures::join!(join_all(nodes.iter().enumerate().map(count)), faults);
+        counted.into_iter().try_for_each(|it| it.map(drop))
+    });
+}
+
+/// A host whose clock moves on while its thread computes.
+struct Toiling {
+    host: Rc<dyn Host>,
+    toiled: Cell<Duration>,
+}
+
+impl Host for Toiling {
+    fn now(&self) -> Time {
+        self.host.now() + self.toiled.get()
+    }
+
+    fn wake_at(&self, time: Time, waker: Waker) {
+        self.host.wake_at(time.saturating_sub(self.toiled.get()), waker);
+    }
+
+    fn random(&self) -> u64 {
+        self.host.random()
+    }
+
+    #[allow(clippy::disallowed_methods, reason = "it only passes the reading on")]
+    fn unix_ms(&self) -> u64 {
+        self.host.unix_ms() + self.toiled.get().as_millis() as u64
+    }
+
+    fn spawn(&self, task: LocalFuture<()>) {
+        self.host.spawn(task);
+    }
+
+    fn connect(&self, address: &str) -> LocalFuture<Result<Link, ConnectError>> {
+        self.host.connect(address)
+    }
+}
+
+/// As after a pause: the oldest call is at its deadline, and another gets there every half millisecond. To run them
+/// all takes a fifth of the time that they have.
+#[test]
+fn a_backlog_that_is_as_old_as_the_deadline_drains() {
+    const CALLS: u32 = 4000;
+    play_with_servers(0, ms(1), async |pool, _| {
+        let host = Rc::new(Toiling { host: pool.operator(), toiled: Cell::default() });
+        let server = Server::connect(host.clone(), &pool.addresses(), Default::default()).await.unwrap();
+        let call = async |turn: u32| {
+            let host = host.clone();
+            let change = move |update: &mut client::Update| {
+                host.toiled.update(|toiled| toiled + Duration::from_micros(100));
+                update.put("sold", update.value_bytes("sold").to_string());
+            };
+            server.with_timeout(Duration::from_micros(500) * turn).update(["sold"], change).await
+        };
+        let outcomes = join_all((0..CALLS).map(call)).await;
+        let done = outcomes.iter().filter(|outcome| outcome.is_ok()).count() as u32;
+        require(done > CALLS * 3 / 4, &format!("only {done} of {CALLS} calls were done"))?;
+        require(!outcomes.contains(&Err(Error::Unknown)), "nothing has failed, yet a call ended unknown")
+    });
+}

@@ -1,0 +1,30 @@
+# Bug: with no fault, writes of hot keys failed or ended unknown
+
+**How it showed.** On a network with a round trip of some milliseconds and a few late frames: increments of 100 counters through 12 gateways missed their deadline, puts
+ended unknown after 0.2 s, and an overloaded key left calls unknown that it could have refused.
+
+| cause | fix | test, which failed before |
+|---|---|---|
+| A swap was sent however little time its call had left. | Each call has a last moment for its swap, 16 round trips before its deadline, but between a sixteenth and a quarter of its time. | `an_overloaded_key_refuses_calls_and_leaves_none_unknown` |
+| A writer in doubt learns its fate from the view history, which held four view changes. Each late frame makes one. | It holds as many as the header has room for, up to 63. | `a_write_is_not_unknown_for_seven_view_changes` |
+| A poster gave up on its receipt after 500 ms, and the combiner did not know when. | The order says how long the poster can wait, and the combiner gives it back by then. | `no_increment_fails_on_a_slow_and_uneven_network` |
+| An increment waited for its lane until its deadline, also behind a post whose combiner was frozen. | It stops waiting while it has time to race. | `a_frozen_combiner_fails_no_increment_that_it_never_had` |
+| A combiner's claim did not count the age of its posts, and a post that was not served sent its server back to racing. | The age counts. A server goes on combining, and remembers 1,024 buckets for 3 s. | the third test |
+| A box had 19 lanes, so a server's posts for 100 counters took turns for over a second. | The maps give up scratch space that they never used, which makes 56. | only with real processes: 1,339 of 90,000 refused without it, and none with it |
+
+The rate up to which no update of one key fails is in [the guarantees](../docs/guarantees.md#limits). `no_update_fails_while_the_deadline_has_eight_round_trips_for_each_server` holds it.
+
+| `cargo xtask sim crowd`, calls unknown and refused | before | after |
+|---|---|---|
+| 100 servers update one key, round trip 7 ms | 19, 60 | 0, 122 |
+| 200 servers on 30 counters, one frame in 20 late | 466, 149 | 0, 0 |
+| 12 servers on 100 counters at 10 ms, one frame in 10 up to 100 ms late | 1,515, 1,226 | 2, 1,473 |
+
+**Cost.** An overloaded key refuses more calls, and sooner. A bucket whose view keeps changing has a header of up to 4 KiB. The order of a post and the layout of scratch space have changed.
+
+**What failed.** Waiting only briefly for a lane and then racing: the racers starve the combiner, and the second crowd had 2,700 refusals. Scaling a combiner's margin by
+the time that it was given: posts with little time left then ended unknown.
+
+**Still open.** The last row. A swap that has left cannot be called back, so if its answer and a view change take longer than the margin, the outcome is unknown. Margins of 12, 16 and 24
+round trips gave 31, 15 and 11 of 14,500 with the old lanes, and a longer one refuses more calls that would have been done. No margin ends it on a network whose delays have no bound.
+`no_write_ends_unknown_under_overload_on_a_very_uneven_network` is expected to fail. Left to try: passing a contended key's writes to one gateway, which ends the race.
