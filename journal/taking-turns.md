@@ -120,8 +120,3 @@ None could go. The same runs, thousands a second:
 - The cache's gain did not show in the throughput of one server (249, 297, 205 against 194, 324, 285). It stays for [its earlier case](mechanisms-that-pay.md).
 - **Backing off cost** the hot counter a third (14, 15, 16 against 23, 18, 26), so increments and puts no longer back off. It stays for updates, for which
   we did not measure it again.
-
-## What no test guards
-
-We planted two more bugs, and 1,500 seeds found neither: a step that inherits from an older era, and a get that shares a read which has already left.
-Each needs a script. Until then they are not in `planted/bugs.toml`.

@@ -1,12 +1,10 @@
 //! The rounds of `chaos` that stage promise 9. No server is hurt in them, so every call must be done.
 
 use anyhow::Result;
-use layout::Map;
 use rand::prelude::*;
 use rustix::process::Signal;
 
 use crate::chaos::Chaos;
-use crate::load::{Family, Names};
 use crate::record::{Rule, now_ns};
 
 /// Longer than a call's deadline, so that a call that is stuck fails inside the spell.
@@ -29,21 +27,8 @@ impl Chaos<'_> {
         self.run.pool.kill(&names).map(|()| names)
     }
 
-    /// Notes that a box has been made to fail since `from_ns`, for each hot counter that has a replica on it.
-    pub fn note_failure(&self, name: &str, map: &Map, from_ns: u64) -> Result<()> {
-        let (names, failed) = (Names { prefix: "torture".into() }, map.find(self.run.pool.address(name)));
-        for counter in [0, 1].map(|tag| Family::Counter.key(tag)) {
-            let partition = map.partition(map.geometry.locate(&names.of(counter)).0.partition);
-            if partition.replicas().any(|(_, site)| Some(site.box_id) == failed) {
-                self.run.window(name, from_ns, Rule::BoxFails { counter })?;
-            }
-        }
-        Ok(())
-    }
-
     /// One box does one bad thing after another, with or without meta and a mender.
     pub fn torment_third(&mut self, name: &str) -> Result<()> {
-        let mut map = self.run.pool.map()?;
         self.run.pool.take_image(name)?;
         let watch = self.run.random.random::<bool>().then(|| self.run.pool.watch_free_lists(self.geometry));
         if watch.is_some() {
@@ -57,11 +42,7 @@ impl Chaos<'_> {
         deeds.shuffle(&mut self.run.random);
         for &deed in &deeds[..3] {
             self.run.pool.network.heal();
-            // With more than three boxes, a replica may have been rebuilt elsewhere since the last deed.
-            if self.boxes.len() > 3 {
-                map = self.run.pool.map()?;
-            }
-            self.commit(deed, name, &map)?;
+            self.commit(deed, name)?;
             self.wait(0, 500);
         }
         self.demand_every_call(from_ns, Rule::ThirdOut)?;
@@ -69,14 +50,10 @@ impl Chaos<'_> {
         watch.map_or(Ok(()), |watch| self.restock(watch))
     }
 
-    fn commit(&mut self, deed: Deed, name: &str, map: &Map) -> Result<()> {
+    fn commit(&mut self, deed: Deed, name: &str) -> Result<()> {
         self.run.say(&format!("  {deed:?}"));
-        let from_ns = now_ns();
         match deed {
-            Deed::Cut => {
-                self.cut(Some(self.boxes[0]), None);
-                self.note_failure(name, map, from_ns)?;
-            }
+            Deed::Cut => self.cut(Some(self.boxes[0]), None),
             Deed::Stutter => {
                 for signal in [Signal::STOP, Signal::CONT].repeat(10) {
                     self.run.pool.signal(name, signal)?;
@@ -85,7 +62,6 @@ impl Chaos<'_> {
             }
             Deed::Restart | Deed::OldDisk | Deed::EmptyDisk => {
                 self.run.pool.kill(&[name])?;
-                self.note_failure(name, map, from_ns)?;
                 match deed {
                     Deed::OldDisk => self.run.pool.roll_back(name)?,
                     Deed::EmptyDisk => self.run.pool.wipe(name)?,

@@ -48,9 +48,8 @@ impl Chaos<'_> {
         let menders = self.run.pool.names("mender");
         let moving = self.freeze_amid_moves(&menders, operator)?;
         self.run.say(&format!("  {name} is killed while {moving} partitions move"));
-        let (map, from_ns) = (self.run.pool.map()?, now_ns());
+        let from_ns = now_ns();
         self.run.pool.kill(&[name])?;
-        self.note_failure(name, &map, from_ns)?;
         if self.run.random.random() {
             self.run.say("  and its disk is lost");
             self.run.pool.wipe(name)?;

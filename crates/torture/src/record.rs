@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use history::{Call, History, Key, Outcome, Request};
+use history::{Call, History, Outcome, Request};
 use serde::{Deserialize, Serialize};
 
 /// A client's number is its worker's, followed by this many bits.
@@ -64,9 +64,6 @@ pub enum Rule {
     Calm,
     /// Of the boxes and servers only one box is hurt, so every call is done, unless it is refused as full.
     ThirdOut,
-    /// The moment in which one of this counter's boxes was killed or cut off. An increment of it that was in
-    /// flight may end unknown, as the fine print of promise 9 says: it may have been posted on that box.
-    BoxFails { counter: Key },
     /// No meta runs, and reads and writes complete all the same.
     MetaDown,
     /// Since meta went down, some box has had only this much room for each part of a call. Nothing else excuses `Full`.

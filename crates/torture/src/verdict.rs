@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 
-use history::{Anomaly, Call, Item, Kind, Options, Outcome, Refusal, Reply, Report, Request, Value};
+use history::{Anomaly, Call, Item, Kind, Options, Outcome, Refusal, Reply, Report, Value};
 
 use crate::load::{ACCOUNTS, Family};
 use crate::record::{Record, Rule, Tally, Window, worker_of};
@@ -170,15 +170,10 @@ fn served(record: &Record, rule: Rule, promise: &str) -> Option<Verdict> {
 /// Unlike [`steady`], it takes no [`Rule::Excuse`], and counts unknown outcomes and the gateways' clients too.
 fn flawless(record: &Record, rule: Rule, promise: &str) -> Option<Verdict> {
     let mut verdict = served(record, rule, promise)?;
-    let lost_its_box = |call: &Call| {
-        let Request::Increment { key, .. } = call.request else { return false };
-        record.windows.iter().any(|it| it.rule == Rule::BoxFails { counter: key } && it.overlaps(call))
-    };
     let has_failed = |call: &&Call| match call.outcome {
         Outcome::Done(_) => false,
         // Meta may be away. `full` judges these.
         Outcome::NotDone(Refusal::Full) => rule == Rule::Calm,
-        Outcome::Unknown => rule == Rule::Calm || !lost_its_box(call),
         _ => true,
     };
     for (window, calls) in inside(record, rule) {
@@ -248,6 +243,7 @@ fn steady(record: &Record) -> Option<Verdict> {
 
 #[cfg(test)]
 mod tests {
+    use history::Request;
 
     use super::*;
 
@@ -303,31 +299,6 @@ mod tests {
             assert_eq!(ending(Outcome::Unknown), [promise]);
             assert_eq!(ending(Outcome::NotDone(Refusal::Unavailable)), [promise]);
         }
-    }
-
-    #[test]
-    fn only_an_increment_in_flight_when_its_own_box_fails_may_end_unknown() {
-        let put = |key| Request::Put { key, value: Value::Token(1), expires_at_ms: None };
-        let count = |key| Request::Increment { key, by: 1, min: i64::MIN, max: i64::MAX };
-        let is_kept = |request, outcome, rule, fails_at_ms: u64| {
-            let get = (Request::Get { key: 200 }, Outcome::Done(Reply::Got(None)));
-            let calls = [get, (put(201), Outcome::Done(Reply::Applied)), (request, outcome)];
-            let window = |from_ms, to_ms, rule| Window {
-                label: String::new(),
-                from_ns: from_ms * MS,
-                to_ns: to_ms * MS,
-                rule,
-            };
-            let moment = window(fails_at_ms, fails_at_ms + 1, Rule::BoxFails { counter: 202 });
-            broken_within(&calls, vec![window(900, 1100, rule), moment]).is_empty()
-        };
-        assert!(is_kept(count(202), Outcome::Unknown, Rule::ThirdOut, 1000));
-        assert!(!is_kept(count(202), Outcome::Unknown, Rule::ThirdOut, 998));
-        assert!(!is_kept(count(202), Outcome::Unknown, Rule::ThirdOut, 1002));
-        assert!(!is_kept(count(202), Outcome::Unknown, Rule::Calm, 1000));
-        assert!(!is_kept(count(202), Outcome::NotDone(Refusal::Unavailable), Rule::ThirdOut, 1000));
-        assert!(!is_kept(count(203), Outcome::Unknown, Rule::ThirdOut, 1000));
-        assert!(!is_kept(put(202), Outcome::Unknown, Rule::ThirdOut, 1000));
     }
 
     #[test]

@@ -134,15 +134,37 @@ pub const SMALL: &[Config] = &[
 ];
 
 /// Searched to the end as well, outside the tests.
-pub const LARGE: &[Config] = &[Config {
-    name: "map-five-good-stamp",
-    changes: Changes::Nothing,
-    budget: Budget { elections: 1, maps: 2, swaps: 1, power_losses: 1, ..CALM },
-    wrong: Wrong::GoodStamp,
-    wait: Wait::ForEver,
-    goal: Goal::SecondTerm,
-    ..FIVE
-}];
+pub const LARGE: &[Config] = &[
+    Config {
+        name: "map-new-voters-large",
+        budget: Budget { elections: 3, reconnections: 0, ..CALM },
+        ..FOUR
+    },
+    Config { name: "map-new-voters-four-maps", budget: Budget { maps: 4, reconnections: 0, ..CALM }, ..FOUR },
+    Config { name: "map-new-voters-empty", budget: Budget { swaps: 2, ..CALM }, ..FOUR },
+    Config {
+        name: "map-new-voters-good-stamp",
+        budget: Budget { swaps: 1, elections: 1, ..CALM },
+        wrong: Wrong::GoodStamp,
+        wait: Wait::ForEver,
+        ..FOUR
+    },
+    Config {
+        name: "map-five-to-three",
+        changes: Changes::VotersAndMembers,
+        budget: Budget { reconnections: 0, ..CALM },
+        ..FIVE
+    },
+    Config {
+        name: "map-five-good-stamp",
+        changes: Changes::Nothing,
+        budget: Budget { elections: 1, maps: 2, swaps: 1, power_losses: 1, ..CALM },
+        wrong: Wrong::GoodStamp,
+        wait: Wait::ForEver,
+        goal: Goal::SecondTerm,
+        ..FIVE
+    },
+];
 
 #[cfg(test)]
 mod tests {

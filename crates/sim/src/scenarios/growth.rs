@@ -72,7 +72,7 @@ async fn start_mender_that_sleeps_before_it_holds(pool: &Rc<Pool>) -> Result<Rc<
 /// A mender has decided to make room, and sleeps before it takes the segments. Its successor doubles the index.
 #[test]
 fn a_deposed_mender_does_not_empty_the_new_slots() {
-    play_on_seeds(12, one_partition, async |pool, caller| {
+    play_on_seeds(30, one_partition, async |pool, caller| {
         put_all(pool, &caller).await?;
         kill_all(pool, Role::Mender);
         kill_all(pool, Role::Meta);

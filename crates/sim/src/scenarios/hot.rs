@@ -165,3 +165,32 @@ fn a_backlog_that_is_as_old_as_the_deadline_drains() {
         require(!outcomes.contains(&Err(Error::Unknown)), "nothing has failed, yet a call ended unknown")
     });
 }
+
+/// The answers to a get are held up while a put comes and goes. A later get of the same server wants the same slots.
+#[test]
+fn a_get_does_not_share_a_read_that_has_left() {
+    let adjust = |recipe: &mut Recipe| {
+        make_roomy(recipe, 3, 1);
+        (recipe.client.timing.suspect_after, recipe.card, recipe.on_disk) = (ms(200), None, false);
+    };
+    play_on(adjust, async |pool, writer| {
+        let node = pool.start(Role::Server);
+        pool.world.sleep(ms(200)).await;
+        let reader = node.caller().ok_or("the server has not connected")?.server;
+        let lone = |key: &[u8]| pool.plan.geometry.locate(key).0 != pool.plan.geometry.locate(b"seat").0;
+        let other =
+            (0..100).map(|it| format!("key{it}")).find(|key| lone(key.as_bytes())).ok_or("one bucket")?;
+        // Reads are shared only in a frame that is open already.
+        let get_seat = async || futures::join!(reader.get(&other), reader.get("seat"), reader.get("seat")).2;
+        pool.network.cut(None, Some(node.process.clone()), pool.world.now() + ms(60));
+        let afterwards = async {
+            pool.world.sleep(ms(10)).await;
+            require(writer.server.put("seat", "sold").await.is_ok(), "the put has failed")?;
+            require(
+                matches!(get_seat().await, Ok(Some(_))),
+                "a get has missed a put that ended before it began",
+            )
+        };
+        futures::join!(get_seat(), afterwards).1
+    });
+}

@@ -68,7 +68,11 @@ fn a_standby_shares_the_reaping() {
         // A put deletes the expired keys of its bucket too.
         let shares = || Vec::from_iter(pool.with_role(Role::Mender).iter().map(expired));
         pool.eventually(ms(10_000), async || {
-            require(shares().iter().sum::<u64>() >= HOLDS / 2, "holds are left")
+            let model = &pool.network.boxes[0];
+            let anatomy = pool.anatomy(model);
+            let states = anatomy.slots().filter_map(|(it, slot)| anatomy.header(it, model.word(slot)));
+            let left: usize = states.map(|header| header.state.entries.len()).sum();
+            require(left == 0 && shares().iter().sum::<u64>() >= HOLDS / 2, "holds are left")
         })
         .await?;
         require(shares().iter().all(|&share| share > 0), &format!("the menders have reaped {:?}", shares()))
