@@ -151,13 +151,14 @@ fn a_backlog_that_is_as_old_as_the_deadline_drains() {
     play_with_servers(0, ms(1), async |pool, _| {
         let host = Rc::new(Toiling { host: pool.operator(), toiled: Cell::default() });
         let server = Server::connect(host.clone(), &pool.addresses(), Default::default()).await.unwrap();
-        let call = async |turn: u32| {
+        let call = async |_| {
+            host.toiled.update(|toiled| toiled + Duration::from_micros(500));
             let host = host.clone();
             let change = move |update: &mut client::Update| {
                 host.toiled.update(|toiled| toiled + Duration::from_micros(100));
                 update.put("sold", update.value_bytes("sold").to_string());
             };
-            server.with_timeout(Duration::from_micros(500) * turn).update(["sold"], change).await
+            server.update(["sold"], change).await
         };
         let outcomes = join_all((0..CALLS).map(call)).await;
         let done = outcomes.iter().filter(|outcome| outcome.is_ok()).count() as u32;
