@@ -61,13 +61,16 @@ use std::rc::Rc;
 
 use fabric::Host;
 use futures::FutureExt;
+use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
+use layout::Stamp;
 
 pub use crate::catalog::Catalog;
 pub use crate::config::{Config, Report};
 use crate::council::Council;
 use crate::leader::Leader;
 use crate::memory::Memory;
+use crate::session::Identity;
 use crate::setback::Setback;
 pub use crate::worker::Crew;
 use crate::worker::Worker;
@@ -123,6 +126,9 @@ impl Mender {
                 if matches!(setback, Setback::NoMajority(_) | Setback::NoElection(_)) {
                     self.stand_aside().await;
                 }
+                if matches!(setback, Setback::Deposed) {
+                    self.wait_for_rival().await;
+                }
                 self.host.sleep(self.host.jitter(self.config.round_every)).await;
             }
         }
@@ -144,6 +150,30 @@ impl Mender {
             self.catalog.resign();
             self.host.sleep(self.config.round_every).await;
         }
+    }
+
+    /// Two menders with different catalogs would depose each other for ever. So the one that has lost waits for as long
+    /// as the other goes on stamping the boxes, which it can only while it has a majority.
+    async fn wait_for_rival(&self) {
+        let mut highest = self.highest_stamp().await;
+        while self.catalog.leads() {
+            self.host.sleep(self.config.patience * 2 + self.config.quiet_round_every).await;
+            let stamp = self.highest_stamp().await;
+            if stamp <= std::mem::replace(&mut highest, stamp) {
+                return;
+            }
+        }
+    }
+
+    /// On the voters that answer. It takes no session, which would depose the leader.
+    async fn highest_stamp(&self) -> Option<Stamp> {
+        let read = async |address: &str| {
+            let link = self.host.connect(address).await.ok()?;
+            Some(admin::visit(&*self.host, &link, Identity::read(&link)).await.ok()?.stamps?.own())
+        };
+        let voters = self.memory.voters();
+        let reads = voters.iter().map(|address| self.host.timeout(self.config.patience, read(address)));
+        join_all(reads).await.into_iter().flatten().flatten().max()
     }
 
     /// Leads for one term.
@@ -172,6 +202,7 @@ impl Mender {
             scrub::mend_reported(leader, kit).boxed_local(),
         ];
         let mut duties: FuturesUnordered<_> = duties.into_iter().collect();
-        Err(duties.next().await.expect("there are duties"))
+        let setback = duties.next().await.expect("there are duties");
+        Err(if leader.council.has_been_deposed() { Setback::Deposed } else { setback })
     }
 }

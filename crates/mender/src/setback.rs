@@ -6,6 +6,10 @@ pub enum Setback {
     NoMajority(&'static str),
     #[error("no mender can be elected: {0}")]
     NoElection(String),
+    #[error(
+        "another mender has taken the boxes, and this one stands by while it is at work; if they have different catalogs, stop one"
+    )]
+    Deposed,
     #[error("{0}")]
     Changed(&'static str),
     #[error(transparent)]

@@ -7,13 +7,16 @@ use std::time::Duration;
 
 use anyhow::Result;
 use indicatif::HumanBytes;
-use mender::admin::{self, CheckReport, Status};
+use mender::admin::{self, CheckReport, Comparison, Status};
 
 use crate::diagnosis::{self, Trouble};
 use crate::options::PoolPath;
 use crate::traffic::Traffic;
 
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+/// Each takes 32 bytes from each of three boxes.
+const BUCKETS_COMPARED_MAX: u64 = 1 << 20;
+const BUCKETS_COMPARED_WHILE_WATCHING_MAX: u64 = 1 << 16;
 
 #[derive(clap::Args)]
 pub struct StatusArgs {
@@ -56,15 +59,21 @@ pub fn status(args: StatusArgs) -> Result<()> {
             };
             let deadlock =
                 if troubles.is_empty() { None } else { admin::deadlock(host.clone(), addresses).await };
+            let buckets_max =
+                if args.watch { BUCKETS_COMPARED_WHILE_WATCHING_MAX } else { BUCKETS_COMPARED_MAX };
+            let comparison = match &status {
+                Ok(status) if status.healthy => admin::compare(host.clone(), addresses, buckets_max).await,
+                _ => Comparison::default(),
+            };
             if is_on_screen {
                 write!(output, "{CLEAR_SCREEN}")?;
             }
             match &status {
                 Ok(status) if args.json => {
-                    writeln!(output, "{}", status_as_json(status, &troubles, deadlock)?)?
+                    writeln!(output, "{}", status_as_json(status, comparison, &troubles, deadlock)?)?
                 }
                 Ok(status) => {
-                    write_status(&mut output, status)?;
+                    write_status(&mut output, status, comparison)?;
                     troubles.iter().try_for_each(|trouble| writeln!(output, "\n{trouble}"))?;
                     deadlock.iter().try_for_each(|deadlock| writeln!(output, "\n{deadlock}"))?;
                 }
@@ -103,10 +112,13 @@ fn exit_on_q() {
 /// Each box that does not serve gains a `problem`.
 fn status_as_json(
     status: &Status,
+    comparison: Comparison,
     troubles: &[Trouble],
     deadlock: Option<String>,
 ) -> Result<serde_json::Value> {
     let mut object = serde_json::to_value(status)?;
+    object["buckets_compared"] = comparison.buckets_compared.into();
+    object["buckets_behind"] = comparison.buckets_behind.into();
     object["no_election"] = deadlock.into();
     for (index, entry) in status.boxes.iter().enumerate() {
         if let Some(trouble) = troubles.iter().find(|trouble| trouble.address == entry.address) {
@@ -116,10 +128,22 @@ fn status_as_json(
     Ok(object)
 }
 
-fn write_status(output: &mut impl Write, status: &Status) -> io::Result<()> {
+fn write_status(output: &mut impl Write, status: &Status, comparison: Comparison) -> io::Result<()> {
     let Status { partitions, partitions_down, partitions_at_risk, replicas_active, moves_left, .. } = status;
-    if status.healthy {
+    let Comparison { buckets_compared, buckets_behind } = comparison;
+    if buckets_behind > 0 {
+        writeln!(
+            output,
+            "BEHIND    in {buckets_behind} of {buckets_compared} buckets that were compared, a box lacks writes until a mender copies them"
+        )?;
+    } else if status.healthy && buckets_compared >= status.buckets {
         writeln!(output, "healthy   every key has three copies, on three boxes")?;
+    } else if status.healthy {
+        writeln!(
+            output,
+            "healthy   every key has three boxes, which agree in the {buckets_compared} of {} buckets that were compared; `ppool check` compares all",
+            status.buckets
+        )?;
     } else if *partitions_down > 0 {
         writeln!(
             output,
@@ -131,8 +155,14 @@ fn write_status(output: &mut impl Write, status: &Status) -> io::Result<()> {
     let replicas = 3 * partitions;
     writeln!(
         output,
-        "copies    the keys are in {partitions} groups; {replicas_active} of their {replicas} copies are up to date, {moves_left} moves left"
+        "copies    the keys are in {partitions} groups; {replicas_active} of their {replicas} copies are active, {moves_left} moves left"
     )?;
+    if let sharing @ 1.. = status.partitions_sharing_a_rack {
+        writeln!(
+            output,
+            "RACKS     {sharing} in {partitions} keys have two or three copies in one rack; they move apart once three racks have room"
+        )?;
+    }
     status.jobs.iter().try_for_each(|job| write_job(output, job))?;
     if let Some(cap) = status.pace_bytes_per_s {
         writeln!(
@@ -166,7 +196,7 @@ fn write_status(output: &mut impl Write, status: &Status) -> io::Result<()> {
     )?;
 
     let mut rows = vec![
-        ["box", "rack", "state", "up to date", "capacity", "free", "ready for writes", "connections"]
+        ["box", "rack", "state", "active", "capacity", "free", "ready for writes", "connections"]
             .map(String::from),
     ];
     rows.extend(status.boxes.iter().map(|entry| {

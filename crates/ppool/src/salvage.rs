@@ -44,7 +44,7 @@ let mut is_all_judged = true;
             let report = admin::check(host.clone(), addresses).await?;
             buckets = report.lost_buckets.iter().map(admin::LostBucket::bucket).collect();
             unlisted = report.lost - buckets.len() as u64;
-is_all_judged = admin::status(host.clone(), addresses).await?.healthy && report.unreachable_boxes == 0;
+is_all_judged = admin::status(host.clone(), addresses).await?.healthy && report.has_read_all();
         }
         let announce = |lost| {
             salvaged += 1;

@@ -4,6 +4,8 @@
 //! outlast no more failures. A box gets a vote only once it has an active replica, so a newcomer that dies costs
 //! nothing. The voters change through a **joint** map, which needs a majority of the old voters and of the new.
 //! Every majority of one map then meets every majority of the next.
+//!
+//! Where there are three racks, none gets half of the votes, so that the others can elect a leader without it.
 
 use std::ops::{BitAnd, BitOr};
 
@@ -93,13 +95,15 @@ impl BitOr for BoxSet {
 
 /// What the leader knows of the members when it reconsiders who votes.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Census {
+pub struct Census<'a> {
     /// Those that serve.
     pub serving: BoxSet,
     /// Those that have an active replica.
     pub holding: BoxSet,
     /// Those that are being drained, or have been out for so long that their replicas are rebuilt elsewhere.
     pub leaving: BoxSet,
+    /// The boxes of each rack.
+    pub racks: &'a [BoxSet],
 }
 
 /// The voters of one map.
@@ -115,6 +119,14 @@ impl Voters {
     pub fn first(members: BoxSet) -> Voters {
         let odd = members.len() - usize::from(members.len().is_multiple_of(2));
         let current = members.iter().take(odd).collect();
+        Voters { current, former: current }
+    }
+
+    /// The same for a new pool whose boxes are in these racks.
+    pub fn spread_over(self, racks: &[BoxSet]) -> Voters {
+        let members = racks.iter().flat_map(|rack| rack.iter()).collect();
+        let current =
+            self.wanted(Census { serving: members, holding: members, leaving: BoxSet::EMPTY, racks });
         Voters { current, former: current }
     }
 
@@ -148,14 +160,22 @@ impl Voters {
         if joint.current.len() >= VOTERS_MIN && joint.is_majority(census.serving) { joint } else { self }
     }
 
-    fn wanted(self, Census { serving, holding, leaving }: Census) -> BoxSet {
-        let candidates = self.current.minus(leaving.minus(holding)) | (serving & holding);
+    fn wanted(self, Census { serving, holding, leaving, racks }: Census) -> BoxSet {
+        let mut candidates = self.current.minus(leaving.minus(holding)) | (serving & holding);
         let merit = |&box_id: &BoxId| {
             (!leaving.contains(box_id), holding.contains(box_id), self.current.contains(box_id))
         };
-        match candidates.iter().min_by_key(merit) {
-            Some(least) if candidates.len().is_multiple_of(2) => candidates.without(least),
-            _ => candidates,
+        // A rack that is leaving must not cost the others their votes.
+        let can_spread =
+            racks.iter().filter(|&&rack| !(rack & candidates).minus(leaving).is_empty()).count() >= 3;
+        loop {
+            let mut shares = racks.iter().map(|&rack| rack & candidates);
+            let too_large = shares.find(|share| can_spread && share.len() * 2 >= candidates.len());
+            let too_many = too_large.or(candidates.len().is_multiple_of(2).then_some(candidates));
+            match too_many.and_then(|boxes| boxes.iter().min_by_key(merit)) {
+                Some(least) => candidates = candidates.without(least),
+                None => return candidates,
+            }
         }
     }
 
@@ -165,5 +185,20 @@ impl Voters {
         let believed = believed & members;
         let filling = members.minus(believed).iter().take(VOTERS_MIN.saturating_sub(believed.len()));
         (believed.len() >= 2).then(|| Voters::first(believed | filling.collect()))
+    }
+}
+
+#[test]
+fn any_one_of_three_racks_can_be_lost_and_the_voters_then_stay_as_they_are() {
+    for sizes in (0..6 * 6 * 6 * 6).map(|it| [it % 6 + 1, it / 6 % 6 + 1, it / 36 % 6 + 1, it / 216]) {
+        let mut boxes = BoxId::all();
+        let racks = sizes.map(|size| BoxSet::from_iter(boxes.by_ref().take(size)));
+        let members = racks.iter().flat_map(|rack| rack.iter()).collect();
+        let voters = Voters::first(members).spread_over(&racks);
+        assert!(
+            voters.all().len() % 2 == 1 && racks.iter().all(|&rack| voters.is_majority(members.minus(rack)))
+        );
+        let census = Census { serving: members, holding: members, leaving: BoxSet::EMPTY, racks: &racks };
+        assert_eq!(voters.wanted(census), voters.all());
     }
 }

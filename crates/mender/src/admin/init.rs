@@ -70,7 +70,8 @@ pub async fn init_with(host: Rc<dyn Host>, boxes: &[BoxEntry], geometry: Geometr
         mending: Default::default(),
         partitions: Vec::new(),
     };
-    let racks: std::collections::BTreeSet<_> = boxes.iter().map(|entry| &entry.rack).collect();
+    let racks = placement::racks(&map);
+    map.voters = map.voters.spread_over(&racks);
     let partitions = placement::initial(&map).filter(|_| racks.len() != 2);
     map.partitions =
         partitions.ok_or_else(|| refuse("the boxes must be in at least three racks, or name none"))?;

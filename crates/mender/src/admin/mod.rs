@@ -2,6 +2,7 @@
 
 mod check;
 mod common;
+mod compare;
 mod deadlock;
 mod init;
 mod jobs;
@@ -10,7 +11,9 @@ mod salvage;
 mod status;
 
 pub use check::{CheckReport, check};
+pub(crate) use common::visit;
 pub use common::{Error, require_empty};
+pub use compare::{Comparison, compare};
 pub use deadlock::{Recovery, deadlock, recover_map};
 pub use init::{init, init_with};
 pub use jobs::{JobKind, JobStatus};

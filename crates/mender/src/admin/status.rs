@@ -7,6 +7,7 @@ use fabric::{ConnectError, Host, Link};
 use futures::future::join_all;
 use layout::{BoxId, META_SLOT, Map, Member, Partition, SERVER_SLOTS_START, Segment, Tier};
 use meta::sweep::segment_table;
+use protocol::Replica;
 use replica::{Outlook, board};
 use serde::Serialize;
 
@@ -17,7 +18,7 @@ use crate::placement::{self, Presence};
 /// Bytes are those on the boxes, so a value counts three times.
 #[derive(Clone, Debug, Serialize)]
 pub struct Status {
-    /// Every partition has three active replicas on boxes that answer.
+    /// Every partition has three active replicas on boxes that answer. Those may still [lag](super::compare()).
     pub healthy: bool,
     pub capacity_bytes: u64,
     pub free_bytes: u64,
@@ -27,6 +28,8 @@ pub struct Status {
     pub partitions: u32,
     pub partitions_at_risk: u32,
     pub partitions_down: u32,
+    /// Those of which one rack has two replicas or more.
+    pub partitions_sharing_a_rack: u32,
     pub replicas_active: u32,
     /// Replicas that are yet to be rebuilt or moved, and drained boxes that are yet to leave.
     pub moves_left: u32,
@@ -108,6 +111,10 @@ pub async fn status(host: Rc<dyn Host>, addresses: &[String]) -> Result<Status, 
     let leaving: u32 = boxes.iter().filter(|it| it.draining).map(|it| it.replicas + 1).sum();
     let joining: usize = map.partitions.iter().map(|it| 3 - it.membership.active().len()).sum();
     let writable = |it: &BoxStatus| (it.room_bytes? * u64::from(partitions)).checked_div(it.replicas.into());
+    let racks = placement::racks(&map);
+    let shares_a_rack = |it: &&Partition| {
+        racks.iter().any(|rack| it.on(|box_id| rack.contains(box_id)).without(Replica::Incoming).len() > 1)
+    };
     let level = map.level();
     let to_split = |Partition { growth, .. }: &Partition| {
         let split_level = growth.level() - u8::from(growth.is_splitting());
@@ -127,6 +134,7 @@ pub async fn status(host: Rc<dyn Host>, addresses: &[String]) -> Result<Status, 
         partitions,
         partitions_at_risk: serving - whole,
         partitions_down: partitions - serving,
+        partitions_sharing_a_rack: map.partitions.iter().filter(shares_a_rack).count() as u32,
         replicas_active: boxes.iter().map(|it| it.replicas_active).sum(),
         moves_left: leaving.max((to_begin + moving).max(joining) as u32),
         boxes,

@@ -123,9 +123,14 @@ fn changes(world: &World, config: &Config, id: LeaderId, is_confirmed: bool) -> 
     let serving = world.seated(id);
     // Any one box may be drained, or be out for long. A box that has been drained stays so.
     let drained = first_boxes(config.members).minus(map.holding);
+    let apart = map.members.minus(first_boxes(config.in_one_rack)).iter().map(|it| BoxSet::EMPTY.with(it));
+    let racks = &Vec::from_iter(apart.chain([first_boxes(config.in_one_rack)]));
     for leaving in map.members.iter().map(|it| drained.with(it)).chain([drained]) {
-        let voters =
-            map.voters.next(map.ballot, leader.term, Census { serving, holding: map.holding, leaving });
+        let voters = map.voters.next(
+            map.ballot,
+            leader.term,
+            Census { serving, holding: map.holding, leaving, racks },
+        );
         if voters != map.voters && !changes.contains(&Change::Voters(voters)) {
             changes.push(Change::Voters(voters));
         }

@@ -61,6 +61,8 @@ pub struct Config {
     pub members: usize,
     /// The members, and the empty boxes that may be added.
     pub boxes: usize,
+    /// So many of the first boxes share a rack. Each other one has its own.
+    pub in_one_rack: usize,
     pub changes: Changes,
     pub budget: Budget,
     pub wrong: Wrong,
@@ -83,6 +85,7 @@ const THREE: Config = Config {
     name: "",
     members: 3,
     boxes: 3,
+    in_one_rack: 0,
     changes: Changes::Nothing,
     budget: CALM,
     wrong: Wrong::Empty,
@@ -124,6 +127,18 @@ pub const SMALL: &[Config] = &[
     Config { name: "map-lost-labels", budget: Budget { lost_labels: 2, maps: 2, ..CALM }, ..THREE },
     REPLACEMENT,
     Config { name: "map-new-voters", budget: Budget { maps: 2, reconnections: 0, ..CALM }, ..FOUR },
+    Config {
+        name: "map-two-in-a-rack",
+        in_one_rack: 2,
+        budget: Budget { maps: 2, reconnections: 0, ..CALM },
+        ..FOUR
+    },
+    Config {
+        name: "map-three-in-a-rack",
+        in_one_rack: 3,
+        budget: Budget { elections: 1, reconnections: 0, ..CALM },
+        ..FIVE
+    },
     Config {
         name: "map-voter-removed",
         budget: Budget { elections: 1, maps: 4, reconnections: 0, ..CALM },

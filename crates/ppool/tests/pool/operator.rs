@@ -205,3 +205,21 @@ fn the_version_names_the_release_and_the_format() {
         format!("ppool {} (region format {})\n", env!("CARGO_PKG_VERSION"), layout::FORMAT_VERSION);
     assert_eq!(succeeds(&mut ppool(&["--version"])), expected);
 }
+
+#[test]
+fn status_does_not_say_three_copies_while_a_box_lacks_writes() {
+    let mut pool = Pool::start(&[]);
+    pool.wait_until_healthy();
+    pool.kill("mender0");
+    pool.freeze("box1");
+    // It never gets a lease on the frozen box, so nothing of its write arrives there later.
+    eventually("a put succeeds", || finish(&mut pool.command(&["put", "seat", "held"])).status.success());
+    pool.thaw("box1");
+    eventually("the lag is found", || {
+        let text = pool.run(&["status"]);
+        assert!(!text.contains("every key has three copies"), "{text}");
+        text.starts_with("BEHIND")
+    });
+    pool.revive("mender0");
+    eventually("all is made good", || pool.run(&["status"]).contains("every key has three copies"));
+}

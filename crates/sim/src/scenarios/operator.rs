@@ -130,3 +130,21 @@ fn a_request_that_was_left_behind_is_not_granted_later() {
         });
     }
 }
+
+/// The box is out of the check's reach while it walks over the buckets, and back when it looks at the space.
+#[test]
+fn check_calls_no_box_sound_that_it_has_not_read() {
+    play_on(one_partition, async |pool, caller| {
+        let (bucket, ..) = lone_key(pool, &caller).await;
+        let model = pool.network.boxes[2].clone();
+        let entry = header_on(pool, &model, bucket).ok_or("no record")?.state.entries[0];
+        pool.auditor.damaged.borrow_mut().push(model.address.clone());
+        flip_two_bits(&model, entry.address);
+        for pause_ms in (600..3000).step_by(300) {
+            model.process().pause_until(pool.world.now() + ms(pause_ms));
+            require(is_sound(pool).await.is_err(), "a damaged box is called sound")?;
+            pool.world.sleep(ms(pause_ms)).await;
+        }
+        Ok(())
+    });
+}

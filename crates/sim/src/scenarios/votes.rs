@@ -280,3 +280,51 @@ fn a_partition_whose_boxes_have_lost_their_stamps_serves_after_one_command() {
         });
     }
 }
+
+/// One rack grows to four boxes of six, and is lost. Then one of the other two boxes restarts.
+#[test]
+fn no_rack_has_a_majority_of_the_votes() {
+    let adjust = |recipe: &mut Recipe| {
+        make_roomy(recipe, 3, 8);
+        (recipe.spares, recipe.racks) = (7, 3);
+
+        recipe.mender.wait_for_third = Some(ms(500));
+    };
+    play_on(adjust, async |pool, caller| {
+        let boxes = &pool.network.boxes;
+        put_all(pool, &caller).await?;
+        for added in [&boxes[3], &boxes[6], &boxes[9]] {
+            ask(pool, Wish::Add { address: added.address.clone(), rack: pool.rack_of(&added.address) })
+                .await?;
+        }
+        pool.world.sleep(ms(5000)).await;
+        all_active(pool).await?;
+        boxes.iter().step_by(3).for_each(|model| model.lose_power(&pool.world));
+        pool.world.sleep(ms(2000)).await;
+        pool.network.boxes[1].lose_power(&pool.world);
+        pool.network.boxes[1].boot(&pool.world);
+        pool.eventually(ms(10_000), async || put_all(pool, &caller).await).await
+    });
+}
+
+/// Each has a catalog of its own, so both believe that they should lead.
+#[test]
+fn of_two_menders_that_do_not_know_of_each_other_one_stands_by() {
+    play(async |pool, caller| {
+        pool.catalog.depose(fabric::Time::MAX);
+        pool.start(Role::Mender);
+        pool.world.sleep(ms(10_000)).await;
+        let term = || pool.map().map(|map| map.term);
+        let before = term();
+        pool.world.sleep(ms(5000)).await;
+        require(term() == before, "they depose each other")?;
+        // Whichever stands by takes over.
+        let leads = |node: &Rc<crate::pool::Node>| matches!(&*node.software.borrow(), crate::pool::Software::Mender(it) if it.report().leading);
+        pool.kill(&pool.with_role(Role::Mender).into_iter().find(leads).ok_or("none leads")?);
+        restart(pool, &pool.network.boxes[..1]);
+        pool.eventually(ms(10_000), async || require(term() > before, "the other does not take over"))
+            .await?;
+        put_all(pool, &caller).await?;
+        recovers(pool).await
+    });
+}
