@@ -36,7 +36,11 @@ fn the_shell_commands_share_keys_with_the_gateway_over_tls() {
     assert_eq!(pool.run(&["get", "seat"]), "sold");
     assert_eq!([pool.run(&["del", "seat"]), pool.run(&["del", "seat"])], ["1\n", "0\n"]);
     refuses(&mut pool.command(&["get", "seat"]), "no such key");
-    assert!(pool.run(&["status"]).starts_with("healthy"));
+    assert_eq!(pool.status()["healthy"], true);
+    // A write needs only two boxes, so its third copy may be left to the scrub.
+    eventually("every key has three copies", || {
+        pool.run(&["status"]).starts_with("healthy   every key has three copies")
+    });
 }
 
 #[test]
