@@ -16,28 +16,30 @@ with 0, and a mender deleted a thousand ten-minute holds within 5 s. Boxes have 
 
 ## How it works
 
-Every server, meta and leading mender writes its uncorrected clock into a table of 32 places on its first three boxes, four
+Every server, meta and leading mender writes its uncorrected clock, and the time that it **keeps**, into a table of 32 places on its first three boxes, four
 times a second, and reads the tables twice a second. A reading that changed between two looks is a vote. Clocks within 2 s agree.
-Machines are counted first, by the kernel's boot id, and processes break a tie. The result is a `PoolTime`, which only the
-checked clock can make; a lint bans the raw clock from the client, meta and the mender. It is an interval. A deadline has passed by its
-early end and a time to live runs from its late end, so doubt makes keys live longer and never shorter.
+Machines are counted, by the kernel's boot id. Processes count only where all are on one machine. The kept time runs on the clock since boot, which counts
+suspends and which nobody sets, and it follows an agreeing wall clock by a thousandth at most.
+
+The result is a `PoolTime`, which only the checked clock can make; a lint bans the raw clock from the client, meta and the mender. It is an interval over all clocks
+that may be right, and a deadline has passed by its early end. While it is wider than 2 s it is **vague**: no time to live begins, and a key that has expired by only some of
+the clocks is neither served nor deleted. Such a call waits if the dispute is less than 3 s old, and is otherwise refused.
 
 | the node finds | its time |
 |---|---|
-| a majority with it | its own clock |
-| its first majority | covers every clock that it has heard, until four checks in a row have found a majority. Two others that agree, and none that ever disagreed, are enough at once. |
-| a majority against it | theirs, for deadlines and for times to live alike. It says so. |
-| another majority than before | covers both, until four checks in a row have agreed. One check can miss voters. |
-| a tie, and has seen a majority before | stays as it was. It says so. |
-| a tie, and never has | from the earliest clock to the latest. It says so, and stays so until it sees a majority. |
-| nobody, having heard somebody before | stays as it was, correction included |
-| nobody, ever | A server takes its own clock after 1 s. A mender expires nothing: no client waits for it. |
-| that its clock jumped by more than 2 s | as without the jump, by the monotonic clock, until a majority says otherwise |
+| a majority for the kept time | that time, whatever its own wall clock says. If that disagrees, it says so. |
+| that those who last backed the kept time are silent | They go on voting for it, up to eight of them. |
+| a majority against it | covers both. After four checks in a row it is theirs, if they are on at least two machines. One check can miss voters. |
+| a tie | covers all. But keys are served by the kept time, for their deadlines were set by it. |
+| that its wall clock has left the kept time by 2 s | covers both, until a majority has been heard since. The clock since boot may have stood still. |
 | that it was paused for more than 2 s | stays as it was. That look gives no votes, because what changed may be old. |
+| being new, others who keep a time | It keeps that too, and then judges it as above. |
+| being new, nobody who keeps a time | covers every clock that it has heard, and the last kept time on the boxes, until four checks in a row have found a majority. Two others that agree, and none that ever disagreed, are enough at once. |
+| the same, with no other machine | After a **probation**, as long as that interval is wide and at most 10 minutes, it takes its machine's clock. A mender that hears nobody expires nothing: no client waits for it. |
 
-`Server::connect` ends with the first check, so no call has to handle an unknown time. To keep that short, a reading says whether a
-majority has confirmed it, and a new node whose clock matches the latest such reading need not wait for a change. A fast clock cannot
-match a reading from the past. A slow one can, by chance, and is corrected at the next check.
+`Server::connect` ends with the first check. To keep that short, a new node need not wait for votes if its clock matches the latest kept time on the boxes,
+or is the very clock that wrote it: the same boot id, and the same distance between the wall clock and the clock since boot. A fast clock cannot
+match a reading from the past. A slow one can, by chance, and is corrected at the next checks.
 
 An export takes no notice of any of this. It copies expired keys too, and `import` drops them by the time of the new pool.
 
@@ -57,12 +59,12 @@ pool without meta, a get of an expired key is unavailable.
 ## What was measured
 
 - `ppool get` of an expired key, whole process, on a busy machine: 13 ms in a healthy pool (median of 11), and 1,016 ms with no other node alive (of 3).
-- The cost is by arithmetic. Each server sends each of three boxes 6 frames a second, and reads 1 KiB from it. They take the place of
-  most of the 4 frames that an idle link sends anyway. For 1,000 servers that is 6,000 frames and 1 MiB a second on three boxes, and nothing on the rest.
+- The cost is by arithmetic. Each server sends each of three boxes 6 frames a second, and reads 1.5 KiB from it. They take the place of
+  most of the 4 frames that an idle link sends anyway. For 1,000 servers that is 6,000 frames and 1.5 MiB a second on three boxes, and nothing on the rest.
 - In 8,000 seeds of the simulator, each with a clock an hour off, no key expired early. When every node was made to trust its own clock, 110 seeds of 300 failed.
 
 ## Limits
 
-- A server that starts with a wrong clock while no other node runs cannot know. Nor can a pool in which most machines are wrong alike.
-- A machine that is suspended looks as if its clock had jumped. For about a second afterwards, it counts times to live from too early a time.
+- A machine that starts alone with a wrong clock [cannot know](bug-one-wrong-clock-deletes-holds.md#what-no-design-can-do). Nor can a pool in which most machines are wrong alike.
+- A machine whose clocks have all stood still [learns of it late](bug-hold-after-a-suspend-vanishes.md).
 - A mender that stands by does not vote, and is checked when it comes to lead.

@@ -31,7 +31,7 @@ pub async fn call_with(
     Outcome::NotDone(match reply(server, request, name, bytes_of, decode).await {
         Ok(reply) => return Outcome::Done(reply),
         Err(Error::Unknown) => return Outcome::Unknown,
-        Err(Error::Unavailable) => Refusal::Unavailable,
+        Err(Error::Unavailable | Error::ClocksDisagree) => Refusal::Unavailable,
         Err(Error::Busy) => Refusal::Busy,
         Err(Error::Full | Error::Reclaiming) => Refusal::Full,
         Err(Error::Corrupt) => Refusal::Corrupt,

@@ -30,13 +30,13 @@ pub async fn take(shared: &Rc<Shared>, deadline: Time) -> Result<Census, Error> 
     let mut sample = Census::default();
     let mut cursor = 0;
     while sample.keys < SAMPLE_KEYS {
-        match scan::page(shared, cursor, BUCKETS_PER_PAGE, deadline, scan::deadlines).await {
+        match scan::live_page(shared, cursor, BUCKETS_PER_PAGE, deadline, scan::deadlines).await {
             Ok((next, deadlines)) => {
                 sample.keys += deadlines.len() as u64;
                 sample.expiring += deadlines.iter().flatten().count() as u64;
                 cursor = next;
             }
-            Err(error) if cursor == 0 => return Err(error),
+            Err(error) if cursor == 0 || error == Error::ClocksDisagree => return Err(error),
             Err(_) => break,
         }
         if cursor == 0 {

@@ -20,6 +20,12 @@ pub enum Error {
     /// The pool has room, but meta did not collect it in time. Writes outrun the sweeps: slow down, and try again.
     #[error("the pool has room, but it was still being reclaimed; nothing was changed, try again")]
     Reclaiming,
+    /// The call depends on the time, and clocks that may be right disagree: it sets a time to live, or its key has
+    /// expired by only some of them. Other calls go on.
+    #[error(
+        "the pool's clocks disagree, and this call depends on the time; nothing was changed, see `ppool status`"
+    )]
+    ClocksDisagree,
     /// The write was sent, and no answer settled it in time. It has been applied once or not at all, and it may
     /// yet take effect after this error, so a get that finds nothing proves nothing.
     ///

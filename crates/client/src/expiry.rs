@@ -13,7 +13,7 @@ pub enum Expiry {
     /// The key stays until it is deleted.
     #[default]
     Never,
-    /// A time to live. It runs from the start of the call, by the [pool's time](crate::Server::now).
+    /// A time to live. It runs from when the write takes effect, by the [pool's time](crate::Server::now).
     After(Duration),
     /// A deadline.
     At(SystemTime),

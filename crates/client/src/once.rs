@@ -45,6 +45,9 @@ pub async fn once(
     trail: Option<Trail>,
     change: Change,
 ) -> Result<Option<Box<Blocked>>, Error> {
+    if !matches!(terms.needs, Needs::Nothing | Needs::Intents { .. }) {
+        shared.await_clocks(terms.deadline).await?;
+    }
     let map = shared.node.map();
     let mut bucket = None;
     let mut named = Keys::new();

@@ -33,6 +33,10 @@ pub struct ClockId {
 /// One thread's clocks, randomness, tasks and connections.
 pub trait Host {
     fn now(&self) -> Time;
+    /// A clock that nobody sets, and that goes on while the machine is suspended, as `now` may not.
+    fn since_boot(&self) -> Duration {
+        self.now()
+    }
     /// The wall clock. It may be wrong, so deadlines are judged by `replica::Clock`, which checks it.
     fn unix_ms(&self) -> u64;
     /// Unless a host knows better, each caller counts as a machine of its own.

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use client::{Increment, ValueKind, Version};
+use client::{Expiry, Increment, ValueKind, Version};
 
 use smallvec::SmallVec;
 
@@ -45,9 +45,9 @@ pub async fn alone(store: &Store, request: &Request) -> Answer {
         ("del" | "unlink", [_, key]) => return Ok(store.delete(key).await?.into()),
         ("set", words @ [_, key, value, ..]) => {
             if let Some(server) = store.worker.server.get()
-                && let Some(deadline_ms) = strings::plain_set(words, server.unix_ms())
+                && let Some(expiry) = strings::plain_set(words, server.unix_ms())
             {
-                store.put(key, value.clone(), deadline_ms).await?;
+                store.put(key, value.clone(), expiry).await?;
                 return Ok(Reply::OK);
             }
         }
@@ -139,7 +139,7 @@ async fn gets_and_sets(store: &Store, requests: &[Request]) -> Result<Vec<Reply>
         return Ok(vec![store.find(key).await?.item().into(); leading_gets]);
     }
     let last_value = requests.iter().rev().find_map(value_set_by).expect("the first is a SET");
-    store.put(key, last_value, None).await?;
+    store.put(key, last_value, Expiry::Never).await?;
     let mut current = Reply::Nil;
     let reply_to = |request| match value_set_by(request) {
         Some(value) => {

@@ -150,7 +150,7 @@ impl Reply {
 impl From<Error> for Reply {
     fn from(error: Error) -> Reply {
         let word = match error {
-            Error::Unavailable | Error::Busy | Error::Reclaiming => "UNAVAILABLE",
+            Error::Unavailable | Error::Busy | Error::Reclaiming | Error::ClocksDisagree => "UNAVAILABLE",
             Error::Full => "OOM",
             Error::Unknown => "UNKNOWN",
             Error::Corrupt => "CORRUPT",

@@ -75,6 +75,7 @@ pub fn status(args: StatusArgs) -> Result<()> {
                 Ok(status) => {
                     write_status(&mut output, status, comparison)?;
                     troubles.iter().try_for_each(|trouble| writeln!(output, "\n{trouble}"))?;
+                    status.clock_dispute.iter().try_for_each(|dispute| writeln!(output, "\n{dispute}"))?;
                     deadlock.iter().try_for_each(|deadlock| writeln!(output, "\n{deadlock}"))?;
                 }
                 Err(error) if args.json => {

@@ -158,6 +158,10 @@ impl Pool {
             clock.wall_skew_ms = off_ms;
         }
         let process = Process::new(format!("{role:?}{id}").to_lowercase(), clock);
+        process.machine.set(recipe.machine);
+        if recipe.clock_wanders && clock.wall_skew_ms.unsigned_abs() > recipe.wall_skew_ms as u64 {
+            self.operator().spawn(Box::pin(self.clone().set_clock_now_and_then(process.clone())));
+        }
         let (host, addresses) = (self.network.host(&process), self.addresses());
         let software = match role {
             Role::Server => Software::Connecting,
@@ -185,6 +189,25 @@ impl Pool {
         node
     }
 
+    /// While calls go on, sets a wrong clock right, and wrong again: by a jump, or by steps within the tolerance.
+    async fn set_clock_now_and_then(self: Rc<Self>, process: Rc<Process>) {
+        let (world, wrong_ms) = (&self.world, process.clock.wall_skew_ms);
+        while process.is_alive() {
+            world.sleep(world.dice.up_to(ms(300))).await;
+            if !self.calling.get() {
+                continue;
+            }
+            let from_ms = process.stepped_ms.get();
+            let by_ms = if from_ms == 0 { -wrong_ms } else { wrong_ms };
+            let steps = world.dice.pick(&[1, 1000]);
+            self.count("wrong clocks set", 1);
+            for step in 1..=steps {
+                process.stepped_ms.set(from_ms + by_ms * step / steps);
+                world.sleep(ms(1) / 10).await;
+            }
+        }
+    }
+
     async fn serve(&self, node: &Node) {
         let (name, hearing) = (&node.process.name, &self.auditor.hearing);
         let has_wrong_clock =
@@ -195,7 +218,7 @@ impl Pool {
             }
             let host = self.network.host(&node.process);
             match Server::connect(host, &self.addresses(), self.recipe.client.clone()).await {
-                // Expiry assumes that a lone node's clock is right. So this one makes no call, and connects again.
+                // Nothing could tell this one that its clock is wrong. So it makes no call, and connects again.
                 Ok(_) if hearing.was_alone(name, self.world.now()) => {
                     self.count("lone servers with a wrong clock", 1)
                 }

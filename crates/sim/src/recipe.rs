@@ -66,6 +66,10 @@ pub struct Recipe {
     pub age: Option<Age>,
     /// One node of this role at a time has a wall clock that is so many milliseconds off.
     pub wrong_clock: Option<(Role, i64)>,
+    /// That clock is also set while its node runs.
+    pub clock_wanders: bool,
+    /// The machine of all nodes. Otherwise each has its own.
+    pub machine: Option<u32>,
     /// Servers also scan, and ask for watermarks.
     pub scans: bool,
     pub ends_in_siege: bool,
@@ -219,6 +223,8 @@ impl Recipe {
             racks: 0,
             age: None,
             wrong_clock: None,
+            clock_wanders: false,
+            machine: None,
             scans: false,
             ends_in_siege: false,
             fills_up: false,
@@ -269,6 +275,7 @@ impl Recipe {
         if dice.one_in(16) && recipe.demands(Demand::WrongClock) {
             let role = dice.pick(&[Role::Server, Role::Mender]);
             recipe.wrong_clock = Some((role, dice.pick(&[HOUR_MS, HOUR_MS, -HOUR_MS])));
+            recipe.clock_wanders = dice.one_in(2);
             // No key is due while the run lasts, so a node that refuses to expire keys is never wrong.
             recipe.mix.lifetime_min = Duration::from_secs(600);
             recipe.mix.expiring_one_in = 2;

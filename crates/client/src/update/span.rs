@@ -86,6 +86,7 @@ impl Update {
             blobs: self.values_of_keys().filter(|_| with_values).map(copy).collect(),
             keys: self.keys.clone(),
             told_time: false.into(),
+            is_disputed: false.into(),
             full: false,
             run: Ok(false),
             span: None,
@@ -109,6 +110,7 @@ impl Update {
             blobs: SmallVec::new(),
             keys: Keys::new(),
             told_time: false.into(),
+            is_disputed: copies.iter().any(Update::has_disputed_key).into(),
             run: Ok(false),
             span: None,
             ..copies[0]
@@ -116,6 +118,7 @@ impl Update {
         whole.span = Some(Box::new(Span { excerpts: copies, directory: directory.clone() }));
         let run = || {
             let output = change(&mut whole);
+            whole.refuse_if_disputed();
             let copies = &whole.span.as_ref().expect("it was just set").excerpts;
             let has_changed =
                 copies.iter().try_fold(whole.run?, |any, copy| Ok::<_, Error>(any | copy.run?))?;

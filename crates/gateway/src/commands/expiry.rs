@@ -1,6 +1,10 @@
 //! The EXPIRE and TTL families, and the four ways in which a command can state a time.
 
+use std::time::Duration;
+
 use bytes::Bytes;
+use client::Expiry;
+use client::internal::expiry_at_ms;
 
 use crate::draft::Draft;
 use crate::reply::{Answer, Reply, integer, quoted};
@@ -35,8 +39,14 @@ impl Clock {
 
     /// The time from which this clock counts. A call that asks for the present time and then writes nothing takes
     /// one more round trip, so only a clock that needs it asks.
-    fn read(self, draft: &Draft) -> u64 {
+    pub fn read(self, draft: &Draft) -> u64 {
         if self.from_now { draft.unix_ms() } else { 0 }
+    }
+
+    /// For a deadline that is still ahead. A time to live stays one, for it runs from when its write takes effect.
+    pub fn expiry(self, deadline_ms: u64, now_ms: u64) -> Option<Expiry> {
+        let left = Duration::from_millis(deadline_ms.checked_sub(now_ms).filter(|&left_ms| left_ms > 0)?);
+        Some(if self.from_now { Expiry::After(left) } else { expiry_at_ms(Some(deadline_ms)) })
     }
 
     fn origin_ms(self, now_ms: u64) -> i64 {

@@ -1,7 +1,7 @@
 //! Commands on strings, counters and keys.
 
 use bytes::Bytes;
-use client::{VALUE_BYTES_MAX, ValueKind};
+use client::{Expiry, VALUE_BYTES_MAX, ValueKind};
 
 use super::expiry::{Clock, set_deadline};
 use super::subcommand::bad_subcommand;
@@ -75,17 +75,23 @@ impl<'a> Options<'a> {
         self.only.is_none() && !self.get && self.lifetime != Some(Lifetime::Keep)
     }
 
+    /// Asks for the time only if it counts from it.
+    fn deadline_in(&self, draft: &Draft, command: &[u8]) -> Result<Option<u64>, Reply> {
+        let Some(Lifetime::Until(clock, _)) = self.lifetime else { return Ok(None) };
+        self.deadline_ms(clock.read(draft), command)
+    }
+
     fn deadline_ms(&self, now_ms: u64, command: &[u8]) -> Result<Option<u64>, Reply> {
         let Some(Lifetime::Until(clock, time)) = self.lifetime else { return Ok(None) };
         clock.positive_deadline_ms(time, now_ms, command).map(Some)
     }
 }
 
-/// If this SET neither depends on the old value nor reports it, and so is a plain put: its deadline.
-pub fn plain_set(words: &[Bytes], now_ms: u64) -> Option<Option<u64>> {
-    let options = Options::parse(&words[3..], true).ok()?;
-    let deadline_ms = options.deadline_ms(now_ms, &words[0]).ok()?;
-    (options.is_blind() && deadline_ms.is_none_or(|deadline_ms| deadline_ms > now_ms)).then_some(deadline_ms)
+/// If this SET neither depends on the old value nor reports it, and so is a plain put: its expiry.
+pub fn plain_set(words: &[Bytes], now_ms: u64) -> Option<Expiry> {
+    let options = Options::parse(&words[3..], true).ok().filter(Options::is_blind)?;
+    let Some(Lifetime::Until(clock, _)) = options.lifetime else { return Some(Expiry::Never) };
+    clock.expiry(options.deadline_ms(now_ms, &words[0]).ok()??, now_ms)
 }
 
 fn bulk_or_nil(value: Option<Value>) -> Reply {
@@ -112,7 +118,7 @@ pub fn set(draft: &mut Draft, words: &[Bytes]) -> Answer {
     if allowed {
         let deadline_ms = match options.lifetime {
             Some(Lifetime::Keep) => old.as_ref().and_then(|old| old.expires_at_ms),
-            _ => options.deadline_ms(draft.unix_ms(), &words[0])?,
+            _ => options.deadline_in(draft, &words[0])?,
         };
         if draft.has_passed(deadline_ms) {
             draft.delete(&words[1]);
@@ -150,7 +156,7 @@ pub fn get_and_expire(draft: &mut Draft, words: &[Bytes]) -> Answer {
     options.deadline_ms(0, &words[0])?;
     let Some(item) = draft.get_string(&words[1])? else { return Ok(Reply::Nil) };
     if options.lifetime.is_some() {
-        let deadline_ms = options.deadline_ms(draft.unix_ms(), &words[0])?;
+        let deadline_ms = options.deadline_in(draft, &words[0])?;
         if deadline_ms != item.expires_at_ms {
             set_deadline(draft, &words[1], deadline_ms);
         }

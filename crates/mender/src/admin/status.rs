@@ -39,6 +39,8 @@ pub struct Status {
     pub buckets: u64,
     /// Those that have yet to be split, while the index doubles.
     pub buckets_to_split: u64,
+    /// Why calls that depend on the time are refused, while they are.
+    pub clock_dispute: Option<String>,
     pub boxes: Vec<BoxStatus>,
 }
 
@@ -123,6 +125,7 @@ pub async fn status(host: Rc<dyn Host>, addresses: &[String]) -> Result<Status, 
     let open: Vec<_> = boxes.iter().filter(|it| it.state == BoxState::Up).map(|it| &*it.address).collect();
     Ok(Status {
         jobs: jobs(&*host, &map, &open, to_begin.max((leaving as usize).saturating_sub(moving + 1))).await,
+        clock_dispute: super::clocks::dispute(&*host, &open).await,
         pace_bytes_per_s: map.mending.bytes_per_s,
         buckets: map.each_partition().map(|(id, _)| u64::from(map.buckets(id))).sum(),
         buckets_to_split: map.partitions.iter().map(to_split).sum(),

@@ -2,59 +2,109 @@ use super::*;
 
 const TOLERANCE_MS: i64 = 2000;
 const HOUR_MS: i64 = 3_600_000;
-const WALL_MS: u64 = 1_800_000_000_000;
+const WALL_MS: i64 = 1_800_000_000_000;
+const CHECK_MS: i64 = 500;
 
-/// One check. Each other process is given as its machine and how far ahead it is. This node is on machine 0.
-fn count(belief: &mut Belief, others: &[(u32, i64)]) {
-    let all = (0..).zip([(0, 0)].iter().chain(others));
-    let votes = all.map(|(process, &(machine, ahead_ms))| (ClockId { machine, process }, ahead_ms)).collect();
-    belief.count(&votes, TOLERANCE_MS);
+/// A node on machine 0. All clocks are given as distances from its wall clock as that was at the start.
+struct Node {
+    belief: Belief,
+    own: Own,
 }
 
-/// A new node that has heard the same for a while.
-fn after(others: &[(u32, i64)]) -> Belief {
-    let mut belief = Belief::default();
-    (0..CHECKS_REMEMBERED).for_each(|_| count(&mut belief, others));
-    belief
-}
+impl Node {
+    fn new() -> Node {
+        let belief = Belief::new(ClockId { machine: 0, process: 0 }, TOLERANCE_MS);
+        Node { belief, own: Own { steady_ms: 0, wall_ms: WALL_MS } }
+    }
 
-/// The pool's time, as distances from this node's wall clock.
-fn interval(belief: &Belief) -> (i64, i64) {
-    let time = belief.time(WALL_MS);
-    (time.earliest_ms as i64 - WALL_MS as i64, time.latest_ms as i64 - WALL_MS as i64)
+    /// A new node that has heard the same for a while.
+    fn after(others: &[(u32, i64)]) -> Node {
+        let mut node = Node::new();
+        node.hears(others, CHECKS_REMEMBERED);
+        node
+    }
+
+    /// Each other process is given as its machine and how far ahead it is. None keeps a time.
+    fn hears(&mut self, others: &[(u32, i64)], checks: usize) {
+        self.hears_keepers(others, None, checks);
+    }
+
+    fn hears_keepers(&mut self, others: &[(u32, i64)], kept_ms: Option<i64>, checks: usize) {
+        let kept_ms = kept_ms.map(|kept_ms| WALL_MS + kept_ms);
+        let vote = |(process, &(machine, ahead_ms))| {
+            (ClockId { machine, process }, Vote { wall_ms: WALL_MS + ahead_ms, kept_ms })
+        };
+        for _ in 0..checks {
+            self.own.steady_ms += CHECK_MS;
+            self.belief.count(&(1..).zip(others).map(vote).collect(), self.own);
+        }
+    }
+
+    fn set_clock(&mut self, ahead_ms: i64) {
+        self.own.wall_ms = WALL_MS + ahead_ms;
+    }
+
+    fn time(&self) -> PoolTime {
+        self.belief.time(self.own)
+    }
+
+    fn deadline(&self, ahead_ms: i64) -> Option<u64> {
+        Some((WALL_MS + self.own.steady_ms + ahead_ms) as u64)
+    }
+
+    fn interval(&self) -> (i64, i64) {
+        let ahead_ms = |unix_ms: u64| unix_ms as i64 - WALL_MS - self.own.steady_ms;
+        (ahead_ms(self.time().earliest_ms), ahead_ms(self.time().latest_ms))
+    }
+
+    fn disagrees(&self) -> bool {
+        self.belief.disagrees(self.own)
+    }
 }
 
 #[test]
 fn nothing_expires_before_another_node_has_been_heard() {
-    assert!(!after(&[]).time(WALL_MS).has_passed(Some(1)));
-    assert!(after(&[(1, 300)]).time(WALL_MS).has_passed(Some(WALL_MS)));
+    assert!(!Node::after(&[]).time().has_passed(Some(1)));
+    let node = Node::after(&[(1, 300)]);
+    assert!(node.time().has_passed(node.deadline(0)));
 }
 
 #[test]
 fn a_fast_or_slow_clock_takes_the_time_of_the_majority_and_keeps_it_when_alone() {
     for off_ms in [HOUR_MS, -HOUR_MS] {
-        let mut belief = after(&[(1, off_ms), (2, off_ms + 100)]);
-        (0..10).for_each(|_| count(&mut belief, &[]));
-        assert_eq!(interval(&belief), (off_ms, off_ms));
-        assert!(belief.disagrees(TOLERANCE_MS));
+        let mut node = Node::after(&[(1, off_ms), (2, off_ms)]);
+        node.hears(&[], 10);
+        assert_eq!(node.interval(), (off_ms, off_ms));
+        assert!(node.disagrees());
     }
-    assert!(!after(&[(1, HOUR_MS), (2, 100)]).disagrees(TOLERANCE_MS));
+    assert!(!Node::after(&[(1, HOUR_MS), (2, 100)]).disagrees());
 }
 
 #[test]
 fn the_processes_of_one_machine_do_not_outvote_two_machines() {
-    let belief = after(&[(0, 0), (0, 0), (0, 0), (1, -HOUR_MS), (2, -HOUR_MS)]);
-    assert_eq!(interval(&belief), (-HOUR_MS, -HOUR_MS));
+    let node = Node::after(&[(0, 0), (0, 0), (0, 0), (1, -HOUR_MS), (2, -HOUR_MS)]);
+    assert_eq!(node.interval(), (-HOUR_MS, -HOUR_MS));
 }
 
 #[test]
 fn a_tie_widens_the_time_of_a_new_node_and_leaves_a_confirmed_one_as_it_was() {
-    assert_eq!(interval(&after(&[(1, HOUR_MS)])), (0, HOUR_MS));
-    assert_eq!(interval(&after(&[(1, -HOUR_MS)])), (-HOUR_MS, 0));
-    let mut belief = after(&[(1, 0)]);
-    count(&mut belief, &[(2, -HOUR_MS)]);
-    assert_eq!(interval(&belief), (0, 0));
-    assert!(belief.disagrees(TOLERANCE_MS));
+    assert_eq!(Node::after(&[(1, HOUR_MS)]).interval(), (0, HOUR_MS));
+    assert_eq!(Node::after(&[(1, -HOUR_MS)]).interval(), (-HOUR_MS, 0));
+    let mut node = Node::after(&[(1, 0)]);
+    node.hears(&[(2, -HOUR_MS)], 10);
+    assert_eq!(node.interval(), (0, 0));
+}
+
+#[test]
+fn one_machine_against_one_deletes_by_the_earlier_clock_and_serves_by_the_kept_one() {
+    for off_ms in [HOUR_MS, -HOUR_MS] {
+        let mut node = Node::after(&[(0, 0)]);
+        node.hears(&[(1, off_ms), (1, off_ms), (1, off_ms)], 10);
+        assert_eq!(node.interval(), (off_ms.min(0), off_ms.max(0)));
+        assert!(node.disagrees() && node.time().is_vague());
+        assert!(!node.time().is_disputed(node.deadline(1)));
+        assert_eq!(node.time().is_disputed(node.deadline(-1)), off_ms < 0);
+    }
 }
 
 /// This node's clock is fast, as was that of a node that has died. That one's last reading arrives late.
@@ -62,41 +112,93 @@ fn a_tie_widens_the_time_of_a_new_node_and_leaves_a_confirmed_one_as_it_was() {
 fn the_last_reading_of_a_dead_node_makes_no_majority() {
     let (dead, sound) = ((1, 0), (2, -HOUR_MS));
     for first_check in [&[dead, sound][..], &[dead]] {
-        let mut belief = Belief::default();
-        count(&mut belief, first_check);
+        let mut node = Node::new();
+        node.hears(first_check, 1);
         for check in [&[dead, sound][..], &[sound], &[], &[sound]] {
-            count(&mut belief, check);
-            assert!(!belief.time(WALL_MS).has_passed(Some(WALL_MS - HOUR_MS as u64 + 1)));
+            node.hears(check, 1);
+            assert!(!node.time().has_passed(node.deadline(1 - HOUR_MS)));
         }
     }
 }
 
 #[test]
 fn a_new_node_that_two_others_agree_with_is_not_swayed_by_a_later_tie() {
-    let mut belief = Belief::default();
-    count(&mut belief, &[(1, 0), (2, 100)]);
-    count(&mut belief, &[(3, HOUR_MS)]);
-    assert_eq!(interval(&belief), (0, 0));
+    let mut node = Node::new();
+    node.hears(&[(1, 0), (2, 100)], 1);
+    node.hears(&[(3, HOUR_MS)], 1);
+    assert_eq!(node.interval(), (0, 0));
 }
 
 #[test]
 fn a_later_time_expires_keys_only_after_several_checks_in_a_row() {
-    let mut belief = after(&[(1, 0)]);
+    let mut node = Node::after(&[(1, 0)]);
     for _ in 1..CHECKS_REMEMBERED {
-        count(&mut belief, &[(2, HOUR_MS), (3, HOUR_MS)]);
-        assert_eq!(interval(&belief), (0, HOUR_MS));
+        node.hears(&[(1, HOUR_MS), (2, HOUR_MS)], 1);
+        assert_eq!(node.interval(), (0, HOUR_MS));
+        assert!(node.time().is_disputed(node.deadline(1)));
     }
-    count(&mut belief, &[(2, HOUR_MS), (3, HOUR_MS)]);
-    assert_eq!(interval(&belief), (HOUR_MS, HOUR_MS));
+    node.hears(&[(1, HOUR_MS), (2, HOUR_MS)], 1);
+    assert_eq!(node.interval(), (HOUR_MS, HOUR_MS));
 }
 
 #[test]
-fn a_jump_is_cancelled_at_once_and_a_pause_is_not_a_jump() {
-    let mut belief = after(&[(1, 0)]);
-    belief.note_clocks(WALL_MS, Time::ZERO, TOLERANCE_MS);
-    belief.note_clocks(WALL_MS + 60_000, Time::from_secs(60), TOLERANCE_MS);
-    assert_eq!(interval(&belief), (0, 0));
-    belief.note_clocks(WALL_MS + 60_000 + HOUR_MS as u64, Time::from_secs(60), TOLERANCE_MS);
-    assert_eq!(interval(&belief), (-HOUR_MS, -HOUR_MS));
-    assert!(belief.disagrees(TOLERANCE_MS));
+fn those_who_fall_silent_go_on_voting() {
+    let mut node = Node::after(&[(1, 0), (2, 0)]);
+    node.hears(&[(3, HOUR_MS), (4, HOUR_MS)], 100);
+    assert_eq!(node.interval(), (0, 0));
+}
+
+#[test]
+fn a_jump_is_doubted_until_the_others_have_spoken_and_a_pause_is_not_a_jump() {
+    let mut node = Node::after(&[(1, 0), (2, 0)]);
+    node.own.steady_ms += 60_000;
+    assert_eq!(node.interval(), (0, 0));
+    node.set_clock(HOUR_MS);
+    node.hears(&[], 10);
+    assert_eq!(node.interval(), (0, HOUR_MS));
+    assert!(node.time().is_disputed(node.deadline(1)));
+    node.hears(&[(1, 0), (2, 0)], 1);
+    assert_eq!(node.interval(), (0, 0));
+    assert!(node.disagrees());
+}
+
+#[test]
+fn a_machine_never_confirms_its_own_jump() {
+    let mut node = Node::after(&[(0, 0), (0, 0)]);
+    node.set_clock(HOUR_MS);
+    node.hears(&[(0, HOUR_MS), (0, HOUR_MS)], 100_000);
+    assert_eq!(node.interval(), (0, HOUR_MS));
+}
+
+#[test]
+fn steps_however_small_move_the_time_by_a_thousandth_at_most() {
+    for step_ms in [5, 1500] {
+        let mut node = Node::after(&[(0, 0)]);
+        for ahead_ms in (1..=1000).map(|steps| steps * step_ms) {
+            node.set_clock(ahead_ms);
+            node.hears(&[(0, ahead_ms)], 1);
+        }
+        assert!(node.interval().0 <= CHECK_MS, "{:?}", node.interval());
+    }
+}
+
+#[test]
+fn a_new_node_keeps_the_time_that_the_others_keep() {
+    let mut node = Node::new();
+    node.hears_keepers(&[(0, 0), (0, 0)], Some(-HOUR_MS), 100);
+    assert_eq!(node.interval(), (-HOUR_MS, 0));
+}
+
+#[test]
+fn a_lone_clock_that_is_far_from_the_pools_last_time_is_on_probation() {
+    for (gap_ms, probation_ms) in [(60_000, 60_000), (HOUR_MS, 600_000), (-HOUR_MS, 600_000)] {
+        let mut node = Node::new();
+        node.belief.remember(WALL_MS - gap_ms);
+        node.hears(&[], 2);
+        node.belief.go_on_if_alone(node.own);
+        node.hears(&[], (probation_ms / CHECK_MS) as usize - 1);
+        assert_eq!(node.interval(), (0.min(-gap_ms), 0.max(-gap_ms)));
+        node.hears(&[], 1);
+        assert_eq!(node.interval(), (0, 0));
+    }
 }

@@ -1,7 +1,7 @@
 //! Whether a new server can hear any other node, judged by the bytes that it reads in the boxes' tables of clocks,
 //! and by whose verbs reach which box meanwhile.
 //!
-//! A node that can hear no other has only its own clock, and the promises assume that this clock is right.
+//! A node that can hear no other, on boxes that remember no time, has only its own clock. Nothing can show that wrong.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -37,6 +37,8 @@ struct Listener {
     /// By boot id and address: the word that it has last read or written there, and how often it has read it.
     words: BTreeMap<(u64, u64), (u64, usize)>,
     has_heard: bool,
+    /// Some table that it has read held a time that a node had kept.
+    has_seen_time: bool,
     first_look: Option<Time>,
     /// Since then, by boot id and the node's name. The listener's own are among them.
     visits: BTreeMap<u64, BTreeMap<String, Visits>>,
@@ -52,7 +54,7 @@ impl Hearing {
     }
 
     /// Ends the watch. Returns whether the node has listened, and could hear nobody: no table has changed by
-    /// another's hand, and no other node has shared a box with it all the while.
+    /// another's hand or held a time, and no other node has shared a box with it all the while.
     pub fn was_alone(&self, name: &str, now: Time) -> bool {
         let Some(listener) = self.0.borrow_mut().remove(name) else { return false };
         let Some(began) = listener.first_look else { return false };
@@ -63,6 +65,7 @@ impl Hearing {
                     .any(|(other, its)| other != name && other != "operator" && its.span(began, now))
         };
         !listener.has_heard
+            && !listener.has_seen_time
             && listener.words.values().any(|&(_, looks)| looks >= LOOKS_MIN)
             && !listener.visits.values().any(is_shared)
     }
@@ -88,6 +91,10 @@ impl Hearing {
             return;
         }
         listener.first_look.get_or_insert(now);
+        let words = (start..start + length as u64).step_by(8).map(|address| target.word(address));
+        let bytes = Vec::from_iter(words.flat_map(u64::to_le_bytes));
+        let mut readings = bytes.chunks(ClockReading::BYTES).filter_map(ClockReading::decode);
+        listener.has_seen_time |= readings.any(|reading| reading.kept_ms.is_some());
         for address in (start..start + length as u64).step_by(8) {
             let found = target.word(address);
             let (word, looks) = listener.words.entry((boot, address)).or_insert((found, 0));

@@ -98,3 +98,9 @@ async fn sale(scene: Scene) -> Result<(), String> {
 fn deadlines_that_pass_during_their_call_are_linearizable() {
     run_seeds(Clocks::True, sale);
 }
+
+/// The gateways' clocks are as far apart as the checker allows. That moves an expiry, but makes no second winner.
+#[test]
+fn deadlines_are_linearizable_between_gateways_whose_clocks_differ() {
+    run_seeds(Clocks::Skewed, sale);
+}

@@ -45,7 +45,9 @@ struct Scene {
 }
 
 fn start_gateway(pool: &Pool, index: usize, threads: usize) -> Vec<Thread> {
-    let process = |thread| Process::new(format!("gateway{index}.{thread}"), Clock::TRUE);
+    let wall_skew_ms = pool.recipe.wall_skew_ms as i64 * if index.is_multiple_of(2) { 1 } else { -1 };
+    let process =
+        |thread| Process::new(format!("gateway{index}.{thread}"), Clock { wall_skew_ms, ..Clock::TRUE });
     let processes: Vec<_> = (0..threads).map(process).collect();
     let hosts: Vec<_> = processes.iter().map(|process| pool.network.host(process)).collect();
     let services = Service::standalone(&hosts, &pool.recipe.client, Order::Strict);

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use fabric::card::Request;
 use fabric::wire::{self, Refusal, Verb};
-use fabric::{ConnectError, Greeting, Host, Link, LocalFuture, Port, Time};
+use fabric::{ClockId, ConnectError, Greeting, Host, Link, LocalFuture, Port, Time};
 
 use super::{Access, ModelBox, Observer, Process, World};
 
@@ -408,7 +408,19 @@ impl Host for Node {
     }
 
     fn unix_ms(&self) -> u64 {
-        self.process.clock.unix_ms(self.network.world.now())
+        self.process
+            .clock
+            .unix_ms(self.network.world.now())
+            .saturating_add_signed(self.process.stepped_ms.get())
+    }
+
+    fn since_boot(&self) -> Time {
+        self.network.world.now() - self.process.unnoticed.get()
+    }
+
+    fn clock_id(&self) -> ClockId {
+        let machine = self.random() as u32;
+        ClockId { machine: self.process.machine.get().unwrap_or(machine), process: self.random() as u32 }
     }
 
     fn random(&self) -> u64 {

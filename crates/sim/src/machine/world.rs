@@ -46,13 +46,21 @@ impl Clock {
 pub struct Process {
     pub name: String,
     pub clock: Clock,
+    /// How far its wall clock has been set since it started.
+    pub stepped_ms: Cell<i64>,
+    /// For how long its clock since boot has stood still, as in a virtual machine that was paused.
+    pub unnoticed: Cell<Duration>,
+    /// Unless this is set before it first runs, it is on a machine of its own.
+    pub machine: Cell<Option<u32>>,
     alive: Cell<bool>,
     paused_until: Cell<Time>,
 }
 
 impl Process {
     pub fn new(name: impl Into<String>, clock: Clock) -> Rc<Process> {
-        Rc::new(Process { name: name.into(), clock, alive: Cell::new(true), paused_until: Cell::default() })
+        let (stepped_ms, unnoticed, machine, paused_until) = Default::default();
+        let alive = Cell::new(true);
+        Rc::new(Process { name: name.into(), clock, stepped_ms, unnoticed, machine, alive, paused_until })
     }
 
     pub fn is_alive(&self) -> bool {

@@ -2,17 +2,13 @@
 
 use client::{Condition, Expiry, Update};
 
+use super::clocks::forget_clocks;
 use super::*;
-
-/// For a script in which one server's deadline is read on another's clock.
-fn without_skew(recipe: &mut Recipe) {
-    recipe.wall_skew_ms = 0;
-}
 
 /// Runs `look` on an absent seat, on a server that is paused just after its read. Meanwhile another server takes the
 /// seat, and then a deadline passes. `look` is given that deadline, and says whether it found the seat free after it.
 fn is_never_free_after_the_deadline(look: fn(&mut Update, u64) -> bool) {
-    play_on(without_skew, async move |pool, rival| {
+    play(async move |pool, rival| {
         let sleeper = pool.start(Role::Server);
         pool.world.sleep(ms(200)).await;
         let server = sleeper.caller().ok_or("the server has not connected")?.server;
@@ -26,7 +22,7 @@ fn is_never_free_after_the_deadline(look: fn(&mut Update, u64) -> bool) {
             pool.world.sleep(ms(20)).await;
             let taken = rival.server.put_if("seat", "B", Expiry::Never, Condition::Absent).await;
             require(matches!(taken, Ok(Some(_))), "the rival did not get the seat")?;
-            require(rival.server.unix_ms() < deadline_ms, "the rival came too late to show anything")
+            require(server.unix_ms() < deadline_ms, "the rival came too late to show anything")
         };
         let (was_free, taken) =
             futures::join!(server.update(["seat"], move |update| look(update, deadline_ms)), take_seat);
@@ -75,17 +71,21 @@ fn a_look_at_the_clock_is_answered_beside_a_steady_writer() {
 
 #[test]
 fn a_refusal_never_sees_a_key_expire_that_was_made_to_stay() {
-    play_on(without_skew, async move |pool, rival| {
+    // The sleeper's call must outlast the pause.
+    let patient = |recipe: &mut Recipe| recipe.client.timeout += ms(2 * recipe.wall_skew_ms);
+    play_on(patient, async move |pool, rival| {
         let sleeper = pool.start(Role::Server);
         pool.world.sleep(ms(200)).await;
         let server = sleeper.caller().ok_or("the server has not connected")?.server;
-        let deadline_ms = server.unix_ms() + 200;
+        // The key is alive for all at first, and has expired for the sleeper when that wakes.
+        let skew_ms = pool.recipe.wall_skew_ms;
+        let deadline_ms = server.unix_ms() + 2 * skew_ms as u64 + 200;
         let at = client::internal::expiry_at_ms(Some(deadline_ms));
         assert_eq!(rival.server.put_expiring("seat", "B", at).await, Ok(()));
         pool.world.sleep(ms(10)).await;
         let paused = upon(pool, move |pool, access, place| {
             let has_read = Rc::ptr_eq(access.sender, &sleeper.process) && matches!(place, Place::Head { .. });
-            has_read.then(|| sleeper.process.pause_until(pool.world.now() + ms(350))).is_some()
+            has_read.then(|| sleeper.process.pause_until(pool.world.now() + ms(2 * skew_ms + 350))).is_some()
         });
         let persist = async {
             paused.await?;
@@ -107,9 +107,9 @@ fn a_refusal_never_sees_a_key_expire_that_was_made_to_stay() {
     });
 }
 
-/// The search must tell a server that can hear nobody from one that could, or it would excuse any early expiry.
+/// The search must tell a server that has nothing to go by from one that has, or it would excuse any early expiry.
 #[test]
-fn a_wrong_clock_is_excused_only_on_a_server_that_is_alone() {
+fn a_wrong_clock_is_excused_only_on_a_server_that_has_nothing_to_go_by() {
     play(async |pool, caller| {
         let hour = std::time::Duration::from_secs(3600);
         assert_eq!(caller.server.put_expiring("seat", "A", Expiry::After(hour / 2)).await, Ok(()));
@@ -122,10 +122,20 @@ fn a_wrong_clock_is_excused_only_on_a_server_that_is_alone() {
 
         [Role::Server, Role::Meta, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
         pool.world.sleep(ms(100)).await;
+        let reminded = pool.launch(Role::Server, &recipe);
+        pool.world.sleep(ms(500)).await;
+        let seat =
+            reminded.caller().ok_or("the boxes remember a time, and it is excused")?.server.get("seat").await;
+        require(seat == Err(client::Error::ClocksDisagree), &format!("a lone server says {seat:?}"))?;
+
+        kill_all(pool, Role::Server);
+        pool.world.sleep(ms(100)).await;
+        forget_clocks(pool);
         let lone = pool.launch(Role::Server, &recipe);
         pool.world.sleep(ms(500)).await;
         require(lone.caller().is_none() && excused(), "a lone server with a wrong clock makes calls")?;
         pool.start(Role::Meta);
+        pool.start(Role::Mender);
         pool.world.sleep(ms(1000)).await;
         let seat = lone.caller().ok_or("it has company, and stays out")?.server.get("seat").await;
         require(matches!(seat, Ok(Some(_))), "the seat has expired early")

@@ -1,0 +1,48 @@
+//! What `status` says of the nodes' clocks, from the readings that they leave on the boxes.
+
+use std::collections::BTreeMap;
+
+use fabric::Host;
+use futures::future::join_all;
+use layout::ClockReading;
+use replica::{CLOCK_BOARDS, ClockConfig, read_clocks};
+
+use super::common::PATIENCE;
+
+/// Why calls that depend on the time are refused, if some live node says that they are.
+pub async fn dispute(host: &(dyn Host + 'static), serving: &[&str]) -> Option<String> {
+    let live_readings = async |address: &&str| {
+        let link = host.connect(address).await.ok()?;
+        let before = read_clocks(&link).await?;
+        before.iter().flatten().find(|reading| reading.is_vague)?;
+        // The dead leave their readings behind.
+        host.sleep(ClockConfig::default().beat * 2).await;
+        let after = read_clocks(&link).await?;
+        let changed = after.into_iter().zip(before).filter(|(new, old)| new != old);
+        Some(Vec::from_iter(changed.filter_map(|(new, _)| new)))
+    };
+    let boards = serving.iter().take(CLOCK_BOARDS).map(|box_| host.timeout(PATIENCE, live_readings(box_)));
+    let readings = join_all(boards).await.into_iter().flatten().flatten().flatten();
+    let readings: BTreeMap<_, ClockReading> = readings.map(|reading| (reading.id, reading)).collect();
+    let refusing = readings.values().filter(|reading| reading.is_vague).count();
+    let walls = readings.values().map(|reading| reading.unix_ms);
+    let apart_s = |one_ms: u64, other_ms: u64| (one_ms.abs_diff(other_ms) + 500) / 1000;
+    let walls_s = apart_s(walls.clone().min()?, walls.max()?);
+    let set_s = readings.values().filter_map(|it| Some(apart_s(it.kept_ms?, it.unix_ms))).max();
+    let tolerance_s = ClockConfig::default().tolerance.as_secs();
+    let why = match set_s {
+        _ if walls_s > tolerance_s => format!(
+            "their wall clocks are {walls_s} s apart, with no majority; set the wrong one right, or start a node on \
+             another machine"
+        ),
+        Some(set_s) if set_s > tolerance_s => format!(
+            "their wall clock is {set_s} s from the time that the pool has kept; set it back, or if it is right, stop \
+             all nodes but the boxes, and start them again"
+        ),
+        _ => "no second machine has confirmed a clock that is far from the pool's last known time; if it is right, \
+              start a node on another machine, or wait for up to 10 minutes"
+            .into(),
+    };
+    (refusing > 0)
+        .then(|| format!("clocks disagree, and {refusing} nodes refuse calls that depend on the time: {why}"))
+}

@@ -1,0 +1,360 @@
+//! Seats are held for a time to live, while clocks jump, creep and stop, and nodes fall silent. No seat may have two
+//! winners within one hold, and none may stay held long after it.
+
+use std::time::Duration;
+
+use client::{Condition, Error, Expiry, Server};
+use futures::future::join_all;
+use layout::{ClockReading, Scratch};
+
+use super::*;
+use crate::pool::Node;
+
+const HOUR_MS: i64 = 3_600_000;
+const TOLERANCE: Duration = Duration::from_millis(200);
+const HOLD: Duration = Duration::from_millis(600);
+const SEATS: usize = 3;
+
+fn strict(recipe: &mut Recipe) {
+    let clock = client::ClockConfig { beat: ms(15), tolerance: TOLERANCE };
+    (recipe.client.timing.clock, recipe.mender.timing.clock, recipe.meta.clock) = (clock, clock, clock);
+    (recipe.wall_skew_ms, recipe.metas, recipe.lease_slots) = (recipe.wall_skew_ms.min(30), 1, 16);
+}
+
+fn on_one_machine(recipe: &mut Recipe) {
+    strict(recipe);
+    (recipe.machine, recipe.wall_skew_ms) = (Some(1), 0);
+}
+
+/// As after a restart of all boxes.
+pub fn forget_clocks(pool: &Pool) {
+    for model in &pool.network.boxes {
+        model.store(Scratch::of(model.greeting()).clock(0), &[0; Scratch::CLOCKS * ClockReading::BYTES]);
+    }
+}
+
+fn start(pool: &Rc<Pool>, role: Role, machine: u32, ahead_ms: i64) -> Rc<Node> {
+    let node = pool.launch(role, &Recipe { machine: Some(machine), wall_skew_ms: 0, ..pool.recipe.clone() });
+    node.process.stepped_ms.set(ahead_ms);
+    node
+}
+
+async fn connected(pool: &Pool, node: &Node) -> Result<Server, String> {
+    let has_connected = async || require(node.caller().is_some(), "a server has not connected");
+    pool.eventually(ms(1000), has_connected).await?;
+    Ok(node.caller().expect("it has connected").server)
+}
+
+fn set_clocks(nodes: &[Rc<Node>], ahead_ms: i64) {
+    nodes.iter().for_each(|node| node.process.stepped_ms.set(ahead_ms));
+}
+
+async fn take(server: &Server, seat: &str) -> Result<bool, Error> {
+    let taken = server.put_if(seat.to_owned(), "held", Expiry::After(HOLD), Condition::Absent).await;
+    taken.map(|version| version.is_some())
+}
+
+/// When a call that may have taken a seat began and ended.
+#[derive(Clone, Copy, Debug)]
+struct Win {
+    began: Duration,
+    ended: Duration,
+    is_certain: bool,
+}
+
+/// Every server keeps reaching for every seat, while `faults` runs and for some holds more. By then all must be well.
+async fn sale(pool: &Rc<Pool>, faults: impl Future<Output = Result<(), String>>) -> Result<(), String> {
+    let (world, is_over) = (&pool.world, Cell::new(false));
+    let wins: [std::cell::RefCell<Vec<Win>>; SEATS] = Default::default();
+    let losses: [std::cell::RefCell<Vec<Win>>; SEATS] = Default::default();
+    let buy = async |seat: usize, place: usize| {
+        while !is_over.get() {
+            world.sleep(ms(5) + world.dice.up_to(ms(30))).await;
+            let Some(node) = pool.with_role(Role::Server).get(place).cloned() else { continue };
+            let Some(caller) = node.caller().filter(|_| node.process.paused_until() <= world.now()) else {
+                continue;
+            };
+            let (began, name) = (world.now(), format!("seat{seat}"));
+            // A server that is killed never answers.
+            let taken = pool.operator().timeout(ms(3000), take(&caller.server, &name)).await;
+            let call = Win { began, ended: world.now(), is_certain: taken == Some(Ok(true)) };
+            match taken {
+                Some(Ok(true) | Err(Error::Unknown)) | None => wins[seat].borrow_mut().push(call),
+                Some(Ok(false)) => losses[seat].borrow_mut().push(call),
+                Some(Err(_)) => {}
+            }
+        }
+    };
+    let buyers = join_all((0..SEATS * 3).map(|buyer| buy(buyer % SEATS, buyer / SEATS)));
+    let script = async {
+        world.sleep(HOLD).await;
+        let outcome = faults.await;
+        let calm_at = world.now();
+        world.sleep(HOLD * 3).await;
+        is_over.set(true);
+        outcome.map(|()| calm_at)
+    };
+    let calm_at = futures::join!(buyers, script).1?;
+    for (wins, losses) in wins.iter().zip(&losses) {
+        let wins = wins.take();
+        let certain = Vec::from_iter(wins.iter().filter(|win| win.is_certain));
+        for pair in certain.windows(2) {
+            let apart = pair[1].ended - pair[0].began.min(pair[1].began);
+            require(apart + TOLERANCE >= HOLD, &format!("a seat has two winners within one hold: {pair:?}"))?;
+        }
+        for loss in losses.take() {
+            let explains = |win: &Win| win.began <= loss.ended && loss.began <= win.ended + HOLD + TOLERANCE;
+            require(wins.iter().any(explains), &format!("a seat is held long after its time: {loss:?}"))?;
+        }
+        require(certain.iter().any(|win| win.began > calm_at), "no seat is sold after the faults")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn one_clock_that_jumps_again_and_again_makes_no_second_winner() {
+    play_on(strict, async |pool, _| {
+        let jumper = [start(pool, Role::Server, 7, 0)];
+        let jumps = async {
+            for _ in 0..12 {
+                set_clocks(&jumper, pool.world.dice.pick(&[HOUR_MS, -HOUR_MS, 450, -450, 0]));
+                pool.world.sleep(pool.world.dice.any_scale(ms(800))).await;
+            }
+            Ok(())
+        };
+        sale(pool, jumps).await
+    });
+}
+
+async fn creep(pool: &Pool, nodes: &[Rc<Node>]) {
+    let step_ms = pool.world.dice.pick(&[4, 40, 150, -4, -150]);
+    for steps in 1..=400 {
+        set_clocks(nodes, steps * step_ms);
+        pool.world.sleep(ms(3)).await;
+    }
+}
+
+#[test]
+fn one_clock_that_creeps_makes_no_second_winner() {
+    play_on(strict, async |pool, _| {
+        let creeper = [start(pool, Role::Server, 7, 0)];
+        let creeps = async {
+            creep(pool, &creeper).await;
+            Ok(())
+        };
+        sale(pool, creeps).await
+    });
+}
+
+#[test]
+fn the_only_machine_neither_jumps_nor_creeps_past_a_hold() {
+    play_on(on_one_machine, async |pool, caller| {
+        let faults = async {
+            let mut nodes = pool.nodes.borrow().clone();
+            set_clocks(&nodes, HOUR_MS);
+            pool.world.sleep(HOLD / 2).await;
+            nodes.push(start(pool, Role::Server, 1, HOUR_MS));
+            pool.world.sleep(HOLD * 2).await;
+            let taken = take(&caller.server, "another").await;
+            require(taken == Err(Error::ClocksDisagree), &format!("a hold ends as {taken:?}"))?;
+            require(caller.server.put("plain", "x").await.is_ok(), "a put without a deadline is refused")?;
+            let status = mender::admin::status(pool.operator(), &pool.addresses()).await;
+            let dispute = status.map_err(|error| error.to_string())?.clock_dispute.unwrap_or_default();
+            require(dispute.contains("3600 s from the time"), &format!("status says {dispute:?}"))?;
+            set_clocks(&nodes, 0);
+            pool.world.sleep(HOLD).await;
+            creep(pool, &nodes).await;
+            set_clocks(&nodes, 0);
+            Ok(())
+        };
+        sale(pool, faults).await
+    });
+}
+
+/// Pauses a machine. Its clock since boot stands still, and its wall clock too unless that is `set_right` as it wakes.
+async fn pause_machine(pool: &Pool, node: &Node, set_right: bool) {
+    let length = HOLD * 2;
+    node.process.pause_until(pool.world.now() + length);
+    pool.world.sleep(length - ms(1) / 100).await;
+    node.process.unnoticed.update(|unnoticed| unnoticed + length);
+    node.process
+        .stepped_ms
+        .update(|stepped_ms| stepped_ms - if set_right { 0 } else { length.as_millis() as i64 });
+    pool.world.sleep(ms(1) / 100).await;
+}
+
+async fn sell_just_after_a_pause(pool: &Rc<Pool>, rival: Caller, set_right: bool) -> Result<(), String> {
+    let node = start(pool, Role::Server, 7, 0);
+    let sleeper = connected(pool, &node).await?;
+    for round in 0..4 {
+        pool.world.sleep(HOLD + pool.world.dice.up_to(ms(30))).await;
+        pause_machine(pool, &node, set_right).await;
+        let seat = format!("seat{round}");
+        let mut first = take(&sleeper, &seat).await;
+        if !set_right && first == Err(Error::ClocksDisagree) {
+            first = take(&sleeper, &seat).await;
+        }
+        let second = take(&rival.server, &seat).await;
+        require(
+            (first, second) == (Ok(true), Ok(false)),
+            &format!("two reach for a seat: {first:?}, {second:?}"),
+        )?;
+    }
+    Ok(())
+}
+
+/// The sleeper keeps its leases, so that nothing but its clocks can tell it of the pause.
+fn without_sweeps(recipe: &mut Recipe) {
+    strict(recipe);
+    (recipe.meta.grace_patience, recipe.client.timing.hang_up_after) = (ms(10_000), ms(10_000));
+}
+
+#[test]
+fn a_hold_that_is_made_just_after_a_suspend_lasts() {
+    // Now and then the pause begins amid a check of the clocks.
+    play_on_seeds(24, without_sweeps, async |pool, rival| sell_just_after_a_pause(pool, rival, true).await);
+}
+
+#[test]
+fn a_hold_that_is_made_just_after_all_clocks_stood_still_lasts() {
+    let adjust = |recipe: &mut Recipe| {
+        without_sweeps(recipe);
+        recipe.boxes = 6;
+    };
+    play_on(adjust, async |pool, rival| sell_just_after_a_pause(pool, rival, false).await);
+}
+
+/// README.md, Known issues.
+#[test]
+#[should_panic(expected = "an expired key is served just after a pause")]
+fn a_key_that_expired_while_all_clocks_stood_still_is_not_served() {
+    play_on(without_sweeps, async |pool, _| {
+        let node = start(pool, Role::Server, 7, 0);
+        let sleeper = connected(pool, &node).await?;
+        kill_all(pool, Role::Mender);
+        assert_eq!(take(&sleeper, "seat").await, Ok(true));
+        pause_machine(pool, &node, false).await;
+        require(
+            !matches!(sleeper.get("seat").await, Ok(Some(_))),
+            "an expired key is served just after a pause",
+        )
+    });
+}
+
+#[test]
+fn a_fast_machine_does_not_outvote_one_that_has_fewer_processes() {
+    play_on(on_one_machine, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        assert_eq!(caller.server.put_expiring("hold", "x", Expiry::After(HOLD * 100)).await, Ok(()));
+        let faults = async {
+            let fast = [Role::Mender, Role::Meta, Role::Server].map(|role| start(pool, role, 2, HOUR_MS));
+            pool.world.sleep(HOLD * 3).await;
+            for server in [&caller.server, &connected(pool, &fast[2]).await?] {
+                require(matches!(server.get("hold").await, Ok(Some(_))), "the hold is not served")?;
+            }
+            set_clocks(&fast, 0);
+            Ok(())
+        };
+        sale(pool, faults).await
+    });
+}
+
+#[test]
+fn clocks_that_were_outvoted_stay_so_while_the_others_are_silent() {
+    for machines in [[7, 7], [7, 8]] {
+        play_on(strict, async move |pool, _| {
+            let sound = pool.nodes.borrow().clone();
+            let fast = machines.map(|machine| start(pool, Role::Server, machine, HOUR_MS));
+            let silence = async {
+                sound.iter().for_each(|node| node.process.pause_until(pool.world.now() + HOLD * 3));
+                pool.world.sleep(HOLD * 2).await;
+                let taken = take(&connected(pool, &fast[0]).await?, "another").await;
+                pool.world.sleep(HOLD).await;
+                require(taken == Ok(true), &format!("a hold ends as {taken:?}"))
+            };
+            sale(pool, silence).await
+        });
+    }
+}
+
+fn stop_all(pool: &Pool) {
+    [Role::Server, Role::Meta, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
+}
+
+#[test]
+fn a_pool_that_was_stopped_never_serves_what_expired_meanwhile() {
+    for machine in [1, 2] {
+        play_on(on_one_machine, async move |pool, caller| {
+            assert_eq!(take(&caller.server, "seat").await, Ok(true));
+            stop_all(pool);
+            pool.world.sleep(HOLD * 3).await;
+            let server = connected(pool, &start(pool, Role::Server, machine, 0)).await?;
+            // The same clock needs nobody's word.
+            let seat = server.get("seat").await;
+            require(
+                seat == Ok(None) || machine == 2 && seat == Err(Error::ClocksDisagree),
+                &format!("{seat:?}"),
+            )?;
+            pool.world.sleep(HOLD * 4).await;
+            require(server.get("seat").await == Ok(None), "the probation does not end")
+        });
+    }
+}
+
+async fn lone_fast_server_keeps_a_hold(pool: &Rc<Pool>, caller: Caller, forgets: bool) -> Result<(), String> {
+    assert_eq!(caller.server.put_expiring("hold", "x", Expiry::After(HOLD * 100)).await, Ok(()));
+    stop_all(pool);
+    pool.world.sleep(HOLD).await;
+    forgets.then(|| forget_clocks(pool));
+    let server = connected(pool, &start(pool, Role::Server, 7, HOUR_MS)).await?;
+    pool.world.sleep(HOLD).await;
+    require(server.get("hold").await != Ok(None), "a lone clock has deleted a hold")?;
+    require(server.scan(0, 100).await != Ok((0, Vec::new())), "a lone clock hides a hold")?;
+    [Role::Meta, Role::Mender].into_iter().for_each(|role| drop(pool.start(role)));
+    pool.world.sleep(HOLD).await;
+    require(matches!(server.get("hold").await, Ok(Some(_))), "the hold is not served")
+}
+
+#[test]
+fn a_lone_server_with_a_fast_clock_deletes_nothing_that_the_boxes_doubt() {
+    play_on(strict, async |pool, caller| lone_fast_server_keeps_a_hold(pool, caller, false).await);
+}
+
+/// No design can pass this: journal/bug-one-wrong-clock-deletes-holds.md.
+#[test]
+#[should_panic(expected = "a lone clock has deleted a hold")]
+fn a_lone_server_with_a_fast_clock_deletes_nothing_after_the_boxes_have_forgotten_the_time() {
+    play_on(strict, async |pool, caller| lone_fast_server_keeps_a_hold(pool, caller, true).await);
+}
+
+/// The writer is paused before its look, or between its run and its swap.
+#[test]
+fn a_time_to_live_runs_from_when_its_write_takes_effect() {
+    const LIFE: Expiry = Expiry::After(Duration::from_millis(200));
+    for (kind, after_run) in (0..4).flat_map(|kind| [(kind, false), (kind, true)]) {
+        let adjust =
+            |recipe: &mut Recipe| (recipe.wall_skew_ms, recipe.client.timing.release_after) = (0, ms(1));
+        play_on(adjust, async move |pool, Caller { server, process, .. }| {
+            assert_eq!(server.put("hold", "old").await, Ok(()));
+            // It has given its space back, so it must take some after its run.
+            pool.world.sleep(ms(100)).await;
+            let paused = upon(pool, move |pool, access, place| {
+                let is_due = if after_run { is_cas(access) } else { matches!(place, Place::Head { .. }) };
+                let is_due = is_due && Rc::ptr_eq(access.sender, &process) && !swaps_head(access, place);
+                is_due.then(|| process.pause_until(pool.world.now() + ms(300))).is_some()
+            });
+            let written = match kind {
+                0 => server.put_expiring("hold", "new", LIFE).await,
+                1 => server.put_if("hold", "new", LIFE, Condition::Present).await.map(drop),
+                2 => server.expire("hold", LIFE).await.map(drop),
+                _ => server.update(["hold"], |update| update.put_expiring("hold", "new", LIFE)).await,
+            };
+            paused.await?;
+            let hold = server.get("hold").await;
+            require(
+                written.is_ok() && matches!(hold, Ok(Some(_))),
+                &format!("{kind}, {after_run}: {written:?}, {hold:?}"),
+            )
+        });
+    }
+}

@@ -1,0 +1,26 @@
+# One wrong clock deleted all holds
+
+**How it showed.** A thousand holds of ten minutes were gone within seconds, in five ways. A fast machine ran more processes than the one right machine. Two corrected gateways
+of one machine heard only each other. The only machine's clock jumped. A clock crept, by steps below the tolerance. A fast server started alone, though the boxes held a time that was seconds old.
+
+**Cause.** A node's time was its wall clock plus a correction, and every check decided afresh by whoever was heard. So one machine could confirm itself, silence lost a vote, and
+small steps were never added up. Doubt had no way to end but in an answer: a wide interval made holds live an hour too long.
+
+**Fix.** A node keeps the pool's time on its clock since boot, and publishes it. Only a lasting majority of two machines or more moves it, and the silent go on voting. A new node inherits it,
+or doubts its own clock against the last one on the boxes. While clocks that may be right disagree, calls that depend on them are refused, and `status` says why. [clocks.md](clocks.md) has the rules.
+
+**Tests.** `crates/sim/src/scenarios/clocks.rs` sells seats under each fault, and looks for two winners and for holds that last too long. The search now sets a wrong clock while calls run,
+and a lone server with a wrong clock makes calls unless the boxes remember no time.
+
+**Cost.** Availability, in the cases that [the manual](../docs/operations.md#clocks) lists: a wrong clock in a pool of one or two machines stops all writes with a time to live, and a pool of one machine
+refuses them for up to 10 minutes after that machine has rebooted under boxes that kept running. Each write but a plain put reads the clock once more. A reading in scratch has 24 bytes, where it had 16.
+
+**Not chosen.** To widen the interval and go on answering: keys then outlive their deadlines by the clock's error. To refuse reads in every tie: the deadlines were set by the kept time, so it judges them rightly.
+
+## What no design can do
+
+Take two runs. In both, a hold of ten minutes is made, all nodes but the boxes stop, and a server starts on a new machine whose clock says that an hour has passed. In the first it has. In the second the clock
+is fast. Boxes have no clock, so the server reads the same bytes in both, for as long as it stays alone. In the first it must come to delete the key, or the seat can never be sold; in the second it must not. Waiting
+ten minutes by its own steady clock would settle this hold, but the same holds for any longer one, and for each new one, whose deadline it must set by one time or the other. So it either refuses for ever after
+every long stop, or is wrong in the second run. It refuses for as long as the gap, 10 minutes at most, in which other machines can come back. If the boxes have restarted they remember no time, and it does not wait.
+A time on the disks would show the gap there too, at the price of that wait after every power loss of a small pool.
