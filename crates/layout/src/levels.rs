@@ -117,7 +117,7 @@ impl Plan {
         let slots_bytes = self.geometry.array_bytes() << (level - 1);
         self.level_start(level, array)
             + slots_bytes
-            + u64::from((index - self.geometry.added_at(level).start) / 3) * 8
+            + u64::from(index - self.geometry.added_at(level).start) * 8
     }
 
     /// `None` for an address below the levels of a box that has `level`.

@@ -36,7 +36,7 @@ pub enum Tier {
     Put,
     /// The mender's catch-up and repair. They may fill it for good.
     Repair,
-    /// Only changes that shrink a bucket, so that a full pool can be emptied. Each frees more than it takes.
+    /// Only changes that shrink a bucket, and their intents, so that a full pool can be emptied.
     Delete,
     /// Whoever must copy a state or change a view before it can answer.
     Settle,
@@ -49,12 +49,21 @@ impl Tier {
     pub fn reserve_bytes(self, geometry: &Geometry, segments: u32) -> u64 {
         let reserved = match self {
             Tier::Put => 0,
-            Tier::Repair | Tier::Delete => (segments / 128).max(2),
+            Tier::Repair => (segments / 128).max(2),
+            Tier::Delete => (segments / 128).max(2).max(segments_for_intents(geometry, segments)),
             Tier::Settle => (segments / 128).max(4),
         };
         // An empty segment has a little less room than bytes.
         u64::from(reserved) * u64::from(geometry.segment_bytes) * 15 / 16
     }
+}
+
+/// A delete across tags first writes an intent for each key. This is enough for the most keys with the longest names,
+/// or else a sixteenth of what a box has beyond its first MiB.
+fn segments_for_intents(geometry: &Geometry, segments: u32) -> u32 {
+    let segment_bytes = u64::from(geometry.segment_bytes);
+    let share_bytes = (u64::from(segments) * segment_bytes).saturating_sub(1 << 20) / 16;
+    (share_bytes.min(12 << 20) / segment_bytes) as u32
 }
 
 /// Free bytes within a segment.

@@ -294,3 +294,15 @@ impl LocationHint {
             .then(|| Extent { address: bits(self.0, 25, 39) * 8, bytes: class_bytes(bits(self.0, 17, 8)) })
     }
 }
+
+/// Says that one state of one bucket is committed. That stays true for ever, so anybody who has seen it may write this
+/// at any time. It lies on the state's primary, in the word for a [`LocationHint`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CommitNote(pub u64);
+
+impl CommitNote {
+    pub fn of(geometry: &Geometry, bucket: Bucket, rank: Rank) -> CommitNote {
+        let Rank { view, seq } = rank;
+        CommitNote(checksum_words(geometry.seed, [bucket.to_word(), view.generation.0, view.number, seq]))
+    }
+}

@@ -10,6 +10,7 @@
 //! | `tally` | gathers the proofs of the workers, and reports on their progress |
 //! | `relocate`, `placement` | starts and abandons moves, which also rebuild lost replicas, and changes the voters |
 //! | `grow`, `widen` | doubles the index when it gets crowded |
+//! | `stand_in` | sweeps a box for its gets, while meta is down |
 //! | `requests`, `salvage` | does what operators ask |
 //!
 //! Leading or not, each of its threads is a **worker**. The workers of all menders share these jobs:
@@ -48,6 +49,7 @@ mod salvage;
 mod scrub;
 mod session;
 mod setback;
+mod stand_in;
 mod tally;
 mod tasks;
 mod vet;
@@ -199,6 +201,7 @@ impl Mender {
             relocate::run(leader).boxed_local(),
             grow::run(leader).boxed_local(),
             requests::run(leader).boxed_local(),
+            stand_in::run(leader).boxed_local(),
             scrub::mend_reported(leader, kit).boxed_local(),
         ];
         let mut duties: FuturesUnordered<_> = duties.into_iter().collect();

@@ -162,9 +162,17 @@ pub async fn revoke(link: &Link, passes: impl IntoIterator<Item = Pass>) -> Resu
     try_join_all(passes.into_iter().map(clear)).await.map(drop)
 }
 
+/// What [`Scratch::sweep_wanted`] says once the last reserve is in use.
+pub const SWEEP_NEEDED: u64 = 2;
+
 /// Asks the box's meta to sweep soon.
 pub fn ask_for_sweep(link: &Link) {
-    link.write(Scratch::of(link.greeting()).sweep_wanted, &1u64.to_le_bytes(), Flush::No);
+    link.cas(Scratch::of(link.greeting()).sweep_wanted, 0, 1, Flush::No);
+}
+
+/// The same, but if no meta does, the mender will.
+pub(crate) fn insist_on_sweep(link: &Link) {
+    link.write(Scratch::of(link.greeting()).sweep_wanted, &SWEEP_NEEDED.to_le_bytes(), Flush::No);
 }
 
 /// Raises the epoch, and returns the new one. Servers then look at the map that the box shows.

@@ -8,7 +8,6 @@ use std::rc::Rc;
 use fabric::Time;
 use layout::Tier;
 
-use crate::board;
 use crate::heap::Demand;
 use crate::lease::Lease;
 use crate::outlook::{Drought, Outlook};
@@ -27,6 +26,24 @@ impl Lease {
     /// The free list has been searched in vain. Until then, a write is only waiting for the network.
     pub(crate) fn is_dry(&self, demand: Demand) -> bool {
         self.drought(demand).is_some()
+    }
+
+    /// The last search for room for some put was in vain, however long ago.
+    pub(crate) fn is_short(&self) -> bool {
+        self.heap.borrow().piles[Tier::Put as usize].drought.is_some()
+    }
+
+    /// The tier for a swap that writes only a header. Intents or copies can fill the reserve for deletes, and then only
+    /// more deletes bring it back. So those have the last reserve too, as long as a meta is there to refill it.
+    pub(crate) fn tier_for_header(&self, demand: Demand) -> Tier {
+        let has_meta = |it: Drought| {
+            it.beat_at > it.since && it.searched_at - it.beat_at < self.context.timing.space_patience / 4
+        };
+        if demand.tier == Tier::Delete && self.drought(demand).is_some_and(has_meta) {
+            Tier::Settle
+        } else {
+            demand.tier
+        }
     }
 
     /// It is dry, and no room is on its way.
@@ -60,9 +77,8 @@ impl Lease {
         })
     }
 
-    /// Asks for a sweep, and notes that `tiers` have no room for `bytes`.
+    /// Notes that `tiers` have no room for `bytes`.
     pub(crate) fn note_drought(&self, bytes: u64, tiers: &[Tier], outlook: Outlook) {
-        board::ask_for_sweep(&self.link);
         let now = self.context.host.now();
         let new = Drought { bytes, since: now, searched_at: now, outlook, beat_at: now, hoped_at: now };
         for &tier in tiers {
@@ -82,7 +98,14 @@ impl Lease {
     /// Waits, outside any step, until another attempt is worth making. False if the box has been full for long.
     pub(crate) async fn await_space(self: &Rc<Lease>, demand: Demand, deadline: Time) -> bool {
         let timing = &self.context.timing;
-        let prospects = || (self.is_dry(demand), self.is_worth_skipping(demand), self.is_full(demand));
+        let prospects = || {
+            (
+                self.is_dry(demand),
+                self.is_worth_skipping(demand),
+                self.is_full(demand),
+                self.tier_for_header(demand),
+            )
+        };
         let before = prospects();
         loop {
             let now = self.context.host.now();

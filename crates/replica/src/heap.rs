@@ -81,6 +81,9 @@ pub struct Heap {
     pub used_at: Time,
     /// The CASes that give segments back, until a tick has seen their answers.
     pub returns: Vec<Ticket>,
+    /// The read that asks whether others lack segments, and when the last one was sent.
+    pub sweep_wanted: Option<Ticket>,
+    pub asked_at: Time,
 }
 
 impl Heap {

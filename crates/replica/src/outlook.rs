@@ -24,12 +24,13 @@ impl Outlook {
         Outlook { beat: word as u16, unused_bytes: word >> 16 }
     }
 
-    /// The room that sweeps are sure to bring to `tier`. The reserves beyond it count twice, because they are made of
+    /// The room that sweeps are sure to bring to `tier`. The reserves beyond it get a margin, because they are made of
     /// whole segments, and because some space is always in the hands of other servers.
     pub fn room_bytes(self, plan: &Plan, tier: Tier) -> u64 {
         let beyond = Tier::ALL.into_iter().filter(|&other| other > tier);
-        let reserved_bytes: u64 = beyond.map(|it| it.reserve_bytes(&plan.geometry, plan.segments)).sum();
-        self.unused_bytes.saturating_sub(2 * reserved_bytes)
+        let bytes_of = |tier: Tier| tier.reserve_bytes(&plan.geometry, plan.segments);
+        let with_margin = |tier| bytes_of(tier) + bytes_of(tier).min(bytes_of(Tier::Settle));
+        self.unused_bytes.saturating_sub(beyond.map(with_margin).sum())
     }
 }
 

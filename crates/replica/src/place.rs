@@ -63,7 +63,14 @@ impl<'a> Placement<'a> {
     /// known to hold. What was fetched for one that lags must not be charged to one that is full.
     pub fn demand(&self, state: &State, tier: Tier) -> Demand {
         let is_fresh = |entry: &&Entry| self.step.has_blob(entry) && self.kept(entry).is_none();
-        Demand { bytes: room_for_swap(state, state.entries.iter().filter(is_fresh)), tier }
+        let mut fresh = state.entries.iter().filter(is_fresh);
+        let demand = Demand { bytes: room_for_swap(state, fresh.clone()), tier };
+        match self.step.route(self.replica) {
+            Ok(route) if tier == Tier::Delete && fresh.next().is_none() => {
+                Demand { tier: route.lease.tier_for_header(demand), ..demand }
+            }
+            _ => demand,
+        }
     }
 
     /// The tier for the mender's copy to a replica that lags. A bucket can be so large that its old and its new state fit
@@ -136,6 +143,7 @@ impl<'a> Placement<'a> {
         let largest_bytes = fresh_entries.map(Entry::whole_bytes).max().unwrap_or(0);
         let largest_bytes = Head::round_up(header.state.header_bytes() + largest_bytes as usize);
 
+        let tier = if fresh.is_empty() { lease.tier_for_header(Demand { bytes, tier }) } else { tier };
         // A reserve is not touched for the sake of its larger holes.
         let is_enough = |&least: &Tier| least <= tier && lease.heap.borrow().room_bytes(least) >= bytes;
         let least = Tier::ALL.into_iter().find(is_enough);

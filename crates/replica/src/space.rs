@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use fabric::wire::SCRATCH;
 use fabric::{Broken, Flush, Ticket, Time};
-use layout::{Extent, Hole, Segment, Tier};
+use layout::{Extent, Hole, Scratch, Segment, Tier};
 
 use crate::board;
 use crate::heap::{Demand, Taken};
@@ -110,6 +110,11 @@ impl Lease {
             }
         }
         if !dry_tiers.is_empty() {
+            if demand.tier == Tier::Settle && dry_tiers.contains(&Tier::Delete) {
+                board::insist_on_sweep(&self.link);
+            } else {
+                board::ask_for_sweep(&self.link);
+            }
             self.note_drought(demand.bytes, &dry_tiers, outlook);
         }
         Ok(())
@@ -271,6 +276,30 @@ impl Lease {
         if is_idle { self.release() } else { self.give_back_reserves(&Tier::ALL[1..], now) }
     }
 
+    /// Servers that hardly write could hold every segment of a small box. So while somebody is dry, none is held for long.
+    pub(crate) fn share_if_wanted(&self, now: Time) {
+        let is_old = |taken: &Taken| now.saturating_sub(taken.at) > self.brief_holding();
+        let mut heap = self.heap.borrow_mut();
+        let answer = heap.sweep_wanted.take_if(|ticket| ticket.peek().is_some());
+        let is_wanted =
+            answer.is_some_and(|it| it.peek().is_some_and(|word| word.is_ok_and(|word| word != [0; 8])));
+        if is_wanted && heap.earmarked_bytes == 0 && !heap.refilling {
+            drop(heap);
+            self.give_back(Tier::Put, is_old);
+        } else if heap.sweep_wanted.is_none()
+            && now > heap.asked_at + self.brief_holding()
+            && heap.piles[Tier::Put as usize].segments.iter().any(is_old)
+        {
+            heap.asked_at = now;
+            heap.sweep_wanted =
+                Some(self.link.read(Scratch::of(self.link.greeting()).sweep_wanted, 8, Flush::No));
+        }
+    }
+
+    fn brief_holding(&self) -> Duration {
+        self.least_holding().max(self.context.timing.space_patience / 8)
+    }
+
     /// A write needs room on three boxes at once, so each must keep it while the others are searched.
     fn least_holding(&self) -> Duration {
         self.context.round_trip.get() * REFILL_ROUND_TRIPS
@@ -279,7 +308,7 @@ impl Lease {
     /// The reserves are small, and what is used up comes back only by a sweep. So each segment of theirs is held
     /// briefly, whatever else this lease is doing.
     fn give_back_reserves(&self, tiers: &[Tier], now: Time) {
-        let limit = self.least_holding().max(self.context.timing.space_patience / 8);
+        let limit = self.brief_holding();
         tiers.iter().for_each(|&tier| self.give_back(tier, |taken| now.saturating_sub(taken.at) > limit));
     }
 

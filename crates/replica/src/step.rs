@@ -264,6 +264,12 @@ impl Step {
         self.willing().minus(self.roomless.get()).minus(self.judge(Heard::damaged))
     }
 
+    /// Whether the box of one of `replicas` had no room for a put when it was last searched.
+    #[inline]
+    pub fn is_short_on(&self, replicas: ReplicaSet) -> bool {
+        replicas.iter().any(|replica| self.route(replica).is_ok_and(|route| route.lease.is_short()))
+    }
+
     pub(crate) fn skipped(&self) -> ReplicaSet {
         self.roomless.get()
     }

@@ -171,6 +171,7 @@ fn tend(lease: &Rc<Lease>, now: Time, poll_every: Duration) {
     lease.count_traffic();
     lease.nudge_if_due(now);
     lease.release_if_idle(now);
+    lease.share_if_wanted(now);
     lease.end_if_damaged();
     if lease.links().any(|link| link.broken().is_some()) {
         lease.close();

@@ -72,7 +72,11 @@ pub async fn besiege(pool: &Rc<Pool>, saboteur: &Saboteur) -> Result<(), String>
             // An intent blocks its key while the bucket of its decision cannot be read.
             let may_be_blocked =
                 || has_intent(pool, key, &third) && !pool.recipe.mix.group_of(key).all(is_owed);
-            if is_owed(key) && !may_be_blocked() { serves(pool, key, &third, has_meta).await } else { Ok(()) }
+            if is_owed(key) && !may_be_blocked() {
+                serves(pool, key, &third, has_meta || has_mender).await
+            } else {
+                Ok(())
+            }
         };
         pool.eventually(SERVICE_LIMIT, attempt).await
     };
@@ -238,7 +242,7 @@ fn all_who_count_have_room(pool: &Pool, key: Key, third: &ModelBox) -> bool {
 }
 
 /// A get and a put, through any server. The two replicas themselves may lack room, and that is an answer.
-async fn serves(pool: &Pool, key: Key, third: &ModelBox, has_meta: bool) -> Result<(), String> {
+async fn serves(pool: &Pool, key: Key, third: &ModelBox, is_swept: bool) -> Result<(), String> {
     let callers: Vec<_> = pool.with_role(Role::Server).iter().filter_map(|node| node.caller()).collect();
     let caller = callers.get(pool.world.dice.below(callers.len())).ok_or("no server can connect")?;
     let put = Request::Put { key, value: pool.workload.fresh_value(), expires_at_ms: None };
@@ -249,9 +253,9 @@ async fn serves(pool: &Pool, key: Key, third: &ModelBox, has_meta: bool) -> Resu
                 return Err("a put is refused for want of room on the third box alone".into());
             }
             Outcome::NotDone(Refusal::Full | Refusal::Invalid) => {}
-            // A get that has to write may be refused, but only while meta is dead. It never says that the pool is full.
+            // A get that has to write may be refused, but only with no meta and no mender. It never says that the pool is full.
             Outcome::NotDone(Refusal::Unavailable)
-                if matches!(request, Request::Get { .. }) && !has_meta && lacks_room(pool, key, third) =>
+                if matches!(request, Request::Get { .. }) && !is_swept && lacks_room(pool, key, third) =>
             {
                 pool.count("gets excused in a siege", 1)
             }

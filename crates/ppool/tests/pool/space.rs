@@ -180,3 +180,20 @@ fn buckets_that_grow_long_leave_holes_that_can_be_used() {
         assert_eq!(replies.iter().find(|reply| !reply.is_ok()), None, "round {round}");
     }
 }
+
+/// Its intents take five times what is kept back for plain deletes.
+#[test]
+fn a_full_pool_deletes_a_thousand_long_keys_at_once() {
+    let pool = Pool::start(&["--box-size", "32M"]);
+    let mut redis = pool.redis();
+    let keys = Vec::from_iter((0..1000).map(|index| format!("{index:0>400}")));
+    for key in &keys {
+        assert!(redis.call(&["SET", key, "x"]).is_ok());
+    }
+    let is_refused = |index| redis.try_write(index..index + 1, 0, 4000).remove(0).is_error("OOM");
+    assert!((0..10_000).any(is_refused), "40 MB fitted in 32 MiB");
+    let command = Vec::from_iter(["DEL"].into_iter().chain(keys.iter().map(String::as_str)));
+    // On a busy machine it may run out of time.
+    eventually("the keys are deleted", || matches!(redis.call(&command), Reply::Integer(_)));
+    assert_eq!(redis.call(&["GET", &keys[0]]), Reply::Nil);
+}

@@ -200,3 +200,68 @@ fn gets_beside_a_stalled_move_are_refused_only_once_the_last_reserve_is_gone() {
         },
     );
 }
+
+/// Meta is dead, and the gets need many times the last reserve.
+#[test]
+fn gets_of_expired_keys_go_on_without_meta() {
+    let patient = |recipe: &mut Recipe| {
+        roomy(recipe);
+        (recipe.client.timing.space_patience, recipe.client.timeout) = (ms(1200), ms(2000));
+    };
+    play_on_seeds(2, patient, async |pool, caller| {
+        pool.auditor.is_hasty.set(true);
+        let holds = Vec::from_iter((0..200).map(|index| format!("{{cart{}}}{index}", index % 10)));
+        for (index, hold) in (0..).zip(&holds) {
+            // One after another, so that each needs a write of its own.
+            let expiry = Expiry::At(caller.server.now() + ms(5000 + 10 * index));
+            assert_eq!(caller.server.put_expiring(hold.clone(), "x", expiry).await, Ok(()));
+        }
+        kill_all(pool, Role::Meta);
+        pool.world.sleep(ms(300)).await;
+        pool.network.boxes.iter().for_each(|model| pool.anatomy(model).use_up_free_space());
+        for hold in &holds {
+            loop {
+                match caller.server.get(hold).await {
+                    Ok(Some(_)) => pool.world.sleep(ms(2)).await,
+                    Ok(None) => break,
+                    Err(error) => return Err(format!("a get ends as {error:?}")),
+                }
+            }
+        }
+        pool.start(Role::Meta);
+        recovers(pool).await
+    });
+}
+
+/// Meta is dead as the index begins to double, and the values that move are many times the last reserve.
+#[test]
+fn gets_go_on_without_meta_while_the_index_doubles() {
+    let patient = |recipe: &mut Recipe| {
+        roomy(recipe);
+        (recipe.client.timing.space_patience, recipe.client.timeout) = (ms(1200), ms(2000));
+    };
+    play_on_seeds(2, patient, async |pool, caller| {
+        pool.auditor.is_hasty.set(true);
+        let keys = Vec::from_iter((0..60).map(|index| format!("key{index}")));
+        for key in &keys {
+            assert_eq!(caller.server.put(key.clone(), vec![1; 2000]).await, Ok(()));
+        }
+        kill_all(pool, Role::Mender);
+        start_dogged_mender(pool, |config| config.levels_max = 1);
+        upon(pool, |pool, access, _| {
+            let is_splitting = |map: Map| map.partitions[0].growth.is_splitting();
+            let is_shown = raises_epoch(access) && pool.map_on(access.target).is_some_and(is_splitting);
+            is_shown.then(|| access.sender.pause_until(pool.world.now() + ms(60_000))).is_some()
+        })
+        .await?;
+        stop_workers(pool).await;
+        pool.network.boxes.iter().for_each(|model| pool.anatomy(model).use_up_free_space());
+        start_dogged_mender(pool, |_| ());
+        pool.world.sleep(ms(1000)).await;
+        for key in &keys {
+            let outcome = caller.server.get(key).await.map(|item| item.is_some());
+            require(outcome == Ok(true), &format!("a get ends as {outcome:?}"))?;
+        }
+        Ok(())
+    });
+}

@@ -313,3 +313,146 @@ fn a_put_beside_a_full_box_and_a_hanging_disk_is_told_that_there_is_no_room() {
         Ok(())
     });
 }
+
+#[test]
+fn a_full_pool_takes_values_that_shrink() {
+    play_on_seeds(2, adjust, async |pool, caller| {
+        // Some of these are alone in their buckets, where a put would not look at what it replaces.
+        let keys = Vec::from_iter((0..40).map(|index| format!("cart{index}")));
+        for key in &keys {
+            assert_eq!(caller.server.put(key.clone(), vec![0; 900]).await, Ok(()));
+        }
+        pool.world.sleep(ms(4000)).await;
+        kill_all(pool, Role::Mender);
+        pool.network.boxes.iter().for_each(|model| hog(pool, &caller, model, |tier| tier > Tier::Put));
+        for key in &keys[..4] {
+            let outcome = caller.server.put(key.clone(), vec![1; 800]).await;
+            require(outcome.is_ok(), &format!("a put that shrinks ends as {outcome:?}"))?;
+            pool.world.sleep(ms(50)).await;
+            let (bucket, _) = pool.plan.geometry.locate(key.as_bytes());
+            let has_it = |model: &Rc<ModelBox>| {
+                header_on(pool, model, bucket).is_some_and(|it| it.state.entries[0].value_bytes == 800)
+            };
+            require(pool.network.boxes.iter().all(has_it), "a value that has shrunk has only two copies")?;
+        }
+        let both = [keys[4].clone(), keys[5].clone()];
+        let shrink =
+            move |update: &mut client::Update| both.iter().for_each(|key| update.put(key, vec![1; 100]));
+        let outcome = caller.server.update([keys[4].clone(), keys[5].clone()], shrink).await;
+        require(outcome.is_ok(), &format!("a transaction that shrinks ends as {outcome:?}"))?;
+        let outcome = caller.server.put(keys[6].clone(), vec![1; 900]).await;
+        require(outcome.is_err(), "a put that frees nothing has used a reserve")
+    });
+}
+
+/// Its intents use up the reserve for deletes, and taking them out again needs new headers.
+#[test]
+fn a_delete_that_is_too_large_for_a_full_pool_leaves_it_able_to_delete() {
+    play_on_seeds(2, adjust, async |pool, caller| {
+        let carts = Vec::from_iter((0..80).map(|index| format!("{{cart{}}}{}", index / 40, index % 40)));
+        for key in &carts {
+            assert_eq!(caller.server.put(key.clone(), "x").await, Ok(()));
+        }
+        fill(pool, &caller, "filler").await?;
+        let anchor = format!("{{cart0}}{:0>200}", 0);
+        let keys = [anchor, carts[0].clone()].into_iter().chain((0..300).map(|index| format!("hold{index}")));
+        let first = carts[0].clone();
+        let outcome =
+            caller.server.update(keys, move |update: &mut client::Update| update.delete(&first)).await;
+        require(outcome.is_err(), "the intents were not to fit")?;
+        pool.world.sleep(ms(3000)).await;
+        delete_all(&caller, &carts).await?;
+        pool.eventually(ms(20_000), async || crate::run::has_no_transaction_left(pool)).await
+    });
+}
+
+/// While one box is paused, the others take more than it has room for. Then one of those is lost.
+#[test]
+fn keys_that_a_full_box_has_missed_are_served_after_the_loss_of_another() {
+    play_on_seeds(2, adjust, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        let full = &pool.network.boxes[2];
+        full.process().pause_until(pool.world.now() + ms(5000));
+        let keys = Vec::from_iter((0..200).map(|index| format!("key{index}")));
+        for key in &keys {
+            assert_eq!(caller.server.put(key.clone(), vec![1; 900]).await, Ok(()));
+        }
+        pool.world.sleep(ms(6000)).await;
+        hog(pool, &caller, full, |tier| tier > Tier::Repair);
+        pool.network.boxes[0].lose_power(&pool.world);
+        let all_are_read = async || {
+            for key in &keys {
+                let outcome = caller.server.get(key).await.map(drop);
+                require(outcome.is_ok(), &format!("two sound replicas run, and a get ends as {outcome:?}"))?;
+            }
+            Ok::<_, String>(())
+        };
+        all_are_read().await?;
+        // The other keys of some buckets do not fit. Such a write must not be begun, for no get could finish it.
+        for key in &keys[..40] {
+            let outcome = caller.server.delete(key.clone()).await;
+            require(outcome != Err(Error::Unknown), "a delete was begun that cannot be copied")?;
+        }
+        all_are_read().await?;
+        let bucket_of = |key: &String| pool.plan.geometry.locate(key.as_bytes()).0;
+        let is_alone = |key: &&String| keys.iter().filter(|it| bucket_of(it) == bucket_of(key)).count() == 1;
+        delete_all(&caller, &Vec::from_iter(keys.iter().filter(is_alone).cloned())).await
+    });
+}
+
+/// There are more servers than segments, and each writes a little all the time.
+#[test]
+fn servers_that_hardly_write_leave_segments_to_the_others() {
+    const SERVERS: usize = 24;
+    let crowded = |recipe: &mut Recipe| {
+        adjust(recipe);
+        (recipe.lease_slots, recipe.scratch_bytes) = (2 * SERVERS as u32, 4 * recipe.scratch_bytes);
+    };
+    play_on_seeds(2, crowded, async |pool, caller| {
+        let mut spared = 0..SERVERS / 2;
+        kill_all(pool, Role::Mender);
+        for model in &pool.network.boxes {
+            hog(pool, &caller, model, |tier| tier > Tier::Put || spared.next().is_some());
+            spared = 0..SERVERS / 2;
+        }
+        let servers = Vec::from_iter((0..SERVERS).map(|_| pool.start(Role::Server)));
+        pool.world.sleep(ms(500)).await;
+        let trickle = async |(number, node): (usize, &Rc<crate::pool::Node>)| {
+            let server = node.caller().ok_or("a server has not connected")?.server;
+            pool.world.sleep(ms(20 * number)).await;
+            for _ in 0..4 {
+                let outcome = server.put(format!("cart{number}"), "x").await;
+                require(outcome.is_ok(), &format!("a put ends as {outcome:?}"))?;
+                pool.world.sleep(ms(1000)).await;
+            }
+            Ok(())
+        };
+        futures::future::join_all(servers.iter().enumerate().map(trickle)).await.into_iter().collect()
+    });
+}
+
+/// Four boxes are three quarters full, so three cannot hold it all.
+#[test]
+fn a_drain_begins_no_more_moves_than_the_other_boxes_have_room_for() {
+    let adjust = |recipe: &mut Recipe| {
+        adjust(recipe);
+        make_roomy(recipe, 4, 16);
+        recipe.geometry.buckets_per_partition = 16;
+    };
+    play_on_seeds(2, adjust, async |pool, caller| {
+        pool.auditor.is_hasty.set(true);
+        let percent_of =
+            |model: &Rc<ModelBox>| pool.anatomy(model).live_bytes() * 100 / pool.plan.capacity_bytes();
+        let fullest = || pool.network.boxes.iter().map(percent_of).max().unwrap_or(0);
+        for index in (0..).take_while(|index| index % 16 != 0 || fullest() < 74) {
+            assert_eq!(caller.server.put(format!("key{index}"), vec![0; 900]).await, Ok(()));
+        }
+        pool.world.sleep(ms(4000)).await;
+        ask(pool, Wish::Drain { address: pool.network.boxes[0].address.clone() }).await?;
+        for _ in 0..50 {
+            pool.world.sleep(ms(100)).await;
+            require(fullest() <= 90, &format!("the moves have filled a box to {}%", fullest()))?;
+        }
+        Ok(())
+    });
+}

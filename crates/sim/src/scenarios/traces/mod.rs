@@ -71,7 +71,7 @@ fn recipe(world: &World) -> Recipe {
     recipe.client = client::Config { timeout: PAUSE * 2, cache_bytes: 0, ..Default::default() };
     recipe.client.timing.step_limit = PAUSE * 2;
     recipe.client.timing.release_after = ms(3_600_000);
-    recipe.mender = mender::Config { rebuild_after: ms(500), ..Default::default() };
+    recipe.mender = mender::Config { rebuild_after: ms(500), levels_max: 0, ..Default::default() };
     recipe
 }
 
