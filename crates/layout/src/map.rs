@@ -4,7 +4,7 @@ use std::fmt;
 
 use fabric::BootId;
 use protocol::{Ballot, BoxId, BoxSet, CaughtUp, Group, Growth, Membership, PerReplica, Replica, ReplicaSet};
-use protocol::{Stamp, Stamps, Term, Voters};
+use protocol::{Generation, Stamp, Stamps, Term, Voters};
 use serde::{Deserialize, Serialize};
 
 use crate::geometry::{Array, Bucket, Fingerprint, Geometry, Owner, PartitionId, PoolId};
@@ -86,6 +86,8 @@ pub struct Partition {
     /// After `recover-map`, the positions that have yet to be searched for buckets that this map does not name.
     /// Empty once two have been.
     pub unsearched: ReplicaSet,
+    /// The first generation that `recover-map` may have forgotten. That search ignores the states of earlier ones.
+    pub forgotten_from: Generation,
     /// That of a lost replica means nothing.
     sites: PerReplica<Site>,
 }
@@ -96,6 +98,7 @@ impl Partition {
             membership: Membership::new(Default::default()),
             growth: Growth::default(),
             unsearched: ReplicaSet::EMPTY,
+            forgotten_from: Generation::default(),
             sites: PerReplica([a, b, c, Site::default()]),
         }
     }
@@ -149,11 +152,6 @@ impl Partition {
 pub const MAPS_LEAP: u64 = 1 << 24;
 
 impl Map {
-    /// Whether this map, or one before it, was made by `recover-map`. Later maps may then have been forgotten.
-    pub fn has_been_recovered(&self) -> bool {
-        self.version.0 >= MAPS_LEAP
-    }
-
     pub fn pool(&self) -> PoolId {
         self.geometry.pool()
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use fabric::{Flush, Host};
 use layout::{Array, BoxId, Bucket, Head, Map, PartitionId, SLOT_BYTES, Slot};
 use meta::sweep;
-use protocol::{Rank, Replica, ReplicaSet};
+use protocol::{Generation, Replica, ReplicaSet};
 
 use crate::session::Session;
 use crate::setback::Setback;
@@ -25,9 +25,11 @@ pub struct Traces {
     levels: Vec<(PartitionId, Replica, u8)>,
 }
 
-/// Puts the level of every partition in doubt.
+/// Puts the level of every partition in doubt. Call it before the generations leap.
 pub fn doubt(map: &mut Map) {
-    for partition in &mut map.partitions {
+    // One that is still in doubt from an earlier time goes on with that search.
+    for partition in map.partitions.iter_mut().filter(|it| it.unsearched.is_empty()) {
+        partition.forgotten_from = Generation(partition.membership.generation().0 + 1);
         partition.unsearched = ReplicaSet::ALL.without(Replica::Incoming);
     }
 }
@@ -62,7 +64,9 @@ pub async fn search(
             let is_written = |(index, slot): (u32, &[u8])| {
                 let (slot, bucket) = (Slot::from_bytes(slot), Bucket { partition, index });
                 match slot.summary(&map.geometry, bucket) {
-                    Some(summary) => summary.rank() != Rank::default(),
+                    Some(summary) => {
+                        summary.rank().view.generation >= map.partition(partition).forgotten_from
+                    }
                     None => Head::from_word(slot.head, &map.geometry, bucket).is_some(),
                 }
             };
@@ -116,7 +120,7 @@ impl Traces {
             let left = partition.unsearched.without(replica);
             partition.unsearched = if left.len() < 2 { ReplicaSet::EMPTY } else { left };
             if level > partition.growth.level() {
-                partition.growth.resume(level, &mut partition.membership);
+                partition.growth.resume(level, partition.forgotten_from, &mut partition.membership);
                 // One of them that turns out to lack the level then counts as an old disk.
                 for (_, site) in Vec::from_iter(partition.replicas()) {
                     raise(map, site.box_id, level);

@@ -30,10 +30,6 @@ const NO_ROOM: Setback = Setback::Changed(
     "a box has too little room to split buckets; check that a meta is running, or add a box",
 );
 
-/// A forgotten map may have split the same buckets. Their old children would pass for born, and hide later writes.
-const RECOVERED: Setback =
-    Setback::Changed("the map was made by `recover-map`; for a larger index, export the keys to a new pool");
-
 pub async fn run(leader: &Leader<'_>) -> Setback {
     let mut said = String::new();
     let mut is_done = false;
@@ -70,9 +66,6 @@ async fn round(leader: &Leader<'_>) -> Result<bool, Setback> {
         || !(level_wanted(leader, &map).await > level.into() || is_crowded(leader, &map).await?)
     {
         return Ok(false);
-    }
-    if map.has_been_recovered() {
-        return Err(RECOVERED);
     }
     // No box gives up space for a level that another could not follow.
     try_join_all(narrow(leader, level + 1).into_iter().map(|it| require_room(leader, it, level + 1))).await?;
@@ -137,7 +130,7 @@ async fn is_crowded(leader: &Leader<'_>, map: &Map) -> Result<bool, Setback> {
 async fn begin_some(leader: &Leader<'_>, level: u8) -> Result<bool, Setback> {
     let map = leader.council.map();
     // Nearly always there is nothing to begin, which takes no turn at the map.
-    if map.has_been_recovered() || map.partitions.iter().all(|partition| partition.growth.level() >= level) {
+    if map.partitions.iter().all(|partition| partition.growth.level() >= level) {
         return Ok(false);
     }
     let ask = async |box_id| {
@@ -152,6 +145,7 @@ async fn begin_some(leader: &Leader<'_>, level: u8) -> Result<bool, Setback> {
         let can_begin = |(_, partition): &(_, &Partition)| {
             let has_room = |box_id| map.member(box_id).is_some_and(|it| it.level > partition.growth.level());
             partition.growth.level() < level
+                && partition.unsearched.is_empty()
                 && partition.growth.can_begin(&partition.membership)
                 && (partition.on(has_room) & leader.present(partition)).len() == 3
         };

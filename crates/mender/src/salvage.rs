@@ -195,8 +195,12 @@ async fn restart(step: &Step) -> Result<(), Fault> {
     let host = &step.context().host;
     let seq = step.partition().membership.seq_after_loss(kept.rank.seq);
     // New versions, so that no condition from before the loss holds.
-    let entries =
-        kept.entries.iter().map(|&entry| Entry { version: Version::first_of(seq), ..entry }).collect();
+    let entries = kept
+        .entries
+        .iter()
+        .filter(|_| !step.is_void(kept.rank))
+        .map(|&entry| Entry { version: Version::first_of(seq), ..entry })
+        .collect();
     // A child that may never have had its keys gets them from its parent.
     let unborn = step.is_unborn(kept.rank, kept.unborn);
     let state =

@@ -22,13 +22,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::agreement::{Heard, Write};
 use crate::membership::Membership;
-use crate::rank::Rank;
+use crate::rank::{Generation, Rank};
 
 /// What the map says of a partition's buckets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Growth {
     level: u8,
     is_splitting: bool,
+    /// No state that the last doubling has given a child is of an earlier generation.
+    since: Generation,
 }
 
 impl Growth {
@@ -52,15 +54,16 @@ impl Growth {
     /// Doubles the buckets. The new generation is what tells a step with an older map that a key may have left.
     pub fn begin(&mut self, membership: &mut Membership) {
         assert!(self.can_begin(membership));
-        *self = Growth { level: self.level + 1, is_splitting: true };
         membership.begin_generation();
+        *self = Growth { level: self.level + 1, is_splitting: true, since: membership.generation() };
     }
 
     /// Takes up a doubling to `level` that only a forgotten map knew of, before any step has run without it. Whether
     /// that doubling had ended does not matter: a child that is born stays so.
-    pub fn resume(&mut self, level: u8, membership: &mut Membership) {
+    /// The first of the forgotten generations is `since`.
+    pub fn resume(&mut self, level: u8, since: Generation, membership: &mut Membership) {
         assert!(level > self.level);
-        *self = Growth { level, is_splitting: true };
+        *self = Growth { level, is_splitting: true, since };
         membership.begin_generation();
     }
 
@@ -72,7 +75,14 @@ impl Growth {
     /// Whether a state of a child is unborn. A write that is no birth, such as a repair, must leave it `is_marked`.
     #[inline]
     pub fn is_unborn(self, rank: Rank, is_marked: bool) -> bool {
-        self.is_splitting && (rank == Rank::default() || is_marked)
+        self.is_splitting && (self.is_before_doubling(rank) || is_marked)
+    }
+
+    /// Whether a state of a child is from before the doubling. That is its first, or one that a doubling has left on one
+    /// replica whose map was forgotten. Its keys count for nothing, for the parent may have taken writes since.
+    #[inline]
+    pub fn is_before_doubling(self, rank: Rank) -> bool {
+        rank.view.generation < self.since
     }
 }
 

@@ -4,6 +4,8 @@
 //! The child gets copies of the values, or a sweep could miss them on their way. A large bucket goes in several
 //! rounds, so that even a full pool has room for each.
 
+use std::rc::Rc;
+
 use layout::{Bucket, Entry, Fingerprint, Role, State, Summary, Tier, WriteId};
 use protocol::{Frozen, Rank, Taken, View};
 
@@ -11,8 +13,13 @@ use crate::lease::Lease;
 use crate::step::{Blobs, Fault, Step};
 use crate::write::{advance, look, plan, reach};
 
+/// Calls wait for a split, so a round moves as much as there is sure to be room for, up to this.
+const ROUND_BYTES_MAX: u64 = 1 << 20;
+
 /// How far one split has come.
 pub struct Split {
+    /// A large round has run out of time.
+    is_slow: bool,
     child: Bucket,
     /// The level that adds the child.
     level: u8,
@@ -26,6 +33,7 @@ pub struct Load {
     entries: Vec<Entry>,
     blobs: Blobs,
     is_last: bool,
+    is_slow: bool,
     /// The parent has keys that move, in this round or another.
     pub needs_shedding: bool,
 }
@@ -42,7 +50,7 @@ impl Load {
 
 impl Split {
     pub fn new(child: Bucket, level: u8) -> Split {
-        Split { child, level, taken: None }
+        Split { is_slow: false, child, level, taken: None }
     }
 
     pub fn is_born(&self) -> bool {
@@ -67,6 +75,13 @@ impl Step {
     }
 }
 
+/// A quarter of the smallest reserve for deletes, from which a full pool must pay for several splits at once.
+fn spare_bytes(step: &Step) -> usize {
+    let reserve_bytes =
+        |lease: &Rc<Lease>| Tier::Delete.reserve_bytes(&lease.plan.geometry, lease.plan.segments);
+    (step.era().leases().map(reserve_bytes).min().unwrap_or(0) / 4).min(ROUND_BYTES_MAX) as usize
+}
+
 pub async fn freeze(step: &Step, split: &Split) -> Result<Load, Fault> {
     step.hear_all().await;
     let at_rest = step.heard().top().filter(|&top| Frozen::shown_by(&step.heard(), top).is_some());
@@ -80,6 +95,8 @@ pub async fn freeze(step: &Step, split: &Split) -> Result<Load, Fault> {
     let mut entries = Vec::new();
     let mut is_last = true;
     let mut bytes = 0;
+    let is_slow = split.is_slow || step.is_hauling();
+    let round_bytes = (2 * step.geometry().part_bytes()).max(if is_slow { 0 } else { spare_bytes(step) });
     // A value moves together with its intent, which keeps it from expiring.
     let is_due = |entry: &&Entry| split.moves(step, entry) && !split.has_moved(step, entry);
     let mut due = Vec::from_iter(state.entries.iter().filter(is_due).copied());
@@ -88,14 +105,14 @@ pub async fn freeze(step: &Step, split: &Split) -> Result<Load, Fault> {
     });
     for parts in due.chunk_by(|one, next| one.key_fingerprint() == next.key_fingerprint()) {
         bytes += parts.iter().map(Entry::blob_bytes).sum::<usize>();
-        if bytes > 2 * step.geometry().part_bytes() && !entries.is_empty() {
+        if bytes > round_bytes && !entries.is_empty() {
             is_last = false;
             break;
         }
         entries.extend_from_slice(parts);
     }
     step.fetch(step.source_of(state.rank), &entries, None).await?;
-    Ok(Load { frozen, entries, blobs: step.blobs.take(), is_last, needs_shedding })
+    Ok(Load { frozen, entries, blobs: step.blobs.take(), is_last, is_slow, needs_shedding })
 }
 
 /// Adds `load` to the child, unless somebody else has borne it. Returns how far the split has then come.
@@ -119,7 +136,7 @@ pub async fn bear(step: &Step, split: &Split, load: &Load, tier: Tier) -> Result
     let is_unborn = step.is_unborn(state.rank, state.unborn);
     let taken = Taken::shown_by(&step.heard(), state.rank, is_unborn).ok_or(Fault::Raced)?;
     let keys = state.entries.iter().map(|entry| entry.fingerprint).collect();
-    Ok(Split { taken: Some((taken, keys)), ..*split })
+    Ok(Split { taken: Some((taken, keys)), is_slow: load.is_slow, ..*split })
 }
 
 /// Drops from the parent what its child has taken. If it `renews`, it also copies the first value that stays. That only

@@ -16,6 +16,7 @@ use protocol::{Answer, Group, Heard, PerReplica, Rank, Replica, ReplicaSet, Stuc
 use smallvec::SmallVec;
 
 use crate::context::Context;
+use crate::haul::Haul;
 use crate::heap::Demand;
 use crate::lease::Lease;
 use crate::node::{Era, Node};
@@ -80,6 +81,7 @@ pub(crate) struct Sight {
 pub struct Step {
     pub bucket: Bucket,
     pub blobs: RefCell<Blobs>,
+    pub(crate) haul: RefCell<Haul>,
     node: Rc<Node>,
     era: Rc<Era>,
     deadline: Time,
@@ -114,6 +116,7 @@ impl Step {
         Step {
             bucket,
             blobs: RefCell::default(),
+            haul: RefCell::default(),
             node: node.clone(),
             deadline: node.begin_step(deadline),
             routes: PerReplica(Replica::ALL.map(route)),
@@ -148,6 +151,12 @@ impl Step {
     #[inline]
     pub fn is_unborn(&self, rank: Rank, is_marked: bool) -> bool {
         self.partition().growth.is_unborn(rank, is_marked) && self.map().parent(self.bucket).is_some()
+    }
+
+    /// Whether a write on top of the state at `rank` must leave out its keys: see [`protocol::Growth::is_before_doubling`].
+    #[inline]
+    pub fn is_void(&self, rank: Rank) -> bool {
+        self.is_unborn(rank, false)
     }
 
     /// Whether an entry's key belongs in the step's bucket. A parent still has others, until it has shed them.
@@ -277,6 +286,12 @@ impl Step {
     /// Leaves `replicas` as they are for the rest of the step, for want of room.
     pub(crate) fn skip(&self, replicas: ReplicaSet) {
         self.roomless.update(|roomless| roomless | replicas);
+    }
+
+    /// Whether its time is up.
+    #[inline]
+    pub fn is_over(&self) -> bool {
+        self.context().tick_at.get() >= self.deadline
     }
 
     /// Whether `ticket` has its answer. Giving up on it gives up on the replica for the rest of the step.

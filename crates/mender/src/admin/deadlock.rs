@@ -199,11 +199,8 @@ async fn rewrite_labels(
     let found = maps.max_by_key(|map| map.to_ballot()).unwrap_or(&canvass.map);
     let term = Term(canvass.term().0 + MAPS_LEAP);
     let mut map = Map { term, version: MapVersion(found.version.0 + MAPS_LEAP), voters, ..found.clone() };
+    forgotten::doubt(&mut map);
     map.partitions.iter_mut().for_each(|partition| partition.membership.leap_generations(GENERATIONS_LEAP));
-    // No doubling begins under a map that was recovered.
-    if !found.has_been_recovered() {
-        forgotten::doubt(&mut map);
-    }
     let searches =
         believed().map(|(box_id, _, session)| forgotten::search(host, PATIENCE, &map, *box_id, session));
     let Ok(mut traces) = try_join_all(searches).await else { return Ok(None) };

@@ -123,25 +123,124 @@ fn the_index_doubles_for_one_bucket_that_fills() {
     });
 }
 
-/// Nobody can tell whether the maps that were given up had doubled it.
+/// A doubling begins while two boxes without a replica are down, and its child gets to one replica only. Their map is then
+/// recovered, and that replica comes back last, so the doubling is forgotten. The parent takes a write, and doubles again.
 #[test]
-fn an_index_does_not_double_after_its_map_was_recovered() {
-    play_on(one_partition, async |pool, caller| {
-        put_all(pool, &caller).await?;
+fn an_index_doubles_after_its_map_was_recovered() {
+    let adjust = |recipe: &mut Recipe| {
+        one_partition_of_many_keys(recipe);
+        recipe.boxes = 5;
+    };
+    play_on(adjust, async |pool, caller| {
+        let moving = first_key_in(pool, 1);
+        done(put(pool, &caller, moving).await)?;
+        let map = caller.server.node().map();
+        let (holders, idle): (Vec<_>, Vec<_>) =
+            pool.network.boxes.iter().partition(|it| has_replica(&map, it));
         kill_all(pool, Role::Mender);
-        for model in &pool.network.boxes[..2] {
+        idle.iter().for_each(|model| model.lose_power(&pool.world));
+        start_growing_mender(pool);
+        let child = Bucket { index: 1, ..Bucket::default() };
+        let has_child = move |pool: &Pool, model: &ModelBox| {
+            let header =
+                pool.anatomy(model).slots_of(child).next().and_then(|_| header_on(pool, model, child));
+            header.is_some_and(|it| !it.state.entries.is_empty())
+        };
+        upon(pool, move |pool, access, _| {
+            let strikes = is_from(access, Role::Mender) && has_child(pool, access.target);
+            strikes.then(|| access.sender.pause_until(pool.world.now() + ms(60_000))).is_some()
+        })
+        .await?;
+        kill_all(pool, Role::Mender);
+        pool.world.sleep(ms(100)).await;
+        let (late, early): (Vec<&Rc<ModelBox>>, Vec<_>) = holders.iter().partition(|it| has_child(pool, it));
+        require(late.len() == 1, "the child is not on one replica")?;
+        for model in &holders {
             model.lose_power(&pool.world);
             pool.auditor.damaged.borrow_mut().push(model.address.clone());
-            for address in layout::Label::place(pool.recipe.region_bytes).addresses {
-                model.medium.borrow_mut().flip(address + 20, 0);
-            }
-            model.boot(&pool.world);
         }
+        idle.iter().for_each(|model| model.boot(&pool.world));
         mender::admin::recover_map(pool.operator(), &pool.addresses()).await.map_err(|it| it.to_string())?;
+        start_dogged_mender(pool, |config| config.wait_for_third = Some(ms(10)));
+        await_map(pool, "no mender is elected", |_| true).await?;
+        early.iter().for_each(|model| model.boot(&pool.world));
+        pool.eventually(ms(20_000), async || done(put(pool, &caller, moving).await)).await?;
+        late[0].boot(&pool.world);
+        all_active(pool).await?;
+        require(pool.map().is_some_and(|map| map.level() == 0), "the first doubling is not forgotten")?;
+        kill_all(pool, Role::Mender);
         start_growing_mender(pool);
-        pool.eventually(ms(20_000), async || done(get(pool, &caller, 0).await)).await?;
-        pool.world.sleep(ms(5000)).await;
-        require(pool.map().is_some_and(|map| map.level() == 0), "the index has doubled")
+        has_doubled(pool).await?;
+        done(get(pool, &caller, moving).await)
+    });
+}
+
+/// Puts forty values of one part each in one tag, which a doubling moves.
+async fn fill_a_tag(pool: &Pool, caller: &Caller) -> Result<(), String> {
+    let geometry = pool.plan.geometry;
+    let mut tags = (0..).map(|number| format!("{{t{number}}}"));
+    let tag = tags.find(|tag| geometry.index_at(1, geometry.tag_hash(tag.as_bytes())) == 1).unwrap();
+    for index in 0..40 {
+        let put = caller.server.put(format!("{tag}{index}"), vec![1u8; geometry.part_bytes()]);
+        put.await.map_err(|error| error.to_string())?;
+    }
+    Ok(())
+}
+
+fn one_roomy_bucket(recipe: &mut Recipe) {
+    make_roomy(recipe, 3, 1);
+    one_partition(recipe);
+}
+
+/// Calls on the child wait for every round.
+#[test]
+fn a_large_bucket_is_split_in_few_rounds() {
+    let adjust = |recipe: &mut Recipe| {
+        one_roomy_bucket(recipe);
+        recipe.region_bytes = (600 << 10) + 2048 * (4096 + 136);
+        recipe.meta.idle_sweep_every = ms(500);
+    };
+    play_on_seeds(2, adjust, async |pool, caller| {
+        fill_a_tag(pool, &caller).await?;
+        kill_all(pool, Role::Mender);
+        let seq = |index| {
+            let header = header_on(pool, &pool.network.boxes[0], Bucket { index, ..Bucket::default() });
+            header.map(|it| it.state.rank.seq).ok_or("no record")
+        };
+        let before = seq(0)?;
+        start_growing_mender(pool);
+        has_doubled(pool).await?;
+        let writes = seq(1)? - before;
+        require(writes < 20, &format!("the split has taken {writes} writes"))
+    });
+}
+
+/// The mender's link is so slow that the values take several steps, and longer than it tries a job.
+#[test]
+fn a_large_bucket_is_rebuilt_over_a_slow_link() {
+    play_on(one_roomy_bucket, async |pool, caller| {
+        fill_a_tag(pool, &caller).await?;
+        let (world, plan) = (pool.world.clone(), pool.plan);
+        pool.network.delay(move |access| {
+            let heap = plan.segment_start(0)..plan.segment_start(plan.segments);
+            let reads_value = matches!(access.verb, Verb::Read { address, .. } if heap.contains(&address));
+            (reads_value && is_from(access, Role::Mender)).then(|| world.now() + ms(30))
+        });
+        kill_all(pool, Role::Mender);
+        start_dogged_mender(pool, |config| (config.timeout, config.timing.step_limit) = (ms(1000), ms(300)));
+        let emptied = &pool.network.boxes[0];
+        roll_back(pool, emptied, empty_disk(pool));
+        emptied.boot(&pool.world);
+        let is_rebuilt = || {
+            let has_keys = |slot| pool.anatomy(emptied).header(Bucket::default(), emptied.word(slot));
+            pool.map_on(emptied).is_some_and(|map| is_all_active(&map))
+                && pool
+                    .anatomy(emptied)
+                    .slots_of(Bucket::default())
+                    .filter_map(has_keys)
+                    .any(|it| it.state.entries.len() == 40)
+        };
+        pool.eventually(ms(30_000), async || require(is_rebuilt(), "the replica is never rebuilt")).await
     });
 }
 

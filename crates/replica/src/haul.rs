@@ -1,0 +1,75 @@
+//! Reading a bucket that is too large for one step, as it can be over a slow link.
+//!
+//! A step must end soon, or it holds up grace. But a value has a checksum and the id of its write, so what one step has
+//! read is as good in the next. A **haul** is what is handed on.
+
+use layout::{BoxId, Entry};
+
+use crate::step::{Blobs, Step};
+
+/// One batch of reads has room for the largest value. On a slow link it has this many parts, so that it ends within a step.
+const SLOW_BATCH_PARTS: usize = 4;
+
+/// What a step knows of its large reads.
+#[derive(Default)]
+pub struct Haul {
+    /// One of them has got no answer in time, in this step or an earlier one.
+    is_slow: bool,
+    /// The blobs that were found sound, by box and address.
+    checked: Vec<(BoxId, Entry)>,
+    /// Between two steps, the blobs.
+    blobs: Blobs,
+}
+
+impl Haul {
+    /// It rises as long as the reading gets on.
+    pub(crate) fn progress(&self) -> usize {
+        self.checked.len()
+    }
+}
+
+impl Step {
+    /// Whether a large read has run out of time. If the step now fails, the next one goes on from there.
+    pub fn is_hauling(&self) -> bool {
+        self.haul.borrow().is_slow
+    }
+
+    /// Reads of at most this many bytes are simply made again.
+    pub(crate) fn small_read_bytes(&self) -> usize {
+        SLOW_BATCH_PARTS * self.geometry().part_bytes()
+    }
+
+    /// Whatever has been asked for when a step ends keeps the link busy in vain.
+    pub(crate) fn batch_bytes(&self) -> usize {
+        let geometry = self.geometry();
+        if self.is_hauling() {
+            self.small_read_bytes()
+        } else {
+            geometry.value_bytes_max() + geometry.part_bytes()
+        }
+    }
+
+    pub(crate) fn note_slow_read(&self) {
+        self.haul.borrow_mut().is_slow = true;
+    }
+
+    pub(crate) fn note_checked(&self, box_id: BoxId, own: Entry) {
+        self.haul.borrow_mut().checked.push((box_id, own));
+    }
+
+    /// Whether an earlier step has read this very blob on this box.
+    pub(crate) fn has_checked(&self, box_id: BoxId, own: &Entry) -> bool {
+        self.is_hauling() && self.haul.borrow().checked.contains(&(box_id, *own)) && self.has_blob(own)
+    }
+
+    /// `None` if there is nothing to hand on. A bucket that changes faster than it is read must not fill the memory.
+    pub(crate) fn take_haul(&self) -> Option<Haul> {
+        let haul = Haul { blobs: self.blobs.take(), ..self.haul.take() };
+        (haul.is_slow && haul.progress() <= self.geometry().entries_max() * 8).then_some(haul)
+    }
+
+    pub(crate) fn resume(&self, mut haul: Haul) {
+        self.blobs.replace(std::mem::take(&mut haul.blobs));
+        self.haul.replace(haul);
+    }
+}

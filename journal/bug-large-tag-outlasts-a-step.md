@@ -1,0 +1,17 @@
+# A large tag was never rebuilt over a slow link, and its calls failed while the index doubled
+
+**How it showed.** With 8 MiB in one tag and links of 100 Mbit/s, an empty box was never filled. At a round trip of 2 ms, gets of such a tag were refused for seconds during a doubling.
+
+**Cause.** One step read all values of a bucket, and what it had read ended with it after half a second. A split moved 64 KiB in each round, so it took over 2,000 round trips.
+
+**Fix.** Large reads go in batches. If one runs out of time, `Retry::run` hands the values to the next step, with a note of where they were found sound (`haul.rs`), and mending gets more
+time while it gets on. That also serves the vetting of an old disk, `check`, the scrub and an export. A round of a split moves up to 1 MiB, or a quarter of the reserve for deletes, and falls back to 64 KiB on a slow link.
+
+**Tests.** `a_large_bucket_is_rebuilt_over_a_slow_link` and `a_large_bucket_is_split_in_few_rounds`, each with a planted bug.
+
+**Cost.** A read of more than 1 MiB from one bucket takes a round trip for each MiB.
+
+**What is left.** The copy is still written as one swap. It lands after its step has ended, unless a grace revokes the lease first. So a link must carry a bucket between two such graces.
+Boxes below 512 MiB have a smaller reserve, and so smaller rounds.
+
+**Not chosen.** A longer step holds up grace, and only moves the limit.
