@@ -51,6 +51,9 @@ pub trait Host {
     fn connect(&self, address: &str) -> LocalFuture<Result<Link, ConnectError>>;
 }
 
+/// A timer cannot be cancelled, and keeps its task's memory until it is due. So a longer wait sets one after another.
+const TIMER_MAX: Duration = Duration::from_secs(2);
+
 impl dyn Host {
     pub async fn sleep(&self, duration: Duration) {
         self.timeout(duration, std::future::pending::<()>()).await;
@@ -71,16 +74,19 @@ impl dyn Host {
     pub async fn timeout<T>(&self, limit: Duration, future: impl Future<Output = T>) -> Option<T> {
         let deadline = self.now() + limit;
         let mut future = pin!(future);
-        let mut armed: Option<Waker> = None;
+        let mut armed: Option<(Waker, Time)> = None;
         poll_fn(|context| {
             if let Poll::Ready(output) = future.as_mut().poll(context) {
                 return Poll::Ready(Some(output));
             }
-            if self.now() >= deadline {
+            let now = self.now();
+            if now >= deadline {
                 return Poll::Ready(None);
             }
-            if !armed.as_ref().is_some_and(|waker| waker.will_wake(context.waker())) {
-                self.wake_at(deadline, armed.insert(context.waker().clone()).clone());
+            if !armed.as_ref().is_some_and(|(waker, due)| now < *due && waker.will_wake(context.waker())) {
+                let due = deadline.min(now + TIMER_MAX);
+                armed = Some((context.waker().clone(), due));
+                self.wake_at(due, context.waker().clone());
             }
             Poll::Pending
         })

@@ -28,6 +28,7 @@ mod connection;
 mod dispatch;
 mod draft;
 mod execute;
+mod glob;
 mod guesses;
 mod helper_job;
 mod helpers;

@@ -4,9 +4,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 
-use super::keyspace::{glob, pattern};
 use super::subcommand::bad_subcommand;
 use crate::activity::SlowLog;
+use crate::glob::Glob;
 use crate::reply::{Answer, Reply, integer, quoted};
 use crate::session::Session;
 use crate::words::lowercase;
@@ -33,7 +33,7 @@ pub fn config(session: &mut Session, words: &[Bytes]) -> Answer {
 }
 
 fn get(session: &Session, patterns: &[Bytes]) -> Answer {
-    let patterns = patterns.iter().map(|word| pattern(word)).collect::<Result<Vec<_>, _>>()?;
+    let patterns = patterns.iter().map(|word| Glob::new(word)).collect::<Result<Vec<_>, _>>()?;
     let shared = session.shared();
     let numbers = [
         ("maxclients", shared.clients_max as i64),
@@ -43,7 +43,7 @@ fn get(session: &Session, patterns: &[Bytes]) -> Answer {
     let fixed = FIXED_SETTINGS.map(|(name, value)| (name, Reply::bulk(value)));
     let settings =
         fixed.into_iter().chain(numbers.map(|(name, value)| (name, Reply::bulk(value.to_string()))));
-    let is_wanted = |name: &str| patterns.iter().any(|pattern| glob(pattern, name.as_bytes()));
+    let is_wanted = |name: &str| patterns.iter().any(|pattern| pattern.matches(name.as_bytes()));
     Ok(Reply::Map(settings.filter(|(name, _)| is_wanted(name)).collect()))
 }
 

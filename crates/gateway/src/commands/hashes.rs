@@ -7,13 +7,13 @@
 //!
 //! The first byte keeps a hash from ever looking like a number to an increment.
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{BufMut, Bytes};
 use client::{VALUE_BYTES_MAX, ValueKind};
 use indexmap::IndexMap;
 
-use super::keyspace::{glob, pattern};
 use super::strings::{OVERFLOW, add_floats, float};
 use crate::draft::{Draft, Value};
+use crate::glob::{self, Glob};
 use crate::reply::{Answer, REPLY_BYTES_MAX, Reply, integer, quoted};
 use crate::words::{WORD_OVERHEAD_BYTES, lowercase, parse_integer};
 
@@ -36,28 +36,37 @@ pub fn encode_hash<Word: AsRef<[u8]>>(fields: impl IntoIterator<Item = (Word, Wo
 }
 
 /// The fields of a stored hash, with their values.
-pub fn decode_hash(mut encoded: Bytes) -> impl Iterator<Item = (Bytes, Bytes)> {
-    let take_word = |encoded: &mut Bytes| {
-        encoded.try_get_u8().ok()?;
-        let length = encoded.try_get_u32_le().ok()? as usize;
-        (length <= encoded.len()).then(|| encoded.split_to(length))
+pub fn decode_hash(encoded: Bytes) -> impl Iterator<Item = (Bytes, Bytes)> {
+    let share = |(field, value)| (encoded.slice_ref(field), encoded.slice_ref(value));
+    Vec::from_iter(pairs_in(&encoded).map(share)).into_iter()
+}
+
+/// The same without a share in the memory for each, which would take ten times as long.
+fn pairs_in(mut encoded: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
+    let mut take_word = move || {
+        let ([_marker, length @ ..], rest) = encoded.split_first_chunk::<WORD_HEADER_BYTES>()?;
+        encoded = rest;
+        encoded.split_off(..u32::from_le_bytes(*length) as usize)
     };
-    std::iter::from_fn(move || take_word(&mut encoded).zip(take_word(&mut encoded)))
+    std::iter::from_fn(move || take_word().zip(take_word()))
 }
 
 /// An absent key is a hash without fields.
-fn read(draft: &mut Draft, key: &[u8]) -> Result<impl Iterator<Item = (Bytes, Bytes)> + use<>, Reply> {
+fn read(draft: &mut Draft, key: &[u8]) -> Result<Bytes, Reply> {
     let stored = draft.get_kind(key, ValueKind::HASH)?.unwrap_or_default().bytes;
     // This stands for the time that it takes to go through the hash.
-    Ok(decode_hash(if draft.spend(stored.len()) { stored } else { Bytes::new() }))
+    Ok(if draft.spend(stored.len()) { stored } else { Bytes::new() })
 }
 
 fn read_all(draft: &mut Draft, key: &[u8]) -> Result<Fields, Reply> {
-    Ok(read(draft, key)?.take_while(|_| draft.spend(WORD_OVERHEAD_BYTES)).collect())
+    let stored = read(draft, key)?;
+    let is_affordable = draft.spend(pairs_in(&stored).count() * WORD_OVERHEAD_BYTES);
+    Ok(if is_affordable { decode_hash(stored).collect() } else { Fields::new() })
 }
 
 fn read_one(draft: &mut Draft, words: &[Bytes]) -> Result<Option<Bytes>, Reply> {
-    Ok(read(draft, &words[1])?.find(|(field, _)| *field == words[2]).map(|(_, value)| value))
+    let stored = read(draft, &words[1])?;
+    Ok(pairs_in(&stored).find(|(field, _)| *field == words[2]).map(|(_, value)| stored.slice_ref(value)))
 }
 
 /// Keeps the key's deadline. A hash that has lost its last field is deleted.
@@ -129,7 +138,7 @@ pub fn values(draft: &mut Draft, words: &[Bytes]) -> Answer {
 }
 
 pub fn count(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    Ok(Reply::Integer(read(draft, &words[1])?.count() as i64))
+    Ok(Reply::Integer(pairs_in(&read(draft, &words[1])?).count() as i64))
 }
 
 pub fn exists(draft: &mut Draft, words: &[Bytes]) -> Answer {
@@ -179,17 +188,19 @@ pub fn increment_float(draft: &mut Draft, words: &[Bytes]) -> Answer {
 pub fn scan(draft: &mut Draft, words: &[Bytes]) -> Answer {
     quoted(&words[2]).parse::<u64>().map_err(|_| Reply::fixed_error("ERR invalid cursor"))?;
     let mut fields = read_all(draft, &words[1])?;
+    let mut pattern = None;
     for option in words[3..].chunks(2) {
         let [name, operand] = option else { return Err(Reply::SYNTAX) };
         match &lowercase(name)[..] {
             b"count" if integer(operand)? > 0 => {}
-            b"match" => {
-                let wanted = pattern(operand)?;
-                // Matching can take the pattern's length times the field's, which is charged like memory.
-                fields.retain(|field, _| draft.spend(wanted.len() * field.len() / 4) && glob(wanted, field));
-            }
+            b"match" => pattern = Some(operand),
             _ => return Err(Reply::SYNTAX),
         }
+    }
+    if let Some(pattern) = pattern.filter(|_| draft.spend(glob::COST_BYTES)) {
+        let wanted = Glob::new(pattern)?;
+        // This stands for the time that matching takes.
+        fields.retain(|field, _| draft.spend(4 * field.len()) && wanted.matches(field));
     }
     let page = fields.iter().flat_map(|(field, value)| [field, value]);
     let page = page.map(|word| bulk_or_nil(draft, Some(word))).collect();

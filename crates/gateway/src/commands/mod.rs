@@ -24,6 +24,7 @@ use bytes::Bytes;
 use self::expiry::Clock;
 use crate::activity::Label;
 use crate::draft::Draft;
+use crate::glob;
 use crate::reply::{Answer, REPLY_BYTES_MAX, Reply};
 use crate::session::Session;
 use crate::store::{Access, Needs};
@@ -367,13 +368,8 @@ fn call_from_script(draft: &mut Draft, declared: &[Bytes], words: Vec<Bytes>) ->
         }
         _ => {
             let reply = request.apply(draft);
-            let own_limits = [
-                Reply::TOO_LARGE,
-                strings::TOO_LONG,
-                hashes::TOO_LARGE,
-                expiry::TOO_LATE,
-                keyspace::PATTERN_TOO_LONG,
-            ];
+            let own_limits =
+                [Reply::TOO_LARGE, strings::TOO_LONG, hashes::TOO_LARGE, expiry::TOO_LATE, glob::TOO_LONG];
             if own_limits.contains(&reply) { Err(reply) } else { Ok(reply) }
         }
     }

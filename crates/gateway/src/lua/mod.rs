@@ -8,28 +8,29 @@ mod libraries;
 mod numbers;
 mod patterns;
 mod values;
+mod watch;
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
-use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use mlua::chunk::ChunkMode;
-use mlua::{Function, HookTriggers, Lua, LuaOptions, LuaString, StdLib, Table, Value, VmState};
-use rustix::time::{ClockId, clock_gettime};
+use mlua::{Function, Lua, LuaOptions, LuaString, StdLib, Table, Value};
 
 use self::patterns::Search;
+use self::watch::{SMALL_RUN_BYTES, Watch, processor_time, stop};
 use crate::reply::Reply;
 use crate::script_cache::{Digest, Script};
 
 /// A script that calls `string.gsub` from within `string.gsub`, as deep as Lua allows, takes about 2 MiB.
 pub const STACK_BYTES: usize = 16 << 20;
-const INSTRUCTIONS_PER_CHECK: u32 = 100;
 /// What it costs `string.gsub` to look a match up in a table, or to call a function with it.
 const LOOKUP_STEPS: usize = 20;
-/// With more, the interpreter forgets them all, and compiles them again as they are needed.
+/// With more of either, the interpreter forgets them all, and compiles them again as they are needed.
 const COMPILED_MAX: usize = 256;
+const COMPILED_BYTES_MAX: usize = 2 << 20;
+const GARBAGE_BYTES_MAX: usize = 256 << 10;
 
 #[derive(Clone, Copy)]
 pub struct Limits {
@@ -42,6 +43,13 @@ pub struct Limits {
     pub library_steps: f64,
     /// For one text that `cjson` or `cmsgpack` decodes.
     pub decoded_bytes: usize,
+}
+
+impl Limits {
+    /// Whether they are those of a process that serves nobody else.
+    fn are_last_resort(self) -> bool {
+        self.time == Duration::MAX
+    }
 }
 
 /// How a run ended.
@@ -67,22 +75,9 @@ pub struct Interpreter {
     globals: Table,
     runner: Function,
     compiled: RefCell<HashMap<Digest, Function>>,
-    /// Present while a script runs.
-    deadline: Rc<Cell<Option<Deadline>>>,
-}
-
-#[derive(Clone, Copy)]
-struct Deadline {
-    /// On [`processor_time`].
-    at: Duration,
-    /// It cannot pass before this. The ordinary clock is much cheaper to read.
-    not_before: Instant,
-}
-
-impl Deadline {
-    fn has_passed(self) -> bool {
-        Instant::now() >= self.not_before && processor_time() >= self.at
-    }
+    /// What the last collection of garbage left.
+    live_bytes: Cell<usize>,
+    watch: Watch,
 }
 
 impl Interpreter {
@@ -94,7 +89,7 @@ impl Interpreter {
         let lua = Lua::new_with(StdLib::STRING | StdLib::TABLE | StdLib::MATH, LuaOptions::new())?;
         let host = lua.create_table()?;
         host.set("steps_max", limits.library_steps)?;
-        host.set("is_last_resort", limits.library_steps.is_infinite())?;
+        host.set("is_last_resort", limits.are_last_resort())?;
         host.set("give_up", lua.create_function(|_, ()| Err::<(), _>(stop()))?)?;
         host.set("afford_search", lua.create_function(move |lua, call| afford_search(lua, call, limits))?)?;
         let sha1hex = |_: &Lua, text: LuaString| Ok(Digest::of(&text.as_bytes()).to_string());
@@ -103,13 +98,8 @@ impl Interpreter {
         let (globals, runner) =
             lua.load(include_str!("sandbox.lua")).set_name("@sandbox").call((host, libraries))?;
 
-        let deadline = Rc::new(Cell::new(None));
-        let watched = deadline.clone();
-        let triggers = HookTriggers::new().on_calls().every_nth_instruction(INSTRUCTIONS_PER_CHECK);
-        lua.set_global_hook(triggers, move |_, _| {
-            if watched.get().is_some_and(Deadline::has_passed) { Err(stop()) } else { Ok(VmState::Continue) }
-        })?;
-        Ok(Interpreter { lua, limits, globals, runner, compiled: RefCell::default(), deadline })
+        let (compiled, live_bytes, watch) = Default::default();
+        Ok(Interpreter { lua, limits, globals, runner, compiled, live_bytes, watch })
     }
 
     /// The error, if `script` does not compile. One that is beyond the limits is not looked at.
@@ -124,24 +114,31 @@ impl Interpreter {
     pub fn run(&self, run: Run, call: impl FnMut(Vec<Bytes>) -> Option<Reply>) -> Ending {
         let Some(time_left) = self.limits.time.checked_sub(*run.time_used) else { return Ending::Stopped };
         let began_at = processor_time();
-        let ending = self.within_memory(|| {
-            let not_before = Instant::now().checked_add(time_left);
-            self.deadline.set(not_before.map(|not_before| Deadline { at: began_at + time_left, not_before }));
-            let ending = self.try_run(&run, call);
-            self.deadline.set(None);
-            ending
-        });
+        let ending =
+            self.within_memory(|| self.watch.over(&self.lua, time_left, || self.try_run(&run, call)));
         *run.time_used += processor_time() - began_at;
         ending.unwrap_or(Ending::Stopped)
     }
 
+    /// On a serving thread, garbage is collected only between runs. Lua's own collector counts allocations and not
+    /// their sizes, so it falls far behind a few long strings. And each limit is counted from what is there already.
     fn within_memory<T>(&self, work: impl FnOnce() -> mlua::Result<T>) -> mlua::Result<T> {
-        self.lua.set_memory_limit(self.lua.used_memory() + self.limits.memory_bytes)?;
+        if !self.limits.are_last_resort() {
+            self.lua.gc_stop();
+        }
+        let before_bytes = self.lua.used_memory();
+        self.lua.set_memory_limit(before_bytes + self.limits.memory_bytes)?;
         let outcome = work();
         self.lua.set_memory_limit(0)?;
-        if outcome.is_err() {
-            // It may have left as much garbage as its limit allows, and the next limit is counted from here.
+        // Lua keeps equal strings once. So a later run could get a long one that is left here, and the watch would not see it.
+        let kept_bytes = (before_bytes + SMALL_RUN_BYTES).min(self.live_bytes.get() + GARBAGE_BYTES_MAX);
+        if self.lua.used_memory() > kept_bytes {
             self.lua.gc_collect()?;
+            if self.lua.used_memory() > COMPILED_BYTES_MAX {
+                self.compiled.borrow_mut().clear();
+                self.lua.gc_collect()?;
+            }
+            self.live_bytes.set(self.lua.used_memory());
         }
         outcome
     }
@@ -190,8 +187,7 @@ impl Interpreter {
             self.runner.call((function, call, keys, arguments))
         })?;
         Ok(if succeeded {
-            let is_late = || self.deadline.get().is_some_and(Deadline::has_passed);
-            Ending::Returned(values::to_reply(&result, room_bytes, &is_late).ok_or_else(stop)?)
+            Ending::Returned(values::to_reply(&result, room_bytes, &self.watch).ok_or_else(stop)?)
         } else {
             Ending::Failed(Reply::error(format!(
                 "{} script: {}",
@@ -208,7 +204,7 @@ fn afford_search(
     (function, subject, pattern, third): (LuaString, Value, Value, Value),
     limits: Limits,
 ) -> mlua::Result<()> {
-    if limits.library_steps.is_infinite() {
+    if limits.are_last_resort() {
         return Ok(());
     }
     // Lua refuses any other arguments at once.
@@ -235,14 +231,6 @@ fn afford_search(
     };
     let is_short = patterns::is_short(search, &subject, &pattern.as_bytes(), limits.library_steps as usize);
     if is_short { Ok(()) } else { Err(stop()) }
-}
-
-fn stop() -> mlua::Error {
-    mlua::Error::runtime("the script has reached a limit")
-}
-
-fn processor_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 #[cfg(test)]

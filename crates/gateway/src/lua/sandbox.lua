@@ -2,7 +2,7 @@
 --
 -- Three rules keep a script in its bounds, and keep it from storing what it would not store in Redis:
 --
--- 1. The gateway looks at the clock at every call of a function, and every hundred instructions. It cannot interrupt
+-- 1. The gateway looks at the clock at every call of a function, and every few instructions. It cannot interrupt
 --    a function that is written in C. So those that can run for long on little memory are wrapped, and say
 --    beforehand how long at worst. For a search, that is found by a rehearsal (patterns.rs).
 -- 2. A script cannot catch the error that stops it.
@@ -99,19 +99,20 @@ function strings.gsub(subject, pattern, replacement, count)
 end
 
 function strings.rep(text, count)
-  afford(abs(count))
+  afford(host.integer(count))
   return rep(text, count)
 end
 
 local tables = pick(table, "concat getn maxn")
 
+-- C cuts a position to 32 bits, so one that is near the length may be far from it afterwards.
 function tables.insert(list, ...)
-  if select("#", ...) > 1 then afford(abs(#list - ...)) end
+  if select("#", ...) > 1 then afford(abs(#list - host.integer((...)))) end
   return insert(changeable(list), ...)
 end
 
 function tables.remove(list, position)
-  if position then afford(abs(#list - position)) end
+  if position then afford(abs(#list - host.integer(position))) end
   return remove(changeable(list), position)
 end
 

@@ -30,3 +30,154 @@ fn json_that_is_decoded_and_encoded_again_has_its_fields_in_the_order_of_redis()
         run(&Interpreter::new(UNHURRIED), "return cjson.encode(cjson.decode(ARGV[1]))", &[text.into()]);
     assert!(matches!(ending, Ending::Returned(reply) if reply == Reply::bulk(again)));
 }
+
+/// The processor time of the quickest of a few runs, each with a millisecond to spend.
+fn time_taken(source: &str, arguments: &[Bytes]) -> Duration {
+    let (interpreter, script) = (Interpreter::new(TIGHT), Script::new(&source.to_owned().into()));
+    let once = |_| {
+        let mut time_used = Duration::ZERO;
+        interpreter.run(Run { script: &script, keys: &[], arguments, time_used: &mut time_used }, |_| None);
+        time_used
+    };
+    (0..7).map(once).min().unwrap()
+}
+
+#[test]
+fn a_script_is_stopped_after_the_first_instruction_that_takes_long() {
+    let long = |byte| [Bytes::from(vec![byte; 900_000])];
+    for (slow, argument) in [("if a < a then end ", long(0)), ("b = a + 0 ", long(b'0'))] {
+        let time = |times| time_taken(&format!("local a, b = ARGV[1] {}", slow.repeat(times)), &argument);
+        let (once, often) = (time(1).max(TIGHT.time), time(200));
+        assert!(often < 8 * once, "{slow} took {once:?} once, and {often:?} many times");
+    }
+}
+
+#[test]
+fn a_position_is_priced_as_c_will_cut_it() {
+    // Lua finds a length by doubling from the size of the array part plus one, and 16,383 * 2^17 is just under 2^31.
+    // Only a constructor that ends in a call makes an array part of exactly 16,382.
+    let source = format!(
+        "local list = {{ {} {} ('x'):rep(7382):byte(1, -1) }} local top = 16383 * 2^17
+         for i = 1, 17 do list[top / 2^i] = 1 list[top - top / 2^i] = 1 end
+         assert(#list == top - 16383) table.insert(list, ARGV[1], 1)",
+        "a = 1,".repeat(40),
+        "1,".repeat(9000)
+    );
+    let insert_at = |position: u32| {
+        let interpreter =
+            Interpreter::new(Limits { source_bytes: usize::MAX, memory_bytes: 8 << 20, ..UNHURRIED });
+        run(&interpreter, &source, &[position.to_string().into()])
+    };
+    assert!(matches!(insert_at((1 << 31) - 1), Ending::Returned(_)));
+    // This is -2^31 to C, which would move four billion elements.
+    assert!(matches!(insert_at(1 << 31), Ending::Stopped));
+}
+
+#[test]
+fn neither_garbage_nor_compiled_scripts_pile_up() {
+    let interpreter = Interpreter::new(UNHURRIED);
+    let assert_small = || assert!(interpreter.lua.used_memory() < 3 << 20, "the interpreter has grown");
+    for index in 0..100 {
+        run(&interpreter, &format!("return {{ {} {index} }}", "function() end,".repeat(500)), &[]);
+        assert_small();
+    }
+    for (bytes, runs) in [(900_000, 20), (20_000, 1000)] {
+        for index in 0..runs {
+            run(&interpreter, "return #ARGV[1]", &[format!("{index:010}").repeat(bytes / 10).into()]);
+            assert_small();
+        }
+    }
+}
+
+/// Lua 5.1.5 has no fixes for these holes, so no script may get at them.
+mod published_holes {
+    use super::*;
+
+    /// Every value that a script can get from its globals or from a string, and more: this also sees hidden metatables.
+    fn reachable(interpreter: &Interpreter) -> Vec<Value> {
+        let of_strings = interpreter.lua.type_metatable::<LuaString>().unwrap();
+        let mut waiting = Vec::from([interpreter.globals.clone(), of_strings].map(Value::Table));
+        let mut seen = Vec::new();
+        while let Some(value) = waiting.pop() {
+            if let Some(table) = value.as_table().filter(|_| !seen.contains(&value)) {
+                waiting.extend(table.metatable().map(Value::Table));
+                waiting.extend(table.pairs().flat_map(|pair| <[Value; 2]>::from(pair.unwrap())));
+            }
+            seen.push(value);
+        }
+        seen
+    }
+
+    #[track_caller]
+    fn assert_out_of_reach(names: &str) {
+        let interpreter = Interpreter::new(UNHURRIED);
+        let own = |name| interpreter.lua.load(name).eval::<Value>().unwrap();
+        let reachable = reachable(&interpreter);
+        assert!(reachable.contains(&own("string.byte")), "the search finds too little");
+        for name in names.split(' ') {
+            assert!(!own(name).is_nil() && !reachable.contains(&own(name)), "a script can reach {name}");
+        }
+    }
+
+    /// The parser's name for a chunk is freed if garbage is collected while it fetches the first text. That takes a
+    /// reader that runs Lua. The gateway compiles only text that it has whole, and a script compiles nothing.
+    #[test]
+    fn cve_2025_49844_needs_a_script_to_start_the_parser() {
+        assert_out_of_reach("load loadstring loadfile dofile collectgarbage newproxy string.dump _G");
+    }
+
+    #[test]
+    fn cve_2025_46817_needs_a_range_that_overflows_in_unpack() {
+        assert_out_of_reach("unpack");
+        let interpreter = Interpreter::new(UNHURRIED);
+        let edges = [
+            "-2^31",
+            "-2",
+            "-1",
+            "0",
+            "1",
+            "2^31 - 2",
+            "2^31 - 1",
+            "2^31",
+            "2^32 - 1",
+            "'0x7fffffff'",
+            "0/0",
+            "1/0",
+        ];
+        for (first, last) in edges.iter().flat_map(|first| edges.map(|last| (first, last))) {
+            match run(&interpreter, &format!("return select('#', unpack({{1, 2, 3}}, {first}, {last}))"), &[])
+            {
+                Ending::Returned(count) => {
+                    assert!(matches!(count, Reply::Integer(0..=4)), "{first} to {last}")
+                }
+                Ending::Failed(_) | Ending::Stopped => {}
+            }
+        }
+    }
+
+    /// By these one script could make the next run its code.
+    #[test]
+    fn cve_2025_46818_needs_environments_or_the_metatable_of_a_basic_type() {
+        assert_out_of_reach("getfenv setfenv newproxy");
+        let interpreter = Interpreter::new(UNHURRIED);
+        for subject in ["''", "1", "true", "nil", "type", "cjson.null"] {
+            let source =
+                format!("return not getmetatable({subject}) and not pcall(setmetatable, {subject}, {{}})");
+            assert!(
+                matches!(run(&interpreter, &source, &[]), Ending::Returned(Reply::Integer(1))),
+                "{subject}"
+            );
+        }
+    }
+
+    /// The lexer counts the `=` of a long bracket in an `int`, and doubles the count.
+    #[test]
+    fn cve_2025_46819_needs_a_longer_script_than_any_request() {
+        let signs = "=".repeat(crate::request::REQUEST_BYTES_MAX);
+        const { assert!(crate::request::REQUEST_BYTES_MAX < 1 << 29) };
+        let interpreter =
+            Interpreter::new(Limits { source_bytes: usize::MAX, memory_bytes: 1 << 28, ..UNHURRIED });
+        let ending = run(&interpreter, &format!("return [{signs}[text]{signs}]"), &[]);
+        assert!(matches!(ending, Ending::Returned(reply) if reply == Reply::bulk("text")));
+    }
+}

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use mlua::{Lua, LuaString, Table, Value};
 
 use super::numbers;
+use super::watch::Watch;
 use crate::reply::Reply;
 
 /// Encoding and dropping a reply are recursive.
@@ -59,29 +60,24 @@ pub fn from_reply(lua: &Lua, reply: &Reply) -> mlua::Result<Value> {
     }
 }
 
-/// This is part of the script's time, so it also gives up once it `is_late`.
-pub fn to_reply(value: &Value, mut room_bytes: usize, is_late: &dyn Fn() -> bool) -> Option<Reply> {
-    to_reply_at(value, 0, &mut room_bytes, is_late)
+/// This is part of the script's time, so it also gives up once that is up.
+pub fn to_reply(value: &Value, mut room_bytes: usize, watch: &Watch) -> Option<Reply> {
+    to_reply_at(value, 0, &mut room_bytes, watch)
 }
 
-fn to_reply_at(
-    value: &Value,
-    depth: usize,
-    room_bytes: &mut usize,
-    is_late: &dyn Fn() -> bool,
-) -> Option<Reply> {
+fn to_reply_at(value: &Value, depth: usize, room_bytes: &mut usize, watch: &Watch) -> Option<Reply> {
     let reply = match value {
         Value::Boolean(true) => Reply::Integer(1),
         Value::Integer(number) => Reply::Integer(*number),
         Value::Number(number) => Reply::Integer(*number as i64),
         Value::String(text) => Reply::Bulk(Bytes::copy_from_slice(&text.as_bytes())),
-        Value::Table(_) if is_late() => return None,
+        Value::Table(_) if watch.check().is_err() => return None,
         Value::Table(_) if depth == DEPTH_MAX => Reply::fixed_error("ERR reached lua stack limit"),
         Value::Table(table) => match scalar_in(table) {
             Some(reply) => reply,
             None => {
                 *room_bytes = room_bytes.checked_sub(size_of::<Reply>())?;
-                return collection_in(table, |item| to_reply_at(&item, depth + 1, room_bytes, is_late));
+                return collection_in(table, |item| to_reply_at(&item, depth + 1, room_bytes, watch));
             }
         },
         _ => Reply::Nil,

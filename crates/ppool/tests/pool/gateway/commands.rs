@@ -188,3 +188,14 @@ fn refusals_say_what_became_of_the_command_and_are_counted() {
         metric(&metrics, "ppool_server_exchanges_total") > Some(0.0)
     });
 }
+
+/// A matcher that goes back takes the pattern's length times the field's, and could only refuse this.
+#[test]
+fn a_long_pattern_is_matched_against_a_long_field() {
+    let pool = Pool::start(&[]);
+    let (field, pattern) = ("a".repeat(1_040_000), format!("*{}b", "a".repeat(254)));
+    Wire::connect(&pool.node("gateway0").addr).expect(&format!(
+        "HSET hash {field} 1 => :1
+         HSCAN hash 0 MATCH {pattern} => *2 $1 0 *0"
+    ));
+}

@@ -181,3 +181,22 @@ fn a_transaction_loads_and_flushes_scripts_in_its_order() {
         assert_eq!(ours, theirs, "{commands:?}");
     }
 }
+
+#[test]
+fn random_patterns_match_the_same_fields_as_in_valkey() {
+    let Some((mut pool, reference)) = start() else { return };
+    let gateway = spawn_gateway(&mut pool, &[]);
+    let mut random = SmallRng::seed_from_u64(4);
+    let mut word = |pieces: &str, most| {
+        let pieces = Vec::from_iter(pieces.split(' '));
+        String::from_iter((0..random.random_range(1..most)).map(|_| *pieces.choose(&mut random).unwrap()))
+    };
+    let mut commands = Vec::from_iter((0..60).map(|_| format!("HSET h {} 1", word(r"a a b c - ] * \", 6))));
+    for _ in 0..2000 {
+        commands.push(format!("HSCAN h 0 MATCH none MATCH {}", word(r"a b * * ? [ [^ ] ] - \ [a-b]", 7)));
+    }
+    let [ours, theirs] = [&gateway, &reference].map(|address| Wire::connect(address).pipeline(&commands));
+    for ((command, got), expected) in commands.iter().zip(ours).zip(theirs) {
+        assert_eq!(got, expected, "{command}");
+    }
+}

@@ -139,6 +139,63 @@ fn flood_with_large_reads(mut scene: Scene) {
 }
 
 #[test]
+fn replies_on_their_way_to_a_busy_thread_are_counted() {
+    let mut scene = Scene::with_threads(2, 1);
+    for index in 0..32 {
+        scene.bystander.expect(&format!("SETRANGE small{index} 49999 v => :50000"));
+    }
+    // This keeps the clients' thread compiling, and it never gets to the end.
+    let work = encode(&["SCRIPT", "LOAD", &format!("return {{{}", "function()end,".repeat(500))]).repeat(4);
+    for _ in 0..3 {
+        let [mut busy, mut readers] =
+            [450; 2].map(|count| Vec::from_iter((0..count).map(|_| Wire::connect(&scene.address))));
+        for (index, wire) in readers.iter_mut().enumerate() {
+            wire.expect("MULTI => +OK");
+            wire.pipeline(&vec![format!("GETRANGE small{} 1 -1", index % 32); 40]);
+        }
+        // In turn, so that the home has finished each transaction before the next arrives.
+        for (busy, reader) in busy.iter_mut().zip(&mut readers) {
+            _ = busy.send(&work).and_then(|()| reader.send("EXEC\r\n"));
+        }
+        readers.iter().for_each(wait_for_any_answer);
+    }
+    scene.assert_within_limit();
+}
+
+/// Stores tags that are as full as can be, and that meet in one page. Then lists them through a fresh gateway.
+fn list_full_tags(tags: usize, key_bytes: usize, value_bytes: usize) {
+    let mut scene = Scene::start();
+    let mut loader = Wire::connect(&spawn_gateway(&mut scene.pool, &["--timeout-ms", "60000"]));
+    let is_early = |tag: &String| client::HashSlot::of(tag.as_bytes()).0 < 8;
+    let value = "v".repeat(value_bytes);
+    for tag in (0..).map(|tag: u32| tag.to_string()).filter(is_early).take(tags) {
+        let pairs = (0..250).map(|index| format!(" {{{tag}}}{index:0key_bytes$} {value}"));
+        assert_eq!(loader.call(&format!("MSET{}", String::from_iter(pairs))), "+OK");
+    }
+    for _ in 0..2 {
+        let mut wires = Vec::from_iter((0..4).map(|_| Wire::connect(&scene.address)));
+        for (wire, command) in
+            wires.iter_mut().zip(["DBSIZE\r\n", "SCAN 0 COUNT 1000 MATCH none\r\n"].repeat(2))
+        {
+            wire.send(command).unwrap();
+        }
+        let replies = Vec::from_iter(wires.iter_mut().map(Wire::reply));
+        assert!(replies[0] == format!(":{}", 250 * tags + 1) && replies[1].starts_with("*2"), "{replies:?}");
+    }
+    scene.assert_within_limit();
+}
+
+#[test]
+fn a_scan_fetches_a_few_values_at_a_time() {
+    list_full_tags(18, 0, 32_000);
+}
+
+#[test]
+fn a_page_of_long_keys_is_short() {
+    list_full_tags(200, 1000, 1);
+}
+
+#[test]
 fn commands_that_need_no_pool_take_bounded_work() {
     let pool = Pool::start(&[]);
     Wire::connect(&pool.node("gateway0").addr).expect(&format!(
