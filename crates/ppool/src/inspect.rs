@@ -139,6 +139,11 @@ fn write_status(output: &mut impl Write, status: &Status, comparison: Comparison
         )?;
     } else if status.healthy && buckets_compared >= status.buckets {
         writeln!(output, "healthy   every key has three copies, on three boxes")?;
+    } else if status.healthy && buckets_compared == 0 {
+        writeln!(
+            output,
+            "UNSURE    every key has three boxes, but their copies could not be compared in time; try again"
+        )?;
     } else if status.healthy {
         writeln!(
             output,

@@ -54,13 +54,15 @@ impl Directory {
             path.display()
         );
         let directory = Directory { path: path.canonicalize()?, created, handle };
-        directory.clear_if_unformatted()?;
+        // Whoever has been here since may have used the secret and the certificates for boxes on other files.
+        let aside = directory.join(&format!("unfinished-{:08x}", rand::random::<u32>()));
+        directory.clear_if_unformatted(Some(&aside))?;
         Ok(directory)
     }
 
     /// Leaves no trace of a pool that never came to be.
     pub fn close(&self) -> Result<()> {
-        self.clear_if_unformatted()?;
+        self.clear_if_unformatted(None)?;
         if self.created {
             let _ = fs::remove_dir(&self.path); // fails if there is a pool in it
         }
@@ -154,7 +156,8 @@ impl Directory {
         (0..boxes).map(|index| self.region(index)).chain(others)
     }
 
-    fn clear_if_unformatted(&self) -> Result<()> {
+    /// All but the regions is moved `aside`, if that is given.
+    fn clear_if_unformatted(&self, aside: Option<&Path>) -> Result<()> {
         let Some(State { formatted: false, boxes, .. }) = self.state()? else { return Ok(()) };
         // They stay locked until they are gone.
         let regions = (0..boxes).filter_map(|index| lock_region(&self.region(index)).transpose());
@@ -172,6 +175,14 @@ impl Directory {
              lists them, or delete it, or choose another --dir",
             self.path.display()
         );
+        if let Some(aside) = aside {
+            for name in [POOL, CERTIFICATES, LOGS].into_iter().filter(|name| self.join(name).exists()) {
+                let moved =
+                    fs::create_dir_all(aside).and_then(|()| fs::rename(self.join(name), aside.join(name)));
+                moved.with_context(|| format!("cannot move {name} to {}", aside.display()))?;
+                tracing::warn!("an earlier `up` did not finish; its {name} is now in {}", aside.display());
+            }
+        }
         for path in self.files_of_new_pool(boxes).chain([self.join(STATE)]).filter(|path| path.exists()) {
             let removed = if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) };
             removed.with_context(|| format!("cannot remove {}", path.display()))?;

@@ -159,3 +159,15 @@ fn up_deletes_no_region_that_is_in_use_or_has_a_label() {
         assert!(Path::new(&pool.path(name)).exists());
     }
 }
+
+#[test]
+fn up_keeps_the_secret_of_a_pool_whose_regions_are_elsewhere() {
+    let mut pool = finished_by_hand();
+    let secret = fs::read(pool.path("pool.toml")).unwrap();
+    for name in ["box0", "box1", "box2"] {
+        fs::rename(pool.path(&format!("{name}.region")), pool.path(name)).unwrap();
+    }
+    pool.open(&["--box-size", "64M"]);
+    let mut entries = fs::read_dir(pool.path("")).unwrap().flatten();
+    assert!(entries.any(|entry| fs::read(entry.path().join("pool.toml")).is_ok_and(|kept| kept == secret)));
+}
