@@ -23,8 +23,10 @@ pub struct Noted {
 
 impl Noted {
     /// Those of `entries` that are `wanted`, but each transaction once for each tag. `blobs` has their blobs.
+    /// A [relic](Entry::as_relic) is left out, so that nobody tidies it up.
     pub fn all(entries: &[Entry], blobs: &[(Entry, Blob)], wanted: impl Fn(&Entry) -> bool) -> Vec<Noted> {
-        let mut firsts: Vec<&Entry> = entries.iter().filter(|it| it.part == 0 && wanted(it)).collect();
+        let mut firsts: Vec<&Entry> =
+            entries.iter().filter(|it| it.part == 0 && it.is_untidy() && wanted(it)).collect();
         firsts.sort_by_key(|first| (first.write.0, first.tag.0));
         firsts.dedup_by_key(|first| (first.write, first.tag));
         let noted = |first: &Entry| {
@@ -64,9 +66,7 @@ impl Update {
 
     /// The decisions that are anchored at the call's keys.
     pub(crate) fn decisions(&self) -> Vec<Noted> {
-        Noted::all(&self.entries, &self.blobs, |entry| {
-            entry.role == Role::Decision && entry.is_untidy() && self.is_named(entry)
-        })
+        Noted::all(&self.entries, &self.blobs, |entry| entry.role == Role::Decision && self.is_named(entry))
     }
 
     /// All intents in the bucket, and all decisions that say "committed".
