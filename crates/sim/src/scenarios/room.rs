@@ -7,7 +7,7 @@ use crate::ballast::Ballast;
 use crate::machine::Hang;
 
 /// The default timings, on three roomy boxes.
-fn adjust(recipe: &mut Recipe) {
+pub fn adjust(recipe: &mut Recipe) {
     make_roomy(recipe, 3, 1);
     (recipe.client.timing.space_patience, recipe.client.timeout) = (ms(1200), ms(2000));
     (recipe.client.timing.tick, recipe.client.timing.release_after) = (ms(1), ms(3000));
@@ -15,7 +15,7 @@ fn adjust(recipe: &mut Recipe) {
 }
 
 /// Puts values under new keys until the pool is full. Returns the keys that were stored.
-async fn fill(pool: &Pool, caller: &Caller, prefix: &str) -> Result<Vec<String>, String> {
+pub async fn fill(pool: &Pool, caller: &Caller, prefix: &str) -> Result<Vec<String>, String> {
     pool.auditor.is_hasty.set(true);
     let mut keys = Vec::new();
     loop {
@@ -28,7 +28,7 @@ async fn fill(pool: &Pool, caller: &Caller, prefix: &str) -> Result<Vec<String>,
     }
 }
 
-async fn delete_all(caller: &Caller, keys: &[String]) -> Result<(), String> {
+pub async fn delete_all(caller: &Caller, keys: &[String]) -> Result<(), String> {
     for key in keys {
         caller
             .server

@@ -1,0 +1,91 @@
+//! Calls that are still refused for want of room or amid a move. The README has each among its known issues.
+
+use client::Expiry;
+
+use super::room::{adjust, delete_all, fill};
+use super::*;
+
+/// One box has two replicas and the others one, so it is full when they are half empty.
+#[test]
+#[should_panic(expected = "one full box stops puts")]
+fn puts_do_without_a_box_that_is_too_small() {
+    let adjust = |recipe: &mut Recipe| {
+        adjust(recipe);
+        make_roomy(recipe, 5, 2);
+    };
+    play_on_seeds(1, adjust, async |pool, caller| {
+        fill(pool, &caller, "key").await?;
+        let is_full =
+            |model: &&Rc<ModelBox>| pool.anatomy(model).live_bytes() > pool.plan.capacity_bytes() * 3 / 4;
+        require(pool.network.boxes.iter().filter(is_full).count() > 1, "one full box stops puts")
+    });
+}
+
+/// One box has missed the writes and has no room for them. Then another is lost.
+#[test]
+#[should_panic(expected = "a delete has to copy its neighbours")]
+fn deletes_go_on_beside_a_lost_box_and_a_full_one_that_lags() {
+    play_on_seeds(1, adjust, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        let full = &pool.network.boxes[2];
+        full.process().pause_until(pool.world.now() + ms(5000));
+        let keys = Vec::from_iter((0..40).map(|index| format!("{{cart}}{index}")));
+        for key in &keys {
+            assert_eq!(caller.server.put(key.clone(), vec![1; 900]).await, Ok(()));
+        }
+        pool.world.sleep(ms(6000)).await;
+        hog(pool, &caller, full, |tier| tier > Tier::Repair);
+        pool.network.boxes[0].lose_power(&pool.world);
+        delete_all(&caller, &keys)
+            .await
+            .map_err(|error| format!("a delete has to copy its neighbours: {error}"))
+    });
+}
+
+#[test]
+#[should_panic(expected = "the intents of a delete do not fit")]
+fn a_small_pool_that_is_full_takes_the_largest_delete() {
+    play_on_seeds(1, adjust, async |pool, caller| {
+        let keys = fill(pool, &caller, "filler").await?;
+        let named = keys.clone();
+        let delete = move |update: &mut client::Update| named.iter().for_each(|key| _ = update.delete(key));
+        let outcome = caller.server.update(keys, delete).await;
+        require(outcome.is_ok(), "the intents of a delete do not fit")
+    });
+}
+
+#[test]
+#[should_panic(expected = "nobody sweeps for a get")]
+fn gets_of_expired_keys_go_on_with_no_meta_and_no_mender() {
+    play_on_seeds(1, adjust, async |pool, caller| {
+        assert_eq!(caller.server.put("{cart}stays", "x").await, Ok(()));
+        assert_eq!(caller.server.put_expiring("{cart}lapses", "x", Expiry::After(ms(1000))).await, Ok(()));
+        [Role::Meta, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
+        pool.world.sleep(ms(4000)).await;
+        pool.network.boxes.iter().for_each(|model| pool.anatomy(model).use_up_free_space());
+        require(caller.server.get("{cart}lapses").await == Ok(None), "nobody sweeps for a get")
+    });
+}
+
+/// The mender and the new box are lost as a move begins, and so is a box that stays.
+#[test]
+#[should_panic(expected = "a new replica has cost the old one its vote")]
+fn a_moving_key_is_served_by_its_two_sound_replicas() {
+    let adjust = |recipe: &mut Recipe| make_roomy(recipe, 4, 1);
+    play_on_seeds(1, adjust, async |pool, caller| {
+        assert_eq!(caller.server.put("key", "x").await, Ok(()));
+        let [leaving, dying] = [Replica::A, Replica::B].map(|it| box_of(pool, Bucket::default(), it));
+        let incoming = &pool.network.boxes[idle_box(&caller.server.node().map())?];
+        leave_request(&leaving, &Wish::Drain { address: leaving.address.clone() });
+        upon(pool, |pool, access, _| {
+            let is_moving =
+                |model| pool.map_on(model).is_some_and(|it| it.partitions[0].membership.moving().is_some());
+            let is_shown = raises_epoch(access) && pool.network.boxes.iter().all(|model| is_moving(model));
+            is_shown.then(|| access.sender.pause_until(pool.world.now() + ms(60_000))).is_some()
+        })
+        .await?;
+        pool.world.sleep(ms(300)).await;
+        [incoming, &dying].into_iter().for_each(|model| model.lose_power(&pool.world));
+        require(caller.server.get("key").await.is_ok(), "a new replica has cost the old one its vote")
+    });
+}
