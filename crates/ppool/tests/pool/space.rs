@@ -152,6 +152,7 @@ fn the_reserve_for_deletes_comes_back_after_small_deletes_have_cut_it_up() {
 
     // Each leaves a small record in the reserve, and a small hole elsewhere. No sweep offers those holes meanwhile.
     pool.freeze("meta0");
+    pool.freeze("mender0");
     let is_refused = |first: u32| {
         let deletes = (first..first + 64).step_by(2).map(|tag| words(format!("DEL {{{tag}}}a")));
         redis.pipeline(deletes).iter().any(|reply| reply.is_error("OOM"))
@@ -159,6 +160,7 @@ fn the_reserve_for_deletes_comes_back_after_small_deletes_have_cut_it_up() {
     assert!((0..pairs).step_by(64).any(is_refused), "the reserve was never used up");
     assert_eq!(redis.call(&["GET", "{cart}0"]), Reply::text("x"));
     pool.thaw("meta0");
+    pool.thaw("mender0");
 
     // Puts take whatever they are offered.
     write_until_full(&mut redis, |index| words(format!("SET {index} x")));
