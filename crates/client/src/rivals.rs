@@ -65,13 +65,15 @@ impl Rivals {
             self.own = None;
         }
         let deadline = batch.iter().filter(|call| call.is_open()).map(|call| call.deadline).min();
-        if let Some(((senior, _), deadline)) = self.senior.zip(deadline) {
+        if let Some(((senior, since), deadline)) = self.senior.zip(deadline) {
             // Its turn comes when it has waited about as long as the senior has. Until then it need not look often.
             let now = context.host.now();
             let turn_in = senior.waited().saturating_sub(self.waited(shared, batch, now));
             // But a put needs no turn once it is overtaken, or its condition is false. It looks out for that.
             let has_put = batch.iter().any(|call| matches!(call.needs, Needs::Nothing | Needs::Versions));
             let turn_in = if has_put { Duration::ZERO } else { turn_in };
+            // Nor may it sleep for long past the moment at which it would take the claim for one that was left behind.
+            let turn_in = turn_in.min((senior.waited() / 2).saturating_sub(now - since));
             let longest = turn_in.max(context.round_trip.get() * STAND_BACK_ROUND_TRIPS);
             let pause = context.host.jitter(longest.min(deadline.saturating_sub(now) / 4));
             Box::pin(context.host.sleep(pause)).await;
