@@ -8,7 +8,7 @@ In a backlog that is as old as the deadline one always does. So nothing was writ
 
 **Fix.** Once a call has cost its batch an attempt in that way, the batch refuses every call that would not outlast twice that attempt, and is filled up again from the queue (`drive`, `top_up`).
 
-**Tests.** `a_backlog_that_is_as_old_as_the_deadline_drains`: of 4,000 calls none was done before, and about 3,500 are now. With real processes, all calls were done again after the pause.
+**Tests.** `a_backlog_that_is_as_old_as_the_deadline_drains`: of 4,000 calls none is done without the fix, and over 3,000 with it. With real processes, all calls were done again after the pause.
 
 **Cost.** In a backlog, calls are refused some tens of milliseconds before their deadline.
 

@@ -28,3 +28,6 @@ the time that it was given: posts with little time left then ended unknown.
 **Still open.** The last row. A swap that has left cannot be called back, so if its answer and a view change take longer than the margin, the outcome is unknown. Margins of 12, 16 and 24
 round trips gave 31, 15 and 11 of 14,500 with the old lanes, and a longer one refuses more calls that would have been done. No margin ends it on a network whose delays have no bound.
 `no_write_ends_unknown_under_overload_on_a_very_uneven_network` is expected to fail. Left to try: passing a contended key's writes to one gateway, which ends the race.
+
+**A sibling.** After a crowd, a lone writer slept for the whole age of the claim that was left behind: over 1,000 round trips in 5 of 22 seeds of `a_crowd_leaves_no_long_pause_behind`.
+It now looks again by the time that it would give the claim up, and all 22 take under 400.

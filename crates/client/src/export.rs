@@ -112,16 +112,7 @@ pub async fn run(
     timeout: Duration,
     take: impl FnMut(Bytes, Item) -> bool,
 ) -> Result<Selection, ExportError> {
-    let give_up_at = shared.host().now() + timeout;
-    let collector = loop {
-        match Collector::post(shared, timeout).await {
-            // A grace may revoke leases that are only just made.
-            Err(ExportError::Read(_)) if shared.host().now() < give_up_at => {
-                shared.host().sleep(shared.context().timing.reconnect_every).await;
-            }
-            posted => break posted?,
-        }
-    };
+    let collector = Collector::post(shared, timeout).await?;
     let selection = Selection { geometry: shared.node.geometry, starts: BTreeMap::new() };
     let reader = Reader { shared, timeout };
     let export = Export { reader, collector: &collector, depth: depth.max(1), take, taken: 0, selection };
