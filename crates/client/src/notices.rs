@@ -1,15 +1,13 @@
 //! What a transaction's coordinator does for an [export](crate::export).
 //! It asks only boxes that its commit needs anyway: those of its anchor.
 
-use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use fabric::{Flush, Time};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use layout::{BoxId, Bucket, ExportBoard};
+use layout::{Bucket, ExportBoard};
 use protocol::{Replica, ReplicaSet};
 use replica::{Context, Fault, Retry, Step};
 
@@ -18,15 +16,6 @@ use crate::meet::Errand;
 
 /// A mark is tried in this many places before the table may count as full.
 const PROBES_MIN: u32 = 8;
-
-/// What a server remembers of exports. It only says when to wait, and for how long.
-#[derive(Default)]
-pub struct Notices {
-    /// The last box that was asked had a notice.
-    is_exporting: Cell<bool>,
-    /// The last notice of each box, and since when its beat has stood still.
-    seen: RefCell<BTreeMap<BoxId, (u64, Time)>>,
-}
 
 /// What a box's board says.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -71,3 +71,15 @@ pub fn majority(word: u64) -> u64 {
     let [a, b, c] = [0, 21, 42].map(|start| bits(word, start, 21));
     a & b | b & c | a & c
 }
+
+pub(crate) const LOCATOR_BITS: u32 = 16;
+
+/// A checksum of whole words: `hash 48 | locator 16`. The locator is the XOR of the positions of all bits that are set.
+#[inline]
+pub(crate) fn locating_checksum(seed: u64, bytes: &[u8]) -> u64 {
+    let parity = |word: u64| u64::from(word.count_ones() & 1);
+    let fold = |(all, rows), (index, word)| (all ^ word, rows ^ (index * parity(word)));
+    let (all, rows) = (0..).zip(words(bytes)).fold((0, 0), fold);
+    let positions = (0..64).fold(rows << 6, |sum, bit| sum ^ (bit * (all >> bit & 1)));
+    checksum(seed, bytes) << LOCATOR_BITS | u64::from(positions as u16)
+}

@@ -3,25 +3,14 @@
 //! Every sweep looks at each damaged header and list, and a box may have millions. So the last 16 bits of their checksum
 //! are a **locator**, which tells the bit. In a blob each bit is tried: at most 2^16, against a checksum of 64 bits.
 
-use crate::bits::{checksum, words};
+use crate::bits::{LOCATOR_BITS, words};
 use crate::geometry::{Bucket, Geometry};
 use crate::record::{Entry, Header, LENGTH_BITS, Parsed, header_checksum};
 
 /// The time of a search grows with the square of the length. At this length it takes some tens of milliseconds.
 const SEARCHED_BYTES_MAX: usize = 8 << 10;
-const LOCATOR_BITS: u32 = 16;
 
-/// A checksum of whole words: `hash 48 | locator 16`. The locator is the XOR of the positions of all bits that are set.
-#[inline]
-pub(crate) fn locating_checksum(seed: u64, bytes: &[u8]) -> u64 {
-    let parity = |word: u64| u64::from(word.count_ones() & 1);
-    let fold = |(all, rows), (index, word)| (all ^ word, rows ^ (index * parity(word)));
-    let (all, rows) = (0..).zip(words(bytes)).fold((0, 0), fold);
-    let positions = (0..64).fold(rows << 6, |sum, bit| sum ^ (bit * (all >> bit & 1)));
-    checksum(seed, bytes) << LOCATOR_BITS | u64::from(positions as u16)
-}
-
-/// The bits of which one may have flipped, if `bytes` begin with the [`locating_checksum`] of their rest, which is now `found`.
+/// The bits of which one may have flipped, if `bytes` begin with the [locating checksum](crate::bits::locating_checksum) of their rest, which is now `found`.
 pub(crate) fn suspects(bytes: &[u8], found: u64) -> impl Iterator<Item = usize> + use<> {
     let difference = words(bytes).next().unwrap_or_default() ^ found;
     let in_rest = (64 + usize::from(difference as u16)..bytes.len() * 8).step_by(1 << LOCATOR_BITS);

@@ -8,8 +8,8 @@
 //! A list for which no hole is large enough lies in pieces too, and the list of those is *nested*. So any bytes fit
 //! in any holes, and free space is one number.
 
-use crate::bits::{bits, words};
-use crate::flip::{locating_checksum, suspects, undo_flip};
+use crate::bits::{bits, locating_checksum, words};
+use crate::flip::{suspects, undo_flip};
 use crate::geometry::{Extent, Plan};
 use crate::head::RECORD_BYTES_MAX;
 

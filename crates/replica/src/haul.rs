@@ -5,21 +5,10 @@
 
 use layout::{BoxId, Entry};
 
-use crate::step::{Blobs, Step};
+use crate::step::{Haul, Step};
 
 /// One batch of reads has room for the largest value. On a slow link it has this many parts, so that it ends within a step.
 const SLOW_BATCH_PARTS: usize = 4;
-
-/// What a step knows of its large reads.
-#[derive(Default)]
-pub struct Haul {
-    /// One of them has got no answer in time, in this step or an earlier one.
-    is_slow: bool,
-    /// The blobs that were found sound, by box and address.
-    checked: Vec<(BoxId, Entry)>,
-    /// Between two steps, the blobs.
-    blobs: Blobs,
-}
 
 impl Haul {
     /// It rises as long as the reading gets on.

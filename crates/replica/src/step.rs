@@ -11,12 +11,11 @@ use std::task::{self, Poll};
 
 use bytes::Bytes;
 use fabric::{Ticket, Time};
-use layout::{Blob, Bucket, Entry, Geometry, Header, Map, Partition, Slot, Summary};
+use layout::{Blob, BoxId, Bucket, Entry, Geometry, Header, Map, Partition, Slot, Summary};
 use protocol::{Answer, Group, Heard, PerReplica, Rank, Replica, ReplicaSet, Stuck};
 use smallvec::SmallVec;
 
 use crate::context::Context;
-use crate::haul::Haul;
 use crate::heap::Demand;
 use crate::lease::Lease;
 use crate::node::{Era, Node};
@@ -94,6 +93,17 @@ pub struct Step {
     pub(crate) has_inherited: Cell<bool>,
     heard: RefCell<Heard>,
     pub(crate) sights: RefCell<PerReplica<Sight>>,
+}
+
+/// What a step knows of its large reads.
+#[derive(Default)]
+pub struct Haul {
+    /// One of them has got no answer in time, in this step or an earlier one.
+    pub(crate) is_slow: bool,
+    /// The blobs that were found sound, by box and address.
+    pub(crate) checked: Vec<(BoxId, Entry)>,
+    /// Between two steps, the blobs.
+    pub(crate) blobs: Blobs,
 }
 
 impl Step {
