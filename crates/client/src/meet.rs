@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fabric::Time;
 use futures::{StreamExt, stream};
-use layout::TransactionId;
+use layout::{TransactionId, Version};
 use protocol::transaction::{Decision, Effect, Verdict};
 use replica::Node;
 
@@ -32,6 +32,9 @@ const NOTES: Needs = Needs::Intents { values: false, notes: true };
 
 /// Orders transactions by age, the oldest first.
 pub type Seniority = (u64, TransactionId);
+
+/// See [`Update::pulse`].
+type Pulse = Option<Version>;
 
 /// A tag, by one of its keys, and what the last step on its bucket has left.
 pub type Place = (Bytes, Option<Trail>);
@@ -150,12 +153,17 @@ impl<'a> Errand<'a> {
 
     /// Reads a decision. If it `aborts`, a pending one is removed first. Unless the decision is then pending, the
     /// intents in the anchor's tag are dealt with in the same write.
-    async fn decision(self, id: TransactionId, anchor: &Bytes, aborts: bool) -> Result<Decision, Error> {
+    async fn decision(
+        self,
+        id: TransactionId,
+        anchor: &Bytes,
+        aborts: bool,
+    ) -> Result<(Decision, Pulse), Error> {
         let look = move |update: &mut Update| {
             let found = update.decision(id);
             let decision = if aborts { found.after_abort() } else { found };
             update.decide(id, decision);
-            decision
+            (decision, update.pulse(id))
         };
         self.repeatable(std::slice::from_ref(anchor), Needs::HEADER_ONLY, None, look).await
     }
@@ -165,38 +173,69 @@ impl<'a> Errand<'a> {
     }
 
     /// Does with an intent as its decision says.
-    async fn settle(self, intent: &Noted, aborts: bool) -> Result<Verdict, Error> {
+    async fn settle(self, intent: &Noted, aborts: bool) -> Result<(Verdict, Pulse), Error> {
         let anchor = intent.note.keys.first().ok_or(Error::Corrupt)?;
-        let verdict = self.decision(intent.id, anchor, aborts).await?.verdict();
+        let (decision, pulse) = self.decision(intent.id, anchor, aborts).await?;
+        let verdict = decision.verdict();
         if verdict != Verdict::Wait && layout::tag(anchor) != layout::tag(&intent.key) {
             self.carry_out(intent.id, (intent.key.clone(), None), verdict).await?;
         }
-        Ok(verdict)
+        Ok((verdict, pulse))
+    }
+
+    /// Whether the transaction of an intent is pending, and shows a sign of life in half of the time that is left.
+    async fn is_alive(self, intent: &Noted) -> Result<bool, Error> {
+        let (Verdict::Wait, before) = self.settle(intent, false).await? else { return Ok(false) };
+        let (host, patience) = (self.shared.host(), self.time_left()? / 2);
+        let until = host.now() + patience;
+        while host.now() < until {
+            self.pause(patience / PAUSES_MIN).await;
+            match self.settle(intent, false).await? {
+                (Verdict::Wait, pulse) if pulse == before => {}
+                (verdict, _) => return Ok(verdict == Verdict::Wait),
+            }
+        }
+        Ok(false)
     }
 
     /// Whether what was read beside these intents may be answered with. If not, it is worth reading again.
-    pub async fn are_pending(self, intents: &[Noted]) -> Result<bool, Error> {
-        let mut are_pending = true;
+    ///
+    /// A reader waits only for the keys that were closed at its first look. Whoever has closed one since reads a later time
+    /// than that at which the reader began, so the reader comes first.
+    pub async fn may_read_past(self, intents: &[Noted], is_first_look: bool) -> Result<bool, Error> {
+        let mut may_read = true;
         for intent in intents {
-            are_pending &= self.settle(intent, false).await? == Verdict::Wait;
+            if intent.closes && is_first_look {
+                self.wait_out(intent, None).await?;
+                may_read = false;
+            } else {
+                may_read &= self.settle(intent, false).await?.0 == Verdict::Wait;
+            }
         }
-        Ok(are_pending)
+        Ok(may_read)
     }
 
     /// Waits for the transaction of an intent to end, and aborts it if that takes long. Then the intent is gone.
     pub async fn wait_out(self, intent: &Noted, own: Option<Seniority>) -> Result<(), Error> {
-        let (host, round_trip) = (self.shared.host(), self.shared.context().round_trip.get());
-        // Its coordinator may be dead, and no call may fail for that.
+        let (host, context) = (self.shared.host(), self.shared.context());
+        let (began, round_trip) = (host.now(), context.round_trip.get());
+        // Its coordinator may be dead, and no call may fail for that. One that shows that it is alive gets longer.
         let mut patience = intent.note.patience.min(self.time_left()? / 4);
+        let mut limit = self.time_left()? * 2 / 3;
         if own.is_some_and(|own| own < (intent.note.began_ms, intent.id)) {
-            patience =
-                patience.min(self.shared.context().suspect_after().max(round_trip * YOUNGER_ROUND_TRIPS));
+            patience = patience.min(context.suspect_after().max(round_trip * YOUNGER_ROUND_TRIPS));
+            limit = patience;
         }
-        let began = host.now();
-        while self.settle(intent, host.now() - began >= patience).await? == Verdict::Wait {
-            let waited = host.now() - began;
-            let pause = host.jitter((round_trip * 2).max(waited / 2));
-            self.pause(pause.min(patience.saturating_sub(waited))).await;
+        let (mut aborts_at, mut last_pulse) = (began + patience, None);
+        while let (Verdict::Wait, pulse) = self.settle(intent, host.now() >= aborts_at).await? {
+            let now = host.now();
+            if last_pulse.replace(pulse).is_some_and(|last| last != pulse) {
+                aborts_at = (now + patience).min(began + limit);
+            }
+            let longest = (round_trip * 2).max((now - began) / 2);
+            // It must not miss the gap between two slow transactions.
+            let longest = if intent.closes { longest.min(context.suspect_after()) } else { longest };
+            self.pause(host.jitter(longest).min(aborts_at.saturating_sub(now))).await;
         }
         Ok(())
     }
@@ -234,7 +273,7 @@ impl<'a> Errand<'a> {
         Ok(())
     }
 
-    /// A get of a key that has an intent. It waits for no transaction, unless the key must expire first.
+    /// A get of a key that has an intent. It waits for no transaction, unless the key is closed or must expire first.
     pub async fn read_past(self, key: Bytes) -> Result<Found, Error> {
         let keys = [key.clone()];
         let look = move |update: &mut Update| {
@@ -244,21 +283,31 @@ impl<'a> Errand<'a> {
             (found, has_expired, update.effect_on_keys().map(|effect| (effect, update.intents())))
         };
         let needs = Needs::Intents { values: true, notes: true };
-        let mut times_blocked = 0;
+        let (mut times_blocked, mut is_first_look) = (0, true);
         loop {
             match self.repeatable(&keys, needs, None, look.clone()).await? {
                 (_, true, _) => self.clear(BLOCKED, &keys, None, &mut times_blocked).await?,
                 (found, _, None | Some((Effect::Keep, _))) => return Ok(found),
-                (found, _, Some((_, intents))) if self.are_pending(&intents).await? => return Ok(found),
+                (found, _, Some((_, intents))) if self.may_read_past(&intents, is_first_look).await? => {
+                    return Ok(found);
+                }
                 _ => {}
             }
+            is_first_look = false;
         }
     }
 
     /// Ends a transaction, by an abort if it is still pending, and removes all that it has left.
     pub async fn conclude(self, id: TransactionId, anchor: Bytes, others: Vec<Place>) -> Result<(), Error> {
-        let decision = self.decision(id, &anchor, true).await?;
+        let (decision, _) = self.decision(id, &anchor, true).await?;
         self.tidy_up(id, decision, (anchor, None), others).await
+    }
+
+    /// The same, for a coordinator that knows that no commit can take effect. Its other keys need not wait for the anchor's boxes.
+    pub async fn give_up(self, id: TransactionId, anchor: Bytes, others: Vec<Place>) -> Result<(), Error> {
+        let discards = self.tidy_up(id, Decision::Absent, (anchor.clone(), None), others);
+        let (aborted, discarded) = futures::future::join(self.decision(id, &anchor, true), discards).await;
+        aborted.and(discarded)
     }
 
     /// Removes all that a transaction has left, once it has ended as `decision` says. What fails is left to the mender.
@@ -298,11 +347,18 @@ impl Janitor {
             update.drop_orphans();
             (update.intents(), update.decisions())
         };
-        let (intents, decisions) = errand.repeatable(&[key], NOTES, None, look).await?;
+        let (mut intents, mut decisions) = errand.repeatable(&[key], NOTES, None, look).await?;
         let now_ms = self.0.context().clock.now().unix_ms();
         let is_old = |noted: &Noted| {
             Duration::from_millis(now_ms.abs_diff(noted.note.began_ms)) > noted.note.patience * 2 + timeout
         };
+        if let Some(slow) = intents.iter().find(|intent| intent.closes && is_old(intent)).cloned()
+            && errand.is_alive(&slow).await?
+        {
+            [&mut intents, &mut decisions]
+                .into_iter()
+                .for_each(|all| all.retain(|noted| noted.id != slow.id));
+        }
         let mut found = 0;
         for decision in decisions.into_iter().filter(is_old) {
             let others = decision.note.keys.into_iter().map(|key| (key, None)).collect();

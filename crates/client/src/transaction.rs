@@ -10,10 +10,13 @@
 //! intents are in, the change runs a second time, on keys that can no longer move. So a hot key makes no transaction
 //! begin again. Only an abort does, and the oldest transaction is aborted by no other until its patience is over.
 //!
+//! A change that reads the time and writes always runs a second time, once its intents have closed its keys.
+//!
 //! A change that only reads usually writes nothing: it is enough that every key is still the same afterwards. An
 //! error is an answer like any other. A run that fails has only read, and counts only if its keys were a snapshot.
 
 mod attempt;
+mod slow;
 
 use std::cell::Cell;
 use std::ops::ControlFlow;
@@ -25,7 +28,9 @@ use fabric::Time;
 use futures::channel::oneshot;
 use futures::future::select;
 use futures::{StreamExt, stream};
+use replica::PoolTime;
 
+pub use self::slow::run_slowly;
 use crate::call::Trail;
 use crate::error::Error;
 use crate::line::Places;
@@ -88,6 +93,8 @@ struct Run<T> {
     output: Result<T, Error>,
     /// `None` if it has only read.
     changes: Option<Changes>,
+    /// It has changes that depend on the time, so it counts only if its keys were closed when it ran.
+    must_close: bool,
 }
 
 /// What has been read of each tag, and the run on that.
@@ -359,7 +366,16 @@ impl Coordinator {
     }
 
     fn apply<T>(&self, excerpts: &[Excerpt], change: &mut impl FnMut(&mut Update) -> T) -> Run<T> {
-        let now = self.shared.context().clock.now();
+        self.apply_at(self.shared.context().clock.now(), excerpts, change)
+    }
+
+    fn apply_at<T>(
+        &self,
+        now: PoolTime,
+        excerpts: &[Excerpt],
+        change: impl FnOnce(&mut Update) -> T,
+    ) -> Run<T> {
+        let change = |update: &mut Update| (change(update), update.has_told_time());
         let bytes =
             |change: &KeyChange| if let KeyChange::Put { value, .. } = change { value.len() } else { 0 };
         let written_bytes =
@@ -368,7 +384,9 @@ impl Coordinator {
             Ok((_, Some(changes))) if written_bytes(&changes) > UPDATE_BYTES_MAX => {
                 Run::failed(TOO_MANY_BYTES)
             }
-            Ok((output, changes)) => Run { output: Ok(output), changes },
+            Ok(((output, told_time), changes)) => {
+                Run { output: Ok(output), must_close: told_time && changes.is_some(), changes }
+            }
             Err(error) => Run::failed(error),
         }
     }
@@ -376,6 +394,6 @@ impl Coordinator {
 
 impl<T> Run<T> {
     fn failed(error: Error) -> Run<T> {
-        Run { output: Err(error), changes: None }
+        Run { output: Err(error), changes: None, must_close: false }
     }
 }

@@ -36,6 +36,9 @@ struct Order {
     _turn: OwnedSemaphorePermit,
 }
 
+/// The right to start one helper.
+pub struct Turn(OwnedSemaphorePermit);
+
 pub struct Helpers {
     /// Each order has a turn, which bounds this queue.
     orders: mpsc::Sender<Order>,
@@ -74,13 +77,17 @@ impl Helpers {
         &self.tag_queues[HashSlot::of(key).index() % TAG_QUEUES]
     }
 
-    /// Waits for a turn, makes the job, and has it done.
-    pub async fn run<Job: Serialize, Output: DeserializeOwned>(
+    pub async fn turn(&self) -> Turn {
+        Turn(self.turns.clone().acquire_owned().await.expect("it is never closed"))
+    }
+
+    /// Has a job done.
+    pub async fn run<Output: DeserializeOwned>(
         &self,
-        job: impl FnOnce() -> Job,
+        Turn(_turn): Turn,
+        job: impl Serialize,
     ) -> Result<Output, Reply> {
-        let _turn = self.turns.clone().acquire_owned().await.map_err(|_| CANNOT_START)?;
-        let job = postcard::to_stdvec(&job()).map_err(|_| CANNOT_START)?;
+        let job = postcard::to_stdvec(&{ job }).map_err(|_| CANNOT_START)?;
         let (result, answer) = oneshot::channel();
         self.orders.send(Order { job, result, _turn }).map_err(|_| CANNOT_START)?;
         postcard::from_bytes(&answer.await.map_err(|_| CANNOT_START)??).map_err(|_| STOPPED)

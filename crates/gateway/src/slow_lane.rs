@@ -1,22 +1,22 @@
 //! Runs commands as one atomic step, even if their scripts need more than a serving thread can spare.
 //!
-//! It tries them in an update first. If a script is too slow for that, the update takes a snapshot instead. A
-//! [helper process](crate::helpers) runs the commands on that, and a second update writes what they changed if the keys
-//! are still the same. So no key is locked meanwhile, and a script that never ends changes nothing.
+//! It tries them in an update first. If a script is too slow for that, a [helper process](crate::helpers) runs the
+//! commands on a snapshot. If they may write, a transaction keeps their keys closed from the snapshot to the write. So they
+//! take effect at the time that they were told, and lose no race. A call that will wait no longer aborts that
+//! transaction, and they begin again.
 //!
-//! If the keys have changed it begins again, with the first try. A short script may have seemed slow by bad luck, and
-//! on a hot key it could never win from a snapshot.
-//!
-//! Of several that run on the same snapshot, only one could win. So a gateway's slow scripts on one tag take turns,
-//! from the snapshot to the write. Nothing else waits for that turn.
+//! A gateway's slow scripts on one tag take turns, so that they do not wait for each other with a helper in hand.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use fabric::Time;
 
 use crate::commands::{Request, apply_all, needs_of};
-use crate::draft::{Draft, Snapshot};
+use crate::draft::{Changes, Draft, Snapshot};
 use crate::helper_job::{Job, Outcome};
+use crate::helpers::Turn;
 use crate::reply::Reply;
 use crate::store::{Access, Footprint, Store};
 
@@ -26,32 +26,37 @@ const NO_TURN: Reply = Reply::fixed_error(
     "UNAVAILABLE this gateway has too many slow scripts at once; nothing was changed, try again",
 );
 const OVERTAKEN: Reply = Reply::fixed_error(
-    "UNAVAILABLE the keys of a slow script kept changing while it ran; nothing was changed, try again",
+    "UNAVAILABLE other commands would not wait for a slow script; nothing was changed, try again",
 );
 
 enum FirstTry {
     Done(Vec<Reply>),
-    TooSlow(Snapshot),
+    /// Commands that only read need no other look at their keys.
+    TooSlow(Option<Snapshot>),
 }
 
 impl Footprint for FirstTry {
     fn footprint_bytes(&self) -> usize {
         match self {
             FirstTry::Done(replies) => replies.footprint_bytes(),
-            // The job has a copy.
-            FirstTry::TooSlow(snapshot) => {
-                2 * snapshot.values.iter().flatten().map(|value| value.bytes.len()).sum::<usize>()
-            }
+            FirstTry::TooSlow(snapshot) => snapshot.footprint_bytes(),
         }
     }
 }
 
-fn first_try(requests: &[Request], draft: &mut Draft) -> Result<FirstTry, Reply> {
+impl Footprint for Snapshot {
+    fn footprint_bytes(&self) -> usize {
+        // The job has a copy.
+        2 * self.values.iter().flatten().map(|value| value.bytes.len()).sum::<usize>()
+    }
+}
+
+fn first_try(requests: &[Request], draft: &mut Draft, writes: bool) -> Result<FirstTry, Reply> {
     let before = draft.savepoint();
     match apply_all(requests, draft) {
         Err(Reply::Deferred) => {
             draft.roll_back(before);
-            Ok(FirstTry::TooSlow(draft.snapshot()))
+            Ok(FirstTry::TooSlow((!writes).then(|| draft.snapshot())))
         }
         outcome => outcome.map(FirstTry::Done),
     }
@@ -66,57 +71,54 @@ pub async fn run(
     precondition: impl Fn(&Draft) -> Result<(), Reply> + Clone + Send + Sync + 'static,
 ) -> Result<Vec<Reply>, Reply> {
     let began_at = store.worker.now();
-    let shared = &store.worker.shared;
+    let helpers = &store.worker.shared.helpers;
     let needs = needs_of(requests);
-    let mut turn = None;
+    let writes = needs.access == Access::Write && !keys.is_empty();
+    let (check, owned) = (precondition.clone(), requests.clone());
+    let change = move |draft: &mut Draft| check(draft).and_then(|()| first_try(&owned, draft, writes));
+    match store.update_any(needs, keys, change).await?? {
+        FirstTry::Done(replies) => return Ok(replies),
+        FirstTry::TooSlow(Some(snapshot)) => {
+            let turn = store.wait(began_at, helpers.turn(), NO_TURN).await?;
+            let (replies, _) = run_helper(store, began_at, turn, Job::new(requests, keys, &snapshot)).await?;
+            return store.charge(replies.footprint_bytes()).map(|()| replies);
+        }
+        FirstTry::TooSlow(None) => {}
+    }
+
+    let _turn_of_tag = store.wait(began_at, helpers.tag_queue(&keys[0]).lock(), NO_TURN).await?;
     for _ in 0..ATTEMPTS_MAX {
-        let check = precondition.clone();
-        let owned = requests.clone();
-        let change = move |draft: &mut Draft| check(draft).and_then(|()| first_try(&owned, draft));
-        let tried = store.update_any(needs, keys, change).await??;
-        let snapshot_bytes = tried.footprint_bytes();
-        let snapshot = match tried {
-            FirstTry::Done(replies) => return Ok(replies),
-            FirstTry::TooSlow(snapshot) => snapshot,
+        // Keys are closed only once a helper is free.
+        let turn = Cell::new(Some(store.wait(began_at, helpers.turn(), NO_TURN).await?));
+        let look = |draft: &mut Draft| precondition(draft).map(|()| draft.snapshot());
+        let think = async |snapshot: Result<Snapshot, Reply>| {
+            let turn = match turn.take() {
+                Some(turn) => turn,
+                None => store.wait(began_at, helpers.turn(), NO_TURN).await?,
+            };
+            let job = Job::new(requests, keys, &snapshot?);
+            run_helper(store, began_at, turn, job).await
         };
-
-        if let Some(key) = keys.first().filter(|_| needs.access == Access::Write && turn.is_none()) {
-            let queue = shared.helpers.tag_queue(key);
-            turn = queue.try_lock().ok();
-            if turn.is_none() {
-                // The scripts ahead will make it stale.
-                drop(snapshot);
-                store.account.refund(snapshot_bytes);
-                turn = Some(store.wait(began_at, queue.lock(), NO_TURN).await?);
-                continue;
-            }
-        }
-
-        shared.meters.slow_scripts.inc();
-        let job = || Job::new(requests, keys, &snapshot);
-        let outcome: Outcome = store.wait(began_at, shared.helpers.run(job), NO_TURN).await??;
-        let (replies, changes) = outcome.open()?;
-        let result_bytes = replies.footprint_bytes();
-        store.charge(result_bytes)?;
-        if changes.is_empty() {
-            return Ok(replies);
-        }
-
-        let check = precondition.clone();
-        let seen = Arc::new((snapshot, changes));
-        let commit = move |draft: &mut Draft| {
-            check(draft)?;
-            let (snapshot, changes) = &*seen;
-            let is_unchanged = draft.values() == snapshot.values;
-            if is_unchanged {
-                draft.apply_changes(changes);
-            }
-            Ok(Reply::from(is_unchanged))
+        let write = |draft: &mut Draft, outcome: Result<(Vec<Reply>, Changes), Reply>| {
+            let (replies, changes) = outcome?;
+            draft.apply_changes(&changes);
+            Ok(replies)
         };
-        if store.update_any(Access::Write.into(), keys, commit).await?? == Reply::from(true) {
-            return Ok(replies);
+        if let Some(answer) = store.update_slowly(keys, began_at, look, think, write).await? {
+            return answer;
         }
-        store.account.refund(result_bytes + snapshot_bytes);
     }
     Err(OVERTAKEN)
+}
+
+async fn run_helper(
+    store: &Store,
+    began_at: Time,
+    turn: Turn,
+    job: Job,
+) -> Result<(Vec<Reply>, Changes), Reply> {
+    let shared = &store.worker.shared;
+    shared.meters.slow_scripts.inc();
+    let outcome: Outcome = store.wait(began_at, shared.helpers.run(turn, job), NO_TURN).await??;
+    outcome.open()
 }

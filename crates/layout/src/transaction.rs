@@ -5,7 +5,7 @@
 //! ```text
 //! role       fingerprint         write             kind                    blob
 //! staged     the key's ^ 1       random            the value's             key    | one part of the new value
-//! intent     the key's ^ 2       the transaction   keep or replace         key    | note with the anchor
+//! intent     the key's ^ 2       the transaction   replaces 1, closes 1    key    | note with the anchor
 //! decision   the anchor's ^ id   the transaction   pending or committed    anchor | note with a key of each other tag
 //!
 //! note       began 8 | patience 4 | for each key: length 2, key
@@ -22,6 +22,9 @@ use crate::geometry::{Fingerprint, Geometry};
 use crate::record::{Blob, Entry, Role, ValueKind, WriteId};
 
 const RELIC: ValueKind = ValueKind(3);
+
+/// A bit of an intent's kind.
+const CLOSES: u8 = 2;
 
 /// A random number that names one attempt at a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -75,11 +78,21 @@ impl Entry {
 
     /// `None` unless this is an intent.
     pub fn effect(&self) -> Option<Effect> {
-        (self.role == Role::Intent).then_some(if self.kind.0 == 0 { Effect::Keep } else { Effect::Replace })
+        let effect = match self.kind.0 {
+            0 => Effect::Keep,
+            CLOSES => Effect::Close,
+            _ => Effect::Replace,
+        };
+        (self.role == Role::Intent).then_some(effect)
     }
 
-    pub fn set_effect(&mut self, effect: Effect) {
-        self.kind = ValueKind((effect == Effect::Replace).into());
+    /// Whether this is an intent that readers must wait for.
+    pub fn closes(&self) -> bool {
+        self.role == Role::Intent && self.kind.0 & CLOSES != 0
+    }
+
+    pub fn set_effect(&mut self, replaces: bool, closes: bool) {
+        self.kind = ValueKind(u8::from(replaces) | if closes { CLOSES } else { 0 });
     }
 
     /// `None` unless this is a decision.

@@ -2,7 +2,7 @@
 //!
 //! The model of one bucket shows that a bucket is linearizable, so here each read or write of one is a single action.
 //! Two coordinators run beside somebody who tidies up, and in some company: a plain writer and a reader of snapshots,
-//! or somebody who meets intents.
+//! or somebody who meets intents, or a clock and gets.
 //! Any of them may stop for good at any point. A coordinator's write may get no answer, and land later.
 //!
 //! What each key ought to hold changes at each commit and at each plain write, and every answer is compared with that.
@@ -33,6 +33,9 @@ pub enum Flaw {
     DecisionRemovedFirst,
     DiscardsAnyIntent,
     SnapshotLooksOnce,
+    GivesUpInDoubt,
+    TimeReadBeforeIntents,
+    GetPassesClosedKey,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -51,6 +54,12 @@ struct Coordinator {
     is_on_its_way: bool,
     told: Option<Fate>,
     has_committed: bool,
+    /// It will send no commit, and may discard its intents.
+    has_given_up: bool,
+    /// Its change depends on the time, so its intents close their keys.
+    closes: bool,
+    /// Whether the hour had struck when it read the clock.
+    was_late: Option<bool>,
 }
 
 /// Somebody who has met the intent of a transaction on a key.
@@ -69,6 +78,7 @@ enum Company {
     Meetings,
     PlainCalls,
     LostAnswers,
+    Clock,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -83,6 +93,10 @@ struct World {
     /// What a snapshot has read, and whether those values have ever been the truth together since.
     snapshot: (Vec<Value>, bool),
     has_plain_write: bool,
+    /// The hour has struck.
+    is_late: bool,
+    /// What a get has found since then.
+    seen_late: [Option<Value>; 2],
     truth: [Value; 2],
     violation: Option<&'static str>,
 }
@@ -103,6 +117,10 @@ enum Action {
     Tidy,
     Put(usize),
     Snapshot,
+    GiveUp(usize, usize),
+    Strike,
+    ReadClock,
+    Get(usize),
 }
 
 struct Transactions(Option<Flaw>);
@@ -136,7 +154,9 @@ impl World {
         self.decisions[transaction] = decision;
         self.carry_out(transaction, transaction, decision.verdict());
         if decision == Decision::Committed && before != decision {
-            let Coordinator { writes, read, has_committed, .. } = self.coordinators[transaction];
+            let Coordinator { writes, read, has_committed, was_late, .. } = self.coordinators[transaction];
+            let was_missed = KEYS.into_iter().any(|key| writes[key] && self.seen_late[key].is_some());
+            self.require(was_late != Some(false) || !was_missed, "a transaction commits in the past");
             self.require(!has_committed, "a transaction commits twice");
             self.require(read == self.truth.map(Some), "a transaction commits on values that have changed");
             KEYS.into_iter()
@@ -161,7 +181,8 @@ impl World {
             coordinator.read[key] = Some(self.keys[key].value);
         }
         coordinator.has_intent[key] = true;
-        let effect = if coordinator.writes[key] { Effect::Replace } else { Effect::Keep };
+        let keep = if coordinator.closes { Effect::Close } else { Effect::Keep };
+        let effect = if coordinator.writes[key] { Effect::Replace } else { keep };
         if effect == Effect::Replace || flaw != Some(Flaw::NoIntentForReads) {
             self.keys[key].intent = Some((transaction, effect));
         }
@@ -169,6 +190,16 @@ impl World {
             self.decisions[transaction] = Decision::Pending;
         }
         Some(())
+    }
+
+    /// A get after the hour. It passes a pending intent, unless that has closed the key.
+    fn get(&mut self, key: usize, flaw: Option<Flaw>) -> Option<()> {
+        let Key { value, intent } = self.keys[key];
+        let passes = |(transaction, _): (usize, Effect)| {
+            let is_open = !self.coordinators[transaction].closes || flaw == Some(Flaw::GetPassesClosedKey);
+            is_open && self.decisions[transaction].verdict() == Verdict::Wait
+        };
+        (self.is_late && intent.is_none_or(passes)).then(|| self.seen_late[key] = Some(value))
     }
 
     /// Reads each key, and then each again.
@@ -205,15 +236,21 @@ impl Model for Transactions {
             company,
             keys: Default::default(),
             decisions: [Decision::Absent; 2],
-            coordinators: writes.map(|writes| Coordinator { writes, ..Default::default() }),
+            coordinators: TRANSACTIONS.map(|one| Coordinator {
+                writes: writes[one],
+                closes: one == 0 && company == Company::Clock,
+                ..Default::default()
+            }),
             meeting: None,
             tidying: None,
             snapshot: Default::default(),
             has_plain_write: false,
+            is_late: false,
+            seen_late: [None; 2],
             truth: Default::default(),
             violation: None,
         };
-        let companies = [Company::Meetings, Company::PlainCalls, Company::LostAnswers];
+        let companies = [Company::Meetings, Company::PlainCalls, Company::LostAnswers, Company::Clock];
         let pairs = choices.into_iter().flat_map(|one| choices.map(|other| [one, other]));
         pairs.flat_map(|writes| companies.map(|company| world(company, writes))).collect()
     }
@@ -227,10 +264,18 @@ impl Model for Transactions {
         actions.push(Tidy);
         match world.company {
             Company::Meetings => {
-                actions.extend([Meet(0), Meet(1), ReadDecision, CarryOut, Abort(0), Abort(1)])
+                actions.extend([Meet(0), Meet(1), ReadDecision, CarryOut, Abort(0), Abort(1), GiveUp(0, 1)])
             }
             Company::PlainCalls => actions.extend([Put(0), Put(1), Snapshot]),
-            Company::LostAnswers => actions.extend([CommitWithoutAnswer(0), LateCommit(0), Put(1), Abort(0)]),
+            Company::LostAnswers => actions.extend([
+                CommitWithoutAnswer(0),
+                LateCommit(0),
+                Put(1),
+                Abort(0),
+                GiveUp(0, 0),
+                GiveUp(0, 1),
+            ]),
+            Company::Clock => actions.extend([Strike, ReadClock, Get(0), Get(1), Abort(0)]),
         }
     }
 
@@ -238,7 +283,11 @@ impl Model for Transactions {
         let mut world = before.clone();
         let may_commit = |one: usize| {
             let coordinator = before.coordinators[one];
-            coordinator.has_intent == [true; 2] && coordinator.told.is_none()
+            let has_run = !coordinator.closes || coordinator.was_late.is_some();
+            coordinator.has_intent == [true; 2]
+                && has_run
+                && coordinator.told.is_none()
+                && !coordinator.has_given_up
         };
         match action {
             // Both at once, for the intents come only later.
@@ -294,6 +343,20 @@ impl Model for Transactions {
                 (world.keys[key].value, world.truth[key]) = (Value::Plain, Value::Plain);
             }
             Action::Snapshot => world.snapshot(self.0)?,
+            Action::GiveUp(one, key) => {
+                let Coordinator { in_doubt, told, .. } = world.coordinators[one];
+                (told.is_none() && (!in_doubt || self.0 == Some(Flaw::GivesUpInDoubt))).then_some(())?;
+                world.coordinators[one].has_given_up = true;
+                world.carry_out(key, one, Verdict::Discard);
+            }
+            Action::Strike => world.is_late = true,
+            Action::ReadClock => {
+                let coordinator = &mut world.coordinators[0];
+                let is_due =
+                    coordinator.has_intent == [true; 2] || self.0 == Some(Flaw::TimeReadBeforeIntents);
+                is_due.then(|| coordinator.was_late.get_or_insert(world.is_late))?;
+            }
+            Action::Get(key) => world.get(key, self.0)?,
             _ => return None,
         }
         for Coordinator { told, has_committed, .. } in world.coordinators {
@@ -349,6 +412,9 @@ fn each_rule_about_order_is_needed() {
         DecisionRemovedFirst,
         DiscardsAnyIntent,
         SnapshotLooksOnce,
+        GivesUpInDoubt,
+        TimeReadBeforeIntents,
+        GetPassesClosedKey,
     ];
     for flaw in flaws {
         assert!(search(Some(flaw), 2).is_some_and(|failure| !failure.contains("never both")), "{flaw:?}");

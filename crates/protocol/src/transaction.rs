@@ -11,11 +11,16 @@
 //! An intent is no lock. Whoever meets one reads its decision, and does as the [`Verdict`] says. Anybody may **abort**
 //! a pending transaction at any time, by removing its decision. So clocks decide only when to stop waiting.
 //!
+//! A change that depends on the time must take effect at that time, and not at its commit. So its intents **close** their
+//! keys: a reader then waits too, or aborts it. It reads the clock only when all are in. From then until the commit nobody
+//! has seen or changed its keys, so nobody can tell the two instants apart.
+//!
 //! # Why transactions are strictly serializable
 //!
 //! **A decision is made once.** It is written once, as pending, and both the commit and an abort need it to be pending.
 //!
-//! **While it is pending, all its intents stay.** So at the commit every key is as the coordinator read it.
+//! **While it is pending, all its intents stay.** So at the commit every key is as the coordinator read it. Only a
+//! coordinator that knows that no commit of its own can take effect may discard them sooner.
 //!
 //! **A committed decision is removed only after all its intents.** So if somebody sees an intent, and later finds no
 //! decision, either the transaction was aborted or that intent is gone. Removing that very intent is right in both cases.
@@ -27,6 +32,8 @@ use crate::doubt::Fate;
 pub enum Effect {
     /// Nothing. The transaction only reads the key.
     Keep,
+    /// Nothing either, but it has closed the key, and may yet choose to replace it.
+    Close,
     /// The key gets the value that is staged beside it. If none is, the key is deleted.
     Replace,
 }
@@ -34,7 +41,7 @@ pub enum Effect {
 impl Effect {
     /// Whether a call must learn the intent's fate first. `changes` says that the call changes the key, or expires it.
     pub fn blocks(self, changes: bool) -> bool {
-        changes || self == Effect::Replace
+        changes || self != Effect::Keep
     }
 }
 
@@ -52,7 +59,8 @@ pub enum Decision {
 /// What to do about an intent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Verdict {
-    /// Leave it. The value that was seen beside it was the key's value at that time, so a get may answer with that.
+    /// Leave it. The value that was seen beside it was the key's value at that time, so a get may answer with that,
+    /// unless the key was closed before the get began.
     Wait,
     /// Carry out its effect and remove it, if it is still there.
     Apply,

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fabric::Time;
@@ -20,8 +21,10 @@ const NAMES_TOO_LONG: Error =
     Error::Invalid("the keys of an update across tags are too long together; split it into several");
 
 /// One attempt. It has a decision of its own.
-struct Attempt {
-    id: TransactionId,
+pub(super) struct Attempt {
+    pub id: TransactionId,
+    /// Whether the intents that it writes from now on close their keys.
+    pub closes: Cell<bool>,
     intent_note: Bytes,
     decision_note: Bytes,
     /// From then on, others may have lost patience and aborted it.
@@ -35,6 +38,9 @@ struct Part {
     changes: Rc<[KeyChange]>,
     kept_bytes: Rc<Cell<usize>>,
 }
+
+/// The output of the change's last run, and whether that has changes, which are then staged.
+pub(super) type Prepared<T> = (Result<T, Error>, bool);
 
 /// How an attempt has ended that got all its intents in.
 enum Ending {
@@ -65,16 +71,29 @@ impl Coordinator {
         if run.changes.is_some() {
             notices::await_hold(self.errand(), &self.tags[0].keys[0]).await?;
         }
-        let attempt = self.new_attempt()?;
+        let attempt = self.new_attempt(Duration::ZERO)?;
         let prepared = self.prepare(&attempt, &mut excerpts, run, change).await;
         drop(excerpts);
+        self.end(&attempt, prepared).await
+    }
+
+    /// Commits what has been prepared, and has the attempt tidied up.
+    pub(super) async fn end<T>(
+        &self,
+        attempt: &Attempt,
+        prepared: Result<Prepared<T>, Error>,
+    ) -> Result<Option<Result<T, Error>>, Error> {
         let ending = match prepared {
-            Ok((output, true)) => Ok((output, self.commit(&attempt).await)),
+            Ok((output, true)) => Ok((output, self.commit(attempt).await)),
             Ok((output, false)) => self.confirm(attempt.id).await.map(|fate| (output, Ok(fate))),
             Err(error) => Err(error),
         };
-        let has_committed = matches!(ending, Ok((_, Ok(Ending::Committed))));
-        self.tidy_up(attempt.id, has_committed);
+        let fate = match ending {
+            Ok((_, Ok(Ending::Committed))) => Fate::Applied,
+            Ok((_, Err(Error::Unknown))) => Fate::Unknown,
+            _ => Fate::Dropped,
+        };
+        self.tidy_up(attempt.id, fate);
         Ok(match ending? {
             (output, Ok(Ending::Committed | Ending::OnlyRead)) => Some(output),
             (_, Ok(Ending::Aborted)) => None,
@@ -82,12 +101,12 @@ impl Coordinator {
         })
     }
 
-    fn new_attempt(&self) -> Result<Attempt, Error> {
+    pub(super) fn new_attempt(&self, patience_min: Duration) -> Result<Attempt, Error> {
         let (host, began_ms) = (self.shared.host(), self.began_ms);
         // It grows with each attempt, so that even a large transaction gets the time that it needs.
         let patience =
             (self.shared.context().suspect_after() + (host.now() - self.began_work.get())) * PATIENCE_FACTOR;
-        let patience = patience.min(self.deadline.saturating_sub(self.began));
+        let patience = patience.max(patience_min).min(self.deadline.saturating_sub(self.began));
         let note = |tags: &[Tag]| {
             Note { began_ms, patience, keys: tags.iter().map(|tag| tag.keys[0].clone()).collect() }.encode()
         };
@@ -98,22 +117,24 @@ impl Coordinator {
         // The lowest bits tell the entries of a key apart.
         Ok(Attempt {
             id: TransactionId(host.random().max(4)),
+            closes: Cell::new(false),
             intent_note,
             decision_note,
             overdue_at: host.now() + patience,
         })
     }
 
-    /// Writes the decision and all intents. Returns the output of the change's last run, and whether that has changes.
+    /// Writes the decision and all intents.
     async fn prepare<T>(
         &self,
         attempt: &Attempt,
         excerpts: &mut [Excerpt],
         run: Run<T>,
         change: &mut impl FnMut(&mut Update) -> T,
-    ) -> Result<(Result<T, Error>, bool), Error> {
+    ) -> Result<Prepared<T>, Error> {
         let has_changes = run.changes.is_some();
-        let changes = run.changes.unwrap_or_else(|| self.no_changes());
+        attempt.closes.set(run.must_close);
+        let mut changes = run.changes.filter(|_| !run.must_close).unwrap_or_else(|| self.no_changes());
         let mut groups = self.tags_by_bucket();
         let (mut newer, refusal) = self.stage_all(attempt, &mut groups, excerpts, &changes).await?;
         if let Some(refusal) = refusal {
@@ -129,11 +150,27 @@ impl Coordinator {
             refusal.map_or(Ok(()), Err)?;
             newer.extend(more);
         }
-        if !refresh(excerpts, newer) && refusal.is_none() {
+        if !refresh(excerpts, newer) && refusal.is_none() && !run.must_close {
             return Ok((run.output, has_changes));
         }
         drop(run.output);
-        let run = self.apply(excerpts, change);
+        let mut run = self.apply(excerpts, change);
+        if run.must_close && !attempt.closes.replace(true) {
+            changes = self.no_changes();
+            let close = async |number| self.stage(attempt, &[number], None, &changes).await;
+            self.for_each(0..self.tags.len(), close).await?;
+            run = self.apply(excerpts, change);
+        }
+        self.stage_again(attempt, &changes, run).await
+    }
+
+    /// Stages the `run` on keys that have their intents, in place of the `changes` that those have.
+    pub(super) async fn stage_again<T>(
+        &self,
+        attempt: &Attempt,
+        changes: &Changes,
+        run: Run<T>,
+    ) -> Result<Prepared<T>, Error> {
         let Some(new_changes) = run.changes else { return Ok((run.output, false)) };
         let only_keeps = |changes: &[KeyChange]| changes.iter().all(|it| matches!(it, KeyChange::Keep));
         let due =
@@ -148,12 +185,12 @@ impl Coordinator {
         }
     }
 
-    fn no_changes(&self) -> Changes {
+    pub(super) fn no_changes(&self) -> Changes {
         self.tags.iter().map(|tag| vec![KeyChange::Keep; tag.keys.len()].into()).collect()
     }
 
     /// Gives `groups` their first intents, until one is refused. It leaves in `groups` those that have got none.
-    async fn stage_all(
+    pub(super) async fn stage_all(
         &self,
         attempt: &Attempt,
         groups: &mut Vec<Vec<usize>>,
@@ -184,7 +221,7 @@ impl Coordinator {
     ///
     /// The witness of an absent key is its bucket's last change. So all tags of a bucket get their first intents in one
     /// write, or the transaction could not tell its own change from a key that has come and gone.
-    fn tags_by_bucket(&self) -> Vec<Vec<usize>> {
+    pub(super) fn tags_by_bucket(&self) -> Vec<Vec<usize>> {
         let map = self.shared.node.map();
         let bucket_of = |(number, tag): (usize, &Tag)| (map.locate(&tag.keys[0]).0.to_word(), number);
         let mut tags = Vec::from_iter(self.tags.iter().enumerate().map(bucket_of));
@@ -205,6 +242,7 @@ impl Coordinator {
         changes: &Changes,
     ) -> Result<Vec<Newer>, Error> {
         let (id, note, meter) = (attempt.id, attempt.intent_note.clone(), self.meter.clone());
+        let closes = attempt.closes.get();
         let decision_note = (group[0] == 0 && read.is_some()).then(|| attempt.decision_note.clone());
         // Whoever has no intent yet is in nobody's way, and need not hurry anybody.
         let own: Option<Seniority> = decision_note.is_none().then_some((self.began_ms, id));
@@ -227,8 +265,8 @@ impl Coordinator {
             });
             let newer = newer.into_iter().collect::<Result<Vec<_>, Error>>()?;
             update.for_each_tag(|index, update| match (&newer[index], &parts[index].changes) {
-                (None, changes) => update.stage(id, &note, changes),
-                (Some(_), changes) => update.stage(id, &note, &vec![KeyChange::Keep; changes.len()]),
+                (None, changes) => update.stage(id, &note, changes, closes),
+                (Some(_), changes) => update.stage(id, &note, &vec![KeyChange::Keep; changes.len()], closes),
             });
             decision_note.iter().for_each(|note| update.begin_transaction(id, note.clone()));
             Ok(newer.into_iter().flatten().collect())
@@ -276,16 +314,17 @@ impl Coordinator {
     }
 
     /// Starts a task that removes all that an attempt has left. It has a timeout of its own.
-    fn tidy_up(&self, id: TransactionId, has_committed: bool) {
+    fn tidy_up(&self, id: TransactionId, fate: Fate) {
         let shared = self.shared.clone();
         let anchor = self.tags[0].place();
         let others = self.tags[1..].iter().map(Tag::place).collect();
         let deadline = shared.host().now() + shared.timeout;
         self.shared.spawn_awaited(async move {
             let errand = Errand::new(&shared, deadline);
-            _ = match has_committed {
-                true => errand.tidy_up(id, Decision::Committed, anchor, others).await,
-                false => errand.conclude(id, anchor.0, others).await,
+            _ = match fate {
+                Fate::Applied => errand.tidy_up(id, Decision::Committed, anchor, others).await,
+                Fate::Dropped => errand.give_up(id, anchor.0, others).await,
+                Fate::Unknown => errand.conclude(id, anchor.0, others).await,
             };
         });
     }

@@ -4,7 +4,7 @@
 //! reserve for deletes, and a full pool still lets keys of several tags be deleted together.
 
 use bytes::Bytes;
-use layout::{Blob, Entry, Fingerprint, Note, Role, TransactionId, WriteId, intent_on};
+use layout::{Blob, Entry, Fingerprint, Note, Role, TransactionId, Version, WriteId, intent_on};
 use protocol::transaction::{Decision, Effect, Verdict};
 
 use super::{KeyChange, Update, assemble};
@@ -19,6 +19,8 @@ pub struct Noted {
     /// The key of an intent, or the anchor of a decision.
     pub key: Bytes,
     pub note: Note,
+    /// See [`Entry::closes`].
+    pub closes: bool,
 }
 
 impl Noted {
@@ -33,7 +35,12 @@ impl Noted {
             let (_, blob) = blobs.iter().find(|(held, _)| held.same_blob(first))?;
             let parts = entries.iter().filter(|part| part.fingerprint == first.fingerprint);
             let note = Note::decode(&assemble(blobs, parts))?;
-            Some(Noted { id: first.transaction()?, key: Bytes::copy_from_slice(&blob.key), note })
+            Some(Noted {
+                id: first.transaction()?,
+                key: Bytes::copy_from_slice(&blob.key),
+                note,
+                closes: first.closes(),
+            })
         };
         firsts.into_iter().map(|first| noted(first).expect("a note was fetched, and is sound")).collect()
     }
@@ -100,6 +107,22 @@ impl Update {
         of_id.filter_map(Entry::decision).next().unwrap_or(Decision::Absent)
     }
 
+    /// Changes each time that a coordinator shows that it is alive.
+    pub(crate) fn pulse(&self, id: TransactionId) -> Option<Version> {
+        self.entries.iter().find(|entry| is_decision_of(entry, id)).map(|entry| entry.version)
+    }
+
+    /// Changes the [pulse](Update::pulse) of a pending decision. Returns whether it is pending.
+    pub(crate) fn beat(&mut self, id: TransactionId) -> bool {
+        let is_pending = self.decision(id) == Decision::Pending;
+        if is_pending {
+            let version = self.version;
+            self.entries.iter_mut().filter(|it| is_decision_of(it, id)).for_each(|it| it.version = version);
+            self.note_change();
+        }
+        is_pending
+    }
+
     /// Writes a pending decision, anchored at the call's first key.
     pub(crate) fn begin_transaction(&mut self, id: TransactionId, note: Bytes) {
         let anchor = self.keys[0].clone();
@@ -141,7 +164,7 @@ impl Update {
     }
 
     /// Puts an intent beside each of the call's keys, in place of this transaction's earlier ones. They must have no other.
-    pub(crate) fn stage(&mut self, id: TransactionId, note: &Bytes, changes: &[KeyChange]) {
+    pub(crate) fn stage(&mut self, id: TransactionId, note: &Bytes, changes: &[KeyChange], closes: bool) {
         self.staging = Some(id);
         for (named, change) in self.keys.clone().into_iter().zip(changes) {
             let key = named.1;
@@ -150,8 +173,11 @@ impl Update {
                 let intent = Entry { write: id.into(), ..Entry::default() };
                 self.insert_in_role(Role::Intent, named.clone(), intent, note.clone());
             }
-            let effect = if matches!(change, KeyChange::Keep) { Effect::Keep } else { Effect::Replace };
-            self.entries.iter_mut().filter(|it| is_intent_on(it, key)).for_each(|it| it.set_effect(effect));
+            let replaces = !matches!(change, KeyChange::Keep);
+            self.entries
+                .iter_mut()
+                .filter(|it| is_intent_on(it, key))
+                .for_each(|it| it.set_effect(replaces, closes));
             self.note_change();
             if let &KeyChange::Put { ref value, kind, expires_at_ms } = change {
                 let write = self.new_write();

@@ -2,11 +2,15 @@
 
 use std::time::Duration;
 
-use client::{Error, Server, Update};
+use client::internal::Reading;
+use client::{Error, Increment, Server, Update};
 
 use super::transactions::{another_server, in_pairs};
 use super::*;
 use crate::pool::Node;
+
+/// A transaction on two tags swaps at least this many heads, with its tidying up.
+const SWAPS_MIN: usize = 10;
 
 /// A call whose server has fallen asleep.
 pub struct Sleeper<T> {
@@ -120,5 +124,84 @@ fn a_key_that_comes_and_goes_beside_another_tag_of_the_transaction_is_noticed() 
             require(is_sold != is_disturbed, &format!("disturbed: {is_disturbed}, and sold: {is_sold}"))?;
         }
         Ok(())
+    });
+}
+
+/// A bid counts if it comes in time. Once a get has found none after the end, none can still be accepted.
+#[test]
+fn a_transaction_that_reads_the_time_does_not_take_effect_long_after_it() {
+    play_on(be_patient, async |pool, Caller { server, .. }| {
+        let mut accepted = 0;
+        for nth in 1..=SWAPS_MIN {
+            said(server.delete("best").await)?;
+            let end = server.now() + ms(400);
+            let bid =
+                move |update: &mut Update| (update.now() < end).then(|| update.put("best", "1")).is_some();
+            let bid = async move |server: Server| server.update(["auction", "best"], bid).await;
+            let sleeper = Sleeper::begin(pool, nth, ms(900), bid).await?;
+            pool.world.sleep(ms(600)).await;
+            let was_counted = said(server.get("best").await)?.is_some();
+            let outcome = sleeper.outcome(pool).await?;
+            let is_stored = said(server.get("best").await)?.is_some();
+            require(
+                is_stored == was_counted,
+                &format!("a bid took effect after the end, and was told {outcome:?}"),
+            )?;
+            accepted += usize::from(is_stored);
+        }
+        require(accepted < SWAPS_MIN, "no bid was late")
+    });
+}
+
+/// Each takes far longer than a silent box is waited for. If they ran together, they would abort each other.
+#[test]
+fn large_transactions_of_one_server_keep_their_line() {
+    let adjust = |recipe: &mut Recipe| {
+        be_patient(recipe);
+        // A transaction then makes one call at a time.
+        (recipe.client.calls_max, recipe.client.timeout) = (16, ms(60_000));
+    };
+    play_on_seeds(3, adjust, async |pool, Caller { server, .. }| {
+        kill_all(pool, Role::Mender);
+        let set_many = async |first: usize| {
+            let keys = Vec::from_iter((first..100).map(|number| format!("k{number:02}")));
+            server.update(keys.clone(), move |update| keys.iter().for_each(|key| update.put(key, "1"))).await
+        };
+        futures::future::join_all([0, 30, 60].map(set_many)).await.into_iter().try_for_each(said)?;
+        require(server.stats().transactions_repeated == 0, "a transaction was aborted")
+    });
+}
+
+/// It takes far longer than the mender would leave a dead one alone, and than a writer would wait for that.
+#[test]
+fn a_slow_update_that_is_alive_is_waited_for_and_a_dead_one_is_not() {
+    async fn add_slowly(server: Server, nap: Duration) -> Result<Option<()>, Error> {
+        let reading = Reading { values: true, may_write: true, may_keep: Box::new(|_| true) };
+        let think = async |count: i64| {
+            server.node().context.host.sleep(nap).await;
+            count + 10
+        };
+        let write = |update: &mut Update, sum: i64| update.put("count", sum.to_string());
+        let look = |update: &mut Update| number(update, "count");
+        server.update_slowly(vec!["count".into()], reading, Duration::ZERO, look, think, write).await
+    }
+    let adjust = |recipe: &mut Recipe| {
+        be_patient(recipe);
+        recipe.mender.timeout = ms(400);
+    };
+    play_on_seeds(3, adjust, async |pool, Caller { server, .. }| {
+        let slow = Sleeper::begin(pool, 3, ms(1), async |server| add_slowly(server, ms(2500)).await).await?;
+        let sum = said(server.increment("count", 1, 0..=100).await)?;
+        require(sum == Increment::Done(11) && slow.outcome(pool).await? == Ok(Some(())), "it was aborted")?;
+
+        kill_all(pool, Role::Mender);
+        let slow = Sleeper::begin(pool, 3, ms(1), async |server| add_slowly(server, ms(2500)).await).await?;
+        pool.kill(&slow.node);
+        let died_at = pool.world.now();
+        let count = said(server.get("count").await)?.map(|item| item.value);
+        require(
+            count == Some("11".into()) && pool.world.now() < died_at + ms(400),
+            "a dead one is waited for",
+        )
     });
 }

@@ -237,6 +237,47 @@ fn slow_scripts_of_one_gateway_on_one_key_take_turns() {
     assert!(scene.slow_scripts() <= 2.0 * calls as f64, "{} runs", scene.slow_scripts());
 }
 
+/// The script is told a time, and then computes. Its sale takes effect at that time, so no later look may miss it.
+#[test]
+fn a_slow_script_takes_effect_at_the_time_that_it_was_told() {
+    let mut scene = Scene::start();
+    let now = "local time = redis.call('TIME') local now = time[1] * 1000 + time[2] / 1000";
+    let sell = format!("{SLOWLY} {now} for _ = 1, 5e6 do end redis.call('SET', KEYS[1], 1) return now");
+    let look = format!("{now} return {{now, redis.call('EXISTS', KEYS[1])}}");
+    let mut seller = Redis::connect(&scene.address);
+    let (sold, last_missed) = thread::scope(|scope| {
+        let sale = scope.spawn(move || seller.call(&["EVAL", &sell, "1", "seat"]));
+        let mut last_missed = 0;
+        while !sale.is_finished() {
+            if let Reply::Array(seen) = scene.redis.call(&["EVAL_RO", &look, "1", "seat"])
+                && let [Reply::Integer(at), Reply::Integer(0)] = seen[..]
+            {
+                last_missed = at;
+            }
+        }
+        (sale.join().unwrap(), last_missed)
+    });
+    assert!(matches!(sold, Reply::Integer(at) if at >= last_missed), "{sold:?}, and unseen at {last_missed}");
+}
+
+#[test]
+fn a_slow_script_is_not_starved_by_the_writers_of_its_key() {
+    let mut scene = Scene::start();
+    let add = format!("{SLOWLY} for _ = 1, 1e6 do end return redis.call('INCRBY', KEYS[1], 1000000)");
+    let mut adder = Redis::connect(&scene.address);
+    let (added, ticks) = thread::scope(|scope| {
+        let adding = scope.spawn(move || [(); 3].map(|()| adder.call(&["EVAL", &add, "1", "counter"])));
+        let mut ticks = 0;
+        while !adding.is_finished() {
+            assert!(matches!(scene.redis.call(&["INCR", "counter"]), Reply::Integer(_)));
+            ticks += 1;
+        }
+        (adding.join().unwrap(), ticks)
+    });
+    assert!(added.iter().all(|reply| matches!(reply, Reply::Integer(_))), "{added:?}");
+    assert_eq!(scene.redis.call(&["INCRBY", "counter", "0"]), Reply::Integer(3_000_000 + ticks));
+}
+
 /// Lost races run a script again, in both lanes.
 #[test]
 fn racing_scripts_through_two_gateways_each_count_once() {

@@ -1,0 +1,109 @@
+//! A transaction whose change takes too long to run on the server's thread. It closes its keys first, so that it cannot
+//! lose a race, and so that it takes effect at the time that it was told. Meanwhile it shows that it is alive.
+
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fabric::Time;
+use futures::future::{Either, select};
+
+use super::attempt::{Attempt, Prepared};
+use super::{Coordinator, Reading, refresh};
+use crate::error::Error;
+use crate::notices;
+use crate::shared::Shared;
+use crate::update::{Excerpt, Needs, PARTED, Update};
+
+const BEAT_EVERY: Duration = Duration::from_millis(40);
+/// Others abort it once it has missed about this many beats.
+const MISSED_BEATS_MAX: u32 = 5;
+
+/// One attempt, in a call that has lasted for `waited`. `None` if it has changed nothing, and is worth another.
+pub async fn run_slowly<Seen, Thought, T>(
+    shared: &Rc<Shared>,
+    tags: Vec<Vec<Bytes>>,
+    reading: Reading,
+    (waited, deadline): (Duration, Time),
+    look: impl FnOnce(&mut Update) -> Seen,
+    think: impl AsyncFnOnce(Seen) -> Thought,
+    change: impl FnOnce(&mut Update, Thought) -> T,
+) -> Result<Option<T>, Error> {
+    let mut coordinator = Coordinator::new(shared, tags, reading, deadline);
+    // It keeps its age, so that in the end it is the oldest.
+    coordinator.began_ms = coordinator.began_ms.saturating_sub(waited.as_millis() as u64);
+    shared.context().stats().transactions += 1;
+    let outcome = async {
+        let mut excerpts = coordinator.for_each(0..coordinator.tags.len(), |it| coordinator.read(it)).await?;
+        // Those who have waited for the slow transaction before this one go first.
+        shared
+            .host()
+            .sleep(shared.context().suspect_after().min(coordinator.errand().time_left()? / 8))
+            .await;
+        notices::await_hold(coordinator.errand(), &coordinator.tags[0].keys[0]).await?;
+        let attempt = coordinator.new_attempt(BEAT_EVERY * MISSED_BEATS_MAX)?;
+        let prepared = coordinator.prepare_slowly(&attempt, &mut excerpts, look, think, change).await;
+        drop(excerpts);
+        coordinator.end(&attempt, prepared).await
+    };
+    match outcome.await {
+        Ok(outcome) => outcome.transpose(),
+        // No commit has been sent.
+        Err(Error::Unknown | PARTED) => Ok(None),
+        Err(Reading::REFUSED) => coordinator.check_length().await.map(|()| None),
+        Err(error) => Err(error),
+    }
+}
+
+impl Coordinator {
+    async fn prepare_slowly<Seen, Thought, T>(
+        &self,
+        attempt: &Attempt,
+        excerpts: &mut [Excerpt],
+        look: impl FnOnce(&mut Update) -> Seen,
+        think: impl AsyncFnOnce(Seen) -> Thought,
+        change: impl FnOnce(&mut Update, Thought) -> T,
+    ) -> Result<Prepared<T>, Error> {
+        attempt.closes.set(true);
+        let no_changes = self.no_changes();
+        let (newer, refusal) =
+            self.stage_all(attempt, &mut self.tags_by_bucket(), excerpts, &no_changes).await?;
+        refusal.map_or(Ok(()), Err)?;
+        refresh(excerpts, newer);
+
+        let now = self.shared.context().clock.now();
+        let seen = match self.apply_at(now, excerpts, look).output {
+            Ok(seen) => seen,
+            Err(error) => return Ok((Err(error), false)),
+        };
+        let mut beats = pin!(self.beat(attempt));
+        // A commit that began at the deadline would be left in doubt.
+        let thinking = self.shared.host().timeout(self.errand().time_left()? * 7 / 8, think(seen));
+        let thought = match select(pin!(thinking), &mut beats).await {
+            Either::Left((thought, _)) => thought.ok_or(Error::Unavailable)?,
+            Either::Right((error, _)) => return Err(error),
+        };
+        let run = self.apply_at(now, excerpts, |update| change(update, thought));
+        // These writes must end before the tidying up begins, whatever the beats find.
+        let beats = async {
+            beats.await;
+            std::future::pending().await
+        };
+        select(pin!(self.stage_again(attempt, &no_changes, run)), pin!(beats)).await.factor_first().0
+    }
+
+    /// Goes on until the attempt is in vain. [`Error::Unknown`] means that it has been aborted.
+    async fn beat(&self, &Attempt { id, .. }: &Attempt) -> Error {
+        loop {
+            self.shared.host().sleep(BEAT_EVERY).await;
+            let anchor = [self.tags[0].keys[0].clone()];
+            match self.errand().call(anchor, Needs::HEADER_ONLY, None, move |update| update.beat(id)).await {
+                Ok(false) => return Error::Unknown,
+                Err(Error::Unavailable) => return Error::Unavailable,
+                // A beat that is missed costs nothing unless somebody waits.
+                Ok(true) | Err(_) => {}
+            }
+        }
+    }
+}

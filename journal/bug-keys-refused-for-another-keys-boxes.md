@@ -1,0 +1,23 @@
+# A key was refused for two boxes of another key (partly open)
+
+**How it showed.** Two boxes of a transaction's anchor went out while it ran. Its other keys, whose boxes were all up, were refused until those were back. No server had died.
+
+**Cause.** Only the decision says what a key with an intent holds, and it is in the anchor's bucket. The coordinator asked there even when it had sent no commit.
+
+**Fix.** A coordinator that knows that no commit of its own can take effect discards its intents at once. The model has that, and fails if a coordinator in doubt does it too.
+Test: `a_transaction_that_has_sent_no_commit_frees_its_other_keys`. It costs nothing.
+
+**Open.** The commit was on its way when the boxes went, or the coordinator is dead too. Test, expected to fail: `a_commit_in_doubt_frees_its_other_keys`.
+
+**No design avoids it for every fault.** Let two keys be on separate triples, cut the pool between those, and kill the coordinator. If both keys are served, each side judges the transaction by
+its own boxes, and both must judge alike. Before the first write both say "not done", and after the last "done". Each write reaches one side only, so after some write they differ.
+So one side must refuse. This is the blocking of atomic commit.
+
+**Two designs would avoid it for two boxes.** Both were worked out on paper only. Each changes how every transaction is decided, and a mistake there tears transactions, so the refusal stays.
+
+| design | price |
+|---|---|
+| Agree on the decision on five boxes, so that any three can read or abort it. | A second kind of agreement beside buckets, with its own recovery, moves and repair. Five flushes for three. |
+| Let a commit win in any of the transaction's buckets, and an abort only once it has fenced them all. A living coordinator can then finish wherever it reaches. | Every get that meets an intent must wait. After a coordinator's death, two boxes of *any* of its keys block all the others. |
+
+A coordinator in doubt cannot simply apply its intents elsewhere: somebody may have aborted it just before the boxes went.
