@@ -4,13 +4,17 @@
 
 **Cause.** The monotonic clock stands still in a suspend. The node took the wall clock's lead for a jump, and cancelled it.
 
-**Fix.** The time is kept on `CLOCK_BOOTTIME`, which counts suspends. A virtual machine's pause may stop that too, so a wall clock that has left the kept time may be right: the time covers both, and
-calls that depend on it wait, until two looks since the step have found a majority. If all clocks have stood still, nothing on the machine shows it. So a write that has used the time
-reads the table of clocks on its primary's box before its swap, and is refused if another node has got further. Each node now also writes to the boxes that carry no votes, one at each beat.
+**Fix,** for three kinds of suspend:
+- The time is kept on `CLOCK_BOOTTIME`, which counts an ordinary one.
+- A virtual machine's pause may stop that too. So a wall clock that has left the kept time may be right: the time covers both, and calls that depend on it wait, until two looks since the step have found a majority.
+  Our first version still counted the votes of a check that the pause had interrupted, and failed one run in eighty.
+- If all its clocks have stood still, nothing on the machine shows it. So a call that uses the time, or whose key has a deadline, reads the table of clocks on one of its boxes. If another node
+  has got further, the time covers both. For that each node also writes to the boxes that carry no votes, one at each beat.
 
-**Tests.** `a_hold_that_is_made_just_after_a_suspend_lasts`, `a_hold_that_is_made_just_after_all_clocks_stood_still_lasts`.
+**Tests.** `a_hold_that_is_made_just_after_a_suspend_lasts`, `a_hold_that_is_made_just_after_all_clocks_stood_still_lasts`, `a_key_that_expired_while_all_clocks_stood_still_is_not_served`.
 
-**Cost.** A write with a time to live takes one more round trip, which reads 768 bytes. After its clock is set by more than 2 s, a node's calls wait for about a quarter of a second, except plain puts and gets that no clock would answer otherwise.
+**Cost.** One more round trip, which reads 768 bytes, for each call that sets a time to live or meets a key with a deadline, gets included. We have not measured it. The read could share a frame with the call's first.
+After its clock is set by more than 2 s, a node's calls wait for about a quarter of a second, except plain puts, and gets that every clock would answer alike.
 
-**Open.** After all of a machine's clocks have stood still, calls that write nothing go by the old time until its next check, half a second at most. They may be served a key that has expired.
-The same read would close that, at a second round trip for each get of a key with a deadline. We have not built it.
+**What is left.** A box that carries no votes has a reading as old as the nodes' turns are long: with three nodes and 24 boxes 5 s at worst. A pause that is shorter than that and the tolerance together may show only at
+the next check, half a second later. If no other node ran during the pause, there is nothing to learn from.

@@ -66,5 +66,5 @@ pool without meta, a get of an expired key is unavailable.
 ## Limits
 
 - A machine that starts alone with a wrong clock [cannot know](bug-one-wrong-clock-deletes-holds.md#what-no-design-can-do). Nor can a pool in which most machines are wrong alike.
-- A machine whose clocks have all stood still [learns of it late](bug-hold-after-a-suspend-vanishes.md).
+- A machine whose clocks have all stood still [learns of it from the other nodes' readings](bug-hold-after-a-suspend-vanishes.md), so only if some ran meanwhile.
 - A mender that stands by does not vote, and is checked when it comes to lead.

@@ -330,3 +330,18 @@ pub fn rename_if_absent(draft: &mut Draft, words: &[Bytes]) -> Answer {
     }
     rename(draft, words).map(|_| true.into())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, SystemTime};
+
+    use super::*;
+
+    #[test]
+    fn a_plain_set_leaves_a_time_to_live_for_its_write_to_count() {
+        let expiry = |option, time| plain_set(&["SET", "key", "value", option, time].map(Bytes::from), 1000);
+        assert_eq!(expiry("PX", "100"), Some(Expiry::After(Duration::from_millis(100))));
+        assert_eq!(expiry("EXAT", "2"), Some(Expiry::At(SystemTime::UNIX_EPOCH + Duration::from_secs(2))));
+        assert_eq!((expiry("EXAT", "1"), expiry("EX", "0")), (None, None));
+    }
+}

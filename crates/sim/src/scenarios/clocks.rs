@@ -224,21 +224,30 @@ fn a_hold_that_is_made_just_after_all_clocks_stood_still_lasts() {
     play_on(adjust, async |pool, rival| sell_just_after_a_pause(pool, rival, false).await);
 }
 
-/// README.md, Known issues.
 #[test]
-#[should_panic(expected = "an expired key is served just after a pause")]
 fn a_key_that_expired_while_all_clocks_stood_still_is_not_served() {
-    play_on(without_sweeps, async |pool, _| {
-        let node = start(pool, Role::Server, 7, 0);
-        let sleeper = connected(pool, &node).await?;
-        kill_all(pool, Role::Mender);
-        assert_eq!(take(&sleeper, "seat").await, Ok(true));
-        pause_machine(pool, &node, false).await;
-        require(
-            !matches!(sleeper.get("seat").await, Ok(Some(_))),
-            "an expired key is served just after a pause",
-        )
-    });
+    for kind in 0..3 {
+        play_on(without_sweeps, async move |pool, _| {
+            let node = start(pool, Role::Server, 7, 0);
+            let sleeper = connected(pool, &node).await?;
+            kill_all(pool, Role::Mender);
+            assert_eq!(take(&sleeper, "seat").await, Ok(true));
+            pause_machine(pool, &node, false).await;
+            let is_served = match kind {
+                0 => sleeper.get("seat").await.map(|item| item.is_some()),
+                1 => take(&sleeper, "seat").await.map(|is_taken| !is_taken),
+                _ => {
+                    let partition = pool.map().ok_or("no map")?.locate(b"seat").0.partition;
+                    let cursor = Bucket { partition, index: 0 }.to_word();
+                    sleeper.scan(cursor, 100).await.map(|(_, keys)| !keys.is_empty())
+                }
+            };
+            require(
+                is_served != Ok(true),
+                &format!("an expired key is served just after a pause, to call {kind}"),
+            )
+        });
+    }
 }
 
 #[test]
