@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use layout::{Bucket, State, Summary};
-use protocol::{Heard, Read, View};
+use protocol::{Heard, Read};
 use replica::commit::settle;
 use replica::{Fault, Step};
 
@@ -84,8 +84,8 @@ pub fn offer(batch: &Batch, state: &mut State) {
 
 /// Hears a quorum, and then one replica again and again: about four exchanges, where a lost race takes ten.
 /// Unless every call has been overtaken, the step has begun to hear the bucket anew.
-pub async fn watch(overtaking: &Overtaking, step: &Step, batch: &mut Batch, view: View) -> Result<(), Fault> {
-    step.hear_quorum(view).await?;
+pub async fn watch(overtaking: &Overtaking, step: &Step, batch: &mut Batch) -> Result<(), Fault> {
+    step.hear_quorum().await?;
     note_ceiling(step, batch);
     for _ in 0..WATCH_ROUNDS {
         let (holder, _) = step.holder(step.heard().latest()?)?;

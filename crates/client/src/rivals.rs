@@ -97,7 +97,7 @@ impl Rivals {
             return write::look(step).await;
         }
         if self.races == 0 && shared.overtaking.begin(step, batch) {
-            Box::pin(absorb::watch(&shared.overtaking, step, batch, shared.views.guess(step.bucket))).await?;
+            Box::pin(absorb::watch(&shared.overtaking, step, batch)).await?;
             if batch.is_empty() {
                 return Ok(());
             }

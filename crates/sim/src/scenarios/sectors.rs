@@ -94,3 +94,85 @@ fn an_earlier_record_under_the_same_head_counts_as_damage() {
         Ok(())
     });
 }
+
+/// The slot of one replica goes back by a put. With `lagging`, another replica has never had that put.
+/// Replicas are counted from the primary. There is no mender, so only `meet` can notice.
+fn play_slot_that_goes_back(
+    victim: usize,
+    lagging: Option<usize>,
+    meet: impl AsyncFnOnce(&Rc<Pool>, &Caller) -> Result<(), String> + Clone + 'static,
+) {
+    play_on_seeds(2, roomy, async move |pool, caller| {
+        let (bucket, primary, [first, second]) = lone_key(pool, &caller).await;
+        kill_all(pool, Role::Meta);
+        let boxes = [primary, first, second].map(|it| box_of(pool, bucket, it));
+        let slot = slot_on(pool, &boxes[victim], bucket);
+        let old = bytes_at(&boxes[victim], slot, SLOT_BYTES);
+        let (world, writer) = (&pool.world, pool.start(Role::Server));
+        world.sleep(ms(200)).await;
+        if let Some(lagging) = lagging {
+            pool.network.cut(Some(writer.process.clone()), Some(boxes[lagging].process()), ms(600_000));
+        }
+        done(put(pool, &writer.caller().ok_or("no second server")?, 0).await)?;
+        world.sleep(ms(100)).await;
+        overwrite(pool, &boxes[victim], slot, &old);
+        meet(pool, &caller).await?;
+        done(get(pool, &caller, 0).await)
+    });
+}
+
+fn play_each_slot_that_goes_back(
+    meet: impl AsyncFnOnce(&Rc<Pool>, &Caller) -> Result<(), String> + Clone + 'static,
+) {
+    for victim in 0..3 {
+        for lagging in [None, Some((victim + 1) % 3), Some((victim + 2) % 3)] {
+            play_slot_that_goes_back(victim, lagging, meet.clone());
+        }
+    }
+}
+
+#[test]
+fn a_slot_that_goes_back_gives_no_stale_get() {
+    play_each_slot_that_goes_back(async |pool, caller| done(get(pool, caller, 0).await));
+}
+
+#[test]
+fn a_slot_that_goes_back_neither_blocks_a_write_nor_loses_its_base() {
+    play_each_slot_that_goes_back(async |pool, caller| done(pool.workload.call(caller, INCREMENT).await));
+}
+
+#[test]
+fn a_slot_that_goes_back_absorbs_no_put() {
+    play_each_slot_that_goes_back(async |pool, caller| done(put(pool, caller, 0).await));
+}
+
+/// A replica's box answers the CAS of its head as if it had taken effect.
+#[test]
+fn a_swap_that_its_box_drops_counts_for_nothing() {
+    play_on(roomy, async |pool, caller| {
+        let (bucket, primary, _) = lone_key(pool, &caller).await;
+        let model = box_of(pool, bucket, primary);
+        let slot = slot_on(pool, &model, bucket);
+        let old = bytes_at(&model, slot, SLOT_BYTES);
+        let rival = pool.start(Role::Server);
+        pool.world.sleep(ms(200)).await;
+        let rival = rival.caller().ok_or("no second server")?;
+        let has_swapped = Cell::new(false);
+        let dropped = upon(pool, move |pool, access, place| {
+            let strikes =
+                Rc::ptr_eq(access.target, &model) && has_swapped.get() && access.verb.span().0 == slot;
+            has_swapped.update(|so_far| so_far || swaps_head(access, place));
+            if strikes {
+                overwrite(pool, &model, slot, &old);
+                access.sender.pause_until(pool.world.now() + ms(200));
+            }
+            strikes
+        });
+        let overtake = async {
+            dropped.await?;
+            done(pool.workload.call(&rival, INCREMENT).await)
+        };
+        futures::join!(pool.workload.call(&caller, INCREMENT), overtake).1?;
+        done(get(pool, &caller, 1).await)
+    });
+}
