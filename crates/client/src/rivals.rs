@@ -87,6 +87,8 @@ impl Rivals {
         let left = posted.map(|call| call.deadline.saturating_sub(now) + shared.post_margin());
         let ages = left.map(|left| shared.timeout.saturating_sub(left));
         let waited = ages.fold(now - self.losing_since.unwrap_or(now), Duration::max);
+        // Plain puts may yet be absorbed and need no turn, so the others go first.
+        let waited = if batch.iter().all(|call| call.needs == Needs::Nothing) { waited / 2 } else { waited };
         waited - waited * u32::from(self.discount) / 1024 + head_start
     }
 

@@ -50,6 +50,14 @@ impl Label {
     pub fn place(region_bytes: u64) -> Twin {
         Twin::at(LABELS_START, label_room_bytes(region_bytes))
     }
+
+    /// What counts of this second copy, if it was written after the `first`. Its write may never have ended, so it
+    /// does not vouch for its boot.
+    pub fn overrule(self, first: &Label) -> Option<Label> {
+        let age = |label: &Label| (label.promised, label.map.term, label.map.version);
+        let is_later = self.map.geometry.pool() == first.map.geometry.pool() && age(&self) > age(first);
+        is_later.then_some(Label { boot: first.boot, ..self })
+    }
 }
 
 /// Why a region has no label.

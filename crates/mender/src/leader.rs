@@ -6,8 +6,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::{Host, Time};
-use layout::{BoxId, Bucket, Map, Partition};
-use protocol::{CaughtUp, ReplicaSet};
+use layout::{BoxId, Bucket, Map, Partition, PartitionId};
+use protocol::{CaughtUp, Generation, ReplicaSet};
 use replica::{Node, Retry, Signal};
 
 use crate::catalog::Catalog;
@@ -38,6 +38,8 @@ pub struct Leader<'a> {
     pub waiting: RefCell<BTreeSet<Target>>,
     /// Replicas whose ranges have all been finished.
     pub caught_up: RefCell<BTreeMap<Target, CaughtUp>>,
+    /// The generation in which each incoming replica was [read back](crate::handover). `None` asks for that.
+    pub read_back: RefCell<BTreeMap<PartitionId, Option<Generation>>>,
     /// Raised when some duty may have new work.
     pub changed: Signal,
     /// When something was last seen to be written, changed in the map, or out of order.
@@ -64,6 +66,7 @@ impl<'a> Leader<'a> {
             overflowed,
             waiting,
             caught_up,
+            read_back: RefCell::default(),
             changed,
             stirred_at,
         }

@@ -36,6 +36,7 @@ mod config;
 mod council;
 mod forgotten;
 mod grow;
+mod handover;
 mod jobs;
 mod kit;
 mod leader;
@@ -197,6 +198,7 @@ impl Mender {
             vet::run(leader).boxed_local(),
             activate::keep_fencing(leader).boxed_local(),
             activate::run(leader).boxed_local(),
+            handover::run(leader).boxed_local(),
             tally::run(leader).boxed_local(),
             relocate::run(leader).boxed_local(),
             grow::run(leader).boxed_local(),

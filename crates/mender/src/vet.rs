@@ -116,7 +116,7 @@ async fn vet_partition(
 }
 
 /// Brings each of `others` up to the latest state. Returns whether each then has every value of it sound.
-async fn is_whole(step: &Step, others: ReplicaSet) -> Result<bool, Fault> {
+pub async fn is_whole(step: &Step, others: ReplicaSet) -> Result<bool, Fault> {
     let level_and_read = async {
         step.insist_on(step.reachable());
         step.hear_all().await;

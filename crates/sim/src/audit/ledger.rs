@@ -57,8 +57,6 @@ pub struct Ledger {
     written_off: RefCell<BTreeSet<String>>,
     /// By box: the newest map that had been shown when it last got another disk.
     disk_replaced_at: RefCell<BTreeMap<String, u64>>,
-    /// By bucket and box: the newest map on any label when harm last struck evidence of the committed state there.
-    harmed_at: RefCell<BTreeMap<(Bucket, String), u64>>,
     /// Each of these swaps has replaced the last evidence, a summary, and its head is to follow while its box runs.
     summaries_replaced: RefCell<BTreeMap<SwapSite, (Bucket, Rc<Process>)>>,
     maps_judged: Cell<usize>,
@@ -74,7 +72,6 @@ impl Ledger {
             salvaged: RefCell::default(),
             written_off: RefCell::default(),
             disk_replaced_at: RefCell::default(),
-            harmed_at: RefCell::default(),
             summaries_replaced: RefCell::default(),
             maps_judged: Cell::default(),
         }
@@ -95,19 +92,12 @@ impl Ledger {
     pub fn note_replacement(&self, model: &ModelBox) {
         let version = self.auditor.shown.borrow().keys().last().copied().unwrap_or(0);
         self.disk_replaced_at.borrow_mut().insert(model.address.clone(), version);
-        self.note_harm(model, None);
+        self.note_harm(model);
     }
 
-    /// To be called just before a box is damaged: in one bucket, or else in what may cost it any.
-    pub fn note_harm(&self, model: &ModelBox, only_in: Option<Bucket>) {
-        let labels = self.auditor.boxes.iter().filter_map(|it| self.auditor.anatomy(it).label());
-        let version = labels.map(|label| label.map.version.0).max().unwrap_or(0);
+    /// To be called just before a box is damaged.
+    pub fn note_harm(&self, model: &ModelBox) {
         let anatomy = self.auditor.anatomy(model);
-        for (bucket, slot) in anatomy.slots().filter(|&(bucket, _)| only_in.is_none_or(|it| it == bucket)) {
-            if anatomy.rank_shown(bucket, slot, model.word(slot)) >= self.committed_rank(bucket) {
-                self.harmed_at.borrow_mut().insert((bucket, model.address.clone()), version);
-            }
-        }
         let Some(table) = anatomy.stamps() else { return };
         let lineages = self.lineages.borrow();
         let held = |(bucket, slot)| {
@@ -322,26 +312,6 @@ impl Ledger {
         last.is_none_or(|it| it.is_incoming || Some(it.owner) != self.auditor.anatomy(model).owner(array))
     }
 
-    /// Whether a move away from an array had ended before harm struck a replica that had the bucket's committed state.
-    /// The array was not the last evidence then and could have been freed, so nothing may count on it.
-    fn was_left_before_harm(&self, model: &ModelBox, array: Array, bucket: Bucket) -> bool {
-        let shown = self.auditor.shown.borrow();
-        let is_it = |it: &ReplicaFacts| it.address == model.address && it.array == array;
-        let successor = || {
-            let (&version, map) = shown.iter().rfind(|(_, map)| map.all_replicas().any(|it| is_it(&it)))?;
-            let old = map.all_replicas().find(is_it)?;
-            let new =
-                map.replicas(old.owner.partition).find(|it| it.is_incoming && it.position == old.position)?;
-            let (_, next) = shown.range(version + 1..).next()?;
-            let took_over =
-                next.replicas(old.owner.partition).any(|it| it.address == new.address && it.is_active);
-            let is_harmed =
-                |it: ReplicaFacts| self.harmed_at.borrow().get(&(bucket, it.address.into())) > Some(&version);
-            Some(took_over && next.replicas(old.owner.partition).any(is_harmed))
-        };
-        successor().unwrap_or(false)
-    }
-
     fn judge(&self, &Access { sender, target, verb, .. }: &Access) -> Result<(), String> {
         let anatomy = self.auditor.anatomy(target);
         let bucket_at = |array, index| {
@@ -352,9 +322,7 @@ impl Ledger {
             anatomy.arrays_destroyed_by(verb).into_iter().filter(|&it| !self.was_abandoned(target, it))
         {
             for bucket in (0..anatomy.buckets()).filter_map(|it| bucket_at(array, it)) {
-                if !self.was_left_before_harm(target, array, bucket) {
-                    self.spares_evidence(anatomy, bucket, anatomy.plan.slot(array, bucket.index), None)?;
-                }
+                self.spares_evidence(anatomy, bucket, anatomy.plan.slot(array, bucket.index), None)?;
             }
         }
         let address = verb.span().0;

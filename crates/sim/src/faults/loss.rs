@@ -169,7 +169,7 @@ impl Saboteur {
         pool.world.note(format_args!("=== damage on {} in {:?}", model.address, anatomy.place(address)));
         pool.count("words damaged", 1);
         self.beyond_repair.update(|beyond| beyond || is_second);
-        self.ledger.note_harm(model, slot.filter(|_| organ.belongs_to_a_bucket()).map(|(bucket, _)| bucket));
+        self.ledger.note_harm(model);
         if organ.vouches_for_the_box() {
             pool.auditor.damaged_labels.borrow_mut().insert(model.address.clone());
         }

@@ -176,3 +176,28 @@ fn a_swap_that_its_box_drops_counts_for_nothing() {
         done(get(pool, &caller, 1).await)
     });
 }
+
+/// The first copy of each label goes back by some maps, and nobody else remembers them.
+#[test]
+fn a_label_that_goes_back_gives_way_to_its_twin() {
+    play_on(roomy, async |pool, caller| {
+        let (boxes, place) = (&pool.network.boxes, layout::Label::place(pool.recipe.region_bytes));
+        let old = Vec::from_iter(
+            boxes.iter().map(|it| bytes_at(it, place.addresses[0], place.room_bytes as usize)),
+        );
+        restart(pool, &boxes[..1]);
+        pool.world.sleep(ms(1000)).await;
+        all_active(pool).await?;
+        done(put(pool, &caller, 0).await)?;
+        kill_all(pool, Role::Mender);
+        pool.world.sleep(ms(100)).await;
+        let generation = |map: &Map| map.partitions[0].membership.generation();
+        let before = generation(&pool.map().ok_or("no map")?);
+        restart(pool, boxes);
+        boxes.iter().zip(old).for_each(|(model, old)| overwrite(pool, model, place.addresses[0], &old));
+        pool.catalog.forget();
+        pool.start(Role::Mender);
+        await_map(pool, "no map is shown", |_| true).await?;
+        require(pool.map().is_some_and(|map| generation(&map) > before), "a generation is given twice")
+    });
+}

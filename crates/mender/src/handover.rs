@@ -1,0 +1,148 @@
+//! The end of a move gives up the old replica, which may have the last sound copy of a write. So the new replica is
+//! read back first, and the old array is freed only once nothing depends on it.
+
+use fabric::Flush;
+use futures::{StreamExt, TryStreamExt, stream};
+use layout::{Array, Bucket, Geometry, Owner, Partition, PartitionId, Plan, SLOT_BYTES, Slot};
+use protocol::{Rank, Replica};
+use replica::{Error, Step};
+
+use crate::jobs::Jobs;
+use crate::leader::Leader;
+use crate::scrub::{Row, SLOTS_PER_READ, read_run};
+use crate::session::Session;
+use crate::setback::Setback;
+use crate::vet::is_whole;
+
+const BUCKETS_IN_FLIGHT_MAX: usize = 32;
+
+/// Whether an incoming replica that has caught up may take over. If it has yet to be read back, this asks for that.
+pub fn is_ready(leader: &Leader, id: PartitionId, partition: &Partition) -> bool {
+    let membership = &partition.membership;
+    // An old replica that is out helps nobody, and the partition is short of one until the move ends.
+    if membership.moving().is_none_or(|moving| !leader.present(partition).contains(moving.position)) {
+        return true;
+    }
+    let mut read_back = leader.read_back.borrow_mut();
+    let is_ready = read_back.remove(&id) == Some(Some(membership.generation()));
+    if !is_ready {
+        read_back.insert(id, None);
+    }
+    is_ready
+}
+
+pub async fn run(leader: &Leader<'_>) -> Setback {
+    let mut jobs = Jobs::new();
+    loop {
+        let asked =
+            Vec::from_iter(leader.read_back.borrow().iter().filter(|it| it.1.is_none()).map(|it| *it.0));
+        for id in asked {
+            if !jobs.has(id) {
+                jobs.start(id, read_back(leader, id));
+            }
+        }
+        jobs.run_until(leader.next_round()).await;
+    }
+}
+
+/// Damage that it finds is reported like any other, and the move waits until the scrub has mended it.
+async fn read_back(leader: &Leader<'_>, id: PartitionId) {
+    let map = leader.node.map();
+    let partition = map.partition(id);
+    let (Some(moving), Some(site)) = (partition.membership.moving(), partition.site(Replica::Incoming))
+    else {
+        leader.read_back.borrow_mut().remove(&id);
+        return;
+    };
+    match read_sole_copies(leader, id, moving.position).await {
+        Ok(()) => {
+            leader.read_back.borrow_mut().insert(id, Some(partition.membership.generation()));
+            leader.waiting.borrow_mut().remove(&(id, Replica::Incoming));
+            return;
+        }
+        Err(Error::Corrupt) => _ = leader.waiting.borrow_mut().insert((id, Replica::Incoming)),
+        Err(Error::Full) => _ = leader.overflowed.borrow_mut().insert(site.box_id, leader.host().now()),
+        Err(Error::Unavailable | Error::Reclaiming) => {}
+    }
+    leader.read_back.borrow_mut().remove(&id);
+    leader.host().sleep(leader.config.round_every).await;
+}
+
+/// Reads the incoming replica's values in each bucket whose state on `old` is not on both other replicas too.
+async fn read_sole_copies(leader: &Leader<'_>, partition: PartitionId, old: Replica) -> Result<(), Error> {
+    let geometry = &leader.node.geometry;
+    let matters = |row: &Row| {
+        let own = row.slots.iter().find(|&&(replica, _)| replica == old);
+        let rank = own.and_then(|(_, slot)| slot.summary(geometry, row.bucket)).map(|it| it.rank());
+        rank.is_none_or(|rank| holders(geometry, row, rank) < 3)
+    };
+    let read = async |bucket| {
+        let attempt =
+            async |step: &Step| is_whole(step, step.group().members() & Replica::Incoming.into()).await;
+        leader.retry(bucket).run(attempt).await?.then_some(()).ok_or(Error::Corrupt)
+    };
+    let mut cursor = Bucket { partition, index: 0 };
+    loop {
+        let (rows, next) = read_run(&leader.node, cursor, old.into(), leader.config.timeout).await;
+        let reads = stream::iter(rows?.into_iter().filter(matters)).map(|row| read(row.bucket));
+        reads.buffer_unordered(BUCKETS_IN_FLIGHT_MAX).try_collect::<()>().await?;
+        if next.index == 0 {
+            return Ok(());
+        }
+        cursor = next;
+    }
+}
+
+/// How many slots of a row show `rank`, or a later one.
+fn holders(geometry: &Geometry, row: &Row, rank: Rank) -> usize {
+    let summaries = row.slots.iter().filter_map(|(_, slot)| slot.summary(geometry, row.bucket));
+    summaries.filter(|summary| summary.rank() >= rank).count()
+}
+
+/// Whether an array that the map no longer names shows a state which no replica does, in a bucket where one is out or
+/// damaged. If all three are sound, that state was never committed.
+pub async fn is_evidence(
+    leader: &Leader<'_>,
+    session: &Session,
+    plan: &Plan,
+    array: Array,
+    Owner { partition, .. }: Owner,
+) -> Result<bool, Setback> {
+    let geometry = &plan.geometry;
+    if partition.0 >= geometry.partitions {
+        return Ok(false);
+    }
+    let own_buckets = geometry.buckets_at(meta::sweep::level(&session.link, plan).await?);
+    for run in geometry.runs(0..own_buckets.min(leader.node.map().buckets(partition)), SLOTS_PER_READ) {
+        let bytes =
+            session.link.read(plan.slot(array, run.start), run.len() * SLOT_BYTES, Flush::Yes).await?;
+        let shown = |(index, bytes)| {
+            let bucket = Bucket { partition, index };
+            let rank = Slot::from_bytes(bytes).remains(geometry, bucket).shown_rank()?;
+            (rank != Rank::default()).then_some((bucket, rank))
+        };
+        let shown = Vec::from_iter(run.clone().zip(bytes.chunks(SLOT_BYTES)).filter_map(shown));
+        if shown.is_empty() {
+            continue;
+        }
+        let first = Bucket { partition, index: run.start };
+        let (Ok(rows), _) = read_run(&leader.node, first, Default::default(), leader.config.timeout).await
+        else {
+            return Ok(true);
+        };
+        let present = leader.present(leader.node.map().partition(partition)).without(Replica::Incoming);
+        let is_alone = |(bucket, rank): (Bucket, Rank)| match rows
+            .binary_search_by_key(&bucket, |row| row.bucket)
+        {
+            Ok(at) => {
+                holders(geometry, &rows[at], rank) == 0 && holders(geometry, &rows[at], Rank::default()) < 3
+            }
+            // No replica that has answered has ever been written there.
+            Err(_) => present.len() < 3,
+        };
+        if shown.into_iter().any(is_alone) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
