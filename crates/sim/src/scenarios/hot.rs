@@ -62,7 +62,8 @@ fn a_write_is_not_unknown_for_seven_view_changes() {
         });
         let meanwhile = async {
             paused.await?;
-            for _ in 0..7 {
+            // The first put is absorbed, and changes no view, if the scrub happens to commit the sleeper's meanwhile.
+            for _ in (0..8).take_while(|_| rival.server.stats().view_changes < 7) {
                 let primary = box_of(pool, bucket, roles(&rival, bucket).await.0).process();
                 pool.network.cut(Some(primary), Some(other.process.clone()), pool.world.now() + ms(25));
                 require(rival.server.put("seat", "rival").await.is_ok(), "the rival has failed")?;
