@@ -4,11 +4,21 @@
 
 **Cause.** Such a get has to write. The last reserve is for that, but only a sweep refills it, and only meta swept.
 
-**Fix.** A server that has to use the last reserve says so in the box's word `sweep_wanted`. If meta's heartbeat stands still, the leading mender takes meta's slot, sweeps that box once, and frees the slot
-(`mender/src/stand_in.rs`). That covers every reason for which a get writes.
+**Fix.** Whoever finds the reserves running out says so in the box's word `sweep_wanted`. If meta's heartbeat stands still, another takes meta's slot, sweeps that box once, and frees the slot (`meta/src/stand_in.rs`).
 
-**Tests.** `gets_of_expired_keys_go_on_without_meta`, `gets_go_on_without_meta_while_the_index_doubles`.
+| who stands in | for | tests |
+|---|---|---|
+| the leading mender, after 0.5 s | gets, deletes, catching up and repair | `gets_of_expired_keys_go_on_without_meta`, `gets_go_on_without_meta_while_the_index_doubles`, `deletes_go_on_without_meta`, `a_restarted_box_catches_up_without_meta` |
+| a server, after 0.75 s | its own gets | `gets_of_expired_keys_go_on_with_no_meta_and_no_mender`, `gets_go_on_with_no_meta_and_no_mender_while_the_index_doubles` |
 
-**Cost.** One more read of each box in each round of the leader. While it stands in, the mender needs up to 512 MiB for marks, and revokes servers that are half a second late.
+A siege no longer excuses any get for want of room, nor a restarted box that cannot catch up without meta. That also settles the refusals of `chaos --seed 703` ([then](a-million-seeds-on-format-4.md#the-refusals-of-chaos---seed-703)).
 
-**What is left.** With meta and the mender both down, nobody sweeps, and such gets are refused once the last reserve is gone. To call an expired key absent without deleting it would let a slower clock bring it back.
+**A bug of the first version.** A stand-in kept meta's slot through all its passes, of which a very large box needs a thousand. A meta that came back was kept out for as long.
+The slot is now free between passes (`a_meta_that_comes_back_takes_over_from_a_stand_in`).
+
+**Cost.** One more read of each box in each round of the leader. While it stands in, the mender needs up to 512 MiB for marks, and a server 1 MiB and the segment table for each of at most four boxes.
+Both revoke servers that are late by the times above. A box so large that one pass outlasts the last reserve still makes such gets wait for that pass.
+
+Scripts that need a box to stay without room can no longer just kill meta. They use `Anatomy::unswept`, and so does the siege.
+
+**Not chosen.** To call an expired key absent without deleting it would let a slower clock bring it back.

@@ -10,6 +10,9 @@ A write also set aside only its own bytes for a follower that lagged, and so cou
   A get that cannot use one follower reads that word, and copies nothing. That a state is committed stays true for ever, so a late, lost or damaged note only costs the copy.
 - A write whose only follower lags, on a box that is short of room, first sets aside room for all that it has missed.
 
+The model has no notes, but covers what they rest on. It lets anybody answer, at any later time, from a state that some step has seen committed. And it demands that the highest state of a quorum
+descends from the last committed one, whether or not that quorum shows it committed.
+
 **Test.** `keys_that_a_full_box_has_missed_are_served_after_the_loss_of_another`.
 
 **Cost.** Format: each bucket has a hint word, where every third had one. That is 40 bytes of index for 34.7. While a box is out, each write sends 8 more bytes.

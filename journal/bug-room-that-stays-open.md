@@ -1,4 +1,4 @@
-# Five refusals that stay open
+# Four refusals that stay open
 
 None gives a wrong answer. Each has a test in [`open_room.rs`](../crates/sim/src/scenarios/open_room.rs) that is expected to fail.
 
@@ -20,9 +20,8 @@ The old and the incoming replica answer only together, so a new box that holds n
 **Left to try:** two phases. The incoming replica first *learns*, with no vote, and is joined to the old one only for a second pass, in a new generation. It needs the model. A learner must get only
 committed states: a late copy of an abandoned view would pass for committed once the learner is a follower. And it only narrows the gap, for the second pass has it too. To close it, servers must be able to end a move.
 
-## Gets with no meta and no mender
-
-The [mender sweeps](bug-gets-refused-without-meta.md) for gets while meta is down. **Left to try:** a server that does so too. It would need the memory for a box's marks.
+**Thought through, and not built:** a step that finds the map unchanged on a majority of the voters knows that the move has not ended, so the old replica and one other are a quorum *for hearing*.
+That does not serve a write, which the incoming replica would miss after it has been found complete. Nor does it serve a get whose state only the old replica and the primary hold, for that state may not be committed.
 
 ## The largest delete on a small box
 

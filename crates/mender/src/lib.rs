@@ -10,7 +10,7 @@
 //! | `tally` | gathers the proofs of the workers, and reports on their progress |
 //! | `relocate`, `placement` | starts and abandons moves, which also rebuild lost replicas, and changes the voters |
 //! | `grow`, `widen` | doubles the index when it gets crowded |
-//! | `stand_in` | sweeps a box for its gets, while meta is down |
+//! | `stand_in` | sweeps a box whose reserves run out while meta is down |
 //! | `requests`, `salvage` | does what operators ask |
 //!
 //! Leading or not, each of its threads is a **worker**. The workers of all menders share these jobs:

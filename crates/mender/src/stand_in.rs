@@ -1,15 +1,13 @@
-//! Sweeping a box whose meta is silent, once its last reserve is in use. So gets go on for as long as meta stays away.
+//! Sweeping a box whose meta is silent, once its reserves run out. So gets, deletes and catching up go on without meta.
 //!
 //! Puts do not ask for this: they may be refused until meta is back.
 
 use std::pin::pin;
 
-use fabric::wire::lease_address;
-use fabric::{Flush, Link};
 use futures::FutureExt;
-use futures::future::{join_all, select};
-use layout::{BoxId, META_SLOT, Scratch};
-use replica::board;
+use futures::future::join_all;
+use layout::BoxId;
+use meta::StandIn;
 
 use crate::jobs::Jobs;
 use crate::leader::Leader;
@@ -42,38 +40,20 @@ pub async fn run(leader: &Leader<'_>) -> Setback {
 
 async fn is_needy(leader: &Leader<'_>, box_id: BoxId) -> bool {
     let Some(session) = leader.council.serving(box_id) else { return false };
-    let wanted = session.link.read(Scratch::of(session.link.greeting()).sweep_wanted, 8, Flush::No).word();
     // A box that hangs must not hold up the others.
-    leader.host().timeout(leader.beat(), wanted).await.is_some_and(|it| it == Ok(board::SWEEP_NEEDED))
+    leader.host().timeout(leader.beat(), StandIn::is_needed(&session.link)).await == Some(true)
 }
 
-/// What fails is tried again, for the box stays needy or soon is again.
 async fn sweep_unless_meta_beats(leader: &Leader<'_>, box_id: BoxId) -> Option<()> {
-    let (host, map, patience) = (leader.host(), leader.council.map(), leader.config.patience / 2);
-    let session = leader.council.serving(box_id)?;
-    let metas_slot = async |link: &Link| {
-        link.read(lease_address(META_SLOT), 16, Flush::No).await.ok().map(|it| it.to_vec())
+    let (map, session) = (leader.council.map(), leader.council.serving(box_id)?);
+    let stand_in = StandIn {
+        host: leader.host(),
+        address: &map.member(box_id)?.address,
+        watch: &session.link,
+        plan: &session.plan(&map).ok()?,
+        marks_max: MARKS_MAX / map.members().count(),
+        patience: leader.config.patience / 2,
+        defers: false,
     };
-    let before = metas_slot(&session.link).await?;
-    if layout::words(&before).next() != Some(0) {
-        host.sleep(patience).await;
-        metas_slot(&session.link).await.filter(|after| *after == before)?;
-    }
-    // A connection presents one pass, and the session's is the mender's.
-    let address = &map.member(box_id)?.address;
-    let link = host.connect(address).await.ok().filter(|link| link.greeting().boot == session.boot())?;
-    tracing::warn!(
-        address,
-        "gets are running out of room, and no meta sweeps this box: doing it once; start a meta"
-    );
-    let (plan, marks_max) = (session.plan(&map).ok()?, MARKS_MAX / map.members().count());
-    let began = host.now();
-    let is_given_up = async {
-        while session.link.broken().is_none() && host.now() < link.last_reply().0.max(began) + patience * 10 {
-            host.sleep(patience).await;
-        }
-    };
-    select(pin!(meta::sweep_once(host, &link, &plan, marks_max, patience)), pin!(is_given_up)).await;
-    link.close();
-    Some(())
+    stand_in.run().await
 }

@@ -124,7 +124,7 @@ pub async fn holders(link: &Link) -> Result<Vec<Holder>, Broken> {
 }
 
 /// Replaces `old` in its slot with a new key, and presents that from now on.
-async fn replace(host: &dyn Host, link: &Link, old: Pass) -> Result<Option<Pass>, Broken> {
+pub async fn replace(host: &dyn Host, link: &Link, old: Pass) -> Result<Option<Pass>, Broken> {
     let pass = Pass { slot: old.slot, key: host.random().max(1) };
     let found = link.cas(lease_address(old.slot), old.key, pass.key, Flush::No).word().await?;
     Ok((found == old.key).then_some(pass).inspect(|&pass| link.present(pass)))
@@ -162,7 +162,7 @@ pub async fn revoke(link: &Link, passes: impl IntoIterator<Item = Pass>) -> Resu
     try_join_all(passes.into_iter().map(clear)).await.map(drop)
 }
 
-/// What [`Scratch::sweep_wanted`] says once the last reserve is in use.
+/// What [`Scratch::sweep_wanted`] says once the reserves are running out.
 pub const SWEEP_NEEDED: u64 = 2;
 
 /// Asks the box's meta to sweep soon.
@@ -170,7 +170,7 @@ pub fn ask_for_sweep(link: &Link) {
     link.cas(Scratch::of(link.greeting()).sweep_wanted, 0, 1, Flush::No);
 }
 
-/// The same, but if no meta does, the mender will.
+/// The same, but if no meta does, another will stand in.
 pub(crate) fn insist_on_sweep(link: &Link) {
     link.write(Scratch::of(link.greeting()).sweep_wanted, &SWEEP_NEEDED.to_le_bytes(), Flush::No);
 }

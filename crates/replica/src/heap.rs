@@ -84,6 +84,8 @@ pub struct Heap {
     /// The read that asks whether others lack segments, and when the last one was sent.
     pub sweep_wanted: Option<Ticket>,
     pub asked_at: Time,
+    /// Most of the segments that the last search saw were held.
+    pub is_crowded: bool,
 }
 
 impl Heap {

@@ -110,7 +110,9 @@ impl Lease {
             }
         }
         if !dry_tiers.is_empty() {
-            if demand.tier == Tier::Settle && dry_tiers.contains(&Tier::Delete) {
+            // Gets must not wait, so for them it is enough that only the last reserve is left.
+            if demand.tier > Tier::Put && dry_tiers.contains(&demand.tier.min(Tier::Delete)) {
+                self.context.needy.update(|needy| needy.with(self.box_id));
                 board::insist_on_sweep(&self.link);
             } else {
                 board::ask_for_sweep(&self.link);
@@ -142,6 +144,7 @@ impl Lease {
         let segments = self.plan.segments;
         let mut first = (self.context.host.random() % u64::from(segments)) as u32;
         let mut unseen = segments;
+        let (mut seen, mut held) = (0, 0);
         let mut window = 256;
         let mut offers: Vec<Offer> = Vec::new();
         loop {
@@ -154,6 +157,9 @@ impl Lease {
                 let count = window.min(unseen).min(segments - first);
                 let table =
                     self.link.read(self.plan.segment_word(first), count as usize * 8, Flush::No).await?;
+                let is_held = |word: &u64| matches!(Segment::from_word(*word), Segment::Held(_));
+                (seen, held) = (seen + count, held + layout::words(&table).filter(is_held).count() as u32);
+                self.heap.borrow_mut().is_crowded = held > seen / 2;
                 let words = (first..).zip(layout::words(&table));
                 offers.extend(words.filter_map(|(segment, word)| self.offer(segment, word, needed.tier)));
                 first = (first + count) % segments;
@@ -274,6 +280,15 @@ impl Lease {
         let is_idle = !heap.refilling && now.saturating_sub(heap.used_at) > limit;
         drop(heap);
         if is_idle { self.release() } else { self.give_back_reserves(&Tier::ALL[1..], now) }
+    }
+
+    /// For a node with nothing to do. Where servers hold most segments, it does not wait until others have none.
+    pub(crate) fn release_if_crowded(&self) {
+        let heap = self.heap.borrow();
+        if heap.is_crowded && heap.earmarked_bytes == 0 && !heap.refilling {
+            drop(heap);
+            self.release();
+        }
     }
 
     /// Servers that hardly write could hold every segment of a small box. So while somebody is dry, none is held for long.

@@ -81,6 +81,7 @@ async fn run(node: Rc<Node>) {
         // An idle node looks only once for each poll, so it must not find the last reply a little too recent.
         let waiting = tick(&node, if is_idle { timing.idle_poll_every / 2 } else { timing.poll_every });
         if !node.busy.replace(false) && !waiting {
+            node.era().leases().for_each(|lease| lease.release_if_crowded());
             let rest = if is_idle { host.until_beat(timing.idle_poll_every) } else { timing.poll_every / 4 };
             let is_roused = host.timeout(rest, node.rouse.next()).await.is_some();
             tick_at.set(host.now());

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use layout::{Bucket, Entry, Head, Map, PartitionId, Segment, State, Tier, room_for};
+use layout::{Bucket, Entry, Head, Segment, State, Tier, room_for};
 
 use crate::anatomy::{Anatomy, MapFacts, ReplicaFacts, describe_label};
 use crate::pool::Pool;
@@ -97,22 +97,4 @@ fn lacks_room_for_copy(anatomy: Anatomy, own: Option<&State>, latest: &State) ->
 fn is_swept(anatomy: Anatomy) -> bool {
     let free_bytes: u64 = anatomy.segments().map(Segment::free_bytes).sum();
     anatomy.live_bytes() + free_bytes == anatomy.plan.capacity_bytes()
-}
-
-/// Whether a replica lags in some bucket for which the free list of its box has no room.
-pub fn cannot_catch_up(pool: &Pool, map: &Map, partition: PartitionId, replica: &ReplicaFacts) -> bool {
-    let Some(model) = pool.auditor.running_box(replica) else { return false };
-    (0..map.buckets(partition)).any(|index| {
-        let state_on = |replica: &ReplicaFacts| {
-            let anatomy = pool.anatomy(pool.auditor.running_box(replica)?);
-            let head = anatomy.model.word(pool.plan.slot(replica.array, index));
-            Some(anatomy.header(Bucket { partition, index }, head)?.state)
-        };
-        let own = state_on(replica);
-        let latest = map.replicas(partition).filter_map(|it| state_on(&it)).max_by_key(|state| state.rank);
-        latest.is_some_and(|latest| {
-            own.as_ref().is_none_or(|own| own.rank < latest.rank)
-                && lacks_room_for_copy(pool.anatomy(model), own.as_ref(), &latest)
-        })
-    })
 }

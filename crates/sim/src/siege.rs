@@ -5,21 +5,18 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use history::{Key, Outcome, Refusal, Request};
-use layout::{Bucket, Fingerprint, Tier, intent_on, room_for};
+use layout::{Tier, intent_on};
 
 use crate::anatomy::{MapFacts, ReplicaFacts};
 use crate::demands::Demand;
 use crate::faults::Saboteur;
-use crate::inventory::cannot_catch_up;
-use crate::machine::{Clock, Hang, ModelBox, Weather};
+use crate::machine::{Hang, ModelBox, Weather};
 use crate::pool::{Pool, Role};
 use crate::recipe::ms;
 use crate::trap;
 
 /// How long two replicas may take to serve, once all other faults are over.
 const SERVICE_LIMIT: Duration = Duration::from_secs(8);
-/// What a view change adds to a header's history.
-const VIEW_CHANGE_BYTES: usize = 64;
 
 /// What is wrong with the one box.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,7 +25,7 @@ enum Plight {
     CutOff,
     DiskHangs,
     RestartsWithDiskHanging,
-    /// It misses some writes, and comes back with no free space while meta is dead.
+    /// It misses some writes, and comes back with no free space, while meta is dead and nobody stands in there.
     HasNoRoom,
 }
 
@@ -51,6 +48,25 @@ pub async fn besiege(pool: &Rc<Pool>, saboteur: &Saboteur) -> Result<(), String>
         }
     }
     afflict(pool, saboteur, &third, plight).await;
+    let siege_goes_on = demand_service(pool, saboteur, &third, plight, has_mender);
+    let served = match plight {
+        Plight::HasNoRoom => pool.anatomy(&third).unswept(world, siege_goes_on).await,
+        _ => siege_goes_on.await,
+    };
+    served.map_err(|error| format!("two sound replicas do not serve, with {siege}: {error}"))?;
+    world.note(format_args!("=== the siege ends"));
+    saboteur.release(&third);
+    Ok(())
+}
+
+async fn demand_service(
+    pool: &Rc<Pool>,
+    saboteur: &Saboteur,
+    third: &ModelBox,
+    plight: Plight,
+    has_mender: bool,
+) -> Result<(), String> {
+    let (world, dice) = (&pool.world, &pool.world.dice);
     if has_mender && dice.one_in(2) {
         let other = dice.pick(&pool.network.boxes);
         saboteur.restart(&other);
@@ -68,23 +84,15 @@ pub async fn besiege(pool: &Rc<Pool>, saboteur: &Saboteur) -> Result<(), String>
         && plight != Plight::HasNoRoom;
     let is_served = async |key: Key| {
         let attempt = async || {
-            let is_owed = |key| is_owed(pool, key, &third, has_meta, has_mender, lets_boxes_in);
+            let is_owed = |key| is_owed(pool, key, third, has_mender, lets_boxes_in);
             // An intent blocks its key while the bucket of its decision cannot be read.
             let may_be_blocked =
-                || has_intent(pool, key, &third) && !pool.recipe.mix.group_of(key).all(is_owed);
-            if is_owed(key) && !may_be_blocked() {
-                serves(pool, key, &third, has_meta || has_mender).await
-            } else {
-                Ok(())
-            }
+                || has_intent(pool, key, third) && !pool.recipe.mix.group_of(key).all(is_owed);
+            if is_owed(key) && !may_be_blocked() { serves(pool, key, third).await } else { Ok(()) }
         };
         pool.eventually(SERVICE_LIMIT, attempt).await
     };
-    let served = futures::future::try_join_all((0..pool.recipe.mix.keys as Key).map(is_served)).await;
-    served.map_err(|error| format!("two sound replicas do not serve, with {siege}: {error}"))?;
-    world.note(format_args!("=== the siege ends"));
-    saboteur.release(&third);
-    Ok(())
+    futures::future::try_join_all((0..pool.recipe.mix.keys as Key).map(is_served)).await.map(drop)
 }
 
 fn draw_plight(pool: &Pool) -> Plight {
@@ -122,14 +130,7 @@ async fn afflict(pool: &Pool, saboteur: &Saboteur, third: &Rc<ModelBox>, plight:
 }
 
 /// Whether the promises hold the pool to serving `key` without the third box.
-fn is_owed(
-    pool: &Pool,
-    key: Key,
-    third: &ModelBox,
-    has_meta: bool,
-    has_mender: bool,
-    lets_boxes_in: bool,
-) -> bool {
+fn is_owed(pool: &Pool, key: Key, third: &ModelBox, has_mender: bool, lets_boxes_in: bool) -> bool {
     let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(key));
     if pool
         .auditor
@@ -168,11 +169,7 @@ fn is_owed(
             replica.address == third.address || (!abandons_moves && ends.any(holds_up))
         };
         let sound = map.replicas(bucket.partition).filter(|it| !it.is_incoming && !is_out(it));
-        // Only a sweep frees the segments that were held when a box restarted.
-        let gets_in = |it: &ReplicaFacts| {
-            lets_boxes_in && (has_meta || !cannot_catch_up(pool, map, bucket.partition, it))
-        };
-        sound.filter(|it| is_caught_up(it, map.version.0) || gets_in(it)).count() >= 2
+        sound.filter(|it| lets_boxes_in || is_caught_up(it, map.version.0)).count() >= 2
     })
 }
 
@@ -193,41 +190,6 @@ fn is_open(pool: &Pool, address: &str) -> bool {
     running.any(|model| model.address == address && pool.map_on(model).is_some())
 }
 
-/// Whether a get has to write, and the room on one of the two other boxes could not take that. A replica that lags
-/// needs the whole of the latest state, and one that has it needs a new header.
-fn lacks_room(pool: &Pool, key: Key, third: &ModelBox) -> bool {
-    let name = pool.workload.name(key);
-    let (_, fingerprint) = pool.plan.geometry.locate(&name);
-    pool.auditor.homes(&name).into_iter().any(|bucket| lacks_room_in(pool, bucket, fingerprint, third))
-}
-
-fn lacks_room_in(pool: &Pool, bucket: Bucket, key: Fingerprint, third: &ModelBox) -> bool {
-    let others = pool.network.boxes.iter().filter(|model| model.address != third.address);
-    let look = |model: &Rc<ModelBox>| {
-        let anatomy = pool.anatomy(model);
-        let slot = anatomy.slots_of(bucket).next()?;
-        let bytes: u64 = anatomy.reach(bucket, model.word(slot)).map(|it| room_for(it.bytes as usize)).sum();
-        let room = anatomy.room_bytes(Tier::Settle);
-        Some((anatomy.rank_shown(bucket, slot, model.word(slot)), bytes, room))
-    };
-    let looks: Vec<_> = others.clone().filter_map(look).collect();
-    let Some(&(latest, needed, _)) = looks.iter().max() else { return false };
-    let state_on = |model: &Rc<ModelBox>| {
-        let anatomy = pool.anatomy(model);
-        Some(anatomy.header(bucket, model.word(anatomy.slots_of(bucket).next()?))?.state)
-    };
-    let lacks_room_for_header =
-        others.filter_map(state_on).max_by_key(|state| state.rank).is_some_and(|state| {
-            let now_ms = Clock::TRUE.unix_ms(pool.world.now()) + pool.recipe.wall_skew_ms as u64;
-            let has_expired =
-                state.parts(key).any(|entry| entry.expires_at_ms.is_some_and(|at_ms| at_ms <= now_ms));
-            let has_to_write = has_expired || looks.iter().any(|&(rank, ..)| rank < latest);
-            let needed = room_for(state.header_bytes() + VIEW_CHANGE_BYTES);
-            has_to_write && looks.iter().any(|&(.., room)| room < needed)
-        });
-    lacks_room_for_header || looks.iter().any(|&(rank, _, room)| rank < latest && room < needed)
-}
-
 /// Whether the boxes of a key's other replicas have room to spare for its values.
 fn all_who_count_have_room(pool: &Pool, key: Key, third: &ModelBox) -> bool {
     let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(key));
@@ -242,7 +204,7 @@ fn all_who_count_have_room(pool: &Pool, key: Key, third: &ModelBox) -> bool {
 }
 
 /// A get and a put, through any server. The two replicas themselves may lack room, and that is an answer.
-async fn serves(pool: &Pool, key: Key, third: &ModelBox, is_swept: bool) -> Result<(), String> {
+async fn serves(pool: &Pool, key: Key, third: &ModelBox) -> Result<(), String> {
     let callers: Vec<_> = pool.with_role(Role::Server).iter().filter_map(|node| node.caller()).collect();
     let caller = callers.get(pool.world.dice.below(callers.len())).ok_or("no server can connect")?;
     let put = Request::Put { key, value: pool.workload.fresh_value(), expires_at_ms: None };
@@ -253,12 +215,6 @@ async fn serves(pool: &Pool, key: Key, third: &ModelBox, is_swept: bool) -> Resu
                 return Err("a put is refused for want of room on the third box alone".into());
             }
             Outcome::NotDone(Refusal::Full | Refusal::Invalid) => {}
-            // A get that has to write may be refused, but only with no meta and no mender. It never says that the pool is full.
-            Outcome::NotDone(Refusal::Unavailable)
-                if matches!(request, Request::Get { .. }) && !is_swept && lacks_room(pool, key, third) =>
-            {
-                pool.count("gets excused in a siege", 1)
-            }
             outcome => return Err(format!("{request:?} ends as {outcome:?}")),
         }
     }

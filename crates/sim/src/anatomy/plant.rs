@@ -1,16 +1,19 @@
 //! Bytes that the search puts on a box itself: old counters, damage, a lack of room, and values that collide.
 
 use std::ops::Range;
+use std::pin::pin;
+use std::time::Duration;
 
 use fabric::wire::lease_address;
+use futures::future::select;
 use layout::{
-    Bucket, Epoch, Extent, Geometry, Head, Header, Hole, MENDER_SLOT, MapVersion, SERVER_SLOTS_START,
-    SLOT_BYTES, Scratch, Segment, Stamp, StampTable, Term,
+    Bucket, Epoch, Extent, Geometry, Head, Header, Hole, MENDER_SLOT, META_SLOT, MapVersion,
+    SERVER_SLOTS_START, SLOT_BYTES, Scratch, Segment, Stamp, StampTable, Term,
 };
 use protocol::{Generation, Membership, Rank, View};
 
 use super::{Anatomy, span};
-use crate::machine::Dice;
+use crate::machine::{Dice, World};
 
 /// The widths of a rank's generation, view and seq, at whose ends something changes.
 const RANK_WIDTHS: [[u32; 3]; 9] = [
@@ -176,6 +179,20 @@ impl Anatomy<'_> {
         let passes =
             |&word: &u64| Segment::is_plausible(word, &self.plan.geometry, self.model.greeting().lease_slots);
         (0..10_000).map(|_| dice.word()).find(passes).unwrap_or_else(|| dice.word())
+    }
+
+    /// While `act` runs, meta's slot seems to keep changing hands, though no heartbeat shows. So nobody stands in.
+    pub async fn unswept<T>(self, world: &World, act: impl Future<Output = T>) -> T {
+        let bar = async {
+            loop {
+                let key = world.now().as_micros() as u64 + 1;
+                self.model.store(lease_address(META_SLOT), &key.to_le_bytes());
+                world.sleep(Duration::from_millis(5)).await;
+            }
+        };
+        let outcome = select(pin!(bar), pin!(act)).await.factor_first().0;
+        self.model.store(lease_address(META_SLOT), &[0; 8]);
+        outcome
     }
 
     pub fn revoke_mender(self) {

@@ -131,8 +131,11 @@ fn gets_go_on_without_meta_after_a_power_loss() {
         let key = fill_half(pool, &caller, PartitionId(0)).await?;
         kill_all(pool, Role::Meta);
         restart(pool, boxes);
-        pool.world.sleep(ms(100)).await;
-        is_served(pool, &caller, &key).await
+        let later = async {
+            pool.world.sleep(ms(100)).await;
+            is_served(pool, &caller, &key).await
+        };
+        pool.anatomy(&boxes[0]).unswept(&pool.world, later).await
     });
 }
 
@@ -146,7 +149,7 @@ fn a_catch_up_that_fills_its_box_leaves_the_reserve_for_deletes() {
         let key = fill_half(pool, &caller, PartitionId(0)).await?;
         kill_all(pool, Role::Meta);
         restart(pool, boxes);
-        is_served(pool, &caller, &key).await?;
+        pool.anatomy(&boxes[0]).unswept(&pool.world, is_served(pool, &caller, &key)).await?;
         let room_bytes: u64 = pool.anatomy(&boxes[0]).segments().map(|it| it.room_in(Tier::Delete)).sum();
         // That is the longest header.
         let needed_bytes = layout::room_for(pool.plan.geometry.segment_bytes as usize * 3 / 4);

@@ -1,7 +1,5 @@
 //! Calls that are still refused for want of room or amid a move. The README has each among its known issues.
 
-use client::Expiry;
-
 use super::room::{adjust, delete_all, fill};
 use super::*;
 
@@ -51,19 +49,6 @@ fn a_small_pool_that_is_full_takes_the_largest_delete() {
         let delete = move |update: &mut client::Update| named.iter().for_each(|key| _ = update.delete(key));
         let outcome = caller.server.update(keys, delete).await;
         require(outcome.is_ok(), "the intents of a delete do not fit")
-    });
-}
-
-#[test]
-#[should_panic(expected = "nobody sweeps for a get")]
-fn gets_of_expired_keys_go_on_with_no_meta_and_no_mender() {
-    play_on_seeds(1, adjust, async |pool, caller| {
-        assert_eq!(caller.server.put("{cart}stays", "x").await, Ok(()));
-        assert_eq!(caller.server.put_expiring("{cart}lapses", "x", Expiry::After(ms(1000))).await, Ok(()));
-        [Role::Meta, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
-        pool.world.sleep(ms(4000)).await;
-        pool.network.boxes.iter().for_each(|model| pool.anatomy(model).use_up_free_space());
-        require(caller.server.get("{cart}lapses").await == Ok(None), "nobody sweeps for a get")
     });
 }
 

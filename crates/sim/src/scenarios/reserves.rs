@@ -3,6 +3,7 @@
 use client::Expiry;
 
 use super::*;
+use crate::anatomy::MapFacts;
 
 fn roomy(recipe: &mut Recipe) {
     make_roomy(recipe, 3, 1);
@@ -81,7 +82,7 @@ fn a_repair_that_cannot_end_spends_nothing() {
         let rank = || header_on(pool, sound, bucket).map(|header| header.state.rank);
         let before = rank();
         pool.start(Role::Mender);
-        pool.world.sleep(ms(3000)).await;
+        pool.anatomy(damaged).unswept(&pool.world, pool.world.sleep(ms(3000))).await;
         let head = damaged.word(slot_on(pool, damaged, bucket));
         require(pool.anatomy(damaged).is_quarantined(head), "the mender has not met the damage")?;
         require(rank() == before, "the mender writes again and again")
@@ -106,7 +107,7 @@ fn a_repair_does_not_fill_the_reserve_for_deletes() {
         hog(pool, &caller, &lagging, |tier| tier >= Tier::Delete);
         let before = rooms_in(pool, Tier::Delete);
         pool.start(Role::Mender);
-        pool.world.sleep(ms(3000)).await;
+        pool.anatomy(&lagging).unswept(&pool.world, pool.world.sleep(ms(3000))).await;
         require(rooms_in(pool, Tier::Delete) == before, "the repair has used the reserve for deletes")
     });
 }
@@ -204,11 +205,20 @@ fn gets_beside_a_stalled_move_are_refused_only_once_the_last_reserve_is_gone() {
 /// Meta is dead, and the gets need many times the last reserve.
 #[test]
 fn gets_of_expired_keys_go_on_without_meta() {
+    get_expired_keys_without(&[Role::Meta]);
+}
+
+#[test]
+fn gets_of_expired_keys_go_on_with_no_meta_and_no_mender() {
+    get_expired_keys_without(&[Role::Meta, Role::Mender]);
+}
+
+fn get_expired_keys_without(dead: &'static [Role]) {
     let patient = |recipe: &mut Recipe| {
         roomy(recipe);
         (recipe.client.timing.space_patience, recipe.client.timeout) = (ms(1200), ms(2000));
     };
-    play_on_seeds(2, patient, async |pool, caller| {
+    play_on_seeds(2, patient, async move |pool, caller| {
         pool.auditor.is_hasty.set(true);
         let holds = Vec::from_iter((0..200).map(|index| format!("{{cart{}}}{index}", index % 10)));
         for (index, hold) in (0..).zip(&holds) {
@@ -216,7 +226,7 @@ fn gets_of_expired_keys_go_on_without_meta() {
             let expiry = Expiry::At(caller.server.now() + ms(5000 + 10 * index));
             assert_eq!(caller.server.put_expiring(hold.clone(), "x", expiry).await, Ok(()));
         }
-        kill_all(pool, Role::Meta);
+        dead.iter().for_each(|&role| kill_all(pool, role));
         pool.world.sleep(ms(300)).await;
         pool.network.boxes.iter().for_each(|model| pool.anatomy(model).use_up_free_space());
         for hold in &holds {
@@ -228,7 +238,7 @@ fn gets_of_expired_keys_go_on_without_meta() {
                 }
             }
         }
-        pool.start(Role::Meta);
+        dead.iter().for_each(|&role| drop(pool.start(role)));
         recovers(pool).await
     });
 }
@@ -236,11 +246,20 @@ fn gets_of_expired_keys_go_on_without_meta() {
 /// Meta is dead as the index begins to double, and the values that move are many times the last reserve.
 #[test]
 fn gets_go_on_without_meta_while_the_index_doubles() {
+    get_amid_a_doubling(true);
+}
+
+#[test]
+fn gets_go_on_with_no_meta_and_no_mender_while_the_index_doubles() {
+    get_amid_a_doubling(false);
+}
+
+fn get_amid_a_doubling(has_mender: bool) {
     let patient = |recipe: &mut Recipe| {
         roomy(recipe);
         (recipe.client.timing.space_patience, recipe.client.timeout) = (ms(1200), ms(2000));
     };
-    play_on_seeds(2, patient, async |pool, caller| {
+    play_on_seeds(2, patient, async move |pool, caller| {
         pool.auditor.is_hasty.set(true);
         let keys = Vec::from_iter((0..60).map(|index| format!("key{index}")));
         for key in &keys {
@@ -256,12 +275,79 @@ fn gets_go_on_without_meta_while_the_index_doubles() {
         .await?;
         stop_workers(pool).await;
         pool.network.boxes.iter().for_each(|model| pool.anatomy(model).use_up_free_space());
-        start_dogged_mender(pool, |_| ());
+        if has_mender {
+            start_dogged_mender(pool, |_| ());
+        }
         pool.world.sleep(ms(1000)).await;
         for key in &keys {
             let outcome = caller.server.get(key).await.map(|item| item.is_some());
             require(outcome == Ok(true), &format!("a get ends as {outcome:?}"))?;
         }
         Ok(())
+    });
+}
+
+#[test]
+fn deletes_go_on_without_meta() {
+    play_on_seeds(2, room::adjust, async |pool, caller| {
+        let keys = Vec::from_iter((0..40).map(|index| format!("{{cart}}{index}")));
+        for key in &keys {
+            assert_eq!(caller.server.put(key.clone(), "x").await, Ok(()));
+        }
+        pool.world.sleep(ms(4000)).await;
+        kill_all(pool, Role::Meta);
+        pool.network.boxes.iter().for_each(|model| pool.anatomy(model).use_up_free_space());
+        room::delete_all(&caller, &keys).await
+    });
+}
+
+/// Meta is dead. A box comes back with no free space, and has missed more than its reserves could take.
+#[test]
+fn a_restarted_box_catches_up_without_meta() {
+    play_on_seeds(2, room::adjust, async |pool, caller| {
+        let restarted = &pool.network.boxes[2];
+        restarted.lose_power(&pool.world);
+        for index in 0..100 {
+            assert_eq!(caller.server.put(format!("key{index}"), vec![1; 900]).await, Ok(()));
+        }
+        kill_all(pool, Role::Meta);
+        pool.anatomy(restarted).use_up_free_space();
+        restarted.boot(&pool.world);
+        let has_it_all = async || {
+            let is_there = |map: Map| map.is_complete() && pool.anatomy(restarted).live_bytes() > 90_000;
+            require(pool.map().is_some_and(is_there), "the box gets no room to catch up")
+        };
+        pool.eventually(ms(10_000), has_it_all).await
+    });
+}
+
+/// The stand-in has so little memory that it would need a minute for all its passes.
+#[test]
+fn a_meta_that_comes_back_takes_over_from_a_stand_in() {
+    play_on_seeds(2, room::adjust, async |pool, caller| {
+        room::fill(pool, &caller, "key").await?;
+        stop_workers(pool).await;
+        let (node, address) = (caller.server.node(), &pool.network.boxes[0].address);
+        let lease =
+            node.map().find(address).and_then(|it| node.era().lease(it).cloned()).ok_or("no lease")?;
+        let wanted = layout::Scratch::of(lease.link.greeting()).sweep_wanted;
+        lease.link.write(wanted, &replica::board::SWEEP_NEEDED.to_le_bytes(), fabric::Flush::No);
+        let stand_in = meta::StandIn {
+            host: &*node.context.host,
+            address,
+            watch: &lease.link,
+            plan: &lease.plan,
+            marks_max: 1,
+            patience: ms(1000),
+            defers: false,
+        };
+        let began = pool.world.now();
+        let meta_comes_back = async {
+            pool.world.sleep(ms(3000)).await;
+            pool.start(Role::Meta);
+        };
+        let (lasted, ()) =
+            futures::join!(async { (stand_in.run().await, pool.world.now() - began).1 }, meta_comes_back);
+        require(lasted > ms(3000) && lasted < ms(6000), "the stand-in has kept meta out")
     });
 }

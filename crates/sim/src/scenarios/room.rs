@@ -431,6 +431,58 @@ fn servers_that_hardly_write_leave_segments_to_the_others() {
     });
 }
 
+/// Forty servers, and a few segments for them on each box. `act` is given each server and its number.
+fn crowd_on(
+    segments: usize,
+    act: impl AsyncFn(&Pool, client::Server, usize) -> Result<(), String> + Copy + 'static,
+) {
+    const SERVERS: usize = 40;
+    let crowded = |recipe: &mut Recipe| {
+        adjust(recipe);
+        (recipe.lease_slots, recipe.scratch_bytes) = (2 * SERVERS as u32, 4 * recipe.scratch_bytes);
+    };
+    play_on_seeds(2, crowded, async move |pool, caller| {
+        pool.auditor.is_hasty.set(true);
+        kill_all(pool, Role::Mender);
+        for model in &pool.network.boxes {
+            let mut spared = 0..segments;
+            hog(pool, &caller, model, |tier| tier > Tier::Put || spared.next().is_some());
+        }
+        let servers = Vec::from_iter((0..SERVERS).map(|_| pool.start(Role::Server)));
+        pool.world.sleep(ms(500)).await;
+        let acts = servers.iter().enumerate().map(async |(number, node)| {
+            act(pool, node.caller().ok_or("a server has not connected")?.server, number).await
+        });
+        futures::future::join_all(acts).await.into_iter().collect()
+    });
+}
+
+#[test]
+fn a_crowd_of_servers_passes_a_few_segments_on_at_once() {
+    crowd_on(2, async |pool, server, number| {
+        pool.world.sleep(ms(20 * number)).await;
+        let outcome = server.with_timeout(ms(500)).put(format!("cart{number}"), "x").await;
+        require(outcome.is_ok(), &format!("a put ends as {outcome:?}"))
+    });
+}
+
+#[test]
+fn servers_that_are_busy_with_gets_leave_segments_to_the_others() {
+    crowd_on(20, async |pool, server, number| {
+        pool.world.sleep(ms(20 * number)).await;
+        let put = server.put(format!("cart{number}"), "x");
+        let until = pool.world.now() + ms(2500);
+        let stay_busy = async {
+            while pool.world.now() < until {
+                server.node().note_busy();
+                pool.world.sleep(ms(1) / 4).await;
+            }
+        };
+        let (outcome, ()) = futures::join!(put, stay_busy);
+        require(outcome.is_ok(), &format!("a put ends as {outcome:?}"))
+    });
+}
+
 /// Four boxes are three quarters full, so three cannot hold it all.
 #[test]
 fn a_drain_begins_no_more_moves_than_the_other_boxes_have_room_for() {
