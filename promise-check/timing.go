@@ -148,8 +148,8 @@ func sale(d dice) {
 		if round%2 == 0 {
 			go func() { slow <- eval(near, buyLua, work, closes, seat, hers) }()
 			d.pause(open/4, open*3/4)
-			quick := eval(far, buyLua, 0, closes, seat, his)
 			overlaps += 1 - len(slow)
+			quick := eval(far, buyLua, 0, closes, seat, his)
 			answer, tickets := <-slow, ask(pool.gateways[far].Addr, "EXISTS", his, hers)
 			winners := int64(strings.Count(answer+quick, "won"))
 			outcomes[answer+"/"+quick]++
@@ -158,16 +158,19 @@ func sale(d dice) {
 		} else {
 			go func() { slow <- eval(near, bidLua, work, closes, seat, hers) }()
 			d.pause(open+5, open+50)
-			winner := eval(far, awardLua, 0, closes, seat, his)
 			overlaps += 1 - len(slow)
+			seen := make(chan any, 1)
+			go func() { seen <- ask(pool.gateways[far].Addr, "GET", seat) }()
+			winner := eval(far, awardLua, 0, closes, seat, his)
 			answer := <-slow
+			expect(20, <-seen != nil || answer != "won", "a bid was in time, but a get after the close did not see it", "%s", seat)
 			outcomes[answer+"/"+winner]++
 			expect(20, answer != "won" || winner != "nobody", "a bid was in time, but the script that came after the close did not see it", "%s", seat)
 			expect(20, answer == "won" || winner != "bid", "a bid that was not accepted has won", "%s: %s", seat, answer)
 		}
 	}
 	if note("the slow and the quick script were told: %s", counts(outcomes)); overlaps < 8 {
-		trouble("only %d quick scripts ran during a slow one", overlaps)
+		trouble("only %d quick scripts were sent during a slow one", overlaps)
 	}
 }
 
