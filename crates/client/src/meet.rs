@@ -3,11 +3,13 @@
 //! Everything here may be done by anybody, at any time, and any number of times.
 
 use std::cell::Cell;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use fabric::Time;
+use futures::future::{Either, select};
 use futures::{StreamExt, stream};
 use layout::{TransactionId, Version};
 use protocol::transaction::{Decision, Effect, Verdict};
@@ -27,6 +29,8 @@ const YOUNGER_ROUND_TRIPS: u32 = 16;
 const PAUSES_MIN: u32 = 48;
 /// One transaction has at most this many calls in flight.
 const CALLS_AT_ONCE_MAX: usize = 256;
+/// Others abort a slow transaction once it has shown no life for about this long.
+pub const SLOW_PATIENCE: Duration = Duration::from_millis(200);
 
 const NOTES: Needs = Needs::Intents { values: false, notes: true };
 
@@ -66,20 +70,22 @@ pub struct Errand<'a> {
     pub deadline: Time,
     origin: Origin,
     progress: Option<&'a Progress>,
+    /// It is part of a slow transaction.
+    is_slow: bool,
 }
 
 impl<'a> Errand<'a> {
     pub fn new(shared: &'a Rc<Shared>, deadline: Time) -> Errand<'a> {
-        Errand { shared, deadline, origin: Origin::Transaction, progress: None }
+        Errand { shared, deadline, origin: Origin::Transaction, progress: None, is_slow: false }
     }
 
     /// Its writes may use the last reserve of space, for a reader has nothing to delete.
     pub fn for_reader(shared: &'a Rc<Shared>, deadline: Time) -> Errand<'a> {
-        Errand { shared, deadline, origin: Origin::Get, progress: None }
+        Errand { shared, deadline, origin: Origin::Get, progress: None, is_slow: false }
     }
 
-    pub fn noting(self, progress: &'a Progress) -> Errand<'a> {
-        Errand { progress: Some(progress), ..self }
+    pub fn of_coordinator(self, progress: &'a Progress, is_slow: bool) -> Errand<'a> {
+        Errand { progress: Some(progress), is_slow, ..self }
     }
 
     /// It fails as [`BLOCKED`] or [`CROWDED`] if intents are in its way.
@@ -175,12 +181,32 @@ impl<'a> Errand<'a> {
     /// Does with an intent as its decision says.
     async fn settle(self, intent: &Noted, aborts: bool) -> Result<(Verdict, Pulse), Error> {
         let anchor = intent.note.keys.first().ok_or(Error::Corrupt)?;
-        let (decision, pulse) = self.decision(intent.id, anchor, aborts).await?;
+        let decision = self.decision(intent.id, anchor, aborts);
+        if layout::tag(anchor) == layout::tag(&intent.key) {
+            return decision.await.map(|(decision, pulse)| (decision.verdict(), pulse));
+        }
+        let (decision, pulse) = match select(pin!(decision), pin!(self.until_gone(intent))).await {
+            Either::Left((decision, _)) => decision?,
+            Either::Right(_) => return Ok((Verdict::Discard, None)),
+        };
         let verdict = decision.verdict();
-        if verdict != Verdict::Wait && layout::tag(anchor) != layout::tag(&intent.key) {
+        if verdict != Verdict::Wait {
             self.carry_out(intent.id, (intent.key.clone(), None), verdict).await?;
         }
         Ok((verdict, pulse))
+    }
+
+    /// Looks at an intent now and then, until it is gone. Its coordinator may remove it while the anchor's boxes are out.
+    async fn until_gone(self, &Noted { id, ref key, .. }: &Noted) {
+        let errand = Errand { progress: None, ..self };
+        while let Ok(time_left) = self.time_left() {
+            self.shared.host().sleep((time_left / 4).max(self.shared.context().suspect_after())).await;
+            let look = move |update: &mut Update| update.has_intent_of(id);
+            if errand.call([key.clone()], Needs::HEADER_ONLY, None, look).await == Ok(false) {
+                return;
+            }
+        }
+        std::future::pending().await
     }
 
     /// Whether the transaction of an intent is pending, and shows a sign of life in half of the time that is left.
@@ -222,6 +248,11 @@ impl<'a> Errand<'a> {
         // Its coordinator may be dead, and no call may fail for that. One that shows that it is alive gets longer.
         let mut patience = intent.note.patience.min(self.time_left()? / 4);
         let mut limit = self.time_left()? * 2 / 3;
+        if self.is_slow {
+            // With its last time it could only spoil a living rival's work, and not do its own.
+            patience = patience.max(intent.note.patience.min(SLOW_PATIENCE));
+            limit = self.time_left()? + patience;
+        }
         if own.is_some_and(|own| own < (intent.note.began_ms, intent.id)) {
             patience = patience.min(context.suspect_after().max(round_trip * YOUNGER_ROUND_TRIPS));
             limit = patience;

@@ -10,7 +10,8 @@
 //! intents are in, the change runs a second time, on keys that can no longer move. So a hot key makes no transaction
 //! begin again. Only an abort does, and the oldest transaction is aborted by no other until its patience is over.
 //!
-//! A change that reads the time and writes always runs a second time, once its intents have closed its keys.
+//! A change that writes and depends on the time always runs a second time, once its intents have closed its keys. It
+//! does so if it reads the time, and if one of its keys has a deadline.
 //!
 //! A change that only reads usually writes nothing: it is enough that every key is still the same afterwards. An
 //! error is an answer like any other. A run that fails has only read, and counts only if its keys were a snapshot.
@@ -115,6 +116,7 @@ struct Coordinator {
     directory: Rc<Directory>,
     meter: Rc<Meter>,
     progress: Progress,
+    is_slow: bool,
 }
 
 /// Sorts distinct keys into tags, and checks the limits.
@@ -192,11 +194,12 @@ impl Coordinator {
             directory,
             meter: Rc::new(Meter { reading, total_bytes: Cell::new(0) }),
             progress: Progress::default(),
+            is_slow: false,
         }
     }
 
     fn errand(&self) -> Errand<'_> {
-        Errand::new(&self.shared, self.deadline).noting(&self.progress)
+        Errand::new(&self.shared, self.deadline).of_coordinator(&self.progress, self.is_slow)
     }
 
     async fn run<T>(&self, change: &mut impl FnMut(&mut Update) -> T) -> Result<T, Error> {
@@ -385,7 +388,8 @@ impl Coordinator {
                 Run::failed(TOO_MANY_BYTES)
             }
             Ok(((output, told_time), changes)) => {
-                Run { output: Ok(output), must_close: told_time && changes.is_some(), changes }
+                let rests_on_time = told_time || excerpts.iter().any(Excerpt::has_deadline);
+                Run { output: Ok(output), must_close: rests_on_time && changes.is_some(), changes }
             }
             Err(error) => Run::failed(error),
         }

@@ -12,13 +12,12 @@ use futures::future::{Either, select};
 use super::attempt::{Attempt, Prepared};
 use super::{Coordinator, Reading, refresh};
 use crate::error::Error;
+use crate::meet::SLOW_PATIENCE;
 use crate::notices;
 use crate::shared::Shared;
 use crate::update::{Excerpt, Needs, PARTED, Update};
 
 const BEAT_EVERY: Duration = Duration::from_millis(40);
-/// Others abort it once it has missed about this many beats.
-const MISSED_BEATS_MAX: u32 = 5;
 
 /// One attempt, in a call that has lasted for `waited`. `None` if it has changed nothing, and is worth another.
 pub async fn run_slowly<Seen, Thought, T>(
@@ -31,6 +30,7 @@ pub async fn run_slowly<Seen, Thought, T>(
     change: impl FnOnce(&mut Update, Thought) -> T,
 ) -> Result<Option<T>, Error> {
     let mut coordinator = Coordinator::new(shared, tags, reading, deadline);
+    coordinator.is_slow = true;
     // It keeps its age, so that in the end it is the oldest.
     coordinator.began_ms = coordinator.began_ms.saturating_sub(waited.as_millis() as u64);
     shared.context().stats().transactions += 1;
@@ -42,7 +42,7 @@ pub async fn run_slowly<Seen, Thought, T>(
             .sleep(shared.context().suspect_after().min(coordinator.errand().time_left()? / 8))
             .await;
         notices::await_hold(coordinator.errand(), &coordinator.tags[0].keys[0]).await?;
-        let attempt = coordinator.new_attempt(BEAT_EVERY * MISSED_BEATS_MAX)?;
+        let attempt = coordinator.new_attempt(SLOW_PATIENCE)?;
         let prepared = coordinator.prepare_slowly(&attempt, &mut excerpts, look, think, change).await;
         drop(excerpts);
         coordinator.end(&attempt, prepared).await

@@ -66,6 +66,10 @@ impl Update {
         self.intents_on_keys().any(|intent| intent.transaction() != Some(id))
     }
 
+    pub(crate) fn has_intent_of(&self, id: TransactionId) -> bool {
+        self.intents_on_keys().any(|intent| intent.transaction() == Some(id))
+    }
+
     /// The intents on the call's keys, one for each transaction.
     pub(crate) fn intents(&self) -> Vec<Noted> {
         Noted::all(&self.entries, &self.blobs, |entry| entry.role == Role::Intent && self.is_named(entry))

@@ -130,8 +130,11 @@ impl Update {
     }
 
     fn changes_since(&self, Excerpt(before): &Excerpt) -> Rc<[KeyChange]> {
-        let change = |(key, _): &(Bytes, _)| {
-            if self.version(key) == before.version(key) {
+        let change = |(key, fingerprint): &(Bytes, _)| {
+            // A key that was put and deleted again has left its blob. A WATCH must notice that as the commit comes.
+            let is_new = |held: &Entry| held.fingerprint == *fingerprint && held.version == self.version;
+            let was_put = self.blobs.iter().any(|(held, _)| is_new(held));
+            if self.version(key) == before.version(key) && !was_put {
                 return KeyChange::Keep;
             }
             self.get(key).map_or(KeyChange::Delete, |item| KeyChange::Put {
@@ -153,5 +156,9 @@ impl Span {
 impl Excerpt {
     pub fn witnesses(&self) -> Vec<Version> {
         self.0.witnesses()
+    }
+
+    pub fn has_deadline(&self) -> bool {
+        self.0.entries.iter().any(|entry| entry.expires_at_ms.is_some())
     }
 }

@@ -36,8 +36,11 @@ fn other_key_is_served(nth: usize) {
         let primary = box_of(pool, bucket, first_primary(pool, bucket));
         let followers = of_anchor.iter().filter(|model| !Rc::ptr_eq(model, &primary));
         followers.for_each(|model| model.lose_power(&pool.world));
-        require(sleeper.outcome(pool).await?.is_err(), "the transaction came first")?;
-        let is_served = server.get(&other).await.is_ok() && server.put(other, "2").await.is_ok();
+        // The get begins while the transaction still waits for those boxes.
+        pool.world.sleep(ms(200)).await;
+        let (found, outcome) = futures::join!(server.get(&other), sleeper.outcome(pool));
+        require(outcome?.is_err(), "the transaction came first")?;
+        let is_served = found.is_ok() && server.put(other, "2").await.is_ok();
         require(is_served, "a key is refused for another key's boxes")
     });
 }

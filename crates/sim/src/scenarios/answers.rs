@@ -10,7 +10,7 @@ use super::*;
 use crate::pool::Node;
 
 /// A transaction on two tags swaps at least this many heads, with its tidying up.
-const SWAPS_MIN: usize = 10;
+pub const SWAPS_MIN: usize = 10;
 
 /// A call whose server has fallen asleep.
 pub struct Sleeper<T> {
@@ -172,30 +172,32 @@ fn large_transactions_of_one_server_keep_their_line() {
     });
 }
 
+async fn add_slowly(server: Server, nap: Duration, waited: Duration) -> Result<Option<()>, Error> {
+    let reading = Reading { values: true, may_write: true, may_keep: Box::new(|_| true) };
+    let think = async |count: i64| {
+        server.node().context.host.sleep(nap).await;
+        count + 10
+    };
+    let write = |update: &mut Update, sum: i64| update.put("count", sum.to_string());
+    let look = |update: &mut Update| number(update, "count");
+    server.update_slowly(vec!["count".into()], reading, waited, look, think, write).await
+}
+
 /// It takes far longer than the mender would leave a dead one alone, and than a writer would wait for that.
 #[test]
 fn a_slow_update_that_is_alive_is_waited_for_and_a_dead_one_is_not() {
-    async fn add_slowly(server: Server, nap: Duration) -> Result<Option<()>, Error> {
-        let reading = Reading { values: true, may_write: true, may_keep: Box::new(|_| true) };
-        let think = async |count: i64| {
-            server.node().context.host.sleep(nap).await;
-            count + 10
-        };
-        let write = |update: &mut Update, sum: i64| update.put("count", sum.to_string());
-        let look = |update: &mut Update| number(update, "count");
-        server.update_slowly(vec!["count".into()], reading, Duration::ZERO, look, think, write).await
-    }
     let adjust = |recipe: &mut Recipe| {
         be_patient(recipe);
         recipe.mender.timeout = ms(400);
     };
     play_on_seeds(3, adjust, async |pool, Caller { server, .. }| {
-        let slow = Sleeper::begin(pool, 3, ms(1), async |server| add_slowly(server, ms(2500)).await).await?;
+        let add = async |server| add_slowly(server, ms(2500), Duration::ZERO).await;
+        let slow = Sleeper::begin(pool, 3, ms(1), add).await?;
         let sum = said(server.increment("count", 1, 0..=100).await)?;
         require(sum == Increment::Done(11) && slow.outcome(pool).await? == Ok(Some(())), "it was aborted")?;
 
         kill_all(pool, Role::Mender);
-        let slow = Sleeper::begin(pool, 3, ms(1), async |server| add_slowly(server, ms(2500)).await).await?;
+        let slow = Sleeper::begin(pool, 3, ms(1), add).await?;
         pool.kill(&slow.node);
         let died_at = pool.world.now();
         let count = said(server.get("count").await)?.map(|item| item.value);
@@ -203,5 +205,66 @@ fn a_slow_update_that_is_alive_is_waited_for_and_a_dead_one_is_not() {
             count == Some("11".into()) && pool.world.now() < died_at + ms(400),
             "a dead one is waited for",
         )
+    });
+}
+
+/// The key is absent before and after, and so is no change. But its witness must change when the transaction commits.
+#[test]
+fn a_key_that_comes_and_goes_within_a_transaction_is_noticed_at_its_commit() {
+    play_on(be_patient, async |pool, Caller { server, .. }| {
+        kill_all(pool, Role::Mender);
+        for nth in 4..=6 {
+            said(server.delete("sold").await)?;
+            let sell = |update: &mut Update| {
+                update.put("zhold", "1");
+                update.delete("zhold");
+                update.put("sold", "1");
+            };
+            let sale = async move |server: Server| server.update(["sold", "zhold"], sell).await;
+            let sleeper = Sleeper::begin(pool, nth, ms(300), sale).await?;
+            let look = |update: &mut Update| (update.witness(b"zhold"), update.version("sold").is_some());
+            let watched = said(server.update(["zhold"], |update| update.witness(b"zhold")).await)?;
+            let was_sold = said(server.get("sold").await)?.is_some();
+            // It falls asleep again at its commit.
+            let seller = sleeper.node.process.clone();
+            let is_asleep = upon(pool, move |pool, access, place| {
+                let is_swap = Rc::ptr_eq(access.sender, &seller) && swaps_head(access, place);
+                is_swap.then(|| seller.pause_until(pool.world.now() + ms(300))).is_some()
+            });
+            is_asleep.await?;
+            let (witness, is_sold) = said(server.update(["sold", "zhold"], look).await)?;
+            require(is_sold == was_sold || witness != watched, "the key has come and gone unnoticed")?;
+            said(sleeper.outcome(pool).await?)?;
+        }
+        Ok(())
+    });
+}
+
+/// Together they ask for more time than a call has. Those whose turn does not come must not spoil the others' work.
+#[test]
+fn slow_updates_that_crowd_one_key_do_not_abort_each_other() {
+    let adjust = |recipe: &mut Recipe| {
+        be_patient(recipe);
+        recipe.client.timeout = ms(2000);
+    };
+    play_on_seeds(3, adjust, async |pool, _| {
+        let (end, done) = (pool.world.now() + ms(20_000), Cell::new(0));
+        let keep_adding = async |number: usize| {
+            let (_node, Caller { server, .. }) = another_server(pool).await?;
+            pool.world.sleep(ms(number * 230)).await;
+            while pool.world.now() < end {
+                let began = pool.world.now();
+                let mut outcome = Ok(None);
+                while let (Ok(None), waited) = (outcome, pool.world.now() - began) {
+                    outcome =
+                        add_slowly(server.with_timeout(ms(2000).saturating_sub(waited)), ms(700), waited)
+                            .await;
+                }
+                done.update(|done| done + usize::from(outcome.is_ok()));
+            }
+            Ok::<_, String>(())
+        };
+        futures::future::try_join_all((0..8).map(keep_adding)).await?;
+        require(done.get() >= 14, &format!("{} slow updates took effect, and 28 would fit", done.get()))
     });
 }
