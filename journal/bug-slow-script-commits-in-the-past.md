@@ -17,4 +17,22 @@ live takes one more round of writes, and gets of its keys wait for it.
 
 **Not kept.** To compare versions at the commit stops the two winners, but not the late bid. To close keys only after a lost race would run a script twice, and one of a second would never fit its deadline.
 
-**What is left.** A short script on one tag reads the clock just before its only write is sent. A get that comes while that write is on its way can still miss it.
+## What an attempt to break it found
+
+**A key's deadline is a time too.** A transaction found a hold alive, never asked for the time, and committed long after the hold had expired. A get of its other key had meanwhile
+found nothing. Now a transaction that writes also closes its keys if any of them has a deadline. It costs such a transaction one more round of writes: 2,000 keys took 0.17 s where they took 0.11.
+Test: `a_transaction_does_not_rest_on_a_key_that_has_expired_since`.
+
+**Slow scripts of several gateways aborted each other.** One that had waited for two thirds of its time aborted the one that ran, and then had too little left itself. Of eight gateways' scripts of 0.7 s on one key,
+2 took effect in 20 s, where 28 would fit. Now a slow script waits for a rival that shows life until its own deadline, unless each has what the other needs. Then 21 did.
+Test: `slow_updates_that_crowd_one_key_do_not_abort_each_other`.
+
+## Open
+
+An update of one tag is one write. It reads the clock just before that is sent, and boxes have no clock. If its server or link stalls there, a get at a later time can miss a write that then takes effect.
+With no fault the gap is half a round trip. No other write can come in between, for the swap would fail. Test, expected to fail: `a_write_of_one_tag_that_is_held_up_on_its_way_does_not_take_effect_late`.
+
+- To look at the clock once more before the swap only moves the gap.
+- To close the keys first would mend it, as it does across tags. But it is needed for every write that sets or meets a deadline, such as each `SET NX PX`, and closed keys share no steps. With 64 clients, a script that
+  reads the time on one key ran 7,300 times a second as one write, and 270 times as a transaction of two tags. Seats and rate limiters would be refused at that rate, so it was not built.
+- Not tried: a step that closes its bucket once for a whole batch. That changes the protocol of every such write.

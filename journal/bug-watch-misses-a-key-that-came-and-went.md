@@ -9,4 +9,7 @@ parts those tags meanwhile, the attempt begins again. A commit that comes later 
 
 **Test.** `a_key_that_comes_and_goes_beside_another_tag_of_the_transaction_is_noticed`.
 
+**Another way.** A transaction that put an absent key and deleted it again left an intent that only keeps the key. So the witness changed with the tidying up, and not with the commit, and an `EXEC`
+that only reads could pass in between. Such a key now gets the intent of a delete. Test: `a_key_that_comes_and_goes_within_a_transaction_is_noticed_at_its_commit`.
+
 **Cost.** None measured. Such a transaction makes fewer writes.
