@@ -22,6 +22,9 @@ The rate up to which no update of one key fails is in [the guarantees](../docs/g
 
 **Cost.** An overloaded key refuses more calls, and sooner. A bucket whose view keeps changing has a header of up to 4 KiB. The order of a post and the layout of scratch space have changed.
 
+**No wrong answer.** Any of a state's ancestors tell a write's fate truly, so more of them only leave fewer unknown. The margin refuses a call only while no swap carries it.
+`a_hot_write_is_applied_once_if_done_and_never_if_refused` counts each server's writes under late frames, pauses and short deadlines.
+
 **What failed.** Waiting only briefly for a lane and then racing: the racers starve the combiner, and the second crowd had 2,700 refusals. Scaling a combiner's margin by
 the time that it was given: posts with little time left then ended unknown.
 

@@ -111,6 +111,58 @@ fn a_frozen_combiner_fails_no_increment_that_it_never_had() {
     });
 }
 
+/// Frames are late, servers are paused, and deadlines are so near that many calls are refused or end unknown. Each
+/// server adds to its own twelve bits of one counter, by increments and by updates.
+#[test]
+fn a_hot_write_is_applied_once_if_done_and_never_if_refused() {
+    play_with_servers(5, ms(2), async |pool, nodes| {
+        let (world, weather) = (&pool.world, Weather { delay: ms(2), ..Weather::CALM });
+        pool.network.set_weather(Weather { late_one_in: 8, lag: ms(40), ..weather });
+        let add = async |node: &crate::pool::Node, by: i64| {
+            let server = server_of(node).with_timeout(world.dice.up_to(ms(1500)));
+            if world.dice.one_in(20) {
+                world.dice.pick(&nodes).process.pause_until(world.now() + world.dice.up_to(ms(700)));
+            }
+            if world.dice.one_in(2) {
+                return server.increment("sold", by, 0..=i64::MAX).await.map(drop);
+            }
+            let change = move |update: &mut client::Update| {
+                update.put("sold", (number_in(update.get("sold")) + by).to_string());
+            };
+            server.update(["sold"], change).await
+        };
+        let calls = async |place: usize| {
+            let caller = async |_| {
+                let mut outcomes = Vec::new();
+                for _ in 0..60 {
+                    outcomes.push(add(&nodes[place], 1 << (12 * place)).await);
+                }
+                outcomes
+            };
+            join_all((0..4).map(caller)).await.concat()
+        };
+        let outcomes = join_all((0..nodes.len()).map(calls)).await;
+        pool.network.set_weather(weather);
+        world.sleep(ms(3000)).await;
+        let sum = number_in(server_of(&nodes[0]).get("sold").await.map_err(|error| error.to_string())?);
+        outcomes.iter().enumerate().try_for_each(|(place, outcomes)| {
+            let count = |wanted| outcomes.iter().filter(|&&outcome| outcome == wanted).count();
+            let (done, unknown) = (count(Ok(())), count(Err(Error::Unknown)));
+            let applied = (sum >> (12 * place)) as usize % (1 << 12);
+            let tally =
+                format!("of {} calls {done} were done, {unknown} unknown, {applied} applied", outcomes.len());
+            require(
+                done > 0 && done + unknown < outcomes.len() && (done..=done + unknown).contains(&applied),
+                &tally,
+            )
+        })
+    });
+}
+
+fn number_in(item: Option<client::Item>) -> i64 {
+    item.map_or(0, |item| String::from_utf8_lossy(&item.value).parse().expect("it is a number"))
+}
+
 /// A host whose clock moves on while its thread computes.
 struct Toiling {
     host: Rc<dyn Host>,
