@@ -19,5 +19,10 @@ Both runs are made by stock clients. We recorded what redis-py 8's `RedisCluster
 | The same, but only on a connection that has sent `CLUSTER SLOTS` | The connections that list have not sent it. |
 | The same, but only on a second port, which `CLUSTER SLOTS` names | `RedisCluster.keys()` goes to that port too. |
 | A gateway finds nothing if that address has just asked another | The second of two clients on one machine finds nothing. |
+| `SCAN` alone answers by hash slots, on a second port, since `keys()` does not use it | `scan_iter(target_nodes="random")` goes to that port too, and misses most keys. |
+| The cursor says which gateways a client has asked | Each gateway gets its own `SCAN 0` first, and its own cursors after that. |
+| `CLUSTER SLOTS` tells each client of one gateway, which has all hash slots | Both hold, because no client learns of a second gateway. But one `MOVED` would tell it, so keys have no homes. That is a gateway without `--cluster`, which is there already. |
+
+The last three rows are from a second reader, who attacked this argument and could not break it.
 
 **Tests.** `gateway::cluster::a_client_that_asks_every_gateway_gets_each_key_once` is expected to fail. `a_client_that_asks_any_one_gateway_gets_each_key_once` holds the promise.

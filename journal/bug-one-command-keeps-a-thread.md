@@ -12,4 +12,14 @@
 
 **Cost.** A script gets less done in its millisecond, above all one that holds more than 32 KiB, and so goes to the slow lane sooner. That lane no longer reads the clock at all.
 
+**A second attack** found three more ways.
+
+| how it showed | cause | fix | test in `lua::tests` |
+|---|---|---|---|
+| `math.max`, `math.min`, `string.char` and `string.format` took 3 s | Each read one long string of zeros as a number, 2,300 times. | A call with many arguments is priced by their count and length. | `a_call_whose_arguments_make_it_slow_is_not_made` |
+| `table.insert` at -240,000 took 1.5 s | Its price was a step for each element. But each hole that moved made Lua count the whole array. | On a serving thread only elements that are there may move. Lua code looks at each first, under the clock. | the same |
+| The comparison of zero bytes still took 60 ms, from its second run on | A stopped script never let go of its arguments. The next run got the same strings without making memory, so the clock was read seldom. | The host lets go of them. | `a_script_that_is_stopped_leaves_no_long_string_behind` |
+
+So a call with 500 arguments or more now goes to the slow lane, and so does an insert that moves some thousands of elements.
+
 **What is left.** The workspace bounds a transaction's work, and the longest that we could make is about 80 ms: six `HSET`s on that same hash.

@@ -21,4 +21,14 @@ the word `false`. `1e21` was stored with all its zeros. And near 1 MiB of memory
 **What failed.** Rust's shortest digits for a number are not always Redis's: Redis writes 1e23 as 99999999999999990000000. The crate `dtoa` has its algorithm, Grisu2, but
 rounds in another way. So `numbers.rs` has it once more.
 
-**What still differs.** The wording of errors that Lua's libraries raise, and the order of `pairs` over keys of 32 bytes or more. Both also differ between releases of Redis.
+**A second attack** compared 140 more scripts with Redis 7.0 and Valkey, and found these.
+
+- **A transaction was applied in half where Redis applies all.** Redis goes on past a command that fails, and so did we, also if it failed only for a limit of ours: a key that
+  a script was not given, `struct`, a hash above 1 MiB. Now `EXEC` answers with that error, and nothing has changed. Test: `a_transaction_is_not_applied_in_part_where_redis_would_apply_all`.
+- `cjson.encode` raised an error that could be caught for a table with a key above 2^31, such as a time. Redis makes an object of it, on x86-64, and now so do we.
+- So did `INCRBYFLOAT` for a hexadecimal or very large number. That error now ends the script, as does asking `rawget` for a global that only Redis has.
+- A status or an error that a script returned was cut at 1 KiB, in silence.
+- The wrappers of the string library put their own line into an error. Such a script now goes to the slow lane, which has no such wrappers.
+
+**What still differs.** What `getmetatable` says of strings and libraries, for it must hide theirs. A reply that is nested more than 64 deep has an error at that depth. Some calls that lack an
+argument, such as `rawset(t, k)`, succeed. The wording of errors that Lua's other libraries raise, and the order of `pairs` over keys of 32 bytes or more. Both also differ between releases of Redis.

@@ -11,7 +11,7 @@ use bytes::{BufMut, Bytes};
 use client::{VALUE_BYTES_MAX, ValueKind};
 use indexmap::IndexMap;
 
-use super::strings::{OVERFLOW, add_floats, float};
+use super::strings::{BEYOND_FLOATS, OVERFLOW, add_floats, float};
 use crate::draft::{Draft, Value};
 use crate::glob::{self, Glob};
 use crate::reply::{Answer, REPLY_BYTES_MAX, Reply, integer, quoted};
@@ -178,7 +178,8 @@ pub fn increment_float(draft: &mut Draft, words: &[Bytes]) -> Answer {
     }
     let mut fields = read_all(draft, &words[1])?;
     let old = fields.get(&words[2]).map_or(Ok(0.0), |old| float(old));
-    let sum = add_floats(old.map_err(|_| Reply::fixed_error("ERR hash value is not a float"))?, step)?;
+    let no_float = Reply::fixed_error("ERR hash value is not a float");
+    let sum = add_floats(old.map_err(|error| if error == BEYOND_FLOATS { error } else { no_float })?, step)?;
     fields.insert(words[2].clone(), sum.clone());
     write(draft, &words[1], &fields)?;
     Ok(Reply::Bulk(sum))

@@ -332,16 +332,33 @@ pub fn needs_of(requests: &[Request]) -> Needs {
     Needs { access, values: requests.iter().any(Request::reads_values) }
 }
 
+/// Whether a command has failed with this reply that Redis would have carried out.
+fn is_own_limit(reply: &Reply) -> bool {
+    [
+        Reply::TOO_LARGE,
+        strings::TOO_LONG,
+        strings::BEYOND_FLOATS,
+        hashes::TOO_LARGE,
+        expiry::TOO_LATE,
+        glob::TOO_LONG,
+    ]
+    .contains(reply)
+}
+
 /// Runs those of `requests` that run on a draft, in order. After an error the draft has no changes.
+///
+/// As in Redis, they go on past a command that fails. But if Redis would have carried that out, all of them fail.
+/// The others alone might be half of a transfer.
 pub fn apply_all(requests: &[Request], draft: &mut Draft) -> Result<Vec<Reply>, Reply> {
     let mut replies = Vec::with_capacity(requests.len());
     let mut reply_bytes = 0;
     for request in requests.iter().filter(|request| request.runs_on_draft()) {
         let reply = request.apply(draft);
         reply_bytes += reply.footprint_bytes();
-        if reply_bytes > REPLY_BYTES_MAX || reply == Reply::Deferred {
+        let fails_all = reply == Reply::Deferred || is_own_limit(&reply) || draft.has_refused_script;
+        if fails_all || reply_bytes > REPLY_BYTES_MAX {
             draft.discard_changes();
-            return Err(if reply == Reply::Deferred { reply } else { Reply::TOO_LARGE });
+            return Err(if fails_all { reply } else { Reply::TOO_LARGE });
         }
         replies.push(reply);
     }
@@ -368,9 +385,7 @@ fn call_from_script(draft: &mut Draft, declared: &[Bytes], words: Vec<Bytes>) ->
         }
         _ => {
             let reply = request.apply(draft);
-            let own_limits =
-                [Reply::TOO_LARGE, strings::TOO_LONG, hashes::TOO_LARGE, expiry::TOO_LATE, glob::TOO_LONG];
-            if own_limits.contains(&reply) { Err(reply) } else { Ok(reply) }
+            if is_own_limit(&reply) { Err(reply) } else { Ok(reply) }
         }
     }
 }

@@ -95,12 +95,13 @@ fn run(draft: &mut Draft, script: &Script, words: &[Bytes], call: Call) -> Answe
     };
     let ending = with_interpreter(|interpreter| interpreter.run(run, answer_command));
     draft.script_time = time_used;
+    draft.has_refused_script |= refusal.is_some() || matches!(ending, Ending::Refused(_));
     let error = match ending {
         Ending::Returned(reply) => {
             draft.spend(reply.footprint_bytes());
             return Ok(reply);
         }
-        Ending::Failed(error) => error,
+        Ending::Failed(error) | Ending::Refused(error) => error,
         Ending::Stopped => refusal.unwrap_or(Reply::Deferred),
     };
     draft.roll_back(before);

@@ -12,6 +12,7 @@ use crate::words::lowercase;
 pub const OVERFLOW: Reply = Reply::fixed_error("ERR increment or decrement would overflow");
 pub const TOO_LONG: Reply =
     Reply::fixed_error("ERR string exceeds maximum allowed size (proto-max-bulk-len)");
+pub const BEYOND_FLOATS: Reply = Reply::fixed_error("ERR a float must be decimal, and below 1.8e308");
 /// As in Redis.
 const FLOAT_BYTES_MAX: usize = 5 << 10;
 
@@ -261,12 +262,20 @@ pub fn increment_float(draft: &mut Draft, words: &[Bytes]) -> Answer {
 
 pub fn float(word: &[u8]) -> Result<f64, Reply> {
     let short = Some(word).filter(|word| word.len() <= FLOAT_BYTES_MAX);
-    let number = short.and_then(|word| str::from_utf8(word).ok()?.parse::<f64>().ok());
-    number.filter(|number| !number.is_nan()).ok_or(Reply::fixed_error("ERR value is not a valid float"))
+    let text = short.and_then(|word| str::from_utf8(word).ok()).unwrap_or_default();
+    match (text.parse::<f64>(), text.trim_start_matches(['+', '-']).as_bytes()) {
+        (Err(_), [b'0', b'x' | b'X', ..]) => Err(BEYOND_FLOATS),
+        (Ok(number), [b'0'..=b'9' | b'.', ..]) if number.is_infinite() => Err(BEYOND_FLOATS),
+        (Ok(number), _) if !number.is_nan() => Ok(number),
+        _ => Err(Reply::fixed_error("ERR value is not a valid float")),
+    }
 }
 
 /// The sum, as text.
 pub fn add_floats(before: f64, step: f64) -> Result<Bytes, Reply> {
+    if before.is_finite() && step.is_finite() && (before + step).is_infinite() {
+        return Err(BEYOND_FLOATS);
+    }
     // Redis's wider floats hide the binary rounding in 0.1 + 0.2. Here, a sum is rounded to the decimal
     // places of its terms instead.
     let places = |term: f64| term.to_string().split_once('.').map_or(0, |(_, fraction)| fraction.len());

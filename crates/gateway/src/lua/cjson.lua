@@ -15,12 +15,13 @@ local function quote(text)
   return '"' .. gsub(text, '[%c"\\/]', escape) .. '"'
 end
 
--- The length of a table whose keys are all whole numbers from 1 up. For any other, 0.
+-- The length of a table whose keys are all whole numbers from 1 up. For any other, 0 or less.
 local function array_length(subject)
   local length, count = 0, 0
   for key in pairs(subject) do
     if type(key) ~= "number" or key < 1 or key % 1 ~= 0 then return 0 end
-    if key > length then length = key end
+    -- Redis keeps the length in 32 bits. So a table whose keys are large, as times and ids are, becomes an object.
+    if key > length then length = key < 2^31 and key or -2^31 end
     count = count + 1
   end
   if length > 10 and length > 2 * count then error("Cannot serialise table: excessively sparse array", 0) end

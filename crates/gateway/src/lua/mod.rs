@@ -57,6 +57,8 @@ pub enum Ending {
     Returned(Reply),
     /// It did not compile, or raised an error.
     Failed(Reply),
+    /// It needs something that only Redis has.
+    Refused(Reply),
     /// It reached a limit, or the callback stopped it.
     Stopped,
 }
@@ -74,6 +76,7 @@ pub struct Interpreter {
     limits: Limits,
     globals: Table,
     runner: Function,
+    forget: Function,
     compiled: RefCell<HashMap<Digest, Function>>,
     /// What the last collection of garbage left.
     live_bytes: Cell<usize>,
@@ -95,11 +98,11 @@ impl Interpreter {
         let sha1hex = |_: &Lua, text: LuaString| Ok(Digest::of(&text.as_bytes()).to_string());
         host.set("sha1hex", lua.create_function(sha1hex)?)?;
         let libraries = libraries::load(&lua, &host, limits.decoded_bytes)?;
-        let (globals, runner) =
+        let (globals, runner, forget) =
             lua.load(include_str!("sandbox.lua")).set_name("@sandbox").call((host, libraries))?;
 
         let (compiled, live_bytes, watch) = Default::default();
-        Ok(Interpreter { lua, limits, globals, runner, compiled, live_bytes, watch })
+        Ok(Interpreter { lua, limits, globals, runner, forget, compiled, live_bytes, watch })
     }
 
     /// The error, if `script` does not compile. One that is beyond the limits is not looked at.
@@ -130,6 +133,8 @@ impl Interpreter {
         self.lua.set_memory_limit(before_bytes + self.limits.memory_bytes)?;
         let outcome = work();
         self.lua.set_memory_limit(0)?;
+        // A run that was stopped could not do this itself.
+        self.forget.call::<()>(())?;
         // Lua keeps equal strings once. So a later run could get a long one that is left here, and the watch would not see it.
         let kept_bytes = (before_bytes + SMALL_RUN_BYTES).min(self.live_bytes.get() + GARBAGE_BYTES_MAX);
         if self.lua.used_memory() > kept_bytes {
@@ -176,9 +181,9 @@ impl Interpreter {
         let room_bytes = self.limits.memory_bytes;
         let keys = values::list(&self.lua, run.keys)?;
         let arguments = values::list(&self.lua, run.arguments)?;
-        let (succeeded, result): (bool, Value) = self.lua.scope(|scope| {
+        let (succeeded, result, is_refusal): (bool, Value, bool) = self.lua.scope(|scope| {
             let call = scope.create_function_mut(|lua, (words, count): (Table, usize)| {
-                let reply = match values::command(&words, count, room_bytes).ok_or_else(stop)? {
+                let reply = match values::command(&words, count, room_bytes, &self.watch).ok_or_else(stop)? {
                     Ok(words) => call(words).ok_or_else(stop)?,
                     Err(error) => error,
                 };
@@ -186,15 +191,11 @@ impl Interpreter {
             })?;
             self.runner.call((function, call, keys, arguments))
         })?;
-        Ok(if succeeded {
-            Ending::Returned(values::to_reply(&result, room_bytes, &self.watch).ok_or_else(stop)?)
-        } else {
-            Ending::Failed(Reply::error(format!(
-                "{} script: {}",
-                values::error_text(&result),
-                run.script.digest
-            )))
-        })
+        if succeeded {
+            return values::to_reply(&result, room_bytes, &self.watch).map(Ending::Returned).ok_or_else(stop);
+        }
+        let error = Reply::error(format!("{} script: {}", values::error_text(&result), run.script.digest));
+        Ok(if is_refusal { Ending::Refused(error) } else { Ending::Failed(error) })
     }
 }
 

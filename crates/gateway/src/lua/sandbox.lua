@@ -1,4 +1,5 @@
--- Builds the only globals that a script can see. Returns them, and the function that runs a script among them.
+-- Builds the only globals that a script can see. Returns them, a function that runs a script among them, and one that
+-- lets go of its arguments. A run returns what `pcall` does, and then whether the error is one of rule 3.
 --
 -- Three rules keep a script in its bounds, and keep it from storing what it would not store in Redis:
 --
@@ -74,7 +75,7 @@ local function afford(steps)
   if not (steps <= host.steps_max) then host.give_up() end
 end
 
-local strings = pick(string, "byte char format len lower reverse sub upper")
+local strings = pick(string, "byte len lower reverse sub upper")
 
 function strings.find(subject, pattern, start, is_plain)
   host.afford_search(is_plain and "plain" or "find", subject, pattern, start)
@@ -103,16 +104,49 @@ function strings.rep(text, count)
   return rep(text, count)
 end
 
+-- These read each argument as a number, or write it as one. One long string can be given thousands of times.
+local ARGUMENT_STEPS, FREE_ARGUMENTS = 500, 8
+
+local function priced_by_arguments(work)
+  if host.is_last_resort then return work end
+  return function(...)
+    local count = select("#", ...)
+    if count > FREE_ARGUMENTS then
+      local steps = count * ARGUMENT_STEPS
+      for _, argument in pairs({ ... }) do steps = steps + (type(argument) == "string" and #argument or 0) end
+      afford(steps)
+    end
+    return work(...)
+  end
+end
+
+strings.char, strings.format = priced_by_arguments(string.char), priced_by_arguments(string.format)
+libraries.math.max, libraries.math.min = priced_by_arguments(math.max), priced_by_arguments(math.min)
+
+-- Where nobody waits, these need no wrapper. Their errors are then worded as in Redis.
+if host.is_last_resort then
+  for name in pairs(strings) do strings[name] = string[name] end
+end
+
 local tables = pick(table, "concat getn maxn")
 
--- C cuts a position to 32 bits, so one that is near the length may be far from it afterwards.
+-- To move a hole, Lua may rebuild the whole table. So only elements that are there may move. C cuts a position to 32 bits,
+-- so one that is near the length may be far from it afterwards.
+local function afford_move(list, position)
+  position = host.integer(position)
+  if host.is_last_resort then return end
+  for index = position + 1, #list do
+    if rawget(list, index) == nil then host.give_up() end
+  end
+end
+
 function tables.insert(list, ...)
-  if select("#", ...) > 1 then afford(abs(#list - host.integer((...)))) end
+  if select("#", ...) > 1 then afford_move(list, (...)) end
   return insert(changeable(list), ...)
 end
 
 function tables.remove(list, position)
-  if position then afford(abs(#list - host.integer(position))) end
+  if position then afford_move(list, position) end
   return remove(changeable(list), position)
 end
 
@@ -131,6 +165,8 @@ local function is_fatal(problem)
   -- Whatever error the gateway raises is a userdata, which a script cannot make.
   if type(problem) == "userdata" then return problem ~= host.null end
   if type(problem) ~= "string" or #problem > 200 then return false end
+  -- A wrapper has put its own line into this text, where Redis has the script's.
+  if not host.is_last_resort and find(problem, "^sandbox:%d+: ") then return true end
   -- When the limit on memory keeps Lua's stack from growing, its libraries raise these as ordinary errors. The stack
   -- is also deeper here than in Redis.
   if find(problem, "stack overflow", 1, true) or find(problem, "too many results to unpack", 1, true) then
@@ -215,6 +251,20 @@ end
 
 local globals = pick(_G, "_VERSION assert error getmetatable ipairs rawequal select setmetatable tonumber tostring type")
 
+-- Redis has these globals, so a script must not learn that they are absent.
+local LACKING = {}
+for name in ("collectgarbage coroutine gcinfo getfenv load loadstring newproxy os setfenv struct"):gmatch("%S+") do
+  LACKING[name] = true
+end
+
+local function nonexistent(name)
+  return "Script attempted to access nonexistent global variable '" .. tostring(name) .. "'"
+end
+
+local function refuse_lacking(name)
+  if LACKING[name] then refuse(nonexistent(name)) end
+end
+
 -- As in Redis, a command's error is caught as its text.
 local function as_text(succeeded, ...)
   local problem = ...
@@ -226,7 +276,10 @@ end
 
 function globals.pcall(...) return as_text(try(...)) end
 function globals.xpcall(body, handler) return handle(handler, try(body)) end
-function globals.rawget(subject, key) return rawget(contents(subject), key) end
+function globals.rawget(subject, key)
+  if subject == globals._G then refuse_lacking(key) end
+  return rawget(contents(subject), key)
+end
 function globals.next(subject, key) return next(contents(subject), key) end
 function globals.pairs(subject)
   if frozen[subject] then return globals.next, subject, nil end
@@ -254,7 +307,6 @@ for library, names in pairs({
     library[name] = function() refuse("Passive Pool's scripts have no function '" .. name .. "'") end
   end
 end
-local LACKING = " collectgarbage coroutine gcinfo getfenv load loadstring newproxy os setfenv struct "
 
 for name, library in pairs(libraries) do globals[name] = freeze(library) end
 globals.redis = freeze(redis)
@@ -265,9 +317,8 @@ globals._G = freeze(globals)
 
 setmetatable(globals, {
   __index = function(_, name)
-    local problem = "Script attempted to access nonexistent global variable '" .. tostring(name) .. "'"
-    if #problem < 100 and find(LACKING, " " .. tostring(name) .. " ", 1, true) then refuse(problem) end
-    error(problem, 2)
+    refuse_lacking(name)
+    error(nonexistent(name), 2)
   end,
 })
 local string_metatable = getmetatable("")
@@ -275,14 +326,19 @@ string_metatable.__index = strings
 string_metatable.__metatable = false
 
 local function finish(succeeded, result)
-  call_command, globals.KEYS, globals.ARGV = nil, nil, nil
   if not succeeded and is_fatal(result) then error(result, 0) end
-  if refusal then return false, refusal end
+  if refusal then return false, refusal, true end
   return succeeded, result
 end
 
-return globals._G, function(script, call, keys, arguments)
+local function run(script, call, keys, arguments)
   call_command, globals.KEYS, globals.ARGV = call, keys, arguments
   refusal, host.random_state = nil, nil
   return finish(pcall(script))
 end
+
+local function forget()
+  call_command, globals.KEYS, globals.ARGV = nil, nil, nil
+end
+
+return globals._G, run, forget

@@ -52,6 +52,15 @@ fn a_script_is_stopped_after_the_first_instruction_that_takes_long() {
     }
 }
 
+/// The next run would get the same string without making memory, and could use it often between two looks at the clock.
+#[test]
+fn a_script_that_is_stopped_leaves_no_long_string_behind() {
+    let interpreter = Interpreter::new(Limits { time: Duration::from_millis(50), ..TIGHT });
+    let ending = run(&interpreter, "while true do end", &[vec![0; 900_000].into()]);
+    assert!(matches!(ending, Ending::Stopped));
+    assert!(interpreter.lua.used_memory() < 900_000, "the argument is still there");
+}
+
 #[test]
 fn a_position_is_priced_as_c_will_cut_it() {
     // Lua finds a length by doubling from the size of the array part plus one, and 16,383 * 2^17 is just under 2^31.
@@ -71,6 +80,24 @@ fn a_position_is_priced_as_c_will_cut_it() {
     assert!(matches!(insert_at((1 << 31) - 1), Ending::Returned(_)));
     // This is -2^31 to C, which would move four billion elements.
     assert!(matches!(insert_at(1 << 31), Ending::Stopped));
+}
+
+/// Each of these is one call that nothing could interrupt, and that takes from 30 ms to several seconds.
+#[test]
+fn a_call_whose_arguments_make_it_slow_is_not_made() {
+    let zeros = [Bytes::from(vec![b'0'; 300_000])];
+    let many = |value: &str| format!("local many = {{}} for index = 1, 1000 do many[index] = {value} end");
+    for source in [
+        many("ARGV[1]") + " math.max(unpack(many))",
+        many("ARGV[1]") + " math.min(unpack(many))",
+        many("ARGV[1]") + " string.char(unpack(many))",
+        many("ARGV[1]") + " local _ = ('%d'):rep(1000):format(unpack(many))",
+        many("1e308") + " string.format(('%f'):rep(1000), unpack(many))",
+        // Each hole that moves makes Lua count the whole array again.
+        "table.insert({ [0.5] = 1, ARGV[1]:byte(1, 7900) }, -240000, 1)".into(),
+    ] {
+        assert!(matches!(run(&Interpreter::new(UNHURRIED), &source, &zeros), Ending::Stopped), "{source}");
+    }
 }
 
 #[test]
@@ -150,7 +177,7 @@ mod published_holes {
                 Ending::Returned(count) => {
                     assert!(matches!(count, Reply::Integer(0..=4)), "{first} to {last}")
                 }
-                Ending::Failed(_) | Ending::Stopped => {}
+                Ending::Failed(_) | Ending::Refused(_) | Ending::Stopped => {}
             }
         }
     }

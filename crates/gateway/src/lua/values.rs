@@ -12,8 +12,6 @@ use crate::reply::Reply;
 
 /// Encoding and dropping a reply are recursive.
 const DEPTH_MAX: usize = 64;
-/// Longer errors and status lines are cut.
-const LINE_BYTES_MAX: usize = 1024;
 
 pub fn list(lua: &Lua, words: &[Bytes]) -> mlua::Result<Table> {
     let table = lua.create_table_with_capacity(words.len(), 0)?;
@@ -24,13 +22,19 @@ pub fn list(lua: &Lua, words: &[Bytes]) -> mlua::Result<Table> {
 /// The words of a `redis.call`, or the error that it is answered with.
 ///
 /// They come in a table, because Rust cannot hold as many of Lua's strings at once as a call can have.
-pub fn command(arguments: &Table, count: usize, mut room_bytes: usize) -> Option<Result<Vec<Bytes>, Reply>> {
+pub fn command(
+    arguments: &Table,
+    count: usize,
+    mut room_bytes: usize,
+    watch: &Watch,
+) -> Option<Result<Vec<Bytes>, Reply>> {
     let mut words = Vec::with_capacity(count);
     for index in 1..=count {
         let word = match arguments.raw_get(index).ok()? {
             Value::String(text) => Bytes::copy_from_slice(&text.as_bytes()),
             Value::Integer(number) => numbers::argument(number as f64).into(),
-            Value::Number(number) => numbers::argument(number).into(),
+            // Its digits can take ten microseconds to find.
+            Value::Number(number) => watch.check().map(|()| numbers::argument(number).into()).ok()?,
             _ => {
                 let error = "ERR Lua redis lib command arguments must be strings or integers";
                 return Some(Err(Reply::fixed_error(error)));
@@ -146,7 +150,7 @@ fn text_field(table: &Table, name: &str) -> Option<String> {
     table.raw_get::<Value>(name).ok()?.as_string().map(line)
 }
 
+/// As in Redis, it ends at a zero byte.
 fn line(text: &LuaString) -> String {
-    let bytes = text.as_bytes();
-    String::from_utf8_lossy(&bytes[..bytes.len().min(LINE_BYTES_MAX)]).into()
+    String::from_utf8_lossy(text.as_bytes().split(|&byte| byte == 0).next().unwrap_or_default()).into()
 }

@@ -72,12 +72,42 @@ fn a_script_cannot_catch_an_error_that_redis_would_not_raise() {
         ("pcall(function() return struct.pack('b', 1) end)", "'struct'"),
         ("xpcall(function() cjson.encode_sparse_array(true) end, type)", "'encode_sparse_array'"),
         ("pcall(pcall, redis.setresp, 3)", "RESP2"),
+        ("pcall(rawget, _G, 'struct')", "'struct'"),
+        ("redis.pcall('INCRBYFLOAT', KEYS[1], '0x10')", "must be decimal"),
+        ("redis.pcall('HINCRBYFLOAT', KEYS[1], 'f', '1e400')", "below 1.8e308"),
     ] {
         for lane in ["", SLOWLY] {
             scene.assert_fails(&format!("{lane} {attempt} redis.call('SET', KEYS[1], 1)"), &["k"], complaint);
         }
     }
     assert_eq!(scene.eval("return redis.call('EXISTS', KEYS[1])", &["k"]), Reply::Integer(0));
+}
+
+#[test]
+fn a_transaction_is_not_applied_in_part_where_redis_would_apply_all() {
+    let mut scene = Scene::start();
+    let half = "v".repeat(600_000);
+    let credits: [(&[&str], &str); 6] = [
+        (&["EVAL", "redis.call('INCRBY', 'to', 10)", "0"], "given in KEYS"),
+        (&["EVAL", "redis.call('SET', KEYS[1], struct.pack('b', 10))", "1", "to"], "'struct'"),
+        (&["SETRANGE", "to", "2000000", "10"], "maximum allowed size"),
+        (&["HSET", "to", &half, &half], "at most 1 MiB"),
+        (&["SET", "to", "10", "EXAT", "1000000000000"], "6429"),
+        (&["INCRBYFLOAT", "to", "0xa"], "must be decimal"),
+    ];
+    for (lane, (credit, complaint)) in ["", SLOWLY].into_iter().flat_map(|lane| credits.map(|it| (lane, it)))
+    {
+        for command in [&["MULTI"][..], &["EVAL", lane, "0"], &["DECRBY", "from", "10"], credit] {
+            scene.redis.call(command);
+        }
+        let reply = scene.redis.call(&["EXEC"]);
+        assert_eq!(
+            scene.redis.call(&["EXISTS", "from", "to"]),
+            Reply::Integer(0),
+            "half, beside {complaint}"
+        );
+        assert!(matches!(&reply, Reply::Error(text) if text.contains(complaint)), "{reply:?}");
+    }
 }
 
 #[test]
