@@ -17,6 +17,9 @@ const OUTCOME_BYTES_MAX: usize = 16 << 20;
 
 const TOO_MUCH_MEMORY: &str =
     "ERR the script needs more than 64 MiB, or returns more than 16; nothing was changed, make it do less";
+const BEYOND_SHARE: Reply = Reply::fixed_error(
+    "ERR a slow script may take or return only a sixteenth of --memory-mib; nothing was changed, make it do less",
+);
 
 #[derive(Serialize, Deserialize)]
 pub struct Job {
@@ -26,6 +29,8 @@ pub struct Job {
     keys: Vec<Word>,
     values: Vec<Option<SentValue>>,
     unix_ms: u64,
+    /// The most that the gateway can spare for the job, and again for its outcome.
+    share_bytes: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -66,17 +71,27 @@ impl<'de> Deserialize<'de> for Word {
 }
 
 impl Job {
-    pub fn new(requests: &[Request], keys: &[Bytes], snapshot: &Snapshot) -> Job {
+    pub fn new(
+        requests: &[Request],
+        keys: &[Bytes],
+        snapshot: &Snapshot,
+        share_bytes: usize,
+    ) -> Result<Job, Reply> {
         let send = |words: &[Bytes]| words.iter().cloned().map(Word).collect();
         let by_digest = requests.iter().filter(|request| request.command.name.starts_with("evalsha"));
         let names: std::collections::BTreeSet<_> = by_digest.map(|request| &request.words[1]).collect();
-        Job {
+        let job = Job {
             scripts: names.iter().filter_map(|name| Some(Word(script_cache::find(name)?.source))).collect(),
             commands: requests.iter().map(|request| send(&request.words)).collect(),
             keys: send(keys),
             values: snapshot.values.iter().map(|value| value.clone().map(Into::into)).collect(),
             unix_ms: snapshot.unix_ms,
-        }
+            share_bytes,
+        };
+        let values = job.values.iter().flatten().map(|value| &value.0);
+        let words = job.commands.iter().flatten().chain(&job.scripts).chain(&job.keys).chain(values);
+        let job_bytes: usize = words.map(|word| word.0.len()).sum();
+        if job_bytes <= share_bytes { Ok(job) } else { Err(BEYOND_SHARE) }
     }
 
     fn run(self) -> Result<Outcome, Reply> {
@@ -96,9 +111,11 @@ impl Job {
             replies.map_err(|error| if error == Reply::Deferred { too_much.clone() } else { error })?;
         let changed_bytes =
             changes.iter().filter_map(|(_, value)| value.as_ref()).map(|value| value.bytes.len());
-        if changed_bytes.chain(replies.iter().map(Reply::footprint_bytes)).sum::<usize>() > OUTCOME_BYTES_MAX
-        {
+        let outcome_bytes: usize = changed_bytes.chain(replies.iter().map(Reply::footprint_bytes)).sum();
+        if outcome_bytes > OUTCOME_BYTES_MAX {
             return Err(too_much);
+        } else if outcome_bytes > self.share_bytes {
+            return Err(BEYOND_SHARE);
         }
         let changes = changes.into_iter().map(|(index, value)| (index, value.map(Into::into))).collect();
         Ok(Outcome::Done { replies: convert(replies), changes })

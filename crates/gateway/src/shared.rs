@@ -14,6 +14,8 @@ use crate::meters::Meters;
 const WORKSPACE_BYTES_MIN: usize = 6 << 20;
 /// One step of the server may fill the whole workspace without a pause, so this also bounds how long that takes.
 const WORKSPACE_BYTES_MAX: usize = 64 << 20;
+/// Enough for a slow script on any one key.
+const JOB_BYTES_MIN: usize = 2 << 20;
 pub const THREAD_MEMORY_BYTES_MIN: usize = 16 << 20;
 
 #[derive(Clone, Copy)]
@@ -22,6 +24,8 @@ pub struct ThreadMemory {
     pub workspace_bytes: usize,
     /// For its connections, if it has any.
     pub budget_bytes: usize,
+    /// The most that goes to a helper process, or comes back. On its way that is copied, and charged to nobody.
+    pub job_bytes: usize,
 }
 
 impl ThreadMemory {
@@ -29,7 +33,8 @@ impl ThreadMemory {
     pub fn share(total_bytes: usize, threads: usize, fronts: usize) -> ThreadMemory {
         let each_bytes = (total_bytes / threads).max(THREAD_MEMORY_BYTES_MIN);
         let workspace_bytes = (each_bytes / 3).clamp(WORKSPACE_BYTES_MIN, WORKSPACE_BYTES_MAX);
-        ThreadMemory { workspace_bytes, budget_bytes: (each_bytes - workspace_bytes) * threads / fronts }
+        let budget_bytes = (each_bytes - workspace_bytes) * threads / fronts;
+        ThreadMemory { workspace_bytes, budget_bytes, job_bytes: (total_bytes / 16).max(JOB_BYTES_MIN) }
     }
 }
 

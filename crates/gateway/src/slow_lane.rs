@@ -72,6 +72,7 @@ pub async fn run(
 ) -> Result<Vec<Reply>, Reply> {
     let began_at = store.worker.now();
     let helpers = &store.worker.shared.helpers;
+    let job = |snapshot| Job::new(requests, keys, &snapshot, store.worker.shared.thread_memory.job_bytes);
     let needs = needs_of(requests);
     let writes = needs.access == Access::Write && !keys.is_empty();
     let (check, owned) = (precondition.clone(), requests.clone());
@@ -80,7 +81,7 @@ pub async fn run(
         FirstTry::Done(replies) => return Ok(replies),
         FirstTry::TooSlow(Some(snapshot)) => {
             let turn = store.wait(began_at, helpers.turn(), NO_TURN).await?;
-            let (replies, _) = run_helper(store, began_at, turn, Job::new(requests, keys, &snapshot)).await?;
+            let (replies, _) = run_helper(store, began_at, turn, job(snapshot)?).await?;
             return store.charge(replies.footprint_bytes()).map(|()| replies);
         }
         FirstTry::TooSlow(None) => {}
@@ -96,8 +97,7 @@ pub async fn run(
                 Some(turn) => turn,
                 None => store.wait(began_at, helpers.turn(), NO_TURN).await?,
             };
-            let job = Job::new(requests, keys, &snapshot?);
-            run_helper(store, began_at, turn, job).await
+            run_helper(store, began_at, turn, job(snapshot?)?).await
         };
         let write = |draft: &mut Draft, outcome: Result<(Vec<Reply>, Changes), Reply>| {
             let (replies, changes) = outcome?;

@@ -105,6 +105,7 @@ fn run(draft: &mut Draft, script: &Script, words: &[Bytes], call: Call) -> Answe
         Ending::Stopped => refusal.unwrap_or(Reply::Deferred),
     };
     draft.roll_back(before);
+    draft.spend(error.footprint_bytes());
     Err(error)
 }
 

@@ -15,6 +15,7 @@ struct Scene {
     address: String,
     bystander: Wire,
     threads: u64,
+    limit_mib: u64,
 }
 
 impl Scene {
@@ -24,14 +25,18 @@ impl Scene {
     }
 
     fn with_threads(threads: u64, homes: u64) -> Scene {
+        Scene::with_limit(LIMIT_MIB, threads, homes)
+    }
+
+    fn with_limit(limit_mib: u64, threads: u64, homes: u64) -> Scene {
         let mut pool = Pool::start(&["--gateways", "0", "--box-size", "256M"]);
         let flags = format!(
-            "--memory-mib {LIMIT_MIB} --cache-mib {CACHE_MIB} --timeout-ms 60000 --threads {threads} --home-threads {homes}"
+            "--memory-mib {limit_mib} --cache-mib {CACHE_MIB} --timeout-ms 60000 --threads {threads} --home-threads {homes}"
         );
         let address = spawn_gateway(&mut pool, &Vec::from_iter(flags.split(' ')));
         let mut bystander = Wire::connect(&address);
         bystander.expect(&format!("SETRANGE big {} v => :{VALUE_BYTES}", VALUE_BYTES - 1));
-        Scene { pool, address, bystander, threads }
+        Scene { pool, address, bystander, threads, limit_mib }
     }
 
     /// Opens connections that each have a transaction ready, and then sends all their EXECs.
@@ -54,7 +59,7 @@ impl Scene {
         let peak_mib = peak_kib.parse::<u64>().unwrap() >> 10;
         println!("the peak was {peak_mib} MiB");
         // As docs/redis.md states it.
-        let bound_mib = (LIMIT_MIB + CACHE_MIB) * 5 / 4 + 48 + 8 * self.threads;
+        let bound_mib = (self.limit_mib + CACHE_MIB) * 5 / 4 + 48 + 8 * self.threads;
         assert!(peak_mib < bound_mib, "the gateway took {peak_mib} MiB, and may take {bound_mib}");
     }
 }
@@ -160,6 +165,24 @@ fn replies_on_their_way_to_a_busy_thread_are_counted() {
         readers.iter().for_each(wait_for_any_answer);
     }
     scene.assert_within_limit();
+}
+
+/// Each transaction is short, but its helper is sent 15 MB of scripts, or would send as much back.
+#[test]
+fn what_goes_to_slow_scripts_and_comes_back_fits_a_small_gateway() {
+    let mut scene = Scene::with_limit(16, 1, 1);
+    let load = |index| {
+        let loaded = scene.bystander.call(&format!("SCRIPT LOAD --{index}{}", "x".repeat(VALUE_BYTES)));
+        format!("EVALSHA {} 0", loaded.strip_prefix("$40 ").unwrap())
+    };
+    let mut commands = Vec::from_iter((0..15).map(load));
+    commands.push("EVAL return('y'):rep(15e6) 0".into());
+    for commands in [&commands[15..], &commands] {
+        let commands = Vec::from_iter(commands.iter().map(String::as_str));
+        scene.exec_at_once(20, &commands).iter().for_each(wait_for_any_answer);
+    }
+    scene.assert_within_limit();
+    scene.bystander.expect("EVAL return#redis.call('GET',KEYS[1]):rep(2) 1 big => :2000000");
 }
 
 /// Stores tags that are as full as can be, and that meet in one page. Then lists them through a fresh gateway.
