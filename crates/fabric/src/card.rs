@@ -107,3 +107,15 @@ pub fn base_address(boot: BootId) -> u64 {
     // A multiple of 1 GiB keeps every page's alignment. Below 2^62, no sum with an address overflows.
     boot.0 >> 32 << 30
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_base_address_has_all_its_bits_from_chance_and_none_from_the_medium() {
+        for bit in 32..64 {
+            assert_ne!(base_address(BootId::new(7, 0)), base_address(BootId::new(7, 1 << bit)));
+        }
+    }
+}

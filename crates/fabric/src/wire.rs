@@ -66,9 +66,23 @@ const FENCE: u8 = 5;
 const THEN_FLUSH: u8 = 0x80;
 const GROUPED: u8 = 0x40;
 
-/// Names one run of a box's process. Random, and never zero.
+/// Names one run of a box: `random 40 | medium 24`, and never zero. A card's [addresses](crate::card::base_address)
+/// come from the upper half, which must be random.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct BootId(pub u64);
+
+impl BootId {
+    const MEDIUM: u64 = (1 << 24) - 1;
+
+    /// `medium` is a hash that changes if the box can tell that its region has been copied or restored.
+    pub fn new(medium: u64, random: u64) -> BootId {
+        BootId(random & !BootId::MEDIUM | (BootId::MEDIUM + 1) | medium & BootId::MEDIUM)
+    }
+
+    pub fn has_medium_of(self, other: BootId) -> bool {
+        (self.0 ^ other.0) & BootId::MEDIUM == 0
+    }
+}
 
 /// What a box tells a new connection.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -4,7 +4,7 @@ use std::fmt;
 
 use fabric::BootId;
 use protocol::{Ballot, BoxId, BoxSet, CaughtUp, Group, Growth, Membership, PerReplica, Replica, ReplicaSet};
-use protocol::{Generation, Stamp, Stamps, Term, Voters};
+use protocol::{Doubt, Generation, Stamp, Stamps, Term, Voters};
 use serde::{Deserialize, Serialize};
 
 use crate::geometry::{Array, Bucket, Fingerprint, Geometry, Owner, PartitionId, PoolId};
@@ -55,11 +55,36 @@ pub struct Member {
     pub level: u8,
     /// A disk with a lower stamp is one that the box had before it was last formatted.
     pub lowest_stamp: Stamp,
+    /// Until its replicas have all caught up, none of them is believed by its stamp.
+    pub doubt: Option<Doubt>,
+    /// What was said of its disk under an earlier map than this has been dealt with: see [`Pleas`](crate::Pleas).
+    pub cleared: MapVersion,
+    pub aside: Option<Aside>,
+}
+
+/// Why a box counts for nothing under any boot. It was [not heard](Unheard) when others were believed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Aside {
+    /// Nobody may change it until it has been compared with them.
+    Uncompared,
+    /// It holds writes that they have lost, and is kept as it is until an operator answers.
+    Kept,
+    /// The operator has given those up, and it is yet to be formatted.
+    Dropped,
+}
+
+/// A replica that was out when another was believed by its stamp, and has not been compared since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unheard {
+    pub replica: Replica,
+    pub site: Site,
+    /// That of the belief. Until the comparison, each bucket remembers the last state that it had before this.
+    pub generation: Generation,
 }
 
 impl Member {
     pub fn admits(&self, boot: BootId) -> bool {
-        self.boot == boot.0
+        self.boot == boot.0 && self.aside.is_none()
     }
 }
 
@@ -88,6 +113,7 @@ pub struct Partition {
     pub unsearched: ReplicaSet,
     /// The first generation that `recover-map` may have forgotten. That search ignores the states of earlier ones.
     pub forgotten_from: Generation,
+    pub unheard: Vec<Unheard>,
     /// That of a lost replica means nothing.
     sites: PerReplica<Site>,
 }
@@ -99,6 +125,7 @@ impl Partition {
             growth: Growth::default(),
             unsearched: ReplicaSet::EMPTY,
             forgotten_from: Generation::default(),
+            unheard: Vec::new(),
             sites: PerReplica([a, b, c, Site::default()]),
         }
     }
@@ -237,6 +264,24 @@ impl Map {
     /// The members that are as `wanted`.
     pub fn members_that(&self, wanted: impl Fn(BoxId, &Member) -> bool) -> BoxSet {
         self.members().filter(|&(box_id, member)| wanted(box_id, member)).map(|(box_id, _)| box_id).collect()
+    }
+
+    /// Keeps a replica's box from everybody, because the others are about to be believed without it.
+    pub fn set_aside(&mut self, id: PartitionId, replica: Replica) {
+        let partition = self.partition_mut(id);
+        let Some(site) = partition.site(replica) else { return };
+        if partition.unheard.iter().all(|earlier| earlier.site != site) {
+            partition.unheard.push(Unheard { replica, site, generation: partition.membership.generation() });
+        }
+        self.member_mut(site.box_id)
+            .expect("a replica is on a member")
+            .aside
+            .get_or_insert(Aside::Uncompared);
+    }
+
+    /// Nothing on the box is to be compared any more.
+    pub fn forget_unheard(&mut self, box_id: BoxId) {
+        self.partitions.iter_mut().for_each(|it| it.unheard.retain(|unheard| unheard.site.box_id != box_id));
     }
 
     pub fn to_ballot(&self) -> Ballot {

@@ -40,6 +40,8 @@ pub enum Error {
     NoSpace { path: PathBuf, needed_bytes: u64, free_bytes: u64 },
     #[error("cannot sync the region file: {0}; check the disk, then restart the box with a new file")]
     Sync(io::Error),
+    #[error("the region has been put back to an earlier copy while the box ran; start the box again")]
+    WentBack,
     #[error("cannot start a thread: {0}; ask for fewer threads, or raise the limit on processes")]
     Thread(io::Error),
     #[error(

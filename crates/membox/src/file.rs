@@ -158,6 +158,7 @@ impl Opening<'_> {
         let path = self.config.file.clone();
         let mut page = [0; HEADER_BYTES as usize];
         file.read_exact_at(&mut page, 0).map_err(|error| self.failed(error))?;
+        page[header::ODOMETER_AT..][..8].fill(0);
         let header = Header::decode(&page).map_err(|reason| match reason {
             Unreadable::NotAHeader => Error::NotARegion(path.clone()),
             Unreadable::Damaged => Error::DamagedHeader(path.clone()),

@@ -3,9 +3,10 @@
 //! ```text
 //! at 0 and 2048     "PPOOLREG" | format u64 | pool id [16] | size of the file u64 | zeros | crc32c
 //! at 512 and 2560   length u8 | the address that the box has learned | zeros | crc32c        or all zeros
+//! at 1024           the [odometer](crate::origin::Odometer) u64, without a checksum: any value will do
 //! ```
 //!
-//! Each line is one sector of 512 bytes, and is stored twice. No field is believed unless its sector's
+//! Each of the first two lines is one sector of 512 bytes, and is stored twice. No field is believed unless its sector's
 //! checksum is right, so damage is never mistaken for another pool or another format. Later formats must
 //! keep the magic, the format and the checksum where they are.
 
@@ -16,6 +17,7 @@ use std::sync::Arc;
 pub const FORMAT: u64 = fabric::FORMAT_VERSION as u64;
 /// The region begins this far into its file.
 pub const HEADER_BYTES: u64 = 4096;
+pub const ODOMETER_AT: usize = 1024;
 
 const MAGIC: &[u8; 8] = b"PPOOLREG";
 const SECTOR_BYTES: usize = 512;

@@ -13,6 +13,7 @@ use fabric::wire::{self, PREFIX_BYTES, Refusal, SCRATCH, Verb};
 use crate::header::HEADER_BYTES;
 use crate::mapping::Mapping;
 use crate::memory::Memory;
+use crate::origin::Odometer;
 use crate::syncer::Syncer;
 
 pub(crate) const REGION_BYTES: usize = 1 << 20;
@@ -63,7 +64,9 @@ impl Rig {
         let size_bytes = HEADER_BYTES + REGION_BYTES as u64;
         file.set_len(size_bytes).unwrap();
         let mapping = Mapping::new(&file, size_bytes as usize).unwrap();
-        let rig = Rig { memory: Memory::new(mapping.into(), syncer, false), file };
+        let mapping = std::sync::Arc::new(mapping);
+        let odometer = Odometer::new(mapping.clone()).into();
+        let rig = Rig { memory: Memory::new(mapping, syncer, false, 0, odometer), file };
         rig.set_key(KEY);
         rig
     }

@@ -17,7 +17,7 @@ use crate::config::Config;
 use crate::tasks::Task;
 use crate::window::Window;
 
-const SLOTS_PER_SURVEY: u32 = 256;
+pub const SLOTS_PER_SURVEY: u32 = 256;
 const SURVEYS_AHEAD: usize = 4;
 /// The room in the window for a bucket's verbs, besides its values.
 const BUCKET_BYTES: u64 = 1024;

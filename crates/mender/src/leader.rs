@@ -34,6 +34,8 @@ pub struct Leader<'a> {
     pub damaged: RefCell<BTreeSet<Bucket>>,
     /// When a replica last did not fit on each box.
     pub overflowed: RefCell<BTreeMap<BoxId, Time>>,
+    /// Since when each box has given its slots too late for a step, while other replicas wait for them.
+    pub slow_since: RefCell<BTreeMap<BoxId, Time>>,
     /// Replicas that cannot catch up for now: see [`protocol::Need::Wait`].
     pub waiting: RefCell<BTreeSet<Target>>,
     /// Replicas whose ranges have all been finished.
@@ -64,6 +66,7 @@ impl<'a> Leader<'a> {
             node,
             damaged,
             overflowed,
+            slow_since: RefCell::default(),
             waiting,
             caught_up,
             read_back: RefCell::default(),
@@ -155,6 +158,13 @@ impl<'a> Leader<'a> {
         loop {
             self.host().sleep(self.config.round_every * SCRUB_EVERY_ROUNDS).await;
             self.council.scrub_labels().await;
+        }
+    }
+
+    pub async fn keep_heeding_pleas(&self) -> Setback {
+        loop {
+            self.council.heed_pleas().await;
+            self.next_beat().await;
         }
     }
 

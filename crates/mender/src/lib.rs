@@ -6,7 +6,9 @@
 //! | module | duty |
 //! |---|---|
 //! | `admit`, `vet`, `forgotten` | finds boxes that are back, and lets them in |
+//! | `watch` | tells whether a box was being stamped until it went down |
 //! | `activate` | fences old generations, and activates replicas |
+//! | `slow`, `aside` | finds a third box that is too slow to wait for, and compares one that was not waited for |
 //! | `tally` | gathers the proofs of the workers, and reports on their progress |
 //! | `relocate`, `placement` | starts and abandons moves, which also rebuild lost replicas, and changes the voters |
 //! | `grow`, `widen` | doubles the index when it gets crowded |
@@ -28,6 +30,7 @@ mod absence;
 mod activate;
 pub mod admin;
 mod admit;
+mod aside;
 mod bear;
 mod canvass;
 pub mod catalog;
@@ -50,10 +53,12 @@ mod salvage;
 mod scrub;
 mod session;
 mod setback;
+mod slow;
 mod stand_in;
 mod tally;
 mod tasks;
 mod vet;
+mod watch;
 mod widen;
 mod window;
 mod worker;
@@ -193,12 +198,15 @@ impl Mender {
             leader.keep_stamping().boxed_local(),
             leader.keep_labels().boxed_local(),
             leader.keep_memo().boxed_local(),
+            leader.keep_heeding_pleas().boxed_local(),
             admit::seek_absent(leader).boxed_local(),
             admit::run(leader).boxed_local(),
             vet::run(leader).boxed_local(),
             activate::keep_fencing(leader).boxed_local(),
             activate::run(leader).boxed_local(),
             handover::run(leader).boxed_local(),
+            slow::run(leader).boxed_local(),
+            aside::run(leader).boxed_local(),
             tally::run(leader).boxed_local(),
             relocate::run(leader).boxed_local(),
             grow::run(leader).boxed_local(),

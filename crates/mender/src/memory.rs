@@ -2,14 +2,16 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::{BootId, Time};
-use layout::{Map, MapVersion, PoolId, Stamp};
+use layout::{BoxId, Map, MapVersion, PoolId, Stamp};
 use protocol::Wait;
 
 use crate::absence::{Absence, Attempt};
 use crate::config::Report;
+use crate::watch::Watch;
 
 /// The part that the catalog keeps too.
 #[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
@@ -20,6 +22,8 @@ struct Memo {
     /// Of the latest map that is known to have been agreed.
     version: MapVersion,
     stamps: Vec<Stamp>,
+    /// See [`Watch`].
+    last_stamps: BTreeMap<BoxId, Stamp>,
 }
 
 #[derive(Default)]
@@ -29,6 +33,7 @@ pub struct Memory {
     /// When each box's current boot was first seen.
     booted: RefCell<BTreeMap<String, (BootId, Time)>>,
     absent: RefCell<BTreeMap<String, Absence>>,
+    pub watch: Rc<Watch>,
     pub report: RefCell<Report>,
 }
 
@@ -64,7 +69,15 @@ impl Memory {
     pub fn note_down(&self, map: &Map, stamps: Vec<Stamp>) -> Vec<u8> {
         let addresses = map.members().map(|(_, member)| member.address.clone()).collect();
         let voters = map.voters.all().iter().filter_map(|it| Some(map.member(it)?.address.clone())).collect();
-        self.memo.replace(Memo { pool: map.pool(), addresses, voters, version: map.version, stamps });
+        let last_stamps = self.watch.last_stamps();
+        self.memo.replace(Memo {
+            pool: map.pool(),
+            addresses,
+            voters,
+            version: map.version,
+            stamps,
+            last_stamps,
+        });
         layout::seal(&*self.memo.borrow())
     }
 
@@ -75,6 +88,7 @@ impl Memory {
             *stamp = known.max(*stamp);
         }
         memo.version = memo.version.max(self.agreed(memo.pool));
+        self.watch.recall(&memo.last_stamps);
         self.memo.replace(memo);
     }
 

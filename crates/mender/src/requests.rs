@@ -11,6 +11,7 @@ use protocol::ReplicaSet;
 use replica::board;
 use serde::{Deserialize, Serialize};
 
+use crate::aside;
 use crate::leader::Leader;
 use crate::placement::{self, Obstacle};
 use crate::salvage;
@@ -40,6 +41,10 @@ pub enum Request {
     WriteOff {
         address: String,
     },
+    /// Gives up the writes that a box is [kept](layout::Aside) for, so that it is formatted and filled again.
+    DropCopy {
+        address: String,
+    },
     /// Caps what all workers together read and copy, or lifts the cap.
     Pace {
         bytes_per_s: Option<u64>,
@@ -66,6 +71,7 @@ impl Request {
                 !old.any(|(id, _, site)| map.partition(id).replicas().any(|(_, now)| now == site))
             }
             Request::Add { address, .. } => map.find(address).is_some(),
+            Request::DropCopy { address } => !aside::kept(map).any(|(_, member)| member.address == *address),
             Request::Vouch { addresses } => {
                 let boot = |map: &Map, address: &str| Some(map.member(map.find(address)?)?.boot);
                 addresses.iter().all(|address| boot(map, address) != boot(asked, address))
@@ -76,7 +82,10 @@ impl Request {
 
     pub(crate) fn objection(&self, map: &Map) -> Option<String> {
         match self {
-            Request::Salvage { .. } | Request::Pace { .. } | Request::Vouch { .. } => None,
+            Request::Salvage { .. }
+            | Request::Pace { .. }
+            | Request::Vouch { .. }
+            | Request::DropCopy { .. } => None,
             Request::WriteOff { address } => {
                 let can_spare =
                     |(id, replica, _)| map.partition(id).membership.can_spare(replica, ReplicaSet::ALL);
@@ -167,6 +176,7 @@ async fn grant(leader: &Leader<'_>, request: Request) -> Result<(), Setback> {
         Request::Salvage { buckets } => {
             salvage::salvage(leader, buckets.iter().copied().map(Bucket::from_word)).await
         }
+        Request::DropCopy { address } => aside::drop_copy(leader, address).await,
         Request::Vouch { addresses } => {
             try_join_all(addresses.iter().map(|it| vouch(leader, it))).await.map(drop)
         }
@@ -243,6 +253,9 @@ async fn add_box(leader: &Leader<'_>, address: &str, rack: &str) -> Result<(), S
             draining: false,
             level: 0,
             lowest_stamp,
+            doubt: None,
+            cleared: map.version,
+            aside: None,
         };
         let add = |map: &mut Map| {
             map.boxes.resize(map.boxes.len().max(box_id.index() + 1), None);

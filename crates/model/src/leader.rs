@@ -81,7 +81,12 @@ pub fn changes(world: &World, config: &Config, offer: &mut impl FnMut(Change)) {
 }
 
 fn belief(map: &Map, third: Replica) -> Option<Belief> {
-    Belief::shown_by(&map.membership, ReplicaSet::ALL.without(third), |_| (Third::Absent, Wait::IsOver))
+    Belief::shown_by(
+        &map.membership,
+        ReplicaSet::ALL.without(third),
+        |_| (Third::Absent, Wait::IsOver),
+        |_| None,
+    )
 }
 
 /// The protocol's assumption: at most one replica has forgotten something and not caught up.

@@ -65,18 +65,20 @@ pub fn status(args: StatusArgs) -> Result<()> {
                 Ok(status) if status.healthy => admin::compare(host.clone(), addresses, buckets_max).await,
                 _ => Comparison::default(),
             };
+            let doubts =
+                if troubles.is_empty() { Vec::new() } else { admin::doubted_disks(&*host, addresses).await };
             if is_on_screen {
                 write!(output, "{CLEAR_SCREEN}")?;
             }
             match &status {
                 Ok(status) if args.json => {
-                    writeln!(output, "{}", status_as_json(status, comparison, &troubles, deadlock)?)?
+                    writeln!(output, "{}", status_as_json(status, comparison, &troubles, deadlock, &doubts)?)?
                 }
                 Ok(status) => {
                     write_status(&mut output, status, comparison)?;
                     troubles.iter().try_for_each(|trouble| writeln!(output, "\n{trouble}"))?;
                     status.clock_dispute.iter().try_for_each(|dispute| writeln!(output, "\n{dispute}"))?;
-                    deadlock.iter().try_for_each(|deadlock| writeln!(output, "\n{deadlock}"))?;
+                    deadlock.iter().chain(&doubts).try_for_each(|advice| writeln!(output, "\n{advice}"))?;
                 }
                 Err(error) if args.json => {
                     writeln!(
@@ -116,11 +118,13 @@ fn status_as_json(
     comparison: Comparison,
     troubles: &[Trouble],
     deadlock: Option<String>,
+    doubts: &[String],
 ) -> Result<serde_json::Value> {
     let mut object = serde_json::to_value(status)?;
     object["buckets_compared"] = comparison.buckets_compared.into();
     object["buckets_behind"] = comparison.buckets_behind.into();
     object["no_election"] = deadlock.into();
+    object["doubted_disks"] = doubts.into();
     for (index, entry) in status.boxes.iter().enumerate() {
         if let Some(trouble) = troubles.iter().find(|trouble| trouble.address == entry.address) {
             object["boxes"][index]["problem"] = trouble.to_string().into();
@@ -131,6 +135,7 @@ fn status_as_json(
 
 fn write_status(output: &mut impl Write, status: &Status, comparison: Comparison) -> io::Result<()> {
     let Status { partitions, partitions_down, partitions_at_risk, replicas_active, moves_left, .. } = status;
+    status.kept_boxes.iter().try_for_each(|address| write_kept_box(output, address))?;
     let Comparison { buckets_compared, buckets_behind } = comparison;
     if buckets_behind > 0 {
         writeln!(
@@ -226,6 +231,14 @@ fn write_status(output: &mut impl Write, status: &Status, comparison: Comparison
     Ok(())
 }
 
+fn write_kept_box(output: &mut impl Write, address: &str) -> io::Result<()> {
+    writeln!(
+        output,
+        "LOST      an old disk was believed while {address} was out, and writes were lost. That box has them, and is kept as \
+         it is. `ppool check` lists them, and `ppool drop-copy {address}` gives them up"
+    )
+}
+
 fn write_job(output: &mut impl Write, job: &admin::JobStatus) -> io::Result<()> {
     let admin::JobStatus { replicas_left, buckets_left, buckets_per_s, .. } = job;
     let kind = match job.kind {
@@ -270,6 +283,15 @@ fn write_report(output: &mut impl Write, report: &CheckReport) -> io::Result<()>
     for problem in &report.problems {
         writeln!(output, "{problem}")?;
     }
+    for admin::KeptKey { address, bucket, key, value } in &report.kept_keys {
+        match key.as_ref().zip(value.as_ref()) {
+            Some((key, value)) => {
+                writeln!(output, "KEPT {key} is \"{value:.200}\" on {address}, in bucket {bucket}")?
+            }
+            None => writeln!(output, "KEPT bucket {bucket} is empty on {address}")?,
+        }
+    }
+    report.kept_boxes.iter().try_for_each(|address| write_kept_box(output, address))?;
     for lost in &report.lost_buckets {
         writeln!(output, "LOST {lost}")?;
     }

@@ -121,7 +121,7 @@ pub struct MenderArgs {
 pub fn run_box(args: BoxArgs) -> Result<()> {
     let defaults = membox::Config::new(args.file, args.size, args.listen, args.pool.load()?);
     let threads = args.threads.map_or(defaults.threads, usize::from);
-    let running = membox::start(membox::Config {
+    let config = membox::Config {
         advertise: args.advertise,
         threads,
         sparse: args.sparse,
@@ -133,8 +133,8 @@ pub fn run_box(args: BoxArgs) -> Result<()> {
         vouch: args.vouch,
         volatile: args.volatile,
         ..defaults
-    })?;
-    Err(running.wait().into())
+    };
+    Err(membox::run(config).into())
 }
 
 /// Starts one more thread of this node, with a host of its own.

@@ -22,7 +22,7 @@ use crate::voters::{BoxId, BoxSet, Voters};
 /// Under which of a box's boots its label was written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Labelled {
-    /// The one that is running. A box cannot change its disk while it runs.
+    /// The one that is running, and nobody has found that its disk has gone back since.
     ThisBoot,
     /// One before.
     EarlierBoot,

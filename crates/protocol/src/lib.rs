@@ -51,7 +51,7 @@ pub mod transaction;
 pub mod voters;
 
 pub use agreement::{Answer, Copying, Heard, Read, Remains, Stuck, Vote, Write};
-pub use belief::{Belief, Third};
+pub use belief::{Belief, Doubt, Third};
 pub use doubt::Fate;
 pub use election::{Deadlock, Disk, Found, Labelled, Roll, Wait, Welcome};
 pub use group::Group;

@@ -7,7 +7,7 @@ use fabric::wire::{LEASE_SLOT_BYTES, lease_address};
 use fabric::{Broken, ConnectError, Flush, Host, Link, Pass};
 use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
-use layout::{Epoch, Map, SERVER_SLOTS_START, Scratch, Shown};
+use layout::{Epoch, Map, MapVersion, Pleas, SERVER_SLOTS_START, Scratch, Shown};
 use serde::de::DeserializeOwned;
 
 /// One slot of a lease table. A key of zero is a free slot.
@@ -23,6 +23,31 @@ pub async fn epoch(link: &Link) -> Result<Epoch, Broken> {
 
 pub async fn shown(link: &Link) -> Result<Shown, Broken> {
     link.read(Scratch::of(link.greeting()).shown, 8, Flush::No).word().await.map(Shown::from_word)
+}
+
+pub async fn pleas(link: &Link) -> Result<Pleas, Broken> {
+    let scratch = Scratch::of(link.greeting());
+    let word = |address| link.read(address, 8, Flush::No).word();
+    let (accused, trusted) = futures::try_join!(word(scratch.accused), word(scratch.trusted))?;
+    Ok(Pleas { accused: MapVersion(accused), trusted: MapVersion(trusted) })
+}
+
+/// Says that the box lacks something that it had under the map of this version.
+pub async fn accuse(link: &Link, version: MapVersion) -> Result<(), Broken> {
+    let mut old = 0;
+    while old < version.0 {
+        match link.cas(Scratch::of(link.greeting()).accused, old, version.0, Flush::No).word().await? {
+            found if found == old => break,
+            found => old = found,
+        }
+    }
+    Ok(())
+}
+
+/// Revokes the leases in these slots and all after them, but for the caller's `own`.
+pub async fn revoke_from(link: &Link, first_slot: u32, own: Option<u32>) -> Result<(), Broken> {
+    let passes = holders(link).await?.into_iter().map(|holder| holder.pass);
+    revoke(link, passes.filter(|it| it.key != 0 && it.slot >= first_slot && Some(it.slot) != own)).await
 }
 
 /// Reads what [`layout::seal`] made.

@@ -16,6 +16,7 @@ use protocol::{Answer, Group, Heard, PerReplica, Rank, Replica, ReplicaSet, Stuc
 use smallvec::SmallVec;
 
 use crate::context::Context;
+use crate::evidence::{Evidence, Sighting};
 use crate::heap::Demand;
 use crate::lease::Lease;
 use crate::node::{Era, Node};
@@ -231,6 +232,15 @@ impl Step {
         self.sights.borrow_mut()[replica].summary = summary;
         self.heard.borrow_mut().answers[replica] =
             summary.map_or(Answer::Silent, |it| Answer::Sound(it.vote));
+    }
+
+    /// That a replica has `rank`, and where the node keeps what it has seen on that box.
+    pub(crate) fn sighting(&self, replica: Replica, rank: Rank) -> Option<(&Evidence, Sighting)> {
+        let (route, site) = (self.routes[replica].as_ref()?, self.partition().site(replica)?);
+        Some((
+            &route.lease.evidence,
+            Sighting { version: self.map().version, site, bucket: self.bucket, rank },
+        ))
     }
 
     /// A replica that has been found damaged stays so for the rest of the step, unless the step mends it.

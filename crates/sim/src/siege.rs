@@ -1,11 +1,14 @@
 //! The storm's last act: one box stays out of order, and perhaps meta and the mender stay dead. Every key that has
 //! two sound replicas elsewhere must be served all the same.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::{Either, select};
 use history::{Key, Outcome, Refusal, Request};
-use layout::{Tier, intent_on};
+use layout::{Member, Tier, intent_on};
+use protocol::{Doubt, Stamps};
 
 use crate::anatomy::{MapFacts, ReplicaFacts};
 use crate::demands::Demand;
@@ -92,7 +95,37 @@ async fn demand_service(
         };
         pool.eventually(SERVICE_LIMIT, attempt).await
     };
-    futures::future::try_join_all((0..pool.recipe.mix.keys as Key).map(is_served)).await.map(drop)
+    let served = futures::future::try_join_all((0..pool.recipe.mix.keys as Key).map(is_served));
+    match select(pin!(served), pin!(answer_doubts(pool, &third.address))).await {
+        Either::Left((served, _)) => served.map(drop),
+        Either::Right((complaint, _)) => Err(complaint),
+    }
+}
+
+/// A box that went down while no mender watched it waits for the third box, or for an operator. This is that operator.
+/// It ends only with a complaint.
+pub async fn answer_doubts(pool: &Pool, third: &str) -> String {
+    loop {
+        pool.world.sleep(ms(300)).await;
+        let Some(map) = pool.map().filter(|map| map.mending.stamps == Stamps::Believed) else { continue };
+        let is_let_in = |member: &Member| {
+            pool.network.boxes.iter().any(|it| member.admits(it.greeting().boot) && pool.map_on(it).is_some())
+        };
+        for (_, member) in map.members().filter(|(_, member)| member.address != third && is_let_in(member)) {
+            let has_cause = match member.doubt {
+                None => continue,
+                Some(Doubt::Unwatched) => true,
+                Some(Doubt::Accused) => pool.counts.borrow().contains_key("old disks with a good stamp"),
+                Some(Doubt::Copied) => false,
+            };
+            if !has_cause {
+                return format!("{} is doubted for no reason", member.address);
+            }
+            let trusted =
+                mender::admin::trust_disk(pool.operator(), &pool.addresses(), &member.address).await;
+            pool.count("disks trusted", trusted.is_ok().into());
+        }
+    }
 }
 
 fn draw_plight(pool: &Pool) -> Plight {
@@ -169,7 +202,10 @@ fn is_owed(pool: &Pool, key: Key, third: &ModelBox, has_mender: bool, lets_boxes
             replica.address == third.address || (!abandons_moves && ends.any(holds_up))
         };
         let sound = map.replicas(bucket.partition).filter(|it| !it.is_incoming && !is_out(it));
-        sound.filter(|it| lets_boxes_in || is_caught_up(it, map.version.0)).count() >= 2
+        // A box without which others were believed must be compared by a mender.
+        let is_aside =
+            |it: &ReplicaFacts| map.members().any(|(_, of)| of.address == it.address && of.aside.is_some());
+        sound.filter(|it| lets_boxes_in || (is_caught_up(it, map.version.0) && !is_aside(it))).count() >= 2
     })
 }
 

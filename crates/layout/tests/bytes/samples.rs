@@ -171,6 +171,9 @@ pub fn label() -> Label {
         level: 3,
         draining: boot == 2,
         lowest_stamp: Stamp { term: Term(3), round: boot },
+        doubt: None,
+        cleared: Default::default(),
+        aside: None,
     };
     let site = |box_id| Site { box_id: BoxId(box_id), array: Array(4), birth: 6 };
     let mut partitions = vec![Partition::new([0, 2, 3].map(site)); 3];

@@ -1,5 +1,6 @@
 use std::fs;
 use std::io::IoSliceMut;
+use std::os::unix::fs::FileExt;
 
 use fabric::{Flush, PoolFile, tcp};
 use membox::{Config, Error};
@@ -58,6 +59,38 @@ fn a_flipped_bit_in_the_header_is_repaired() {
         fs::write(&config.file, damaged).unwrap();
         drop(start(&config));
         assert!(fs::read(&config.file).unwrap() == sound);
+    }
+}
+
+#[test]
+fn a_boot_id_tells_a_copy_of_the_file_from_the_file() {
+    let (_directory, config) = config(IN_MEMORY);
+    let boot = || {
+        let (_running, target) = start(&config);
+        tcp::block_on(async { target.connect().await.greeting().boot })
+    };
+    let first = boot();
+    assert!(boot().has_medium_of(first));
+    let copy = config.file.with_extension("copy");
+    fs::copy(&config.file, &copy).unwrap();
+    fs::rename(&copy, &config.file).unwrap();
+    assert!(!boot().has_medium_of(first));
+}
+
+#[test]
+fn a_box_answers_nothing_once_an_old_copy_is_written_over_its_file() {
+    for medium in [IN_MEMORY, ON_DISK] {
+        let (_directory, config) = config(medium);
+        let (running, target) = start(&config);
+        tcp::block_on(async {
+            let link = target.lease(0).await;
+            link.write(0, b"old seat", Flush::Yes).await.unwrap();
+            let image = fs::read(&config.file).unwrap();
+            link.write(0, b"new seat", Flush::Yes).await.unwrap();
+            fs::File::options().write(true).open(&config.file).unwrap().write_all_at(&image, 0).unwrap();
+            assert!(link.read(0, 8, Flush::Yes).await.is_err());
+        });
+        assert!(matches!(running.wait(), Error::WentBack));
     }
 }
 

@@ -24,7 +24,7 @@ const GENERATIONS_LEAP: u64 = 1 << 12;
 const ATTEMPTS_MAX: u32 = 20;
 
 /// A box that has been looked at without a session, which would depose a leader.
-struct Glance {
+pub(super) struct Glance {
     address: String,
     identity: Identity,
 }
@@ -44,7 +44,10 @@ impl Answer for Glance {
 }
 
 /// Looks at the boxes. Also returns the addresses of all that took a connection.
-async fn glance_at_all(host: &(dyn Host + 'static), addresses: &[String]) -> (Vec<Glance>, Vec<String>) {
+pub(super) async fn glance_at_all(
+    host: &(dyn Host + 'static),
+    addresses: &[String],
+) -> (Vec<Glance>, Vec<String>) {
     let running = RefCell::new(Vec::new());
     let glance = async |address: &str| {
         let link = host.connect(address).await.ok()?;

@@ -57,6 +57,9 @@ pub async fn init_with(host: Rc<dyn Host>, boxes: &[BoxEntry], geometry: Geometr
             draining: false,
             level: 0,
             lowest_stamp: Stamp::default(),
+            doubt: None,
+            cleared: MapVersion::default(),
+            aside: None,
         })
     };
     let members = boxes.iter().zip(&greetings).map(member).collect();

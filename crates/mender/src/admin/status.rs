@@ -13,6 +13,7 @@ use serde::Serialize;
 
 use super::common::{Error, PATIENCE, visit};
 use super::jobs::{JobStatus, jobs};
+use crate::aside;
 use crate::placement::{self, Presence};
 
 /// Bytes are those on the boxes, so a value counts three times.
@@ -20,6 +21,8 @@ use crate::placement::{self, Presence};
 pub struct Status {
     /// Every partition has three active replicas on boxes that answer. Those may still [lag](super::compare()).
     pub healthy: bool,
+    /// The boxes that are kept as they are, because they hold writes that the pool has lost to an old disk.
+    pub kept_boxes: Vec<String>,
     pub capacity_bytes: u64,
     pub free_bytes: u64,
     /// How much more can be written before the first box is full: keys, values and their headers, counted once.
@@ -129,7 +132,8 @@ pub async fn status(host: Rc<dyn Host>, addresses: &[String]) -> Result<Status, 
         pace_bytes_per_s: map.mending.bytes_per_s,
         buckets: map.each_partition().map(|(id, _)| u64::from(map.buckets(id))).sum(),
         buckets_to_split: map.partitions.iter().map(to_split).sum(),
-        healthy: whole == partitions,
+        kept_boxes: aside::kept(&map).map(|(_, member)| member.address.clone()).collect(),
+        healthy: aside::kept(&map).next().is_none() && whole == partitions,
         capacity_bytes: boxes.iter().map(|it| it.capacity_bytes).sum(),
         free_bytes: boxes.iter().map(|it| it.free_bytes).sum(),
         writable_bytes: boxes.iter().filter_map(writable).min().unwrap_or(0),

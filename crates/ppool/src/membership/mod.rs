@@ -3,12 +3,14 @@
 //! The map on the boxes is the truth. The pool file only tells a new process where to find it.
 
 mod change;
+mod disks;
 mod init;
 mod names;
 mod recover;
 mod secret;
 
 pub use self::change::{AddArgs, DrainArgs, ReplaceArgs, add, drain, replace};
+pub use self::disks::{DropArgs, TrustArgs, drop_copy, trust_disk};
 pub use self::init::{BOXES_MAX, BOXES_MIN, CERTIFICATES, InitArgs, init, wait_for_boxes, write_pool_file};
 pub use self::recover::{RecoverArgs, recover_map};
 pub use self::secret::{SecretArgs, change_secret};

@@ -49,6 +49,27 @@ fn a_box_returns_with_an_empty_disk() {
 }
 
 #[test]
+fn a_box_that_wakes_on_an_old_copy_of_its_file_starts_again() {
+    let pool = Pool::start(&[]);
+    let (mut redis, region) = (pool.redis(), pool.node("box0").file.unwrap());
+    redis.write(0..200, 0, 300);
+    pool.freeze("box0");
+    let image = fs::read(&region).unwrap();
+    pool.thaw("box0");
+    redis.write(0..200, 1, 300);
+    let version = || pool.status()["map_version"].as_u64();
+    let before = version();
+    pool.freeze("box0");
+    fs::File::options().write(true).open(&region).unwrap().write_all_at(&image, 0).unwrap();
+    pool.thaw("box0");
+    eventually("it is let in anew", || version() > before);
+    pool.wait_until_healthy();
+    pool.assert_sound();
+    pool.kill("box1");
+    redis.verify(0..200, 1, 300);
+}
+
+#[test]
 fn a_restarted_box_does_not_vote_until_the_mender_lets_it_in() {
     let mut pool = Pool::start(&[]);
     let mut redis = pool.redis();
@@ -59,7 +80,15 @@ fn a_restarted_box_does_not_vote_until_the_mender_lets_it_in() {
     pool.revive("box0");
     assert!(redis.call(&["GET", "key:0"]).is_error("UNAVAILABLE"));
 
+    // No mender has seen it go, so it waits for box1 or for an operator.
     pool.revive("mender0");
+    eventually("status names the command", || {
+        pool.status()["doubted_disks"].to_string().contains("no mender was watching")
+    });
+    assert!(redis.call(&["GET", "key:0"]).is_error("UNAVAILABLE"));
+    let address = pool.status()["boxes"][0]["address"].as_str().unwrap().to_string();
+    refuses(&mut pool.command(&["trust-disk", &address]), "--accept-loss");
+    pool.run(&["trust-disk", &address, "--accept-loss"]);
     eventually("gets are served", || redis.read(0..100).iter().all(|reply| !reply.is_error("UNAVAILABLE")));
     redis.verify(0..100, 0, 100);
 }

@@ -125,6 +125,17 @@ impl Anatomy<'_> {
     pub fn newly_shown(self, verb: Verb) -> Result<Option<Map>, String> {
         let Verb::Write { bytes, .. } = verb else { return Ok(None) };
         let shown = Shown::from_word(layout::words(bytes).next().unwrap_or(0));
+        let scratch = Scratch::of(self.model.greeting());
+        // A box is shut only to be let in anew, after the map has disowned it or somebody has spoken of its disk.
+        let is_disowned = self.label().is_some_and(|Label { box_id, map, .. }| {
+            map.member(box_id).is_some_and(|it| it.lowest_stamp > self.stamp(box_id))
+        });
+        if !shown.is_open() && is_disowned {
+            return Ok(None);
+        }
+        if !shown.is_open() && self.model.word(scratch.accused) | self.model.word(scratch.trusted) != 0 {
+            return Ok(None);
+        }
         if shown.version < self.shown().version {
             return Err("shows an older map than before".into());
         }

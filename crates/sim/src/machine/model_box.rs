@@ -66,6 +66,8 @@ pub struct ModelBox {
     process: RefCell<Rc<Process>>,
     pub hang: Cell<Hang>,
     pub booted_at: Cell<Time>,
+    /// What it can tell of its medium at its next boot: see [`BootId::new`].
+    pub origin: Cell<u64>,
     /// Each word that was damaged, with the value that this left in it.
     damage: RefCell<Vec<(u64, u64)>>,
 }
@@ -79,6 +81,7 @@ impl ModelBox {
             process: RefCell::new(Process::new(&address, Clock::TRUE)),
             hang: Cell::default(),
             booted_at: Cell::default(),
+            origin: Cell::default(),
             damage: RefCell::default(),
             card_state: CardState::default(),
             address,
@@ -97,7 +100,8 @@ impl ModelBox {
     }
 
     pub fn boot(&self, world: &World) {
-        let greeting = Greeting { boot: BootId(world.dice.word() | 1), ..self.greeting() };
+        let greeting =
+            Greeting { boot: BootId::new(self.origin.get(), world.dice.word()), ..self.greeting() };
         self.greeting.set(greeting);
         self.booted_at.set(world.now());
         self.scratch.replace(vec![0; greeting.scratch_bytes as usize]);

@@ -62,6 +62,7 @@ fn a_box_whose_disk_hangs_blocks_no_election() {
         pool.world.sleep(ms(50)).await;
         hang();
         restart(pool, [&pool.network.boxes[1]]);
+        trust(pool, &pool.network.boxes[1]);
         pool.start(Role::Mender);
         Ok(())
     });

@@ -72,7 +72,12 @@ async fn start_mender_that_sleeps_before_it_holds(pool: &Rc<Pool>) -> Result<Rc<
 /// A mender has decided to make room, and sleeps before it takes the segments. Its successor doubles the index.
 #[test]
 fn a_deposed_mender_does_not_empty_the_new_slots() {
-    play_on_seeds(30, one_partition, async |pool, caller| {
+    let adjust = |recipe: &mut Recipe| {
+        one_partition(recipe);
+        // The script makes every lease last, and those of dead menders must not fill the table.
+        recipe.lease_slots = 16;
+    };
+    play_on_seeds(30, adjust, async |pool, caller| {
         put_all(pool, &caller).await?;
         kill_all(pool, Role::Mender);
         kill_all(pool, Role::Meta);

@@ -82,6 +82,12 @@ pub fn restart<'a>(pool: &Pool, models: impl IntoIterator<Item = &'a Rc<ModelBox
     }
 }
 
+/// Leaves what `ppool trust-disk` does on a box that has just restarted while no mender watched.
+pub fn trust(pool: &Pool, model: &ModelBox) {
+    let version = pool.map().expect("a box shows a map").version;
+    model.store(Scratch::of(model.greeting()).trusted, &version.0.to_le_bytes());
+}
+
 pub fn image_of(model: &ModelBox) -> Vec<u8> {
     model.medium.borrow().image()
 }

@@ -33,12 +33,20 @@ pub struct Narrator {
     events: RefCell<Vec<Event>>,
     /// When a swap has just won on which box. The read that comes with it tells nothing new.
     won: RefCell<Vec<(Time, String)>>,
+    /// Where each node's last verb on each box's region went.
+    last_places: RefCell<BTreeMap<(String, String), Place>>,
 }
 
 impl Narrator {
     pub fn new(pool: &Rc<Pool>) -> Narrator {
         let map = RefCell::new(pool.map().expect("the pool is formatted"));
-        Narrator { pool: pool.clone(), map, events: RefCell::default(), won: RefCell::default() }
+        Narrator {
+            pool: pool.clone(),
+            map,
+            events: RefCell::default(),
+            won: RefCell::default(),
+            last_places: RefCell::default(),
+        }
     }
 
     /// Events of one kind that follow each other make one line. So a step that hears the replicas again, because it
@@ -178,7 +186,13 @@ fn changes(before: &Partition, after: &Partition) -> Vec<String> {
 
 impl Observer for Narrator {
     fn before(&self, access: &Access) -> bool {
-        if let Place::Head { array, .. } = self.pool.anatomy(access.target).place(access.verb.span().0) {
+        let place = self.pool.anatomy(access.target).place(access.verb.span().0);
+        let pair = (access.sender.name.clone(), access.target.address.clone());
+        let is_in_region = access.verb.span().0 < fabric::wire::SCRATCH && place != Place::Stamps;
+        let last = is_in_region.then(|| self.last_places.borrow_mut().insert(pair, place)).flatten();
+        // A server that connects looks for its last swap, and for that it first reads the level. It is no step.
+        let testifies = matches!((last, access.verb), (Some(Place::Level), Verb::Read { .. }));
+        if let (Place::Head { array, .. }, false) = (place, testifies) {
             let map = self.map.borrow().clone();
             let is_here = |site: layout::Site| {
                 Some(site.box_id) == map.find(&access.target.address) && site.array == array

@@ -1,0 +1,66 @@
+//! What a box can tell by itself of an old disk: that its file is another one than it was, that its virtual machine has
+//! been restored, or that its region has gone back while it ran. A snapshot of a stopped box's whole disk shows none of it.
+
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::UNIX_EPOCH;
+
+use fabric::wire::Refusal;
+
+use crate::header::ODOMETER_AT;
+use crate::mapping::Mapping;
+
+/// Linux shows a generation id only under QEMU, and only to those who may read this.
+const GENERATION_ID: &str = "/sys/firmware/qemu_fw_cfg/by_name/etc/vmgenid_guid/raw";
+
+/// Changes when a virtual machine is restored or cloned.
+pub fn machine_generation() -> Option<Vec<u8>> {
+    fs::read(GENERATION_ID).ok()
+}
+
+/// A hash of what a copy of the file does not share with it. Device numbers, and the inodes of devices, are left out,
+/// for they change from one boot of a machine to the next.
+pub fn of(file: &File, machine_generation: Option<&[u8]>) -> u64 {
+    let mut marks = machine_generation.unwrap_or_default().to_vec();
+    if let Some(metadata) = file.metadata().ok().filter(|metadata| metadata.is_file()) {
+        let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        marks.extend(metadata.ino().to_le_bytes());
+        marks.extend(born.unwrap_or_default().as_nanos().to_le_bytes());
+    }
+    crc_fast::crc32_iscsi(&marks).into()
+}
+
+/// Counts the frames that have changed the region, both in the file's header and in memory. If the file's count is
+/// ever the lower, an earlier copy has been written over it. No connection need have broken, so only the box can tell.
+pub struct Odometer {
+    mapping: Arc<Mapping>,
+    least: AtomicU64,
+    has_gone_back: AtomicBool,
+}
+
+impl Odometer {
+    pub fn new(mapping: Arc<Mapping>) -> Odometer {
+        let start = mapping.words()[ODOMETER_AT / 8].load(SeqCst);
+        Odometer { mapping, least: start.into(), has_gone_back: false.into() }
+    }
+
+    /// Fails from the moment that the region has gone back. `has_changed` counts one more frame.
+    #[inline]
+    pub fn check(&self, has_changed: bool) -> Result<(), Refusal> {
+        let (least, word) = (self.least.load(SeqCst), &self.mapping.words()[ODOMETER_AT / 8]);
+        let found = if has_changed { word.fetch_add(1, SeqCst) } else { word.load(SeqCst) };
+        if found.wrapping_sub(least) >= 1 << 32 {
+            self.has_gone_back.store(true, SeqCst);
+        } else if has_changed {
+            self.least.fetch_max(found.wrapping_add(1), SeqCst);
+        }
+        if self.has_gone_back.load(SeqCst) { Err(Refusal::Medium) } else { Ok(()) }
+    }
+
+    pub fn has_gone_back(&self) -> bool {
+        self.check(false).is_err()
+    }
+}

@@ -1,0 +1,218 @@
+//! A box that was out when others were believed by their stamps is compared with them before anybody may change it.
+//!
+//! What a follower holds was committed. So if it holds a state from before the belief, above the one that the others went
+//! on from, then one of them had an old disk. Clients may have acted on both histories, and only an operator can choose.
+//! Until then the box is kept as it is.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use fabric::{Broken, Flush, Link};
+use futures::{StreamExt, TryStreamExt, stream};
+use layout::{Aside, BoxId, Bucket, Map, Member, PartitionId, SLOT_BYTES, Slot, Unheard};
+use protocol::Rank;
+use replica::{Error, Fault, Node, Retry, Step, witness};
+
+use crate::jobs::Jobs;
+use crate::leader::Leader;
+use crate::scrub::{SLOTS_PER_READ, positions};
+use crate::session::{Session, Standing};
+use crate::setback::Setback;
+
+const PARTITIONS_IN_FLIGHT_MAX: usize = 8;
+const BUCKETS_IN_FLIGHT_MAX: usize = 32;
+
+/// A bucket in which a box that was not heard has more than the others went on from.
+pub struct Surplus {
+    pub bucket: Bucket,
+    pub slot: Slot,
+    /// Otherwise it was the primary, and the write may never have been acknowledged.
+    pub was_committed: bool,
+}
+
+/// The boxes that hold writes which the pool has lost.
+pub fn kept(map: &Map) -> impl Iterator<Item = (BoxId, &Member)> {
+    map.members().filter(|(_, member)| member.aside == Some(Aside::Kept))
+}
+
+pub fn unheard_on(map: &Map, box_id: BoxId) -> Vec<(PartitionId, Unheard)> {
+    let all = map.each_partition().flat_map(|(id, it)| it.unheard.iter().map(move |&unheard| (id, unheard)));
+    all.filter(|(_, unheard)| unheard.site.box_id == box_id).collect()
+}
+
+pub async fn run(leader: &Leader<'_>) -> Setback {
+    let mut jobs = Jobs::new();
+    loop {
+        let map = leader.council.map();
+        for (box_id, session) in leader.council.sessions() {
+            let Some(member) = map.member(box_id) else { continue };
+            let is_trusted = session.found.pleas.trust(member);
+            match member.aside {
+                Some(Aside::Kept) if !is_trusted => {
+                    session.standing.set(Standing::Unbelieved)
+                }
+                Some(Aside::Kept | Aside::Uncompared) if !jobs.has(box_id) => jobs.start(box_id, async move {
+                    if let Err(setback) = judge(leader, box_id, &session, is_trusted).await {
+                        tracing::warn!(session.address, %setback, "a box that was out is yet to be compared");
+                        // It is as good as out, and must not keep the others waiting.
+                        session.link.close();
+                        leader.host().sleep(leader.config.round_every).await;
+                    }
+                }),
+                _ => {}
+            }
+        }
+        jobs.run_until(leader.next_round()).await;
+    }
+}
+
+async fn judge(
+    leader: &Leader<'_>,
+    box_id: BoxId,
+    session: &Session,
+    is_trusted: bool,
+) -> Result<(), Setback> {
+    let due = if is_trusted { Vec::new() } else { unheard_on(&leader.council.map(), box_id) };
+    // After a power loss the others may be a moment behind it.
+    let until =
+        leader.host().now() + leader.config.wait_for_third.unwrap_or_default().max(leader.config.patience);
+    let is_in_reach = |&(id, unheard): &(PartitionId, Unheard)| {
+        let era = leader.node.era();
+        era.map.partition(id).on(|it| era.lease(it).is_some()).includes(positions().without(unheard.replica))
+    };
+    while !due.iter().all(is_in_reach) && leader.host().now() < until {
+        leader.host().sleep(leader.config.look_every()).await;
+    }
+    let limit = leader.config.timeout.max(leader.config.patience * 2);
+    let surpluses = stream::iter(&due).map(|&(id, it)| compare(&leader.node, &session.link, id, it, limit));
+    let count =
+        async |sum, found: Vec<Surplus>| Ok(sum + found.iter().filter(|it| it.was_committed).count() as u64);
+    let lost_buckets = surpluses.buffer_unordered(PARTITIONS_IN_FLIGHT_MAX).try_fold(0, count).await;
+    let lost_buckets = lost_buckets.map_err(|_| Setback::Changed("a box does not answer"))?;
+    let conclude = |map: &mut Map| {
+        // Another belief may have come meanwhile.
+        let is_dropped = map.member(box_id).is_some_and(|it| it.aside == Some(Aside::Dropped));
+        let is_all = is_trusted || unheard_on(map, box_id) == due;
+        let Some(member) = map.member_mut(box_id).filter(|_| is_all && !is_dropped) else { return false };
+        member.aside = (lost_buckets > 0).then_some(Aside::Kept);
+        if lost_buckets == 0 {
+            map.forget_unheard(box_id);
+        }
+        true
+    };
+    leader.publish(conclude).await?;
+    if lost_buckets > 0 {
+        let advice = "this box has them, and is kept as it is; see `ppool check`";
+        tracing::error!(
+            session.address,
+            lost_buckets,
+            "an old disk was believed, and writes were lost; {advice}"
+        );
+    }
+    Ok(())
+}
+
+/// Disowns the disk of a box that is kept. Like any old disk, it is formatted once it can be spared.
+pub async fn drop_copy(leader: &Leader<'_>, address: &str) -> Result<(), Setback> {
+    let disown = |map: &mut Map| {
+        let Some((box_id, _)) = kept(map).find(|(_, member)| member.address == address) else { return false };
+        map.forget_unheard(box_id);
+        let member = map.member_mut(box_id).expect("it is a member");
+        (member.aside, member.lowest_stamp) = (Some(Aside::Dropped), leader.council.next_stamp());
+        true
+    };
+    leader.publish(disown).await
+}
+
+/// Compares one replica, on the box that `link` leads to, with the others. Each read ends within `limit`.
+pub async fn compare(
+    node: &Rc<Node>,
+    link: &Link,
+    partition: PartitionId,
+    unheard: Unheard,
+    limit: Duration,
+) -> Result<Vec<Surplus>, Error> {
+    let mut found = Vec::new();
+    for run in node.geometry.runs(0..node.map().buckets(partition), SLOTS_PER_READ) {
+        let (first, count) = (Bucket { partition, index: run.start }, run.len() as u32);
+        let held = node.context.host.timeout(limit, held_in(node, link, unheard, first, count)).await;
+        let held = held.and_then(Result::ok).ok_or(Error::Unavailable)?;
+        if held.is_empty() {
+            continue;
+        }
+        // Most buckets have not been written since, and their slots are enough.
+        let read = async |step: &Step| Ok(step.read_slots(step.reachable() & positions(), count).await);
+        let slots = Retry::mending(node, first, limit).run(read).await?;
+        let is_matched = |&(bucket, _, rank): &(Bucket, Slot, Rank)| {
+            let ranks =
+                slots.at(bucket.index - first.index).filter_map(|(_, it)| it.summary(&node.geometry, bucket));
+            ranks.map(|it| it.rank()).any(|other| other >= rank && other.view.generation < unheard.generation)
+        };
+        let judge = async |(bucket, slot, rank): (Bucket, Slot, Rank)| {
+            let is_lost =
+                Retry::mending(node, bucket, limit).run(async |step: &Step| lacks(step, unheard, rank).await);
+            let was_committed = node.map().group(bucket).primary(rank.view) != unheard.replica;
+            Ok::<_, Error>(is_lost.await?.then_some(Surplus { bucket, slot, was_committed }))
+        };
+        let verdicts = stream::iter(held.into_iter().filter(|it| !is_matched(it))).map(judge);
+        found.extend(
+            verdicts.buffered(BUCKETS_IN_FLIGHT_MAX).try_collect::<Vec<_>>().await?.into_iter().flatten(),
+        );
+    }
+    Ok(found)
+}
+
+/// The states from before the belief that a replica holds in `count` buckets from `first` on.
+async fn held_in(
+    node: &Node,
+    link: &Link,
+    unheard: Unheard,
+    first: Bucket,
+    count: u32,
+) -> Result<Vec<(Bucket, Slot, Rank)>, Broken> {
+    let mut held = Vec::new();
+    let Some(plan) = node.geometry.plan(link.greeting().region_bytes) else { return Ok(held) };
+    if !witness::holds(link, &plan, unheard.site, first).await? {
+        return Ok(held);
+    }
+    let bytes = link
+        .read(plan.slot(unheard.site.array, first.index), count as usize * SLOT_BYTES, Flush::Yes)
+        .await?;
+    for (index, slot) in (first.index..).zip(bytes.chunks(SLOT_BYTES).map(Slot::from_bytes)) {
+        let bucket = Bucket { index, ..first };
+        let rank = witness::rank_in(link, &plan, bucket, slot).await?;
+        let rank = rank.filter(|rank| *rank > Rank::default() && rank.view.generation < unheard.generation);
+        held.extend(rank.map(|rank| (bucket, slot, rank)));
+    }
+    Ok(held)
+}
+
+/// Whether the other replicas certainly went on from a state below `rank`. Each of the two must tell.
+async fn lacks(step: &Step, unheard: Unheard, rank: Rank) -> Result<bool, Fault> {
+    let others = positions().without(unheard.replica);
+    if !step.reachable().includes(others) {
+        return Ok(false);
+    }
+    step.insist_on(others);
+    step.ask(others);
+    step.hear(others).await;
+    for replica in others.iter() {
+        if step.heard().damaged().contains(replica) {
+            return Ok(false);
+        }
+        step.summary(replica).ok_or(Fault::Silent)?;
+        let record = match step.record(replica, false).await {
+            Err(Fault::Damaged) => return Ok(false),
+            record => record?,
+        };
+        let state = &record.header.state;
+        let base = match state.history.entry_into(unheard.generation) {
+            Some(made) => Some(state.history.marks[made + 1].rank),
+            None => Some(state.rank).filter(|it| it.view.generation < unheard.generation),
+        };
+        if base.is_none_or(|base| base >= rank) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}

@@ -1,0 +1,91 @@
+//! Whether a box was being stamped until it went down.
+//!
+//! A stamp says how old a disk is only while stamps are raised. After the last one a box may have taken writes for
+//! hours, and any image from those hours has that stamp. So it is believed only if a mender saw the box go, or if all
+//! that is left looks like one power loss. To forget either costs only a wait for the third box.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use fabric::Time;
+use layout::{BoxId, Map, Stamp};
+
+use crate::canvass::{self, Answer, Canvass};
+
+/// Notes and the catalog follow the stamps by a round or two.
+const ROUNDS_APART_MAX: u64 = 4;
+
+#[derive(Default)]
+pub struct Watch {
+    /// The stamp that this mender last gave each box, and when.
+    given: RefCell<BTreeMap<BoxId, (Stamp, Time)>>,
+    /// The stamp with which each box went down.
+    last: RefCell<BTreeMap<BoxId, Stamp>>,
+}
+
+/// Whether two stamps were given at about the same time. A round gives one to each box.
+fn are_close(one: Stamp, other: Stamp, map: &Map) -> bool {
+    one.term == other.term && one.round.abs_diff(other.round) <= ROUNDS_APART_MAX * map.boxes.len() as u64
+}
+
+impl Watch {
+    pub fn note_stamp(&self, box_id: BoxId, stamp: Stamp, now: Time) {
+        self.given.borrow_mut().insert(box_id, (stamp, now));
+        self.note_running(box_id);
+    }
+
+    /// The box is gone. That counts if it has been stamped `since` then.
+    pub fn note_loss(&self, box_id: BoxId, since: Time) {
+        if let Some(&(stamp, _)) = self.given.borrow().get(&box_id).filter(|&&(_, at)| at >= since) {
+            self.last.borrow_mut().insert(box_id, stamp);
+        }
+    }
+
+    /// The box has not gone down after all.
+    pub fn note_running(&self, box_id: BoxId) {
+        self.last.borrow_mut().remove(&box_id);
+    }
+
+    /// Takes in what an election has found. `noted` are the stamps that the mender remembers.
+    pub fn review(&self, canvass: &Canvass<impl Answer>, mut noted: Vec<Stamp>) {
+        let Canvass { map, members, stamps, .. } = canvass;
+        let mut last = self.last.borrow_mut();
+        let mut running = members.iter().filter(|(.., it)| it.identity().shown.is_open()).peekable();
+        if running.peek().is_some() {
+            // If all boxes seemed to go at once, and one of them runs, then it was the mender that was cut off.
+            let went_with = |one: Stamp| {
+                let mut others = BoxId::all().zip(stamps).filter(|&(_, &other)| are_close(one, other, map));
+                others.all(|(box_id, _)| last.contains_key(&box_id))
+            };
+            let cuts = running.clone().filter_map(|(box_id, ..)| last.get(box_id).copied());
+            let cuts: Vec<Stamp> = cuts.filter(|&stamp| went_with(stamp)).collect();
+            running.for_each(|(box_id, ..)| _ = last.remove(box_id));
+            return last.retain(|_, stamp| !cuts.iter().any(|&it| are_close(it, *stamp, map)));
+        }
+        // Every box has restarted. Those that others know to have been stamped to the end went down together.
+        noted.resize(stamps.len(), Stamp::default());
+        for (box_id, _, answer) in members {
+            let by_others = noted[box_id.index()];
+            canvass::note_stamps(&mut noted, answer.identity());
+            noted[box_id.index()] = by_others;
+        }
+        let end = stamps.iter().copied().max().unwrap_or_default();
+        last.extend(BoxId::all().zip(noted).filter(|&(_, stamp)| are_close(stamp, end, map)));
+    }
+
+    /// Whether a box went down when it had this stamp.
+    pub fn saw_end(&self, box_id: BoxId, stamp: Stamp, map: &Map) -> bool {
+        self.last.borrow().get(&box_id).is_some_and(|&last| are_close(last, stamp, map))
+    }
+
+    /// For the catalog to keep.
+    pub fn last_stamps(&self) -> BTreeMap<BoxId, Stamp> {
+        self.last.borrow().clone()
+    }
+
+    pub fn recall(&self, kept: &BTreeMap<BoxId, Stamp>) {
+        for (&box_id, &stamp) in kept {
+            self.last.borrow_mut().entry(box_id).and_modify(|it| *it = stamp.max(*it)).or_insert(stamp);
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! What a node can tell of an old disk, each time that it connects to a box. The box may have restarted, or have been
+//! put back with its memory and so its boot id.
+//!
+//! An image is of one instant, so the last change that is known stands for all before it, and a right disk lacks none.
+//! A node that finds one missing [accuses](layout::Pleas) the box. None of this is on the path of a call.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use fabric::{BootId, Broken, Flush, Link, Ticket};
+use futures::future::{join_all, try_join_all};
+use layout::{Blob, Entry, Parsed, PieceList};
+use layout::{Bucket, Head, Header, Map, Plan, SERVER_SLOTS_START, SLOT_BYTES, Site, Slot, StampTable};
+use protocol::Rank;
+
+use crate::board;
+use crate::evidence::{Evidence, Sighting};
+use crate::lease::Lease;
+use crate::node::Node;
+use crate::pieces::PieceReader;
+
+/// Every box that is up has the stamps of all, so a few are enough.
+const BOXES_COMPARED_MAX: usize = 4;
+
+/// What a node knows of one box from its earlier leases.
+#[derive(Default)]
+pub(crate) struct Witness {
+    pub evidence: Rc<Evidence>,
+    /// The last boot in which it has been looked for.
+    examined: BootId,
+}
+
+impl Witness {
+    pub fn has_news_for(&self, boot: BootId) -> bool {
+        self.examined != boot && !self.evidence.sightings().is_empty()
+    }
+
+    /// Looks for what it has seen, and accuses the box if any of that is missing. The link must have a pass.
+    pub async fn testify(&mut self, node: &Node, link: &Link) -> Result<(), Broken> {
+        let (map, plan) = (node.map(), node.geometry.plan(link.greeting().region_bytes));
+        let is_placed =
+            |it: &Sighting| map.partition(it.bucket.partition).replicas().any(|(_, site)| site == it.site);
+        let look_for = async |Sighting { version, site, bucket, rank }| {
+            if let Some(plan) = &plan
+                && rank_on(link, plan, site, bucket).await?.is_some_and(|found| found < rank)
+            {
+                tracing::warn!(%bucket, "a box has come back without a write that it had flushed");
+                board::accuse(link, version).await?;
+            }
+            Ok::<_, Broken>(())
+        };
+        try_join_all(self.evidence.sightings().into_iter().filter(is_placed).map(look_for)).await?;
+        self.examined = link.greeting().boot;
+        Ok(())
+    }
+}
+
+/// Whether a box has this replica of the bucket. Its array may have been freed, or its disk may be any other.
+pub async fn holds(link: &Link, plan: &Plan, site: Site, bucket: Bucket) -> Result<bool, Broken> {
+    let word = |address| link.read(address, 8, Flush::No).word();
+    let (owner, level) = futures::try_join!(word(plan.array_word(site.array)), word(plan.level_word()))?;
+    Ok(layout::array_owner(owner) == Some(site.owner(bucket.partition))
+        && bucket.index < plan.geometry.buckets_at(layout::level_in(level)))
+}
+
+/// `None` if the replica is not there, or is damaged.
+async fn rank_on(link: &Link, plan: &Plan, site: Site, bucket: Bucket) -> Result<Option<Rank>, Broken> {
+    if !holds(link, plan, site, bucket).await? {
+        return Ok(None);
+    }
+    let slot =
+        Slot::from_bytes(&link.read(plan.slot(site.array, bucket.index), SLOT_BYTES, Flush::Yes).await?);
+    let rank = rank_in(link, plan, bucket, slot).await?;
+    // The array may have been given to another replica meanwhile.
+    Ok(if holds(link, plan, site, bucket).await? { rank } else { None })
+}
+
+/// The rank of the state that a slot names, unless that is damaged.
+pub async fn rank_in(link: &Link, plan: &Plan, bucket: Bucket, slot: Slot) -> Result<Option<Rank>, Broken> {
+    Ok(match slot.summary(&plan.geometry, bucket) {
+        Some(summary) => Some(summary.rank()),
+        None => header_on(link, plan, bucket, slot).await?.map(|header| header.state.rank),
+    })
+}
+
+/// The header that a slot names, read outside any step. `None` if it is damaged.
+pub async fn header_on(
+    link: &Link,
+    plan: &Plan,
+    bucket: Bucket,
+    slot: Slot,
+) -> Result<Option<Header>, Broken> {
+    let geometry = &plan.geometry;
+    let extent = match Head::from_word(slot.head, geometry, bucket) {
+        Some(Head::Folded(rank)) => return Ok(Some(Header::folded(rank))),
+        Some(Head::Record { extent, .. }) if plan.segment_of(extent).is_some() => extent,
+        _ => return Ok(None),
+    };
+    let parse = |bytes: &[u8]| match Header::parse(geometry, bucket, slot.head, bytes) {
+        Parsed::Sound(header) => Some(header),
+        _ => None,
+    };
+    let bytes = link.read(extent.address, extent.bytes as usize, Flush::No).await?;
+    if let Some(header) = parse(&bytes) {
+        return Ok(Some(header));
+    }
+    Ok(parse(&join_pieces(link, plan, &bytes).await?))
+}
+
+/// The same for the key and the value of one of that header's entries.
+pub async fn blob_on(link: &Link, plan: &Plan, entry: &Entry) -> Result<Option<Blob>, Broken> {
+    let bytes = link.read(entry.address, entry.stored_bytes(), Flush::No).await?;
+    let bytes = if entry.is_in_pieces() { join_pieces(link, plan, &bytes).await? } else { bytes };
+    Ok(entry.open(&plan.geometry, bytes, None))
+}
+
+async fn join_pieces(link: &Link, plan: &Plan, list: &[u8]) -> Result<Bytes, Broken> {
+    let wait = async |ticket: Ticket| ticket.await;
+    PieceReader { link, plan, wait, parse: PieceList::parse }.read(list, drop).await
+}
+
+/// Compares the stamps of a box that has just been reached with those of some others, and accuses whichever is behind
+/// what the other has noted of it.
+pub(crate) async fn compare_stamps(node: &Node, new: &Rc<Lease>) {
+    let others: Vec<Rc<Lease>> = {
+        let mut compared = node.compared.borrow_mut();
+        compared.retain(|lease| lease.upgrade().is_some_and(|it| it.link.broken().is_none()));
+        let others = compared.iter().filter_map(|it| it.upgrade()).filter(|it| it.is_prompt());
+        let others = others.take(BOXES_COMPARED_MAX).collect();
+        compared.push(Rc::downgrade(new));
+        others
+    };
+    let map = node.map();
+    let stamps = async |lease: &Lease| {
+        let place = StampTable::PLACE;
+        let table =
+            board::read_sealed::<StampTable>(&lease.link, place.addresses[0], place.room_bytes, Flush::No);
+        table.await.ok()?.filter(|table| table.pool == map.pool() && table.box_id == lease.box_id)
+    };
+    // A stamp is noted only after its box has it. So the note is read first.
+    let judge = async |noter: &Lease, noted: &Lease| {
+        let note = *stamps(noter).await?.stamps.get(noted.box_id.index())?;
+        (stamps(noted).await?.own() < note).then_some(())?;
+        tracing::warn!("a box has come back without a stamp that it had flushed");
+        board::accuse(&noted.link, map.version).await.ok()?;
+        board::revoke_from(&noted.link, SERVER_SLOTS_START, None).await.ok()
+    };
+    let pairs = others.iter().flat_map(|other| [judge(other, new), judge(new, other)]);
+    // A box that has just fallen silent must not keep this one out.
+    let context = &node.context;
+    let limit =
+        (context.suspect_after() * 16).max(new.slow_round_trip() * 8).min(context.timing.hang_up_after / 4);
+    context.host.timeout(limit, join_all(pairs)).await;
+}
+
+/// For a box that runs under another boot than `map` has let in. If it is open all the same, by a map that is no newer,
+/// then the whole pool has been put back to an earlier copy, and `map` is from a future that is gone.
+pub(crate) async fn expose_restore(link: &Link, map: &Map) -> Result<(), Broken> {
+    let is_fork = |shown: Map| shown.pool() == map.pool() && shown.version <= map.version;
+    if board::fetch_map(link).await?.is_some_and(is_fork) {
+        tracing::warn!("the pool has been put back to an earlier copy; waiting for the mender's next map");
+        board::accuse(link, map.version).await?;
+    }
+    Ok(())
+}

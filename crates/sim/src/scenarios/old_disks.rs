@@ -1,0 +1,390 @@
+//! An image with a good stamp, while the only other box that has the last write is out. Each script leaves one way
+//! to tell, or none.
+
+use mender::admin;
+
+use super::*;
+use crate::machine::Medium;
+
+/// Stamps are so rare that an image and a write fit between two.
+fn believing(recipe: &mut Recipe) {
+    one_partition(recipe);
+    recipe.mender.wait_for_third = Some(ms(50));
+    (recipe.mender.round_every, recipe.mender.quiet_round_every) = (ms(200), ms(200));
+    recipe.mender.patience = ms(400);
+}
+
+/// The boxes of the one partition, and an image of `old` that lacks a write which `lagging` has missed too.
+struct Scene {
+    old: Rc<ModelBox>,
+    lagging: Rc<ModelBox>,
+    third: Rc<ModelBox>,
+    image: Vec<u8>,
+}
+
+/// `lagging` is cut off until a second after the write, and the image is from `age` before the write.
+async fn miss_a_write(pool: &Rc<Pool>, caller: &Caller, age: usize) -> Result<Scene, String> {
+    let [old, lagging, third] = Replica::POSITIONS.map(|it| box_of(pool, Bucket::default(), it));
+    done(put(pool, caller, 0).await)?;
+    pool.world.sleep(ms(500)).await;
+    pool.network.cut(None, Some(lagging.process()), pool.world.now() + ms(3000 + age));
+    pool.network.reset(ms(0), |_, to| Rc::ptr_eq(to, &lagging.process()));
+    pool.world.sleep(ms(2000)).await;
+    loop {
+        let (image, stamp) = (image_of(&old), pool.anatomy(&old).stamp(id(0)));
+        pool.world.sleep(ms(age)).await;
+        done(put(pool, caller, 0).await)?;
+        if age > 0 || pool.anatomy(&old).stamp(id(0)) == stamp {
+            return Ok(Scene { old, lagging, third, image });
+        }
+    }
+}
+
+impl Scene {
+    fn restart_on_the_image(&self, pool: &Pool) {
+        self.third.lose_power(&pool.world);
+        roll_back(pool, &self.old, self.image.clone());
+        self.old.boot(&pool.world);
+    }
+
+    /// As a machine that is restored with its memory: it keeps its boot id, and loses its connections.
+    fn wake_on_the_image(&self, pool: &Pool) {
+        pool.network.reset(ms(0), |_, to| Rc::ptr_eq(to, &self.old.process()));
+        self.old.medium.replace(Medium::new(self.image.clone()));
+        pool.auditor.one_lost.set(true);
+    }
+}
+
+async fn new_server(pool: &Rc<Pool>) -> Result<Caller, String> {
+    let server = pool.start(Role::Server);
+    pool.eventually(ms(5000), async || server.caller().ok_or("a server cannot connect".into())).await
+}
+
+/// Reads through a server that knows nothing, and then starts the third box. The history judges the answers.
+async fn read_and_recover(pool: &Rc<Pool>, scene: &Scene) -> Result<(), String> {
+    pool.world.sleep(ms(4000)).await;
+    get(pool, &new_server(pool).await?, 0).await;
+    scene.third.boot(&pool.world);
+    recovers(pool).await
+}
+
+async fn status_names(pool: &Pool, model: &ModelBox, why: &str) -> Result<(), String> {
+    let said = admin::doubted_disks(&*pool.operator(), &pool.addresses()).await.concat();
+    require(
+        said.contains(why) && said.contains(&format!("trust-disk {}", model.address)),
+        &format!("status: {said}"),
+    )
+}
+
+async fn is_served(pool: &Rc<Pool>) -> Result<(), String> {
+    let reader = new_server(pool).await?;
+    pool.eventually(ms(5000), async || done(get(pool, &reader, 0).await)).await
+}
+
+#[test]
+fn a_server_exposes_an_image_that_lacks_its_write() {
+    play_on(believing, async |pool, caller| {
+        let scene = miss_a_write(pool, &caller, 0).await?;
+        scene.restart_on_the_image(pool);
+        pool.world.sleep(ms(4000)).await;
+        get(pool, &caller, 0).await;
+        // What it knew outlives it, the mender, and another restart.
+        kill_all(pool, Role::Server);
+        restart(pool, [&scene.old]);
+        read_and_recover(pool, &scene).await
+    });
+}
+
+#[test]
+fn a_stamp_from_a_time_without_a_mender_is_not_believed() {
+    play_on(believing, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        let scene = miss_a_write(pool, &caller, 300).await?;
+        kill_all(pool, Role::Server);
+        scene.restart_on_the_image(pool);
+        pool.start(Role::Mender);
+        read_and_recover(pool, &scene).await
+    });
+}
+
+#[test]
+fn a_mender_that_was_paused_has_not_seen_a_box_go() {
+    play_on(believing, async |pool, caller| {
+        pool.with_role(Role::Mender)[0].process.pause_until(pool.world.now() + ms(5000));
+        let scene = miss_a_write(pool, &caller, 300).await?;
+        kill_all(pool, Role::Server);
+        scene.restart_on_the_image(pool);
+        pool.world.sleep(ms(2000)).await;
+        read_and_recover(pool, &scene).await
+    });
+}
+
+/// Both boxes that are left have restarted, but their stamps are far apart.
+#[test]
+fn without_the_catalog_only_boxes_that_went_down_together_are_believed() {
+    play_on(believing, async |pool, caller| {
+        box_of(pool, Bucket::default(), Replica::B).lose_power(&pool.world);
+        pool.world.sleep(ms(2000)).await;
+        let scene = miss_a_write(pool, &caller, 1000).await?;
+        [Role::Server, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
+        pool.catalog.keep_memos(0);
+        scene.restart_on_the_image(pool);
+        scene.lagging.boot(&pool.world);
+        pool.start(Role::Mender);
+        read_and_recover(pool, &scene).await
+    });
+}
+
+#[test]
+fn a_disk_that_its_box_knows_for_a_copy_is_not_believed() {
+    play_on(believing, async |pool, caller| {
+        let scene = miss_a_write(pool, &caller, 0).await?;
+        kill_all(pool, Role::Server);
+        scene.old.origin.set(1);
+        scene.restart_on_the_image(pool);
+        read_and_recover(pool, &scene).await
+    });
+}
+
+/// Nobody is left who has heard of the write, and the mender has seen the box go. No design can tell this from a run in
+/// which the write never began: see `journal/bug-old-disk-is-believed.md`.
+#[test]
+#[should_panic(expected = "StaleRead")]
+fn an_image_that_nobody_in_reach_can_tell_from_the_right_disk_is_not_believed() {
+    play_on(believing, async |pool, caller| {
+        let scene = miss_a_write(pool, &caller, 0).await?;
+        kill_all(pool, Role::Server);
+        scene.restart_on_the_image(pool);
+        pool.world.sleep(ms(4000)).await;
+        done(get(pool, &new_server(pool).await?, 0).await)
+    });
+}
+
+#[test]
+fn a_box_that_a_mender_saw_go_serves_without_the_third() {
+    play_on(believing, async |pool, caller| {
+        let scene = miss_a_write(pool, &caller, 0).await?;
+        [&scene.old, &scene.third].iter().for_each(|model| model.lose_power(&pool.world));
+        pool.world.sleep(ms(5000)).await;
+        scene.old.boot(&pool.world);
+        is_served(pool).await
+    });
+}
+
+#[test]
+fn an_operator_ends_the_wait_for_a_box_that_no_mender_saw_go() {
+    play_on(believing, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        let scene = miss_a_write(pool, &caller, 0).await?;
+        scene.third.lose_power(&pool.world);
+        restart(pool, [&scene.old]);
+        pool.start(Role::Mender);
+        pool.world.sleep(ms(4000)).await;
+        status_names(pool, &scene.old, "no mender was watching").await?;
+        let trust = async |model: &ModelBox| {
+            admin::trust_disk(pool.operator(), &pool.addresses(), &model.address).await
+        };
+        require(trust(&scene.lagging).await.is_err(), "a disk that nobody doubts is trusted")?;
+        trust(&scene.old).await.map_err(|error| error.to_string())?;
+        is_served(pool).await
+    });
+}
+
+/// Without that disk no mender can be elected. It lacks stamps, and no write.
+#[test]
+fn an_operator_ends_the_wait_for_a_disk_that_is_known_to_be_old() {
+    play_on(believing, async |pool, caller| {
+        let [old, _, third] = Replica::POSITIONS.map(|it| box_of(pool, Bucket::default(), it));
+        done(put(pool, &caller, 0).await)?;
+        pool.world.sleep(ms(500)).await;
+        let image = image_of(&old);
+        pool.world.sleep(ms(1000)).await;
+        third.lose_power(&pool.world);
+        roll_back(pool, &old, image);
+        old.boot(&pool.world);
+        pool.world.sleep(ms(2000)).await;
+        status_names(pool, &old, "a later stamp").await?;
+        admin::trust_disk(pool.operator(), &pool.addresses(), &old.address)
+            .await
+            .map_err(|it| it.to_string())?;
+        is_served(pool).await
+    });
+}
+
+/// Only the catalog and the mender know of later stamps.
+#[test]
+fn a_mender_exposes_a_box_that_wakes_on_an_old_image() {
+    play_on(believing, async |pool, caller| {
+        let scene = miss_a_write(pool, &caller, 1000).await?;
+        kill_all(pool, Role::Server);
+        scene.third.lose_power(&pool.world);
+        scene.wake_on_the_image(pool);
+        read_and_recover(pool, &scene).await
+    });
+}
+
+/// There is no mender, and the server that reads is new. But the third box is up when it starts.
+#[test]
+fn another_box_exposes_a_box_that_wakes_on_an_old_image() {
+    play_on(believing, async |pool, caller| {
+        let scene = miss_a_write(pool, &caller, 1000).await?;
+        [Role::Server, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
+        scene.wake_on_the_image(pool);
+        pool.world.sleep(ms(1500)).await;
+        let reader = new_server(pool).await?;
+        pool.network.cut(None, Some(scene.third.process()), pool.world.now() + ms(700));
+        get(pool, &reader, 0).await;
+        pool.start(Role::Mender);
+        recovers(pool).await
+    });
+}
+
+#[test]
+fn a_server_exposes_a_box_that_wakes_without_its_write() {
+    play_on(believing, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        let scene = miss_a_write(pool, &caller, 0).await?;
+        scene.third.lose_power(&pool.world);
+        scene.wake_on_the_image(pool);
+        pool.world.sleep(ms(2000)).await;
+        get(pool, &caller, 0).await;
+        pool.start(Role::Mender);
+        read_and_recover(pool, &scene).await
+    });
+}
+
+/// All boxes are put back, as the mender advises. Ranks and versions of the map then come a second time. A restore
+/// undoes writes, so this runs without the audit and the history.
+#[test]
+fn a_server_that_outlives_a_restore_serves_what_was_written_since() {
+    for (seed, restarts) in (0..6).zip([0, 3].into_iter().cycle()) {
+        let world = World::new(seed, false);
+        let mut recipe = Recipe { boxes: 3, spares: 0, menders: 1, age: None, ..Recipe::draw(&world.dice) };
+        believing(&mut recipe);
+        (recipe.client.cache_bytes, recipe.client.timeout) = (1 << 20, ms(600));
+        let verdict = run(Pool::new(world, recipe), async move |pool| {
+            let (world, boxes) = (&pool.world, &pool.network.boxes);
+            let start_again_on = async |images: &[Vec<u8>]| {
+                kill_all(&pool, Role::Mender);
+                pool.catalog.keep_memos(0);
+                boxes.iter().zip(images).for_each(|(model, image)| roll_back(&pool, model, image.clone()));
+                boxes.iter().for_each(|model| model.boot(world));
+                pool.start(Role::Mender);
+                world.sleep(ms(2000)).await;
+            };
+            let sell = async |buyer: &'static str| {
+                let seller = new_server(&pool).await?.server;
+                seller.put("seat", buyer).await.map_err(|error| error.to_string())?;
+                pool.kill(pool.with_role(Role::Server).last().expect("it has just started"));
+                Ok::<_, String>(())
+            };
+            pool.init().await?;
+            let reader = new_server(&pool).await?;
+            let read = async || reader.server.get("seat").await.ok().flatten().map(|found| found.value);
+            world.sleep(ms(500)).await;
+            let images: Vec<_> = boxes.iter().map(|model| image_of(model)).collect();
+            start_again_on(&images).await;
+            sell("alice").await?;
+            for _ in 0..5 {
+                require(read().await.is_some_and(|it| it == "alice"), "the first sale is not read")?;
+            }
+            reader.process.pause_until(world.now() + ms(4000 + 1000 * restarts));
+            start_again_on(&images).await;
+            sell("bob").await?;
+            for _ in 0..restarts {
+                restart(&pool, [&boxes[0]]);
+                world.sleep(ms(1000)).await;
+            }
+            let answer = async || read().await.ok_or("the server is refused for good".to_string());
+            require(
+                pool.eventually(ms(8000), answer).await? == "bob",
+                "a value from before the restore is served",
+            )
+        });
+        assert_eq!(verdict.failure, None, "seed {seed}");
+    }
+}
+
+/// The corner has come, and then the third box does: restarted or only cut off, and before or after the key has been
+/// written again. The history has the stale answer that the corner allows, so calls go around it.
+#[test]
+fn the_third_box_is_kept_when_it_shows_that_a_belief_was_wrong() {
+    for (restarts, is_rewritten) in [(true, false), (true, true), (false, false), (false, true)] {
+        let adjust = |recipe: &mut Recipe| {
+            believing(recipe);
+            recipe.client.timing.history_lifetime = ms(0);
+        };
+        play_on(adjust, async move |pool, caller| {
+            let (world, name) = (&pool.world, pool.workload.name(0));
+            let scene = miss_a_write(pool, &caller, 0).await?;
+            kill_all(pool, Role::Server);
+            roll_back(pool, &scene.old, scene.image.clone());
+            scene.old.boot(world);
+            if restarts {
+                scene.third.lose_power(world);
+            } else {
+                pool.network.cut(None, Some(scene.third.process()), world.now() + ms(10_000));
+            }
+            world.sleep(ms(4000)).await;
+            let server = new_server(pool).await?.server;
+            for _ in (0..2).filter(|_| is_rewritten) {
+                server.put(name.clone(), "since").await.map_err(|error| error.to_string())?;
+                world.sleep(ms(2500)).await;
+            }
+            let read =
+                async || server.get(&name).await.map(|it| it.map(|it| it.value)).map_err(|it| it.to_string());
+            let (served, held) = (read().await?, header_on(pool, &scene.third, Bucket::default()));
+            if restarts {
+                scene.third.boot(world);
+            }
+            world.sleep(ms(9000)).await;
+            let status =
+                async || admin::status(pool.operator(), &pool.addresses()).await.map_err(|it| it.to_string());
+            let said = status().await?;
+            require(!said.healthy && said.kept_boxes == [&*scene.third.address], "status says nothing")?;
+            let report =
+                admin::check(pool.operator(), &pool.addresses()).await.map_err(|it| it.to_string())?;
+            let is_named = report.kept_keys.iter().any(|it| it.key == Some(name.escape_ascii().to_string()));
+            require(!report.is_sound() && is_named, "check does not name the key")?;
+            let kept = header_on(pool, &scene.third, Bucket::default());
+            require(
+                kept.map(|it| it.state.rank) == held.map(|it| it.state.rank),
+                "the last copy has been changed",
+            )?;
+
+            ask(pool, Wish::DropCopy { address: scene.third.address.clone() }).await?;
+            pool.eventually(ms(10_000), async || require(status().await?.healthy, "the pool does not heal"))
+                .await?;
+            scene.lagging.lose_power(world);
+            require(pool.eventually(ms(3000), read).await? == served, "a lost write has come back by itself")
+        });
+    }
+}
+
+/// The third box answers at once, but for reads of slots.
+#[test]
+fn a_slow_third_box_keeps_no_key_closed_after_a_power_loss() {
+    let adjust = |recipe: &mut Recipe| {
+        believing(recipe);
+        (recipe.client.timing.step_limit, recipe.mender.timing.step_limit) = (ms(100), ms(100));
+    };
+    play_on(adjust, async |pool, caller| {
+        put_all(pool, &caller).await?;
+        let is_slow = Rc::new(Cell::new(true));
+        let lasts = is_slow.clone();
+        let slowed = upon(pool, move |pool, access, place| {
+            let slow = &pool.network.boxes[2];
+            if lasts.get() && Rc::ptr_eq(access.target, slow) && matches!(place, Place::Head { .. }) {
+                let (sender, until) = (access.sender.clone(), pool.world.now() + ms(150));
+                pool.network.cut(Some(slow.process()), Some(sender), until);
+            }
+            false
+        });
+        restart(pool, &pool.network.boxes);
+        let served = pool.eventually(ms(2500), async || done(get(pool, &caller, 0).await)).await;
+        is_slow.set(false);
+        drop(slowed);
+        served?;
+        recovers(pool).await
+    });
+}
