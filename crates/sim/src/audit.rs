@@ -301,6 +301,8 @@ impl Observer for Auditor {
         let word_of = |segment| Segment::from_word(target.word(self.plan.segment_word(segment)));
         let is_damaged = |address| target.is_damage(address, target.word(address));
         let verdict = match (verb, place) {
+            // No step gets to a closed box. A server that looks there for what it has seen may meet a format, and checks.
+            (Verb::Read { .. }, _) if !anatomy.shown().is_open() => Ok(()),
             (Verb::Read { .. }, Place::Heap { segment, .. }) if by_server && !excused => {
                 let freed = anatomy.holes(segment, word_of(segment)).iter().any(|hole| overlap(hole, &bytes))
                     || overlap(&anatomy.index_span(), &bytes);

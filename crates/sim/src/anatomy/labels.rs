@@ -98,7 +98,7 @@ impl Anatomy<'_> {
         sound.map(|table| stamp_in(Some(&table), box_id)).min().unwrap_or_default()
     }
 
-    fn shown(self) -> Shown {
+    pub fn shown(self) -> Shown {
         Shown::from_word(self.model.word(Scratch::of(self.model.greeting()).shown))
     }
 
