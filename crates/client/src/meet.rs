@@ -185,8 +185,17 @@ impl<'a> Errand<'a> {
         if layout::tag(anchor) == layout::tag(&intent.key) {
             return decision.await.map(|(decision, pulse)| (decision.verdict(), pulse));
         }
-        let (decision, pulse) = match select(pin!(decision), pin!(self.until_gone(intent))).await {
-            Either::Left((decision, _)) => decision?,
+        // Its coordinator may remove the intent while the anchor's boxes are out.
+        let until_gone = async { while !self.is_gone_soon(intent).await {} };
+        let (decision, pulse) = match select(pin!(decision), pin!(until_gone)).await {
+            Either::Left((Ok(decision), _)) => decision,
+            // The coordinator finds at about the same time that those boxes are down.
+            Either::Left((Err(Error::Unavailable), _))
+                if self.time_left().is_ok() && self.is_gone_soon(intent).await =>
+            {
+                return Ok((Verdict::Discard, None));
+            }
+            Either::Left((Err(error), _)) => return Err(error),
             Either::Right(_) => return Ok((Verdict::Discard, None)),
         };
         let verdict = decision.verdict();
@@ -196,17 +205,13 @@ impl<'a> Errand<'a> {
         Ok((verdict, pulse))
     }
 
-    /// Looks at an intent now and then, until it is gone. Its coordinator may remove it while the anchor's boxes are out.
-    async fn until_gone(self, &Noted { id, ref key, .. }: &Noted) {
-        let errand = Errand { progress: None, ..self };
-        while let Ok(time_left) = self.time_left() {
-            self.shared.host().sleep((time_left / 4).max(self.shared.context().suspect_after())).await;
-            let look = move |update: &mut Update| update.has_intent_of(id);
-            if errand.call([key.clone()], Needs::HEADER_ONLY, None, look).await == Ok(false) {
-                return;
-            }
-        }
-        std::future::pending().await
+    /// Waits for an eighth of the time that is left, and looks whether an intent is gone.
+    async fn is_gone_soon(self, &Noted { id, ref key, .. }: &Noted) -> bool {
+        let pause = self.time_left().unwrap_or_default() / 8;
+        self.shared.host().sleep(pause.max(self.shared.context().timing.tick)).await;
+        let look = move |update: &mut Update| update.has_intent_of(id);
+        let (errand, keys) = (Errand { progress: None, ..self }, std::slice::from_ref(key));
+        errand.repeatable(keys, Needs::HEADER_ONLY, None, look).await == Ok(false)
     }
 
     /// Whether the transaction of an intent is pending, and shows a sign of life in half of the time that is left.
