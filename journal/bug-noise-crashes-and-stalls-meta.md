@@ -8,7 +8,9 @@ And each damaged header was searched for a flipped bit by trying every bit, in a
 **Fix.** A head or a list that names more than any record can have is damaged. The last 16 bits of the checksum of a header or a list are a *locator*, which tells the flipped bit without a search.
 Values are still searched, by the mender alone, which gives up on a replica at its first failure.
 
-**Tests.** `no_head_names_more_than_one_read_can_bring`, `a_flipped_bit_in_the_longest_header_is_found_without_a_search`, and the decoders' fuzzing.
+A word in the table of arrays that named no partition crashed the mender too, while the index doubled. Such an array is now passed over.
+
+**Tests.** `a_damaged_table_of_arrays_crashes_no_mender_while_the_index_doubles`, `no_head_names_more_than_one_read_can_bring`, `a_flipped_bit_in_the_longest_header_is_found_without_a_search`, and the decoders' fuzzing.
 
 **Cost.** A change of format. A header's hash has 48 bits beside the locator, and a list's 47.
 

@@ -121,6 +121,8 @@ async fn add_levels(leader: &Leader<'_>, lease: &Rc<Lease>, had: u8, level: u8) 
     }
 
     let (_, runs) = sweep::runs(link, plan).await?;
+    // The box's table of arrays may be damaged.
+    let runs = runs.filter(|run| run.first.partition.0 < plan.geometry.partitions);
     let clearings = stream::iter(runs).map(|run| clear(leader, lease, run, &segments));
     clearings.buffer_unordered(RUNS_IN_FLIGHT_MAX).try_collect::<()>().await?;
     board::grace(leader.host(), link, leader.config.patience).await?;

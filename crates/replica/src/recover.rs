@@ -1,13 +1,13 @@
 //! Carrying out what [`protocol::recovery`] decides, for one bucket.
 
-use fabric::Flush;
-use layout::{Slot, Tier};
-use protocol::{CatchUp, Heard, Need, Passed, Rank, Repair, Replica, ReplicaSet, Stuck, Vote};
+use layout::Tier;
+use protocol::{CatchUp, Heard, Need, Passed, Repair, Replica, ReplicaSet, Stuck, Vote};
 
 use crate::place::Placement;
 use crate::restore::restore;
 use crate::space::Earmark;
-use crate::step::{Fault, Route, Step};
+use crate::step::{Fault, Step};
+pub use crate::swap::quarantine;
 use crate::write::{Plan, advance, reach};
 
 /// How often one step acts on a bucket before it leaves the rest to the next.
@@ -96,25 +96,6 @@ pub async fn raise(
     step.replace(replica, state, vote.promised, Placement::on(step, replica).raise_tier(state, tier)?, &[])
         .await
         .map(|()| None)
-}
-
-/// Makes a replica count as damaged until it is repaired. What it holds stays readable.
-pub async fn quarantine(step: &Step, replica: Replica) -> Result<(), Fault> {
-    let Route { lease, address } = step.route(replica)?;
-    let old = step.slot(replica);
-    // A new replica that has got nothing yet must not pass for a witness that nothing was ever committed.
-    let knows_nothing =
-        replica == Replica::Incoming && step.heard().answers[replica].shown_rank() == Some(Rank::default());
-    let readable = old.readable_head(step.geometry(), step.bucket).filter(|_| !knows_nothing);
-    let head = Slot::quarantined_head(step.geometry(), readable, step.context().host.random());
-    let cas = lease.link.cas(*address, old.head, head, Flush::Yes);
-    if step.answer(replica, &cas).await? != old.head.to_le_bytes() {
-        return Err(Fault::Raced);
-    }
-    let new = Slot { head, ..old };
-    step.sights.borrow_mut()[replica].slot = new;
-    step.note_damage(replica, new.remains(step.geometry(), step.bucket));
-    Ok(())
 }
 
 /// Whether the sound replicas are a quorum, and every value of their latest state can be read.

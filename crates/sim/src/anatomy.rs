@@ -175,6 +175,8 @@ impl Anatomy<'_> {
     pub fn arrays_destroyed_by(self, verb: Verb) -> Vec<Array> {
         let Verb::Write { address, bytes, .. } = verb else { return Vec::new() };
         match self.place(address) {
+            // Its tables say nothing of what a node means to do.
+            _ if self.model.mishandles_sectors.get() => Vec::new(),
             Place::Head { array, .. } | Place::Summary { array, .. } => vec![array],
             Place::ArrayWord { array: first } => {
                 let changes = |&(array, word): &(Array, u64)| {

@@ -60,6 +60,12 @@ pub enum Fault {
     RevokeServers,
     /// The leader sleeps while another takes over, and wakes in the belief that it still leads.
     Depose,
+    /// A sector of the victim goes back to what it held in one of the images.
+    OldSector,
+    /// A sector of the victim gets the bytes of another.
+    MisdirectedSector,
+    /// The victim acknowledges a write or a CAS, which goes elsewhere or nowhere.
+    LostWrite,
 }
 
 impl Fault {

@@ -61,6 +61,8 @@ pub struct Recipe {
     pub victim: Option<usize>,
     /// A second box may be damaged, which is more than the pool promises to mend by itself.
     pub harms_several_boxes: bool,
+    /// The victim misdirects writes, loses them, and brings old sectors back.
+    pub mishandles_sectors: bool,
     /// The boxes are dealt out to so many racks. With 0 they name none.
     pub racks: usize,
     pub age: Option<Age>,
@@ -220,6 +222,7 @@ impl Recipe {
             plots_against_sweeps: false,
             victim: None,
             harms_several_boxes: false,
+            mishandles_sectors: false,
             racks: 0,
             age: None,
             wrong_clock: None,
@@ -380,6 +383,19 @@ impl Recipe {
         }
     }
 
+    /// One box mishandles its sectors, and the others stay in reach.
+    pub fn aim_at_sectors(&mut self, dice: &Dice) {
+        use Fault::*;
+        self.victim = Some(dice.below(self.boxes));
+        self.faults = some_of(dice, &[OldSector, MisdirectedSector, LostWrite, Crash, Outage], 2);
+        self.faults.push((dice.pick(&[OldSector, MisdirectedSector, LostWrite]), 6));
+        (self.follow_up_one_in, self.plot_one_in, self.ends_in_siege) = (0, 0, false);
+        self.fault_gap = ms(dice.pick(&[10, 30, 100]));
+        self.weather = Weather::CALM;
+        (self.perforates, self.fills_up, self.has_ballast, self.scans) = (false, false, false, false);
+        self.mishandles_sectors = true;
+    }
+
     /// Boxes come and go, and leaders are deposed in the middle of it.
     fn aim_at_membership(&mut self, dice: &Dice) {
         use Fault::*;
@@ -476,7 +492,10 @@ impl Recipe {
 
     /// Whether images of disks are worth taking.
     pub fn rolls_back(&self) -> bool {
-        let draws = self.faults.iter().any(|(fault, _)| matches!(fault, Fault::OldDisk | Fault::RecentDisk));
+        let draws = self
+            .faults
+            .iter()
+            .any(|(fault, _)| matches!(fault, Fault::OldDisk | Fault::RecentDisk | Fault::OldSector));
         draws || self.follow_up_one_in != 0
     }
 }

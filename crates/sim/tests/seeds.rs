@@ -1,4 +1,4 @@
-use ppool_sim::{run_seed, scale, search};
+use ppool_sim::{SECTOR_SEEDS_START, run_seed, scale, search};
 
 #[test]
 fn random_faults_break_no_promise_and_reach_the_rare_paths() {
@@ -7,6 +7,15 @@ fn random_faults_break_no_promise_and_reach_the_rare_paths() {
     let never: Vec<_> = findings.counts.iter().filter(|&(_, &times)| times == 0).collect();
     assert!(never.is_empty(), "the search has gone blunt: {never:?}");
     assert!(findings.seeds_with["reads done"].min(findings.seeds_with["writes done"]) > 280);
+}
+
+#[test]
+fn one_box_that_mishandles_its_sectors_breaks_no_promise() {
+    let findings = search(SECTOR_SEEDS_START..SECTOR_SEEDS_START + 40, &[], 2, 1);
+    assert_eq!(findings.failures, [], "see why with `cargo run --release -p ppool-sim -- --trace SEED`");
+    for fault in ["OldSector", "MisdirectedSector", "LostWrite"] {
+        assert!(findings.seeds_with[&format!("fault: {fault}")] > 10);
+    }
 }
 
 #[test]

@@ -188,7 +188,7 @@ impl Saboteur {
     }
 
     /// By preference a bucket that has a record.
-    fn choose_slot(&self, model: &ModelBox) -> Option<(layout::Bucket, u64)> {
+    pub(super) fn choose_slot(&self, model: &ModelBox) -> Option<(layout::Bucket, u64)> {
         let anatomy = self.pool.anatomy(model);
         let mut slots: Vec<_> = anatomy.slots().collect();
         let has_record =

@@ -84,6 +84,7 @@ impl Saboteur {
                 self.pool.count("follow-ups", 1);
             }
         }
+        self.end_mishandling();
     }
 
     /// A few acts in a fixed order, each of which sets the stage for the next. Dice choose the details.

@@ -10,6 +10,6 @@ mod world;
 
 pub use dice::Dice;
 pub use medium::Medium;
-pub use model_box::{Access, Card, Hang, ModelBox, Observer};
+pub use model_box::{Access, Card, Hang, ModelBox, Observer, Slip};
 pub use network::{Network, Weather};
 pub use world::{Clock, Process, World};

@@ -40,6 +40,13 @@ pub struct Hang {
     pub spares_clean_bytes: bool,
 }
 
+/// The next change of some bytes is acknowledged, and goes elsewhere or nowhere.
+pub struct Slip {
+    pub within: Range<u64>,
+    /// The start of a sector.
+    pub lands_at: Option<u64>,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Card {
     pub flushing: Flushing,
@@ -65,6 +72,9 @@ pub struct ModelBox {
     greeting: Cell<Greeting>,
     process: RefCell<Rc<Process>>,
     pub hang: Cell<Hang>,
+    /// It has lost or misdirected a write, or brought an old sector back.
+    pub mishandles_sectors: Cell<bool>,
+    pub slip: Cell<Option<Slip>>,
     pub booted_at: Cell<Time>,
     /// What it can tell of its medium at its next boot: see [`BootId::new`].
     pub origin: Cell<u64>,
@@ -80,6 +90,8 @@ impl ModelBox {
             greeting: Cell::new(greeting),
             process: RefCell::new(Process::new(&address, Clock::TRUE)),
             hang: Cell::default(),
+            mishandles_sectors: Cell::default(),
+            slip: Cell::default(),
             booted_at: Cell::default(),
             origin: Cell::default(),
             damage: RefCell::default(),
@@ -140,6 +152,26 @@ impl ModelBox {
         let bits = (0..64).filter(|bit| flipped >> bit & 1 == 1);
         bits.for_each(|bit| self.medium.borrow_mut().flip(address + bit as u64 / 8, bit % 8));
         self.damage.borrow_mut().push((address, word));
+    }
+
+    /// Changes whole words on the medium, behind everybody's back.
+    pub fn overwrite(&self, address: u64, bytes: &[u8]) {
+        let words = (address..self.greeting().region_bytes).step_by(8).zip(layout::words(bytes));
+        words.filter(|&(at, word)| self.word(at) != word).for_each(|(at, word)| self.damage(at, word));
+    }
+
+    /// What a verb stores, unless it [slips](Slip).
+    pub(super) fn store_or_slip(&self, address: u64, bytes: &[u8]) {
+        match self.slip.take() {
+            Some(Slip { within, lands_at }) if within.contains(&address) => {
+                let elsewhere = lands_at.map(|sector| sector + address % 32).filter(|&it| it != address);
+                elsewhere.into_iter().for_each(|address| self.overwrite(address, bytes));
+            }
+            slip => {
+                self.slip.set(slip);
+                self.store(address, bytes);
+            }
+        }
     }
 
     pub fn was_ever_damaged(&self) -> bool {

@@ -142,12 +142,12 @@ impl ModelBox {
             Verb::Read { address, length, .. } => {
                 self.peek(address, length as usize, |bytes| answer[..bytes.len()].copy_from_slice(bytes));
             }
-            Verb::Write { address, bytes, .. } => self.store(address, bytes),
+            Verb::Write { address, bytes, .. } => self.store_or_slip(address, bytes),
             Verb::Cas { address, expected, new, .. } => {
                 let found = self.word(address);
                 answer[..8].copy_from_slice(&found.to_le_bytes());
                 if found == expected {
-                    self.store(address, &new.to_le_bytes());
+                    self.store_or_slip(address, &new.to_le_bytes());
                 }
             }
             Verb::Flush { .. } | Verb::Fence => {}

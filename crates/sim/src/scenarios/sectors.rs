@@ -15,11 +15,7 @@ fn bytes_at(model: &ModelBox, address: u64, length: usize) -> Vec<u8> {
 /// Changes the medium behind everybody's back.
 fn overwrite(pool: &Pool, model: &ModelBox, address: u64, bytes: &[u8]) {
     pool.auditor.damaged.borrow_mut().push(model.address.clone());
-    for (address, word) in (address..).step_by(8).zip(layout::words(bytes)) {
-        if model.word(address) != word {
-            model.damage(address, word);
-        }
-    }
+    model.overwrite(address, bytes);
 }
 
 /// The first `length` bytes of the slot of a bucket whose key has come and gone land in the slot of key 0.
@@ -174,6 +170,138 @@ fn a_swap_that_its_box_drops_counts_for_nothing() {
         };
         futures::join!(pool.workload.call(&caller, INCREMENT), overtake).1?;
         done(get(pool, &caller, 1).await)
+    });
+}
+
+/// A writer sleeps before or after its swap on the primary. A rival makes so many increments, and the primary's slot goes
+/// back to what the sleeper saw. So the primary gives one rank to both.
+fn play_rank_given_twice(sleeps_after_swap: bool, increments: usize) {
+    let adjust = |recipe: &mut Recipe| {
+        roomy(recipe);
+        recipe.client.timing.release_after = ms(5000);
+    };
+    play_on_seeds(3, adjust, async move |pool, caller| {
+        let (bucket, primary, _) = lone_key(pool, &caller).await;
+        let rival = pool.start(Role::Server);
+        pool.world.sleep(ms(200)).await;
+        let rival = rival.caller().ok_or("no second server")?;
+        kill_all(pool, Role::Meta);
+        let increment = async |caller: &Caller| {
+            let sum = caller.server.increment(pool.workload.name(1), 1, 0..=100).await;
+            require(sum.is_ok(), &format!("an increment ended as {sum:?}"))
+        };
+        increment(&caller).await?;
+        pool.world.sleep(ms(20)).await;
+        let model = box_of(pool, bucket, primary);
+        let slot = slot_on(pool, &model, bucket);
+        let old = bytes_at(&model, slot, SLOT_BYTES);
+        let asleep = upon(pool, move |pool, access, place| {
+            let reads_record = matches!((access.verb, place), (Verb::Read { .. }, Place::Heap { .. }));
+            let strikes = if sleeps_after_swap { swaps_head(access, place) } else { reads_record };
+            strikes.then(|| access.sender.pause_until(pool.world.now() + ms(200))).is_some()
+        });
+        let meanwhile = async {
+            asleep.await?;
+            pool.world.sleep(ms(5)).await;
+            sleeps_after_swap.then(|| overwrite(pool, &model, slot, &old));
+            for _ in 0..increments {
+                increment(&rival).await?;
+            }
+            pool.world.sleep(ms(5)).await;
+            (!sleeps_after_swap).then(|| overwrite(pool, &model, slot, &old));
+            Ok(())
+        };
+        let (slept, overtaken) = futures::join!(increment(&caller), meanwhile);
+        slept.and(overtaken)?;
+        let sum = rival.server.get(pool.workload.name(1)).await.map(|item| item.map(|item| item.value));
+        require(sum == Ok(Some((increments + 2).to_string().into())), "an acknowledged increment is lost")
+    });
+}
+
+#[test]
+fn a_writer_notices_that_its_primary_has_given_its_rank_again() {
+    play_rank_given_twice(true, 1);
+}
+
+#[test]
+fn a_writer_notices_that_its_primary_had_given_its_rank_before() {
+    play_rank_given_twice(false, 1);
+}
+
+/// README.md, Known issues.
+#[test]
+#[should_panic(expected = "an acknowledged increment is lost")]
+fn a_primary_that_goes_back_amid_racing_writes_loses_none() {
+    play_rank_given_twice(true, 2);
+}
+
+/// A box that has lost the taking of a segment gives the same space to two writers. So the loser of a race writes its
+/// record over the winner's, with the same head and the same summary.
+#[test]
+fn a_loser_that_has_overwritten_the_winners_record_takes_the_replica_out() {
+    let adjust = |recipe: &mut Recipe| {
+        roomy(recipe);
+        recipe.client.timing.release_after = ms(5000);
+    };
+    play_on(adjust, async |pool, caller| {
+        let (bucket, primary, _) = lone_key(pool, &caller).await;
+        let rival = pool.start(Role::Server);
+        pool.world.sleep(ms(200)).await;
+        let rival = rival.caller().ok_or("no second server")?;
+        kill_all(pool, Role::Meta);
+        let add = async |caller: &Caller, by| {
+            done(pool.workload.call(caller, Request::Increment { key: 1, by, min: 0, max: 100 }).await)
+        };
+        add(&caller, 1).await?;
+        pool.world.sleep(ms(20)).await;
+        let asleep = upon(pool, |pool, access, place| {
+            let reads_record = matches!((access.verb, place), (Verb::Read { .. }, Place::Heap { .. }));
+            reads_record.then(|| access.sender.pause_until(pool.world.now() + ms(200))).is_some()
+        });
+        let (model, loser) = (box_of(pool, bucket, primary), caller.process.clone());
+        let overwritten = upon(pool, move |pool, access, place| {
+            let Verb::Cas { address, new: head, .. } = access.verb else { return false };
+            let strikes = swaps_head(access, place) && Rc::ptr_eq(access.sender, &loser);
+            if strikes {
+                let header = pool.anatomy(&model).header(bucket, head).expect("its record has been written");
+                let summary = layout::Slot::words_beside(&pool.plan.geometry, bucket, head, &header);
+                overwrite(pool, &model, address, &layout::Slot { head, summary }.to_bytes());
+            }
+            strikes
+        });
+        let overtake = async { asleep.await.and(add(&rival, 10).await) };
+        let (slept, overtaken) = futures::join!(add(&caller, 1), overtake);
+        slept.and(overtaken).and(overwritten.await)?;
+        done(get(pool, &rival, 1).await)
+    });
+}
+
+/// The word of a free array gets the bytes of another word, and names a partition that the pool does not have.
+/// What is left in that array points to where the index is to grow.
+#[test]
+fn a_damaged_table_of_arrays_crashes_no_mender_while_the_index_doubles() {
+    let adjust = |recipe: &mut Recipe| {
+        (recipe.geometry.partitions, recipe.geometry.arrays, recipe.mender.levels_max) = (1, 2, 1);
+    };
+    play_on(adjust, async |pool, caller| {
+        let (model, plan) = (pool.network.boxes[0].clone(), pool.plan);
+        let damaged = upon(pool, move |pool, access, place| {
+            let takes_segment = is_cas(access) && matches!(place, Place::SegmentWord { .. });
+            let strikes = takes_segment && is_from(access, Role::Mender) && Rc::ptr_eq(access.target, &model);
+            if strikes {
+                let (array, geometry) = (layout::Array(1), &plan.geometry);
+                let extent = layout::Extent { address: plan.segment_start(plan.segments - 1), bytes: 64 };
+                let record = layout::Head::Record { extent, external: false, expires: false };
+                let head = record.to_word(geometry, Bucket::default());
+                for index in 0..geometry.buckets_per_partition {
+                    overwrite(pool, &model, plan.slot(array, index), &head.to_le_bytes());
+                }
+                overwrite(pool, &model, plan.array_word(array), &layout::level_word(1).to_le_bytes());
+            }
+            strikes
+        });
+        put_all(pool, &caller).await.and(damaged.await)?;
+        await_map(pool, "the index does not double", |map| map.level() == 1).await
     });
 }
 
