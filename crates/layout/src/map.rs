@@ -86,6 +86,12 @@ impl Member {
     pub fn admits(&self, boot: BootId) -> bool {
         self.boot == boot.0 && self.aside.is_none()
     }
+
+    /// From now on the box must be let in by a mender, as if it had restarted.
+    pub fn forget_boot(&mut self) {
+        // Any other id will do. This one differs only in its upper half, which is random.
+        self.boot = self.boot.wrapping_add(1 << 32);
+    }
 }
 
 /// Where one replica keeps its slots.

@@ -7,10 +7,12 @@
 
 use std::time::Duration;
 
-use fabric::{Flush, Host};
-use layout::{Array, BoxId, Bucket, Head, Map, PartitionId, SLOT_BYTES, Slot};
+use fabric::{Broken, Flush, Host, Link, Ticket};
+use layout::{Array, BoxId, Bucket, Head, Header, Map, Parsed, Partition, PartitionId, PieceList, Plan};
+use layout::{SLOT_BYTES, Slot};
 use meta::sweep;
-use protocol::{Generation, Replica, ReplicaSet};
+use protocol::{Generation, Rank, Replica, ReplicaSet};
+use replica::PieceReader;
 
 use crate::session::Session;
 use crate::setback::Setback;
@@ -25,19 +27,43 @@ pub struct Traces {
     levels: Vec<(PartitionId, Replica, u8)>,
 }
 
-/// Puts the level of every partition in doubt. Call it before the generations leap.
-pub fn doubt(map: &mut Map) {
-    // One that is still in doubt from an earlier time goes on with that search.
-    for partition in map.partitions.iter_mut().filter(|it| it.unsearched.is_empty()) {
+/// Puts the level of a partition in doubt. Call it before the generations leap.
+pub fn doubt(partition: &mut Partition) {
+    // One that is still in doubt goes on looking for the earlier doublings too. But a replica that has been searched
+    // may have taken part in another since.
+    if partition.unsearched.is_empty() {
         partition.forgotten_from = Generation(partition.membership.generation().0 + 1);
-        partition.unsearched = ReplicaSet::ALL.without(Replica::Incoming);
     }
+    partition.unsearched = ReplicaSet::ALL.without(Replica::Incoming);
+}
+
+/// The rank of a state that a slot has or had. Noise passes a head's own check too often, so that alone shows nothing.
+async fn rank_in(link: &Link, plan: &Plan, bucket: Bucket, slot: Slot) -> Result<Option<Rank>, Broken> {
+    let geometry = &plan.geometry;
+    if let Some(summary) = slot.summary(geometry, bucket) {
+        return Ok(Some(summary.rank()));
+    }
+    if let Some(Head::Record { extent, .. }) = Head::from_word(slot.head, geometry, bucket)
+        && plan.segment_of(extent).is_some()
+    {
+        let wait = async |ticket: Ticket| ticket.await;
+        let bytes = wait(link.read(extent.address, extent.bytes as usize, Flush::No)).await?;
+        let mut parsed = Header::parse(geometry, bucket, slot.head, &bytes);
+        if !matches!(parsed, Parsed::Sound(_)) {
+            let reader = PieceReader { link, plan, wait, parse: PieceList::parse_through_flip };
+            parsed = Header::parse(geometry, bucket, slot.head, &reader.read(&bytes, drop).await?);
+        }
+        if let Parsed::Sound(header) = parsed {
+            return Ok(Some(header.state.rank));
+        }
+    }
+    Ok(slot.remains(geometry, bucket).shown_rank().filter(|_| !Head::is_folded(slot.head)))
 }
 
 async fn within<T>(
     host: &(dyn Host + 'static),
     patience: Duration,
-    read: impl Future<Output = Result<T, fabric::Broken>>,
+    read: impl Future<Output = Result<T, Broken>>,
 ) -> Result<T, Setback> {
     Ok(host.timeout(patience, read).await.ok_or(Setback::Changed("a box hangs"))??)
 }
@@ -61,17 +87,13 @@ pub async fn search(
         for run in map.geometry.runs(map.geometry.added_at(level), SLOTS_PER_READ) {
             let read = link.read(plan.slot(array, run.start), run.len() * SLOT_BYTES, Flush::Yes);
             let slots = within(host, patience, read).await?;
-            let is_written = |(index, slot): (u32, &[u8])| {
-                let (slot, bucket) = (Slot::from_bytes(slot), Bucket { partition, index });
-                match slot.summary(&map.geometry, bucket) {
-                    Some(summary) => {
-                        summary.rank().view.generation >= map.partition(partition).forgotten_from
-                    }
-                    None => Head::from_word(slot.head, &map.geometry, bucket).is_some(),
+            let forgotten_from = map.partition(partition).forgotten_from;
+            for (index, slot) in run.zip(slots.chunks(SLOT_BYTES)) {
+                let rank = rank_in(link, plan, Bucket { partition, index }, Slot::from_bytes(slot));
+                if within(host, patience, rank).await?.is_some_and(|it| it.view.generation >= forgotten_from)
+                {
+                    return Ok::<_, Setback>(true);
                 }
-            };
-            if run.zip(slots.chunks(SLOT_BYTES)).any(is_written) {
-                return Ok::<_, Setback>(true);
             }
         }
         Ok(false)
@@ -83,11 +105,12 @@ pub async fn search(
         if table[site.array.0 as usize] != Some(site.owner(id)) {
             continue;
         }
-        let mut level = map.partition(id).growth.level();
-        while level < traces.box_level && has_children(id, site.array, level + 1).await? {
-            level += 1;
+        // From the top, for a replica may have missed one doubling and taken part in the next.
+        let (known, mut level) = (map.partition(id).growth.level(), traces.box_level);
+        while level > known && !has_children(id, site.array, level).await? {
+            level -= 1;
         }
-        traces.levels.push((id, replica, level));
+        traces.levels.push((id, replica, level.max(known)));
     }
     Ok(traces)
 }
@@ -128,4 +151,15 @@ impl Traces {
             }
         }
     }
+}
+
+#[test]
+fn a_second_recovery_searches_every_replica_again() {
+    let mut partition = Partition::new(Default::default());
+    doubt(&mut partition);
+    let first = partition.clone();
+    partition.membership.leap_generations(100);
+    partition.unsearched = partition.unsearched.without(Replica::POSITIONS[0]);
+    doubt(&mut partition);
+    assert_eq!((partition.unsearched, partition.forgotten_from), (first.unsearched, first.forgotten_from));
 }

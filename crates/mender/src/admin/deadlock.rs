@@ -7,7 +7,7 @@ use std::rc::Rc;
 use fabric::Host;
 use futures::future::try_join_all;
 use layout::MAPS_LEAP;
-use layout::{BoxId, Map, MapVersion, Stamp, StampTable, Term};
+use layout::{BoxId, Map, MapVersion, Member, Stamp, StampTable, Term};
 use protocol::{Deadlock, Disk, Replica, Voters, Wait};
 use replica::board;
 
@@ -202,7 +202,11 @@ async fn rewrite_labels(
     let found = maps.max_by_key(|map| map.to_ballot()).unwrap_or(&canvass.map);
     let term = Term(canvass.term().0 + MAPS_LEAP);
     let mut map = Map { term, version: MapVersion(found.version.0 + MAPS_LEAP), voters, ..found.clone() };
-    forgotten::doubt(&mut map);
+    map.partitions.iter_mut().for_each(forgotten::doubt);
+    // A box that is only frozen or cut off would otherwise serve again without being searched.
+    for box_id in map.members_that(|_, _| true).minus(believed().map(|it| it.0).collect()).iter() {
+        map.member_mut(box_id).into_iter().for_each(Member::forget_boot);
+    }
     map.partitions.iter_mut().for_each(|partition| partition.membership.leap_generations(GENERATIONS_LEAP));
     let searches =
         believed().map(|(box_id, _, session)| forgotten::search(host, PATIENCE, &map, *box_id, session));

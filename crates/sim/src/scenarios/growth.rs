@@ -12,11 +12,11 @@ pub fn one_partition_of_many_keys(recipe: &mut Recipe) {
     recipe.mix.keys = KEYS_MANY as usize;
 }
 
-fn start_growing_mender(pool: &Rc<Pool>) {
+pub fn start_growing_mender(pool: &Rc<Pool>) {
     start_dogged_mender(pool, |config| (config.levels_max, config.timeout) = (1, ms(300)));
 }
 
-async fn has_doubled(pool: &Pool) -> Result<(), String> {
+pub async fn has_doubled(pool: &Pool) -> Result<(), String> {
     let has_doubled = |map: &Map| map.level() == 1 && !map.partitions[0].growth.is_splitting();
     await_map(pool, "the index does not double", has_doubled).await
 }
@@ -128,58 +128,6 @@ fn the_index_doubles_for_one_bucket_that_fills() {
     });
 }
 
-/// A doubling begins while two boxes without a replica are down, and its child gets to one replica only. Their map is then
-/// recovered, and that replica comes back last, so the doubling is forgotten. The parent takes a write, and doubles again.
-#[test]
-fn an_index_doubles_after_its_map_was_recovered() {
-    let adjust = |recipe: &mut Recipe| {
-        one_partition_of_many_keys(recipe);
-        recipe.boxes = 5;
-    };
-    play_on(adjust, async |pool, caller| {
-        let moving = first_key_in(pool, 1);
-        done(put(pool, &caller, moving).await)?;
-        let map = caller.server.node().map();
-        let (holders, idle): (Vec<_>, Vec<_>) =
-            pool.network.boxes.iter().partition(|it| has_replica(&map, it));
-        kill_all(pool, Role::Mender);
-        idle.iter().for_each(|model| model.lose_power(&pool.world));
-        start_growing_mender(pool);
-        let child = Bucket { index: 1, ..Bucket::default() };
-        let has_child = move |pool: &Pool, model: &ModelBox| {
-            let header =
-                pool.anatomy(model).slots_of(child).next().and_then(|_| header_on(pool, model, child));
-            header.is_some_and(|it| !it.state.entries.is_empty())
-        };
-        upon(pool, move |pool, access, _| {
-            let strikes = is_from(access, Role::Mender) && has_child(pool, access.target);
-            strikes.then(|| access.sender.pause_until(pool.world.now() + ms(60_000))).is_some()
-        })
-        .await?;
-        kill_all(pool, Role::Mender);
-        pool.world.sleep(ms(100)).await;
-        let (late, early): (Vec<&Rc<ModelBox>>, Vec<_>) = holders.iter().partition(|it| has_child(pool, it));
-        require(late.len() == 1, "the child is not on one replica")?;
-        for model in &holders {
-            model.lose_power(&pool.world);
-            pool.auditor.damaged.borrow_mut().push(model.address.clone());
-        }
-        idle.iter().for_each(|model| model.boot(&pool.world));
-        mender::admin::recover_map(pool.operator(), &pool.addresses()).await.map_err(|it| it.to_string())?;
-        start_dogged_mender(pool, |config| config.wait_for_third = Some(ms(10)));
-        await_map(pool, "no mender is elected", |_| true).await?;
-        early.iter().for_each(|model| model.boot(&pool.world));
-        pool.eventually(ms(20_000), async || done(put(pool, &caller, moving).await)).await?;
-        late[0].boot(&pool.world);
-        all_active(pool).await?;
-        require(pool.map().is_some_and(|map| map.level() == 0), "the first doubling is not forgotten")?;
-        kill_all(pool, Role::Mender);
-        start_growing_mender(pool);
-        has_doubled(pool).await?;
-        done(get(pool, &caller, moving).await)
-    });
-}
-
 /// Puts forty values of one part each in one tag, which a doubling moves.
 async fn fill_a_tag(pool: &Pool, caller: &Caller) -> Result<(), String> {
     let geometry = pool.plan.geometry;
@@ -247,59 +195,6 @@ fn a_large_bucket_is_rebuilt_over_a_slow_link() {
         };
         pool.eventually(ms(30_000), async || require(is_rebuilt(), "the replica is never rebuilt")).await
     });
-}
-
-/// The index doubles while two boxes without a replica are down, and only their map is left afterwards. The others have
-/// either lost their labels, or come back after the new map was made.
-fn recovers_a_map_from_before_a_doubling(others_come_late: bool) {
-    let adjust = |recipe: &mut Recipe| {
-        one_partition_of_many_keys(recipe);
-        recipe.boxes = 5;
-    };
-    play_on(adjust, async move |pool, caller| {
-        let keys = [first_key_in(pool, 0), first_key_in(pool, 1)];
-        for key in keys {
-            done(put(pool, &caller, key).await)?;
-        }
-        let map = caller.server.node().map();
-        let (holders, idle): (Vec<_>, Vec<_>) =
-            pool.network.boxes.iter().partition(|it| has_replica(&map, it));
-        kill_all(pool, Role::Mender);
-        idle.iter().for_each(|model| model.lose_power(&pool.world));
-        start_growing_mender(pool);
-        has_doubled(pool).await?;
-        done(put(pool, &caller, keys[1]).await)?;
-        kill_all(pool, Role::Mender);
-        for model in &holders {
-            model.lose_power(&pool.world);
-            pool.auditor.damaged.borrow_mut().push(model.address.clone());
-        }
-        for model in holders.iter().filter(|_| !others_come_late) {
-            for address in layout::Label::place(pool.recipe.region_bytes).addresses {
-                model.medium.borrow_mut().flip(address + 20, 0);
-            }
-            model.boot(&pool.world);
-        }
-        idle.iter().for_each(|model| model.boot(&pool.world));
-        mender::admin::recover_map(pool.operator(), &pool.addresses()).await.map_err(|it| it.to_string())?;
-        start_growing_mender(pool);
-        await_map(pool, "no mender is elected", |_| true).await?;
-        holders.iter().filter(|_| others_come_late).for_each(|model| model.boot(&pool.world));
-        for key in keys {
-            pool.eventually(ms(20_000), async || done(get(pool, &caller, key).await)).await?;
-        }
-        has_doubled(pool).await
-    });
-}
-
-#[test]
-fn a_recovered_map_finds_the_keys_that_a_forgotten_doubling_has_moved() {
-    recovers_a_map_from_before_a_doubling(false);
-}
-
-#[test]
-fn a_forgotten_doubling_is_found_on_boxes_that_come_back_later() {
-    recovers_a_map_from_before_a_doubling(true);
 }
 
 /// The disk has a good stamp, but the end of its heap has no slots.
