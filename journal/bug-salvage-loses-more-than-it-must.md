@@ -7,7 +7,7 @@ and left its request for any later mender. A bucket that had had 2^40 writes, an
 The leap of the seq was a constant.
 
 **Fix.** 
-- The decision is kept as a *relic*, with an empty note. The mender never removes it, for the note was the list of its intents.
+- The decision is kept as a *relic*, with an empty note. The mender never removes it, for the note was the list of its intents. No call waits for it to make room.
 - The command and the mender's log report first. A lost intent to delete a key is reported too.
 - The leader drops a request that accepts a loss (also `--lost`, and `recover-map`'s word for a disk), unless it has found that mailbox empty in the last 5 s. Commands already ask again.
 - The seq also leaps to the time in microseconds, which no bucket outruns.
@@ -19,3 +19,10 @@ The leap of the seq was a constant.
 no longer fits a summary, so its calls take one more round trip, and the scrub visits it in every pass.
 
 **Not taken.** Walking the whole pool for the decision's intents: one that lies in another lost bucket would still be missed.
+
+## What is left
+
+A decision whose state is gone on all three boxes cannot be kept. An intent that is then found in another bucket is discarded, though a third bucket may have applied its own.
+Take two runs. In one the transaction committed, and a plain put then overwrote the key that had applied its intent. In the other it was aborted, and the same put was made.
+What is left is the same, and the last intent must be applied in one and discarded in the other. Only a second place for each decision would tell them apart, and
+that could be lost too. `salvage` says for which buckets this may be so. Test, expected to fail: `a_salvage_of_a_bucket_that_is_gone_tears_no_transaction_elsewhere`.

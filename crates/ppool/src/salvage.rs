@@ -37,18 +37,21 @@ pub fn run(args: Args) -> Result<ExitCode> {
     );
     args.pool.operate(async |host, addresses| {
         let mut buckets = args.buckets.clone();
-let mut unlisted = 0;
-let mut salvaged = 0;
-let mut is_all_judged = true;
+        let mut unlisted = 0;
+        let mut salvaged = 0;
+        let mut is_all_judged = true;
         if args.all {
             let report = admin::check(host.clone(), addresses).await?;
             buckets = report.lost_buckets.iter().map(admin::LostBucket::bucket).collect();
             unlisted = report.lost - buckets.len() as u64;
-is_all_judged = admin::status(host.clone(), addresses).await?.healthy && report.has_read_all();
+            is_all_judged = admin::status(host.clone(), addresses).await?.healthy && report.has_read_all();
         }
-        let announce = |lost| {
+        let announce = |lost: admin::LostBucket| {
             salvaged += 1;
             println!("salvaging {lost}");
+            if lost.survivor != admin::Survivor::Latest {
+                println!("  a transaction that was under way in it may stay half done, also in keys of other buckets");
+            }
         };
         admin::salvage(host, addresses, &buckets, announce).await?;
         println!("{salvaged} salvaged, {} not lost and left alone", buckets.len() - salvaged);

@@ -78,7 +78,9 @@ impl Update {
             self.check_values(usize::min)?;
             self.check_values(usize::max).map_err(|_| CROWDED)?;
         }
-        let is_foreign = |entry: &Entry| entry.transaction().is_some_and(|id| Some(id) != self.staging);
+        let is_foreign = |entry: &Entry| {
+            entry.is_untidy() && entry.transaction().is_some_and(|id| Some(id) != self.staging)
+        };
         if self.entries.len() <= self.geometry.record_entries_max() {
             Ok(())
         } else if self.entries.iter().any(is_foreign) {

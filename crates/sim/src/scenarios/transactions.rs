@@ -397,6 +397,50 @@ fn a_salvage_keeps_a_decision_that_it_can_read() {
         require(
             values == [Some("-14".into()), Some("14".into())],
             &format!("the accounts hold {values:?}, and the operator was told only: {told}"),
-        )
+        )?;
+
+        // Nor may a call wait for it to make room.
+        let tag = String::from_utf8_lossy(layout::tag(&pool.workload.name(0))).into_owned();
+        let many = (0..pool.plan.geometry.record_entries_max() * 2 / 3).map(|it| format!("{{{tag}}}+{it}"));
+        let keys = Vec::from_iter(many.chain(["elsewhere".into()]));
+        let named = keys.clone();
+        let put_all = move |update: &mut Update| keys.iter().for_each(|key| update.put(key, ""));
+        let outcome = caller.server.update(named, put_all).await;
+        require(matches!(outcome, Err(Error::Invalid(_))), &format!("too many intents end as {outcome:?}"))
+    });
+}
+
+/// The anchor's bucket is lost on all three boxes, after one of two other buckets has applied its intent.
+#[test]
+#[should_panic(expected = "a salvage has torn a transaction in buckets that were not lost")]
+fn a_salvage_of_a_bucket_that_is_gone_tears_no_transaction_elsewhere() {
+    play_on(in_pairs, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        let names = ["anchor", "first", "second"];
+        let buckets = names.map(|name| pool.plan.geometry.locate(name.as_bytes()).0);
+        let (node, coordinator) = another_server(pool).await?;
+        let has_value = move |pool: &Pool, model: &ModelBox, bucket| {
+            header_on(pool, model, bucket)
+                .is_some_and(|it| it.state.entries.iter().any(layout::Entry::is_key))
+        };
+        let has_committed = upon(pool, move |pool, access, _| {
+            let has_committed =
+                pool.network.boxes.iter().filter(|it| has_value(pool, it, buckets[0])).count() > 1;
+            has_committed.then(|| access.sender.pause_until(pool.world.now() + ms(60_000))).is_some()
+        });
+        coordinator.server.node().context.host.clone().spawn(Box::pin(async move {
+            let put_all = move |update: &mut Update| names.iter().for_each(|name| update.put(name, "1"));
+            _ = coordinator.server.update(names, put_all).await;
+        }));
+        has_committed.await?;
+        pool.kill(&node);
+        let is_there = async |name: &str| {
+            caller.server.get(name).await.map(|item| item.is_some()).map_err(|error| error.to_string())
+        };
+        require(is_there("first").await?, "it has not committed, so this shows nothing")?;
+        pool.network.boxes.iter().for_each(|model| wipe_slot(pool, model, buckets[0]));
+        start_dogged_mender(pool, |_| ());
+        salvage(pool, buckets[0]).await?;
+        require(is_there("second").await?, "a salvage has torn a transaction in buckets that were not lost")
     });
 }
