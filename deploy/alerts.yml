@@ -20,6 +20,13 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $value }} partitions are one box away from refusing"}
 
+      # Of a box that is short of room, FreeListLow says more.
+      - alert: CopiesBehind
+        expr: min(ppool_buckets_behind) > 0 unless on () min(max by (box) (ppool_box_writable_ratio)) < 0.05
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Some keys have had only two copies for long, though all their boxes serve"}
+
       - alert: BoxDown
         expr: max by (box) (ppool_box_up) == 0
         for: 5m

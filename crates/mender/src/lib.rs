@@ -102,6 +102,14 @@ impl Mender {
         self.worker.crew.counts.complete(self.memory.report.borrow().clone())
     }
 
+    /// Like [`admin::compare`], with the leases that this mender has anyway.
+    pub async fn compare(&self, buckets_max: u64) -> admin::Comparison {
+        match self.worker.node() {
+            Some(node) => admin::compare_on(&node, buckets_max).await,
+            None => admin::Comparison::default(),
+        }
+    }
+
     /// What each of its other [threads](Config::threads) needs.
     pub fn crew(&self) -> Crew {
         self.worker.crew.clone()

@@ -83,6 +83,10 @@ impl Worker {
         Worker { host, config: crew.config.clone(), crew, node: RefCell::default() }
     }
 
+    pub(crate) fn node(&self) -> Option<Rc<Node>> {
+        self.node.borrow().clone()
+    }
+
     /// The node that runs this thread's steps, once it has taken an agreed map.
     pub(crate) fn node_with(&self, map: Map) -> Rc<Node> {
         let mut node = self.node.borrow_mut();

@@ -1,7 +1,9 @@
 //! Prometheus metrics for meta and the mender, copied from their reports once a second.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -18,6 +20,8 @@ pub const REFRESH: Duration = Duration::from_secs(1);
 /// How far back the growth of live data is measured.
 const TREND_WINDOW: Duration = Duration::from_secs(6 * 3600);
 const TREND_POINTS_MAX: usize = 360;
+const COMPARE_EVERY: Duration = Duration::from_secs(10);
+const BUCKETS_COMPARED_MAX: u64 = 1 << 14;
 
 #[derive(Debug)]
 pub struct Family {
@@ -70,6 +74,21 @@ pub fn publish(
     Ok(())
 }
 
+/// The same for a mender. It also compares a sample of the replicas, for the map does not show those that lag.
+pub fn publish_mender(listen: Option<SocketAddr>, pool: PoolFile, mender: Rc<mender::Mender>) -> Result<()> {
+    let behind = Rc::new(Cell::new(None));
+    if listen.is_some() {
+        let (mender, behind) = (mender.clone(), behind.clone());
+        tokio::task::spawn_local(async move {
+            loop {
+                tokio::time::sleep(COMPARE_EVERY).await;
+                behind.set(mender.compare(BUCKETS_COMPARED_MAX).await.known_behind());
+            }
+        });
+    }
+    publish(listen, pool, move || of_mender(&mender.report(), behind.get()))
+}
+
 fn of_pool(health: Health) -> Vec<Family> {
     let count = |name, help, value: Option<u32>| Family {
         name,
@@ -91,7 +110,11 @@ fn of_pool(health: Health) -> Vec<Family> {
             help: "The share of a box that puts can take without meta, which leaves out the reserve",
             samples: health.writable.into_iter().map(|(address, share)| (Some(address), share)).collect(),
         },
-        count("partitions_at_risk", "Partitions short of a replica", health.partitions.map(|it| it.at_risk)),
+        count(
+            "partitions_at_risk",
+            "Partitions short of an active replica",
+            health.partitions.map(|it| it.at_risk),
+        ),
         count("partitions_down", "Partitions without a majority", health.partitions.map(|it| it.down)),
     ]
 }
@@ -105,7 +128,7 @@ pub fn of_clock(disagrees: bool) -> Family {
     }
 }
 
-pub fn of_mender(report: &mender::Report) -> Vec<Family> {
+fn of_mender(report: &mender::Report, buckets_behind: Option<u64>) -> Vec<Family> {
     let one = |name, kind, help, value: u64| Family { name, kind, help, samples: vec![(None, value as f64)] };
     vec![
         one("mender_leading", Gauge, "1 if this mender leads", report.leading.into()),
@@ -115,6 +138,12 @@ pub fn of_mender(report: &mender::Report) -> Vec<Family> {
         one("repairs", Counter, "Damaged buckets repaired", report.repaired),
         one("expired_keys", Counter, "Keys that the mender expired", report.expired),
         one("scrub_passes", Counter, "Walks of the whole pool", report.scrub_passes),
+        Family {
+            name: "buckets_behind",
+            kind: Gauge,
+            help: "Buckets of a sample in which an active replica lacks writes; absent if it could not be compared",
+            samples: buckets_behind.map(|count| (None, count as f64)).into_iter().collect(),
+        },
     ]
 }
 

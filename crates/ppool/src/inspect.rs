@@ -122,7 +122,7 @@ fn status_as_json(
 ) -> Result<serde_json::Value> {
     let mut object = serde_json::to_value(status)?;
     object["buckets_compared"] = comparison.buckets_compared.into();
-    object["buckets_behind"] = comparison.buckets_behind.into();
+    object["buckets_behind"] = comparison.known_behind().into();
     object["no_election"] = deadlock.into();
     object["doubted_disks"] = doubts.into();
     for (index, entry) in status.boxes.iter().enumerate() {
@@ -136,23 +136,23 @@ fn status_as_json(
 fn write_status(output: &mut impl Write, status: &Status, comparison: Comparison) -> io::Result<()> {
     let Status { partitions, partitions_down, partitions_at_risk, replicas_active, moves_left, .. } = status;
     status.kept_boxes.iter().try_for_each(|address| write_kept_box(output, address))?;
-    let Comparison { buckets_compared, buckets_behind } = comparison;
+    let Comparison { buckets_compared, buckets_behind, is_finished } = comparison;
     if buckets_behind > 0 {
         writeln!(
             output,
             "BEHIND    in {buckets_behind} of {buckets_compared} buckets that were compared, a box lacks writes until a mender copies them"
         )?;
-    } else if status.healthy && buckets_compared >= status.buckets {
-        writeln!(output, "healthy   every key has three copies, on three boxes")?;
-    } else if status.healthy && buckets_compared == 0 {
+    } else if status.healthy && !is_finished {
         writeln!(
             output,
-            "UNSURE    every key has three boxes, but their copies could not be compared in time; try again"
+            "UNSURE    every key has three boxes, but their copies could not all be compared in time; try again"
         )?;
+    } else if status.healthy && buckets_compared >= status.buckets {
+        writeln!(output, "healthy   every key has three copies, on three boxes")?;
     } else if status.healthy {
         writeln!(
             output,
-            "healthy   every key has three boxes, which agree in the {buckets_compared} of {} buckets that were compared; `ppool check` compares all",
+            "healthy   every key has three boxes, which agree in a sample of {buckets_compared} of {} buckets; `ppool check` compares all",
             status.buckets
         )?;
     } else if *partitions_down > 0 {

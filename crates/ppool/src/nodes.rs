@@ -215,8 +215,7 @@ pub fn run_mender(args: MenderArgs) -> Result<()> {
             let crew = mender.crew();
             spawn(format!("worker{index}"), &args.pool, async move |host, _| crew.work(host).await)?;
         }
-        let observed = mender.clone();
-        gauges::publish(args.metrics, args.pool.load()?, move || gauges::of_mender(&observed.report()))?;
+        gauges::publish_mender(args.metrics, args.pool.load()?, mender.clone())?;
         tracing::info!(boxes = addresses.len(), "the mender is running");
         mender.run().await;
         Ok(())

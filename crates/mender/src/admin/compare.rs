@@ -26,6 +26,15 @@ pub struct Comparison {
     pub buckets_compared: u64,
     /// Those of them in which a replica lacks a write that two others have, or has a damaged head.
     pub buckets_behind: u64,
+    /// None of the buckets that it set out to compare was left out. Those are the likeliest to be behind.
+    pub is_finished: bool,
+}
+
+impl Comparison {
+    /// `None` if it has found none, but may have missed some.
+    pub fn known_behind(&self) -> Option<u64> {
+        (self.is_finished || self.buckets_behind > 0).then_some(self.buckets_behind)
+    }
 }
 
 /// Compares about `buckets_max` buckets, spread over all partitions. It leaves out what it cannot read in a few seconds.
@@ -33,10 +42,20 @@ pub async fn compare(host: Rc<dyn Host>, addresses: &[String], buckets_max: u64)
     let Ok(node) = replica::connect(host.clone(), addresses, Timing::default(), PATIENCE).await else {
         return Comparison::default();
     };
+    let comparison = compare_on(&node, buckets_max).await;
+    host.timeout(PATIENCE, node.leave()).await;
+    comparison
+}
+
+/// The same, with a node that is connected already.
+pub async fn compare_on(node: &Rc<Node>, buckets_max: u64) -> Comparison {
+    let host = &node.context.host;
     let mut comparison = Comparison::default();
     let mut suspects = Vec::new();
+    let runs = runs(node, buckets_max);
+    let chosen: u64 = runs.iter().map(|&(_, count)| u64::from(count)).sum();
     let first_looks = async {
-        let runs = stream::iter(runs(&node, buckets_max)).map(|first| look_at_run(&node, first));
+        let runs = stream::iter(runs).map(|(first, count)| look_at_run(node, first, count));
         let mut runs = runs.buffer_unordered(RUNS_IN_FLIGHT_MAX);
         while suspects.len() < SUSPECTS_MAX
             && let Some(run) = runs.next().await
@@ -52,7 +71,7 @@ pub async fn compare(host: Rc<dyn Host>, addresses: &[String], buckets_max: u64)
     }
     let second_looks = async {
         let looks = stream::iter(suspects)
-            .map(async |(bucket, owed)| Some(ranks(&node, bucket).await?[0] < Some(owed)));
+            .map(async |(bucket, owed)| Some(ranks(node, bucket).await?[0] < Some(owed)));
         let mut looks = looks.buffer_unordered(BUCKETS_IN_FLIGHT_MAX * RUNS_IN_FLIGHT_MAX);
         while let Some(is_behind) = looks.next().await {
             comparison.buckets_compared += u64::from(is_behind.is_some());
@@ -60,26 +79,29 @@ pub async fn compare(host: Rc<dyn Host>, addresses: &[String], buckets_max: u64)
         }
     };
     host.timeout(PATIENCE, second_looks).await;
-    host.timeout(PATIENCE, node.leave()).await;
-    comparison
+    Comparison { is_finished: comparison.buckets_compared == chosen, ..comparison }
 }
 
-/// The first bucket of each run. The partitions take turns, and each begins at a random place.
-fn runs(node: &Node, buckets_max: u64) -> Vec<Bucket> {
+/// The first bucket of each run, and its length. The partitions take turns, and each begins at a random place.
+fn runs(node: &Node, buckets_max: u64) -> Vec<(Bucket, u32)> {
     let (map, start) = (node.map(), node.context.host.random() as u32 / 2);
     let turns = buckets_max.div_ceil(u64::from(SLOTS_PER_READ) * map.partitions.len() as u64) as u32;
     let run = |turn: u32, partition| {
         let count = map.buckets(partition).div_ceil(SLOTS_PER_READ);
-        (turn < count).then(|| Bucket { partition, index: (start + turn) % count * SLOTS_PER_READ })
+        let index = (start + turn) % count * SLOTS_PER_READ;
+        (turn < count)
+            .then(|| (Bucket { partition, index }, SLOTS_PER_READ.min(map.buckets(partition) - index)))
     };
     (0..turns).flat_map(|turn| map.each_partition().filter_map(move |(id, _)| run(turn, id))).collect()
 }
 
 /// How many buckets are the same on all three replicas, and for each other one the rank that two of them have.
-async fn look_at_run(node: &Rc<Node>, first: Bucket) -> Option<(u64, Vec<(Bucket, Rank)>)> {
-    let count = SLOTS_PER_READ.min(node.map().buckets(first.partition) - first.index);
+async fn look_at_run(node: &Rc<Node>, first: Bucket, count: u32) -> Option<(u64, Vec<(Bucket, Rank)>)> {
     let mut rows = read_run(node, first, positions(), PATIENCE).await.0.ok()?;
-    rows.retain(|row| row.deserves_visit(&node.geometry, Depth::Light));
+    // The index may have doubled since the run was chosen.
+    rows.retain(|row| {
+        row.bucket.index < first.index + count && row.deserves_visit(&node.geometry, Depth::Light)
+    });
     let even = u64::from(count) - rows.len() as u64;
     let looks = stream::iter(rows)
         .map(async |row| Some((row.bucket, ranks(node, row.bucket).await?[1].unwrap_or_default())));

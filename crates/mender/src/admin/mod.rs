@@ -15,6 +15,7 @@ mod status;
 pub use check::{CheckReport, check};
 pub(crate) use common::visit;
 pub use common::{Error, require_empty};
+pub(crate) use compare::compare_on;
 pub use compare::{Comparison, compare};
 pub use deadlock::{Recovery, deadlock, recover_map};
 pub use disks::{KeptKey, doubted_disks, trust_disk};

@@ -184,6 +184,22 @@ fn a_mender_that_cannot_lead_a_sound_pool_is_noticed() {
 }
 
 #[test]
+fn a_box_that_lacks_writes_is_noticed_though_it_serves() {
+    let Some(mut watched) = Watched::start() else { return };
+    let address = watched.pool.node("mender0").addr;
+    watched.pool.kill("mender0");
+    watched.pool.kill("gateway0");
+    watched.pool.freeze("box1");
+    // It never gets a lease on the frozen box, so nothing of its writes arrives there later.
+    watched.pool.revive("gateway0");
+    watched.pool.redis().write(0..500, 0, 100);
+    watched.pool.thaw("box1");
+    let mut mender = watched.pool.command(&["mender", "--metrics", &address, "--scrub-rate", "1K"]);
+    watched.pool.spawn("mender0", &mut mender);
+    watched.expect(MINUTES, &["CopiesBehind"]);
+}
+
+#[test]
 fn a_wrong_clock_is_noticed_until_it_is_set_right() {
     let Some(mut watched) = Watched::start() else { return };
     set_wrong_clock(&watched.pool, HOUR_S);

@@ -214,6 +214,7 @@ fn status_does_not_say_three_copies_while_a_box_lacks_writes() {
     pool.freeze("box1");
     // It never gets a lease on the frozen box, so nothing of its write arrives there later.
     eventually("a put succeeds", || finish(&mut pool.command(&["put", "seat", "held"])).status.success());
+    assert!(pool.status()["buckets_behind"].is_null(), "nothing could be compared");
     pool.thaw("box1");
     eventually("the lag is found", || {
         let text = pool.run(&["status"]);

@@ -131,6 +131,30 @@ fn a_request_that_was_left_behind_is_not_granted_later() {
     }
 }
 
+/// The bucket that lags is the one that needs a second look, and its box falls silent before that.
+#[test]
+fn a_comparison_that_has_left_out_a_bucket_does_not_say_that_none_lags() {
+    play_on(one_partition, async |pool, caller| {
+        let (bucket, primary, [follower, _]) = lone_key(pool, &caller).await;
+        for replica in [primary, follower] {
+            tamper(&caller, bucket, replica, |header| header.state.rank.seq += 1).await;
+        }
+        let (host, addresses) = (pool.operator(), pool.addresses());
+        let compare = async || mender::admin::compare(host.clone(), &addresses, 1000).await.known_behind();
+        require(compare().await == Some(1), "the lag is not found")?;
+        for silent_after_ms in [0, 50] {
+            let falls_silent = async {
+                pool.world.sleep(ms(silent_after_ms)).await;
+                pool.network.boxes[0].process().pause_until(pool.world.now() + ms(8000));
+            };
+            let (behind, ()) = futures::join!(compare(), falls_silent);
+            require(behind != Some(0), "a bucket that was not compared passes for even")?;
+            pool.world.sleep(ms(9000)).await;
+        }
+        Ok(())
+    });
+}
+
 /// The box is out of the check's reach while it walks over the buckets, and back when it looks at the space.
 #[test]
 fn check_calls_no_box_sound_that_it_has_not_read() {
