@@ -10,7 +10,7 @@ use super::*;
 use crate::machine::Card;
 
 /// Nothing is late but what a script delays.
-fn behind_cards(recipe: &mut Recipe) {
+pub fn behind_cards(recipe: &mut Recipe) {
     recipe.card = Some(Card { flushing: Flushing::ByRequest, late_one_in: 0 });
 }
 

@@ -131,7 +131,21 @@ fn an_export_is_not_torn_by_a_coordinator_that_began_before_it() {
             Export::begin(pool, ms(250)).await?.succeeds(pool).await?;
             pool.kill(&coordinator);
         }
-        Ok(())
+        // The worst moment is no swap: it has just found no notice, and its commit has yet to leave.
+        let (node, coordinator) = another_server(pool).await?;
+        let sleeper = node.process.clone();
+        let asleep = upon(pool, move |pool, access, _| {
+            let asks = access.verb.span().0 == ExportBoard::of(access.target.greeting()).notice;
+            let strikes = asks && Rc::ptr_eq(access.sender, &sleeper);
+            strikes.then(|| sleeper.pause_until(pool.world.now() + ms(150))).is_some()
+        });
+        let called = pool.clone();
+        pool.workload.history.borrow_mut().excuse(coordinator.id);
+        coordinator.server.node().context.host.clone().spawn(Box::pin(async move {
+            _ = called.workload.call(&coordinator, transfer(0, 1)).await;
+        }));
+        asleep.await?;
+        Export::begin(pool, ms(250)).await?.succeeds(pool).await
     });
 }
 

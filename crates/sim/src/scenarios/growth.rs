@@ -1,5 +1,8 @@
 //! An index that doubles, beside a disk or a mender from before.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
 use fabric::wire::lease_address;
 
 use super::*;
@@ -171,13 +174,25 @@ fn a_large_bucket_is_split_in_few_rounds() {
 /// The mender's link is so slow that the values take several steps, and longer than it tries a job.
 #[test]
 fn a_large_bucket_is_rebuilt_over_a_slow_link() {
-    play_on(one_roomy_bucket, async |pool, caller| {
+    let adjust = |recipe: &mut Recipe| {
+        one_roomy_bucket(recipe);
+        // Only a card can be made late.
+        super::cards::behind_cards(recipe);
+    };
+    play_on(adjust, async |pool, caller| {
         fill_a_tag(pool, &caller).await?;
         let (world, plan) = (pool.world.clone(), pool.plan);
+        let busy_until = RefCell::new(BTreeMap::new());
         pool.network.delay(move |access| {
             let heap = plan.segment_start(0)..plan.segment_start(plan.segments);
-            let reads_value = matches!(access.verb, Verb::Read { address, .. } if heap.contains(&address));
-            (reads_value && is_from(access, Role::Mender)).then(|| world.now() + ms(30))
+            let Verb::Read { address, length, .. } = access.verb else { return None };
+            (heap.contains(&address) && is_from(access, Role::Mender)).then(|| {
+                // Each read waits for those before it.
+                let mut busy_until = busy_until.borrow_mut();
+                let until = busy_until.entry(access.target.address.clone()).or_insert(world.now());
+                *until = world.now().max(*until) + ms(30) * length / plan.geometry.part_bytes() as u32;
+                *until
+            })
         });
         kill_all(pool, Role::Mender);
         start_dogged_mender(pool, |config| (config.timeout, config.timing.step_limit) = (ms(1000), ms(300)));
