@@ -126,9 +126,10 @@ impl Anatomy<'_> {
         let Verb::Write { bytes, .. } = verb else { return Ok(None) };
         let shown = Shown::from_word(layout::words(bytes).next().unwrap_or(0));
         let scratch = Scratch::of(self.model.greeting());
-        // A box is shut only to be let in anew, after the map has disowned it or somebody has spoken of its disk.
+        // A box is shut only to be let in anew, after the map has disowned its disk or its boot, or somebody has spoken of its disk.
         let is_disowned = self.label().is_some_and(|Label { box_id, map, .. }| {
-            map.member(box_id).is_some_and(|it| it.lowest_stamp > self.stamp(box_id))
+            let boot = self.model.greeting().boot;
+            map.member(box_id).is_some_and(|it| it.lowest_stamp > self.stamp(box_id) || !it.admits(boot))
         });
         if !shown.is_open() && is_disowned {
             return Ok(None);

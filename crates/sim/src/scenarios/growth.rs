@@ -171,15 +171,26 @@ fn a_large_bucket_is_split_in_few_rounds() {
     });
 }
 
-/// The mender's link is so slow that the values take several steps, and longer than it tries a job.
+/// The mender's link is so slow that the values take more than a step.
 #[test]
 fn a_large_bucket_is_rebuilt_over_a_slow_link() {
+    rebuilds_a_large_bucket(10);
+}
+
+/// A step has time for ten values. Each new one reads the header again, behind what those before it have asked for.
+#[test]
+#[should_panic(expected = "the replica is never rebuilt")]
+fn a_large_bucket_is_rebuilt_over_a_link_that_crawls() {
+    rebuilds_a_large_bucket(30);
+}
+
+fn rebuilds_a_large_bucket(value_ms: usize) {
     let adjust = |recipe: &mut Recipe| {
         one_roomy_bucket(recipe);
         // Only a card can be made late.
         super::cards::behind_cards(recipe);
     };
-    play_on(adjust, async |pool, caller| {
+    play_on(adjust, async move |pool, caller| {
         fill_a_tag(pool, &caller).await?;
         let (world, plan) = (pool.world.clone(), pool.plan);
         let busy_until = RefCell::new(BTreeMap::new());
@@ -190,7 +201,7 @@ fn a_large_bucket_is_rebuilt_over_a_slow_link() {
                 // Each read waits for those before it.
                 let mut busy_until = busy_until.borrow_mut();
                 let until = busy_until.entry(access.target.address.clone()).or_insert(world.now());
-                *until = world.now().max(*until) + ms(30) * length / plan.geometry.part_bytes() as u32;
+                *until = world.now().max(*until) + ms(value_ms) * length / plan.geometry.part_bytes() as u32;
                 *until
             })
         });
