@@ -174,6 +174,26 @@ func sale(d dice) {
 	}
 }
 
+// A quick script's bid is slow on its way to the boxes, while the auction closes. A get after that must see it, if it was in time.
+func lateBids(d dice) {
+	injected("slow links")
+	defer rule{nil, pool.gateways[0], true, false, "delay", 100 * time.Millisecond}.impose()()
+	accepted := 0
+	for round := 0; round < int(*stretch*20); round++ {
+		key, open := fmt.Sprint("bid", round), 20+round%20*25
+		closes, answer := time.Now().UnixMilli()+int64(open), make(chan any, 1)
+		go func() { answer <- ask(pool.gateways[0].Addr, "EVAL", bidLua, 1, key, 0, closes) }()
+		sleep(open + 30)
+		if seen := ask(pool.gateways[1].Addr, "GET", key); fmt.Sprintf("%s", <-answer) == "won" {
+			accepted++
+			expect(20, seen != nil, "a quick script's bid was in time, but a get after the close did not see it", "%s", key)
+		}
+	}
+	if accepted == 0 {
+		trouble("no bid was in time")
+	}
+}
+
 // Calls arrive at a steady rate, whether or not earlier ones have been answered. One pause, just over the deadline, "may cost time".
 func backlog(dice) {
 	const rate = 2000
