@@ -6,7 +6,7 @@
 
 **Fix.** A coordinator that knows that no commit of its own can take effect discards its intents at once. The model has that, and fails if a coordinator in doubt does it too.
 It gives up only at its deadline, or once it finds those boxes down, so whoever waits for the decision meanwhile also looks now and then whether the intent is still there. A call that began well after the transaction, with as long a timeout, is then served.
-Test: `a_transaction_that_has_sent_no_commit_frees_its_other_keys`. It costs a few reads while the anchor is silent, and a refusal comes an eighth of the timeout later.
+Test: `a_transaction_that_has_sent_no_commit_frees_its_other_keys`. It costs a few reads while the anchor is silent, and no call is refused early while the coordinator may still be running.
 
 **Open.** The commit was on its way when the boxes went, or the coordinator is dead too. Test, expected to fail: `a_commit_in_doubt_frees_its_other_keys`.
 

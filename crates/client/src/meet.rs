@@ -185,17 +185,16 @@ impl<'a> Errand<'a> {
         if layout::tag(anchor) == layout::tag(&intent.key) {
             return decision.await.map(|(decision, pulse)| (decision.verdict(), pulse));
         }
-        // Its coordinator may remove the intent while the anchor's boxes are out.
-        let until_gone = async { while !self.is_gone_soon(intent).await {} };
-        let (decision, pulse) = match select(pin!(decision), pin!(until_gone)).await {
-            Either::Left((Ok(decision), _)) => decision,
-            // The coordinator finds at about the same time that those boxes are down.
-            Either::Left((Err(Error::Unavailable), _))
-                if self.time_left().is_ok() && self.is_gone_soon(intent).await =>
-            {
-                return Ok((Verdict::Discard, None));
+        // Its coordinator may remove the intent while the anchor's boxes are out. That takes it up to a timeout.
+        let until_gone = pin!(async { while !self.is_gone_soon(intent).await {} });
+        let (decision, pulse) = match select(pin!(decision), until_gone).await {
+            Either::Left((Err(Error::Unavailable), until_gone)) => {
+                let age_ms = self.shared.context().clock.now().unix_ms().saturating_sub(intent.note.began_ms);
+                let patience = (self.shared.timeout * 3 / 2).saturating_sub(Duration::from_millis(age_ms));
+                let gone = self.shared.host().timeout(patience.min(self.time_left()?), until_gone).await;
+                return gone.map(|()| (Verdict::Discard, None)).ok_or(Error::Unavailable);
             }
-            Either::Left((Err(error), _)) => return Err(error),
+            Either::Left((decision, _)) => decision?,
             Either::Right(_) => return Ok((Verdict::Discard, None)),
         };
         let verdict = decision.verdict();
