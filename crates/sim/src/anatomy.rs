@@ -136,8 +136,9 @@ impl Anatomy<'_> {
     /// flush, and a location hint is one word.
     pub fn place_meant_by(self, access: &Access) -> Place {
         let address = access.verb.span().0;
-        let reads_record =
-            matches!(access.whole, Verb::Read { flush: Flush::No, .. }) && access.whole.span().1 > 8;
+        // The shortest record is one word, as long as a head or a hint.
+        let is_no_hint = access.whole.span().1 > 8 || matches!(self.place(address), Place::Head { .. });
+        let reads_record = matches!(access.whole, Verb::Read { flush: Flush::No, .. }) && is_no_hint;
         match self.plan.segment_of(Extent { address, bytes: 0 }) {
             Some((segment, offset)) if reads_record => Place::Heap { segment, offset },
             _ => self.place(address),

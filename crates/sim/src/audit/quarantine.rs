@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use fabric::Time;
 use fabric::wire::{self, Verb};
-use layout::{Bucket, Map};
+use layout::{Bucket, Map, SLOT_BYTES};
 use protocol::Rank;
 
 use super::Auditor;
@@ -161,16 +161,26 @@ impl Observer for QuarantineAudit {
     fn before(&self, access @ &Access { sender, target, verb, .. }: &Access) -> bool {
         let anatomy = self.auditor.anatomy(target);
         let now = self.auditor.world.now();
-        if let Verb::Read { address, .. } = verb
+        if let Verb::Read { address, length, .. } = verb
             && sender.name.starts_with("mender")
             && let Place::Head { array, index } = anatomy.place(address)
-            && let Some(bucket) = anatomy.bucket(array, index)
+            && let Some(first) = anatomy.bucket(array, index)
         {
-            let look = Look::at(anatomy, bucket, address);
-            let mut heard = self.heard.borrow_mut();
-            let readings = heard.entry((sender.name.clone(), bucket, target.address.clone())).or_default();
-            readings.retain(|&(time, earlier)| earlier != look && time + STEP_AGE_MAX >= now);
-            readings.push((now, look));
+            // A step may begin with what a read of many slots has shown of a damaged one.
+            let others = (1..length / SLOT_BYTES as u32).take_while(|_| target.was_ever_damaged());
+            let others = others.filter_map(|nth| anatomy.bucket(array, index + nth));
+            let was_damaged =
+                |it: &Bucket| self.auditor.damaged_buckets.borrow().contains(&(*it, target.address.clone()));
+            for bucket in [first].into_iter().chain(others.filter(was_damaged)) {
+                let look = Look::at(anatomy, bucket, anatomy.plan.slot(array, bucket.index));
+                if bucket == first || !look.is_sound {
+                    let mut heard = self.heard.borrow_mut();
+                    let readings =
+                        heard.entry((sender.name.clone(), bucket, target.address.clone())).or_default();
+                    readings.retain(|&(time, earlier)| earlier != look && time + STEP_AGE_MAX >= now);
+                    readings.push((now, look));
+                }
+            }
         }
         if let Verb::Cas { address, .. } = verb
             && anatomy.place(address) == Place::Epoch

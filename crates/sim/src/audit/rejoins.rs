@@ -16,6 +16,9 @@ use crate::anatomy::{Anatomy, MapFacts, Place, ReplicaFacts};
 use crate::catalog::SharedCatalog;
 use crate::machine::{Access, ModelBox, Observer};
 
+/// Most menders of the search have no more patience than this.
+const STALL_UNNOTICED_MAX: Duration = Duration::from_millis(100);
+
 /// What one mender has done on one boot of a box.
 #[derive(Clone, Copy, Default)]
 struct Contact {
@@ -159,8 +162,13 @@ impl RejoinAudit {
         };
         let Some(model) = self.auditor.boxes.iter().find(is_let_in) else { return Ok(()) };
         let kept = || map.replicas(partition).filter(|it| !it.is_incoming);
+        // A box that runs is not away because the mender's link to it has just begun to stall.
+        let since = |replica: &ReplicaFacts| match self.auditor.running_box(replica) {
+            Some(_) => model.booted_at.get().saturating_sub(STALL_UNNOTICED_MAX),
+            None => model.booted_at.get(),
+        };
         if kept().any(|it| it.position == old.position)
-            || kept().all(|it| mender.has_reached(it.boot, model.booted_at.get()))
+            || kept().all(|it| mender.has_reached(it.boot, since(&it)))
         {
             return Ok(());
         }
