@@ -40,7 +40,7 @@ pub async fn dispute(host: &(dyn Host + 'static), serving: &[&str]) -> Option<St
              all nodes but the boxes, and start them again"
         ),
         _ => "no second machine has confirmed a clock that is far from the pool's last known time; if it is right, \
-              start a node on another machine, or wait for up to 10 minutes"
+              start a node on another machine, or start these again and wait for up to 10 minutes"
             .into(),
     };
     (refusing > 0)

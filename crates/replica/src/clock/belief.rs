@@ -25,6 +25,8 @@ const SLEW_DIVISOR: i64 = 1000;
 const JITTER_MS: i64 = 10;
 /// So many silent voters are remembered. In a large pool each check hears others, who must be able to outvote them.
 const BACKERS_MAX: usize = 8;
+/// So many nodes are remembered to have kept a wrong time. One that is forgotten must be refuted again.
+const REFUTED_MAX: usize = 256;
 
 /// A live process's clocks.
 #[derive(Clone, Copy, Debug)]
@@ -88,6 +90,10 @@ pub struct Belief {
     rivals: Option<Span>,
     /// The latest time that the boxes remember the pool to have kept.
     remembered_ms: Option<i64>,
+    /// The nodes that have kept a later time than this one, whose clocks may all have stood still.
+    ahead: BTreeMap<ClockId, i64>,
+    /// Those whose later time was wrong. Their readings stay on the boxes, and must not hide the others'.
+    refuted: BTreeSet<ClockId>,
     /// For a new node: since when it has heard no clock that disagrees with its own.
     unopposed_since_ms: Option<i64>,
     has_heard_strangers: bool,
@@ -114,6 +120,8 @@ impl Belief {
             doubts: None,
             rivals: None,
             remembered_ms: None,
+            ahead: BTreeMap::new(),
+            refuted: BTreeSet::new(),
             unopposed_since_ms: None,
             has_heard_strangers: false,
             streak: None,
@@ -131,6 +139,11 @@ impl Belief {
             .map(|kept_ms| if (kept_ms - own.wall_ms).abs() <= JITTER_MS { own.wall_ms } else { kept_ms })
     }
 
+    /// The time for others to go by. A node that may be behind has none.
+    pub fn vouched_ms(&self, own: Own) -> Option<i64> {
+        self.kept_ms(own).filter(|_| self.ahead.is_empty())
+    }
+
     /// Whether the wall clock has left the kept time, and the others have not yet said which of the two is right.
     pub fn doubts_wall(&self, own: Own) -> bool {
         let explains = |clock_ms| self.agree(clock_ms, own.wall_ms);
@@ -143,6 +156,7 @@ impl Belief {
             None => self.remembered_ms.filter(|&remembered_ms| !self.agree(remembered_ms, own.wall_ms)),
         };
         let used = Span::at(self.kept_ms(own).unwrap_or(own.wall_ms)).and(also_ms).and(ends(self.doubts));
+        let used = used.and(self.ahead.values().copied());
         let all = used.and(ends(self.rivals));
         let unix_ms = |clock_ms: i64| (own.steady_ms + clock_ms).max(0) as u64;
         PoolTime {
@@ -160,14 +174,27 @@ impl Belief {
     /// Notes a kept time that is on a box. It may be old, so it shows only that the pool has got that far.
     ///
     /// Returns whether that is news, and further than this node has got: all its clocks may have stood still.
-    pub fn remember(&mut self, theirs_ms: i64) -> bool {
-        let is_beyond = |clock_ms: i64| theirs_ms > clock_ms + self.tolerance_ms;
-        let is_alarming = self.kept_ms.is_some_and(is_beyond) && self.remembered_ms.is_none_or(is_beyond);
+    pub fn remember(&mut self, id: ClockId, theirs_ms: i64, own: Own) -> bool {
         self.remembered_ms = self.remembered_ms.max(Some(theirs_ms));
-        if is_alarming {
-            (self.doubts, self.calm_checks) = (Some(Span::at(theirs_ms).and(ends(self.doubts))), 0);
+        let is_beyond = theirs_ms > self.kept_ms.unwrap_or(own.wall_ms) + self.tolerance_ms;
+        if !is_beyond || self.refuted.contains(&id) {
+            return false;
         }
-        is_alarming
+        let is_news = !self.ahead.contains_key(&id) && self.kept_ms.is_some();
+        self.ahead.entry(id).and_modify(|ms| *ms = theirs_ms.max(*ms)).or_insert(theirs_ms);
+        if is_news {
+            self.calm_checks = 0;
+        }
+        is_news
+    }
+
+    /// Stops doubting the kept time for the sake of some nodes. Those that are still beyond it were wrong.
+    fn dismiss(&mut self, kept_ms: i64, is_dismissed: impl Fn(&ClockId) -> bool) {
+        let dismissed = self.ahead.extract_if(.., |id, _| is_dismissed(id));
+        self.refuted.extend(dismissed.filter(|&(_, ms)| ms > kept_ms + self.tolerance_ms).map(|(id, _)| id));
+        while self.refuted.len() > REFUTED_MAX {
+            self.refuted.pop_first();
+        }
     }
 
     /// For a new node whose wall clock has been shown to be the pool's time.
@@ -208,6 +235,7 @@ impl Belief {
     fn keep(&mut self, kept_ms: i64, own: Own) {
         (self.is_checked, self.kept_ms, self.slewed_at_ms) = (true, Some(kept_ms), own.steady_ms);
         (self.outvoted_ms, self.doubts, self.rivals, self.streak) = (Some(own.wall_ms), None, None, None);
+        self.dismiss(kept_ms, |_| true);
     }
 
     fn note_backers(&mut self, side: &Walls) {
@@ -227,14 +255,14 @@ impl Belief {
                 let wall_ms = (is_wall_closer && side.contains_key(&self.id)).then_some(own.wall_ms);
                 self.keep(wall_ms.unwrap_or(kept_ms), own);
             }
-            return self.calm_down();
+            return self.calm_down(kept_ms);
         }
         let mut with_silent = walls.clone();
         let is_heard = |backer: &ClockId| walls.keys().any(|id| id.machine == backer.machine);
         let silent = self.backers.iter().filter(|backer| !(self.has_heard_strangers && is_heard(backer)));
         silent.for_each(|&backer| _ = with_silent.entry(backer).or_insert(kept_ms));
         match self.majority(&with_silent, kept_ms) {
-            Some(side) if self.is_for(&side, kept_ms) => self.calm_down(),
+            Some(side) if self.is_for(&side, kept_ms) => self.calm_down(kept_ms),
             Some(side) => {
                 let theirs_ms = self.time_of(&side, own);
                 (self.doubts, self.calm_checks) = (Some(Span::at(theirs_ms)), 0);
@@ -263,10 +291,13 @@ impl Belief {
     }
 
     /// For a check that has found nothing against the kept time.
-    fn calm_down(&mut self) {
+    fn calm_down(&mut self, kept_ms: i64) {
         (self.streak, self.calm_checks) = (None, self.calm_checks.saturating_add(1));
         if self.calm_checks >= CHECKS_REMEMBERED {
             (self.doubts, self.rivals) = (None, None);
+            // Only a second machine can show that this one has not stood still while another ran.
+            let machine = self.id.machine;
+            self.dismiss(kept_ms, |id| id.machine == machine);
         }
     }
 
@@ -335,10 +366,15 @@ impl Belief {
         side.values().all(|&wall_ms| self.agree(wall_ms, clock_ms))
     }
 
-    /// The median of the others on a side.
+    /// The median of the other machines on a side, or failing those, of the other processes.
     fn middle(&self, side: &Walls) -> i64 {
-        let others = side.iter().filter(|&(&id, _)| id != self.id || side.len() == 1);
-        let mut walls = Vec::from_iter(others.map(|(_, &wall_ms)| wall_ms));
+        let strangers = side.iter().filter(|(id, _)| id.machine != self.id.machine);
+        let by_machine = BTreeMap::from_iter(strangers.map(|(id, &wall_ms)| (id.machine, wall_ms)));
+        let mut walls = Vec::from_iter(by_machine.into_values());
+        if walls.is_empty() {
+            let others = side.iter().filter(|&(&id, _)| id != self.id || side.len() == 1);
+            walls.extend(others.map(|(_, &wall_ms)| wall_ms));
+        }
         walls.sort_unstable();
         walls[walls.len() / 2]
     }

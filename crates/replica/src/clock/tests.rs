@@ -183,6 +183,16 @@ fn steps_however_small_move_the_time_by_a_thousandth_at_most() {
 }
 
 #[test]
+fn the_processes_of_a_creeping_machine_do_not_pull_each_other_along() {
+    let mut node = Node::after(&[(1, 0), (2, 0)]);
+    for ahead_ms in [1900, 3800] {
+        node.set_clock(ahead_ms);
+        node.hears(&[(0, ahead_ms), (0, ahead_ms), (0, ahead_ms), (1, 0), (2, 0)], 1);
+        assert!(!node.time().has_passed(node.deadline(TOLERANCE_MS)), "{:?}", node.interval());
+    }
+}
+
+#[test]
 fn a_new_node_keeps_the_time_that_the_others_keep() {
     let mut node = Node::new();
     node.hears_keepers(&[(0, 0), (0, 0)], Some(-HOUR_MS), 100);
@@ -193,7 +203,7 @@ fn a_new_node_keeps_the_time_that_the_others_keep() {
 fn a_lone_clock_that_is_far_from_the_pools_last_time_is_on_probation() {
     for (gap_ms, probation_ms) in [(60_000, 60_000), (HOUR_MS, 600_000), (-HOUR_MS, 600_000)] {
         let mut node = Node::new();
-        node.belief.remember(WALL_MS - gap_ms);
+        node.belief.remember(ClockId { machine: 1, process: 1 }, WALL_MS - gap_ms, node.own);
         node.hears(&[], 2);
         node.belief.go_on_if_alone(node.own);
         node.hears(&[], (probation_ms / CHECK_MS) as usize - 1);

@@ -4,21 +4,16 @@
 use std::time::Duration;
 
 use client::{Condition, Error, Expiry, Server};
-use futures::future::join_all;
 use layout::{ClockReading, Scratch};
 
 use super::*;
 use crate::pool::Node;
+use crate::sale::*;
 
-const HOUR_MS: i64 = 3_600_000;
-const TOLERANCE: Duration = Duration::from_millis(200);
-const HOLD: Duration = Duration::from_millis(600);
-const SEATS: usize = 3;
-
-fn strict(recipe: &mut Recipe) {
-    let clock = client::ClockConfig { beat: ms(15), tolerance: TOLERANCE };
-    (recipe.client.timing.clock, recipe.mender.timing.clock, recipe.meta.clock) = (clock, clock, clock);
-    (recipe.wall_skew_ms, recipe.metas, recipe.lease_slots) = (recipe.wall_skew_ms.min(30), 1, 16);
+async fn connected(pool: &Pool, node: &Node) -> Result<Server, String> {
+    let has_connected = async || require(node.caller().is_some(), "a server has not connected");
+    pool.eventually(ms(1000), has_connected).await?;
+    Ok(node.caller().expect("it has connected").server)
 }
 
 fn on_one_machine(recipe: &mut Recipe) {
@@ -31,84 +26,6 @@ pub fn forget_clocks(pool: &Pool) {
     for model in &pool.network.boxes {
         model.store(Scratch::of(model.greeting()).clock(0), &[0; Scratch::CLOCKS * ClockReading::BYTES]);
     }
-}
-
-fn start(pool: &Rc<Pool>, role: Role, machine: u32, ahead_ms: i64) -> Rc<Node> {
-    let node = pool.launch(role, &Recipe { machine: Some(machine), wall_skew_ms: 0, ..pool.recipe.clone() });
-    node.process.stepped_ms.set(ahead_ms);
-    node
-}
-
-async fn connected(pool: &Pool, node: &Node) -> Result<Server, String> {
-    let has_connected = async || require(node.caller().is_some(), "a server has not connected");
-    pool.eventually(ms(1000), has_connected).await?;
-    Ok(node.caller().expect("it has connected").server)
-}
-
-fn set_clocks(nodes: &[Rc<Node>], ahead_ms: i64) {
-    nodes.iter().for_each(|node| node.process.stepped_ms.set(ahead_ms));
-}
-
-async fn take(server: &Server, seat: &str) -> Result<bool, Error> {
-    let taken = server.put_if(seat.to_owned(), "held", Expiry::After(HOLD), Condition::Absent).await;
-    taken.map(|version| version.is_some())
-}
-
-/// When a call that may have taken a seat began and ended.
-#[derive(Clone, Copy, Debug)]
-struct Win {
-    began: Duration,
-    ended: Duration,
-    is_certain: bool,
-}
-
-/// Every server keeps reaching for every seat, while `faults` runs and for some holds more. By then all must be well.
-async fn sale(pool: &Rc<Pool>, faults: impl Future<Output = Result<(), String>>) -> Result<(), String> {
-    let (world, is_over) = (&pool.world, Cell::new(false));
-    let wins: [std::cell::RefCell<Vec<Win>>; SEATS] = Default::default();
-    let losses: [std::cell::RefCell<Vec<Win>>; SEATS] = Default::default();
-    let buy = async |seat: usize, place: usize| {
-        while !is_over.get() {
-            world.sleep(ms(5) + world.dice.up_to(ms(30))).await;
-            let Some(node) = pool.with_role(Role::Server).get(place).cloned() else { continue };
-            let Some(caller) = node.caller().filter(|_| node.process.paused_until() <= world.now()) else {
-                continue;
-            };
-            let (began, name) = (world.now(), format!("seat{seat}"));
-            // A server that is killed never answers.
-            let taken = pool.operator().timeout(ms(3000), take(&caller.server, &name)).await;
-            let call = Win { began, ended: world.now(), is_certain: taken == Some(Ok(true)) };
-            match taken {
-                Some(Ok(true) | Err(Error::Unknown)) | None => wins[seat].borrow_mut().push(call),
-                Some(Ok(false)) => losses[seat].borrow_mut().push(call),
-                Some(Err(_)) => {}
-            }
-        }
-    };
-    let buyers = join_all((0..SEATS * 3).map(|buyer| buy(buyer % SEATS, buyer / SEATS)));
-    let script = async {
-        world.sleep(HOLD).await;
-        let outcome = faults.await;
-        let calm_at = world.now();
-        world.sleep(HOLD * 3).await;
-        is_over.set(true);
-        outcome.map(|()| calm_at)
-    };
-    let calm_at = futures::join!(buyers, script).1?;
-    for (wins, losses) in wins.iter().zip(&losses) {
-        let wins = wins.take();
-        let certain = Vec::from_iter(wins.iter().filter(|win| win.is_certain));
-        for pair in certain.windows(2) {
-            let apart = pair[1].ended - pair[0].began.min(pair[1].began);
-            require(apart + TOLERANCE >= HOLD, &format!("a seat has two winners within one hold: {pair:?}"))?;
-        }
-        for loss in losses.take() {
-            let explains = |win: &Win| win.began <= loss.ended && loss.began <= win.ended + HOLD + TOLERANCE;
-            require(wins.iter().any(explains), &format!("a seat is held long after its time: {loss:?}"))?;
-        }
-        require(certain.iter().any(|win| win.began > calm_at), "no seat is sold after the faults")?;
-    }
-    Ok(())
 }
 
 #[test]
@@ -124,14 +41,6 @@ fn one_clock_that_jumps_again_and_again_makes_no_second_winner() {
         };
         sale(pool, jumps).await
     });
-}
-
-async fn creep(pool: &Pool, nodes: &[Rc<Node>]) {
-    let step_ms = pool.world.dice.pick(&[4, 40, 150, -4, -150]);
-    for steps in 1..=400 {
-        set_clocks(nodes, steps * step_ms);
-        pool.world.sleep(ms(3)).await;
-    }
 }
 
 #[test]
@@ -171,24 +80,15 @@ fn the_only_machine_neither_jumps_nor_creeps_past_a_hold() {
     });
 }
 
-/// Pauses a machine. Its clock since boot stands still, and its wall clock too unless that is `set_right` as it wakes.
-async fn pause_machine(pool: &Pool, node: &Node, set_right: bool) {
-    let length = HOLD * 2;
-    node.process.pause_until(pool.world.now() + length);
-    pool.world.sleep(length - ms(1) / 100).await;
-    node.process.unnoticed.update(|unnoticed| unnoticed + length);
-    node.process
-        .stepped_ms
-        .update(|stepped_ms| stepped_ms - if set_right { 0 } else { length.as_millis() as i64 });
-    pool.world.sleep(ms(1) / 100).await;
-}
-
 async fn sell_just_after_a_pause(pool: &Rc<Pool>, rival: Caller, set_right: bool) -> Result<(), String> {
     let node = start(pool, Role::Server, 7, 0);
     let sleeper = connected(pool, &node).await?;
-    for round in 0..4 {
+    for round in 0..6 {
+        let take = async |server, seat: &str| {
+            if round < 4 { take(server, seat).await } else { take_across(server, seat).await }
+        };
         pool.world.sleep(HOLD + pool.world.dice.up_to(ms(30))).await;
-        pause_machine(pool, &node, set_right).await;
+        pause_machine(pool, &[node.clone()], set_right).await;
         let seat = format!("seat{round}");
         let mut first = take(&sleeper, &seat).await;
         if !set_right && first == Err(Error::ClocksDisagree) {
@@ -232,7 +132,7 @@ fn a_key_that_expired_while_all_clocks_stood_still_is_not_served() {
             let sleeper = connected(pool, &node).await?;
             kill_all(pool, Role::Mender);
             assert_eq!(take(&sleeper, "seat").await, Ok(true));
-            pause_machine(pool, &node, false).await;
+            pause_machine(pool, &[node], false).await;
             let is_served = match kind {
                 0 => sleeper.get("seat").await.map(|item| item.is_some()),
                 1 => take(&sleeper, "seat").await.map(|is_taken| !is_taken),
@@ -247,6 +147,44 @@ fn a_key_that_expired_while_all_clocks_stood_still_is_not_served() {
                 &format!("an expired key is served just after a pause, to call {kind}"),
             )
         });
+    }
+}
+
+#[test]
+fn a_machine_whose_clocks_stood_still_does_not_take_silence_for_consent() {
+    play_on(without_sweeps, async |pool, _| {
+        let sound = pool.nodes.borrow().clone();
+        let nodes = [Role::Server, Role::Server].map(|role| start(pool, role, 7, 0));
+        let sleeper = connected(pool, &nodes[0]).await?;
+        let faults = async {
+            pause_machine(pool, &nodes, false).await;
+            sound.iter().for_each(|node| node.process.pause_until(pool.world.now() + HOLD));
+            pool.world.sleep(HOLD / 2).await;
+            let taken = take(&sleeper, "another").await;
+            require(taken == Err(Error::ClocksDisagree), &format!("a hold ends as {taken:?}"))
+        };
+        sale(pool, faults).await
+    });
+}
+
+#[test]
+fn a_wrong_time_that_is_left_on_the_boxes_hides_no_pause() {
+    play_on(without_sweeps, async |pool, rival| {
+        let unix_ms = rival.server.unix_ms() + HOUR_MS as u64;
+        let id = fabric::ClockId { machine: 9, process: 9 };
+        let reading = ClockReading { id, unix_ms, kept_ms: Some(unix_ms), booted_s: 0, is_vague: false };
+        for model in &pool.network.boxes {
+            let places = (0..Scratch::CLOCKS).map(|place| Scratch::of(model.greeting()).clock(place));
+            places.for_each(|address| model.store(address, &reading.encode()));
+        }
+        sell_just_after_a_pause(pool, rival, false).await
+    });
+}
+
+#[test]
+fn seats_are_sold_under_any_faults_of_one_machines_clocks() {
+    for seed in 0..setting("SEEDS").unwrap_or(20) {
+        assert_eq!(sell_under_faults(seed, false).failure, None, "seed {seed}");
     }
 }
 

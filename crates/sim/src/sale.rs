@@ -1,0 +1,213 @@
+//! Seats are held for a time to live, while clocks jump, creep and stop, and nodes fall silent. No seat may have two
+//! winners within one hold, or be free during one, or stay held long after it.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use client::{Condition, Error, Expiry, Server};
+use futures::channel::oneshot;
+use futures::future::join_all;
+
+use crate::machine::World;
+use crate::pool::{Node, Pool, Role};
+use crate::recipe::{Recipe, ms};
+use crate::run::{Verdict, run};
+
+pub const HOUR_MS: i64 = 3_600_000;
+pub const HOLD: Duration = Duration::from_millis(600);
+const TOLERANCE: Duration = Duration::from_millis(200);
+const SEATS: usize = 3;
+const SERVERS_MAX: usize = 4;
+/// The machine whose clocks are set and stopped. All other nodes have a sound one each.
+const ODD_MACHINE: u32 = 7;
+
+/// Makes the tolerance much shorter than a hold.
+pub fn strict(recipe: &mut Recipe) {
+    let clock = client::ClockConfig { beat: ms(15), tolerance: TOLERANCE };
+    (recipe.client.timing.clock, recipe.mender.timing.clock, recipe.meta.clock) = (clock, clock, clock);
+    (recipe.wall_skew_ms, recipe.metas, recipe.lease_slots) = (recipe.wall_skew_ms.min(30), 1, 16);
+}
+
+pub fn start(pool: &Rc<Pool>, role: Role, machine: u32, ahead_ms: i64) -> Rc<Node> {
+    let node = pool.launch(role, &Recipe { machine: Some(machine), wall_skew_ms: 0, ..pool.recipe.clone() });
+    node.process.stepped_ms.set(ahead_ms);
+    node
+}
+
+pub fn set_clocks(nodes: &[Rc<Node>], ahead_ms: i64) {
+    nodes.iter().for_each(|node| node.process.stepped_ms.set(ahead_ms));
+}
+
+pub async fn creep(pool: &Pool, nodes: &[Rc<Node>]) {
+    let step_ms = pool.world.dice.pick(&[4, 40, 150, -4, -150]);
+    for steps in 1..=400 {
+        set_clocks(nodes, steps * step_ms);
+        pool.world.sleep(ms(3)).await;
+    }
+}
+
+/// Pauses a machine. Its clock since boot stands still, and its wall clock too unless that is `set_right` as it wakes.
+pub async fn pause_machine(pool: &Pool, nodes: &[Rc<Node>], set_right: bool) {
+    let length = HOLD * 2;
+    nodes.iter().for_each(|node| node.process.pause_until(pool.world.now() + length));
+    pool.world.sleep(length - ms(1) / 100).await;
+    let lost_ms = if set_right { 0 } else { length.as_millis() as i64 };
+    for node in nodes {
+        node.process.unnoticed.update(|unnoticed| unnoticed + length);
+        node.process.stepped_ms.update(|stepped_ms| stepped_ms - lost_ms);
+    }
+    pool.world.sleep(ms(1) / 100).await;
+}
+
+pub async fn take(server: &Server, seat: &str) -> Result<bool, Error> {
+    let taken = server.put_if(seat.to_owned(), "held", Expiry::After(HOLD), Condition::Absent).await;
+    taken.map(|version| version.is_some())
+}
+
+/// The same, in a transaction across tags.
+pub async fn take_across(server: &Server, seat: &str) -> Result<bool, Error> {
+    let (seat, cart) = (seat.to_owned(), format!("cart of {seat}"));
+    let keys = [seat.clone(), cart.clone()];
+    let take = move |update: &mut client::Update| {
+        let is_free = update.version(&seat).is_none();
+        if is_free {
+            update.put_expiring(&seat, "held", Expiry::After(HOLD));
+            update.put(&cart, "seat");
+        }
+        is_free
+    };
+    server.update(keys, take).await
+}
+
+/// What a call has learnt of a seat.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Finding {
+    Won,
+    MayHaveWon,
+    Held,
+    Free,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Call {
+    began: Duration,
+    ended: Duration,
+    finding: Finding,
+}
+
+/// One call of any kind. It runs in the server's process, so that it is paused with it.
+async fn reach_for(pool: &Pool, node: &Node, seat: String) -> Option<Call> {
+    let server = node.caller().filter(|_| node.process.paused_until() <= pool.world.now())?.server;
+    let (began, kind, (tell, told)) = (pool.world.now(), pool.world.dice.below(4), oneshot::channel());
+    pool.network.host(&node.process).spawn(Box::pin(async move {
+        let is_free = match kind {
+            0 => server.get(&seat).await.map(|item| item.is_none()),
+            1 => take_across(&server, &seat).await,
+            _ => take(&server, &seat).await,
+        };
+        _ = tell.send(is_free);
+    }));
+    let finding = match told.await {
+        Ok(Ok(true)) if kind == 0 => Finding::Free,
+        Ok(Ok(true)) => Finding::Won,
+        Ok(Ok(false)) => Finding::Held,
+        // A server that is killed never answers.
+        Ok(Err(Error::Unknown)) | Err(_) if kind != 0 => Finding::MayHaveWon,
+        _ => return None,
+    };
+    pool.world.note(format_args!("{} finds {finding:?}, by call {kind} from {began:?}", node.process.name));
+    Some(Call { began, ended: pool.world.now(), finding })
+}
+
+/// Judges the calls on one seat.
+fn judge(calls: &[Call], calm_at: Duration) -> Result<(), String> {
+    let with = |finding| calls.iter().filter(move |call| call.finding == finding);
+    let wins = Vec::from_iter(with(Finding::Won));
+    let are_close = |pair: &&[&Call]| pair[1].ended + TOLERANCE < pair[0].began.min(pair[1].began) + HOLD;
+    if let Some(pair) = wins.windows(2).find(are_close) {
+        return Err(format!("a seat has two winners within one hold: {pair:?}"));
+    }
+    for free in with(Finding::Free) {
+        if wins.iter().any(|win| win.ended < free.began && free.ended + TOLERANCE < win.began + HOLD) {
+            return Err(format!("a seat is free within a hold: {free:?}"));
+        }
+    }
+    for held in with(Finding::Held) {
+        let explains = |win: &Call| win.began <= held.ended && held.began <= win.ended + HOLD + TOLERANCE;
+        if !with(Finding::Won).chain(with(Finding::MayHaveWon)).any(explains) {
+            return Err(format!("a seat is held long after its time: {held:?}"));
+        }
+    }
+    wins.iter().any(|win| win.began > calm_at).then_some(()).ok_or("no seat is sold after the faults".into())
+}
+
+/// Every server keeps reaching for every seat, while `faults` runs and for some holds more. By then all must be well.
+pub async fn sale(pool: &Rc<Pool>, faults: impl Future<Output = Result<(), String>>) -> Result<(), String> {
+    let (world, is_over) = (&pool.world, Cell::new(false));
+    let calls: [RefCell<Vec<Call>>; SEATS] = Default::default();
+    let buy = async |seat: usize, place: usize| {
+        while !is_over.get() {
+            world.sleep(ms(5) + world.dice.up_to(ms(30))).await;
+            let Some(node) = pool.with_role(Role::Server).get(place).cloned() else { continue };
+            let call = reach_for(pool, &node, format!("seat{seat}")).await;
+            calls[seat].borrow_mut().extend(call);
+        }
+    };
+    let buyers = join_all((0..SEATS * SERVERS_MAX).map(|buyer| buy(buyer % SEATS, buyer / SEATS)));
+    let script = async {
+        world.sleep(HOLD).await;
+        let outcome = faults.await;
+        let calm_at = world.now();
+        world.sleep(HOLD * 3).await;
+        is_over.set(true);
+        outcome.map(|()| calm_at)
+    };
+    let calm_at = futures::join!(buyers, script).1?;
+    calls.iter().try_for_each(|calls| judge(&calls.borrow(), calm_at))
+}
+
+/// A sale under random faults of one machine's clocks.
+pub fn sell_under_faults(seed: u64, traced: bool) -> Verdict {
+    let world = World::new(seed, traced);
+    let mut recipe = Recipe { boxes: 3, spares: 0, menders: 1, drift: false, ..Recipe::draw(&world.dice) };
+    strict(&mut recipe);
+    (recipe.client.timeout, recipe.lease_slots) = (HOLD, 32);
+    (recipe.scratch_bytes, recipe.region_bytes) = (32 << 10, recipe.region_bytes + (128 << 10));
+    run(Pool::new(world, recipe), async |pool| {
+        pool.init().await?;
+        (0..2).for_each(|_| drop(pool.start(Role::Server)));
+        sale(&pool, upset_clocks(&pool)).await
+    })
+}
+
+async fn upset_clocks(pool: &Rc<Pool>) -> Result<(), String> {
+    let (world, dice) = (&pool.world, &pool.world.dice);
+    let sound = pool.nodes.borrow().clone();
+    let roles = &[Role::Server, Role::Server, Role::Meta, Role::Mender][..dice.within(1..=4)];
+    let start_all = |ahead_ms| Vec::from_iter(roles.iter().map(|&it| start(pool, it, ODD_MACHINE, ahead_ms)));
+    let mut odd = start_all(dice.pick(&[0, 0, HOUR_MS, -HOUR_MS]));
+    world.sleep(HOLD).await;
+    for _ in 0..4 {
+        let (fault, is_silent) = (dice.below(6), dice.one_in(2));
+        world.note(format_args!("=== fault {fault} of clocks; the others fall silent: {is_silent}"));
+        match fault {
+            0 => set_clocks(&odd, dice.pick(&[HOUR_MS, -HOUR_MS, 450, -450, 0])),
+            1 => {}
+            2 | 3 => pause_machine(pool, &odd, fault == 2).await,
+            4 => {
+                odd.iter().for_each(|node| pool.kill(node));
+                odd = start_all(dice.pick(&[0, HOUR_MS, -HOUR_MS]));
+            }
+            _ => odd.iter().for_each(|node| node.process.pause_until(world.now() + HOLD)),
+        }
+        let silent_until = world.now() + if is_silent { dice.up_to(HOLD * 2) } else { ms(0) };
+        sound.iter().for_each(|node| node.process.pause_until(silent_until));
+        if fault == 1 {
+            creep(pool, &odd).await;
+        }
+        // A pause of all a machine's clocks shows only if another node runs meanwhile, so the others wake first.
+        world.sleep(silent_until.saturating_sub(world.now()) + dice.any_scale(HOLD * 2)).await;
+    }
+    Ok(())
+}
