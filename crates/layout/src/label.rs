@@ -94,6 +94,8 @@ pub struct StampTable {
     pub box_id: BoxId,
     /// By box.
     pub stamps: Vec<Stamp>,
+    /// The pool's time, if its nodes were on several machines. The first of them to come back is not believed at once.
+    pub kept_ms: Option<u64>,
 }
 
 impl StampTable {

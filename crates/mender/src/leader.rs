@@ -142,6 +142,7 @@ impl<'a> Leader<'a> {
     /// The one duty that ends, and with it the term.
     pub async fn keep_stamping(&self) -> Setback {
         while self.catalog.leads() {
+            self.council.kept_ms.update(|before| self.node.context.clock.time_for_disks(before));
             if let Err(setback) = self.council.stamp().await {
                 return setback;
             }

@@ -170,6 +170,8 @@ impl Update {
     /// Puts an intent beside each of the call's keys, in place of this transaction's earlier ones. They must have no other.
     pub(crate) fn stage(&mut self, id: TransactionId, note: &Bytes, changes: &[KeyChange], closes: bool) {
         self.staging = Some(id);
+        // The coordinator reads the time next, so its clock must be checked as for any write that uses it.
+        self.began_lifetime |= closes;
         for (named, change) in self.keys.clone().into_iter().zip(changes) {
             let key = named.1;
             self.remove_where(|entry| is_staged_for(entry, key));

@@ -194,5 +194,10 @@ pub fn label() -> Label {
 
 /// The table of the last of `count` boxes, which all have this stamp.
 pub fn stamp_table(count: usize, stamp: Stamp) -> StampTable {
-    StampTable { pool: layout::PoolId(u64::MAX), box_id: BoxId(count as u8 - 1), stamps: vec![stamp; count] }
+    StampTable {
+        pool: layout::PoolId(u64::MAX),
+        box_id: BoxId(count as u8 - 1),
+        stamps: vec![stamp; count],
+        kept_ms: Some(1 << 47),
+    }
 }

@@ -226,7 +226,7 @@ async fn rewrite_labels(
         if disk == Disk::Unstamped {
             let mut stamps = canvass.stamps[..map.boxes.len()].to_vec();
             stamps[box_id.index()] = Stamp { term: canvass.term(), round: 0 };
-            session.write_stamps(&StampTable { pool: map.pool(), box_id, stamps }).await?;
+            session.write_stamps(&StampTable { pool: map.pool(), box_id, stamps, kept_ms: None }).await?;
         }
         session.write_label(box_id, term, &map).await
     };

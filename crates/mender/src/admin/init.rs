@@ -119,13 +119,13 @@ async fn write_pool(host: &dyn Host, boxes: &[BoxEntry], map: &Map) -> Result<()
             map.replicas_on(box_id).map(|(id, _, site)| (site.array, site.owner(id))).collect();
         session.create_arrays(&plan, &arrays).await?;
         let stamps = vec![Stamp { term: map.term, round: 1 }; boxes.len()];
-        session.write_stamps(&StampTable { pool: map.pool(), box_id, stamps }).await
+        session.write_stamps(&StampTable { pool: map.pool(), box_id, stamps, kept_ms: None }).await
     };
     // Labels come last, so that an init that is cut short can nearly always be run again.
     let each = || BoxId::all().zip(&sessions);
     try_join_all(each().map(format)).await?;
     try_join_all(each().map(|(box_id, session)| session.write_label(box_id, map.term, map))).await?;
     try_join_all(sessions.iter().map(|session| session.stage(map))).await?;
-    try_join_all(sessions.iter().map(|session| session.show())).await?;
+    try_join_all(sessions.iter().map(|session| session.show(None))).await?;
     Ok(())
 }

@@ -96,7 +96,8 @@ pub struct Belief {
     refuted: BTreeSet<ClockId>,
     /// For a new node: since when it has heard no clock that disagrees with its own.
     unopposed_since_ms: Option<i64>,
-    has_heard_strangers: bool,
+    /// It has heard a node on another machine.
+    pub has_heard_strangers: bool,
     /// The last majority that was not for the kept time, and how many checks in a row have found it.
     streak: Option<(i64, usize)>,
     calm_checks: usize,

@@ -21,7 +21,7 @@ fn on_one_machine(recipe: &mut Recipe) {
     (recipe.machine, recipe.wall_skew_ms) = (Some(1), 0);
 }
 
-/// As after a restart of all boxes.
+/// As after a restart of all boxes, in a pool of one machine.
 pub fn forget_clocks(pool: &Pool) {
     for model in &pool.network.boxes {
         model.store(Scratch::of(model.greeting()).clock(0), &[0; Scratch::CLOCKS * ClockReading::BYTES]);
@@ -248,30 +248,54 @@ fn a_pool_that_was_stopped_never_serves_what_expired_meanwhile() {
     }
 }
 
-async fn lone_fast_server_keeps_a_hold(pool: &Rc<Pool>, caller: Caller, forgets: bool) -> Result<(), String> {
+/// Stops the pool, and starts it again on one machine whose clock is fast. The others come back after a while.
+async fn fast_machine_keeps_a_hold(pool: &Rc<Pool>, caller: Caller, power_fails: bool) -> Result<(), String> {
     assert_eq!(caller.server.put_expiring("hold", "x", Expiry::After(HOLD * 100)).await, Ok(()));
     stop_all(pool);
     pool.world.sleep(HOLD).await;
-    forgets.then(|| forget_clocks(pool));
+    if power_fails {
+        restart(pool, &pool.network.boxes);
+        [Role::Meta, Role::Mender].into_iter().for_each(|role| drop(start(pool, role, 7, HOUR_MS)));
+    }
     let server = connected(pool, &start(pool, Role::Server, 7, HOUR_MS)).await?;
     pool.world.sleep(HOLD).await;
     require(server.get("hold").await != Ok(None), "a lone clock has deleted a hold")?;
     require(server.scan(0, 100).await != Ok((0, Vec::new())), "a lone clock hides a hold")?;
-    [Role::Meta, Role::Mender].into_iter().for_each(|role| drop(pool.start(role)));
+    let others = if power_fails { [Role::Server, Role::Server] } else { [Role::Meta, Role::Mender] };
+    others.into_iter().for_each(|role| drop(pool.start(role)));
     pool.world.sleep(HOLD).await;
     require(matches!(server.get("hold").await, Ok(Some(_))), "the hold is not served")
 }
 
 #[test]
 fn a_lone_server_with_a_fast_clock_deletes_nothing_that_the_boxes_doubt() {
-    play_on(strict, async |pool, caller| lone_fast_server_keeps_a_hold(pool, caller, false).await);
+    play_on(strict, async |pool, caller| fast_machine_keeps_a_hold(pool, caller, false).await);
 }
 
-/// No design can pass this: journal/bug-one-wrong-clock-deletes-holds.md.
+#[test]
+fn the_first_machine_back_after_a_power_loss_deletes_nothing_by_its_fast_clock() {
+    play_on(strict, async |pool, caller| fast_machine_keeps_a_hold(pool, caller, true).await);
+}
+
+/// README.md, Known issues.
 #[test]
 #[should_panic(expected = "a lone clock has deleted a hold")]
-fn a_lone_server_with_a_fast_clock_deletes_nothing_after_the_boxes_have_forgotten_the_time() {
-    play_on(strict, async |pool, caller| lone_fast_server_keeps_a_hold(pool, caller, true).await);
+fn the_only_machine_deletes_nothing_by_a_clock_that_is_fast_after_a_power_loss() {
+    play_on(on_one_machine, async |pool, caller| fast_machine_keeps_a_hold(pool, caller, true).await);
+}
+
+/// README.md, Known issues.
+#[test]
+#[should_panic(expected = "a lone clock has deleted a hold")]
+fn a_server_with_a_fast_clock_deletes_nothing_however_long_it_stays_alone() {
+    play_on_seeds(1, strict, async |pool, caller| {
+        assert_eq!(caller.server.put_expiring("hold", "x", Expiry::After(HOLD * 10)).await, Ok(()));
+        stop_all(pool);
+        pool.world.sleep(ms(50)).await;
+        let server = connected(pool, &start(pool, Role::Server, 7, 4000)).await?;
+        pool.world.sleep(ms(4500)).await;
+        require(server.get("hold").await != Ok(None), "a lone clock has deleted a hold")
+    });
 }
 
 /// The writer is paused before its look, or between its run and its swap.

@@ -256,8 +256,12 @@ fn a_pool_survives_a_power_loss_in_any_term_and_epoch() {
             world.sleep(ms(50)).await;
             for (index, model) in boxes.iter().enumerate() {
                 let stamps = vec![Stamp { term: Term(last), round: 1 }; boxes.len()];
-                let table =
-                    layout::seal(&StampTable { pool: pool.plan.geometry.pool(), box_id: id(index), stamps });
+                let table = layout::seal(&StampTable {
+                    pool: pool.plan.geometry.pool(),
+                    box_id: id(index),
+                    stamps,
+                    kept_ms: None,
+                });
                 StampTable::PLACE.addresses.iter().for_each(|&address| model.store(address, &table));
                 model.store(Scratch::of(model.greeting()).epoch, &last.to_le_bytes());
             }
