@@ -8,12 +8,15 @@ small steps were never added up. Doubt had no way to end but in an answer: a wid
 
 **Fix.** A node keeps the pool's time on its clock since boot, and publishes it. Only a lasting majority of two machines or more moves it, and the silent go on voting. A new node inherits it,
 or doubts its own clock against the last one on the boxes. While clocks that may be right disagree, calls that depend on them are refused, and `status` says why. [clocks.md](clocks.md) has the rules.
+A review found that the processes of a creeping machine could still pull each other twice the tolerance ahead, since a median counted processes. It counts machines now.
 
 **Tests.** `crates/sim/src/scenarios/clocks.rs` sells seats under each fault, and looks for two winners and for holds that last too long. The search now sets a wrong clock while calls run,
+follows each such seed with a sale under random jumps, creep, pauses, restarts and silence (`crates/sim/src/sale.rs`),
 and a lone server with a wrong clock makes calls unless the boxes remember no time.
 
 **Cost.** Availability, in the cases that [the manual](../docs/operations.md#clocks) lists: a wrong clock in a pool of one or two machines stops all writes with a time to live, and a pool of one machine
-refuses them for up to 10 minutes after that machine has rebooted under boxes that kept running. Each write but a plain put reads the clock once more. A reading in scratch has 24 bytes, where it had 16.
+refuses them for up to 10 minutes after that machine has rebooted under boxes that kept running. Each write but a plain put reads the clock once more. A reading in scratch has 24 bytes, where it had 16, and the table of stamps has up to 8 more.
+After a power loss, a pool of several machines refuses calls that depend on the time until a second is back, for 10 minutes at most.
 
 **Not chosen.** To widen the interval and go on answering: keys then outlive their deadlines by the clock's error. To refuse reads in every tie: the deadlines were set by the kept time, so it judges them rightly.
 
@@ -22,5 +25,8 @@ refuses them for up to 10 minutes after that machine has rebooted under boxes th
 Take two runs. In both, a hold of ten minutes is made, all nodes but the boxes stop, and a server starts on a new machine whose clock says that an hour has passed. In the first it has. In the second the clock
 is fast. Boxes have no clock, so the server reads the same bytes in both, for as long as it stays alone. In the first it must come to delete the key, or the seat can never be sold; in the second it must not. Waiting
 ten minutes by its own steady clock would settle this hold, but the same holds for any longer one, and for each new one, whose deadline it must set by one time or the other. So it either refuses for ever after
-every long stop, or is wrong in the second run. It refuses for as long as the gap, 10 minutes at most, in which other machines can come back. If the boxes have restarted they remember no time, and it does not wait.
-A time on the disks would show the gap there too, at the price of that wait after every power loss of a small pool.
+every long stop, or is wrong in the second run. It refuses for as long as the gap, 10 minutes at most, in which other machines can come back.
+
+**After a power loss** the boxes' scratch remembers no time, and our first fix believed the first machine that came back. That was not forced: a time on the disks shows the gap. So the mender now keeps
+the pool's time in the table of stamps, and writes it into the scratch of each box that it opens (`the_first_machine_back_after_a_power_loss_deletes_nothing_by_its_fast_clock`). It does so only if it has heard a second machine.
+In a pool of one machine nobody could come, so a wait would end in the same belief, and would refuse every time to live for 10 minutes after each night that the machine was off.

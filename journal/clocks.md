@@ -33,6 +33,7 @@ the clocks is neither served nor deleted. Such a call waits if the dispute is le
 | a tie | covers all. But keys are served by the kept time, for their deadlines were set by it. |
 | that its wall clock has left the kept time by 2 s | covers both, until a majority has been heard since. The clock since boot may have stood still. |
 | that it was paused for more than 2 s | stays as it was. That look gives no votes, because what changed may be old. |
+| that another node has kept a later time | covers that, and no key with a deadline is served. All its own clocks may have stood still, and only a majority with a second machine can say. |
 | being new, others who keep a time | It keeps that too, and then judges it as above. |
 | being new, nobody who keeps a time | covers every clock that it has heard, and the last kept time on the boxes, until four checks in a row have found a majority. Two others that agree, and none that ever disagreed, are enough at once. |
 | the same, with no other machine | After a **probation**, as long as that interval is wide and at most 10 minutes, it takes its machine's clock. A mender that hears nobody expires nothing: no client waits for it. |

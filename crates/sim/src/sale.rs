@@ -99,6 +99,7 @@ struct Call {
 /// One call of any kind. It runs in the server's process, so that it is paused with it.
 async fn reach_for(pool: &Pool, node: &Node, seat: String) -> Option<Call> {
     let server = node.caller().filter(|_| node.process.paused_until() <= pool.world.now())?.server;
+    let name = seat.clone();
     let (began, kind, (tell, told)) = (pool.world.now(), pool.world.dice.below(4), oneshot::channel());
     pool.network.host(&node.process).spawn(Box::pin(async move {
         let is_free = match kind {
@@ -116,7 +117,8 @@ async fn reach_for(pool: &Pool, node: &Node, seat: String) -> Option<Call> {
         Ok(Err(Error::Unknown)) | Err(_) if kind != 0 => Finding::MayHaveWon,
         _ => return None,
     };
-    pool.world.note(format_args!("{} finds {finding:?}, by call {kind} from {began:?}", node.process.name));
+    pool.world
+        .note(format_args!("{} finds {name} {finding:?}, by call {kind} from {began:?}", node.process.name));
     Some(Call { began, ended: pool.world.now(), finding })
 }
 
@@ -206,7 +208,7 @@ async fn upset_clocks(pool: &Rc<Pool>) -> Result<(), String> {
         if fault == 1 {
             creep(pool, &odd).await;
         }
-        // A pause of all a machine's clocks shows only if another node runs meanwhile, so the others wake first.
+        // A pause of all a machine's clocks shows only if another node runs meanwhile, so the others wake before the next.
         world.sleep(silent_until.saturating_sub(world.now()) + dice.any_scale(HOLD * 2)).await;
     }
     Ok(())

@@ -162,7 +162,8 @@ impl Belief {
         let unix_ms = |clock_ms: i64| (own.steady_ms + clock_ms).max(0) as u64;
         PoolTime {
             earliest_ms: if self.is_checked { unix_ms(all.least_ms) } else { 0 },
-            served_after_ms: unix_ms(used.most_ms),
+            // A reading may be old, so one that is ahead does not say by how much this node is behind.
+            served_after_ms: if self.ahead.is_empty() { unix_ms(used.most_ms) } else { u64::MAX },
             latest_ms: unix_ms(all.most_ms),
             is_vague: !self.agree(all.least_ms, all.most_ms),
         }

@@ -193,6 +193,17 @@ fn the_processes_of_a_creeping_machine_do_not_pull_each_other_along() {
 }
 
 #[test]
+fn a_node_that_may_be_behind_serves_no_deadline_until_a_second_machine_has_spoken() {
+    let mut node = Node::after(&[(1, 0), (2, 0)]);
+    assert!(node.belief.remember(ClockId { machine: 1, process: 1 }, WALL_MS + 60_000, node.own));
+    node.hears(&[(0, 0), (0, 0)], 100);
+    assert!(node.time().is_disputed(node.deadline(HOUR_MS)) && node.belief.vouched_ms(node.own).is_none());
+    node.hears(&[(2, 0)], 1);
+    assert!(!node.belief.remember(ClockId { machine: 1, process: 1 }, WALL_MS + 60_000, node.own));
+    assert_eq!(node.interval(), (0, 0));
+}
+
+#[test]
 fn a_new_node_keeps_the_time_that_the_others_keep() {
     let mut node = Node::new();
     node.hears_keepers(&[(0, 0), (0, 0)], Some(-HOUR_MS), 100);

@@ -183,8 +183,11 @@ fn a_wrong_time_that_is_left_on_the_boxes_hides_no_pause() {
 
 #[test]
 fn seats_are_sold_under_any_faults_of_one_machines_clocks() {
-    for seed in 0..setting("SEEDS").unwrap_or(20) {
-        assert_eq!(sell_under_faults(seed, false).failure, None, "seed {seed}");
+    let traced = setting("TRACE");
+    for seed in traced.map_or(0..setting("SEEDS").unwrap_or(20), |seed| seed..seed + 1) {
+        let verdict = sell_under_faults(seed, traced.is_some());
+        verdict.trace.iter().for_each(|line| println!("{line}"));
+        assert_eq!(verdict.failure, None, "seed {seed}");
     }
 }
 
