@@ -301,6 +301,21 @@ fn a_server_with_a_fast_clock_deletes_nothing_however_long_it_stays_alone() {
     });
 }
 
+/// README.md, Known issues. No clock that any node can read has seen the time pass.
+#[test]
+#[should_panic(expected = "an expired key is served after a pause")]
+fn a_key_expires_while_all_nodes_stand_still_with_all_their_clocks() {
+    play_on(on_one_machine, async |pool, caller| {
+        assert_eq!(take(&caller.server, "seat").await, Ok(true));
+        let nodes = pool.nodes.borrow().clone();
+        pause_machine(pool, &nodes, false).await;
+        require(
+            !matches!(caller.server.get("seat").await, Ok(Some(_))),
+            "an expired key is served after a pause",
+        )
+    });
+}
+
 /// The writer is paused before its look, or between its run and its swap.
 #[test]
 fn a_time_to_live_runs_from_when_its_write_takes_effect() {
