@@ -15,6 +15,7 @@ use layout::{Blob, BoxId, Bucket, Entry, Geometry, Header, Map, Partition, Slot,
 use protocol::{Answer, Group, Heard, PerReplica, Rank, Replica, ReplicaSet, Stuck};
 use smallvec::SmallVec;
 
+use crate::clock;
 use crate::context::Context;
 use crate::evidence::{Evidence, Sighting};
 use crate::heap::Demand;
@@ -306,6 +307,19 @@ impl Step {
     /// Leaves `replicas` as they are for the rest of the step, for want of room.
     pub(crate) fn skip(&self, replicas: ReplicaSet) {
         self.roomless.update(|roomless| roomless | replicas);
+    }
+
+    /// Looks on one of the boxes how far the pool's time has got. A call that rests on the time must, because a
+    /// machine that was paused with all its clocks cannot tell by itself.
+    pub async fn check_clock(&self) -> Result<(), Fault> {
+        while let Some(replica) = self.willing().iter().next() {
+            let ticket = clock::ask_for_table(&self.route(replica)?.lease.link);
+            if let Ok(table) = self.answer(replica, &ticket).await {
+                self.context().clock.note_table(table);
+                return Ok(());
+            }
+        }
+        Err(Fault::Silent)
     }
 
     /// Whether its time is up.
