@@ -131,7 +131,7 @@ pub async fn is_evidence(
             return Ok(true);
         };
         let present = leader.present(leader.node.map().partition(partition)).without(Replica::Incoming);
-        let is_alone = |(bucket, rank): (Bucket, Rank)| match rows
+        let seems_alone = |&(bucket, rank): &(Bucket, Rank)| match rows
             .binary_search_by_key(&bucket, |row| row.bucket)
         {
             Ok(at) => {
@@ -140,8 +140,16 @@ pub async fn is_evidence(
             // No replica that has answered has ever been written there.
             Err(_) => present.len() < 3,
         };
-        if shown.into_iter().any(is_alone) {
-            return Ok(true);
+        // A sound slot may have no summary, as when its rank does not fit in one. Only its record shows that.
+        let are_all_sound = async |step: &Step| {
+            step.insist_on(step.reachable());
+            step.hear_all().await;
+            Ok(present.len() == 3 && present.iter().all(|replica| step.summary(replica).is_some()))
+        };
+        for (bucket, _) in shown.into_iter().filter(seems_alone) {
+            if leader.retry(bucket).run(are_all_sound).await != Ok(true) {
+                return Ok(true);
+            }
         }
     }
     Ok(false)

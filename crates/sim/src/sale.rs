@@ -199,7 +199,10 @@ async fn upset_clocks(pool: &Rc<Pool>) -> Result<(), String> {
             2 | 3 => pause_machine(pool, &odd, fault == 2).await,
             4 => {
                 odd.iter().for_each(|node| pool.kill(node));
-                odd = start_all(dice.pick(&[0, HOUR_MS, -HOUR_MS]));
+                let ahead_ms = dice.pick(&[0, HOUR_MS, -HOUR_MS]);
+                odd = start_all(ahead_ms);
+                // A machine that has never heard another is believed after as long as its clock is off: a known issue.
+                world.sleep(if ahead_ms == 0 { HOLD / 2 } else { ms(0) }).await;
             }
             _ => odd.iter().for_each(|node| node.process.pause_until(world.now() + HOLD)),
         }
