@@ -88,7 +88,7 @@ async fn sell_just_after_a_pause(pool: &Rc<Pool>, rival: Caller, set_right: bool
             if round < 4 { take(server, seat).await } else { take_across(server, seat).await }
         };
         pool.world.sleep(HOLD + pool.world.dice.up_to(ms(30))).await;
-        pause_machine(pool, &[node.clone()], set_right).await;
+        pause_machine(pool, std::slice::from_ref(&node), set_right).await;
         let seat = format!("seat{round}");
         let mut first = take(&sleeper, &seat).await;
         if !set_right && first == Err(Error::ClocksDisagree) {
