@@ -25,4 +25,5 @@ After its clock is set by more than 2 s, a node's calls wait for about a quarter
 A node that has seen another machine keep a later time refuses calls that depend on the time until it hears a second machine, or is started again.
 
 **What is left.** A box that carries no votes has a reading as old as the nodes' turns are long: with three nodes and 24 boxes 5 s at worst. A pause that is shorter than that and the tolerance together may show only at
-the next check, half a second later. If no other node ran during the pause, there is nothing to learn from.
+the next check, half a second later. If no other node ran during the pause, there is nothing to learn from. Nor is there if the machine first looks when its own clocks have caught up with the others' last readings.
+The step of a wall clock that is known to be wrong is taken for a possible pause too, unless it lands on the kept time: that looks like a clock that was set right.

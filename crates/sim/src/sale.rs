@@ -199,10 +199,7 @@ async fn upset_clocks(pool: &Rc<Pool>) -> Result<(), String> {
             2 | 3 => pause_machine(pool, &odd, fault == 2).await,
             4 => {
                 odd.iter().for_each(|node| pool.kill(node));
-                let ahead_ms = dice.pick(&[0, HOUR_MS, -HOUR_MS]);
-                odd = start_all(ahead_ms);
-                // A machine that has never heard another is believed after as long as its clock is off: a known issue.
-                world.sleep(if ahead_ms == 0 { HOLD / 2 } else { ms(0) }).await;
+                odd = start_all(dice.pick(&[0, HOUR_MS, -HOUR_MS]));
             }
             _ => odd.iter().for_each(|node| node.process.pause_until(world.now() + HOLD)),
         }
@@ -211,8 +208,9 @@ async fn upset_clocks(pool: &Rc<Pool>) -> Result<(), String> {
         if fault == 1 {
             creep(pool, &odd).await;
         }
-        // A pause of all a machine's clocks shows only if another node runs meanwhile, so the others wake before the next.
-        world.sleep(silent_until.saturating_sub(world.now()) + dice.any_scale(HOLD * 2)).await;
+        // A machine that is new, or has stood still, must hear the others before the next fault: README.md, Known issues.
+        let hearing = if (2..=4).contains(&fault) { HOLD / 2 } else { ms(0) };
+        world.sleep(silent_until.saturating_sub(world.now()) + hearing + dice.any_scale(HOLD * 2)).await;
     }
     Ok(())
 }

@@ -157,7 +157,10 @@ impl Belief {
             None => self.remembered_ms.filter(|&remembered_ms| !self.agree(remembered_ms, own.wall_ms)),
         };
         let used = Span::at(self.kept_ms(own).unwrap_or(own.wall_ms)).and(also_ms).and(ends(self.doubts));
-        let used = used.and(self.ahead.values().copied());
+        // A wall clock that is known to be wrong may still have counted a pause.
+        let moved_ms = self.kept_ms.zip(self.outvoted_ms).filter(|_| self.doubts_wall(own));
+        let moved_ms = moved_ms.map(|(kept_ms, outvoted_ms)| kept_ms + own.wall_ms - outvoted_ms);
+        let used = used.and(moved_ms).and(self.ahead.values().copied());
         let all = used.and(ends(self.rivals));
         let unix_ms = |clock_ms: i64| (own.steady_ms + clock_ms).max(0) as u64;
         PoolTime {

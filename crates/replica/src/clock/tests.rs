@@ -163,6 +163,13 @@ fn a_jump_is_doubted_until_the_others_have_spoken_and_a_pause_is_not_a_jump() {
 }
 
 #[test]
+fn a_step_of_a_slow_clock_may_be_a_pause_too() {
+    let mut node = Node::after(&[(1, HOUR_MS), (2, HOUR_MS)]);
+    node.set_clock(60_000);
+    assert!(node.time().is_disputed(node.deadline(HOUR_MS + 60_000)));
+}
+
+#[test]
 fn a_machine_never_confirms_its_own_jump() {
     let mut node = Node::after(&[(0, 0), (0, 0)]);
     node.set_clock(HOUR_MS);
