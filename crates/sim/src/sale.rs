@@ -12,7 +12,6 @@ use futures::future::join_all;
 use crate::machine::World;
 use crate::pool::{Node, Pool, Role};
 use crate::recipe::{Recipe, ms};
-use crate::run::{Verdict, run};
 
 pub const HOUR_MS: i64 = 3_600_000;
 pub const HOLD: Duration = Duration::from_millis(600);
@@ -169,18 +168,21 @@ pub async fn sale(pool: &Rc<Pool>, faults: impl Future<Output = Result<(), Strin
     calls.iter().try_for_each(|calls| judge(&calls.borrow(), calm_at))
 }
 
-/// A sale under random faults of one machine's clocks.
-pub fn sell_under_faults(seed: u64, traced: bool) -> Verdict {
+/// The pool for [`under_faults`].
+pub fn draw_pool(seed: u64, traced: bool) -> Rc<Pool> {
     let world = World::new(seed, traced);
     let mut recipe = Recipe { boxes: 3, spares: 0, menders: 1, drift: false, ..Recipe::draw(&world.dice) };
     strict(&mut recipe);
     (recipe.client.timeout, recipe.lease_slots) = (HOLD, 32);
     (recipe.scratch_bytes, recipe.region_bytes) = (32 << 10, recipe.region_bytes + (128 << 10));
-    run(Pool::new(world, recipe), async |pool| {
-        pool.init().await?;
-        (0..2).for_each(|_| drop(pool.start(Role::Server)));
-        sale(&pool, upset_clocks(&pool)).await
-    })
+    Pool::new(world, recipe)
+}
+
+/// A sale under random faults of one machine's clocks.
+pub async fn under_faults(pool: Rc<Pool>) -> Result<(), String> {
+    pool.init().await?;
+    (0..2).for_each(|_| drop(pool.start(Role::Server)));
+    sale(&pool, upset_clocks(&pool)).await
 }
 
 async fn upset_clocks(pool: &Rc<Pool>) -> Result<(), String> {

@@ -185,7 +185,7 @@ fn a_wrong_time_that_is_left_on_the_boxes_hides_no_pause() {
 fn seats_are_sold_under_any_faults_of_one_machines_clocks() {
     let traced = setting("TRACE");
     for seed in traced.map_or(0..setting("SEEDS").unwrap_or(20), |seed| seed..seed + 1) {
-        let verdict = sell_under_faults(seed, traced.is_some());
+        let verdict = run(draw_pool(seed, traced.is_some()), under_faults);
         verdict.trace.iter().for_each(|line| println!("{line}"));
         assert_eq!(verdict.failure, None, "seed {seed}");
     }
