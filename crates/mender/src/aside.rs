@@ -1,7 +1,7 @@
 //! A box that was out when others were believed by their stamps is compared with them before anybody may change it.
 //!
-//! What a follower holds was committed. So if it holds a state from before the belief, above the one that the others went
-//! on from, then one of them had an old disk. Clients may have acted on both histories, and only an operator can choose.
+//! What a follower holds was committed, and so was what a primary has a commit note for. If the box holds such a state
+//! from before the belief, above the one that the others went on from, then one of them had an old disk. Clients may have acted on both histories, and only an operator can choose.
 //! Until then the box is kept as it is.
 
 use std::rc::Rc;
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use fabric::{Broken, Flush, Link};
 use futures::{StreamExt, TryStreamExt, stream};
-use layout::{Aside, BoxId, Bucket, Map, Member, PartitionId, SLOT_BYTES, Slot, Unheard};
+use layout::{Aside, BoxId, Bucket, CommitNote, Map, Member, PartitionId, SLOT_BYTES, Slot, Unheard};
 use protocol::Rank;
 use replica::{Error, Fault, Node, Retry, Step, witness};
 
@@ -26,7 +26,7 @@ const BUCKETS_IN_FLIGHT_MAX: usize = 32;
 pub struct Surplus {
     pub bucket: Bucket,
     pub slot: Slot,
-    /// Otherwise it was the primary, and the write may never have been acknowledged.
+    /// Otherwise it was the primary and has no commit note, so the write may never have been acknowledged.
     pub was_committed: bool,
 }
 
@@ -151,8 +151,12 @@ pub async fn compare(
         let judge = async |(bucket, slot, rank): (Bucket, Slot, Rank)| {
             let is_lost =
                 Retry::mending(node, bucket, limit).run(async |step: &Step| lacks(step, unheard, rank).await);
-            let was_committed = node.map().group(bucket).primary(rank.view) != unheard.replica;
-            Ok::<_, Error>(is_lost.await?.then_some(Surplus { bucket, slot, was_committed }))
+            if !is_lost.await? {
+                return Ok(None);
+            }
+            let was_committed = node.map().group(bucket).primary(rank.view) != unheard.replica
+                || has_note(node, link, unheard, bucket, rank, limit).await.ok_or(Error::Unavailable)?;
+            Ok::<_, Error>(Some(Surplus { bucket, slot, was_committed }))
         };
         let verdicts = stream::iter(held.into_iter().filter(|it| !is_matched(it))).map(judge);
         found.extend(
@@ -160,6 +164,21 @@ pub async fn compare(
         );
     }
     Ok(found)
+}
+
+/// Whether the replica has the [`CommitNote`] of the state at `rank`. `None` if its box does not answer.
+async fn has_note(
+    node: &Node,
+    link: &Link,
+    unheard: Unheard,
+    bucket: Bucket,
+    rank: Rank,
+    limit: Duration,
+) -> Option<bool> {
+    let address =
+        node.geometry.plan(link.greeting().region_bytes)?.location_hint(unheard.site.array, bucket.index);
+    let found = node.context.host.timeout(limit, link.read(address, 8, Flush::No).word()).await?.ok()?;
+    Some(found == CommitNote::of(&node.geometry, bucket, rank).0)
 }
 
 /// The states from before the belief that a replica holds in `count` buckets from `first` on.
@@ -187,32 +206,25 @@ async fn held_in(
     Ok(held)
 }
 
-/// Whether the other replicas certainly went on from a state below `rank`. Each of the two must tell.
+/// Whether the other replicas certainly went on from a state below `rank`. A state that was made since the belief tells
+/// that alone. Otherwise each of the two must.
 async fn lacks(step: &Step, unheard: Unheard, rank: Rank) -> Result<bool, Fault> {
-    let others = positions().without(unheard.replica);
-    if !step.reachable().includes(others) {
-        return Ok(false);
-    }
+    let others = step.reachable() & positions().without(unheard.replica);
     step.insist_on(others);
     step.ask(others);
     step.hear(others).await;
-    for replica in others.iter() {
-        if step.heard().damaged().contains(replica) {
-            return Ok(false);
-        }
+    let mut behind = 0;
+    for replica in others.minus(step.heard().damaged()).iter() {
         step.summary(replica).ok_or(Fault::Silent)?;
         let record = match step.record(replica, false).await {
-            Err(Fault::Damaged) => return Ok(false),
+            Err(Fault::Damaged) => continue,
             record => record?,
         };
         let state = &record.header.state;
-        let base = match state.history.entry_into(unheard.generation) {
-            Some(made) => Some(state.history.marks[made + 1].rank),
-            None => Some(state.rank).filter(|it| it.view.generation < unheard.generation),
-        };
-        if base.is_none_or(|base| base >= rank) {
-            return Ok(false);
+        if let Some(made) = state.history.entry_into(unheard.generation) {
+            return Ok(state.history.marks[made + 1].rank < rank);
         }
+        behind += u8::from(state.rank < rank);
     }
-    Ok(true)
+    Ok(behind == 2)
 }

@@ -169,11 +169,14 @@ impl<'a> Leader<'a> {
         }
     }
 
+    pub async fn store_memo(&self) {
+        let stored = self.catalog.store(self.memory.note_down(&self.council.map(), self.council.stamps()));
+        self.host().timeout(self.config.round_every, stored).await;
+    }
+
     pub async fn keep_memo(&self) -> Setback {
         loop {
-            let stored =
-                self.catalog.store(self.memory.note_down(&self.council.map(), self.council.stamps()));
-            self.host().timeout(self.config.round_every, stored).await;
+            self.store_memo().await;
             self.next_beat().await;
         }
     }

@@ -224,6 +224,14 @@ impl Mender {
         ];
         let mut duties: FuturesUnordered<_> = duties.into_iter().collect();
         let setback = duties.next().await.expect("there are duties");
-        Err(if leader.council.has_been_deposed() { Setback::Deposed } else { setback })
+        if leader.council.has_been_deposed() {
+            return Err(Setback::Deposed);
+        }
+        // Without a majority it stands aside, and its successor must know which boxes it has seen go.
+        drop(duties);
+        if self.catalog.leads() {
+            leader.store_memo().await;
+        }
+        Err(setback)
     }
 }

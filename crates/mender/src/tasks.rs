@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use fabric::{Broken, Flush, Link};
 use layout::{BoxId, Map, Partition, PartitionId, Site, TaskState, TaskTag, WorkBoard};
-use protocol::{CatchUp, Doubt, Fenced, Group, Replica, ReplicaSet, Stamps};
+use protocol::{CatchUp, Fenced, Group, Replica, ReplicaSet, Stamps};
 
 /// One replica of one partition.
 pub type Target = (PartitionId, Replica);
@@ -97,8 +97,7 @@ impl Laggard {
         let length = map.mending.range_buckets.max(buckets.div_ceil(board.ranges_max));
         let row = board.row(self.site.array);
         let words = link.read(row, buckets.div_ceil(length) as usize * 8, Flush::No).await?;
-        let is_doubted =
-            map.member(self.site.box_id).is_some_and(|member| member.doubt > Some(Doubt::Unwatched));
+        let is_doubted = map.member(self.site.box_id).is_some_and(|member| member.doubt.is_some());
         let stamps = if is_doubted { Stamps::NotEnough } else { map.mending.stamps };
         let task = |(index, word): (u32, u64)| {
             let range = index * length..buckets.min((index * length).saturating_add(length));

@@ -3,7 +3,9 @@
 //! A fault and the map that notices it happen at once here. In between, the box only seems dead, and every step
 //! may ignore a box anyway.
 
-use protocol::{Answer, Belief, Generation, PerReplica, Rank, Replica, ReplicaSet, Stamps, Third, Wait};
+use protocol::{
+    Answer, Belief, Doubt, Generation, PerReplica, Rank, Replica, ReplicaSet, Stamps, Third, Wait,
+};
 
 use crate::config::Config;
 use crate::coverage::{Branch, Coverage};
@@ -64,8 +66,7 @@ pub fn changes(world: &World, config: &Config, offer: &mut impl FnMut(Change)) {
         }
     }
     for third in Replica::POSITIONS.into_iter().filter(|_| budget.beliefs > 0) {
-        let remembers = |replica| !world.disks[map.disk(replica)].forgot;
-        if belief(&map, third).is_some_and(|belief| belief.replicas().iter().all(remembers)) {
+        if belief(world, third).is_some() {
             offer(Change::BelieveWithout(third));
         }
     }
@@ -80,12 +81,15 @@ pub fn changes(world: &World, config: &Config, offer: &mut impl FnMut(Change)) {
     }
 }
 
-fn belief(map: &Map, third: Replica) -> Option<Belief> {
+/// Somebody in reach knows of each disk that has gone back. Where nobody does, no design is safe.
+fn belief(world: &World, third: Replica) -> Option<Belief> {
+    let map = world.newest();
+    let doubt = |replica| world.disks[map.disk(replica)].forgot.then_some(Doubt::Accused);
     Belief::shown_by(
         &map.membership,
         ReplicaSet::ALL.without(third),
         |_| (Third::Absent, Wait::IsOver),
-        |_| None,
+        doubt,
     )
 }
 
@@ -155,7 +159,7 @@ pub fn apply(world: &mut World, change: Change, config: &Config, coverage: &Cove
         Change::BelieveWithout(third) => {
             world.budget.beliefs -= 1;
             coverage.note(Branch::StampBelieved);
-            belief(&map, third).expect("it was offered").activate(&mut map.membership);
+            belief(world, third).expect("it was offered").activate(&mut map.membership);
         }
     }
     world.maps.push(map);

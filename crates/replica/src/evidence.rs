@@ -5,6 +5,9 @@ use std::cell::Cell;
 use layout::{Bucket, MapVersion, Site};
 use protocol::Rank;
 
+/// How many buckets' ranks are remembered from reads. Each costs five small reads when the node connects.
+const READS_KEPT: usize = 32;
+
 /// A replica had this rank under the map of this version.
 #[derive(Clone, Copy)]
 pub(crate) struct Sighting {
@@ -20,6 +23,8 @@ pub(crate) struct Evidence {
     sent: Cell<u64>,
     /// The last swap that raised a rank. An image is of one instant, so it stands for all before it.
     last_swap: Cell<Option<(u64, Sighting)>>,
+    /// A read does not tell when its state was written, so none stands for another.
+    reads: [Cell<Option<Sighting>>; READS_KEPT],
 }
 
 impl Evidence {
@@ -33,7 +38,20 @@ impl Evidence {
         }
     }
 
+    #[inline]
+    pub fn note_read(&self, sighting: Sighting) {
+        let Bucket { partition, index } = sighting.bucket;
+        self.reads[(index as usize + partition.0 as usize * 7) % READS_KEPT].set(Some(sighting));
+    }
+
     pub fn sightings(&self) -> Vec<Sighting> {
-        self.last_swap.get().map(|(_, sighting)| sighting).into_iter().collect()
+        let swap = self.last_swap.get().map(|(_, sighting)| sighting);
+        let adds_something = |read: &Sighting| {
+            read.rank > Rank::default()
+                && swap.is_none_or(|swap| {
+                    (swap.site, swap.bucket) != (read.site, read.bucket) || swap.rank < read.rank
+                })
+        };
+        self.reads.iter().filter_map(Cell::get).filter(adds_something).chain(swap).collect()
     }
 }

@@ -1,8 +1,8 @@
 //! What a node can tell of an old disk, each time that it connects to a box. The box may have restarted, or have been
 //! put back with its memory and so its boot id.
 //!
-//! An image is of one instant, so the last change that is known stands for all before it, and a right disk lacks none.
-//! A node that finds one missing [accuses](layout::Pleas) the box. None of this is on the path of a call.
+//! A right disk lacks nothing that the node has swapped or read there.
+//! A node that finds something missing [accuses](layout::Pleas) the box. None of this is on the path of a call.
 
 use std::rc::Rc;
 

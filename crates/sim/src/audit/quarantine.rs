@@ -108,7 +108,8 @@ impl QuarantineAudit {
             let model = auditor.boxes.iter().find(|model| model.address == replica.address)?;
             Some(Look::at(auditor.anatomy(model), bucket, auditor.plan.slot(replica.array, bucket.index)))
         };
-        let has_no_stamp = self.waits_for_third || own.is_incoming;
+        let is_doubted = map.members().any(|(_, it)| it.address == target.address && it.doubt.is_some());
+        let has_no_stamp = self.waits_for_third || own.is_incoming || is_doubted;
         // A write or another disk may have taken the damage away since the mender looked.
         let has_just_healed = |replica: &ReplicaFacts| {
             let is_ahead = look(replica).map(|it| it.rank) > look(own).map(|it| it.rank);

@@ -24,17 +24,29 @@ struct Scene {
 
 /// `lagging` is cut off until a second after the write, and the image is from `age` before the write.
 async fn miss_a_write(pool: &Rc<Pool>, caller: &Caller, age: usize) -> Result<Scene, String> {
-    let [old, lagging, third] = Replica::POSITIONS.map(|it| box_of(pool, Bucket::default(), it));
+    miss_a_write_among(pool, caller, age, Replica::POSITIONS).await
+}
+
+async fn miss_a_write_among(
+    pool: &Rc<Pool>,
+    caller: &Caller,
+    age: usize,
+    cast: [Replica; 3],
+) -> Result<Scene, String> {
+    let [old, lagging, third] = cast.map(|it| box_of(pool, Bucket::default(), it));
+    let old_id = pool.map().and_then(|map| map.find(&old.address)).ok_or("the box is no member")?;
     done(put(pool, caller, 0).await)?;
     pool.world.sleep(ms(500)).await;
     pool.network.cut(None, Some(lagging.process()), pool.world.now() + ms(3000 + age));
     pool.network.reset(ms(0), |_, to| Rc::ptr_eq(to, &lagging.process()));
     pool.world.sleep(ms(2000)).await;
     loop {
-        let (image, stamp) = (image_of(&old), pool.anatomy(&old).stamp(id(0)));
+        let (image, stamp) = (image_of(&old), pool.anatomy(&old).stamp(old_id));
         pool.world.sleep(ms(age)).await;
         done(put(pool, caller, 0).await)?;
-        if age > 0 || pool.anatomy(&old).stamp(id(0)) == stamp {
+        // The commit note follows the answer.
+        pool.world.sleep(ms(10)).await;
+        if age > 0 || pool.anatomy(&old).stamp(old_id) == stamp {
             return Ok(Scene { old, lagging, third, image });
         }
     }
@@ -92,6 +104,36 @@ fn a_server_exposes_an_image_that_lacks_its_write() {
         kill_all(pool, Role::Server);
         restart(pool, [&scene.old]);
         read_and_recover(pool, &scene).await
+    });
+}
+
+#[test]
+fn a_server_exposes_an_image_that_lacks_what_it_has_read() {
+    play_on(believing, async |pool, caller| {
+        let reader = new_server(pool).await?;
+        let scene = miss_a_write(pool, &caller, 0).await?;
+        pool.kill(&pool.with_role(Role::Server)[0]);
+        done(get(pool, &reader, 0).await)?;
+        scene.restart_on_the_image(pool);
+        pool.world.sleep(ms(4000)).await;
+        get(pool, &reader, 0).await;
+        read_and_recover(pool, &scene).await
+    });
+}
+
+/// The third box is up, but its bucket tells nothing.
+#[test]
+fn a_stamp_from_a_time_without_a_mender_does_not_overrule_damage() {
+    play_on(believing, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        let scene = miss_a_write(pool, &caller, 300).await?;
+        kill_all(pool, Role::Server);
+        wipe_slot(pool, &scene.third, Bucket::default());
+        roll_back(pool, &scene.old, scene.image.clone());
+        scene.old.boot(&pool.world);
+        pool.start(Role::Mender);
+        pool.world.sleep(ms(4000)).await;
+        done_or_corrupt(get(pool, &new_server(pool).await?, 0).await)
     });
 }
 
@@ -167,6 +209,22 @@ fn a_box_that_a_mender_saw_go_serves_without_the_third() {
         [&scene.old, &scene.third].iter().for_each(|model| model.lose_power(&pool.world));
         pool.world.sleep(ms(5000)).await;
         scene.old.boot(&pool.world);
+        is_served(pool).await
+    });
+}
+
+/// The mender that saw it go lost its majority with it, and so has made way for another.
+#[test]
+fn a_box_that_an_earlier_mender_saw_go_serves_without_the_third() {
+    play_on(believing, async |pool, caller| {
+        let [first, _, third] = Replica::POSITIONS.map(|it| box_of(pool, Bucket::default(), it));
+        done(put(pool, &caller, 0).await)?;
+        pool.world.sleep(ms(500) + pool.world.dice.up_to(ms(200))).await;
+        [&first, &third].iter().for_each(|model| model.lose_power(&pool.world));
+        pool.world.sleep(ms(3000)).await;
+        kill_all(pool, Role::Mender);
+        pool.start(Role::Mender);
+        first.boot(&pool.world);
         is_served(pool).await
     });
 }
@@ -359,6 +417,61 @@ fn the_third_box_is_kept_when_it_shows_that_a_belief_was_wrong() {
             require(pool.eventually(ms(3000), read).await? == served, "a lost write has come back by itself")
         });
     }
+}
+
+/// Plays the corner, and has the key written again if it `is_rewritten`. The third box stays out.
+async fn believe_wrongly(pool: &Rc<Pool>, scene: &Scene, is_rewritten: bool) -> Result<(), String> {
+    kill_all(pool, Role::Server);
+    scene.restart_on_the_image(pool);
+    pool.world.sleep(ms(4000)).await;
+    let server = new_server(pool).await?.server;
+    let name = pool.workload.name(0);
+    let outcome =
+        if is_rewritten { server.put(name, "since").await } else { server.get(&name).await.map(drop) };
+    outcome.map_err(|error| error.to_string())
+}
+
+async fn is_kept(pool: &Pool, model: &ModelBox) -> Result<(), String> {
+    model.boot(&pool.world);
+    pool.world.sleep(ms(5000)).await;
+    let status = admin::status(pool.operator(), &pool.addresses()).await.map_err(|it| it.to_string())?;
+    require(status.kept_boxes == [&*model.address], "status says nothing")
+}
+
+#[test]
+fn the_third_box_is_kept_when_it_was_the_primary_of_the_lost_write() {
+    for is_rewritten in [false, true] {
+        play_on(believing, async move |pool, caller| {
+            let scene = miss_a_write_among(pool, &caller, 0, [Replica::B, Replica::C, Replica::A]).await?;
+            believe_wrongly(pool, &scene, is_rewritten).await?;
+            is_kept(pool, &scene.third).await
+        });
+    }
+}
+
+#[test]
+fn the_third_box_is_kept_when_only_one_other_is_left_to_compare_it_with() {
+    play_on(believing, async |pool, caller| {
+        let scene = miss_a_write(pool, &caller, 0).await?;
+        believe_wrongly(pool, &scene, true).await?;
+        scene.old.lose_power(&pool.world);
+        is_kept(pool, &scene.third).await
+    });
+}
+
+/// The box that is kept is half of the majority, and the only other place for the stamps of the one that is left.
+#[test]
+fn a_box_that_is_kept_takes_notes_of_the_stamps() {
+    play_on(believing, async |pool, caller| {
+        let scene = miss_a_write(pool, &caller, 0).await?;
+        believe_wrongly(pool, &scene, false).await?;
+        is_kept(pool, &scene.third).await?;
+        let other =
+            pool.map().and_then(|map| map.find(&scene.lagging.address)).ok_or("the box is no member")?;
+        let stamp = pool.anatomy(&scene.lagging).stamp(other);
+        pool.world.sleep(ms(1000)).await;
+        require(pool.anatomy(&scene.third).stamp(other) >= stamp, "a stamp is not noted")
+    });
 }
 
 /// The third box answers at once, but for reads of slots.
