@@ -24,6 +24,7 @@ struct Memo {
     stamps: Vec<Stamp>,
     /// See [`Watch`].
     last_stamps: BTreeMap<BoxId, Stamp>,
+    power_loss: Stamp,
 }
 
 #[derive(Default)]
@@ -77,6 +78,7 @@ impl Memory {
             version: map.version,
             stamps,
             last_stamps,
+            power_loss: self.watch.power_loss.get(),
         });
         layout::seal(&*self.memo.borrow())
     }
@@ -89,6 +91,7 @@ impl Memory {
         }
         memo.version = memo.version.max(self.agreed(memo.pool));
         self.watch.recall(&memo.last_stamps);
+        self.watch.power_loss.update(|known| known.max(memo.power_loss));
         self.memo.replace(memo);
     }
 

@@ -4,7 +4,7 @@
 //! hours, and any image from those hours has that stamp. So it is believed only if a mender saw the box go, or if all
 //! that is left looks like one power loss. To forget either costs only a wait for the third box.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
 use fabric::Time;
@@ -14,6 +14,8 @@ use crate::canvass::{self, Answer, Canvass};
 
 /// Notes and the catalog follow the stamps by a round or two.
 const ROUNDS_APART_MAX: u64 = 4;
+/// The own stamps of boxes that lose power together are closer.
+const ROUNDS_OF_A_POWER_LOSS: u64 = 2;
 
 #[derive(Default)]
 pub struct Watch {
@@ -21,11 +23,18 @@ pub struct Watch {
     given: RefCell<BTreeMap<BoxId, (Stamp, Time)>>,
     /// The stamp with which each box went down.
     last: RefCell<BTreeMap<BoxId, Stamp>>,
+    /// The stamp at which boxes last went down unseen, in what looked like a power loss. To a box that had gone before,
+    /// it looks no different if only the mender stopped, and the others took writes without both.
+    pub power_loss: Cell<Stamp>,
 }
 
 /// Whether two stamps were given at about the same time. A round gives one to each box.
 fn are_close(one: Stamp, other: Stamp, map: &Map) -> bool {
-    one.term == other.term && one.round.abs_diff(other.round) <= ROUNDS_APART_MAX * map.boxes.len() as u64
+    are_within(ROUNDS_APART_MAX, one, other, map)
+}
+
+fn are_within(rounds: u64, one: Stamp, other: Stamp, map: &Map) -> bool {
+    one.term == other.term && one.round.abs_diff(other.round) <= rounds * map.boxes.len() as u64
 }
 
 impl Watch {
@@ -70,12 +79,18 @@ impl Watch {
             noted[box_id.index()] = by_others;
         }
         let end = stamps.iter().copied().max().unwrap_or_default();
-        last.extend(BoxId::all().zip(noted).filter(|&(_, stamp)| are_close(stamp, end, map)));
+        for (box_id, stamp) in BoxId::all().zip(noted).filter(|&(_, stamp)| are_close(stamp, end, map)) {
+            if last.insert(box_id, stamp).is_none_or(|seen| !are_close(seen, stamp, map)) {
+                self.power_loss.update(|earlier| earlier.max(end));
+            }
+        }
     }
 
-    /// Whether a box went down when it had this stamp.
+    /// Whether a box went down when it had this stamp, and no others have gone down unseen since.
     pub fn saw_end(&self, box_id: BoxId, stamp: Stamp, map: &Map) -> bool {
-        self.last.borrow().get(&box_id).is_some_and(|&last| are_close(last, stamp, map))
+        let power_loss = self.power_loss.get();
+        let stayed = stamp >= power_loss || are_within(ROUNDS_OF_A_POWER_LOSS, stamp, power_loss, map);
+        stayed && self.last.borrow().get(&box_id).is_some_and(|&last| are_close(last, stamp, map))
     }
 
     /// For the catalog to keep.

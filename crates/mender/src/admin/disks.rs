@@ -108,7 +108,9 @@ fn objection(canvass: &Canvass<Glance>, box_id: BoxId) -> Option<&'static str> {
             "has an old disk: it lacks a change that it had flushed"
         }
         Some(Doubt::Copied) => "may have an old disk: its region has been copied or restored",
-        Some(Doubt::Unwatched) => "may have an old disk: it went down while no mender was watching",
+        Some(Doubt::Unwatched) => {
+            "is not believed: it or another box went down while no mender was watching, and may have an old disk"
+        }
         _ if serves(box_id) => return None,
         _ => "has not been let in. If the mender's log says that its disk is old, it stays so",
     })

@@ -282,6 +282,7 @@ fn a_damaged_replica_is_quarantined_before_a_stamp_overrules_it() {
         let damaged = box_of(pool, bucket, Replica::B);
         wipe_slot(pool, &damaged, bucket);
         restart(pool, [&box_of(pool, bucket, Replica::A)]);
+        trust(pool, &box_of(pool, bucket, Replica::A));
         let slot = slot_on(pool, &damaged, bucket);
         let was_quarantined = Rc::new(Cell::new(false));
         let noted = was_quarantined.clone();

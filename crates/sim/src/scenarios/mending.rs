@@ -164,7 +164,9 @@ fn a_writer_in_doubt_distrusts_a_primary_that_was_repaired_during_a_rejoin() {
                 swapped.await?;
                 let damage = if leaves_evidence { spoil_head } else { wipe_slot };
                 damage(pool, &box_of(pool, bucket, primary), bucket);
-                restart(pool, &followers.map(|replica| box_of(pool, bucket, replica)));
+                let followers = followers.map(|replica| box_of(pool, bucket, replica));
+                restart(pool, &followers);
+                followers.iter().for_each(|model| trust(pool, model));
                 start_dogged_mender(pool, |config| config.scrub_rest = ms(100));
                 world.sleep(ms(500)).await;
                 if leaves_evidence {

@@ -23,6 +23,7 @@ fn only_an_operator_gives_up_a_box_that_a_damaged_bucket_needs() {
                 world.sleep(ms(2000)).await;
                 if comes_back {
                     leaving.boot(world);
+                    trust(pool, &leaving);
                     recovers(pool).await?;
                     return has_left(pool, &leaving).await;
                 }

@@ -177,6 +177,39 @@ fn without_the_catalog_only_boxes_that_went_down_together_are_believed() {
     });
 }
 
+/// Both boxes that are left have restarted, and one has the last stamp of all. But the other had gone before.
+#[test]
+fn boxes_that_went_down_one_after_the_other_have_had_no_power_loss() {
+    play_on(believing, async |pool, caller| {
+        box_of(pool, Bucket::default(), Replica::B).lose_power(&pool.world);
+        pool.world.sleep(ms(1100)).await;
+        kill_all(pool, Role::Mender);
+        let scene = miss_a_write(pool, &caller, 300).await?;
+        kill_all(pool, Role::Server);
+        scene.restart_on_the_image(pool);
+        scene.lagging.boot(&pool.world);
+        pool.start(Role::Mender);
+        read_and_recover(pool, &scene).await
+    });
+}
+
+#[test]
+fn two_boxes_serve_after_a_power_loss_whether_the_third_went_before_it_or_in_it() {
+    for head_start in [0, 2000] {
+        play_on(believing, async move |pool, caller| {
+            let boxes = &pool.network.boxes;
+            done(put(pool, &caller, 0).await)?;
+            pool.world.sleep(ms(500) + pool.world.dice.up_to(ms(200))).await;
+            boxes[0].lose_power(&pool.world);
+            pool.world.sleep(ms(head_start)).await;
+            [Role::Server, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
+            restart(pool, &boxes[1..]);
+            pool.start(Role::Mender);
+            is_served(pool).await
+        });
+    }
+}
+
 #[test]
 fn a_disk_that_its_box_knows_for_a_copy_is_not_believed() {
     play_on(believing, async |pool, caller| {
