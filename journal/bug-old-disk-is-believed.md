@@ -26,22 +26,31 @@ A disk is not believed while the map has a doubt about it. The doubt outlasts re
 
 | doubt | how it is found | test, in `old_disks.rs` |
 |---|---|---|
-| accused | Each node remembers its last swap that raised a rank on each box, and looks for it when it connects, also before the box is open. | `a_server_exposes_an_image_that_lacks_its_write` |
+| accused | For each box, each node remembers its last swap that raised a rank, and the ranks that it last read in up to 32 buckets. It looks for them when it connects, also before the box is open. | `a_server_exposes_an_image_that_lacks_its_write`, and the one after it |
 | copied | The boot id carries a hash of the file's inode and time of birth, and of a QEMU generation id where that can be read. | `a_disk_that_its_box_knows_for_a_copy_is_not_believed` |
-| unwatched | No mender lost the box just after stamping it, and it did not go down with all others. | `a_stamp_from_a_time_without_a_mender_is_not_believed`, and the two after it |
+| unwatched | No mender lost the box just after stamping it, and it did not go down with all others. | `a_stamp_from_a_time_without_a_mender_is_not_believed`, and the three after it |
+
+A doubted disk does not count beside a damaged bucket either. It is quarantined there, as under `--require-third`.
+A leader that loses its majority tells the catalog which boxes it saw go. Otherwise its standby would refuse the plainest case, in which two boxes are killed and one is started again.
 
 An unwatched disk is still believed if the third replica has been given up, or is back and known to be old: no wait could add anything.
 
 A belief sets the third box aside in the map, so that no step reaches it. Until it has been compared, a bucket keeps in its view history the last state from before the belief. If the third box holds a higher one as a follower,
-that was committed and is lost. The box is then kept until `drop-copy`. Test: `the_third_box_is_kept_when_it_shows_that_a_belief_was_wrong`.
+or as a primary with a commit note, that was committed and is lost. The box is then kept until `drop-copy`. Test: `the_third_box_is_kept_when_it_shows_that_a_belief_was_wrong`.
 
 **What it cost.** Keys wait for an operator after three faults at once, such as a mender and two boxes. A lease takes some round trips more to claim. After a belief the third box is read once more before it serves,
-and until then buckets keep their view history. The map and scratch have new fields. No call sends another verb.
+and until then buckets keep their view history. The map and scratch have new fields. No call sends another verb. The commit note, which is written only while a follower is out, is now flushed.
+A get stores what it has read in a small table. None of this was measured.
 
 **What is left.**
-- Servers do not leave what they know on other boxes, and a server knows only of its own writes. So a writer that dies takes its evidence along.
-- What the third box holds as a *primary* may never have been acknowledged, as after any power loss. If all lost writes are of that kind, or if one of the other two is out when it returns, nothing is reported.
-- If the third box is up but a bucket on it is damaged beyond its rank, an unwatched disk still counts there. To refuse means a quarantine, which only `salvage` ends.
+- A server's evidence dies with it, for it leaves none on other boxes. One that only read the write forgets it once it reads another bucket with the same place in its table.
+- A witness counts once it has spoken. The mender waits for that, but a box that wakes with its boot id may serve a server that knows nothing until one that knows has connected.
+- A mender that is cut off from one box, or paused for up to 3 s amid a verb to it, takes that for having seen it go. A box that went less than three rounds of stamps before the mender passes for part of a power loss.
+- What the third box holds as a primary without a commit note may never have been acknowledged, and is not reported. Nor is a write to a bucket that has not been written since, if one of the other two boxes is out when the third returns.
 - An election goes by stamps alone, so a doubted disk still votes on the map.
 
 **What failed.** To accuse by a flag that the mender clears: a late accuser undid the operator's word. An accusation now carries the version of the map under which the swap was made.
+
+To take it for a power loss whenever all boxes that answer have restarted. The box with the highest stamp then always passed, though the other had gone long before.
+
+To put the hash of the medium in the upper half of the boot id. A card's addresses come from there, and a frame for an earlier boot then hit once in 256 restarts.
