@@ -161,7 +161,7 @@ fn large_transactions_of_one_server_keep_their_line() {
         // A transaction then makes one call at a time.
         (recipe.client.calls_max, recipe.client.timeout) = (16, ms(60_000));
     };
-    play_on_seeds(3, adjust, async |pool, Caller { server, .. }| {
+    play_on_seeds(20, adjust, async |pool, Caller { server, .. }| {
         kill_all(pool, Role::Mender);
         let set_many = async |first: usize| {
             let keys = Vec::from_iter((first..100).map(|number| format!("k{number:02}")));
