@@ -30,5 +30,19 @@ rounds in another way. So `numbers.rs` has it once more.
 - A status or an error that a script returned was cut at 1 KiB, in silence.
 - The wrappers of the string library put their own line into an error. Such a script now goes to the slow lane, which has no such wrappers.
 
-**What still differs.** What `getmetatable` says of strings and libraries, for it must hide theirs. A reply that is nested more than 64 deep has an error at that depth. Some calls that lack an
-argument, such as `rawset(t, k)`, succeed. The wording of errors that Lua's other libraries raise, and the order of `pairs` over keys of 32 bytes or more. Both also differ between releases of Redis.
+**A third attack** stored the outcome of 150 odd calls.
+
+- **`INCRBYFLOAT` lost digits in silence.** Adding 0 to 9007199254740993 stored 9007199254740992, for it had 53 bits where Redis has 64. `floats.rs` now rounds as x86-64 does.
+  The cost is Redis's noise in the last places: 1000.1 + 0.1 was 1000.2, and is 1000.19999999999999996. Test: `sums_of_floats_are_stored_as_in_valkey`.
+- `getmetatable` said `false` of strings and libraries, and `rawset`, `rawget`, `xpcall` and `redis.set_repl` took calls that Redis refuses. Each let a script take another branch. They are
+  now as in Redis, or end the script.
+
+**What differs and does no harm.** A reply that is nested more than 64 deep has an error at that depth. `pairs` takes keys of 32 bytes or more in another order; Redis 7.0 and Valkey differ in that too.
+
+## Open
+
+A script that catches an error of a library gets other words than in Redis, and may store them. Test, expected to fail: `an_error_of_a_library_is_stored_in_the_words_of_redis`.
+
+- Redis's text has the script's line and the name by which it called the function. Ours are written or wrapped in Lua, so that the clock covers them, and a tail call to Lua leaves no trace of either.
+- To end the script would break `pcall(cjson.decode, redis.call('GET', key))` on an absent key, which is common and never looks at the text.
+- Not tried: to send such a script to the slow lane, and give that Redis's own libraries in C.

@@ -11,7 +11,8 @@ use bytes::{BufMut, Bytes};
 use client::{VALUE_BYTES_MAX, ValueKind};
 use indexmap::IndexMap;
 
-use super::strings::{BEYOND_FLOATS, OVERFLOW, add_floats, float};
+use super::floats::{BEYOND_FLOATS, Float};
+use super::strings::OVERFLOW;
 use crate::draft::{Draft, Value};
 use crate::glob::{self, Glob};
 use crate::reply::{Answer, REPLY_BYTES_MAX, Reply, integer, quoted};
@@ -172,14 +173,14 @@ pub fn increment(draft: &mut Draft, words: &[Bytes]) -> Answer {
 }
 
 pub fn increment_float(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    let step = float(&words[3])?;
+    let step = Float::parse(&words[3])?;
     if step.is_infinite() {
         return Err(Reply::fixed_error("ERR value is NaN or Infinity"));
     }
     let mut fields = read_all(draft, &words[1])?;
-    let old = fields.get(&words[2]).map_or(Ok(0.0), |old| float(old));
+    let old = fields.get(&words[2]).map_or(Ok(Float::default()), |old| Float::parse(old));
     let no_float = Reply::fixed_error("ERR hash value is not a float");
-    let sum = add_floats(old.map_err(|error| if error == BEYOND_FLOATS { error } else { no_float })?, step)?;
+    let sum = old.map_err(|error| if error == BEYOND_FLOATS { error } else { no_float })?.plus(step)?;
     fields.insert(words[2].clone(), sum.clone());
     write(draft, &words[1], &fields)?;
     Ok(Reply::Bulk(sum))

@@ -6,6 +6,7 @@
 pub mod cluster;
 mod config;
 pub mod expiry;
+mod floats;
 pub mod hashes;
 pub mod info;
 mod inspect;
@@ -337,7 +338,7 @@ fn is_own_limit(reply: &Reply) -> bool {
     [
         Reply::TOO_LARGE,
         strings::TOO_LONG,
-        strings::BEYOND_FLOATS,
+        floats::BEYOND_FLOATS,
         hashes::TOO_LARGE,
         expiry::TOO_LATE,
         glob::TOO_LONG,

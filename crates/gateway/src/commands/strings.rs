@@ -4,6 +4,7 @@ use bytes::Bytes;
 use client::{Expiry, VALUE_BYTES_MAX, ValueKind};
 
 use super::expiry::{Clock, set_deadline};
+use super::floats::Float;
 use super::subcommand::bad_subcommand;
 use crate::draft::{Draft, Value};
 use crate::reply::{Answer, REPLY_BYTES_MAX, Reply, integer, quoted};
@@ -12,9 +13,6 @@ use crate::words::lowercase;
 pub const OVERFLOW: Reply = Reply::fixed_error("ERR increment or decrement would overflow");
 pub const TOO_LONG: Reply =
     Reply::fixed_error("ERR string exceeds maximum allowed size (proto-max-bulk-len)");
-pub const BEYOND_FLOATS: Reply = Reply::fixed_error("ERR a float must be decimal, and below 1.8e308");
-/// As in Redis.
-const FLOAT_BYTES_MAX: usize = 5 << 10;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Only<'a> {
@@ -254,35 +252,10 @@ pub fn increment(draft: &mut Draft, words: &[Bytes]) -> Answer {
 
 pub fn increment_float(draft: &mut Draft, words: &[Bytes]) -> Answer {
     let old = draft.get_string(&words[1])?;
-    let before = old.as_ref().map_or(Ok(0.0), |old| float(&old.bytes))?;
-    let sum = add_floats(before, float(&words[2])?)?;
+    let before = old.as_ref().map_or(Ok(Float::default()), |old| Float::parse(&old.bytes))?;
+    let sum = before.plus(Float::parse(&words[2])?)?;
     draft.put(&words[1], sum.clone(), old.and_then(|old| old.expires_at_ms));
     Ok(Reply::Bulk(sum))
-}
-
-pub fn float(word: &[u8]) -> Result<f64, Reply> {
-    let short = Some(word).filter(|word| word.len() <= FLOAT_BYTES_MAX);
-    let text = short.and_then(|word| str::from_utf8(word).ok()).unwrap_or_default();
-    match (text.parse::<f64>(), text.trim_start_matches(['+', '-']).as_bytes()) {
-        (Err(_), [b'0', b'x' | b'X', ..]) => Err(BEYOND_FLOATS),
-        (Ok(number), [b'0'..=b'9' | b'.', ..]) if number.is_infinite() => Err(BEYOND_FLOATS),
-        (Ok(number), _) if !number.is_nan() => Ok(number),
-        _ => Err(Reply::fixed_error("ERR value is not a valid float")),
-    }
-}
-
-/// The sum, as text.
-pub fn add_floats(before: f64, step: f64) -> Result<Bytes, Reply> {
-    if before.is_finite() && step.is_finite() && (before + step).is_infinite() {
-        return Err(BEYOND_FLOATS);
-    }
-    // Redis's wider floats hide the binary rounding in 0.1 + 0.2. Here, a sum is rounded to the decimal
-    // places of its terms instead.
-    let places = |term: f64| term.to_string().split_once('.').map_or(0, |(_, fraction)| fraction.len());
-    let sum = float(format!("{:.*}", places(before).max(places(step)).min(17), before + step).as_bytes());
-    let not_finite = Reply::fixed_error("ERR increment would produce NaN or Infinity");
-    let sum = sum.ok().filter(|sum| sum.is_finite()).ok_or(not_finite)?;
-    Ok(Bytes::from(if sum == 0.0 { "0".to_string() } else { sum.to_string() }))
 }
 
 pub fn delete(draft: &mut Draft, words: &[Bytes]) -> Answer {

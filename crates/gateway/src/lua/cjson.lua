@@ -63,6 +63,8 @@ local function only(...)
 end
 
 return {
+  _NAME = "cjson",
+  _VERSION = "2.1.0",
   null = host.null,
   encode = function(...) return encode(only(...), 1) end,
   decode = function(...)

@@ -34,6 +34,8 @@ local function pack(parts, value, depth)
 end
 
 return {
+  _NAME = "cmsgpack",
+  _VERSION = "lua-cmsgpack 0.4.0",
   pack = function(...)
     if select("#", ...) == 0 then error("MessagePack pack needs input.", 2) end
     local parts, values = {}, { ... }

@@ -236,7 +236,14 @@ function redis.sha1hex(...)
 end
 
 function redis.replicate_commands() return true end
-function redis.set_repl() end
+
+function redis.set_repl(...)
+  if select("#", ...) ~= 1 then error({ err = "ERR redis.set_repl() requires one argument." }) end
+  local flags = tonumber((...)) or 0
+  if not (-1 < flags and flags < 4) then
+    error({ err = "ERR Invalid replication flags. Use REPL_AOF, REPL_REPLICA, REPL_ALL or REPL_NONE." })
+  end
+end
 
 -- A script may run several times, so what it logged would mislead.
 function redis.log(level, ...)
@@ -249,7 +256,7 @@ function redis.setresp(version)
   if tonumber(version) ~= 2 then refuse("scripts see replies only as in RESP2") end
 end
 
-local globals = pick(_G, "_VERSION assert error getmetatable ipairs rawequal select setmetatable tonumber tostring type")
+local globals = pick(_G, "_VERSION assert error ipairs rawequal select setmetatable tonumber tostring type")
 
 -- Redis has these globals, so a script must not learn that they are absent.
 local LACKING = {}
@@ -274,18 +281,27 @@ local function as_text(succeeded, ...)
   return false, problem, text
 end
 
-function globals.pcall(...) return as_text(try(...)) end
-function globals.xpcall(body, handler) return handle(handler, try(body)) end
-function globals.rawget(subject, key)
-  if subject == globals._G then refuse_lacking(key) end
-  return rawget(contents(subject), key)
+function globals.pcall(body, ...) return as_text(try(body, ...)) end
+function globals.xpcall(body, ...)
+  if select("#", ...) == 0 then error("bad argument #2 to 'xpcall' (value expected)", 2) end
+  return handle((...), try(body))
+end
+function globals.getmetatable(...)
+  local subject = ...
+  if type(subject) == "string" or subject == globals._G then refuse("scripts cannot see this metatable") end
+  if frozen[subject] then return nil end
+  return getmetatable(...)
+end
+function globals.rawget(subject, ...)
+  if subject == globals._G then refuse_lacking((...)) end
+  return rawget(contents(subject), ...)
 end
 function globals.next(subject, key) return next(contents(subject), key) end
 function globals.pairs(subject)
   if frozen[subject] then return globals.next, subject, nil end
   return pairs(subject)
 end
-function globals.rawset(subject, key, value) return rawset(changeable(subject), key, value) end
+function globals.rawset(subject, ...) return rawset(changeable(subject), ...) end
 
 -- Lua's own check of the range overflows, and it then writes beyond its stack.
 function globals.unpack(list, first, last)

@@ -163,6 +163,40 @@ fn scripts_answer_and_store_as_in_valkey() {
     assert!(differences.is_empty(), "{differences}");
 }
 
+/// On other machines, Valkey's floats have another width.
+#[cfg(target_arch = "x86_64")]
+#[test]
+fn sums_of_floats_are_stored_as_in_valkey() {
+    let Some((mut pool, reference)) = start() else { return };
+    let gateway = spawn_gateway(&mut pool, &["--timeout-ms", "80000"]);
+    let mut random = SmallRng::seed_from_u64(5);
+    // The first is beyond 53 bits. Some lie halfway between two floats, or between two ways to write a sum.
+    let past_a_tie = format!("18446744073709551617.{}1", "0".repeat(400));
+    let edges = "9007199254740993 18446744073709551617 -18446744073709551619 0.000003814697265625 0.1 -.1 1000.1 \
+        5. -0 0e99999999999 +1E+2 5e-18 -4e-18 1e-320 1e307 -1e307";
+    let edges = Vec::from_iter(edges.split(' ').chain([&past_a_tie[..]]));
+    let mut term = || {
+        let mut digits = || random.random::<u64>() >> random.random_range(0..64);
+        let (whole, fraction, exponent) = (digits(), digits(), random.random_range(-40..10));
+        match random.random_range(0..4) {
+            0 => edges.choose(&mut random).unwrap().to_string(),
+            1 => format!("{whole}.{:02}", fraction % 100),
+            2 => format!("-{whole}.{fraction}"),
+            _ => format!("{whole}.{fraction}e{exponent}"),
+        }
+    };
+    let mut wires = [&gateway, &reference].map(|address| Wire::connect(address));
+    for _ in 0..500 {
+        let mut commands = vec![format!("SET k {}", term()), format!("HSET h f {}", term())];
+        commands.extend(
+            (0..3).flat_map(|_| ["INCRBYFLOAT k", "HINCRBYFLOAT h f"]).map(|add| format!("{add} {}", term())),
+        );
+        commands.extend(["GET k", "HGET h f"].map(String::from));
+        let [ours, theirs] = wires.each_mut().map(|wire| wire.pipeline(&commands));
+        assert_eq!(ours, theirs, "{commands:?}");
+    }
+}
+
 #[test]
 fn a_transaction_loads_and_flushes_scripts_in_its_order() {
     let Some((mut pool, reference)) = start() else { return };
