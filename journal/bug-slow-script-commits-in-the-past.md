@@ -27,6 +27,12 @@ Test: `a_transaction_does_not_rest_on_a_key_that_has_expired_since`.
 2 took effect in 20 s, where 28 would fit. Now a slow script waits for a rival that shows life until its own deadline, unless each has what the other needs. Then 21 did.
 Test: `slow_updates_that_crowd_one_key_do_not_abort_each_other`.
 
+**So is a deadline that the transaction sets itself.** `SET hold 1 PXAT end`, and then `EXISTS hold`, told a script that the end had not come, and closed nothing. Now a transaction across
+tags that is told so closes its keys. Test: `a_transaction_does_not_rest_on_a_deadline_that_has_passed_since`.
+
+**A slow script was answered after up to four timeouts.** Its tries on the serving thread now wait for other slow scripts, and each had a timeout of its own. With four gateways' scripts on one
+key, one took 3.4 s. Now all count from the first. So a script that has waited long is refused where it used to be late. Test: `a_slow_script_is_answered_within_one_timeout`.
+
 ## Open
 
 An update of one tag is one write. It reads the clock just before that is sent, and boxes have no clock. If its server or link stalls there, a get at a later time can miss a write that then takes effect.

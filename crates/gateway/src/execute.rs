@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use client::{Expiry, Increment, ValueKind, Version};
+use fabric::Time;
 
 use smallvec::SmallVec;
 
@@ -67,20 +68,24 @@ pub async fn alone(store: &Store, request: &Request) -> Answer {
 async fn in_own_update(store: &Store, request: &Request) -> Answer {
     let requests = std::slice::from_ref(request);
     let keys = distinct(request.keys());
-    let owned = request.clone();
-    match store.update_any(needs_of(requests), &keys, move |draft| owned.apply(draft)).await? {
-        Reply::Deferred => {
-            Ok(Box::pin(slow_lane::run(store, &requests.into(), &keys, |_| Ok(()))).await?.remove(0))
-        }
+    let (owned, began_at) = (request.clone(), store.worker.now());
+    match store.update_any(needs_of(requests), &keys, None, move |draft| owned.apply(draft)).await? {
+        Reply::Deferred => Box::pin(in_slow_lane(store, request, began_at)).await,
         reply => Ok(reply),
     }
+}
+
+/// For a script whose first try began at `began_at`.
+async fn in_slow_lane(store: &Store, request: &Request, began_at: Time) -> Answer {
+    let (requests, keys) = (Arc::from([request.clone()]), distinct(request.keys()));
+    Ok(slow_lane::run(store, &requests, &keys, Some(began_at), |_| Ok(())).await?.remove(0))
 }
 
 /// Runs commands on one tag in their order, in as few calls as it can.
 pub async fn folded(store: &Store, requests: Vec<Request>) -> Vec<Reply> {
     let mut replies = Vec::with_capacity(requests.len());
     while requests.len() - replies.len() > 1 {
-        let rest = &requests[replies.len()..];
+        let (rest, began_at) = (&requests[replies.len()..], store.worker.now());
         let leading = if are_gets_and_sets(rest) {
             Box::pin(gets_and_sets(store, rest)).await
         } else {
@@ -88,7 +93,9 @@ pub async fn folded(store: &Store, requests: Vec<Request>) -> Vec<Reply> {
         };
         match leading {
             // The first is a script for the slow lane.
-            Ok(leading) if leading.is_empty() => replies.push(Reply::of(alone(store, &rest[0]).await)),
+            Ok(leading) if leading.is_empty() => {
+                replies.push(Reply::of(Box::pin(in_slow_lane(store, &rest[0], began_at)).await))
+            }
             Ok(leading) => replies.extend(leading),
             // The pool did not answer, and would not answer the rest either.
             Err(error) if error.is_unavailable_or_unknown() => replies.resize(requests.len(), error),

@@ -63,21 +63,22 @@ fn first_try(requests: &[Request], draft: &mut Draft, writes: bool) -> Result<Fi
 }
 
 /// Runs `requests` as one atomic step on `keys`, which are sorted and distinct. An error from `precondition`
-/// ends it, and is the answer.
+/// ends it, and is the answer. If they have been tried already, their time runs from `waited_since`.
 pub async fn run(
     store: &Store,
     requests: &Arc<[Request]>,
     keys: &[Bytes],
+    waited_since: Option<Time>,
     precondition: impl Fn(&Draft) -> Result<(), Reply> + Clone + Send + Sync + 'static,
 ) -> Result<Vec<Reply>, Reply> {
-    let began_at = store.worker.now();
+    let began_at = waited_since.unwrap_or_else(|| store.worker.now());
     let helpers = &store.worker.shared.helpers;
     let job = |snapshot| Job::new(requests, keys, &snapshot, store.worker.shared.thread_memory.job_bytes);
     let needs = needs_of(requests);
     let writes = needs.access == Access::Write && !keys.is_empty();
     let (check, owned) = (precondition.clone(), requests.clone());
     let change = move |draft: &mut Draft| check(draft).and_then(|()| first_try(&owned, draft, writes));
-    match store.update_any(needs, keys, change).await?? {
+    match store.update_any(needs, keys, waited_since, change).await?? {
         FirstTry::Done(replies) => return Ok(replies),
         FirstTry::TooSlow(Some(snapshot)) => {
             let turn = store.wait(began_at, helpers.turn(), NO_TURN).await?;

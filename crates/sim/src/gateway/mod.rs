@@ -6,6 +6,7 @@
 mod deadlines;
 mod handover;
 mod order;
+mod slow_scripts;
 
 use std::cell::{Cell, RefCell};
 use std::io;

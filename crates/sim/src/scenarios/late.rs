@@ -41,6 +41,27 @@ fn a_transaction_does_not_rest_on_a_key_that_has_expired_since() {
     });
 }
 
+/// So a script does that gives a key a deadline, and looks whether the key is still there.
+#[test]
+fn a_transaction_does_not_rest_on_a_deadline_that_has_passed_since() {
+    play_on(be_patient, async |pool, Caller { server, .. }| {
+        kill_all(pool, Role::Mender);
+        for nth in 1..=SWAPS_MIN {
+            said(server.delete("{b}est").await)?;
+            let end_ms = server.unix_ms() + 200;
+            let bid = move |update: &mut Update| {
+                if !update.has_passed(Some(end_ms)) {
+                    update.put("{b}est", "1");
+                }
+            };
+            let bid = async move |server: Server| server.update(["auction", "{b}est"], bid).await;
+            let bidder = Sleeper::begin(pool, nth, ms(400), bid).await?;
+            count_after_the_end(pool, &server, bidder.outcome(pool)).await?;
+        }
+        Ok(())
+    });
+}
+
 /// The bidder falls asleep just before its swap leaves. See "Known issues" in the README.
 #[test]
 #[should_panic(expected = "a bid took effect after the end")]
