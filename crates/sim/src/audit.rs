@@ -302,7 +302,7 @@ impl Observer for Auditor {
         let is_damaged = |address| target.is_damage(address, target.word(address));
         let verdict = match (verb, place) {
             // No step gets to a closed box. A server that looks there for what it has seen may meet a format, and checks.
-            (Verb::Read { .. }, _) if !anatomy.shown().is_open() => Ok(()),
+            (Verb::Read { .. } | Verb::Flush { .. }, _) if !anatomy.shown().is_open() => Ok(()),
             (Verb::Read { .. }, Place::Heap { segment, .. }) if by_server && !excused => {
                 let freed = anatomy.holes(segment, word_of(segment)).iter().any(|hole| overlap(hole, &bytes))
                     || overlap(&anatomy.index_span(), &bytes);

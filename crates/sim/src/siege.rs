@@ -111,6 +111,7 @@ pub async fn answer_doubts(pool: &Pool, third: &str) -> String {
         let is_let_in = |member: &Member| {
             pool.network.boxes.iter().any(|it| member.admits(it.greeting().boot) && pool.map_on(it).is_some())
         };
+        let mut doubted = Vec::new();
         for (_, member) in map.members().filter(|(_, member)| member.address != third && is_let_in(member)) {
             let has_cause = match member.doubt {
                 None => continue,
@@ -121,10 +122,14 @@ pub async fn answer_doubts(pool: &Pool, third: &str) -> String {
             if !has_cause {
                 return format!("{} is doubted for no reason", member.address);
             }
-            let trusted =
-                mender::admin::trust_disk(pool.operator(), &pool.addresses(), &member.address).await;
-            pool.count("disks trusted", trusted.is_ok().into());
+            doubted.push(&*member.address);
         }
+        // All at once, for each command first waits two seconds for a box that hangs.
+        let trust = async |address| {
+            let trusted = mender::admin::trust_disk(pool.operator(), &pool.addresses(), address).await;
+            pool.count("disks trusted", trusted.is_ok().into());
+        };
+        futures::future::join_all(doubted.into_iter().map(trust)).await;
     }
 }
 
