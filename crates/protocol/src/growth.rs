@@ -17,6 +17,10 @@
 //!
 //! **The child begins where the parent ended.** So the keys that move never change in the parent after it is frozen.
 //! The birth is a write on top of an unborn state, and only one such write can be committed.
+//!
+//! **Any two replicas show a doubling that has keys.** Nobody bears a child or gives it keys before they have seen the
+//! doubling **announced**: some child of it has a committed state, if only an empty, unborn one. So if its map is lost,
+//! whether it is taken up cannot depend on which two replicas are searched, unless it holds nothing.
 
 use serde::{Deserialize, Serialize};
 

@@ -20,6 +20,8 @@ const ROUND_BYTES_MAX: u64 = 1 << 20;
 pub struct Split {
     /// A large round has run out of time.
     is_slow: bool,
+    /// Some child of this doubling is known to have a committed state. Until then, a round moves no keys.
+    pub(crate) is_announced: bool,
     child: Bucket,
     /// The level that adds the child.
     level: u8,
@@ -50,7 +52,7 @@ impl Load {
 
 impl Split {
     pub fn new(child: Bucket, level: u8) -> Split {
-        Split { is_slow: false, child, level, taken: None }
+        Split { is_slow: false, is_announced: true, child, level, taken: None }
     }
 
     pub fn is_born(&self) -> bool {
@@ -90,12 +92,16 @@ pub async fn freeze(step: &Step, split: &Split) -> Result<Load, Fault> {
         None => Box::pin(reach(step, Rank { view: step.group().generation().first_view(), seq: 0 })).await?,
     };
     let frozen = Frozen::shown_by(&step.heard(), state.rank).ok_or(Fault::Raced)?;
+    let is_slow = split.is_slow || step.is_hauling();
+    if !split.is_announced {
+        let (entries, blobs) = Default::default();
+        return Ok(Load { frozen, entries, blobs, is_last: false, is_slow, needs_shedding: false });
+    }
     let needs_shedding = state.entries.iter().any(|entry| split.moves(step, entry));
 
     let mut entries = Vec::new();
     let mut is_last = true;
     let mut bytes = 0;
-    let is_slow = split.is_slow || step.is_hauling();
     let round_bytes = (2 * step.geometry().part_bytes()).max(if is_slow { 0 } else { spare_bytes(step) });
     // A value moves together with its intent, which keeps it from expiring.
     let is_due = |entry: &&Entry| split.moves(step, entry) && !split.has_moved(step, entry);
@@ -136,7 +142,7 @@ pub async fn bear(step: &Step, split: &Split, load: &Load, tier: Tier) -> Result
     let is_unborn = step.is_unborn(state.rank, state.unborn);
     let taken = Taken::shown_by(&step.heard(), state.rank, is_unborn).ok_or(Fault::Raced)?;
     let keys = state.entries.iter().map(|entry| entry.fingerprint).collect();
-    Ok(Split { taken: Some((taken, keys)), is_slow: load.is_slow, ..*split })
+    Ok(Split { taken: Some((taken, keys)), is_slow: load.is_slow, is_announced: true, ..*split })
 }
 
 /// Drops from the parent what its child has taken. If it `renews`, it also copies the first value that stays. That only
