@@ -11,9 +11,12 @@ time while it gets on. That also serves the vetting of an old disk, `check`, the
 
 **Cost.** A read of more than 1 MiB from one bucket takes a round trip for each MiB.
 
+**At 5 Mbit/s it still never ended.** The first batch alone kept the link busy for longer than the mender tries a job, so each try began anew behind the last one's reads.
+Now mending begins with four parts, or with one once a read has run out of time, and no batch is larger than those before it together. That costs mending three more round trips for a large bucket.
+Tests: `a_large_bucket_is_rebuilt_over_a_link_that_crawls`, and `…_both_ways`.
+
 **What is left.** The copy is still written as one swap. It lands after its step has ended, unless a grace revokes the lease first. So a link must carry a bucket between two such graces.
-Each step also reads the header again, behind the batch that the last one gave up. With time for only ten parts in a step, about 5 Mbit/s, the rebuild never ends:
-`a_large_bucket_is_rebuilt_over_a_link_that_crawls` is expected to fail. Handing on the header too, and smaller batches, are left to try.
+A step must also have time for the header and one part.
 Boxes below 512 MiB have a smaller reserve, and so smaller rounds.
 
 **Not chosen.** A longer step holds up grace, and only moves the limit.

@@ -28,14 +28,22 @@ impl Step {
         SLOW_BATCH_PARTS * self.geometry().part_bytes()
     }
 
-    /// Whatever has been asked for when a step ends keeps the link busy in vain.
-    pub(crate) fn batch_bytes(&self) -> usize {
+    /// Whatever has been asked for when a step ends keeps the link busy in vain, and the next steps wait behind it.
+    /// So where that matters, a batch is no larger than the `read_bytes` of those before it.
+    pub(crate) fn batch_bytes(&self, read_bytes: usize) -> usize {
         let geometry = self.geometry();
+        let bytes_max = geometry.value_bytes_max() + geometry.part_bytes();
         if self.is_hauling() {
-            self.small_read_bytes()
+            read_bytes.clamp(geometry.part_bytes(), self.small_read_bytes())
+        } else if self.haul.borrow().is_wary {
+            read_bytes.clamp(self.small_read_bytes(), bytes_max)
         } else {
-            geometry.value_bytes_max() + geometry.part_bytes()
+            bytes_max
         }
+    }
+
+    pub(crate) fn be_wary(&self) {
+        self.haul.borrow_mut().is_wary = true;
     }
 
     pub(crate) fn note_slow_read(&self) {

@@ -102,6 +102,8 @@ pub struct Step {
 pub struct Haul {
     /// One of them has got no answer in time, in this step or an earlier one.
     pub(crate) is_slow: bool,
+    /// No caller waits, so they begin small.
+    pub(crate) is_wary: bool,
     /// The blobs that were found sound, by box and address.
     pub(crate) checked: Vec<(BoxId, Entry)>,
     /// Between two steps, the blobs.

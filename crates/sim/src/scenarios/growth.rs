@@ -174,17 +174,22 @@ fn a_large_bucket_is_split_in_few_rounds() {
 /// The mender's link is so slow that the values take more than a step.
 #[test]
 fn a_large_bucket_is_rebuilt_over_a_slow_link() {
-    rebuilds_a_large_bucket(10);
+    rebuilds_a_large_bucket(10, false);
 }
 
-/// A step has time for ten values. Each new one reads the header again, behind what those before it have asked for.
+/// A step has time for ten values. Each new one waits behind what those before it have asked for.
 #[test]
-#[should_panic(expected = "the replica is never rebuilt")]
 fn a_large_bucket_is_rebuilt_over_a_link_that_crawls() {
-    rebuilds_a_large_bucket(30);
+    rebuilds_a_large_bucket(30, false);
 }
 
-fn rebuilds_a_large_bucket(value_ms: usize) {
+/// The copy then takes four steps' time on its way.
+#[test]
+fn a_large_bucket_is_rebuilt_over_a_link_that_crawls_both_ways() {
+    rebuilds_a_large_bucket(30, true);
+}
+
+fn rebuilds_a_large_bucket(value_ms: usize, both_ways: bool) {
     let adjust = |recipe: &mut Recipe| {
         one_roomy_bucket(recipe);
         // Only a card can be made late.
@@ -196,9 +201,13 @@ fn rebuilds_a_large_bucket(value_ms: usize) {
         let busy_until = RefCell::new(BTreeMap::new());
         pool.network.delay(move |access| {
             let heap = plan.segment_start(0)..plan.segment_start(plan.segments);
-            let Verb::Read { address, length, .. } = access.verb else { return None };
+            let (address, length) = match access.verb {
+                Verb::Read { address, length, .. } => (address, length),
+                Verb::Write { address, bytes, .. } if both_ways => (address, bytes.len() as u32),
+                _ => return None,
+            };
             (heap.contains(&address) && is_from(access, Role::Mender)).then(|| {
-                // Each read waits for those before it.
+                // Each verb waits for those before it.
                 let mut busy_until = busy_until.borrow_mut();
                 let until = busy_until.entry(access.target.address.clone()).or_insert(world.now());
                 *until = world.now().max(*until) + ms(value_ms) * length / plan.geometry.part_bytes() as u32;
