@@ -25,14 +25,39 @@ doubled its partition, the box that it left must be stopped first, or the partit
 
 The first costs those boxes a catching up, and the third a read for each such head.
 
-## What is left
+## Two recoveries from one map
 
-**A forgotten move.** The new map names the boxes that a replica has left. Each box's table of arrays names the partitions that it holds, and when each replica was born,
-so `recover-map` could follow moves too. It would have to tell a finished move from an abandoned one, which only the map records. That has not been built.
+**How it showed.** A child was on one replica only. The first recovery searched the other two, gave the doubling up, and the parent took writes. Every map
+after its own was then lost too. The second searched the replica with the child, took the doubling up, and the child hid those writes.
 
-**Two recoveries from one map.** A child is on one replica only. The first recovery searches the other two, gives the doubling up, and the parent takes writes. Every map
-after its own is then lost too. The second searches the replica with the child, takes the doubling up, and the child hides those writes.
-Two replicas look the same if the first recovery had taken the doubling up, and one of the two lags. Two cures were worked out, and neither has been built:
+**Cause.** What a recovery made of a doubling depended on which two replicas it searched.
 
-- Count such a child only if two replicas show it. The partition then needs its third box, which may be gone for good, and a third recovery defeats it again.
-- Let each state say under which level it was written, and go by the latest. That is sound, and needs bits that a folded head and a summary do not have.
+**Fix.** A doubling is *announced* before any child is born or gets keys: a node that has not yet seen a committed child of it first commits an empty, unborn one.
+So any two replicas show a doubling that has keys, and one that only the third shows may be given up or taken up alike. That holds for any number of recoveries.
+It does not if both replicas also lose the announcement.
+
+**Test.** `a_second_recovery_does_not_take_up_a_doubling_that_the_first_has_given_up`, `a_second_recovery_may_take_up_a_doubling_that_has_no_keys`.
+
+**Cost.** One more write for those splits of a partition that a node begins before its first has been committed.
+
+**Not taken.** Counting a child only if two replicas show it needs the third box. A level in each state needs bits that a folded head and a summary do not have.
+
+## A forgotten move
+
+**How it showed.** The new map named the boxes that a replica had left. Its keys were refused, or lost their latest writes, though the boxes that it had moved to were up.
+
+**Cause.** Only the map told a finished move from an abandoned one, and which position it was for.
+
+**Fix.** When a move has ended, the mender writes a *deed* for the new array: its position, and the generation. `recover-map`, and later the mender that lets a box in, gives each position to the
+array with the latest deed from a forgotten generation. It counts as a replica that has restarted. `mender/src/deeds.rs` has the rules.
+
+**Test.** `a_recovered_map_finds_the_replicas_that_forgotten_maps_have_moved`, `forgotten_moves_are_found_on_boxes_that_come_back_later`,
+`a_recovered_map_serves_nothing_from_replicas_that_were_left_behind`, `a_map_is_not_recovered_behind_the_back_of_a_box_that_forgotten_maps_have_added`.
+
+**Cost.** Format: a word for each array, and a byte for each partition in the map. Two writes for each move, and a read whenever the array table of a box that has been moved to is looked over.
+
+**What `--accept-loss` still accepts.**
+
+- A box that the forgotten maps have added is not taken into the new one, which knows neither its rack nor whether its place is free. If it has deeds, the command names it and refuses until it is stopped.
+- A box that is down cannot be asked. If it comes back after its position has been used again, its array is given up, and the mender logs an error.
+- The deed follows the end of its move by one round of the mender. If all maps are lost in between, that move is forgotten. The replica that it left was complete until then, or the two others were.

@@ -7,6 +7,7 @@ use protocol::{Ballot, BoxId, BoxSet, CaughtUp, Group, Growth, Membership, PerRe
 use protocol::{Doubt, Generation, Stamp, Stamps, Term, Voters};
 use serde::{Deserialize, Serialize};
 
+use crate::deed::Deed;
 use crate::geometry::{Array, Bucket, Fingerprint, Geometry, Owner, PartitionId, PoolId};
 
 /// One more than that of the map before. The first is 1.
@@ -108,6 +109,11 @@ impl Site {
     pub fn owner(self, partition: PartitionId) -> Owner {
         Owner { partition, birth: self.birth }
     }
+
+    /// False if it has been here since the pool was made.
+    pub fn has_moved(self) -> bool {
+        self.birth != 0
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,6 +125,8 @@ pub struct Partition {
     pub unsearched: ReplicaSet,
     /// The first generation that `recover-map` may have forgotten. That search ignores the states of earlier ones.
     pub forgotten_from: Generation,
+    /// The deeds of forgotten moves that have been followed since.
+    pub followed: Vec<Deed>,
     pub unheard: Vec<Unheard>,
     /// That of a lost replica means nothing.
     sites: PerReplica<Site>,
@@ -131,6 +139,7 @@ impl Partition {
             growth: Growth::default(),
             unsearched: ReplicaSet::EMPTY,
             forgotten_from: Generation::default(),
+            followed: Vec::new(),
             unheard: Vec::new(),
             sites: PerReplica([a, b, c, Site::default()]),
         }
@@ -161,13 +170,32 @@ impl Partition {
     pub fn next_birth(&self) -> u8 {
         let mut births = (self.membership.generation().0 + 1..).map(|generation| generation as u8);
         births
-            .find(|&birth| self.sites.0.iter().all(|site| site.birth != birth))
-            .expect("only four are taken")
+            .find(|&birth| birth != 0 && self.sites.0.iter().all(|site| site.birth != birth))
+            .expect("only five are taken")
     }
 
     pub fn begin_move(&mut self, position: Replica, to: Site) {
         self.membership.begin_move(position);
         self.sites[Replica::Incoming] = to;
+    }
+
+    /// Whether a deed is from a map that `recover-map` has given up, and no later one has been followed.
+    pub fn has_forgotten(&self, deed: Deed) -> bool {
+        let is_later = |it: &Deed| it.position == deed.position && it.generation >= deed.generation;
+        self.forgotten_from != Generation::default()
+            && deed.generation >= self.forgotten_from
+            && !self.followed.iter().any(is_later)
+    }
+
+    /// Takes up a move that only a forgotten map knew of.
+    pub fn follow(&mut self, site: Site, deed: Deed) {
+        self.membership.follow_move(deed.position);
+        self.sites[deed.position] = site;
+        if !self.unsearched.is_empty() {
+            self.unsearched = self.unsearched | deed.position.into();
+        }
+        self.followed.retain(|it| it.position != deed.position);
+        self.followed.push(deed);
     }
 
     /// See [`CaughtUp::activate`].

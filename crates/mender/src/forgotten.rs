@@ -2,8 +2,8 @@
 //! for keys that those have dropped.
 //!
 //! A parent drops a key only once its child has it on two replicas. So any two replicas show every doubling that
-//! matters, and each of the first two is searched before it serves. What only the third has was never committed, and
-//! must be ignored: the parent may have taken writes since.
+//! matters, and each of the first two is searched before it serves. A doubling that only the third shows was never
+//! [announced](protocol::growth), so it holds no keys, and it does no harm if a later recovery takes it up.
 
 use std::time::Duration;
 
@@ -17,6 +17,8 @@ use replica::PieceReader;
 use crate::session::Session;
 use crate::setback::Setback;
 
+/// `recover-map` skips this many of a partition's generations. A larger leap would make each rank take more room.
+pub const GENERATIONS_LEAP: u64 = 1 << 12;
 const SLOTS_PER_READ: u32 = 8192;
 
 /// What one box has shown.
@@ -33,6 +35,7 @@ pub fn doubt(partition: &mut Partition) {
     // may have taken part in another since.
     if partition.unsearched.is_empty() {
         partition.forgotten_from = Generation(partition.membership.generation().0 + 1);
+        partition.followed.clear();
     }
     partition.unsearched = ReplicaSet::ALL.without(Replica::Incoming);
 }
@@ -137,7 +140,10 @@ impl Traces {
         raise(map, self.box_id, self.box_level);
         for &(id, replica, level) in &self.levels {
             let partition = map.partition_mut(id);
-            if partition.unsearched.is_empty() {
+            // An heir may have taken the position meanwhile.
+            if partition.unsearched.is_empty()
+                || partition.site(replica).is_none_or(|it| it.box_id != self.box_id)
+            {
                 continue;
             }
             let left = partition.unsearched.without(replica);

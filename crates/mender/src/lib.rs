@@ -37,6 +37,7 @@ pub mod catalog;
 mod catch_up;
 mod config;
 mod council;
+mod deeds;
 mod forgotten;
 mod grow;
 mod handover;

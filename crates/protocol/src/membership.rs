@@ -140,6 +140,21 @@ impl Membership {
         self.let_in(Replica::Incoming);
     }
 
+    /// Takes up a move to `position` that a forgotten map has ended, before any step has used that position. Its replica
+    /// was complete, so it counts as one that has restarted. A move that was under way has ended, one way or the other.
+    pub fn follow_move(&mut self, position: Replica) {
+        self.forget(Replica::Incoming);
+        self.let_in(position);
+    }
+
+    /// Gives a replica up, whatever that costs. That is for one which a forgotten map has moved away.
+    pub fn forget(&mut self, replica: Replica) {
+        self.status[replica] = Status::Lost;
+        if replica == Replica::Incoming {
+            self.moving = None;
+        }
+    }
+
     fn let_in(&mut self, replica: Replica) {
         self.begin_generation();
         self.status[replica] = Status::CatchingUp { since: self.generation };
@@ -162,10 +177,7 @@ impl Membership {
     /// Gives a replica up. Giving up the incoming one abandons the move.
     pub fn give_up(&mut self, replica: Replica) {
         assert!(self.can_spare(replica, ReplicaSet::ALL), "two replicas are never given up");
-        self.status[replica] = Status::Lost;
-        if replica == Replica::Incoming {
-            self.moving = None;
-        }
+        self.forget(replica);
     }
 
     /// Only for the proofs [`CaughtUp`](crate::CaughtUp) and [`Belief`](crate::Belief).

@@ -31,6 +31,7 @@ pub enum Place {
     Label,
     ArrayWord { array: Array },
     Level,
+    Deed,
     Head { array: Array, index: u32 },
     Summary { array: Array, index: u32 },
     LocationHint,
@@ -119,6 +120,8 @@ impl Anatomy<'_> {
             } else {
                 Place::Summary { array, index }
             }
+        } else if address >= plan.deed_word(Array(0)) {
+            Place::Deed
         } else if address >= plan.level_word() {
             Place::Level
         } else if address >= plan.array_table {

@@ -14,12 +14,11 @@ use replica::board;
 use super::common::{Error, PATIENCE, visit};
 use super::request::request;
 use crate::canvass::{self, Answer, Canvass};
-use crate::forgotten;
+use crate::deeds::{self, Heir};
+use crate::forgotten::{self, GENERATIONS_LEAP};
 use crate::requests::Request;
 use crate::session::{Identity, Session};
 
-/// The same for a partition's generations. A larger leap would make each rank take more room.
-const GENERATIONS_LEAP: u64 = 1 << 12;
 /// A mender that runs keeps opening sessions of its own, which ends ours.
 const ATTEMPTS_MAX: u32 = 20;
 
@@ -135,7 +134,7 @@ pub enum Recovery {
 }
 
 /// Ends a deadlock. The newest map on the boxes that answer gets voters of which they are a majority. Later maps are
-/// forgotten, and with them any write that is only where those maps had moved it.
+/// forgotten, and with them any write that is only on boxes to which those maps had moved it, and which do not answer.
 ///
 /// If a mender can be elected, it only has that mender let in the boxes that some partition needs, and that have no stamps.
 pub async fn recover_map(host: Rc<dyn Host>, addresses: &[String]) -> Result<Recovery, Error> {
@@ -155,7 +154,7 @@ pub async fn recover_map(host: Rc<dyn Host>, addresses: &[String]) -> Result<Rec
         let opened = try_join_all(running.iter().map(|address| Session::open(&*host, address)));
         if let Some(Ok(sessions)) = host.timeout(PATIENCE, opened).await {
             let canvass = Canvass::of(sessions, |_| Vec::new()).map_err(|why| Error::Refused(why.into()))?;
-            if let Some(found) = rewrite_labels(&*host, &canvass, &mut begun_from).await? {
+            if let Some(found) = rewrite_labels(&*host, &canvass, &running, &mut begun_from).await? {
                 return Ok(Recovery::NewMap(found));
             }
         }
@@ -177,10 +176,46 @@ async fn vouch(host: Rc<dyn Host>, addresses: &[String], stranded: Vec<String>) 
 
 const NOT_DEADLOCKED: &str = "a mender can be elected as it is, or no box answers; see `ppool status`";
 
+/// The replicas that forgotten maps have moved to the boxes that run, earliest first. `None` if a session was lost.
+async fn find_heirs(
+    host: &(dyn Host + 'static),
+    canvass: &Canvass<Session>,
+    running: &[String],
+    map: &Map,
+) -> Result<Option<Vec<Heir>>, Error> {
+    let on = async |box_id, session: &Session| {
+        let Ok(plan) = session.plan(map) else { return Some(Vec::new()) };
+        host.timeout(PATIENCE, deeds::heirs(&session.link, &plan, map, box_id)).await?.ok()
+    };
+    let mut heirs = Vec::new();
+    for address in running {
+        let member = canvass.members.iter().find(|(.., session)| session.address == *address);
+        let found = match member {
+            Some((box_id, _, session)) => on(*box_id, session).await,
+            None => match host.timeout(PATIENCE, Session::open(host, address)).await {
+                Some(Ok(session)) => on(BoxId::default(), &session).await,
+                _ => None,
+            },
+        };
+        let Some(found) = found else { return Ok(None) };
+        if !found.is_empty() && !vouched_for(canvass).any(|(.., session)| session.address == *address) {
+            return Err(Error::Refused(format!(
+                "{address} has replicas that lost maps have moved there, but the map that is left does not know this box \
+                 or its disk; start a box that has a later map, or stop this one and run this again, which gives up the \
+                 writes that only it has"
+            )));
+        }
+        heirs.extend(found);
+    }
+    heirs.sort_by_key(|heir| heir.deed.generation);
+    Ok(Some(heirs))
+}
+
 /// `None` if a session was lost. `begun_from` is the map that the first attempt to write has found.
 async fn rewrite_labels(
     host: &(dyn Host + 'static),
     canvass: &Canvass<Session>,
+    running: &[String],
     begun_from: &mut Option<MapVersion>,
 ) -> Result<Option<MapVersion>, Error> {
     let believed = || vouched_for(canvass);
@@ -208,6 +243,8 @@ async fn rewrite_labels(
         map.member_mut(box_id).into_iter().for_each(Member::forget_boot);
     }
     map.partitions.iter_mut().for_each(|partition| partition.membership.leap_generations(GENERATIONS_LEAP));
+    let Some(heirs) = find_heirs(host, canvass, running, &map).await? else { return Ok(None) };
+    heirs.iter().for_each(|heir| heir.follow(&mut map));
     let searches =
         believed().map(|(box_id, _, session)| forgotten::search(host, PATIENCE, &map, *box_id, session));
     let Ok(mut traces) = try_join_all(searches).await else { return Ok(None) };

@@ -6,8 +6,8 @@ use mender::admin::{self, Recovery};
 use crate::options::PoolPath;
 
 const COST: &str = "\
-The new map is made from the newest one that the boxes which answer still have. If a later map had moved replicas, writes \
-since then may be lost. If only labels are damaged, and every box was up until the fault, nothing is lost.
+The new map is made from the newest one that the boxes which answer still have. If a later map had moved replicas to boxes \
+that do not answer, writes since then may be lost. If only labels are damaged, and every box was up until the fault, nothing is lost.
 The boxes that do not answer must be down, and not merely cut off: with a mender of their own they would be a second pool. \
 Later, start them only while the others are up, or on empty disks. A disk whose stamps are damaged is taken to be up to date. \
 If a mender can be elected, that is all that is done, and the map is kept.";

@@ -1,7 +1,7 @@
 //! Doublings of the index, and moves, that `recover-map` forgets. Two boxes without a replica are down meanwhile, and only their map
 //! is left afterwards.
 
-use layout::{Extent, Head, Label};
+use layout::{Extent, Head, Label, Slot};
 
 use super::growth::{first_key_in, has_doubled, one_partition_of_many_keys, start_growing_mender};
 use super::*;
@@ -161,15 +161,19 @@ fn noise_does_not_pass_for_a_forgotten_doubling() {
     });
 }
 
-/// A child gets to one replica only, and the map is recovered while all three are off. Returns the idle boxes, the two
+/// A state of a child gets to one replica only, and the map is recovered while all three are off. Returns the idle boxes, the two
 /// that lack the child, and the one that has it.
-async fn forget_a_child(pool: &Rc<Pool>, caller: &Caller) -> Result<(Boxes, Boxes, Rc<ModelBox>), String> {
+async fn forget_a_child(
+    pool: &Rc<Pool>,
+    caller: &Caller,
+    with_keys: bool,
+) -> Result<(Boxes, Boxes, Rc<ModelBox>), String> {
     done(put(pool, caller, first_key_in(pool, 1)).await)?;
     let (holders, idle) = stop_idle_boxes(pool, caller);
     start_growing_mender(pool);
-    let has_child = |pool: &Pool, model: &ModelBox| {
+    let has_child = move |pool: &Pool, model: &ModelBox| {
         let header = pool.anatomy(model).slots_of(CHILD).next().and_then(|_| header_on(pool, model, CHILD));
-        header.is_some_and(|it| !it.state.entries.is_empty())
+        header.is_some_and(|it| if with_keys { !it.state.entries.is_empty() } else { it.state.unborn })
     };
     mender_dies_once(pool, has_child).await?;
     let (late, early): (Boxes, Boxes) = holders.iter().cloned().partition(|it| has_child(pool, it));
@@ -191,7 +195,14 @@ async fn serve_without_third(pool: &Rc<Pool>, caller: &Caller, two: &Boxes) -> R
 #[test]
 fn an_index_doubles_after_its_map_was_recovered() {
     play_on(with_two_idle_boxes, async |pool, caller| {
-        let (_, early, late) = forget_a_child(pool, &caller).await?;
+        let (_, early, late) = forget_a_child(pool, &caller, true).await?;
+        // Only if the others lose the announcement is a child with keys given up.
+        for model in &early {
+            model.overwrite(
+                slot_on(pool, model, CHILD),
+                &Slot::initial(&pool.plan.geometry, CHILD).to_bytes(),
+            );
+        }
         serve_without_third(pool, &caller, &early).await?;
         late.boot(&pool.world);
         all_active(pool).await?;
@@ -204,11 +215,9 @@ fn an_index_doubles_after_its_map_was_recovered() {
 }
 
 /// The second recovery finds only the map that the first one wrote, and searches another two replicas than that did.
-#[test]
-#[should_panic(expected = "a child that was given up hides a later write")]
-fn a_second_recovery_does_not_take_up_a_doubling_that_the_first_has_given_up() {
-    play_on(with_two_idle_boxes, async |pool, caller| {
-        let (idle, early, late) = forget_a_child(pool, &caller).await?;
+fn recovers_twice_from_one_map(with_keys: bool) {
+    play_on(with_two_idle_boxes, async move |pool, caller| {
+        let (idle, early, late) = forget_a_child(pool, &caller, with_keys).await?;
         let labels =
             Label::place(pool.recipe.region_bytes).addresses[0] as usize..pool.plan.array_table as usize;
         let recovered = image_of(&idle[0]);
@@ -235,29 +244,120 @@ fn a_second_recovery_does_not_take_up_a_doubling_that_the_first_has_given_up() {
     });
 }
 
+#[test]
+fn a_second_recovery_does_not_take_up_a_doubling_that_the_first_has_given_up() {
+    recovers_twice_from_one_map(true);
+}
+
+#[test]
+fn a_second_recovery_may_take_up_a_doubling_that_has_no_keys() {
+    recovers_twice_from_one_map(false);
+}
+
+fn with_five_idle_boxes(recipe: &mut Recipe) {
+    one_partition(recipe);
+    recipe.boxes = 8;
+}
+
+/// Moves all three replicas while two idle boxes are out, and makes a write. Returns the boxes that the replicas have left,
+/// those that they are on, and the two that are out. The mender is stopped.
+async fn move_all_replicas(pool: &Rc<Pool>, caller: &Caller) -> Result<(Boxes, Boxes, Boxes), String> {
+    done(put(pool, caller, 0).await)?;
+    let (holders, mut out) = stop_idle_boxes(pool, caller);
+    let heirs = out.split_off(2);
+    heirs.iter().for_each(|model| model.boot(&pool.world));
+    pool.start(Role::Mender);
+    for model in &holders {
+        pool.eventually(ms(20_000), async || drain(pool, model).await).await?;
+    }
+    pool.eventually(ms(20_000), async || done(put(pool, caller, 0).await)).await?;
+    kill_all(pool, Role::Mender);
+    Ok((holders, heirs, out))
+}
+
+async fn is_served(pool: &Rc<Pool>, caller: &Caller) -> Result<(), String> {
+    let served = pool.eventually(ms(10_000), async || done(get(pool, caller, 0).await)).await;
+    require(served.is_ok(), "a key is not served from the boxes that it was moved to")
+}
+
 /// The forgotten maps have moved all three replicas, to boxes that are up and have lost only their labels.
 #[test]
-#[should_panic(expected = "a key is not served from the boxes that it was moved to")]
 fn a_recovered_map_finds_the_replicas_that_forgotten_maps_have_moved() {
-    let adjust = |recipe: &mut Recipe| {
-        one_partition(recipe);
-        recipe.boxes = 8;
-    };
-    play_on(adjust, async |pool, caller| {
-        let (holders, idle) = stop_idle_boxes(pool, &caller);
-        let (out, heirs) = idle.split_at(2);
-        heirs.iter().for_each(|model| model.boot(&pool.world));
-        pool.start(Role::Mender);
-        for model in &holders {
-            pool.eventually(ms(20_000), async || drain(pool, model).await).await?;
-        }
-        pool.eventually(ms(20_000), async || done(put(pool, &caller, 0).await)).await?;
-        kill_all(pool, Role::Mender);
+    play_on(with_five_idle_boxes, async |pool, caller| {
+        let (holders, heirs, out) = move_all_replicas(pool, &caller).await?;
         holders.iter().for_each(|model| stop(pool, model));
         heirs.iter().for_each(|model| restart_without_label(pool, model));
-        recover_map(pool, out).await?;
+        recover_map(pool, &out).await?;
         pool.start(Role::Mender);
-        let served = pool.eventually(ms(10_000), async || done(get(pool, &caller, 0).await)).await;
-        require(served.is_ok(), "a key is not served from the boxes that it was moved to")
+        is_served(pool, &caller).await
+    });
+}
+
+#[test]
+fn forgotten_moves_are_found_on_boxes_that_come_back_later() {
+    play_on(with_five_idle_boxes, async |pool, caller| {
+        let (holders, heirs, out) = move_all_replicas(pool, &caller).await?;
+        holders.iter().chain(&heirs).for_each(|model| stop(pool, model));
+        recover_map(pool, &out).await?;
+        pool.start(Role::Mender);
+        await_map(pool, "no mender is elected", |map| map.version.0 > layout::MAPS_LEAP).await?;
+        for model in &heirs {
+            model.boot(&pool.world);
+            pool.world.sleep(ms(500)).await;
+        }
+        is_served(pool, &caller).await
+    });
+}
+
+/// The boxes that the replicas have left are up too, and still have them as they were before the last write.
+#[test]
+fn a_recovered_map_serves_nothing_from_replicas_that_were_left_behind() {
+    play_on(with_five_idle_boxes, async |pool, caller| {
+        done(put(pool, &caller, 0).await)?;
+        pool.world.sleep(ms(100)).await;
+        let images = Vec::from_iter(pool.network.boxes.iter().map(|it| (it.address.clone(), image_of(it))));
+        let (holders, heirs, out) = move_all_replicas(pool, &caller).await?;
+        for model in &holders {
+            let (mut image, contents) = (image_of(model), pool.plan.array_table as usize..);
+            let (_, earlier) = images.iter().find(|it| it.0 == model.address).ok_or("no image")?;
+            image[contents.clone()].copy_from_slice(&earlier[contents]);
+            roll_back(pool, model, image);
+            model.boot(&pool.world);
+        }
+        holders.iter().chain(&heirs).for_each(|model| restart_without_label(pool, model));
+        recover_map(pool, &out).await?;
+        pool.start(Role::Mender);
+        is_served(pool, &caller).await
+    });
+}
+
+/// No map that is left says which rack it is in, or that its place in the map is free.
+#[test]
+fn a_map_is_not_recovered_behind_the_back_of_a_box_that_forgotten_maps_have_added() {
+    let adjust = |recipe: &mut Recipe| {
+        with_two_idle_boxes(recipe);
+        recipe.spares = 1;
+    };
+    play_on(adjust, async |pool, caller| {
+        let (holders, mut idle) = stop_idle_boxes(pool, &caller);
+        let added = idle.pop().ok_or("no spare")?;
+        added.boot(&pool.world);
+        pool.start(Role::Mender);
+        let add = async || {
+            let (address, rack) = (added.address.clone(), pool.rack_of(&added.address));
+            let add = mender::admin::Request::Add { address, rack };
+            let asked = mender::admin::request(pool.operator(), &pool.addresses(), add).await;
+            asked.map(drop).map_err(|error| error.to_string())
+        };
+        pool.eventually(ms(20_000), add).await?;
+        pool.eventually(ms(20_000), async || drain(pool, &holders[0]).await).await?;
+        pool.world.sleep(ms(1000)).await;
+        kill_all(pool, Role::Mender);
+        holders.iter().chain([&added]).for_each(|model| restart_without_label(pool, model));
+        let outcome = recover_map(pool, &idle).await;
+        let names_it = outcome.as_ref().is_err_and(|it| it.starts_with(&added.address));
+        require(names_it, &format!("the recovery has ended as {outcome:?}"))?;
+        stop(pool, &added);
+        recover_map(pool, &[]).await
     });
 }

@@ -1,0 +1,122 @@
+//! Moves that only the maps knew of which `recover-map` has given up. Without them, calls would go to the replicas that
+//! were left behind, which are gone or stale.
+//!
+//! Once a move has ended, the new array gets a [`Deed`]. An array whose deed is from a forgotten map is an **heir**, and
+//! takes its position back, as a replica that has restarted. It can do so while its partition is being searched, for
+//! nothing has been served until then, and later in place of a replica that has not been heard of since.
+
+use fabric::{Broken, Flush, Link};
+use futures::future::try_join_all;
+use layout::{Array, BoxId, Deed, Map, Owner, PartitionId, Plan, Site};
+use meta::sweep::{array_table, level};
+use protocol::{Generation, Replica};
+
+use crate::forgotten::GENERATIONS_LEAP;
+
+#[derive(Clone, Copy)]
+pub struct Heir {
+    id: PartitionId,
+    site: Site,
+    /// That of its box's slots.
+    level: u8,
+    pub deed: Deed,
+}
+
+async fn read(link: &Link, plan: &Plan) -> Result<Vec<u64>, Broken> {
+    let words = link.read(plan.deed_word(Array(0)), plan.geometry.arrays as usize * 8, Flush::No).await?;
+    Ok(layout::words(&words).collect())
+}
+
+/// Gives a deed to each replica that has moved to a box, and has none.
+pub async fn record(link: &Link, plan: &Plan, map: &Map, box_id: BoxId) -> Result<(), Broken> {
+    // One that is being replaced would get the generation of its successor.
+    let is_settled = |&(id, replica, site): &(PartitionId, Replica, Site)| {
+        let moving = map.partition(id).membership.moving();
+        site.has_moved() && replica != Replica::Incoming && moving.is_none_or(|it| it.position != replica)
+    };
+    let mut due = Vec::from_iter(map.replicas_on(box_id).filter(is_settled));
+    if due.is_empty() {
+        return Ok(());
+    }
+    let (geometry, words) = (&plan.geometry, read(link, plan).await?);
+    due.retain(|&(id, _, site)| {
+        Deed::from_word(words[site.array.0 as usize], geometry, site.array, site.owner(id)).is_none()
+    });
+    let write = |(id, position, site): (PartitionId, Replica, Site)| {
+        let deed = Deed { position, generation: map.partition(id).membership.generation() };
+        let word = deed.to_word(geometry, site.array, site.owner(id));
+        link.write(plan.deed_word(site.array), &word.to_le_bytes(), Flush::Yes)
+    };
+    try_join_all(due.into_iter().map(write)).await.map(drop)
+}
+
+/// Those of a box's arrays that can still take their positions back.
+pub async fn heirs(link: &Link, plan: &Plan, map: &Map, box_id: BoxId) -> Result<Vec<Heir>, Broken> {
+    if map.partitions.iter().all(|partition| partition.forgotten_from == Generation::default()) {
+        return Ok(Vec::new());
+    }
+    let (level, table, words) =
+        futures::try_join!(level(link, plan), array_table(link, plan), read(link, plan))?;
+    let heir = |((array, owner), word): ((Array, Option<Owner>), u64)| {
+        let owner = owner.filter(|it| it.partition.0 < map.geometry.partitions)?;
+        let deed = Deed::from_word(word, &map.geometry, array, owner)?;
+        Some(Heir { id: owner.partition, site: Site { box_id, array, birth: owner.birth }, level, deed })
+    };
+    Ok((0..).map(Array).zip(table).zip(words).filter_map(heir).filter(|it| it.is_due(map)).collect())
+}
+
+/// Whether an array that the map does not name is an heir that was found only after its partition had served again.
+pub async fn is_late_heir(
+    link: &Link,
+    plan: &Plan,
+    map: &Map,
+    array: Array,
+    owner: Owner,
+) -> Result<bool, Broken> {
+    let partition = map.partitions.get(owner.partition.0 as usize);
+    let Some(partition) = partition.filter(|it| it.forgotten_from != Generation::default()) else {
+        return Ok(false);
+    };
+    let word = link.read(plan.deed_word(array), 8, Flush::No).word().await?;
+    Ok(Deed::from_word(word, &map.geometry, array, owner).is_some_and(|deed| {
+        partition.has_forgotten(deed) && deed.generation.0 < partition.forgotten_from.0 + GENERATIONS_LEAP
+    }))
+}
+
+impl Heir {
+    fn is_due(&self, map: &Map) -> bool {
+        let partition = map.partition(self.id);
+        // A move may end in the generation in which it began.
+        let was_incoming = partition.site(Replica::Incoming) == Some(self.site);
+        let (membership, leapt) = (&partition.membership, partition.forgotten_from.0 + GENERATIONS_LEAP);
+        let unused = membership.members().minus(membership.fenced_at(Generation(leapt)));
+        let is_vacant = unused.contains(self.deed.position) && partition.unheard.is_empty();
+        (!partition.unsearched.is_empty() || is_vacant)
+            && self.level >= partition.growth.level()
+            && partition.site(self.deed.position) != Some(self.site)
+            && (was_incoming || partition.has_forgotten(self.deed))
+    }
+
+    /// Gives it its position in the map, unless a later heir has that. Earlier heirs should go first.
+    pub fn follow(&self, map: &mut Map) {
+        let Heir { id, site, level, deed } = *self;
+        // These must have moved too, or there would have been no place for this one.
+        let is_ousted = |&(other, replica, named): &(PartitionId, Replica, Site)| {
+            if other == id { replica != deed.position } else { named.array == site.array }
+        };
+        let ousted = Vec::from_iter(map.replicas_on(site.box_id).filter(is_ousted));
+        let can_go = |&(other, replica, _): &(PartitionId, Replica, Site)| {
+            let mut left = map.partition(other).membership.members().without(replica);
+            left = if other == id { left | deed.position.into() } else { left };
+            left.without(Replica::Incoming).len() >= 2 && !map.partition(other).unsearched.is_empty()
+        };
+        if !self.is_due(map) || !ousted.iter().all(can_go) {
+            return;
+        }
+        map.partition_mut(id).follow(site, deed);
+        map.member_mut(site.box_id).into_iter().for_each(|member| member.level = member.level.max(level));
+        ousted
+            .into_iter()
+            .for_each(|(other, replica, _)| map.partition_mut(other).membership.forget(replica));
+    }
+}
