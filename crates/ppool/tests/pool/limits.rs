@@ -61,17 +61,19 @@ fn expired_keys_count_against_no_limit() {
 #[test]
 fn an_import_that_the_index_has_no_room_for_says_what_it_needs_and_changes_nothing() {
     let source = Pool::start(&[]);
-    let small = Pool::start(&["--keys", "1024"]);
+    let mut small = Pool::start(&["--keys", "1024"]);
     let mut redis = source.redis();
     for tag in neighbours(&small).take(5) {
         assert!(fill(&mut redis, &tag, 256).is_ok());
     }
     let file = source.path("backup");
     source.run(&["export", &file]);
-    refuses(&mut small.command(&["import", &file]), "--keys 1280");
+    // Nobody else doubles the index.
+    small.kill("mender0");
+    refuses(&mut small.command(&["import", &file]), "see that a mender runs");
     assert_eq!(small.check()["keys"], 0);
 
-    let advised = Pool::start(&["--keys", "1280"]);
-    advised.run(&["import", &file]);
-    assert_eq!(advised.check()["keys"], 1280);
+    small.revive("mender0");
+    small.run(&["import", &file]);
+    assert_eq!(small.check()["keys"], 1280);
 }
