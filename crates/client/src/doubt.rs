@@ -1,18 +1,26 @@
 //! Finding out what became of a write whose swap got no answer, or that no follower took. See [`protocol::doubt`].
 
-use protocol::Fate;
-use replica::Retry;
+use layout::State;
+use protocol::{Fate, Rank};
+use replica::twin::{self, Identity};
 use replica::write::{Proposal, reach};
+use replica::{Fault, Retry, Step};
 
 use crate::call::Batch;
 use crate::error::Error;
 use crate::shared::Shared;
 
 /// Ends the calls of `batch`, but for those that certainly have not happened. Those it returns, to be run again.
-pub async fn resolve(shared: &Shared, retry: Retry, mut batch: Batch, mut proposal: Box<Proposal>) -> Batch {
+pub async fn resolve(
+    shared: &Shared,
+    retry: Retry,
+    mut batch: Batch,
+    mut proposal: Box<Proposal>,
+    has_met_twin: bool,
+) -> Batch {
     proposal.give_up_copying();
     shared.context().stats().doubts += 1;
-    let fate = find_out(shared, retry, &proposal).await;
+    let fate = find_out(shared, retry, &proposal, has_met_twin).await;
     for call in &batch {
         match fate {
             Ok(Fate::Applied) => call.finish(),
@@ -30,24 +38,49 @@ async fn find_out(
     shared: &Shared,
     mut retry: Retry,
     Proposal { state, swap, .. }: &Proposal,
+    mut has_twin: bool,
 ) -> Result<Fate, Error> {
     let committed = loop {
         if swap.won() == Some(false) {
             return Ok(Fate::Dropped);
         }
         let step = retry.step();
-        match reach(&step, state.rank).await {
+        has_twin |= swap.has_lost_to_own_head();
+        let reached = if has_twin {
+            Box::pin(end_view(&step, state.rank)).await
+        } else {
+            reach(&step, state.rank).await
+        };
+        match reached {
+            Ok(committed) if !has_twin && swap.won() == Some(true) => {
+                has_twin = Identity::of(state).is_twin_of(&committed)
+                    || twin::is_contested(&step, &twin::inquire(&step, state.mark())).await;
+                if !has_twin {
+                    break committed;
+                }
+            }
             Ok(committed) => break committed,
             Err(fault) => shared.pause(&mut retry, step, fault).await?,
         }
     };
     let fate = || match swap.won() {
         Some(false) => Fate::Dropped,
-        won => protocol::doubt::fate(state.mark(), won.is_some(), committed.mark(), &committed.history.marks),
+        won => protocol::doubt::fate(
+            state.mark(),
+            won.is_some() && !has_twin,
+            committed.mark(),
+            &committed.history.marks,
+        ),
     };
     if fate() == Fate::Unknown {
         // A box that was only slow will yet say whether the swap won.
         shared.host().timeout(shared.context().timing.step_limit, swap.answered()).await;
     }
     Ok(fate())
+}
+
+/// Each follower may have one of the twins at `rank`. Only a state of a later view decides between them.
+async fn end_view(step: &Step, rank: Rank) -> Result<State, Fault> {
+    twin::take_out_primary(step, rank).await?;
+    reach(step, Rank { view: rank.view.next(), seq: 0 }).await
 }

@@ -93,6 +93,8 @@ pub struct Step {
     insisted_on: Cell<ReplicaSet>,
     given_up: Cell<ReplicaSet>,
     pub(crate) has_inherited: Cell<bool>,
+    /// It has seen that a primary gave one rank twice.
+    pub has_met_twin: Cell<bool>,
     heard: RefCell<Heard>,
     pub(crate) sights: RefCell<PerReplica<Sight>>,
 }
@@ -138,6 +140,7 @@ impl Step {
             insisted_on: Cell::default(),
             given_up: Cell::default(),
             has_inherited: Cell::new(false),
+            has_met_twin: Cell::new(false),
             heard: RefCell::new(Heard::new(era.group(bucket))),
             sights: RefCell::default(),
             era,

@@ -393,6 +393,7 @@ impl Recipe {
         self.fault_gap = ms(dice.pick(&[10, 30, 100]));
         self.weather = Weather::CALM;
         (self.perforates, self.fills_up, self.has_ballast, self.scans) = (false, false, false, false);
+        self.scratch_bytes *= 4;
         self.mishandles_sectors = true;
     }
 

@@ -1,11 +1,11 @@
 //! One box writes to the wrong place, loses writes, or brings old sectors back. All of its bytes were valid once.
 
 use std::ops::Range;
+use std::rc::Rc;
 
 use super::{Fault, Saboteur};
 use crate::anatomy::Organ::{self, *};
-use crate::anatomy::Place;
-use crate::machine::{ModelBox, Slip};
+use crate::machine::{ModelBox, Slip, Weather};
 
 const ORGANS: [Organ; 11] =
     [Head, Head, Head, Summary, Header, Record, SegmentWord, Holes, ArrayWord, Label, Stamps];
@@ -17,12 +17,6 @@ impl Saboteur {
         let (organ, bytes) = (dice.pick(&ORGANS), dice.pick(&[32, 64, 512]));
         let Some(sector) = self.find_sector(model, organ, bytes) else { return };
         let elsewhere = self.find_sector(model, dice.pick(&[organ, organ, dice.pick(&ORGANS)]), bytes);
-        // README.md, Known issues: a primary that goes back amid racing writes.
-        let has_slots = |address| matches!(pool.anatomy(model).place(address), Place::Head { .. });
-        if fault == Fault::OldSector && sector.clone().step_by(32).any(has_slots) && !pool.workload.is_idle()
-        {
-            return;
-        }
         pool.world.note(format_args!("=== {fault:?} of {organ:?} at {sector:?}, or {elsewhere:?}"));
         model.mishandles_sectors.set(true);
         pool.auditor.damaged.borrow_mut().push(model.address.clone());
@@ -31,6 +25,7 @@ impl Saboteur {
             pool.auditor.damaged_labels.borrow_mut().insert(model.address.clone());
         }
         match fault {
+            Fault::OldSector if organ == Head && dice.one_in(2) => self.undo_next_change(model, sector),
             Fault::OldSector => {
                 let images = self.images.borrow();
                 let Some((_, image)) = images.get(dice.below(images.len())) else { return };
@@ -51,6 +46,24 @@ impl Saboteur {
         if dice.one_in(10) {
             self.restart(model);
         }
+    }
+
+    /// The sector goes back within a few round trips of its next change, so a write that raced with that may win too.
+    fn undo_next_change(&self, model: &Rc<ModelBox>, sector: Range<u64>) {
+        let (pool, model) = (self.pool.clone(), model.clone());
+        self.pool.operator().spawn(Box::pin(async move {
+            let (world, delay) = (&pool.world, Weather::CALM.delay);
+            let read = || model.peek(sector.start, (sector.end - sector.start) as usize, <[u8]>::to_vec);
+            let old = read();
+            for _ in 0..100 {
+                world.sleep(delay / 2).await;
+                if read() != old {
+                    world.sleep(world.dice.up_to(delay * 6)).await;
+                    world.note(format_args!("=== {sector:?} goes back"));
+                    return model.overwrite(sector.start, &old);
+                }
+            }
+        }));
     }
 
     /// A segment's word that has gone back may name a lease which no longer knows of it. It is free once that lease ends.
