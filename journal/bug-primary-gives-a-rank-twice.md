@@ -12,11 +12,11 @@
 - Each copy is signed, in the same frame, in its follower's [roll](../crates/layout/src/roll.rs). That outlasts later writes of the bucket, and names the author of an empty state too.
 - A writer reads both rolls beside its swap on the primary, and copies nothing if a twin is signed. It reads them again with its copies, and acknowledges only when both prompt followers have answered.
 - Records are compared where a follower has the same rank: a copy's, and a write's base, both when that is read and before it is copied over.
-- Gets read a follower's record and not the primary's, if both have the rank.
+- Gets, scans and absorbed puts go by a follower's state and not the primary's, if both have the rank.
 - A writer that has met a twin quarantines the primary and ends the view. It then goes by authors alone, and no longer by having won. If the followers have moved on, its write ends unknown.
 - A swap that loses to its own head quarantines that replica, and is in doubt: a reader may have copied its record.
 
-**Tests.** Those from `a_writer_notices_that_its_primary…` to `a_loser_that_has_overwritten_the_winners_record…` in `sectors.rs`, and the seeds from 1,000,000,000,000 on, which bring old slots back also while calls run.
+**Tests.** Those from `a_writer_notices_that_its_primary…` to `a_loser_that_has_overwritten_the_winners_record…` in `sectors.rs`, and the seeds from 1,000,000,000,000 on, which bring old slots back also while calls run, some within a few round trips of a swap.
 The model has no slot that goes back.
 
 **Cost.** A write takes 8 frames and not 6; the two new ones touch only scratch space. It waits for the slower follower, until that is suspect. One that reads its base also reads the followers' headers.
@@ -32,7 +32,7 @@ Each case needs the primary to forget amid a race, and one more thing.
 2. **Each twin reaches one follower,** because their copies cross, or because a writer stalls after its swap and one follower lags. Gets may then see either until the view has changed, and that change may drop the one that was
    acknowledged while a follower was out of reach.
 3. **A twin's descendant is copied over the other twin** by somebody who does not know its base: a reader, or a writer two ranks further on. The twin's author must have stalled or died, or it has quarantined the primary by then.
-4. **A get that has waited for a commit** reads the primary's twin, if the followers have meanwhile gone past its rank.
+4. **A call that has waited for another's commit** reads the primary's twin, if the followers have meanwhile gone past its rank.
 
 Weighed and not built:
 - *To call every overtaken write unknown,* or each whose own signature is missing. Hot keys would have unknown writes with no fault.

@@ -127,7 +127,10 @@ pub async fn absorb(overtaking: &Overtaking, step: &Step, batch: &mut Batch) -> 
         }
         batch.retain(|call| call.is_open());
     };
-    for other in heard.sound().iter().filter_map(|replica| step.summary(replica)) {
+    // What the primary has may be a twin of what is committed.
+    let followed =
+        |replica| step.summary(replica).filter(|it| replica != heard.group.primary(it.rank().view));
+    for other in heard.sound().iter().filter_map(followed) {
         if batch.iter().any(|call| absorbs(&other, call)) && heard.is_committed(other.rank()) {
             absorb_into(batch, &other);
         }
@@ -136,7 +139,7 @@ pub async fn absorb(overtaking: &Overtaking, step: &Step, batch: &mut Batch) -> 
         let (_, latest) = step.holder(rank)?;
         if !batch.is_empty() && batch.iter().all(|call| absorbs(&latest, call)) {
             Box::pin(settle(step, rank)).await?;
-            absorb_into(batch, &latest);
+            absorb_into(batch, &step.holder(rank)?.1);
         }
     }
     if batch.is_empty() {

@@ -88,6 +88,20 @@ pub async fn rule_out(step: &Step, follower: Replica, state: Identity) -> Result
     Ok(())
 }
 
+/// The same for the state at `rank`, if the step has read the primary's record of it.
+pub async fn compare_with_primary(step: &Step, rank: Rank) -> Result<(), Fault> {
+    match (on_primary(step, rank), step.holder(rank)) {
+        (Some(state), Ok((holder, _))) => rule_out(step, holder, state).await,
+        _ => Ok(()),
+    }
+}
+
+/// The state at `rank`, if the step has read the primary's record of it.
+pub(crate) fn on_primary(step: &Step, rank: Rank) -> Option<Identity> {
+    let record = step.sights.borrow()[step.group().primary(rank.view)].record.clone()?;
+    Some(Identity::of(&record.header.state)).filter(|it| it.mark.rank == rank)
+}
+
 /// What a step does that has found twins at `rank`.
 pub async fn meet(step: &Step, rank: Rank) -> Fault {
     step.has_met_twin.set(true);

@@ -212,9 +212,13 @@ impl Race {
         move || overwrite(&self.pool, &self.boxes[0], slot, &old)
     }
 
-    /// The sleeper's next swap, or else its next read of a record, puts it to sleep.
     async fn falls_asleep(&self, after_swap: bool) -> Result<(), String> {
-        let sleeper = self.sleeper.process.clone();
+        self.puts_to_sleep(&self.sleeper, after_swap).await
+    }
+
+    /// A server's next swap, or else its next read of a record, puts it to sleep.
+    async fn puts_to_sleep(&self, caller: &Caller, after_swap: bool) -> Result<(), String> {
+        let sleeper = caller.process.clone();
         upon(&self.pool, move |pool, access, place| {
             let reads_record = matches!((access.verb, place), (Verb::Read { .. }, Place::Heap { .. }));
             let strikes = if after_swap { swaps_head(access, place) } else { reads_record };
@@ -347,6 +351,33 @@ fn nobody_reads_a_twin_on_the_primary_or_builds_on_it() {
         };
         futures::join!(overtake, race.add(&race.sleeper, 1)).0?;
         done(get(&race.pool, &race.rival, 1).await)
+    });
+}
+
+/// A third server loses its race to a put that stays on the primary, and whose twin is committed.
+#[test]
+fn no_put_is_absorbed_by_a_twin_on_the_primary() {
+    Race::play(async |race| {
+        let (pool, third) = (&race.pool, race.pool.start(Role::Server));
+        pool.world.sleep(ms(200)).await;
+        let third = third.caller().ok_or("no third server")?;
+        done(race.add(&third, 1).await).and(done(race.add(&race.sleeper, 1).await))?;
+        let go_back = race.remember_slot().await;
+        let overtake = async {
+            race.puts_to_sleep(&third, false).await?;
+            done(race.add(&race.rival, 10).await)?;
+            pool.world.sleep(ms(5)).await;
+            go_back();
+            race.falls_asleep(true).await
+        };
+        let lose = async {
+            race.falls_asleep(false).await?;
+            pool.world.sleep(ms(50)).await;
+            let (overtaken, lost) = futures::join!(overtake, put(pool, &third, 0));
+            overtaken.and(done(lost))?;
+            done(get(pool, &race.rival, 0).await)
+        };
+        futures::join!(lose, put(pool, &race.sleeper, 0)).0
     });
 }
 
