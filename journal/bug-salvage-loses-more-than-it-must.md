@@ -24,5 +24,7 @@ no longer fits a summary, so its calls take one more round trip, and the scrub v
 
 A decision whose state is gone on all three boxes cannot be kept. An intent that is then found in another bucket is discarded, though a third bucket may have applied its own.
 Take two runs. In one the transaction committed, and a plain put then overwrote the key that had applied its intent. In the other it was aborted, and the same put was made.
-What is left is the same, and the last intent must be applied in one and discarded in the other. Only a second place for each decision would tell them apart, and
-that could be lost too. `salvage` says for which buckets this may be so. Test, expected to fail: `a_salvage_of_a_bucket_that_is_gone_tears_no_transaction_elsewhere`.
+What is left is the same, and the last intent must be applied in one and discarded in the other. So no `salvage` can be right with what transactions write today.
+
+Another protocol could. If a bucket that applies an intent kept a receipt until all others had applied theirs, then a transaction of which no receipt is left has changed no
+bucket that is left, and could be discarded whole. That costs each transaction one more write in each of its buckets, and each intent a list of the others. It has not been built. `salvage` says for which buckets this may be so. Test, expected to fail: `a_salvage_of_a_bucket_that_is_gone_tears_no_transaction_elsewhere`.
