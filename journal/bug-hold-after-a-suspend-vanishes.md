@@ -25,5 +25,7 @@ After its clock is set by more than 2 s, a node's calls wait for about a quarter
 A node that has seen another machine keep a later time refuses calls that depend on the time until it hears a second machine, or is started again.
 
 **What is left.** A box that carries no votes has a reading as old as the nodes' turns are long: with three nodes and 24 boxes 5 s at worst. A pause that is shorter than that and the tolerance together may show only at
-the next check, half a second later. If no other node ran during the pause, there is nothing to learn from. Nor is there if the machine first looks when its own clocks have caught up with the others' last readings.
+the next check, half a second later. If no other node ran during the pause, there is nothing to learn from. Nor is there if the machine first looks when its own clocks have caught up with the others' last readings
+(`a_pause_shows_to_a_machine_that_looks_only_when_it_has_reached_the_last_readings`). That is the same case: a machine that was held up while the others ran, and then paused while none did, reads the same bytes and the same clocks.
+So does one that was only held up, and whose others have just left for good. To doubt after every stall would refuse that one for ever, and still miss the pause in which no other ran.
 The step of a wall clock that is known to be wrong is taken for a possible pause too, unless it lands on the kept time: that looks like a clock that was set right.

@@ -16,6 +16,8 @@ use crate::recipe::{Recipe, ms};
 pub const HOUR_MS: i64 = 3_600_000;
 pub const HOLD: Duration = Duration::from_millis(600);
 const TOLERANCE: Duration = Duration::from_millis(200);
+/// In so long a node hears the others often enough to take their time.
+const HEARING: Duration = Duration::from_millis(300);
 const SEATS: usize = 3;
 const SERVERS_MAX: usize = 4;
 /// The machine whose clocks are set and stopped. All other nodes have a sound one each.
@@ -192,8 +194,17 @@ async fn upset_clocks(pool: &Rc<Pool>) -> Result<(), String> {
     let start_all = |ahead_ms| Vec::from_iter(roles.iter().map(|&it| start(pool, it, ODD_MACHINE, ahead_ms)));
     let mut odd = start_all(dice.pick(&[0, 0, HOUR_MS, -HOUR_MS]));
     world.sleep(HOLD).await;
+    // Whether it has started, or stood still, and may not have heard the others since.
+    let (mut is_new, mut is_behind) = (false, false);
     for _ in 0..4 {
         let (fault, is_silent) = (dice.below(6), dice.one_in(2));
+        // Two of the README's known issues: a new machine is alone for longer than its clock is off, and one that has
+        // stood still is held up until its clock has reached the silent others' last readings.
+        let is_near = fault <= 1 || odd[0].process.stepped_ms.get().abs() < HOUR_MS / 2;
+        if is_silent && (is_new && is_near && fault != 4 || is_behind && fault == 5) {
+            world.sleep(odd[0].process.paused_until().saturating_sub(world.now()) + HEARING).await;
+            (is_new, is_behind) = (false, false);
+        }
         world.note(format_args!("=== fault {fault} of clocks; the others fall silent: {is_silent}"));
         match fault {
             0 => set_clocks(&odd, dice.pick(&[HOUR_MS, -HOUR_MS, 450, -450, 0])),
@@ -210,9 +221,12 @@ async fn upset_clocks(pool: &Rc<Pool>) -> Result<(), String> {
         if fault == 1 {
             creep(pool, &odd).await;
         }
-        // A machine that is new, or has stood still, must hear the others before the next fault: README.md, Known issues.
-        let hearing = if (2..=4).contains(&fault) { HOLD / 2 } else { ms(0) };
-        world.sleep(silent_until.saturating_sub(world.now()) + hearing + dice.any_scale(HOLD * 2)).await;
+        // A pause of all a machine's clocks shows only if another node runs meanwhile, so the others wake before the next.
+        let calm = dice.any_scale(HOLD * 2);
+        world.sleep(silent_until.saturating_sub(world.now()) + calm).await;
+        let has_heard = calm >= HEARING && odd[0].process.paused_until() + HEARING <= world.now();
+        is_new = (is_new || fault == 4) && !has_heard;
+        is_behind = (is_behind || fault == 2 || fault == 3) && !has_heard;
     }
     Ok(())
 }

@@ -94,8 +94,8 @@ pub struct Belief {
     ahead: BTreeMap<ClockId, i64>,
     /// Those whose later time was wrong. Their readings stay on the boxes, and must not hide the others'.
     refuted: BTreeSet<ClockId>,
-    /// For a new node: since when it has heard no clock that disagrees with its own.
-    unopposed_since_ms: Option<i64>,
+    /// For a new node: the clock that is on probation, and since when it has heard none that disagrees with it.
+    unopposed: Option<(i64, i64)>,
     /// It has heard a node on another machine.
     pub has_heard_strangers: bool,
     /// The last majority that was not for the kept time, and how many checks in a row have found it.
@@ -123,7 +123,7 @@ impl Belief {
             remembered_ms: None,
             ahead: BTreeMap::new(),
             refuted: BTreeSet::new(),
-            unopposed_since_ms: None,
+            unopposed: None,
             has_heard_strangers: false,
             streak: None,
             calm_checks: 0,
@@ -320,7 +320,7 @@ impl Belief {
         }
         let Some(side) = self.majority(walls, own.wall_ms) else {
             // A new node waits for a majority that will soon settle a dispute. A tie may last for ever.
-            (self.is_checked, self.streak, self.unopposed_since_ms) = (true, None, None);
+            (self.is_checked, self.streak, self.unopposed) = (true, None, None);
             return;
         };
         let theirs_ms = self.time_of(&side, own);
@@ -340,7 +340,9 @@ impl Belief {
     /// while, so no wait would be long enough. This one lets the other machines come back, or an operator look.
     fn keep_after_probation(&mut self, clock_ms: i64, own: Own) {
         let all = Span::at(clock_ms).and(self.remembered_ms).and(ends(self.doubts));
-        let waited_ms = own.steady_ms - *self.unopposed_since_ms.get_or_insert(own.steady_ms);
+        // A clock that has been set has served none of its probation.
+        self.unopposed = self.unopposed.filter(|&(before_ms, _)| self.agree(before_ms, clock_ms));
+        let waited_ms = own.steady_ms - self.unopposed.get_or_insert((clock_ms, own.steady_ms)).1;
         let gap_ms = all.most_ms - all.least_ms;
         if gap_ms <= self.tolerance_ms || waited_ms >= gap_ms.min(PROBATION_MS_MAX) {
             self.keep(clock_ms, own);

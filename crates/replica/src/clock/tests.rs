@@ -230,3 +230,25 @@ fn a_lone_clock_that_is_far_from_the_pools_last_time_is_on_probation() {
         assert_eq!(node.interval(), (0, 0));
     }
 }
+
+#[test]
+fn a_clock_that_is_set_begins_its_probation_anew() {
+    let mut node = Node::new();
+    node.belief.remember(ClockId { machine: 1, process: 1 }, WALL_MS - HOUR_MS, node.own);
+    node.hears(&[], 2);
+    node.belief.go_on_if_alone(node.own);
+    node.hears(&[], 1000);
+    node.set_clock(60_000 - HOUR_MS);
+    node.hears(&[], 100);
+    assert_eq!(node.interval(), (-HOUR_MS, 60_000 - HOUR_MS));
+}
+
+#[test]
+fn a_clock_that_shares_its_place_on_every_board_is_heard_all_the_same() {
+    let (one, other) = (ClockId { machine: 7, process: 0 }, ClockId { machine: 7, process: 0xa5a5_a318 });
+    let shares = |beats| {
+        let mut boards = BoxId::all().take(BOARDS).enumerate();
+        boards.all(|(board, box_id)| place(one, box_id, board, beats) == place(other, box_id, board, beats))
+    };
+    assert!(shares(0) && (0..32).filter(|&beats| shares(beats)).count() < 8);
+}

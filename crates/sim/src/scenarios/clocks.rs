@@ -251,6 +251,22 @@ fn a_pool_that_was_stopped_never_serves_what_expired_meanwhile() {
     }
 }
 
+#[test]
+fn a_machine_that_was_right_when_the_pool_stopped_needs_no_probation() {
+    play_on(on_one_machine, async |pool, _| {
+        let first = pool.nodes.borrow().clone();
+        let last = start(pool, Role::Server, 2, 0);
+        pool.world.sleep(HOLD).await;
+        first.iter().for_each(|node| pool.kill(node));
+        pool.world.sleep(ms(50)).await;
+        pool.kill(&last);
+        pool.world.sleep(HOLD * 10).await;
+        drop(start(pool, Role::Meta, 1, 0));
+        let taken = take(&connected(pool, &start(pool, Role::Server, 1, 0)).await?, "seat").await;
+        require(taken == Ok(true), &format!("a hold ends as {taken:?}"))
+    });
+}
+
 /// Stops the pool, and starts it again on one machine whose clock is fast. The others come back after a while.
 async fn fast_machine_keeps_a_hold(pool: &Rc<Pool>, caller: Caller, power_fails: bool) -> Result<(), String> {
     assert_eq!(caller.server.put_expiring("hold", "x", Expiry::After(HOLD * 100)).await, Ok(()));
@@ -313,6 +329,24 @@ fn a_key_expires_while_all_nodes_stand_still_with_all_their_clocks() {
             !matches!(caller.server.get("seat").await, Ok(Some(_))),
             "an expired key is served after a pause",
         )
+    });
+}
+
+/// README.md, Known issues. The boxes look just as if it had first been held up, and then paused while no other ran.
+#[test]
+#[should_panic(expected = "an expired key is served after a pause")]
+fn a_pause_shows_to_a_machine_that_looks_only_when_it_has_reached_the_last_readings() {
+    play_on(without_sweeps, async |pool, rival| {
+        let sound = pool.nodes.borrow().clone();
+        let node = start(pool, Role::Server, 7, 0);
+        let sleeper = connected(pool, &node).await?;
+        pool.world.sleep(HOLD).await;
+        node.process.pause_until(pool.world.now() + HOLD * 4);
+        pause_machine(pool, &[node], false).await;
+        assert_eq!(take(&rival.server, "seat").await, Ok(true));
+        sound.iter().for_each(|node| node.process.pause_until(pool.world.now() + HOLD * 4));
+        pool.world.sleep(HOLD * 2).await;
+        require(!matches!(sleeper.get("seat").await, Ok(Some(_))), "an expired key is served after a pause")
     });
 }
 
