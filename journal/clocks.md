@@ -30,6 +30,7 @@ the clocks is neither served nor deleted. Such a call waits if the dispute is le
 | a majority for the kept time | that time, whatever its own wall clock says. If that disagrees, it says so. |
 | that those who last backed the kept time are silent | They go on voting for it, up to eight of them. |
 | a majority against it | covers both. After four checks in a row it is theirs, if they are on at least two machines. One check can miss voters. |
+| slow clocks only, after four calm checks | stays as it was, for that one check. Their readings may be late. |
 | a tie | covers all. But keys are served by the kept time, for their deadlines were set by it. |
 | that its wall clock has left the kept time by 2 s | covers both, until a majority has been heard since. The clock since boot may have stood still. |
 | that it was paused for more than 2 s | stays as it was. That look gives no votes, because what changed may be old. |

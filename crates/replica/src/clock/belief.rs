@@ -266,8 +266,12 @@ impl Belief {
         let is_heard = |backer: &ClockId| walls.keys().any(|id| id.machine == backer.machine);
         let silent = self.backers.iter().filter(|backer| !(self.has_heard_strangers && is_heard(backer)));
         silent.for_each(|&backer| _ = with_silent.entry(backer).or_insert(kept_ms));
+        let may_be_late =
+            self.agree(own.wall_ms, kept_ms) && walls.values().all(|&ms| ms <= kept_ms + self.tolerance_ms);
         match self.majority(&with_silent, kept_ms) {
             Some(side) if self.is_for(&side, kept_ms) => self.calm_down(kept_ms),
+            // A reading that was held up on its way looks like a slow clock, but only once.
+            _ if may_be_late && self.calm_checks >= CHECKS_REMEMBERED => self.calm_checks = 0,
             Some(side) => {
                 let theirs_ms = self.time_of(&side, own);
                 (self.doubts, self.calm_checks) = (Some(Span::at(theirs_ms)), 0);

@@ -252,3 +252,17 @@ fn a_clock_that_shares_its_place_on_every_board_is_heard_all_the_same() {
     };
     assert!(shares(0) && (0..32).filter(|&beats| shares(beats)).count() < 8);
 }
+
+#[test]
+fn one_reading_that_arrives_late_refuses_nothing_but_a_second_does() {
+    for others in [&[1][..], &[1, 2]] {
+        let all_at = |ahead_ms| Vec::from_iter(others.iter().map(|&machine| (machine, ahead_ms)));
+        let mut node = Node::after(&all_at(0));
+        node.hears(&all_at(0), CHECKS_REMEMBERED);
+        node.hears(&all_at(-5000), 1);
+        assert_eq!(node.interval(), (0, 0));
+        node.hears(&all_at(0), 1);
+        node.hears(&all_at(-5000), 1);
+        assert_eq!(node.interval(), (-5000, 0));
+    }
+}
