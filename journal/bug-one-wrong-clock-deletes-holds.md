@@ -9,10 +9,11 @@ small steps were never added up. Doubt had no way to end but in an answer: a wid
 **Fix.** A node keeps the pool's time on its clock since boot, and publishes it. Only a lasting majority of two machines or more moves it, and the silent go on voting. A new node inherits it,
 or doubts its own clock against the last one on the boxes. While clocks that may be right disagree, calls that depend on them are refused, and `status` says why. [clocks.md](clocks.md) has the rules.
 A review found that the processes of a creeping machine could still pull each other twice the tolerance ahead, since a median counted processes. It counts machines now.
-A second review found four more:
+A second review found five more:
 - A probation went on when the clock was set. So a node that had waited with one wrong clock believed the next at once, and a seat had two winners. It begins anew (`a_clock_that_is_set_begins_its_probation_anew`).
 - A reading that was held up for over 2 s, as by a cut in the network, looked like a slow clock. In a pool of two machines the other then refused times to live for 2 s. After calm checks,
   slow clocks now count from the second check that finds them (`one_reading_that_arrives_late_refuses_nothing_but_a_second_does`).
+- A clock that had been set by up to 2 s passed for the same clock, whatever the tolerance. With a smaller one it expired keys early. The sale found that, with seeds 1586 and 2156.
 - Only the very latest reading could spare a machine its probation. If another machine had stopped a moment later, it refused for up to 10 minutes
   (`a_machine_that_was_right_when_the_pool_stopped_needs_no_probation`).
 - A node whose place in the table was shared on all three boxes could stay unheard, and went on voting for the old time of a machine that had been paused. That one saw a tie, and refused.
