@@ -42,14 +42,36 @@ or as a primary with a commit note, that was committed and is lost. The box is t
 and until then buckets keep their view history. The map and scratch have new fields. No call sends another verb. The commit note, which is written only while a follower is out, is now flushed.
 A get stores what it has read in a small table. None of this was measured.
 
-**What is left.**
-- A server's evidence dies with it, for it leaves none on other boxes. One that only read the write forgets it once it reads another bucket with the same place in its table.
-- A witness counts once it has spoken. The mender waits for that, but a box that wakes with its boot id may serve a server that knows nothing until one that knows has connected.
-- A mender that is cut off from one box, or paused for up to 3 s amid a verb to it, takes that for having seen it go. A box that went less than three rounds of stamps before the mender passes for part of a power loss.
-- What the third box holds as a primary without a commit note may never have been acknowledged, and is not reported. Nor is a write to a bucket that has not been written since, if one of the other two boxes is out when the third returns.
-- An election goes by stamps alone, so a doubted disk still votes on the map.
+**A mender that only thinks that it saw the box go.** It may have been cut off from it, or paused amid a verb, while the box took writes for any length of time. So a server whose write reaches only two boxes
+compares their stamps with those of two others, once a second at most. If one has fallen behind, it says so in the scratch of those others, where the mender looks while a box misses its stamps.
+And a mender that has stood still for a second forgets whom it has stamped. Tests: `a_mender_that_was_cut_off_from_a_box…`, `a_mender_that_was_paused_amid_a_verb…`.
+While a box is out, that costs each server up to four reads of a stamp table a second for each box that it writes to without it, and the mender one small read of each box in each round.
 
-**What failed.** To accuse by a flag that the mender clears: a late accuser undid the operator's word. An accusation now carries the version of the map under which the swap was made.
+**`trust-disk` deposed the mender.** It revoked the leader's session to make it look again. Where that cost the majority, the leader took the operator for a rival, and stood by for over two seconds.
+The leader looks at the pleas in each round anyway. Test: `an_operator_ends_the_wait_for_a_box_that_no_mender_saw_go`.
+
+## What is left
+
+The corner is wider than the time between two stamps. In these runs nobody in reach is a witness either:
+- The network is split, with the mender on one side, and the writers and their two boxes on the other. To the mender those boxes have lost power.
+- No mender ran, and every box in reach has restarted with the same last stamp. That is what a power loss leaves.
+- The mender's pause was under a second, or the write came before a server had looked at the stamps again, or the boxes that it told went before the mender had asked.
+
+These lie outside the proof. Each has a test that is expected to fail, and a way to go on that has been thought through, but not built.
+- A server's evidence dies with it. It could hand it to other boxes when it loses one. That takes a table with a place for each server and box, on disk if it is to outlast a power loss.
+- One that only read the write forgets it once it reads another bucket with the same place in its table. A read does not tell how new its state is, so a larger table only puts that off.
+- A box that wakes with its boot id may serve a server that knows nothing until one that knows has connected. Such a server cannot tell this from any broken connection. To wait for witnesses
+  after each would stall its keys for half a second whenever a second box is out, and a slower witness would still be missed.
+- What the third box holds as a primary without a commit note may never have been acknowledged, and is not reported. Any crash amid a write leaves that, so to keep the box would call an operator for nothing.
+  The answer would have to wait for the note, which is one more round trip for each write while a box is out.
+- Nor is a write reported whose bucket has not been written since, if one of the other two boxes is out when the third returns. The one that is left may simply lag. To wait for the other would refuse keys that have two right disks.
+  The belief would have to level its two replicas, and record that in the map.
+
+An election goes by stamps alone, so a doubted disk still votes on the map.
+
+## What failed
+
+To accuse by a flag that the mender clears: a late accuser undid the operator's word. An accusation now carries the version of the map under which the swap was made.
 
 To take it for a power loss whenever all boxes that answer have restarted. The box with the highest stamp then always passed, though the other had gone long before.
 

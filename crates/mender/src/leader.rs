@@ -164,7 +164,7 @@ impl<'a> Leader<'a> {
 
     pub async fn keep_heeding_pleas(&self) -> Setback {
         loop {
-            self.council.heed_pleas().await;
+            futures::join!(self.council.heed_pleas(), self.council.heed_reports());
             self.next_beat().await;
         }
     }
@@ -176,6 +176,7 @@ impl<'a> Leader<'a> {
 
     pub async fn keep_memo(&self) -> Setback {
         loop {
+            self.council.note_awake();
             self.store_memo().await;
             self.next_beat().await;
         }

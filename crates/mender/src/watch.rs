@@ -6,6 +6,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use fabric::Time;
 use layout::{BoxId, Map, Stamp};
@@ -23,13 +24,15 @@ pub struct Watch {
     given: RefCell<BTreeMap<BoxId, (Stamp, Time)>>,
     /// The stamp with which each box went down.
     last: RefCell<BTreeMap<BoxId, Stamp>>,
+    /// When this mender last showed that it was running.
+    awake_at: Cell<Time>,
     /// The stamp at which boxes last went down unseen, in what looked like a power loss. To a box that had gone before,
     /// it looks no different if only the mender stopped, and the others took writes without both.
     pub power_loss: Cell<Stamp>,
 }
 
 /// Whether two stamps were given at about the same time. A round gives one to each box.
-fn are_close(one: Stamp, other: Stamp, map: &Map) -> bool {
+pub fn are_close(one: Stamp, other: Stamp, map: &Map) -> bool {
     are_within(ROUNDS_APART_MAX, one, other, map)
 }
 
@@ -53,6 +56,19 @@ impl Watch {
     /// The box has not gone down after all.
     pub fn note_running(&self, box_id: BoxId) {
         self.last.borrow_mut().remove(&box_id);
+    }
+
+    /// The box has gone on serving after its last stamp.
+    pub fn note_unstamped(&self, box_id: BoxId) {
+        self.given.borrow_mut().remove(&box_id);
+        self.note_running(box_id);
+    }
+
+    /// A mender that has stood still for longer than `limit` cannot tell when a box went.
+    pub fn note_awake(&self, now: Time, limit: Duration) {
+        if now > self.awake_at.replace(now) + limit {
+            self.given.take();
+        }
     }
 
     /// Takes in what an election has found. `noted` are the stamps that the mender remembers.

@@ -83,7 +83,7 @@ pub struct Step {
     pub bucket: Bucket,
     pub blobs: RefCell<Blobs>,
     pub(crate) haul: RefCell<Haul>,
-    node: Rc<Node>,
+    pub(crate) node: Rc<Node>,
     era: Rc<Era>,
     deadline: Time,
     routes: PerReplica<Option<Route>>,

@@ -5,13 +5,14 @@
 //! A node that finds something missing [accuses](layout::Pleas) the box. None of this is on the path of a call.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fabric::{BootId, Broken, Flush, Link, Ticket};
 use futures::future::{join_all, try_join_all};
-use layout::{Blob, Entry, Parsed, PieceList};
+use layout::{Blob, Entry, Parsed, PieceList, Scratch, Unstamped};
 use layout::{Bucket, Head, Header, Map, Plan, SERVER_SLOTS_START, SLOT_BYTES, Site, Slot, StampTable};
-use protocol::Rank;
+use protocol::{Rank, Stamp};
 
 use crate::board;
 use crate::evidence::{Evidence, Sighting};
@@ -21,6 +22,11 @@ use crate::pieces::PieceReader;
 
 /// Every box that is up has the stamps of all, so a few are enough.
 const BOXES_COMPARED_MAX: usize = 4;
+
+/// A box is [reported](report_if_unstamped) once it has missed more rounds of stamps than this, to so many others.
+const ROUNDS_MISSED_MAX: u64 = 4;
+const BOXES_TOLD_MAX: usize = 2;
+const LOOK_AT_STAMP_EVERY: Duration = Duration::from_secs(1);
 
 /// What a node knows of one box from its earlier leases.
 #[derive(Default)]
@@ -119,6 +125,38 @@ async fn join_pieces(link: &Link, plan: &Plan, list: &[u8]) -> Result<Bytes, Bro
     PieceReader { link, plan, wait, parse: PieceList::parse }.read(list, drop).await
 }
 
+async fn stamps_on(lease: &Lease, map: &Map) -> Option<StampTable> {
+    let place = StampTable::PLACE;
+    let table =
+        board::read_sealed::<StampTable>(&lease.link, place.addresses[0], place.room_bytes, Flush::No);
+    table.await.ok()?.filter(|table| table.pool == map.pool() && table.box_id == lease.box_id)
+}
+
+/// For a box that has just taken a write which only one other has. If others are being stamped and it is not, then the
+/// mender is cut off from it, and would think that it has seen it go. They are told that it has not gone.
+pub(crate) fn report_if_unstamped(node: &Node, lease: &Rc<Lease>) {
+    let now = node.context.host.now();
+    if now < lease.stamp_due_at.get() || !lease.is_prompt() {
+        return;
+    }
+    lease.stamp_due_at.set(now + LOOK_AT_STAMP_EVERY);
+    let era = node.era();
+    let others = era.leases().filter(|it| it.box_id != lease.box_id && it.is_prompt());
+    for other in others.take(BOXES_TOLD_MAX) {
+        let (map, lease, other) = (node.map(), lease.clone(), Rc::clone(other));
+        let report = async move {
+            // In this order, so that the box is known to have answered after the other had its stamp.
+            let (later, own) = (stamps_on(&other, &map).await?.own(), stamps_on(&lease, &map).await?.own());
+            let rounds = ROUNDS_MISSED_MAX * map.boxes.len() as u64;
+            (later > Stamp { round: own.round + rounds, ..own }).then_some(())?;
+            let place = (lease.box_id.index() % Scratch::UNSTAMPED_WORDS) as u64;
+            let address = Scratch::of(other.link.greeting()).unstamped + place * 8;
+            other.link.write(address, &Unstamped::of(lease.box_id, own).0.to_le_bytes(), Flush::No).await.ok()
+        };
+        node.context.host.spawn(Box::pin(async move { _ = report.await }));
+    }
+}
+
 /// Compares the stamps of a box that has just been reached with those of some others, and accuses whichever is behind
 /// what the other has noted of it.
 pub(crate) async fn compare_stamps(node: &Node, new: &Rc<Lease>) {
@@ -131,16 +169,10 @@ pub(crate) async fn compare_stamps(node: &Node, new: &Rc<Lease>) {
         others
     };
     let map = node.map();
-    let stamps = async |lease: &Lease| {
-        let place = StampTable::PLACE;
-        let table =
-            board::read_sealed::<StampTable>(&lease.link, place.addresses[0], place.room_bytes, Flush::No);
-        table.await.ok()?.filter(|table| table.pool == map.pool() && table.box_id == lease.box_id)
-    };
     // A stamp is noted only after its box has it. So the note is read first.
     let judge = async |noter: &Lease, noted: &Lease| {
-        let note = *stamps(noter).await?.stamps.get(noted.box_id.index())?;
-        (stamps(noted).await?.own() < note).then_some(())?;
+        let note = *stamps_on(noter, &map).await?.stamps.get(noted.box_id.index())?;
+        (stamps_on(noted, &map).await?.own() < note).then_some(())?;
         tracing::warn!("a box has come back without a stamp that it had flushed");
         board::accuse(&noted.link, map.version).await.ok()?;
         board::revoke_from(&noted.link, SERVER_SLOTS_START, None).await.ok()

@@ -3,9 +3,8 @@
 
 use std::rc::Rc;
 
-use fabric::wire::lease_address;
-use fabric::{Flush, Host, Pass};
-use layout::{BoxId, Entry, MENDER_SLOT, Scratch};
+use fabric::{Flush, Host};
+use layout::{BoxId, Entry, Scratch};
 use protocol::{Disk, Doubt, Group, Replica, Stamps};
 use replica::{Node, board, witness};
 use serde::Serialize;
@@ -151,9 +150,6 @@ pub async fn trust_disk(host: Rc<dyn Host>, addresses: &[String], address: &str)
         }
         let version = canvass.map.version;
         link.write(Scratch::of(link.greeting()).trusted, &version.0.to_le_bytes(), Flush::No).await?;
-        // A disk is judged when a session begins.
-        let key = link.read(lease_address(MENDER_SLOT), 8, Flush::No).word().await?;
-        board::revoke(&link, [Pass { slot: MENDER_SLOT, key }]).await?;
         for _ in 0..LOOKS_MAX {
             let map = board::fetch_map(&link).await?;
             if map.is_some_and(|map| map.member(box_id).is_some_and(|member| member.cleared > version)) {

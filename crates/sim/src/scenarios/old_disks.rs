@@ -1,6 +1,8 @@
 //! An image with a good stamp, while the only other box that has the last write is out. Each script leaves one way
 //! to tell, or none.
 
+use std::time::Duration;
+
 use mender::admin;
 
 use super::*;
@@ -161,6 +163,81 @@ fn a_mender_that_was_paused_has_not_seen_a_box_go() {
     });
 }
 
+/// Pauses the mender as one of its stamps reaches `model`.
+fn pause_amid_a_stamp(
+    pool: &Rc<Pool>,
+    model: &Rc<ModelBox>,
+    span: Duration,
+) -> impl Future<Output = Result<(), String>> + use<> {
+    let model = model.clone();
+    upon(pool, move |pool, access, _| {
+        let strikes = writes_stamps(access) && Rc::ptr_eq(access.target, &model);
+        strikes.then(|| access.sender.pause_until(pool.world.now() + span)).is_some()
+    })
+}
+
+/// Starts a box again on an image from just before a write that `lagging` has missed, with every server gone.
+async fn go_back_on_a_write(pool: &Rc<Pool>, caller: &Caller) -> Result<Scene, String> {
+    let [old, lagging, third] = Replica::POSITIONS.map(|it| box_of(pool, Bucket::default(), it));
+    let image = image_of(&old);
+    done(put(pool, caller, 0).await)?;
+    pool.world.sleep(ms(500)).await;
+    kill_all(pool, Role::Server);
+    let scene = Scene { old, lagging, third, image };
+    scene.restart_on_the_image(pool);
+    Ok(scene)
+}
+
+/// Keeps the server from the second box for good.
+async fn lose_the_second_box(pool: &Rc<Pool>, caller: &Caller) -> Result<(), String> {
+    let lagging = box_of(pool, Bucket::default(), Replica::B).process();
+    done(put(pool, caller, 0).await)?;
+    pool.network.cut(Some(caller.process.clone()), Some(lagging), pool.world.now() + ms(60_000));
+    pool.world.sleep(ms(1500)).await;
+    Ok(())
+}
+
+/// The pause is shorter than the time that a silent box gets.
+#[test]
+fn a_mender_that_was_paused_amid_a_verb_has_not_seen_a_box_go() {
+    let adjust = |recipe: &mut Recipe| {
+        believing(recipe);
+        recipe.mender.patience = ms(1000);
+    };
+    play_on(adjust, async |pool, caller| {
+        lose_the_second_box(pool, &caller).await?;
+        pause_amid_a_stamp(pool, &box_of(pool, Bucket::default(), Replica::A), ms(1800)).await?;
+        pool.world.sleep(ms(800)).await;
+        let scene = go_back_on_a_write(pool, &caller).await?;
+        pool.world.sleep(ms(2000)).await;
+        read_and_recover(pool, &scene).await
+    });
+}
+
+/// Cuts the mender off from these boxes, and lets one of them go back after three seconds.
+async fn go_back_out_of_sight(pool: &Rc<Pool>, caller: &Caller, hidden: &[Replica]) -> Result<(), String> {
+    lose_the_second_box(pool, caller).await?;
+    let mender = pool.with_role(Role::Mender)[0].process.clone();
+    for &replica in hidden {
+        let model = box_of(pool, Bucket::default(), replica);
+        pool.network.cut(Some(mender.clone()), Some(model.process()), pool.world.now() + ms(4000));
+    }
+    pool.world.sleep(ms(3000)).await;
+    let scene = go_back_on_a_write(pool, caller).await?;
+    pool.world.sleep(ms(2000)).await;
+    read_and_recover(pool, &scene).await
+}
+
+#[test]
+fn a_mender_that_was_cut_off_from_a_box_has_not_seen_it_go() {
+    let adjust = |recipe: &mut Recipe| {
+        believing(recipe);
+        // Or a patrol would copy the write.
+        (recipe.mender.scrub_rest, recipe.mender.quiet_rest) = (ms(8000), ms(8000));
+    };
+    play_on(adjust, async |pool, caller| go_back_out_of_sight(pool, &caller, &[Replica::A]).await);
+}
+
 /// Both boxes that are left have restarted, but their stamps are far apart.
 #[test]
 fn without_the_catalog_only_boxes_that_went_down_together_are_believed() {
@@ -235,6 +312,140 @@ fn an_image_that_nobody_in_reach_can_tell_from_the_right_disk_is_not_believed() 
     });
 }
 
+/// The writer reaches no box that the mender does, so to the mender this is two boxes that have lost power.
+#[test]
+#[should_panic(expected = "StaleRead")]
+fn an_image_from_the_far_side_of_a_split_network_is_not_believed() {
+    play_on(believing, async |pool, caller| {
+        go_back_out_of_sight(pool, &caller, &[Replica::A, Replica::C]).await
+    });
+}
+
+/// All stamps stopped together, and both boxes that are left have restarted.
+#[test]
+#[should_panic(expected = "StaleRead")]
+fn an_image_from_before_what_looks_like_a_power_loss_is_not_believed() {
+    play_on(believing, async |pool, caller| {
+        pool.world.sleep(ms(500)).await;
+        kill_all(pool, Role::Mender);
+        let scene = miss_a_write(pool, &caller, 1000).await?;
+        kill_all(pool, Role::Server);
+        scene.restart_on_the_image(pool);
+        restart(pool, [&scene.lagging]);
+        pool.start(Role::Mender);
+        pool.world.sleep(ms(4000)).await;
+        done(get(pool, &new_server(pool).await?, 0).await)
+    });
+}
+
+/// The writer had seconds in which to tell the box that is left.
+#[test]
+#[should_panic(expected = "StaleRead")]
+fn what_a_server_knew_of_a_box_that_is_down_outlives_it() {
+    play_on(believing, async |pool, caller| {
+        let scene = miss_a_write(pool, &caller, 0).await?;
+        [&scene.old, &scene.third].iter().for_each(|model| model.lose_power(&pool.world));
+        pool.world.sleep(ms(4000)).await;
+        kill_all(pool, Role::Server);
+        scene.restart_on_the_image(pool);
+        pool.world.sleep(ms(4000)).await;
+        done(get(pool, &new_server(pool).await?, 0).await)
+    });
+}
+
+#[test]
+#[should_panic(expected = "StaleRead")]
+fn a_server_exposes_an_image_however_much_it_has_read_since() {
+    let adjust = |recipe: &mut Recipe| {
+        believing(recipe);
+        (recipe.geometry.buckets_per_partition, recipe.region_bytes) = (64, recipe.region_bytes + (64 << 10));
+    };
+    play_on(adjust, async |pool, caller| {
+        let reader = new_server(pool).await?;
+        let scene = miss_a_write(pool, &caller, 0).await?;
+        pool.kill(&pool.with_role(Role::Server)[0]);
+        done(get(pool, &reader, 0).await)?;
+        let bucket_of = |name: &[u8]| pool.plan.geometry.index_at(0, pool.plan.geometry.tag_hash(name));
+        let own = bucket_of(&pool.workload.name(0));
+        let mut names = (0..).map(|number| format!("other{number}"));
+        let other = names.find(|it| bucket_of(it.as_bytes()) == own ^ 32).expect("names never end");
+        reader.server.get(other.as_bytes()).await.map_err(|error| error.to_string())?;
+        scene.restart_on_the_image(pool);
+        pool.world.sleep(ms(4000)).await;
+        done(get(pool, &reader, 0).await)
+    });
+}
+
+/// The writer is in reach, and slow by a third of a second. A box that restarts is kept waiting for longer.
+#[test]
+#[should_panic(expected = "StaleRead")]
+fn a_box_that_wakes_on_an_old_image_serves_nobody_before_its_witnesses_have_spoken() {
+    play_on(believing, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        let scene = miss_a_write(pool, &caller, 0).await?;
+        scene.third.lose_power(&pool.world);
+        pool.world.sleep(ms(2000)).await;
+        let reader = new_server(pool).await?;
+        pool.world.sleep(ms(500)).await;
+        caller.process.pause_until(pool.world.now() + ms(300));
+        scene.wake_on_the_image(pool);
+        done(get(pool, &reader, 0).await)
+    });
+}
+
+/// Nothing here is an old disk, and no operator helps.
+#[test]
+fn plain_restarts_leave_no_doubt() {
+    play_on_seeds(24, believing, async |pool, caller| {
+        let (world, boxes) = (&pool.world, &pool.network.boxes);
+        let stop_nodes = || [Role::Server, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
+        done(put(pool, &caller, 0).await)?;
+        for _ in 0..3 {
+            let first = world.dice.pick(&[0, 1, 2]);
+            let [out, back, last] = [0, 1, 2].map(|nth| &boxes[(first + nth) % 3]);
+            let moment = async || world.sleep(world.dice.up_to(ms(world.dice.pick(&[1, 300, 3000])))).await;
+            world.sleep(ms(500) + world.dice.up_to(ms(200))).await;
+            let event = world.dice.pick(&["two boxes", "new mender", "mender first", "boxes first"]);
+            match event {
+                "two boxes" | "new mender" => {
+                    out.lose_power(world);
+                    moment().await;
+                    if event == "new mender" {
+                        world.sleep(ms(1500)).await;
+                        kill_all(pool, Role::Mender);
+                        pool.start(Role::Mender);
+                        world.sleep(ms(2000)).await;
+                    }
+                    back.lose_power(world);
+                    moment().await;
+                }
+                "mender first" => {
+                    stop_nodes();
+                    moment().await;
+                    boxes.iter().for_each(|model| model.lose_power(world));
+                }
+                _ => {
+                    boxes.iter().for_each(|model| model.lose_power(world));
+                    moment().await;
+                    stop_nodes();
+                }
+            }
+            if pool.with_role(Role::Mender).is_empty() {
+                pool.start(Role::Mender);
+                moment().await;
+                last.boot(world);
+                moment().await;
+            }
+            back.boot(world);
+            is_served(pool).await.map_err(|why| format!("{event}: {why}"))?;
+            out.boot(world);
+            world.sleep(ms(2000)).await;
+            all_active(pool).await?;
+        }
+        Ok(())
+    });
+}
+
 #[test]
 fn a_box_that_a_mender_saw_go_serves_without_the_third() {
     play_on(believing, async |pool, caller| {
@@ -276,7 +487,9 @@ fn an_operator_ends_the_wait_for_a_box_that_no_mender_saw_go() {
             admin::trust_disk(pool.operator(), &pool.addresses(), &model.address).await
         };
         require(trust(&scene.lagging).await.is_err(), "a disk that nobody doubts is trusted")?;
+        let began = pool.world.now();
         trust(&scene.old).await.map_err(|error| error.to_string())?;
+        require(pool.world.now() < began + ms(1000), "the mender takes the operator for a rival")?;
         is_served(pool).await
     });
 }
@@ -488,6 +701,30 @@ fn the_third_box_is_kept_when_only_one_other_is_left_to_compare_it_with() {
         let scene = miss_a_write(pool, &caller, 0).await?;
         believe_wrongly(pool, &scene, true).await?;
         scene.old.lose_power(&pool.world);
+        is_kept(pool, &scene.third).await
+    });
+}
+
+#[test]
+#[should_panic(expected = "status says nothing")]
+fn the_third_box_is_kept_when_only_one_other_is_left_and_the_bucket_is_unwritten() {
+    play_on(believing, async |pool, caller| {
+        let scene = miss_a_write(pool, &caller, 0).await?;
+        believe_wrongly(pool, &scene, false).await?;
+        scene.old.lose_power(&pool.world);
+        is_kept(pool, &scene.third).await
+    });
+}
+
+/// The note follows the answer, and so may never arrive.
+#[test]
+#[should_panic(expected = "status says nothing")]
+fn the_third_box_is_kept_when_it_was_the_primary_and_has_no_commit_note() {
+    play_on(believing, async |pool, caller| {
+        let scene = miss_a_write_among(pool, &caller, 0, [Replica::B, Replica::C, Replica::A]).await?;
+        let site = pool.map().and_then(|map| map.partitions[0].site(Replica::A)).ok_or("no replica")?;
+        scene.third.store(pool.plan.location_hint(site.array, 0), &[0; 8]);
+        believe_wrongly(pool, &scene, true).await?;
         is_kept(pool, &scene.third).await
     });
 }
