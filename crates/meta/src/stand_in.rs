@@ -69,8 +69,10 @@ impl StandIn<'_> {
         let began = host.now();
         let turn = async {
             let pass = board::replace(host, &link, Pass { slot: META_SLOT, key }).await.ok()??;
-            let next = self.one_pass(&link, first).await.ok()?;
-            board::revoke(&link, [pass]).await.ok().map(|()| next)
+            // A mender may have shut the box just before, and revoked only the leases that it found.
+            let is_open = board::shown(&link).await.ok()?.is_open();
+            let next = if is_open { self.one_pass(&link, first).await.ok() } else { None };
+            board::revoke(&link, [pass]).await.ok().and(next)
         };
         let is_given_up = async {
             while watch.broken().is_none() && host.now() < link.last_reply().0.max(began) + patience * 10 {
@@ -87,7 +89,10 @@ impl StandIn<'_> {
     async fn one_pass(&self, link: &Link, first: u32) -> Result<u32, Broken> {
         let StandIn { host, plan, marks_max, patience, .. } = *self;
         link.write(Scratch::of(link.greeting()).sweep_wanted, &[0; 8], Flush::No);
-        let mut outlook = Outlook::from_word(link.read(Outlook::ADDRESS, 8, Flush::No).word().await?);
+        let last = Outlook::from_word(link.read(Outlook::ADDRESS, 8, Flush::No).word().await?);
+        // Servers judge by this how full the box is, so what the last sweep saw stands until this one ends.
+        let unused_bytes = if last.beat == 0 { plan.capacity_bytes() } else { last.unused_bytes };
+        let mut outlook = Outlook { beat: last.beat, unused_bytes, is_stand_in: true };
         let sweep = async {
             let mut marks = sweep::mark(link, plan, first, marks_max, Pace::Hurried).await?;
             let end = marks.end();
@@ -98,7 +103,7 @@ impl StandIn<'_> {
         // Servers wait for room only while they see a heartbeat.
         let heartbeat = async {
             loop {
-                outlook = Outlook { beat: outlook.beat % u16::MAX + 1, unused_bytes: plan.capacity_bytes() };
+                outlook.beat = outlook.beat % u16::MAX + 1;
                 link.write(Outlook::ADDRESS, &outlook.to_word().to_le_bytes(), Flush::No).await?;
                 host.sleep(patience / 4).await;
             }

@@ -58,7 +58,8 @@ impl Lease {
     pub(crate) fn is_unswept(&self, demand: Demand) -> bool {
         self.drought(demand).is_some_and(|it| {
             it.outlook.room_bytes(&self.plan, demand.tier) >= demand.bytes
-                && it.searched_at - it.beat_at >= self.context.timing.space_patience / 4
+                && (it.searched_at - it.beat_at >= self.context.timing.space_patience / 4
+                    || !it.outlook.serves(demand.tier))
         })
     }
 
@@ -88,7 +89,8 @@ impl Lease {
             let old = drought.filter(|it| it.bytes <= bytes || is_recent(it)).unwrap_or(new);
             let bytes = old.bytes.min(bytes);
             let has_beaten = outlook.beat != old.outlook.beat;
-            let has_hope = has_beaten && outlook.room_bytes(&self.plan, tier) >= bytes.max(1);
+            let has_hope =
+                has_beaten && outlook.serves(tier) && outlook.room_bytes(&self.plan, tier) >= bytes.max(1);
             let beat_at = if has_beaten { now } else { old.beat_at };
             let hoped_at = if has_hope { now } else { old.hoped_at };
             *drought = Some(Drought { bytes, since: old.since, beat_at, hoped_at, ..new });

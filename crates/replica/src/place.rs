@@ -119,7 +119,8 @@ impl<'a> Placement<'a> {
         let share_bytes = replica_bytes.unwrap_or(0) * replicas_on(lease);
         let capacity_bytes = lease.plan.capacity_bytes();
         // The share is a guess, so it gets a wide margin, unless the box is known to lack only a sweep.
-        let once_swept = Outlook { beat: 0, unused_bytes: capacity_bytes.saturating_sub(share_bytes) };
+        let once_swept =
+            Outlook { unused_bytes: capacity_bytes.saturating_sub(share_bytes), ..Outlook::default() };
         share_bytes <= capacity_bytes * FULL_PERCENT / 100
             || (lease.is_unswept(demand) && once_swept.room_bytes(&lease.plan, demand.tier) >= demand.bytes)
     }

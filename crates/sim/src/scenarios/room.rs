@@ -366,6 +366,34 @@ fn a_delete_that_is_too_large_for_a_full_pool_leaves_it_able_to_delete() {
     });
 }
 
+/// A server dies amid a delete across tags. No sweep can bring back the reserve for deletes.
+#[test]
+fn intents_are_taken_out_when_the_reserve_for_deletes_is_gone() {
+    play_on_seeds(2, adjust, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        let doomed = ["{cart}goes", "{seat}goes"].map(String::from);
+        for key in ["{cart}goes", "{cart}stays", "{seat}goes", "{seat}stays"] {
+            assert_eq!(caller.server.put(key, "x").await, Ok(()));
+        }
+        let dying = pool.start(Role::Server);
+        pool.world.sleep(ms(200)).await;
+        let (server, keys) = (dying.caller().ok_or("no second server")?.server, doomed.clone());
+        let delete = move |update: &mut client::Update| keys.iter().for_each(|key| _ = update.delete(key));
+        let (keys, victim) = (doomed.clone(), dying.clone());
+        pool.world.spawn(&dying.process, Box::pin(async move { _ = server.update(keys, delete).await }));
+        upon(pool, move |pool, _, _| {
+            let has_intents = crate::run::has_no_transaction_left(pool).is_err();
+            has_intents.then(|| victim.process.pause_until(pool.world.now() + ms(60_000))).is_some()
+        })
+        .await?;
+        pool.kill(&dying);
+        pool.world.sleep(ms(5000)).await;
+        require(crate::run::has_no_transaction_left(pool).is_err(), "the intents were to stay")?;
+        pool.network.boxes.iter().for_each(|model| hog(pool, &caller, model, |tier| tier == Tier::Settle));
+        delete_all(&caller, &doomed).await
+    });
+}
+
 /// While one box is paused, the others take more than it has room for. Then one of those is lost.
 #[test]
 fn keys_that_a_full_box_has_missed_are_served_after_the_loss_of_another() {
