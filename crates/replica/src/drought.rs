@@ -69,11 +69,23 @@ impl Lease {
         self.is_full(demand) || self.drought(demand).is_some_and(has_lasted)
     }
 
+    /// It is dry only because others hold the segments, and its turn may yet come.
+    pub(crate) fn awaits_turn(&self, demand: Demand) -> bool {
+        let is_young = |it: Drought| it.searched_at - it.since < self.context.timing.space_patience;
+        self.is_crowded() && self.drought(demand).is_some_and(is_young) && !self.is_full(demand)
+    }
+
+    pub(crate) fn is_crowded(&self) -> bool {
+        self.heap.borrow().is_crowded
+    }
+
     /// Whether the free list was searched in vain so lately that another search would be a waste.
     pub(crate) fn is_resting(&self, demand: Demand) -> bool {
         let tick = self.context.timing.tick;
         self.drought(demand).is_some_and(|it| {
-            let rest = ((it.searched_at - it.since) / 8).clamp(tick * 4, tick * REST_TICKS_MAX);
+            // A segment that is passed on must not lie idle while all who wait for it rest.
+            let ticks_max = if self.awaits_turn(demand) { 8 } else { REST_TICKS_MAX };
+            let rest = ((it.searched_at - it.since) / 8).clamp(tick * 4, tick * ticks_max);
             self.context.host.now() < it.searched_at + rest
         })
     }

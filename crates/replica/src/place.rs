@@ -105,7 +105,15 @@ impl<'a> Placement<'a> {
     pub fn may_skip(&self, lease: &Lease, demand: Demand) -> bool {
         let adds_nothing = demand.tier >= Tier::Delete;
         !self.step.group().active().contains(self.replica)
-            || (lease.is_worth_skipping(demand) && (adds_nothing || self.could_catch_up(lease, demand)))
+            || (lease.is_worth_skipping(demand)
+                && !self.stands_in_line(lease, demand)
+                && (adds_nothing || self.could_catch_up(lease, demand)))
+    }
+
+    /// Servers are taking turns at the segments of all the bucket's boxes, so to skip this one would not help.
+    pub fn stands_in_line(&self, lease: &Lease, demand: Demand) -> bool {
+        let mut routes = self.step.usable().iter().filter_map(|other| self.step.route(other).ok());
+        lease.awaits_turn(demand) && routes.all(|route| route.lease.is_crowded())
     }
 
     /// Whether a box would have room if it held only current states, judging by the boxes of the other replicas.
