@@ -7,7 +7,7 @@
 | cause | fix | test |
 |---|---|---|
 | Any new value counted as a put. | A call that leaves its bucket smaller may use the reserve for deletes. Staged values are judged as if committed. Beside a box that is short of room a put reads the record, for the summary has no sizes. | `a_full_pool_takes_values_that_shrink` |
-| Intents filled the reserve for deletes, and to discard them takes a header from that same reserve. | A swap that writes only a header may then use the last reserve, while a meta beats that will refill it (`Lease::tier_for_header`). That also covers copies and splits that fill the reserve. | `a_delete_that_is_too_large_for_a_full_pool_leaves_it_able_to_delete` |
+| Intents filled the reserve for deletes, and to discard them takes a header from that same reserve. | A swap that writes only a header may then use the last reserve, while a meta beats that will refill it (`Lease::tier_for_header`). That also covers copies and splits that fill the reserve. | `intents_are_taken_out_when_the_reserve_for_deletes_is_gone`. `a_delete_that_is_too_large_for_a_full_pool_leaves_it_able_to_delete` is nearer to how it showed, but no longer fails without this rule. |
 | The reserve was 1/128 of a box, and the intents of the largest delete take about 10 MiB. | It is at least 12 MiB, or a sixteenth of a smaller box. | `a_full_pool_deletes_a_thousand_long_keys_at_once` |
 
 **Cost.** Up to 12 MiB of each box below 1.5 GiB is no longer there for puts. While meta is down, values that shrink use up the reserve for deletes too.

@@ -162,10 +162,12 @@ impl RejoinAudit {
         };
         let Some(model) = self.auditor.boxes.iter().find(is_let_in) else { return Ok(()) };
         let kept = || map.replicas(partition).filter(|it| !it.is_incoming);
-        // A box that runs is not away because the mender's link to it has just begun to stall.
+        // A box that runs is not away because the mender's link to it has just begun to stall. But unless the disk is
+        // empty, the others must have been read for it.
+        let is_empty = self.auditor.anatomy(model).slots().next().is_none();
         let since = |replica: &ReplicaFacts| match self.auditor.running_box(replica) {
-            Some(_) => model.booted_at.get().saturating_sub(STALL_UNNOTICED_MAX),
-            None => model.booted_at.get(),
+            Some(_) if is_empty => model.booted_at.get().saturating_sub(STALL_UNNOTICED_MAX),
+            _ => model.booted_at.get(),
         };
         if kept().any(|it| it.position == old.position)
             || kept().all(|it| mender.has_reached(it.boot, since(&it)))
