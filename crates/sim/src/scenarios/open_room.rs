@@ -1,6 +1,6 @@
 //! Calls that are still refused for want of room or amid a move. The README has each among its known issues.
 
-use super::room::{adjust, crowd_on, delete_all, fill};
+use super::room::{adjust, delete_all, fill};
 use super::*;
 
 /// One box has two replicas and the others one, so it is full when they are half empty.
@@ -49,16 +49,6 @@ fn a_small_pool_that_is_full_takes_the_largest_delete() {
         let delete = move |update: &mut client::Update| named.iter().for_each(|key| _ = update.delete(key));
         let outcome = caller.server.update(keys, delete).await;
         require(outcome.is_ok(), "the intents of a delete do not fit")
-    });
-}
-
-/// Each needs a segment on three boxes at once, and most get one on some of them.
-#[test]
-#[should_panic(expected = "servers keep each other from the segments")]
-fn more_servers_than_segments_all_put_at_once() {
-    crowd_on(2, async |_, server, number| {
-        let outcome = server.with_timeout(ms(500)).put(format!("cart{number}"), "x").await;
-        require(outcome.is_ok(), "servers keep each other from the segments")
     });
 }
 

@@ -460,7 +460,7 @@ fn servers_that_hardly_write_leave_segments_to_the_others() {
 }
 
 /// Forty servers, and a few segments for them on each box. `act` is given each server and its number.
-pub fn crowd_on(
+fn crowd_on(
     segments: usize,
     act: impl AsyncFn(&Pool, client::Server, usize) -> Result<(), String> + Copy + 'static,
 ) {
@@ -491,6 +491,32 @@ fn a_crowd_of_servers_passes_a_few_segments_on_at_once() {
         pool.world.sleep(ms(20 * number)).await;
         let outcome = server.with_timeout(ms(500)).put(format!("cart{number}"), "x").await;
         require(outcome.is_ok(), &format!("a put ends as {outcome:?}"))
+    });
+}
+
+/// Each needs a segment on three boxes at once, and most get one on some of them.
+#[test]
+fn more_servers_than_segments_all_put_at_once() {
+    crowd_on(2, async |_, server, number| {
+        let outcome = server.with_timeout(ms(500)).put(format!("cart{number}"), "x").await;
+        require(outcome.is_ok(), "servers keep each other from the segments")
+    });
+}
+
+/// All boxes seem crowded, but on one of them no turn ever comes.
+#[test]
+fn a_put_in_a_crowd_does_without_a_box_whose_segments_stay_held() {
+    play_on_seeds(2, adjust, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        for (model, segments) in pool.network.boxes.iter().zip([0, 2, 2]) {
+            let mut spared = 0..segments;
+            hog(pool, &caller, model, |tier| tier > Tier::Put || spared.next().is_some());
+        }
+        for index in 0..6 {
+            let outcome = caller.server.put(format!("key{index}"), "x").await;
+            require(outcome.is_ok(), &format!("two boxes have room, and a put ends as {outcome:?}"))?;
+        }
+        Ok(())
     });
 }
 
