@@ -22,6 +22,10 @@ const REFILL_PERIOD: Duration = Duration::from_millis(8);
 /// And at least this many round trips: a refill takes two or three, and what is left must outlast it.
 const REFILL_ROUND_TRIPS: u32 = 16;
 const TAKEN_AT_ONCE_MAX: usize = 32;
+/// All servers think the same offer best, and only one gets it. After losing this often, any that is enough will do.
+const RACES_FOR_THE_BEST: u32 = 1;
+/// Until then, a search reads the table again after each race that it has lost.
+const RACES_MAX: u32 = 8;
 
 /// Space that later writes must leave for a copy that is yet to be made.
 pub struct Earmark(Rc<Lease>, u64);
@@ -146,6 +150,7 @@ impl Lease {
         let mut unseen = segments;
         let (mut seen, mut held) = (0, 0);
         let mut window = 256;
+        let mut races = 0;
         let mut offers: Vec<Offer> = Vec::new();
         loop {
             let mut short_bytes = needed.bytes.saturating_sub(self.heap.borrow().room_bytes(needed.tier));
@@ -171,7 +176,12 @@ impl Lease {
                 return Ok(());
             }
             // The best offer comes last.
-            offers.sort_by_key(|offer| (Reverse(offer.tier), offer.room_bytes));
+            if races < RACES_FOR_THE_BEST {
+                offers.sort_by_key(|offer| (Reverse(offer.tier), offer.room_bytes));
+            } else {
+                let is_enough = |offer: &Offer| offer.room_bytes >= short_bytes;
+                offers.sort_by_cached_key(|it| (Reverse(it.tier), is_enough(it), self.context.host.random()));
+            }
             let mut takings = Vec::new();
             while takings.len() < TAKEN_AT_ONCE_MAX
                 && let Some(offer) =
@@ -184,10 +194,18 @@ impl Lease {
             if takings.is_empty() {
                 return Ok(());
             }
+            let mut has_won = false;
             for ((taken, list), Offer { segment, word, tier, .. }) in takings {
                 if taken.word().await? == word {
                     self.hold(segment, Segment::from_word(word), &list.await?, tier);
+                    has_won = true;
                 }
+            }
+            races += u32::from(!has_won);
+            // In a crowd the other offers are gone too, and it would take a round trip for each to find that out.
+            if !has_won && (RACES_FOR_THE_BEST..RACES_MAX).contains(&races) {
+                offers.clear();
+                (unseen, seen, held, window) = (segments, 0, 0, 256);
             }
         }
     }
