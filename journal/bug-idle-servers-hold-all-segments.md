@@ -12,12 +12,22 @@ Each such round takes several tenths of a second. So a server that saw most of a
 
 **Cost.** One small read every 150 ms, on each box where a server holds such a segment. While somebody is dry, or most segments are held, more writes wait for a refill.
 
+## More servers than segments, all at once
+
+Their puts still ran out of time, for two reasons.
+
+- Each needs a segment on three boxes, and kept those that it had while it waited for the rest. Now, where all of a bucket's boxes are crowded, it holds none beyond the first box
+  that has none for it (`wait_in_order`). It also searches more often, and does not skip that box. Test: `more_servers_than_segments_all_put_at_once`.
+- All went for the same best offer, and the losers then tried the others one by one, long after those were gone. Now a search that has lost a race reads the table again, and takes any offer that is enough.
+
+Alone, the second had been tried in vain. The first alone passes its test, but a quarter of the 160 servers' puts still failed. The second has no test of its own; the runs below show what it adds.
+
+**Cost.** If most segments are held on all three boxes, and those of one never come back, a put waits 1.2 s and not 150 ms before it does without that box
+(`a_put_in_a_crowd_does_without_a_box_whose_segments_stay_held`). A server that waits for its turn reads the segment table every 8 ms or so.
+
 ## What is still open
 
-If more servers write *at the same moment* than a box has segments, puts still run out of time (`more_servers_than_segments_all_put_at_once`). Each needs a segment on three boxes at once, keeps those that it has, and searches again and again.
-With the 160 servers above on four cores of a very busy machine, up to half of the puts failed, with and without `release_if_crowded`.
+A turn takes about ten round trips, and if the turns of all outlast the timeout, the last are refused (`a_crowd_that_has_no_time_to_take_turns_is_served`).
+With the 160 servers on four cores of a machine at three times its load, three runs had 0%, 4% and 9% of the puts refused. Three runs in between, without both changes, had 26% to 37%.
 
-**Tried, one on top of the other, and not kept,** for each still failed in most runs: choosing at random among offers that are nearly alike; remembering a crowd for a minute; reading the table again after two lost races.
-With the last, puts failed while 70 of 118 segments were free, so the searches themselves may be the overload.
-
-**Left to try:** taking the three segments in the order of their boxes, and longer rests between searches.
+**Left to try:** segments that several servers can allocate from, or one lease for all threads of a gateway.

@@ -1,6 +1,6 @@
 //! Calls that are still refused for want of room or amid a move. The README has each among its known issues.
 
-use super::room::{adjust, delete_all, fill};
+use super::room::{adjust, crowd_on, delete_all, fill};
 use super::*;
 
 /// One box has two replicas and the others one, so it is full when they are half empty.
@@ -49,6 +49,16 @@ fn a_small_pool_that_is_full_takes_the_largest_delete() {
         let delete = move |update: &mut client::Update| named.iter().for_each(|key| _ = update.delete(key));
         let outcome = caller.server.update(keys, delete).await;
         require(outcome.is_ok(), "the intents of a delete do not fit")
+    });
+}
+
+/// Any one of them could put many times within its timeout.
+#[test]
+#[should_panic(expected = "the turns at the segments outlast the timeout")]
+fn a_crowd_that_has_no_time_to_take_turns_is_served() {
+    crowd_on(1, async |_, server, number| {
+        let outcome = server.with_timeout(ms(100)).put(format!("cart{number}"), "x").await;
+        require(outcome.is_ok(), "the turns at the segments outlast the timeout")
     });
 }
 

@@ -460,7 +460,7 @@ fn servers_that_hardly_write_leave_segments_to_the_others() {
 }
 
 /// Forty servers, and a few segments for them on each box. `act` is given each server and its number.
-fn crowd_on(
+pub fn crowd_on(
     segments: usize,
     act: impl AsyncFn(&Pool, client::Server, usize) -> Result<(), String> + Copy + 'static,
 ) {
