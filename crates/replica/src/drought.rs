@@ -116,6 +116,7 @@ impl Lease {
             (
                 self.is_dry(demand),
                 self.is_worth_skipping(demand),
+                self.awaits_turn(demand),
                 self.is_full(demand),
                 self.tier_for_header(demand),
             )
