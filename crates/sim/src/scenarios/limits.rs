@@ -90,6 +90,8 @@ fn a_transaction_is_not_refused_for_a_write_that_it_would_not_make() {
         server.update([&format!("a{}", key.len()), key, "{z}free"], change).await
     }
     play_on(be_patient, async |pool, Caller { server, .. }| {
+        // It would abort the sleeper, which would then begin again.
+        kill_all(pool, Role::Mender);
         for key in ["{z}free", "{t}winner", "{t}loser"] {
             said(server.put(key, "1").await)?;
         }
