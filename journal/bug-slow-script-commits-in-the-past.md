@@ -33,12 +33,29 @@ tags that is told so closes its keys. Test: `a_transaction_does_not_rest_on_a_de
 **A slow script was answered after up to four timeouts.** Its tries on the serving thread now wait for other slow scripts, and each had a timeout of its own. With four gateways' scripts on one
 key, one took 3.4 s. Now all count from the first. So a script that has waited long is refused where it used to be late. Test: `a_slow_script_is_answered_within_one_timeout`.
 
+## A write of one tag that was held up
+
+**How it showed.** A quick script read the time and bid, over a link with 100 ms of delay. A get after the auction's end missed the bid, which then took effect: 6 of 20 rounds of `late-bids`.
+
+**Cause.** An update of one tag was one swap. Boxes have no clock, so only another write can make a late swap lose, and a get writes nothing.
+
+**Fix.** Such a write first commits a state with a *guard*, one bit in the bucket's header, and reads the clock only after that. A reader answers from a guarded state only if that was committed after the reader
+began. Otherwise it looks twice more, and then writes, which makes the late swap lose. [`guard.rs`](../crates/client/src/guard.rs) has the rules. A write needs a guard if it is told the time, sets a time to live, or names
+several keys of which one has a deadline. One key that is merely alive needs none, for whoever finds it expired writes. Nor does a single command that sets a fixed deadline. A whole batch shares one guard, and on a hot bucket it stays for the next.
+
+The guard's own write changed the witness of absent keys, so `WATCH` and then `SET … EX` would never have gone through. A batch overlooks its own guard, and `WATCH` reads again after another's.
+
+**Tests.** `a_write_of_one_tag_that_is_held_up_on_its_way_does_not_take_effect_late`, `no_kind_of_reader_misses_a_bid_that_was_told_an_earlier_time`, `a_hold_that_is_held_up_on_its_way_gets_its_whole_time_to_live`,
+`a_write_does_not_take_its_own_guard_for_a_change`, and three crowds in `crowd.rs`. The model does not have guards.
+
+**Cost.** Format: a bit in a header. Such a write takes two writes and runs twice, unless its bucket is hot. There it waits for the commit of the batch before. A get of any key in a guarded bucket looks again,
+and the first one after a burst writes. A `WATCH` of an absent key also fails if somebody else's guard comes or goes in its bucket.
+
+**Not kept.** To look at the clock once more before the swap only moves the gap. To close the keys by intents, as across tags, shares no steps: 270 scripts a second on one key, against 7,300.
+
 ## Open
 
-An update of one tag is one write. It reads the clock just before that is sent, and boxes have no clock. If its server or link stalls there, a get at a later time can miss a write that then takes effect.
-With no fault the gap is half a round trip. No other write can come in between, for the swap would fail. Test, expected to fail: `a_write_of_one_tag_that_is_held_up_on_its_way_does_not_take_effect_late`.
+A plain put with a time to live takes no guard. If it is held up, a get can miss it at a time from which its life is then already counted. The life never begins before the call did.
+Test, expected to fail: `a_plain_put_that_is_held_up_on_its_way_gets_its_whole_time_to_live`.
 
-- To look at the clock once more before the swap only moves the gap.
-- To close the keys first would mend it, as it does across tags. But it is needed for every write that sets or meets a deadline, such as each `SET NX PX`, and closed keys share no steps. With 64 clients, a script that
-  reads the time on one key ran 7,300 times a second as one write, and 270 times as a transaction of two tags. Seats and rate limiters would be refused at that rate, so it was not built.
-- Not tried: a step that closes its bucket once for a whole batch. That changes the protocol of every such write.
+Not tried: to give it a guard too, in `Update::apply`. A guarded batch absorbs no puts, and a hot key with hundreds of servers is served only by absorbing. So that needs a rule for absorbing beside a guard first.

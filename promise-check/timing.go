@@ -179,8 +179,10 @@ func lateBids(d dice) {
 	injected("slow links")
 	defer rule{nil, pool.gateways[0], true, false, "delay", 100 * time.Millisecond}.impose()()
 	accepted := 0
-	for round := 0; round < int(*stretch*20); round++ {
-		key, open := fmt.Sprint("bid", round), 20+round%20*25
+	for round := 0; round < 2*int(*stretch*20); round++ {
+		key, open := fmt.Sprint("bid", round), 20+round/2%20*25
+		// Every other auction is longer, for a store that needs more round trips to accept a bid.
+		open += round % 2 * (480 + round/2%20*25)
 		closes, answer := time.Now().UnixMilli()+int64(open), make(chan any, 1)
 		go func() { answer <- ask(pool.gateways[0].Addr, "EVAL", bidLua, 1, key, 0, closes) }()
 		sleep(open + 30)

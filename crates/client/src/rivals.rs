@@ -132,6 +132,11 @@ impl Rivals {
         // A combining server that has one post and no rival lets the others go their own way again.
         let posts = batch.iter().filter(|call| call.origin == Origin::Combined).count();
         state.combined = posts > usize::from(self.races == 0);
+        self.may_write()
+    }
+
+    /// An error if another server goes first.
+    pub fn may_write(&self) -> Result<(), Fault> {
         if self.senior.is_some() { Err(Fault::Raced) } else { Ok(()) }
     }
 

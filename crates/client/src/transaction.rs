@@ -50,6 +50,8 @@ const BREAK_ROUND_TRIPS: u32 = 12;
 
 /// A change that only reads takes intents once its keys have changed under it this often. They hold up every writer.
 const SNAPSHOT_ROUNDS_MAX: usize = 8;
+/// So it does once it has looked for this share of its time, for among transactions each look waits for a gap on each key.
+const SNAPSHOT_SHARE: u32 = 16;
 
 const TOO_MANY_KEYS: Error = Error::Invalid(
     "an update names from 1 to 4096 keys, and at most 256 of one {tag}; split it into several",
@@ -285,6 +287,7 @@ impl Coordinator {
         change: &mut impl FnMut(&mut Update) -> T,
     ) -> Result<ControlFlow<Result<T, Error>, FirstRun<T>>, Error> {
         let numbers = || 0..self.tags.len();
+        let looks_until = self.shared.host().now() + self.errand().time_left()? / SNAPSHOT_SHARE;
         let mut excerpts = self.for_each(numbers(), |number| self.read(number)).await?;
         let mut run = self.apply(&excerpts, change);
         for _ in 0..SNAPSHOT_ROUNDS_MAX {
@@ -298,6 +301,9 @@ impl Coordinator {
                 return Ok(ControlFlow::Break(run.output));
             }
             run = self.apply(&excerpts, change);
+            if self.shared.host().now() > looks_until {
+                break;
+            }
         }
         Ok(ControlFlow::Continue((excerpts, run)))
     }

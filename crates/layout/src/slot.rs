@@ -34,7 +34,8 @@ pub struct Summary {
     pub vote: Vote,
     /// The key written last, if there is any key.
     pub subject: Option<Fingerprint>,
-    /// The bucket holds keys besides the subject, or some entry of a transaction. So no call misses an intent.
+    /// The bucket holds keys besides the subject, or some entry of a transaction, or it is
+    /// [guarded](crate::State::guarded). So no call misses an intent or a guard.
     pub neighbours: bool,
     /// This state's step began, as far as the subject goes, with a put that had no condition.
     pub blind: bool,
@@ -55,7 +56,7 @@ impl Summary {
         Summary {
             vote: header.vote(),
             subject,
-            neighbours: state.entries.iter().any(is_neighbour),
+            neighbours: state.guarded || state.entries.iter().any(is_neighbour),
             plain: state.entries.first().is_some_and(|entry| {
                 entry.version == Version::first_of(state.rank.seq) && entry.expires_at_ms.is_none()
             }),

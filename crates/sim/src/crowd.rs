@@ -33,6 +33,11 @@ pub enum Act {
     UpdateBesideCounter,
     /// The same, on another key of the bucket that the puts go to.
     UpdateBesideValue,
+    /// An update that also sets a time to live, as a rate limiter does.
+    UpdateInTime,
+    Get,
+    /// A get by an update that also asks for the time.
+    GetInTime,
 }
 
 /// Who calls, and how. Each caller makes one call after another.
@@ -222,6 +227,18 @@ async fn call(world: &World, server: &Server, act: Act, key: usize) -> (Duration
         }
         (Act::Increment, _) => server.increment(counter, 1, 0..=i64::MAX).await.map(drop),
         (Act::Update, _) => update(value).await,
+        (Act::UpdateInTime, _) => {
+            let renew = move |update: &mut client::Update| {
+                update.put_expiring(
+                    &value,
+                    update.value_bytes(&value).to_string(),
+                    Expiry::After(ms(60_000)),
+                );
+            };
+            server.update([format!("{{value {key}}}")], renew).await
+        }
+        (Act::Get, _) => server.get(value).await.map(drop),
+        (Act::GetInTime, _) => server.update([value], |update| update.unix_ms()).await.map(drop),
         (Act::UpdateBesideValue, _) => update(format!("{value} neighbour")).await,
         (Act::UpdateBesideCounter, _) => update(format!("{counter} neighbour")).await,
     };
@@ -258,6 +275,26 @@ mod tests {
     #[test]
     fn no_update_fails_while_the_deadline_has_eight_round_trips_for_each_server() {
         gather("--servers 35 --depth 4 --acts update --round-trip-us 7000 --round-trips 1500");
+    }
+
+    #[test]
+    fn no_update_that_reads_the_time_fails_at_that_rate_either() {
+        gather("--servers 35 --depth 4 --acts update-in-time --round-trip-us 7000 --round-trips 1500");
+    }
+
+    #[test]
+    fn guards_starve_no_reader_and_no_other_writer() {
+        let acts = "update-in-time,update-in-time,get,get,get-in-time,update,put";
+        gather(&format!("--servers 24 --depth 4 --acts {acts} --round-trip-us 7000 --round-trips 1500"));
+    }
+
+    #[test]
+    fn those_who_lift_guards_starve_no_update_that_reads_the_time() {
+        for acts in ["get", "get-in-time", "update", "put"] {
+            let crowd =
+                "--servers 16 --depth 4 --loners update-in-time --round-trip-us 7000 --round-trips 1000";
+            gather(&format!("{crowd} --acts {acts}"));
+        }
     }
 
     /// An open bug. One frame in ten is up to 100 ms late, and some commits outlast the time that is kept for them.

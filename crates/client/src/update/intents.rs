@@ -99,10 +99,11 @@ impl Update {
         outputs
     }
 
-    /// Whether some transaction has yet to tidy up in this bucket. That will change the witness of an absent key.
+    /// Whether some transaction has yet to tidy up in this bucket, or a guard is to be lifted. That will change the witness
+    /// of an absent key.
     #[doc(hidden)]
-    pub fn has_transactions(&self) -> bool {
-        self.entries.iter().any(Entry::is_untidy)
+    pub fn is_untidy(&self) -> bool {
+        self.is_guarded || self.entries.iter().any(Entry::is_untidy)
     }
 
     /// The call's first key must be the transaction's anchor.

@@ -323,6 +323,7 @@ impl Request {
         if !draft.spend(self.words.len() * WORD_OVERHEAD_BYTES) {
             return Reply::Nil;
         }
+        draft.begin_command();
         Reply::of(run(draft, &self.words))
     }
 }

@@ -140,6 +140,7 @@ pub fn header() -> impl Strategy<Value = Header> {
                 blind,
                 unborn: author % 8 == 0,
                 combined,
+                guarded: author % 3 == 0,
                 history,
                 entries: entries.into(),
             },

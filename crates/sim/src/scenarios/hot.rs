@@ -159,6 +159,43 @@ fn a_hot_write_is_applied_once_if_done_and_never_if_refused() {
     });
 }
 
+/// A look at four accounts needs a gap on each of them, and the transfers of other servers leave few.
+#[test]
+fn a_snapshot_is_not_starved_by_transfers() {
+    const ACCOUNTS: [&str; 4] = ["ann", "bob", "cy", "di"];
+    play_with_servers(3, ms(2), async |pool, nodes| {
+        let (world, end) = (&pool.world, pool.world.now() + ms(20_000));
+        let caller = async |server: Server| {
+            let mut waits = Vec::new();
+            while world.now() < end {
+                let (from, to) = (world.dice.pick(&ACCOUNTS), world.dice.pick(&ACCOUNTS));
+                let transfer = move |update: &mut client::Update| {
+                    update.put(from, (number_in(update.get(from)) - 1).to_string());
+                    update.put(to, (number_in(update.get(to)) + 1).to_string());
+                };
+                let (began, only_reads) = (world.now(), world.dice.one_in(4));
+                let outcome = if only_reads {
+                    server.update(ACCOUNTS, |_| ()).await
+                } else {
+                    server.update([from, to], transfer).await
+                };
+                require(outcome.is_ok(), &format!("a call ended as {outcome:?}"))?;
+                waits.push((world.now() - began, only_reads));
+            }
+            Ok::<_, String>(waits)
+        };
+        let callers = nodes.iter().flat_map(|node| (0..8).map(|_| caller(server_of(node))));
+        let mut waits = try_join_all(callers).await?.concat();
+        waits.sort();
+        let [snapshots, transfers] = [true, false].map(|only_reads| {
+            let waits = Vec::from_iter(waits.iter().filter(|wait| wait.1 == only_reads));
+            waits[waits.len() * 99 / 100].0
+        });
+        let tally = format!("the slowest snapshots took {snapshots:?}, and transfers {transfers:?}");
+        require(snapshots < transfers * 5 / 4, &tally)
+    });
+}
+
 fn number_in(item: Option<client::Item>) -> i64 {
     item.map_or(0, |item| String::from_utf8_lossy(&item.value).parse().expect("it is a number"))
 }

@@ -1,6 +1,7 @@
 //! A write that depends on the time must not take effect after a get has missed it at a later time.
 
 use client::{Expiry, Server, Update};
+use futures::future::join_all;
 
 use super::answers::{SWAPS_MIN, Sleeper, be_patient, said};
 use super::transactions::another_server;
@@ -62,9 +63,8 @@ fn a_transaction_does_not_rest_on_a_deadline_that_has_passed_since() {
     });
 }
 
-/// The bidder falls asleep just before its swap leaves. See "Known issues" in the README.
+/// The bidder falls asleep just before its swap leaves.
 #[test]
-#[should_panic(expected = "a bid took effect after the end")]
 fn a_write_of_one_tag_that_is_held_up_on_its_way_does_not_take_effect_late() {
     play_on(be_patient, async |pool, Caller { server, .. }| {
         kill_all(pool, Role::Mender);
@@ -80,5 +80,111 @@ fn a_write_of_one_tag_that_is_held_up_on_its_way_does_not_take_effect_late() {
         let host = bidder.server.node().context.host.clone();
         host.spawn(Box::pin(async move { _ = bidder.server.update(["{b}open", "{b}est"], bid).await }));
         count_after_the_end(pool, &server, pool.world.sleep(ms(600))).await
+    });
+}
+
+/// The bid is held up after each of its runs in turn, while one kind of reader looks for it after the end.
+#[test]
+fn no_kind_of_reader_misses_a_bid_that_was_told_an_earlier_time() {
+    play_on(be_patient, async |pool, Caller { server, .. }| {
+        kill_all(pool, Role::Mender);
+        for (nth, kind) in (1..=2).flat_map(|nth| (0..5).map(move |kind| (nth, kind))) {
+            said(server.delete("{b}est").await)?;
+            let (node, bidder) = another_server(pool).await?;
+            // With a deadline among its keys, nothing comes between a run and its swap.
+            said(bidder.server.put_expiring("{b}open", "", Expiry::After(ms(60_000))).await)?;
+            let (ends_ms, wakes_at) = (server.unix_ms() + 200, pool.world.now() + ms(500));
+            let (process, mut runs) = (node.process.clone(), 0);
+            let bid = move |update: &mut Update| {
+                runs += 1;
+                if runs == nth {
+                    process.pause_until(wakes_at);
+                }
+                if update.unix_ms() < ends_ms {
+                    update.put("{b}est", "1");
+                }
+            };
+            let host = bidder.server.node().context.host.clone();
+            host.spawn(Box::pin(async move { _ = bidder.server.update(["{b}open", "{b}est"], bid).await }));
+            pool.world.sleep(ms(300)).await;
+            let look = |update: &mut Update| update.version("{b}est").is_some();
+            let was_counted = said(match kind {
+                0 => server.get("{b}est").await.map(|best| best.is_some()),
+                1 => server.update(["{b}est"], look).await,
+                2 => server.update(["{b}est"], move |update| update.unix_ms() > 0 && look(update)).await,
+                3 => server.update(["{b}est", "other"], look).await,
+                _ => server.delete("{b}est").await,
+            })?;
+            pool.world.sleep(ms(400)).await;
+            let is_stored = said(server.get("{b}est").await)?.is_some();
+            require(was_counted || !is_stored, &format!("reader {kind} missed a bid that then took effect"))?;
+            pool.kill(&node);
+        }
+        Ok(())
+    });
+}
+
+/// As in `WATCH seat`, and then `SET seat A EX 60` in a `MULTI`.
+#[test]
+fn a_write_does_not_take_its_own_guard_for_a_change() {
+    play_on(be_patient, async |pool, Caller { server, .. }| {
+        kill_all(pool, Role::Mender);
+        // Now it has space, and need not ask for any.
+        join_all(["seat", "other"].map(|key| server.put(key, ""))).await;
+        said(server.delete("seat").await)?;
+        let watched = said(server.update(["seat"], |update| update.witness(b"seat")).await)?;
+        let take = move |update: &mut Update| {
+            let is_untouched = update.witness(b"seat") == watched;
+            is_untouched.then(|| update.put_expiring("seat", "A", Expiry::After(ms(60_000)))).is_some()
+        };
+        require(said(server.update(["seat"], take).await)?, "nobody has touched the seat")
+    });
+}
+
+/// The put falls asleep just before its swap leaves. Returns whether its time to live began before a get that missed it.
+async fn begins_life_early(
+    pool: &Rc<Pool>,
+    server: &Server,
+    put: impl AsyncFnOnce(Server, Expiry) + 'static,
+) -> Result<bool, String> {
+    let (node, holder) = another_server(pool).await?;
+    // With a deadline among its keys, nothing comes between the run of a batch and its swap.
+    said(holder.server.put_expiring("{s}other", "", Expiry::After(ms(60_000))).await)?;
+    said(server.delete("{s}eat").await)?;
+    pool.world.sleep(ms(5)).await;
+    let (lifetime, wakes_at) = (ms(60_000), pool.world.now() + ms(400));
+    let (host, sleeper) = (holder.server.node().context.host.clone(), holder.server.clone());
+    host.spawn(Box::pin(async move {
+        // It is in the same batch, and so runs just before the swap.
+        let nap = sleeper.update(["{s}other"], move |_| node.process.pause_until(wakes_at));
+        _ = futures::join!(put(holder.server, Expiry::After(lifetime)), nap);
+    }));
+    pool.world.sleep(ms(300)).await;
+    let missed_at = server.now();
+    require(said(server.get("{s}eat").await)?.is_none(), "the put was not held up")?;
+    pool.world.sleep(ms(600)).await;
+    let deadline = said(server.get("{s}eat").await)?.and_then(|seat| seat.expires_at).ok_or("no seat")?;
+    Ok(deadline < missed_at + lifetime)
+}
+
+#[test]
+fn a_hold_that_is_held_up_on_its_way_gets_its_whole_time_to_live() {
+    play_on(be_patient, async |pool, Caller { server, .. }| {
+        kill_all(pool, Role::Mender);
+        let hold = async |server: Server, expiry| {
+            _ = server.put_if("{s}eat", "A", expiry, client::Condition::Absent).await;
+        };
+        require(!begins_life_early(pool, &server, hold).await?, "a time to live began early")
+    });
+}
+
+/// See "Known issues" in the README.
+#[test]
+#[should_panic(expected = "a time to live began early")]
+fn a_plain_put_that_is_held_up_on_its_way_gets_its_whole_time_to_live() {
+    play_on(be_patient, async |pool, Caller { server, .. }| {
+        kill_all(pool, Role::Mender);
+        let put = async |server: Server, expiry| _ = server.put_expiring("{s}eat", "A", expiry).await;
+        require(!begins_life_early(pool, &server, put).await?, "a time to live began early")
     });
 }

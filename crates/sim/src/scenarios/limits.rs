@@ -89,7 +89,7 @@ fn a_transaction_is_not_refused_for_a_write_that_it_would_not_make() {
         // The first key is the anchor, and keeps the loser's first write out of the winner's way.
         server.update([&format!("a{}", key.len()), key, "{z}free"], change).await
     }
-    play_on(be_patient, async |pool, Caller { server, .. }| {
+    let script = async |pool: &Rc<Pool>, Caller { server, .. }| {
         // It would abort the sleeper, which would then begin again.
         kill_all(pool, Role::Mender);
         for key in ["{z}free", "{t}winner", "{t}loser"] {
@@ -98,5 +98,12 @@ fn a_transaction_is_not_refused_for_a_write_that_it_would_not_make() {
         let loser = Sleeper::begin(pool, 1, ms(500), async |server| add(server, "{t}loser").await).await?;
         require(said(add(server.clone(), "{t}winner").await)?, "the winner found no room")?;
         require(!said(loser.outcome(pool).await?)?, "both have won")
-    });
+    };
+    play_on(be_patient, script);
+    // A server with few calls to spare stages one tag at a time. So the refusal comes before an intent could show the change.
+    let one_at_a_time = |recipe: &mut Recipe| {
+        be_patient(recipe);
+        recipe.client.calls_max = 16;
+    };
+    play_on(one_at_a_time, script);
 }

@@ -1,0 +1,33 @@
+//! A write that depends on the time takes effect at that time, however long its swap is on its way.
+//!
+//! Boxes have no clock, so they cannot refuse a swap that is late. Another write makes it lose, but a reader leaves no
+//! trace, and would miss at a later time what then takes effect. So such a write first **guards** its bucket:
+//!
+//! 1. It builds only on a state that is [guarded](layout::State::guarded), and it reads the clock only once that state
+//!    is committed.
+//! 2. A reader answers from a guarded state only if that was committed after the reader began. Whoever builds on it then
+//!    reads a later time, so the reader comes first.
+//! 3. Any other reader writes. Either the late swap has won, and the reader sees it, or it loses.
+//!
+//! A guard is no lock. Any write may lift it, and nearly every write does.
+
+use protocol::{Heard, Rank, Read};
+use replica::Step;
+use replica::commit::settle;
+
+/// A reader looks again this often before it writes, for the write that it would spoil is usually about to land.
+pub const LOOKS_MAX: u32 = 2;
+
+/// Whether a call with this [ceiling](crate::call::Call::ceiling) may answer from the committed, guarded state at `rank`.
+pub fn lets_read(rank: Rank, ceiling: Option<Rank>) -> bool {
+    ceiling.is_some_and(|ceiling| rank > ceiling)
+}
+
+/// Whether the guarded state at `rank` is committed, if need be by this step's copy.
+pub async fn stands(step: &Step, rank: Rank) -> bool {
+    match step.judge(Heard::read) {
+        Ok(Read::Committed(latest)) => latest == rank,
+        Ok(Read::Copy(latest)) => latest == rank && settle(step, rank).await.is_ok(),
+        _ => false,
+    }
+}
