@@ -375,6 +375,8 @@ fn no_put_is_absorbed_by_a_twin_on_the_primary() {
             pool.world.sleep(ms(50)).await;
             let (overtaken, lost) = futures::join!(overtake, put(pool, &third, 0));
             overtaken.and(done(lost))?;
+            // A call that begins at the instant when another ends counts as concurrent with it.
+            pool.world.sleep(ms(1)).await;
             done(get(pool, &race.rival, 0).await)
         };
         futures::join!(lose, put(pool, &race.sleeper, 0)).0
