@@ -59,3 +59,7 @@ A plain put with a time to live takes no guard. If it is held up, a get can miss
 Test, expected to fail: `a_plain_put_that_is_held_up_on_its_way_gets_its_whole_time_to_live`.
 
 Not tried: to give it a guard too, in `Update::apply`. A guarded batch absorbs no puts, and a hot key with hundreds of servers is served only by absorbing. So that needs a rule for absorbing beside a guard first.
+
+Updates that depend on the time are served by turns that take longer: with 35 servers at 7 ms the median call waits 200 round trips, against 142 for other updates, and the deadline is at 285. So a few are refused.
+A lone one takes 10 round trips, against 5. Test, expected to fail: `no_update_that_reads_the_time_fails_at_that_rate_either`. To keep the guard whenever the bucket has rivals, and to check the clock
+while waiting for the guard's commit, changed nothing. Not measured: how much of this is the check of the clock, which such updates made before there were guards.

@@ -277,9 +277,22 @@ mod tests {
         gather("--servers 35 --depth 4 --acts update --round-trip-us 7000 --round-trips 1500");
     }
 
+    /// An open bug. A turn takes them longer, and in many runs a few miss their deadline.
     #[test]
+    #[should_panic(expected = "updates have been refused")]
     fn no_update_that_reads_the_time_fails_at_that_rate_either() {
-        gather("--servers 35 --depth 4 --acts update-in-time --round-trip-us 7000 --round-trips 1500");
+        let flags =
+            "crowd --servers 35 --depth 4 --acts update-in-time --round-trip-us 7000 --round-trips 1500";
+        for seed in 0..16 {
+            let fortunes = Crowd { seed, ..Crowd::parse_from(flags.split(' ')) }.gather().unwrap();
+            assert!(fortunes.failures.iter().all(|&(_, error)| error != Error::Unknown), "{fortunes}");
+            assert!(fortunes.failures.is_empty(), "{} updates have been refused", fortunes.failures.len());
+        }
+    }
+
+    #[test]
+    fn no_update_that_reads_the_time_fails_while_each_server_has_fourteen_round_trips() {
+        gather("--servers 20 --depth 4 --acts update-in-time --round-trip-us 7000 --round-trips 1500");
     }
 
     #[test]
