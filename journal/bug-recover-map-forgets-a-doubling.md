@@ -34,7 +34,7 @@ after its own was then lost too. The second searched the replica with the child,
 
 **Fix.** A doubling is *announced* before any child is born or gets keys: a node that has not yet seen a committed child of it first commits an empty, unborn one.
 So any two replicas show a doubling that has keys, and one that only the third shows may be given up or taken up alike. That holds for any number of recoveries.
-It does not if both replicas also lose the announcement.
+It does not if [damage hides the announcement](#what-is-left).
 
 **Test.** `a_second_recovery_does_not_take_up_a_doubling_that_the_first_has_given_up`, `a_second_recovery_may_take_up_a_doubling_that_has_no_keys`.
 
@@ -56,8 +56,20 @@ array with the latest deed from a forgotten generation. It counts as a replica t
 
 **Cost.** Format: a word for each array, and a byte for each partition in the map. Two writes for each move, and a read whenever the array table of a box that has been moved to is looked over.
 
-**What `--accept-loss` still accepts.**
+A box that the forgotten maps have added is not taken into the new one, which knows neither its rack nor whether its place is free. If it has deeds, the command names it and refuses until it is stopped.
 
-- A box that the forgotten maps have added is not taken into the new one, which knows neither its rack nor whether its place is free. If it has deeds, the command names it and refuses until it is stopped.
-- A box that is down cannot be asked. If it comes back after its position has been used again, its array is given up, and the mender logs an error.
-- The deed follows the end of its move by one round of the mender. If all maps are lost in between, that move is forgotten. The replica that it left was complete until then, or the two others were.
+## What is left
+
+Each has a test that is expected to fail. None of the fixes that are named has been tried.
+
+**A box that is down cannot be asked.** If it comes back after its position has been used again, its array is given up, and the mender logs an error. The boxes that answer look
+as they would if nothing had moved, so only waiting for every box avoids this. Test: `forgotten_moves_are_found_after_the_replicas_that_were_left_behind_have_served`.
+
+**A move without a deed is forgotten.** The deed follows the end of its move by one round of the mender. If the mender dies in between, there is none until another runs, and servers go on writing. A deed that is
+damaged counts as none. The replica that was left behind then serves beside one that has missed a write, if the third is down. Writing the deed before the move ends would let an abandoned
+move pass for an ended one. It would have to be written, in two places, after the map is committed and before any box shows it.
+Tests: `a_recovered_map_finds_a_move_whose_mender_died_as_it_ended`, `…_whose_deed_is_damaged`.
+
+**A damaged slot counts as a child that was never written.** So if one of the two replicas that are searched has missed a doubling, and all children of the other are damaged, the doubling is given up, though the parents have dropped keys.
+Such a replica should not count as searched. The partition would then wait for its third box, and the operator would need a way to end that wait.
+Test: `a_forgotten_doubling_is_found_though_its_only_child_is_damaged_on_one_replica`.

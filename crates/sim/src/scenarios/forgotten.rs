@@ -161,6 +161,50 @@ fn noise_does_not_pass_for_a_forgotten_doubling() {
     });
 }
 
+/// The only bucket that has been split has its child on two replicas, one of which is down when the map is recovered.
+fn recovers_a_map_from_before_one_split(is_damaged: bool) {
+    play_on(with_two_idle_boxes, async move |pool, caller| {
+        let key = first_key_in(pool, 1);
+        done(put(pool, &caller, key).await)?;
+        let (holders, idle) = stop_idle_boxes(pool, &caller);
+        start_growing_mender(pool);
+        let is_splitting = |pool: &Pool, model: &Rc<ModelBox>| {
+            pool.map_on(model).is_some_and(|map| map.partitions[0].growth.is_splitting())
+        };
+        let watched = holders.clone();
+        mender_dies_once(pool, move |pool, _| watched.iter().all(|model| is_splitting(pool, model))).await?;
+        stop(pool, &holders[0]);
+        let caller = {
+            let server = pool.start(Role::Server);
+            pool.eventually(ms(5000), async || server.caller().ok_or("no server".into())).await?
+        };
+        pool.eventually(ms(5000), async || done(put(pool, &caller, key).await)).await?;
+        let written = value_of(pool, &caller, key).await?;
+        stop(pool, &holders[1]);
+        if is_damaged {
+            wipe_slot(pool, &holders[2], CHILD);
+        }
+        [&holders[0], &holders[2]].into_iter().for_each(|model| restart_without_label(pool, model));
+        recover_map(pool, &idle).await?;
+        start_dogged_mender(pool, |_| ());
+        pool.world.sleep(ms(1000)).await;
+        holders[1].boot(&pool.world);
+        let found = value_of(pool, &caller, key).await?;
+        require(found == written, "a key is lost, though a box that has its child is back")
+    });
+}
+
+#[test]
+fn a_forgotten_doubling_is_found_by_one_child_on_one_replica() {
+    recovers_a_map_from_before_one_split(false);
+}
+
+#[test]
+#[should_panic(expected = "a key is lost, though a box that has its child is back")]
+fn a_forgotten_doubling_is_found_though_its_only_child_is_damaged_on_one_replica() {
+    recovers_a_map_from_before_one_split(true);
+}
+
 /// A state of a child gets to one replica only, and the map is recovered while all three are off. Returns the idle boxes, the two
 /// that lack the child, and the one that has it.
 async fn forget_a_child(
@@ -309,26 +353,156 @@ fn forgotten_moves_are_found_on_boxes_that_come_back_later() {
     });
 }
 
-/// The boxes that the replicas have left are up too, and still have them as they were before the last write.
+/// Like [`move_all_replicas`], but the boxes that the replicas have left still have them as they were before the last write.
+async fn leave_replicas_behind(pool: &Rc<Pool>, caller: &Caller) -> Result<(Boxes, Boxes, Boxes), String> {
+    done(put(pool, caller, 0).await)?;
+    pool.world.sleep(ms(100)).await;
+    let images = Vec::from_iter(pool.network.boxes.iter().map(|it| (it.address.clone(), image_of(it))));
+    let (holders, heirs, out) = move_all_replicas(pool, caller).await?;
+    for model in &holders {
+        let (mut image, contents) = (image_of(model), pool.plan.array_table as usize..);
+        let (_, earlier) = images.iter().find(|it| it.0 == model.address).ok_or("no image")?;
+        image[contents.clone()].copy_from_slice(&earlier[contents]);
+        roll_back(pool, model, image);
+        model.boot(&pool.world);
+    }
+    Ok((holders, heirs, out))
+}
+
 #[test]
 fn a_recovered_map_serves_nothing_from_replicas_that_were_left_behind() {
     play_on(with_five_idle_boxes, async |pool, caller| {
-        done(put(pool, &caller, 0).await)?;
-        pool.world.sleep(ms(100)).await;
-        let images = Vec::from_iter(pool.network.boxes.iter().map(|it| (it.address.clone(), image_of(it))));
-        let (holders, heirs, out) = move_all_replicas(pool, &caller).await?;
-        for model in &holders {
-            let (mut image, contents) = (image_of(model), pool.plan.array_table as usize..);
-            let (_, earlier) = images.iter().find(|it| it.0 == model.address).ok_or("no image")?;
-            image[contents.clone()].copy_from_slice(&earlier[contents]);
-            roll_back(pool, model, image);
-            model.boot(&pool.world);
-        }
+        let (holders, heirs, out) = leave_replicas_behind(pool, &caller).await?;
         holders.iter().chain(&heirs).for_each(|model| restart_without_label(pool, model));
         recover_map(pool, &out).await?;
         pool.start(Role::Mender);
         is_served(pool, &caller).await
     });
+}
+
+/// The history does not see this get, so a script can say in its own words what is wrong with it.
+async fn value_of(pool: &Pool, caller: &Caller, key: Key) -> Result<Option<bytes::Bytes>, String> {
+    let name = pool.workload.name(key);
+    let get = async || Ok(caller.server.get(&name).await.map_err(|it| it.to_string())?.map(|it| it.value));
+    pool.eventually(ms(20_000), get).await
+}
+
+#[test]
+#[should_panic(expected = "a write is lost, though the boxes that have it are back")]
+fn forgotten_moves_are_found_after_the_replicas_that_were_left_behind_have_served() {
+    play_on(with_five_idle_boxes, async |pool, caller| {
+        let (holders, heirs, out) = leave_replicas_behind(pool, &caller).await?;
+        let written = value_of(pool, &caller, 0).await?;
+        heirs.iter().for_each(|model| stop(pool, model));
+        holders.iter().for_each(|model| restart_without_label(pool, model));
+        recover_map(pool, &out).await?;
+        pool.start(Role::Mender);
+        pool.world.sleep(ms(2000)).await;
+        heirs.iter().for_each(|model| model.boot(&pool.world));
+        pool.world.sleep(ms(2000)).await;
+        let found = value_of(pool, &caller, 0).await?;
+        require(found == written, "a write is lost, though the boxes that have it are back")
+    });
+}
+
+/// The old disk has its deed. Of the two others, only the one that has missed the last write is up.
+#[test]
+fn a_deed_does_not_vouch_for_an_old_disk() {
+    play_on(with_five_idle_boxes, async |pool, caller| {
+        let (holders, heirs, out) = move_all_replicas(pool, &caller).await?;
+        let image = image_of(&heirs[0]);
+        pool.start(Role::Mender);
+        pool.world.sleep(ms(3000)).await;
+        kill_all(pool, Role::Mender);
+        stop(pool, &heirs[1]);
+        pool.eventually(ms(5000), async || done(put(pool, &caller, 0).await)).await?;
+        kill_all(pool, Role::Server);
+        holders.iter().chain(&heirs).for_each(|model| stop(pool, model));
+        roll_back(pool, &heirs[0], image);
+        heirs[..2].iter().for_each(|model| restart_without_label(pool, model));
+        if recover_map(pool, &out).await.is_err() {
+            stop(pool, &heirs[0]);
+            recover_map(pool, &[]).await?;
+            heirs[0].boot(&pool.world);
+        }
+        start_dogged_mender(pool, |config| config.wait_for_third = Some(ms(10)));
+        let server = pool.start(Role::Server);
+        let caller = pool.eventually(ms(5000), async || server.caller().ok_or("no server".into())).await?;
+        for _ in 0..5 {
+            pool.world.sleep(ms(500)).await;
+            get(pool, &caller, 0).await;
+        }
+        Ok(())
+    });
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum DeedIs {
+    Sound,
+    Unwritten,
+    Damaged,
+}
+
+/// One replica moves, and takes a write together with a second. That one is down when the map is recovered.
+fn recovers_a_map_from_before_one_move(deed: DeedIs) {
+    play_on(with_five_idle_boxes, async move |pool, caller| {
+        done(put(pool, &caller, 0).await)?;
+        let (holders, mut out) = stop_idle_boxes(pool, &caller);
+        let others = out.split_off(2);
+        others.iter().for_each(|model| model.boot(&pool.world));
+        let left = holders[0].clone();
+        pool.start(Role::Mender);
+        // The mender dies before it frees the array that is left.
+        let has_moved = upon(pool, move |pool, access, place| {
+            let strikes = match access.verb {
+                Verb::Read { .. } => deed == DeedIs::Unwritten,
+                Verb::Write { bytes, .. } => bytes.iter().any(|&byte| byte != 0),
+                _ => false,
+            };
+            let strikes = strikes && matches!(place, Place::Deed);
+            strikes.then(|| access.sender.pause_until(pool.world.now() + ms(60_000))).is_some()
+        });
+        let drain = async || ask(pool, Wish::Drain { address: left.address.clone() }).await;
+        pool.eventually(ms(20_000), drain).await?;
+        has_moved.await?;
+        pool.world.sleep(ms(100)).await;
+        kill_all(pool, Role::Mender);
+        pool.eventually(ms(5000), async || done(put(pool, &caller, 0).await)).await?;
+        stop(pool, &holders[1]);
+        pool.eventually(ms(5000), async || done(put(pool, &caller, 0).await)).await?;
+        let written = value_of(pool, &caller, 0).await?;
+
+        let map = pool.map().ok_or("no map")?;
+        let heir = others.iter().find(|it| has_replica(&map, it)).ok_or("no replica has moved")?;
+        let box_id = map.find(&heir.address).ok_or("no box")?;
+        for (.., site) in map.replicas_on(box_id).filter(|_| deed == DeedIs::Damaged) {
+            let address = pool.plan.deed_word(site.array);
+            heir.damage(address, heir.word(address) ^ 1);
+        }
+        stop(pool, &holders[2]);
+        holders[..2].iter().chain(&others).for_each(|model| restart_without_label(pool, model));
+        recover_map(pool, &out).await?;
+        start_dogged_mender(pool, |config| config.wait_for_third = Some(ms(10)));
+        let found = value_of(pool, &caller, 0).await?;
+        require(found == written, "a write is lost, though the box that its replica moved to is up")
+    });
+}
+
+#[test]
+fn a_recovered_map_finds_a_write_that_only_a_moved_replica_has() {
+    recovers_a_map_from_before_one_move(DeedIs::Sound);
+}
+
+#[test]
+#[should_panic(expected = "a write is lost, though the box that its replica moved to is up")]
+fn a_recovered_map_finds_a_move_whose_mender_died_as_it_ended() {
+    recovers_a_map_from_before_one_move(DeedIs::Unwritten);
+}
+
+#[test]
+#[should_panic(expected = "a write is lost, though the box that its replica moved to is up")]
+fn a_recovered_map_finds_a_move_whose_deed_is_damaged() {
+    recovers_a_map_from_before_one_move(DeedIs::Damaged);
 }
 
 /// No map that is left says which rack it is in, or that its place in the map is free.
