@@ -56,6 +56,9 @@ array with the latest deed from a forgotten generation. It counts as a replica t
 
 **Cost.** Format: a word for each array, and a byte for each partition in the map. Two writes for each move, and a read whenever the array table of a box that has been moved to is looked over.
 
+**A second recovery forgot it again,** if the array had come back only after the two others, and the map that was left did not know of that. Its deed was then older than that map, so the
+partition's keys were refused unless both other boxes were up. Now a deed that has been followed is written anew, once. Test: `a_second_recovery_finds_a_move_that_was_followed_late`.
+
 A box that the forgotten maps have added is not taken into the new one, which knows neither its rack nor whether its place is free. If it has deeds, the command names it and refuses until it is stopped.
 
 ## What is left

@@ -27,7 +27,8 @@ async fn read(link: &Link, plan: &Plan) -> Result<Vec<u64>, Broken> {
     Ok(layout::words(&words).collect())
 }
 
-/// Gives a deed to each replica that has moved to a box, and has none.
+/// Gives a deed to each replica that has moved to a box, and has none. An heir gets a new one once the search has ended,
+/// for the map in which it took its position back may be forgotten too.
 pub async fn record(link: &Link, plan: &Plan, map: &Map, box_id: BoxId) -> Result<(), Broken> {
     // One that is being replaced would get the generation of its successor.
     let is_settled = |&(id, replica, site): &(PartitionId, Replica, Site)| {
@@ -40,7 +41,9 @@ pub async fn record(link: &Link, plan: &Plan, map: &Map, box_id: BoxId) -> Resul
     }
     let (geometry, words) = (&plan.geometry, read(link, plan).await?);
     due.retain(|&(id, _, site)| {
-        Deed::from_word(words[site.array.0 as usize], geometry, site.array, site.owner(id)).is_none()
+        let partition = map.partition(id);
+        Deed::from_word(words[site.array.0 as usize], geometry, site.array, site.owner(id))
+            .is_none_or(|deed| partition.unsearched.is_empty() && partition.followed.contains(&deed))
     });
     let write = |(id, position, site): (PartitionId, Replica, Site)| {
         let deed = Deed { position, generation: map.partition(id).membership.generation() };

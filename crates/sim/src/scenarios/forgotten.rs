@@ -405,6 +405,37 @@ fn forgotten_moves_are_found_after_the_replicas_that_were_left_behind_have_serve
     });
 }
 
+/// The third heir comes back when the two others have been searched, and the maps that know of that are lost too.
+#[test]
+fn a_second_recovery_finds_a_move_that_was_followed_late() {
+    play_on(with_five_idle_boxes, async |pool, caller| {
+        let (holders, heirs, out) = move_all_replicas(pool, &caller).await?;
+        holders.iter().chain(&heirs).for_each(|model| stop(pool, model));
+        heirs[..2].iter().for_each(|model| restart_without_label(pool, model));
+        recover_map(pool, &out).await?;
+        let (labels, recovered) = (
+            Label::place(pool.recipe.region_bytes).addresses[0] as usize..pool.plan.array_table as usize,
+            image_of(&out[0]),
+        );
+        start_dogged_mender(pool, |_| ());
+        pool.world.sleep(ms(500)).await;
+        heirs[2].boot(&pool.world);
+        is_served(pool, &caller).await?;
+        pool.world.sleep(ms(1000)).await;
+
+        kill_all(pool, Role::Mender);
+        out.iter().chain(&heirs).for_each(|model| stop(pool, model));
+        // As if it had been out since.
+        let mut image = image_of(&out[0]);
+        image[labels.clone()].copy_from_slice(&recovered[labels]);
+        roll_back(pool, &out[0], image);
+        heirs[1..].iter().for_each(|model| restart_without_label(pool, model));
+        recover_map(pool, &out[..1]).await?;
+        start_dogged_mender(pool, |config| config.wait_for_third = Some(ms(10)));
+        is_served(pool, &caller).await
+    });
+}
+
 /// The old disk has its deed. Of the two others, only the one that has missed the last write is up.
 #[test]
 fn a_deed_does_not_vouch_for_an_old_disk() {
