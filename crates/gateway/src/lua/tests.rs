@@ -187,13 +187,17 @@ mod published_holes {
     fn cve_2025_46818_needs_environments_or_the_metatable_of_a_basic_type() {
         assert_out_of_reach("getfenv setfenv newproxy");
         let interpreter = Interpreter::new(UNHURRIED);
-        for subject in ["''", "1", "true", "nil", "type", "cjson.null"] {
-            let source =
-                format!("return not getmetatable({subject}) and not pcall(setmetatable, {subject}, {{}})");
-            assert!(
-                matches!(run(&interpreter, &source, &[]), Ending::Returned(Reply::Integer(1))),
-                "{subject}"
-            );
+        let holds = |claim: String| {
+            let ending = run(&interpreter, &format!("return {claim}"), &[]);
+            assert!(matches!(ending, Ending::Returned(Reply::Integer(1))), "{claim}");
+        };
+        for subject in ["1", "true", "nil", "type", "cjson.null"] {
+            holds(format!("not getmetatable({subject}) and not pcall(setmetatable, {subject}, {{}})"));
+        }
+        // Redis shows that of strings. To ask for it here ends the script, even under `pcall`.
+        holds("not pcall(setmetatable, '', {})".into());
+        for source in ["return getmetatable('')", "return select(2, pcall(getmetatable, ''))"] {
+            assert!(matches!(run(&interpreter, source, &[]), Ending::Refused(_)), "{source}");
         }
     }
 

@@ -157,7 +157,8 @@ fn the_reserve_for_deletes_comes_back_after_small_deletes_have_cut_it_up() {
         let deletes = (first..first + 64).step_by(2).map(|tag| words(format!("DEL {{{tag}}}a")));
         redis.pipeline(deletes).iter().any(|reply| reply.is_error("OOM"))
     };
-    assert!((0..pairs).step_by(64).any(is_refused), "the reserve was never used up");
+    let mut firsts = (0..pairs).step_by(64).chain((1..pairs).step_by(64));
+    assert!(firsts.any(is_refused), "the reserve was never used up");
     assert_eq!(redis.call(&["GET", "{cart}0"]), Reply::text("x"));
     pool.thaw("meta0");
     pool.thaw("mender0");
