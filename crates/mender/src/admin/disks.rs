@@ -17,8 +17,6 @@ use crate::canvass::{Answer, Canvass};
 /// How often `trust_disk` looks whether the mender has acted, with a tenth of [`PATIENCE`] between.
 const LOOKS_MAX: u32 = 100;
 
-const KEPT_KEYS_LISTED_MAX: usize = 10_000;
-
 /// A key as a box that is [kept](layout::Aside) has it, in a bucket where the pool has lost a write. Bytes are escaped.
 #[derive(Clone, Debug, Serialize)]
 pub struct KeptKey {
@@ -29,12 +27,14 @@ pub struct KeptKey {
     pub value: Option<String>,
 }
 
+/// Lists whole buckets until it has `listed_max` keys. It also says whether it has left any out.
 pub(super) async fn kept_keys(
     host: &(dyn Host + 'static),
     node: &Rc<Node>,
     box_id: BoxId,
     address: &str,
-) -> Result<Vec<KeptKey>, Error> {
+    listed_max: usize,
+) -> Result<(Vec<KeptKey>, bool), Error> {
     let link = host.connect(address).await?;
     let plan = node.geometry.plan(link.greeting().region_bytes);
     let plan = plan.ok_or_else(|| Error::Refused("it runs on another disk".into()))?;
@@ -44,6 +44,9 @@ pub(super) async fn kept_keys(
             for aside::Surplus { bucket, slot, .. } in
                 aside::compare(node, &link, id, unheard, PATIENCE).await?
             {
+                if keys.len() >= listed_max {
+                    return Ok((keys, true));
+                }
                 let entries =
                     witness::header_on(&link, &plan, bucket, slot).await?.unwrap_or_default().state.entries;
                 let kept =
@@ -60,12 +63,9 @@ pub(super) async fn kept_keys(
                     }
                     keys.extend(key.is_some().then(|| kept(key, Some(value))));
                 }
-                if keys.len() >= KEPT_KEYS_LISTED_MAX {
-                    return Ok(keys);
-                }
             }
         }
-        Ok(keys)
+        Ok((keys, false))
     };
     visit(host, &link, async { Ok(list.await) }).await?
 }

@@ -12,7 +12,7 @@ mod request;
 mod salvage;
 mod status;
 
-pub use check::{CheckReport, check};
+pub use check::{CheckReport, check, check_listing};
 pub(crate) use common::visit;
 pub use common::{Error, require_empty};
 pub(crate) use compare::compare_on;

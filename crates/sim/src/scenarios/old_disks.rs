@@ -684,6 +684,24 @@ async fn is_kept(pool: &Pool, model: &ModelBox) -> Result<(), String> {
     require(status.kept_boxes == [&*model.address], "status says nothing")
 }
 
+/// An operator who took the list for whole would drop the last copy of the others.
+#[test]
+fn check_says_when_it_lists_only_some_of_the_kept_keys() {
+    play_on(believing, async |pool, caller| {
+        let scene = miss_a_write(pool, &caller, 0).await?;
+        believe_wrongly(pool, &scene, true).await?;
+        is_kept(pool, &scene.third).await?;
+        for listed_max in [0, 1] {
+            let report = admin::check_listing(pool.operator(), &pool.addresses(), listed_max).await;
+            let report = report.map_err(|it| it.to_string())?;
+            let says_so = report.problems.iter().any(|it| it.contains("only the first"));
+            require(says_so == report.kept_keys.is_empty(), "check does not say whether its list is whole")?;
+            require(says_so == (listed_max == 0), "the list is not cut where it should be")?;
+        }
+        Ok(())
+    });
+}
+
 #[test]
 fn the_third_box_is_kept_when_it_was_the_primary_of_the_lost_write() {
     for is_rewritten in [false, true] {
