@@ -17,6 +17,9 @@ use crate::canvass::{Answer, Canvass};
 /// How often `trust_disk` looks whether the mender has acted, with a tenth of [`PATIENCE`] between.
 const LOOKS_MAX: u32 = 100;
 
+/// What stands for a key or a value that cannot be read.
+const DAMAGED: &str = "(damaged)";
+
 /// A key as a box that is [kept](layout::Aside) has it, in a bucket where the pool has lost a write. Bytes are escaped.
 #[derive(Clone, Debug, Serialize)]
 pub struct KeptKey {
@@ -47,21 +50,24 @@ pub(super) async fn kept_keys(
                 if keys.len() >= listed_max {
                     return Ok((keys, true));
                 }
-                let entries =
-                    witness::header_on(&link, &plan, bucket, slot).await?.unwrap_or_default().state.entries;
                 let kept =
                     |key, value| KeptKey { address: address.into(), bucket: bucket.to_string(), key, value };
+                let Some(header) = witness::header_on(&link, &plan, bucket, slot).await? else {
+                    keys.push(kept(Some(DAMAGED.into()), Some(DAMAGED.into())));
+                    continue;
+                };
+                let entries = header.state.entries;
                 keys.extend(entries.is_empty().then(|| kept(None, None)));
                 for parts in entries.chunk_by(|one, next| one.fingerprint == next.fingerprint) {
                     let (mut key, mut value) = (None, String::new());
                     for part in parts.iter().filter(|part| Entry::is_key(part)) {
                         let blob = witness::blob_on(&link, &plan, part).await?;
-                        value += &blob
-                            .as_ref()
-                            .map_or("(damaged)".into(), |it| it.value.escape_ascii().to_string());
+                        value +=
+                            &blob.as_ref().map_or(DAMAGED.into(), |it| it.value.escape_ascii().to_string());
                         key = key.or(blob.map(|it| it.key.escape_ascii().to_string()));
                     }
-                    keys.extend(key.is_some().then(|| kept(key, Some(value))));
+                    let is_key = parts.iter().any(Entry::is_key);
+                    keys.extend(is_key.then(|| kept(key.or(Some(DAMAGED.into())), Some(value))));
                 }
             }
         }

@@ -703,6 +703,26 @@ fn check_says_when_it_lists_only_some_of_the_kept_keys() {
 }
 
 #[test]
+fn check_takes_no_damage_on_a_kept_box_for_a_delete() {
+    for is_header in [true, false] {
+        play_on(believing, async move |pool, caller| {
+            let (scene, bucket) = (miss_a_write(pool, &caller, 0).await?, Bucket::default());
+            believe_wrongly(pool, &scene, true).await?;
+            is_kept(pool, &scene.third).await?;
+            let head = scene.third.word(slot_on(pool, &scene.third, bucket));
+            let record = pool.anatomy(&scene.third).reach(bucket, head).next().ok_or("no record")?;
+            let state = header_on(pool, &scene.third, bucket).ok_or("no record")?.state;
+            pool.auditor.damaged.borrow_mut().push(scene.third.address.clone());
+            flip_two_bits(&scene.third, if is_header { record.address } else { state.entries[0].address });
+            let report =
+                admin::check(pool.operator(), &pool.addresses()).await.map_err(|it| it.to_string())?;
+            let values = Vec::from_iter(report.kept_keys.iter().map(|it| it.value.as_deref()));
+            require(values == [Some("(damaged)")], &format!("check lists {values:?}"))
+        });
+    }
+}
+
+#[test]
 fn the_third_box_is_kept_when_it_was_the_primary_of_the_lost_write() {
     for is_rewritten in [false, true] {
         play_on(believing, async move |pool, caller| {
