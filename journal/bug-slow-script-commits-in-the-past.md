@@ -53,6 +53,9 @@ and the first one after a burst writes. A `WATCH` of an absent key also fails if
 
 **Not kept.** To look at the clock once more before the swap only moves the gap. To close the keys by intents, as across tags, shares no steps: 270 scripts a second on one key, against 7,300.
 
+**Scans and exports ignored guards.** One that began after the end missed a key, which a held-up swap then created. Now they treat a guard as a get does, and a scan no longer passes over a guarded bucket that has no key.
+So they too may have to write. Tests: `no_kind_of_reader_misses_a_bid_that_was_told_an_earlier_time`, `a_scan_does_not_miss_a_bid_that_is_the_first_key_of_its_bucket`.
+
 ## Open
 
 A plain put with a time to live takes no guard. If it is held up, a get can miss it at a time from which its life is then already counted. The life never begins before the call did.
@@ -63,3 +66,11 @@ Not tried: to give it a guard too, in `Update::apply`. A guarded batch absorbs n
 Updates that depend on the time are served by turns that take longer: with 35 servers at 7 ms the median call waits 200 round trips, against 142 for other updates, and the deadline is at 285. So a few are refused.
 A lone one takes 10 round trips, against 5. Test, expected to fail: `no_update_that_reads_the_time_fails_at_that_rate_either`. To keep the guard whenever the bucket has rivals, and to check the clock
 while waiting for the guard's commit, changed nothing. Not measured: how much of this is the check of the clock, which such updates made before there were guards.
+
+Any get lifts a guard after two more looks. A server on a slow link needs longer than that from its guard to its swap, so beside a steady reader it loses every time, and is refused at its deadline. The lifting also changes the witness of an
+absent key, so `WATCH` and then `SET … EX` fails at every try. In the tests each read, swap and flush of the writer is 30 ms late, and the key is read every 5 ms. Without the reader both writes succeed.
+Tests, expected to fail: `a_slow_server_sets_a_hold_on_a_seat_that_is_polled`, `a_slow_server_takes_a_watched_seat_that_is_polled`. Not tried: to let readers wait for a writer that has lost before, as they do for a closed key.
+
+A write that has lost a race leaves its guard for the next, and the first reader must then write. If one box is lost, and another is full and has missed the bucket's values, that write has no room, and the reader is refused.
+A scan or an export fails at that bucket too. Without the race the same gets are served. Test, expected to fail: `guarded_keys_that_a_full_box_has_missed_are_read_after_the_loss_of_another`.
+Not tried: to leave no guard while a box is skipped. That would not help if the writer dies after its guard.

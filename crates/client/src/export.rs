@@ -40,6 +40,7 @@ use replica::{Retry, Step};
 
 use self::collector::Collector;
 use crate::error::Error;
+use crate::guard::Listing;
 use crate::meet::Errand;
 use crate::shared::Shared;
 use crate::types::Item;
@@ -215,8 +216,9 @@ impl Reader<'_> {
         deadline: Time,
         is_wanted: impl Fn(&Entry) -> bool,
     ) -> Result<Vec<(Bytes, Item)>, Error> {
+        let listing = Listing::default();
         let read = async |step: &Step, minds_intents: bool| {
-            let (source, mut entries) = scan::committed_entries(step).await?;
+            let (source, mut entries) = scan::committed_entries(step, &listing).await?;
             entries.retain(&is_wanted);
             let is_in_the_way = |entry: &Entry| entry.effect().is_some_and(|effect| effect.blocks(false));
             let intents: Vec<Entry> = entries.iter().copied().filter(is_in_the_way).collect();

@@ -11,9 +11,12 @@
 //!
 //! A guard is no lock. Any write may lift it, and nearly every write does.
 
-use protocol::{Heard, Rank, Read};
-use replica::Step;
+use std::cell::Cell;
+
+use layout::{State, Tier};
+use protocol::{Heard, Rank, Read, View};
 use replica::commit::settle;
+use replica::{Fault, Step, write};
 
 /// A reader looks again this often before it writes, for the write that it would spoil is usually about to land.
 pub const LOOKS_MAX: u32 = 2;
@@ -29,5 +32,31 @@ pub async fn stands(step: &Step, rank: Rank) -> bool {
         Ok(Read::Committed(latest)) => latest == rank,
         Ok(Read::Copy(latest)) => latest == rank && settle(step, rank).await.is_ok(),
         _ => false,
+    }
+}
+
+/// One read of a whole bucket, over all its steps.
+#[derive(Default)]
+pub struct Listing {
+    ceiling: Cell<Option<Rank>>,
+    looks: Cell<u32>,
+}
+
+impl Listing {
+    /// A committed state that it may answer from. If a guard stays in its way, it lifts that.
+    pub async fn reach(&self, step: &Step) -> Result<State, Fault> {
+        let state = write::reach(step, Rank::default()).await?;
+        if step.is_unborn(state.rank, state.unborn) {
+            return Err(Fault::Unborn);
+        }
+        self.ceiling.set(self.ceiling.get().or(step.judge(Heard::ceiling)));
+        if !state.guarded || lets_read(state.rank, self.ceiling.get()) {
+            return Ok(state);
+        }
+        if self.looks.replace(self.looks.get() + 1) < LOOKS_MAX {
+            return Err(Fault::Raced);
+        }
+        let plan = write::plan(step, View::default())?;
+        Box::pin(write::advance(step, plan, Tier::Settle, |state| state.guarded = false)).await
     }
 }

@@ -1,7 +1,9 @@
 //! A write that depends on the time must not take effect after a get has missed it at a later time.
 
+use std::pin::pin;
+
 use client::{Expiry, Server, Update};
-use futures::future::join_all;
+use futures::future::{Either, join_all, select};
 
 use super::answers::{SWAPS_MIN, Sleeper, be_patient, said};
 use super::transactions::another_server;
@@ -83,12 +85,34 @@ fn a_write_of_one_tag_that_is_held_up_on_its_way_does_not_take_effect_late() {
     });
 }
 
+async fn is_listed(server: &Server) -> Result<bool, client::Error> {
+    let mut cursor = 0;
+    loop {
+        let (next, keys) = server.scan(cursor, 100).await?;
+        let has_bid = keys.iter().any(|key| key == "{b}est");
+        if has_bid || next == 0 {
+            return Ok(has_bid);
+        }
+        cursor = next;
+    }
+}
+
+async fn is_exported(server: &Server) -> Result<bool, String> {
+    let mut has_bid = false;
+    let take = |key, _| {
+        has_bid |= key == "{b}est";
+        true
+    };
+    server.export(8, take).await.map_err(|error| format!("an export ended as {error:?}"))?;
+    Ok(has_bid)
+}
+
 /// The bid is held up after each of its runs in turn, while one kind of reader looks for it after the end.
 #[test]
 fn no_kind_of_reader_misses_a_bid_that_was_told_an_earlier_time() {
     play_on(be_patient, async |pool, Caller { server, .. }| {
         kill_all(pool, Role::Mender);
-        for (nth, kind) in (1..=2).flat_map(|nth| (0..5).map(move |kind| (nth, kind))) {
+        for (nth, kind) in (1..=2).flat_map(|nth| (0..7).map(move |kind| (nth, kind))) {
             said(server.delete("{b}est").await)?;
             let (node, bidder) = another_server(pool).await?;
             // With a deadline among its keys, nothing comes between a run and its swap.
@@ -113,7 +137,9 @@ fn no_kind_of_reader_misses_a_bid_that_was_told_an_earlier_time() {
                 1 => server.update(["{b}est"], look).await,
                 2 => server.update(["{b}est"], move |update| update.unix_ms() > 0 && look(update)).await,
                 3 => server.update(["{b}est", "other"], look).await,
-                _ => server.delete("{b}est").await,
+                4 => server.delete("{b}est").await,
+                5 => is_listed(&server).await,
+                _ => Ok(is_exported(&server).await?),
             })?;
             pool.world.sleep(ms(400)).await;
             let is_stored = said(server.get("{b}est").await)?.is_some();
@@ -121,6 +147,114 @@ fn no_kind_of_reader_misses_a_bid_that_was_told_an_earlier_time() {
             pool.kill(&node);
         }
         Ok(())
+    });
+}
+
+/// A scan does not even read a bucket whose slots show no key.
+#[test]
+fn a_scan_does_not_miss_a_bid_that_is_the_first_key_of_its_bucket() {
+    play_on(be_patient, async |pool, Caller { server, .. }| {
+        kill_all(pool, Role::Mender);
+        let (node, bidder) = another_server(pool).await?;
+        // Now it has space, and need not ask for any.
+        said(bidder.server.put("{b}est", "").await)?;
+        said(bidder.server.delete("{b}est").await)?;
+        pool.world.sleep(ms(5)).await;
+        let (ends_ms, wakes_at) = (server.unix_ms() + 200, pool.world.now() + ms(500));
+        // The frame with the swap stops after the record, and its sender sleeps.
+        let held_up = upon(pool, move |pool, access, _| {
+            let has_key = |bytes: &[u8]| bytes.windows(6).any(|part| part == b"{b}est");
+            let strikes = Rc::ptr_eq(access.sender, &node.process)
+                && matches!(access.whole, Verb::Write { bytes, .. } if has_key(bytes));
+            if strikes {
+                pool.network.stall(node.process.clone(), wakes_at);
+                node.process.pause_until(wakes_at);
+            }
+            strikes
+        });
+        let bid = move |update: &mut Update| {
+            if update.unix_ms() < ends_ms {
+                update.put("{b}est", "1");
+            }
+        };
+        let host = bidder.server.node().context.host.clone();
+        host.spawn(Box::pin(async move { _ = bidder.server.update(["{b}est"], bid).await }));
+        held_up.await?;
+        pool.world.sleep(ms(300)).await;
+        require(!said(is_listed(&server).await)?, "the bid was not held up")?;
+        pool.world.sleep(ms(600)).await;
+        require(said(server.get("{b}est").await)?.is_none(), "a scan missed a bid that then took effect")
+    });
+}
+
+/// A server on a slow link tries five times to take a seat: first alone, and then while another reads it every 5 ms.
+fn take_a_polled_seat(take: impl AsyncFn(&Server) -> bool + Copy + 'static) {
+    let adjust = |recipe: &mut Recipe| {
+        super::room::adjust(recipe);
+        super::cards::behind_cards(recipe);
+        recipe.wall_skew_ms = 0;
+    };
+    play_on(adjust, async move |pool, Caller { server, .. }| {
+        kill_all(pool, Role::Mender);
+        let (node, slow) = another_server(pool).await?;
+        // Now both have space, and need not ask for any.
+        for server in [&server, &slow.server] {
+            said(server.put("seat", "").await)?;
+            said(server.delete("seat").await)?;
+        }
+        let world = pool.world.clone();
+        pool.network
+            .delay(move |access| Rc::ptr_eq(access.sender, &node.process).then(|| world.now() + ms(30)));
+        let takes_it = async || {
+            for _ in 0..5 {
+                if take(&slow.server).await {
+                    return true;
+                }
+            }
+            false
+        };
+        require(takes_it().await, "the seat is not taken even with no reader")?;
+        said(server.delete("seat").await)?;
+        let poll = async {
+            while server.get("seat").await.is_ok() {
+                pool.world.sleep(ms(5)).await;
+            }
+        };
+        match select(pin!(takes_it()), pin!(poll)).await {
+            Either::Left((is_taken, _)) => require(is_taken, "gets keep a slow server from writing"),
+            Either::Right(_) => Err("a get has failed".into()),
+        }
+    });
+}
+
+/// See "Known issues" in the README.
+#[test]
+#[should_panic(expected = "gets keep a slow server from writing")]
+fn a_slow_server_takes_a_watched_seat_that_is_polled() {
+    take_a_polled_seat(async |server| {
+        let watch = |update: &mut Update| (update.witness(b"seat"), update.is_untidy());
+        let watched = loop {
+            match server.update(["seat"], watch).await {
+                Ok((_, true)) => {}
+                Ok((witness, false)) => break witness,
+                Err(_) => return false,
+            }
+        };
+        let take = move |update: &mut Update| {
+            let is_untouched = update.witness(b"seat") == watched;
+            is_untouched.then(|| update.put_expiring("seat", "A", Expiry::After(ms(60_000)))).is_some()
+        };
+        server.update(["seat"], take).await == Ok(true)
+    });
+}
+
+/// See "Known issues" in the README.
+#[test]
+#[should_panic(expected = "gets keep a slow server from writing")]
+fn a_slow_server_sets_a_hold_on_a_seat_that_is_polled() {
+    take_a_polled_seat(async |server| {
+        let hold = |update: &mut Update| update.put_expiring("seat", "A", Expiry::After(ms(60_000)));
+        server.update(["seat"], hold).await.is_ok()
     });
 }
 

@@ -428,6 +428,43 @@ fn keys_that_a_full_box_has_missed_are_served_after_the_loss_of_another() {
     });
 }
 
+/// The same, but the last write of each key depends on the time and has lost a race, so it leaves its guard.
+/// See "Known issues" in the README.
+#[test]
+#[should_panic(expected = "two sound replicas run, and a get ends as Err(Unavailable)")]
+fn guarded_keys_that_a_full_box_has_missed_are_read_after_the_loss_of_another() {
+    play_on_seeds(2, adjust, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        let (node, holder) = super::transactions::another_server(pool).await?;
+        let full = &pool.network.boxes[2];
+        full.process().pause_until(pool.world.now() + ms(15_000));
+        let keys = Vec::from_iter((0..200).map(|index| format!("key{index}")));
+        for key in &keys {
+            assert_eq!(caller.server.put(key.clone(), vec![1; 900]).await, Ok(()));
+        }
+        for key in &keys {
+            let (process, wakes_at, held) = (node.process.clone(), pool.world.now() + ms(20), key.clone());
+            let hold = move |update: &mut client::Update| {
+                process.pause_until(wakes_at);
+                update.put_expiring(&held, vec![2; 900], Expiry::After(ms(600_000)));
+            };
+            let rival = async {
+                pool.world.sleep(ms(5)).await;
+                caller.server.put(key.clone(), vec![3; 900]).await
+            };
+            assert_eq!(futures::join!(holder.server.update([key.clone()], hold), rival), (Ok(()), Ok(())));
+        }
+        pool.world.sleep(ms(16_000)).await;
+        hog(pool, &caller, full, |tier| tier > Tier::Repair);
+        pool.network.boxes[0].lose_power(&pool.world);
+        for key in &keys {
+            let outcome = caller.server.get(key).await.map(drop);
+            require(outcome.is_ok(), &format!("two sound replicas run, and a get ends as {outcome:?}"))?;
+        }
+        Ok(())
+    });
+}
+
 /// There are more servers than segments, and each writes a little all the time.
 #[test]
 fn servers_that_hardly_write_leave_segments_to_the_others() {
