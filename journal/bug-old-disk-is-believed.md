@@ -76,3 +76,13 @@ To accuse by a flag that the mender clears: a late accuser undid the operator's 
 To take it for a power loss whenever all boxes that answer have restarted. The box with the highest stamp then always passed, though the other had gone long before.
 
 To put the hash of the medium in the upper half of the boot id. A card's addresses come from there, and a frame for an earlier boot then hit once in 256 restarts.
+
+## A needless doubt
+
+**How it showed.** The check's `empty-disk` did not heal with seed 2801. One box was paused and another killed, and two seconds later the third was cut off. The killed box came back as it was, and the paused one empty.
+
+**Cause.** Stamps hardly advance without a majority, so all three boxes seem to have gone at once. One is later found running, and `Watch::review` concludes that it was the mender that was cut off. It forgets that it saw
+the killed box go. That box then waits for its third, which is empty. Without the cut the same script heals (`a_pool_heals_after_a_lost_disk_beside_a_killed_box`).
+
+**Open.** No fix has been tried. A box that refused a connection was down, whatever became of the mender's links, so that sighting might be kept. It must not let a firewall's reset pass for it.
+Test: `a_pool_heals_after_a_lost_disk_though_all_boxes_seemed_to_go_at_once`.

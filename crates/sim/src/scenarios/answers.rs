@@ -268,3 +268,30 @@ fn slow_updates_that_crowd_one_key_do_not_abort_each_other() {
         require(done.get() >= 14, &format!("{} slow updates took effect, and 28 would fit", done.get()))
     });
 }
+
+/// Rivals on other servers are in no line.
+#[test]
+fn large_transactions_of_three_servers_take_little_longer_together_than_in_a_row() {
+    let adjust = |recipe: &mut Recipe| {
+        be_patient(recipe);
+        (recipe.client.calls_max, recipe.client.timeout) = (256, ms(600_000));
+    };
+    play_on_seeds(3, adjust, async |pool, caller| {
+        let (world, others) = (&pool.world, [(); 2].map(|()| pool.start(Role::Server)));
+        world.sleep(ms(500)).await;
+        let mut callers = Vec::from_iter(others.iter().filter_map(|it| it.caller()));
+        callers.push(caller);
+        let set_many = async |nth: usize| {
+            let keys = Vec::from_iter((0..60).filter(|_| world.dice.one_in(2)).map(|it| format!("k{it:02}")));
+            let server = &callers[nth % callers.len()].server;
+            server.update(keys.clone(), move |update| keys.iter().for_each(|key| update.put(key, "1"))).await
+        };
+        let began = world.now();
+        for nth in 0..24 {
+            said(set_many(nth).await)?;
+        }
+        let (in_a_row, began) = (world.now() - began, world.now());
+        futures::future::join_all((0..24).map(set_many)).await.into_iter().try_for_each(said)?;
+        require(world.now() - began <= in_a_row * 5, "together they take over five times as long")
+    });
+}

@@ -809,3 +809,36 @@ fn a_slow_third_box_keeps_no_key_closed_after_a_power_loss() {
         recovers(pool).await
     });
 }
+
+/// One box hangs and another is killed. While the mender has no majority, the last box `is_cut_off` for a while. The
+/// killed box comes back as it was, and the one that hung comes back empty.
+fn lose_a_disk_amid_two_outages(is_cut_off: bool) {
+    play_on(believing, async move |pool, caller| {
+        let (world, boxes) = (&pool.world, &pool.network.boxes);
+        done(put(pool, &caller, 0).await)?;
+        world.sleep(ms(1000)).await;
+        pool.network.cut(None, Some(boxes[2].process()), world.now() + ms(3000));
+        world.sleep(ms(50)).await;
+        boxes[1].lose_power(world);
+        world.sleep(ms(200)).await;
+        if is_cut_off {
+            pool.network.cut(None, Some(boxes[0].process()), world.now() + ms(6000));
+        }
+        world.sleep(ms(3000)).await;
+        roll_back(pool, &boxes[2], empty_disk(pool));
+        boxes[1..].iter().for_each(|model| model.boot(world));
+        world.sleep(ms(8000)).await;
+        all_active(pool).await.map_err(|_| "the pool waits for an operator".to_string())
+    });
+}
+
+#[test]
+fn a_pool_heals_after_a_lost_disk_beside_a_killed_box() {
+    lose_a_disk_amid_two_outages(false);
+}
+
+#[test]
+#[should_panic(expected = "the pool waits for an operator")]
+fn a_pool_heals_after_a_lost_disk_though_all_boxes_seemed_to_go_at_once() {
+    lose_a_disk_amid_two_outages(true);
+}
