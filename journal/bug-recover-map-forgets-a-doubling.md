@@ -34,7 +34,7 @@ after its own was then lost too. The second searched the replica with the child,
 
 **Fix.** A doubling is *announced* before any child is born or gets keys: a node that has not yet seen a committed child of it first commits an empty, unborn one.
 So any two replicas show a doubling that has keys, and one that only the third shows may be given up or taken up alike. That holds for any number of recoveries.
-It does not if [damage hides the announcement](#what-is-left).
+Damage that hides the announcement is [dealt with below](#what-was-not-seen-was-taken-not-to-be-there).
 
 **Test.** `a_second_recovery_does_not_take_up_a_doubling_that_the_first_has_given_up`, `a_second_recovery_may_take_up_a_doubling_that_has_no_keys`.
 
@@ -61,18 +61,29 @@ partition's keys were refused unless both other boxes were up. Now a deed that h
 
 A box that the forgotten maps have added is not taken into the new one, which knows neither its rack nor whether its place is free. If it has deeds, the command names it and refuses until it is stopped.
 
-## What is left
+## What was not seen was taken not to be there
 
-Each has a test that is expected to fail. None of the fixes that are named has been tried.
+**How it showed.** Gets answered with older values, or found nothing, in three cases. The boxes that replicas had moved to were down. A move had no deed, because its mender had died or the word was damaged.
+Or the only child that a searched replica had was damaged.
 
-**A box that is down cannot be asked.** If it comes back after its position has been used again, its array is given up, and the mender logs an error. The boxes that answer look
-as they would if nothing had moved, so only waiting for every box avoids this. Test: `forgotten_moves_are_found_after_the_replicas_that_were_left_behind_have_served`.
+**Cause.** A box that is down counted as one without heirs, an array without a deed as an abandoned move, and a damaged slot as a child that was never written.
 
-**A move without a deed is forgotten.** The deed follows the end of its move by one round of the mender. If the mender dies in between, there is none until another runs, and servers go on writing. A deed that is
-damaged counts as none. The replica that was left behind then serves beside one that has missed a write, if the third is down. Writing the deed before the move ends would let an abandoned
-move pass for an ended one. It would have to be written, in two places, after the map is committed and before any box shows it.
-Tests: `a_recovered_map_finds_a_move_whose_mender_died_as_it_ended`, `…_whose_deed_is_damaged`.
+**Fix.** Each of those now counts as unknown. `mender/src/admin/evidence.rs` has the argument.
 
-**A damaged slot counts as a child that was never written.** So if one of the two replicas that are searched has missed a doubling, and all children of the other are damaged, the doubling is given up, though the parents have dropped keys.
-Such a replica should not count as searched. The partition would then wait for its third box, and the operator would need a way to end that wait.
-Test: `a_forgotten_doubling_is_found_though_its_only_child_is_damaged_on_one_replica`.
+| what is unknown | what happens | the operator's way out | test |
+|---|---|---|---|
+| A box of the map or of the pool file is down, or has an old or empty disk. | The command refuses and names it, unless it has a replica of every partition. | `--lost` | `replicas_that_were_left_behind_do_not_serve_while…` |
+| Only the stamps of boxes without labels tell of an added box. | It refuses. | `--lost` | `a_map_is_not_recovered_behind_the_back…` |
+| An array has moved, and has no deed that can be followed: a *stray*. | The partition's boxes get the doubt `Superseded`. So all three are heard, of which at most one is stale. The stray is kept until then. | `trust-disk` | `…_to_a_move_whose_mender_died_as_it_ended`, `…_whose_deed_is_damaged`, `an_operator_ends_the_wait…` |
+| A partition has two strays. | It refuses. | `--lost` | `a_map_is_not_recovered_if_several_moves…` |
+| A table of arrays is damaged, lacks an array of the map, or is empty beside slots that were written. | As if the box had a stray of each partition that it lacks. | `trust-disk` | `…_to_a_table_of_arrays_that_is_wiped` |
+| A slot is damaged, at a level above any child that was found. | That box gets the doubt, and the search goes on to the third replica. | `trust-disk` | `…_its_only_child_is_damaged…`, `…_comes_back_later_with_a_damaged_child` |
+| A level word is damaged beyond its three copies. | The box counts as an old disk. | `trust-disk` | `…_though_a_box_has_lost_its_level` |
+
+**Cost.** Format: a fourth kind of doubt, which only a recovered map has. With more than three boxes, the operator must name each that is gone. A doubt is about a whole box, so its other partitions wait for
+their third boxes too. A move that was under way when the maps were lost is a stray. The command reads all slots of a box that has no replica.
+
+**What failed.** A box without its level was first only doubted. It then counted as searched and too narrow, which kept out the box that had the child.
+
+**Not taken.** Writing the deed before any box shows the map closes one case of the seven. A stray cannot simply take its position, for it may be half filled. So a write that only a stray and a box which never
+returns have is given up by `trust-disk`.

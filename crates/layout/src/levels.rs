@@ -29,6 +29,11 @@ pub fn level_in(word: u64) -> u8 {
     if level <= LEVEL_MAX && majority(word) == majority(level_word(level)) { level } else { 0 }
 }
 
+/// Whether [`level_in`] says 0 only because of damage.
+pub fn is_level_lost(word: u64) -> bool {
+    level_in(word) == 0 && majority(word) != 0
+}
+
 impl Geometry {
     /// How many buckets a partition has at this level.
     #[inline]

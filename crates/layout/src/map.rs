@@ -121,7 +121,7 @@ pub struct Partition {
     pub membership: Membership,
     pub growth: Growth,
     /// After `recover-map`, the positions that have yet to be searched for buckets that this map does not name.
-    /// Empty once two have been.
+    /// Empty once all have been, or two that are not [in doubt](Doubt::Superseded).
     pub unsearched: ReplicaSet,
     /// The first generation that `recover-map` may have forgotten. That search ignores the states of earlier ones.
     pub forgotten_from: Generation,

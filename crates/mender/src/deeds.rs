@@ -5,13 +5,20 @@
 //! takes its position back, as a replica that has restarted. It can do so while its partition is being searched, for
 //! nothing has been served until then, and later in place of a replica that has not been heard of since.
 
-use fabric::{Broken, Flush, Link};
-use futures::future::try_join_all;
-use layout::{Array, BoxId, Deed, Map, Owner, PartitionId, Plan, Site};
+use std::ops::Range;
+use std::time::Duration;
+
+use fabric::{Broken, Flush, Host, Link};
+use futures::future::{try_join, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
+use layout::{Array, BoxId, Deed, Map, Owner, PartitionId, Plan, SLOT_BYTES, Site, Slot};
 use meta::sweep::{array_table, level};
 use protocol::{Generation, Replica};
 
-use crate::forgotten::GENERATIONS_LEAP;
+use crate::forgotten::{GENERATIONS_LEAP, SLOTS_PER_READ, within};
+use crate::setback::Setback;
+
+const READS_IN_FLIGHT_MAX: usize = 16;
 
 #[derive(Clone, Copy)]
 pub struct Heir {
@@ -66,6 +73,66 @@ pub async fn heirs(link: &Link, plan: &Plan, map: &Map, box_id: BoxId) -> Result
         Some(Heir { id: owner.partition, site: Site { box_id, array, birth: owner.birth }, level, deed })
     };
     Ok((0..).map(Array).zip(table).zip(words).filter_map(heir).filter(|it| it.is_due(map)).collect())
+}
+
+/// The partitions of a box's arrays that may have taken a position, and have not been given one: their deeds are
+/// missing or damaged, or could not be followed. `None` if its table of arrays may be damaged, so that it could have any.
+/// `box_id` is its place in the map, and `patience` is for each read.
+pub async fn strays(
+    host: &(dyn Host + 'static),
+    patience: Duration,
+    link: &Link,
+    plan: &Plan,
+    map: &Map,
+    box_id: Option<BoxId>,
+) -> Result<Option<Vec<PartitionId>>, Setback> {
+    let geometry = &plan.geometry;
+    let table = link.read(plan.array_table, geometry.arrays as usize * 8, Flush::Yes);
+    let (table, deeds) = within(host, patience, try_join(table, read(link, plan))).await?;
+    let table = Vec::from_iter(layout::words(&table));
+    let named = Vec::from_iter(box_id.into_iter().flat_map(|box_id| map.replicas_on(box_id)));
+    let mut strays = Vec::new();
+    for ((array, &word), deed) in (0..).map(Array).zip(&table).zip(deeds) {
+        let owner = layout::array_owner(word).filter(|it| it.partition.0 < geometry.partitions);
+        let named = named.iter().find(|(.., site)| site.array == array);
+        if word != layout::array_word(owner)
+            || named.is_some_and(|&(id, _, site)| owner != Some(site.owner(id)))
+        {
+            return Ok(None);
+        }
+        let has_position = named.is_some_and(|&(_, replica, _)| replica != Replica::Incoming);
+        // A replica of birth 0 has never moved.
+        let Some(owner) = owner.filter(|it| it.birth != 0 && !has_position) else { continue };
+        let deed = Deed::from_word(deed, geometry, array, owner);
+        if deed.is_none_or(|deed| map.partition(owner.partition).has_forgotten(deed)) {
+            strays.push(owner.partition);
+        }
+    }
+    // A table that has been wiped looks like that of a box which never had a replica. Its slots do not.
+    let is_wiped =
+        table.iter().all(|&word| word == 0) && has_been_written(host, patience, link, plan).await?;
+    Ok(Some(strays).filter(|_| !is_wiped))
+}
+
+async fn has_been_written(
+    host: &(dyn Host + 'static),
+    patience: Duration,
+    link: &Link,
+    plan: &Plan,
+) -> Result<bool, Setback> {
+    let geometry = &plan.geometry;
+    let is_written = |(index, slot): (u32, &[u8])| {
+        ![0, Slot::initial_head(geometry, index)].contains(&Slot::from_bytes(slot).head)
+    };
+    let look_at = async |(array, run): (Array, Range<u32>)| {
+        let slots = link.read(plan.slot(array, run.start), run.len() * SLOT_BYTES, Flush::Yes);
+        let slots = within(host, patience, slots).await?;
+        Ok(run.zip(slots.chunks(SLOT_BYTES)).any(is_written))
+    };
+    let runs_of =
+        |array| geometry.runs(0..geometry.buckets_at(0), SLOTS_PER_READ).map(move |run| (Array(array), run));
+    let looks = stream::iter((0..geometry.arrays).flat_map(runs_of)).map(look_at);
+    looks.buffered(READS_IN_FLIGHT_MAX).try_any(async |is_written| is_written).await
 }
 
 /// Whether an array that the map does not name is an heir that was found only after its partition had served again.

@@ -4,14 +4,19 @@
 //! A parent drops a key only once its child has it on two replicas. So any two replicas show every doubling that
 //! matters, and each of the first two is searched before it serves. A doubling that only the third shows was never
 //! [announced](protocol::growth), so it holds no keys, and it does no harm if a later recovery takes it up.
+//!
+//! A damaged slot may hide a child. Its box is then [distrusted](distrust): its replicas serve only with both others,
+//! and the search goes on to the third, unless an operator trusts that disk.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use fabric::{Broken, Flush, Host, Link, Ticket};
+use futures::future::try_join3;
 use layout::{Array, BoxId, Bucket, Head, Header, Map, Parsed, Partition, PartitionId, PieceList, Plan};
 use layout::{SLOT_BYTES, Slot};
 use meta::sweep;
-use protocol::{Generation, Rank, Replica, ReplicaSet};
+use protocol::{Doubt, Generation, Rank, Replica, ReplicaSet};
 use replica::PieceReader;
 
 use crate::session::Session;
@@ -19,12 +24,16 @@ use crate::setback::Setback;
 
 /// `recover-map` skips this many of a partition's generations. A larger leap would make each rank take more room.
 pub const GENERATIONS_LEAP: u64 = 1 << 12;
-const SLOTS_PER_READ: u32 = 8192;
+pub const SLOTS_PER_READ: u32 = 8192;
 
 /// What one box has shown.
 pub struct Traces {
-    box_id: BoxId,
+    pub box_id: BoxId,
     pub box_level: u8,
+    /// Damage may hide a higher level than it has shown.
+    pub is_illegible: bool,
+    /// Nothing says which of its bytes are slots, so it must not count as searched, nor serve.
+    pub has_lost_level: bool,
     /// For each replica that was searched, the highest level at which it has a bucket that was written.
     levels: Vec<(PartitionId, Replica, u8)>,
 }
@@ -40,11 +49,29 @@ pub fn doubt(partition: &mut Partition) {
     partition.unsearched = ReplicaSet::ALL.without(Replica::Incoming);
 }
 
-/// The rank of a state that a slot has or had. Noise passes a head's own check too often, so that alone shows nothing.
-async fn rank_in(link: &Link, plan: &Plan, bucket: Bucket, slot: Slot) -> Result<Option<Rank>, Broken> {
+/// Keeps a box's replicas from counting until they have been compared with both others.
+pub fn distrust(map: &mut Map, box_id: BoxId) {
+    let Some(member) = map.member_mut(box_id) else { return };
+    member.forget_boot();
+    member.doubt = Some(Doubt::Superseded);
+    // The doubt about a box whose replicas are all active would be ended before the box has been let in.
+    for (id, replica, _) in Vec::from_iter(map.replicas_on(box_id)) {
+        map.partition_mut(id).membership.restart(replica);
+    }
+}
+
+/// What a slot shows of its state.
+enum Shown {
+    Sound(Rank),
+    /// With the rank of a state that it has or had.
+    Damaged(Option<Rank>),
+}
+
+/// Noise passes a head's own check too often, so that alone shows nothing.
+async fn rank_in(link: &Link, plan: &Plan, bucket: Bucket, slot: Slot) -> Result<Shown, Broken> {
     let geometry = &plan.geometry;
     if let Some(summary) = slot.summary(geometry, bucket) {
-        return Ok(Some(summary.rank()));
+        return Ok(Shown::Sound(summary.rank()));
     }
     if let Some(Head::Record { extent, .. }) = Head::from_word(slot.head, geometry, bucket)
         && plan.segment_of(extent).is_some()
@@ -57,13 +84,13 @@ async fn rank_in(link: &Link, plan: &Plan, bucket: Bucket, slot: Slot) -> Result
             parsed = Header::parse(geometry, bucket, slot.head, &reader.read(&bytes, drop).await?);
         }
         if let Parsed::Sound(header) = parsed {
-            return Ok(Some(header.state.rank));
+            return Ok(Shown::Sound(header.state.rank));
         }
     }
-    Ok(slot.remains(geometry, bucket).shown_rank().filter(|_| !Head::is_folded(slot.head)))
+    Ok(Shown::Damaged(slot.remains(geometry, bucket).shown_rank().filter(|_| !Head::is_folded(slot.head))))
 }
 
-async fn within<T>(
+pub async fn within<T>(
     host: &(dyn Host + 'static),
     patience: Duration,
     read: impl Future<Output = Result<T, Broken>>,
@@ -79,33 +106,46 @@ pub async fn search(
     box_id: BoxId,
     session: &Session,
 ) -> Result<Traces, Setback> {
-    let mut traces = Traces { box_id, box_level: 0, levels: Vec::new() };
+    let mut traces =
+        Traces { box_id, box_level: 0, is_illegible: false, has_lost_level: false, levels: Vec::new() };
     let in_doubt =
         Vec::from_iter(map.replicas_on(box_id).filter(|&(id, ..)| !map.partition(id).unsearched.is_empty()));
     if in_doubt.is_empty() {
         return Ok(traces);
     }
     let (link, plan) = (&session.link, &session.plan(map)?);
+    // At a level that has shown no child.
+    let has_damage = Cell::new(false);
     let has_children = async |partition: PartitionId, array: Array, level: u8| {
+        let mut is_damaged = false;
         for run in map.geometry.runs(map.geometry.added_at(level), SLOTS_PER_READ) {
             let read = link.read(plan.slot(array, run.start), run.len() * SLOT_BYTES, Flush::Yes);
             let slots = within(host, patience, read).await?;
             let forgotten_from = map.partition(partition).forgotten_from;
             for (index, slot) in run.zip(slots.chunks(SLOT_BYTES)) {
                 let rank = rank_in(link, plan, Bucket { partition, index }, Slot::from_bytes(slot));
-                if within(host, patience, rank).await?.is_some_and(|it| it.view.generation >= forgotten_from)
-                {
-                    return Ok::<_, Setback>(true);
+                match within(host, patience, rank).await? {
+                    Shown::Sound(rank) | Shown::Damaged(Some(rank))
+                        if rank.view.generation >= forgotten_from =>
+                    {
+                        return Ok::<_, Setback>(true);
+                    }
+                    Shown::Sound(_) => {}
+                    Shown::Damaged(_) => is_damaged = true,
                 }
             }
         }
+        has_damage.set(has_damage.get() || is_damaged);
         Ok(false)
     };
-    let (level, table) = (sweep::level(link, plan), sweep::array_table(link, plan));
-    traces.box_level = within(host, patience, level).await?;
-    let table = within(host, patience, table).await?;
+    let word = link.read(plan.level_word(), 8, Flush::Yes).word();
+    let reads = try_join3(sweep::level(link, plan), sweep::array_table(link, plan), word);
+    let (box_level, table, word) = within(host, patience, reads).await?;
+    traces.box_level = box_level;
+    traces.has_lost_level = layout::is_level_lost(word);
     for (id, replica, site) in in_doubt {
         if table[site.array.0 as usize] != Some(site.owner(id)) {
+            traces.is_illegible = true;
             continue;
         }
         // From the top, for a replica may have missed one doubling and taken part in the next.
@@ -115,6 +155,7 @@ pub async fn search(
         }
         traces.levels.push((id, replica, level.max(known)));
     }
+    traces.is_illegible |= has_damage.get();
     Ok(traces)
 }
 
@@ -139,6 +180,9 @@ impl Traces {
         };
         raise(map, self.box_id, self.box_level);
         for &(id, replica, level) in &self.levels {
+            let is_distrusted =
+                |box_id| map.member(box_id).is_some_and(|it| it.doubt == Some(Doubt::Superseded));
+            let distrusted = map.partition(id).on(is_distrusted).without(Replica::Incoming);
             let partition = map.partition_mut(id);
             // An heir may have taken the position meanwhile.
             if partition.unsearched.is_empty()
@@ -147,7 +191,8 @@ impl Traces {
                 continue;
             }
             let left = partition.unsearched.without(replica);
-            partition.unsearched = if left.len() < 2 { ReplicaSet::EMPTY } else { left };
+            partition.unsearched =
+                if left.is_empty() || (left | distrusted).len() < 2 { ReplicaSet::EMPTY } else { left };
             if level > partition.growth.level() {
                 partition.growth.resume(level, partition.forgotten_from, &mut partition.membership);
                 // One of them that turns out to lack the level then counts as an old disk.

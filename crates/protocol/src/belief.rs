@@ -19,6 +19,8 @@ pub enum Doubt {
     Copied,
     /// Somebody knows of a flushed change that it lacks.
     Accused,
+    /// The map has been recovered, and what the boxes hold leaves open whether a lost map had moved keys away from it.
+    Superseded,
 }
 
 /// What is known of the box of the replica that does not serve.

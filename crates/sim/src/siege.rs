@@ -117,7 +117,7 @@ pub async fn answer_doubts(pool: &Pool, third: &str) -> String {
                 None => continue,
                 Some(Doubt::Unwatched) => true,
                 Some(Doubt::Accused) => pool.counts.borrow().contains_key("old disks with a good stamp"),
-                Some(Doubt::Copied) => false,
+                Some(Doubt::Copied | Doubt::Superseded) => false,
             };
             if !has_cause {
                 return format!("{} is doubted for no reason", member.address);

@@ -8,13 +8,13 @@ use fabric::Host;
 use futures::future::try_join_all;
 use layout::MAPS_LEAP;
 use layout::{BoxId, Map, MapVersion, Member, Stamp, StampTable, Term};
-use protocol::{Deadlock, Disk, Replica, Voters, Wait};
+use protocol::{Deadlock, Disk, Doubt, Replica, Voters, Wait};
 use replica::board;
 
 use super::common::{Error, PATIENCE, visit};
+use super::evidence::Evidence;
 use super::request::request;
 use crate::canvass::{self, Answer, Canvass};
-use crate::deeds::{self, Heir};
 use crate::forgotten::{self, GENERATIONS_LEAP};
 use crate::requests::Request;
 use crate::session::{Identity, Session};
@@ -134,10 +134,14 @@ pub enum Recovery {
 }
 
 /// Ends a deadlock. The newest map on the boxes that answer gets voters of which they are a majority. Later maps are
-/// forgotten, and with them any write that is only on boxes to which those maps had moved it, and which do not answer.
+/// forgotten. It refuses while a box cannot be asked what those have moved to it, unless that box is `given_up`.
 ///
 /// If a mender can be elected, it only has that mender let in the boxes that some partition needs, and that have no stamps.
-pub async fn recover_map(host: Rc<dyn Host>, addresses: &[String]) -> Result<Recovery, Error> {
+pub async fn recover_map(
+    host: Rc<dyn Host>,
+    addresses: &[String],
+    given_up: &[String],
+) -> Result<Recovery, Error> {
     // Looking first spares a leader that is at work.
     let (glances, running) = glance_at_all(&*host, addresses).await;
     if glances.is_empty() {
@@ -154,8 +158,19 @@ pub async fn recover_map(host: Rc<dyn Host>, addresses: &[String]) -> Result<Rec
         let opened = try_join_all(running.iter().map(|address| Session::open(&*host, address)));
         if let Some(Ok(sessions)) = host.timeout(PATIENCE, opened).await {
             let canvass = Canvass::of(sessions, |_| Vec::new()).map_err(|why| Error::Refused(why.into()))?;
-            if let Some(found) = rewrite_labels(&*host, &canvass, &running, &mut begun_from).await? {
-                return Ok(Recovery::NewMap(found));
+            if let Some(outsiders) = open_outsiders(&*host, &canvass, &running).await {
+                let believed = vouched_for(&canvass).map(|it| it.0).collect();
+                let evidence = Evidence {
+                    host: &*host,
+                    canvass: &canvass,
+                    believed,
+                    outsiders,
+                    listed: addresses,
+                    given_up,
+                };
+                if let Some(found) = rewrite_labels(&evidence, &mut begun_from).await? {
+                    return Ok(Recovery::NewMap(found));
+                }
             }
         }
         host.sleep(host.jitter(PATIENCE / 20)).await;
@@ -176,48 +191,24 @@ async fn vouch(host: Rc<dyn Host>, addresses: &[String], stranded: Vec<String>) 
 
 const NOT_DEADLOCKED: &str = "a mender can be elected as it is, or no box answers; see `ppool status`";
 
-/// The replicas that forgotten maps have moved to the boxes that run, earliest first. `None` if a session was lost.
-async fn find_heirs(
+/// Sessions on the boxes that run, and are no members. `None` if one cannot be opened.
+async fn open_outsiders(
     host: &(dyn Host + 'static),
     canvass: &Canvass<Session>,
     running: &[String],
-    map: &Map,
-) -> Result<Option<Vec<Heir>>, Error> {
-    let on = async |box_id, session: &Session| {
-        let Ok(plan) = session.plan(map) else { return Some(Vec::new()) };
-        host.timeout(PATIENCE, deeds::heirs(&session.link, &plan, map, box_id)).await?.ok()
-    };
-    let mut heirs = Vec::new();
-    for address in running {
-        let member = canvass.members.iter().find(|(.., session)| session.address == *address);
-        let found = match member {
-            Some((box_id, _, session)) => on(*box_id, session).await,
-            None => match host.timeout(PATIENCE, Session::open(host, address)).await {
-                Some(Ok(session)) => on(BoxId::default(), &session).await,
-                _ => None,
-            },
-        };
-        let Some(found) = found else { return Ok(None) };
-        if !found.is_empty() && !vouched_for(canvass).any(|(.., session)| session.address == *address) {
-            return Err(Error::Refused(format!(
-                "{address} has replicas that lost maps have moved there, but the map that is left does not know this box \
-                 or its disk; start a box that has a later map, or stop this one and run this again, which gives up the \
-                 writes that only it has"
-            )));
-        }
-        heirs.extend(found);
-    }
-    heirs.sort_by_key(|heir| heir.deed.generation);
-    Ok(Some(heirs))
+) -> Option<Vec<Session>> {
+    let is_member =
+        |address: &String| canvass.members.iter().any(|(.., session)| session.address == *address);
+    let outsiders = running.iter().filter(|address| !is_member(address));
+    host.timeout(PATIENCE, try_join_all(outsiders.map(|address| Session::open(host, address)))).await?.ok()
 }
 
 /// `None` if a session was lost. `begun_from` is the map that the first attempt to write has found.
 async fn rewrite_labels(
-    host: &(dyn Host + 'static),
-    canvass: &Canvass<Session>,
-    running: &[String],
+    evidence: &Evidence<'_>,
     begun_from: &mut Option<MapVersion>,
 ) -> Result<Option<MapVersion>, Error> {
+    let Evidence { host, canvass, .. } = *evidence;
     let believed = || vouched_for(canvass);
     // A box that has not restarted may show a later map than any label that is left.
     let staged = try_join_all(believed().map(|(.., session)| board::fetch_staged_map(&session.link)));
@@ -235,6 +226,7 @@ async fn rewrite_labels(
     let has_voters = |map: &&Map| voters.all().iter().all(|it| map.member(it).is_some());
     let maps = staged.iter().flatten().filter(has_voters).chain([&canvass.map]);
     let found = maps.max_by_key(|map| map.to_ballot()).unwrap_or(&canvass.map);
+    evidence.require_every_box(found)?;
     let term = Term(canvass.term().0 + MAPS_LEAP);
     let mut map = Map { term, version: MapVersion(found.version.0 + MAPS_LEAP), voters, ..found.clone() };
     map.partitions.iter_mut().for_each(forgotten::doubt);
@@ -243,11 +235,21 @@ async fn rewrite_labels(
         map.member_mut(box_id).into_iter().for_each(Member::forget_boot);
     }
     map.partitions.iter_mut().for_each(|partition| partition.membership.leap_generations(GENERATIONS_LEAP));
-    let Some(heirs) = find_heirs(host, canvass, running, &map).await? else { return Ok(None) };
-    heirs.iter().for_each(|heir| heir.follow(&mut map));
+    let Some(()) = evidence.follow_heirs(&mut map).await? else { return Ok(None) };
     let searches =
         believed().map(|(box_id, _, session)| forgotten::search(host, PATIENCE, &map, *box_id, session));
-    let Ok(mut traces) = try_join_all(searches).await else { return Ok(None) };
+    // All at once, for a mender that runs soon takes the boxes back.
+    let (unsure, traces) = futures::join!(evidence.find_strays(&map), try_join_all(searches));
+    let (Some(unsure), Ok(mut traces)) = (unsure?, traces) else { return Ok(None) };
+    let is_in_doubt = |box_id, member: &Member| {
+        member.doubt == Some(Doubt::Superseded)
+            || map
+                .replicas_on(box_id)
+                .any(|(id, replica, _)| replica != Replica::Incoming && unsure.contains(&id))
+            || traces.iter().any(|it| it.box_id == box_id && (it.is_illegible || it.has_lost_level))
+    };
+    map.members_that(is_in_doubt).iter().for_each(|box_id| forgotten::distrust(&mut map, box_id));
+    traces.retain(|it| !it.has_lost_level);
     traces.sort_by_key(|it| it.box_level);
     for traces in traces {
         if let Some(member) = traces.conflict(&map).and_then(|box_id| map.member(box_id)) {

@@ -112,6 +112,9 @@ fn objection(canvass: &Canvass<Glance>, box_id: BoxId) -> Option<&'static str> {
         doubt if doubt == Some(Doubt::Accused) || found(box_id)?.pleas.accuse(member) => {
             "has an old disk: it lacks a change that it had flushed"
         }
+        Some(Doubt::Superseded) => {
+            "is not believed: a map that `recover-map` has given up may have moved keys away from it"
+        }
         Some(Doubt::Copied) => "may have an old disk: its region has been copied or restored",
         Some(Doubt::Unwatched) => {
             "is not believed: it or another box went down while no mender was watching, and may have an old disk"

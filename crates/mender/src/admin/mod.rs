@@ -6,6 +6,7 @@ mod common;
 mod compare;
 mod deadlock;
 mod disks;
+mod evidence;
 mod init;
 mod jobs;
 mod request;

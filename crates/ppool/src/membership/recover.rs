@@ -6,8 +6,9 @@ use mender::admin::{self, Recovery};
 use crate::options::PoolPath;
 
 const COST: &str = "\
-The new map is made from the newest one that the boxes which answer still have. If a later map had moved replicas to boxes \
-that do not answer, writes since then may be lost. If only labels are damaged, and every box was up until the fault, nothing is lost.
+The new map is made from the newest one that the boxes which answer still have. A later map may have moved replicas to a box \
+that does not answer, so the command refuses until each such box is started, or given up with --lost. That may lose writes, and gets \
+then answer with what was before them.
 The boxes that do not answer must be down, and not merely cut off: with a mender of their own they would be a second pool. \
 Later, start them only while the others are up, or on empty disks. A disk whose stamps are damaged is taken to be up to date. \
 If a mender can be elected, that is all that is done, and the map is kept.";
@@ -20,6 +21,9 @@ pub struct RecoverArgs {
     /// Go ahead. Without this, the command only says what is wrong and what it may cost
     #[arg(long)]
     accept_loss: bool,
+    /// Do not wait for this box, and give up the writes that later maps may have moved to it. May be repeated
+    #[arg(long, value_name = "ADDRESS")]
+    lost: Vec<String>,
 }
 
 pub fn recover_map(args: RecoverArgs) -> Result<()> {
@@ -33,7 +37,7 @@ pub fn recover_map(args: RecoverArgs) -> Result<()> {
             args.accept_loss,
             "a mender can be elected as it is, or no box answers; see `ppool status`"
         );
-        match admin::recover_map(host, addresses).await? {
+        match admin::recover_map(host, addresses, &args.lost).await? {
             Recovery::NewMap(version) => {
                 println!("made a new map from map {version}; a mender can now be elected")
             }

@@ -38,10 +38,24 @@ fn restart_without_label(pool: &Pool, model: &Rc<ModelBox>) {
     model.boot(&pool.world);
 }
 
+async fn recover_without(pool: &Pool, given_up: &[String]) -> Result<(), String> {
+    let recovered = mender::admin::recover_map(pool.operator(), &pool.addresses(), given_up).await;
+    recovered.map(drop).map_err(|error| error.to_string())
+}
+
+/// Starts the idle boxes, and gives up whichever others the command would wait for.
 async fn recover_map(pool: &Pool, idle: &[Rc<ModelBox>]) -> Result<(), String> {
     idle.iter().for_each(|model| model.boot(&pool.world));
-    let recovered = mender::admin::recover_map(pool.operator(), &pool.addresses()).await;
-    recovered.map(drop).map_err(|error| error.to_string())
+    match recover_without(pool, &[]).await {
+        Err(refusal) if refusal.contains("boxes that are down") => {
+            recover_without(pool, &named_in(&refusal)).await
+        }
+        outcome => outcome,
+    }
+}
+
+fn named_in(refusal: &str) -> Vec<String> {
+    refusal.split(" --lost ").skip(1).map(String::from).collect()
 }
 
 /// The mender dies at its first verb after which `holds` is true of that verb's box.
@@ -161,8 +175,16 @@ fn noise_does_not_pass_for_a_forgotten_doubling() {
     });
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Harm {
+    None,
+    ToChild,
+    ToLevelWord,
+}
+
 /// The only bucket that has been split has its child on two replicas, one of which is down when the map is recovered.
-fn recovers_a_map_from_before_one_split(is_damaged: bool) {
+/// If `is_late`, so is the other.
+fn recovers_a_map_from_before_one_split(harm: Harm, is_late: bool) {
     play_on(with_two_idle_boxes, async move |pool, caller| {
         let key = first_key_in(pool, 1);
         done(put(pool, &caller, key).await)?;
@@ -181,12 +203,22 @@ fn recovers_a_map_from_before_one_split(is_damaged: bool) {
         pool.eventually(ms(5000), async || done(put(pool, &caller, key).await)).await?;
         let written = value_of(pool, &caller, key).await?;
         stop(pool, &holders[1]);
-        if is_damaged {
-            wipe_slot(pool, &holders[2], CHILD);
+        match harm {
+            Harm::None => {}
+            Harm::ToChild => wipe_slot(pool, &holders[2], CHILD),
+            Harm::ToLevelWord => holders[2].damage(pool.plan.level_word(), !0),
         }
         [&holders[0], &holders[2]].into_iter().for_each(|model| restart_without_label(pool, model));
+        if is_late {
+            stop(pool, &holders[2]);
+        }
         recover_map(pool, &idle).await?;
-        start_dogged_mender(pool, |_| ());
+        // A mender that believes no stamp answers with an error for a bucket that is damaged after a power loss.
+        start_dogged_mender(pool, |config| config.wait_for_third = (harm != Harm::None).then(|| ms(10)));
+        if is_late {
+            pool.world.sleep(ms(500)).await;
+            holders[2].boot(&pool.world);
+        }
         pool.world.sleep(ms(1000)).await;
         holders[1].boot(&pool.world);
         let found = value_of(pool, &caller, key).await?;
@@ -196,13 +228,22 @@ fn recovers_a_map_from_before_one_split(is_damaged: bool) {
 
 #[test]
 fn a_forgotten_doubling_is_found_by_one_child_on_one_replica() {
-    recovers_a_map_from_before_one_split(false);
+    recovers_a_map_from_before_one_split(Harm::None, false);
 }
 
 #[test]
-#[should_panic(expected = "a key is lost, though a box that has its child is back")]
 fn a_forgotten_doubling_is_found_though_its_only_child_is_damaged_on_one_replica() {
-    recovers_a_map_from_before_one_split(true);
+    recovers_a_map_from_before_one_split(Harm::ToChild, false);
+}
+
+#[test]
+fn a_forgotten_doubling_is_found_though_a_box_comes_back_later_with_a_damaged_child() {
+    recovers_a_map_from_before_one_split(Harm::ToChild, true);
+}
+
+#[test]
+fn a_forgotten_doubling_is_found_though_a_box_has_lost_its_level() {
+    recovers_a_map_from_before_one_split(Harm::ToLevelWord, false);
 }
 
 /// A state of a child gets to one replica only, and the map is recovered while all three are off. Returns the idle boxes, the two
@@ -388,20 +429,25 @@ async fn value_of(pool: &Pool, caller: &Caller, key: Key) -> Result<Option<bytes
 }
 
 #[test]
-#[should_panic(expected = "a write is lost, though the boxes that have it are back")]
-fn forgotten_moves_are_found_after_the_replicas_that_were_left_behind_have_served() {
+fn replicas_that_were_left_behind_do_not_serve_while_the_boxes_of_their_heirs_are_down() {
     play_on(with_five_idle_boxes, async |pool, caller| {
         let (holders, heirs, out) = leave_replicas_behind(pool, &caller).await?;
         let written = value_of(pool, &caller, 0).await?;
         heirs.iter().for_each(|model| stop(pool, model));
         holders.iter().for_each(|model| restart_without_label(pool, model));
-        recover_map(pool, &out).await?;
+        out.iter().for_each(|model| model.boot(&pool.world));
+        let outcome = recover_without(pool, &[]).await;
         pool.start(Role::Mender);
         pool.world.sleep(ms(2000)).await;
-        heirs.iter().for_each(|model| model.boot(&pool.world));
+        heirs.iter().for_each(|model| restart_without_label(pool, model));
+        if outcome.is_err() {
+            recover_without(pool, &[]).await?;
+        }
         pool.world.sleep(ms(2000)).await;
         let found = value_of(pool, &caller, 0).await?;
-        require(found == written, "a write is lost, though the boxes that have it are back")
+        require(found == written, "a write is lost, though the boxes that have it are back")?;
+        let awaited = Vec::from_iter(heirs.iter().map(|model| model.address.clone()));
+        require(outcome.is_err_and(|it| named_in(&it) == awaited), "the refusal does not name those boxes")
     });
 }
 
@@ -472,10 +518,18 @@ enum DeedIs {
     Sound,
     Unwritten,
     Damaged,
+    /// With the table of arrays, whose sector it shares.
+    Wiped,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Second {
+    ComesBack,
+    StaysDown,
 }
 
 /// One replica moves, and takes a write together with a second. That one is down when the map is recovered.
-fn recovers_a_map_from_before_one_move(deed: DeedIs) {
+fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
     play_on(with_five_idle_boxes, async move |pool, caller| {
         done(put(pool, &caller, 0).await)?;
         let (holders, mut out) = stop_idle_boxes(pool, &caller);
@@ -510,10 +564,23 @@ fn recovers_a_map_from_before_one_move(deed: DeedIs) {
             let address = pool.plan.deed_word(site.array);
             heir.damage(address, heir.word(address) ^ 1);
         }
+        if deed == DeedIs::Wiped {
+            let end = pool.plan.deed_word(layout::Array(pool.plan.geometry.arrays));
+            (pool.plan.array_table..end).step_by(8).for_each(|address| heir.damage(address, 0));
+        }
         stop(pool, &holders[2]);
         holders[..2].iter().chain(&others).for_each(|model| restart_without_label(pool, model));
         recover_map(pool, &out).await?;
         start_dogged_mender(pool, |config| config.wait_for_third = Some(ms(10)));
+        if deed != DeedIs::Sound {
+            pool.world.sleep(ms(2000)).await;
+            let found = caller.server.get(&pool.workload.name(0)).await.map(|it| it.map(|it| it.value));
+            require(found.is_err(), "a write is lost, though the box that its replica moved to is up")?;
+            if second == Second::StaysDown {
+                return serves_on_the_operators_word(pool, &caller, &holders[..2]).await;
+            }
+            holders[2].boot(&pool.world);
+        }
         let found = value_of(pool, &caller, 0).await?;
         require(found == written, "a write is lost, though the box that its replica moved to is up")
     });
@@ -521,19 +588,60 @@ fn recovers_a_map_from_before_one_move(deed: DeedIs) {
 
 #[test]
 fn a_recovered_map_finds_a_write_that_only_a_moved_replica_has() {
-    recovers_a_map_from_before_one_move(DeedIs::Sound);
+    recovers_a_map_from_before_one_move(DeedIs::Sound, Second::StaysDown);
 }
 
 #[test]
-#[should_panic(expected = "a write is lost, though the box that its replica moved to is up")]
-fn a_recovered_map_finds_a_move_whose_mender_died_as_it_ended() {
-    recovers_a_map_from_before_one_move(DeedIs::Unwritten);
+fn a_recovered_map_loses_no_write_to_a_move_whose_mender_died_as_it_ended() {
+    recovers_a_map_from_before_one_move(DeedIs::Unwritten, Second::ComesBack);
 }
 
 #[test]
-#[should_panic(expected = "a write is lost, though the box that its replica moved to is up")]
-fn a_recovered_map_finds_a_move_whose_deed_is_damaged() {
-    recovers_a_map_from_before_one_move(DeedIs::Damaged);
+fn a_recovered_map_loses_no_write_to_a_move_whose_deed_is_damaged() {
+    recovers_a_map_from_before_one_move(DeedIs::Damaged, Second::ComesBack);
+}
+
+#[test]
+fn a_recovered_map_loses_no_write_to_a_table_of_arrays_that_is_wiped() {
+    recovers_a_map_from_before_one_move(DeedIs::Wiped, Second::ComesBack);
+}
+
+#[test]
+fn an_operator_ends_the_wait_for_a_box_that_could_say_whether_a_move_had_ended() {
+    recovers_a_map_from_before_one_move(DeedIs::Damaged, Second::StaysDown);
+}
+
+async fn serves_on_the_operators_word(
+    pool: &Pool,
+    caller: &Caller,
+    two: &[Rc<ModelBox>],
+) -> Result<(), String> {
+    for model in two {
+        let said = mender::admin::doubted_disks(&*pool.operator(), &pool.addresses()).await.concat();
+        let names_it =
+            said.contains("`recover-map`") && said.contains(&format!("trust-disk {}", model.address));
+        require(names_it, &format!("the diagnosis is {said:?}"))?;
+        let trusted = mender::admin::trust_disk(pool.operator(), &pool.addresses(), &model.address).await;
+        trusted.map_err(|error| error.to_string())?;
+    }
+    value_of(pool, caller, 0).await?;
+    require(pool.map().is_some_and(|map| map.partitions[0].unsearched.is_empty()), "the search has not ended")
+}
+
+/// The three replicas that were left behind agree with each other.
+#[test]
+fn a_map_is_not_recovered_if_several_moves_of_a_partition_have_lost_their_deeds() {
+    play_on(with_five_idle_boxes, async |pool, caller| {
+        let (holders, heirs, out) = leave_replicas_behind(pool, &caller).await?;
+        for model in &heirs {
+            let arrays = (0..pool.plan.geometry.arrays).map(layout::Array);
+            arrays.for_each(|array| model.damage(pool.plan.deed_word(array), 0));
+        }
+        holders.iter().chain(&heirs).for_each(|model| restart_without_label(pool, model));
+        let refusal = recover_map(pool, &out).await.err().ok_or("stale replicas are about to serve")?;
+        require(named_in(&refusal).len() == heirs.len(), &refusal)?;
+        recover_without(pool, &named_in(&refusal)).await
+    });
 }
 
 /// No map that is left says which rack it is in, or that its place in the map is free.
@@ -563,6 +671,11 @@ fn a_map_is_not_recovered_behind_the_back_of_a_box_that_forgotten_maps_have_adde
         let names_it = outcome.as_ref().is_err_and(|it| it.starts_with(&added.address));
         require(names_it, &format!("the recovery has ended as {outcome:?}"))?;
         stop(pool, &added);
+        // A pool file from before the box was added.
+        let listed = Vec::from_iter(pool.addresses().into_iter().filter(|it| *it != added.address));
+        let outcome = mender::admin::recover_map(pool.operator(), &listed, &[]).await.map(drop);
+        let is_missed = outcome.is_err_and(|it| it.to_string().contains("the pool file does not name"));
+        require(is_missed, "a box that only the stamps tell of has been given up unasked")?;
         recover_map(pool, &[]).await
     });
 }

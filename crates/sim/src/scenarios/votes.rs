@@ -174,9 +174,13 @@ async fn is_rescued(pool: &Rc<Pool>, caller: &Caller, cause: &str) -> Result<(),
         said.contains(cause) && said.contains("ppool recover-map"),
         &format!("the diagnosis is {said:?}"),
     )?;
-    mender::admin::recover_map(pool.operator(), &pool.addresses()).await.map_err(|it| it.to_string())?;
+    let gone = pool.network.boxes.iter().filter(|model| !model.process().is_alive());
+    let gone = Vec::from_iter(gone.map(|model| model.address.clone()));
+    mender::admin::recover_map(pool.operator(), &pool.addresses(), &gone)
+        .await
+        .map_err(|it| it.to_string())?;
     pool.eventually(ms(20_000), async || done(get(pool, caller, 0).await)).await?;
-    let again = mender::admin::recover_map(pool.operator(), &pool.addresses()).await;
+    let again = mender::admin::recover_map(pool.operator(), &pool.addresses(), &[]).await;
     require(again.is_err(), "a map has been forced on a pool that has a leader")
 }
 
@@ -273,7 +277,7 @@ fn a_partition_whose_boxes_have_lost_their_stamps_serves_after_one_command() {
 
             let said = mender::admin::deadlock(pool.operator(), &pool.addresses()).await.unwrap_or_default();
             require(said.contains("ppool recover-map"), &format!("the diagnosis is {said:?}"))?;
-            mender::admin::recover_map(pool.operator(), &pool.addresses())
+            mender::admin::recover_map(pool.operator(), &pool.addresses(), &[])
                 .await
                 .map_err(|it| it.to_string())?;
             recovers(pool).await

@@ -1,0 +1,153 @@
+//! What the boxes tell `recover-map` of the moves that it is about to forget, and what they leave open.
+//!
+//! Any box may have been given replicas, and only that box can say so. So each must be heard, or be **given up** by the
+//! operator. One that has a replica of every partition is an exception, for none can have moved to it.
+//!
+//! A box that is heard may have a **stray**: a replica whose move may or may not have ended. If it has, one of the
+//! three that the map names is stale, and nothing says which. The two others are not, so all three must be heard.
+//! With two strays in a partition even that is not enough.
+
+use std::collections::BTreeSet;
+
+use fabric::Host;
+use futures::future::try_join_all;
+use layout::{BoxId, Map, PartitionId, Stamp};
+use protocol::{BoxSet, Replica};
+
+use super::common::{Error, PATIENCE};
+use crate::canvass::Canvass;
+use crate::deeds;
+use crate::session::Session;
+
+pub struct Evidence<'a> {
+    pub host: &'a (dyn Host + 'static),
+    pub canvass: &'a Canvass<Session>,
+    /// The members whose disks count.
+    pub believed: BoxSet,
+    /// The boxes that run, and that the map does not know.
+    pub outsiders: Vec<Session>,
+    /// The addresses in the pool file.
+    pub listed: &'a [String],
+    pub given_up: &'a [String],
+}
+
+impl Evidence<'_> {
+    fn sessions(&self) -> impl Iterator<Item = (Option<BoxId>, &Session)> {
+        let members = self.canvass.members.iter().map(|(box_id, _, session)| (Some(*box_id), session));
+        members.chain(self.outsiders.iter().map(|session| (None, session)))
+    }
+
+    fn is_given_up(&self, address: &str) -> bool {
+        self.given_up.iter().any(|it| it == address)
+    }
+
+    /// Refuses while a box cannot be asked.
+    pub fn require_every_box(&self, map: &Map) -> Result<(), Error> {
+        let has_answered = |address: &str| match map.find(address) {
+            Some(box_id) => {
+                let settled = map.replicas_on(box_id).filter(|&(_, replica, _)| replica != Replica::Incoming);
+                self.believed.contains(box_id) || settled.count() == map.partitions.len()
+            }
+            None => self.outsiders.iter().any(|session| session.address == address),
+        };
+        let known = map.members().map(|(_, member)| &member.address).chain(self.listed);
+        let mut awaited = BTreeSet::from_iter(known.map(String::as_str));
+        awaited.retain(|address| !has_answered(address) && !self.is_given_up(address));
+        if !awaited.is_empty() {
+            return Err(Error::Refused(format!(
+                "lost maps may have moved replicas to boxes that are down, or have an old or empty disk; start those on \
+                 their right disks, or give up the writes that only they have with{}",
+                flags(awaited)
+            )));
+        }
+        if self.count_unknown(map) > self.given_up.iter().filter(|it| map.find(it).is_none()).count() {
+            return Err(Error::Refused(
+                "lost maps have added a box that the pool file does not name; add it there and start it, or give up the \
+                 writes that only it has with --lost and its address"
+                    .into(),
+            ));
+        }
+        Ok(())
+    }
+
+    /// The boxes that lost maps have added, and that have not been reached. Only boxes whose labels are gone have noted
+    /// their stamps.
+    fn count_unknown(&self, map: &Map) -> usize {
+        let is_unknown = |&(box_id, &stamp): &(BoxId, &Stamp)| {
+            let knows_it = |(place, session): (Option<BoxId>, &Session)| {
+                let Some(table) = &session.found.stamps else { return false };
+                match place {
+                    Some(_) => {
+                        session.found.label.is_ok() && table.stamps.get(box_id.index()) == Some(&stamp)
+                    }
+                    None => table.pool == map.pool() && table.box_id == box_id,
+                }
+            };
+            map.member(box_id).is_none() && stamp != Stamp::default() && !self.sessions().any(knows_it)
+        };
+        BoxId::all().zip(&self.canvass.stamps).filter(is_unknown).count()
+    }
+
+    /// Gives each position to the replica that was last moved there. `None` if a session was lost.
+    pub async fn follow_heirs(&self, map: &mut Map) -> Result<Option<()>, Error> {
+        let heirs_on = async |box_id: Option<BoxId>, session: &Session| match session.plan(map) {
+            Ok(plan) => deeds::heirs(&session.link, &plan, map, box_id.unwrap_or_default()).await,
+            Err(_) => Ok(Vec::new()),
+        };
+        let all = try_join_all(self.sessions().map(|(box_id, session)| heirs_on(box_id, session)));
+        let Some(Ok(all)) = self.host.timeout(PATIENCE, all).await else { return Ok(None) };
+        let mut heirs = Vec::new();
+        for ((box_id, session), found) in self.sessions().zip(all) {
+            if !found.is_empty() && !box_id.is_some_and(|it| self.believed.contains(it)) {
+                return Err(Error::Refused(format!(
+                    "{0} has replicas that lost maps have moved there, but the map that is left does not know this box \
+                     or its disk; start a box that has a later map, or stop this one and run this again with --lost {0}, \
+                     which gives up the writes that only it has",
+                    session.address
+                )));
+            }
+            heirs.extend(found);
+        }
+        heirs.sort_by_key(|heir| heir.deed.generation);
+        heirs.iter().for_each(|heir| heir.follow(map));
+        Ok(Some(()))
+    }
+
+    /// The partitions in which one replica may have been left behind. Call it once the heirs have their positions.
+    /// `None` if a session was lost.
+    pub async fn find_strays(&self, map: &Map) -> Result<Option<BTreeSet<PartitionId>>, Error> {
+        let asked = || self.sessions().filter(|(_, session)| !self.is_given_up(&session.address));
+        let strays_on = async |box_id, session: &Session| match session.plan(map) {
+            Ok(plan) => deeds::strays(self.host, PATIENCE, &session.link, &plan, map, box_id).await,
+            Err(_) => Ok(Some(Vec::new())),
+        };
+        let all = try_join_all(asked().map(|(box_id, session)| strays_on(box_id, session)));
+        let Ok(all) = all.await else { return Ok(None) };
+        let mut unsure = BTreeSet::new();
+        let mut strays: Vec<(PartitionId, &str)> = Vec::new();
+        for ((box_id, session), found) in asked().zip(all) {
+            match found {
+                Some(found) => strays.extend(found.into_iter().map(|id| (id, &*session.address))),
+                None => {
+                    let may_have_come = |id| map.partition(id).on(|it| Some(it) == box_id).is_empty();
+                    unsure.extend(map.each_partition().map(|it| it.0).filter(|&id| may_have_come(id)));
+                }
+            }
+        }
+        let has_another = |id| strays.iter().filter(|stray| stray.0 == id).count() > 1;
+        let undecided = BTreeSet::from_iter(strays.iter().filter(|it| has_another(it.0)).map(|it| it.1));
+        if !undecided.is_empty() {
+            return Err(Error::Refused(format!(
+                "lost maps have begun to move several replicas of one partition, and nothing says whether those moves \
+                 had ended; start a box that has a later map, or give up the writes that only those replicas have with{}",
+                flags(undecided)
+            )));
+        }
+        unsure.extend(strays.iter().map(|stray| stray.0));
+        Ok(Some(unsure))
+    }
+}
+
+fn flags(addresses: BTreeSet<&str>) -> String {
+    addresses.into_iter().map(|address| format!(" --lost {address}")).collect()
+}
