@@ -32,15 +32,17 @@ const NO_ROOM: Setback = Setback::Changed(
 
 pub async fn run(leader: &Leader<'_>) -> Setback {
     let mut said = String::new();
-    let mut is_done = false;
+    // The last stir before a round that found nothing to do.
+    let mut done_after = None;
     loop {
-        // Only a write can make the index crowded.
-        while is_done && leader.is_quiet() {
+        // Only a write can make the index crowded. But a mender that has stood still may have slept through a stir.
+        while done_after == Some(leader.stirred_at.get()) && leader.is_quiet() {
             keep_level_words(leader, &leader.council.map()).await;
             leader.next_beat().await;
         }
+        let stirred_at = leader.stirred_at.get();
         let outcome = round(leader).await;
-        is_done = matches!(outcome, Ok(false));
+        done_after = matches!(outcome, Ok(false)).then_some(stirred_at);
         match outcome {
             Ok(true) => continue,
             Ok(false) => said.clear(),

@@ -371,3 +371,28 @@ fn the_audit_lets_no_parent_vouch_for_a_later_write_of_its_child() {
         require(unwritten.is_err(), "a version that was never written passes for durable")
     });
 }
+
+/// The mender stands still just after it has let the box in, for so long that the pool is quiet when it wakes.
+#[test]
+fn an_empty_box_gets_the_level_of_the_index_though_nothing_is_written() {
+    play_on_seeds(30, one_partition_of_many_keys, async |pool, caller| {
+        put_all(pool, &caller).await?;
+        kill_all(pool, Role::Mender);
+        start_growing_mender(pool);
+        has_doubled(pool).await?;
+        pool.world.sleep(ms(1000)).await;
+        let model = pool.network.boxes[2].clone();
+        roll_back(pool, &model, empty_disk(pool));
+        pool.world.sleep(ms(500)).await;
+        model.boot(&pool.world);
+        upon(pool, move |pool, access, place| {
+            let is_back = Rc::ptr_eq(access.target, &model) && pool.map_on(&model).is_some();
+            let strikes =
+                is_back && is_from(access, Role::Mender) && matches!(place, Place::LeaseEpoch { .. });
+            strikes.then(|| access.sender.pause_until(pool.world.now() + ms(1000))).is_some()
+        })
+        .await?;
+        pool.world.sleep(ms(1000)).await;
+        all_active(pool).await
+    });
+}
