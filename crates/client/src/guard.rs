@@ -18,8 +18,15 @@ use protocol::{Heard, Rank, Read, View};
 use replica::commit::settle;
 use replica::{Fault, Step, write};
 
-/// A reader looks again this often before it writes, for the write that it would spoil is usually about to land.
-pub const LOOKS_MAX: u32 = 2;
+const LOOKS_MAX: u32 = 2;
+/// To lift a guard takes no longer than this many looks.
+const LOOKS_FOR_A_WRITE: u32 = 8;
+
+/// A reader looks again before it writes, for the write that it would spoil is usually about to land. But the writer may
+/// be dead, and then nobody gets an answer until some reader has kept the time to write.
+pub fn may_look_again(step: &Step, looks: u32) -> bool {
+    looks < LOOKS_MAX && step.leaves_time_for(LOOKS_FOR_A_WRITE)
+}
 
 /// Whether a call with this [ceiling](crate::call::Call::ceiling) may answer from the committed, guarded state at `rank`.
 pub fn lets_read(rank: Rank, ceiling: Option<Rank>) -> bool {
@@ -53,7 +60,7 @@ impl Listing {
         if !state.guarded || lets_read(state.rank, self.ceiling.get()) {
             return Ok(state);
         }
-        if self.looks.replace(self.looks.get() + 1) < LOOKS_MAX {
+        if may_look_again(step, self.looks.replace(self.looks.get() + 1)) {
             return Err(Fault::Raced);
         }
         let plan = write::plan(step, View::default())?;

@@ -86,6 +86,9 @@ pub struct Step {
     pub(crate) node: Rc<Node>,
     era: Rc<Era>,
     deadline: Time,
+    began: Time,
+    /// That of the operation, which may take more steps.
+    last_deadline: Time,
     routes: PerReplica<Option<Route>>,
     /// Replicas that have no room. They are heard, but not swapped.
     roomless: Cell<ReplicaSet>,
@@ -135,6 +138,8 @@ impl Step {
             haul: RefCell::default(),
             node: node.clone(),
             deadline: node.begin_step(deadline),
+            began: node.context.host.now(),
+            last_deadline: deadline,
             routes: PerReplica(Replica::ALL.map(route)),
             roomless: roomless.into(),
             insisted_on: Cell::default(),
@@ -150,6 +155,12 @@ impl Step {
     /// A step on another bucket, which ends when this one does.
     pub fn beside(&self, bucket: Bucket) -> Step {
         Step::begin(&self.node, bucket, self.deadline, ReplicaSet::EMPTY, ReplicaSet::EMPTY)
+    }
+
+    /// Whether the operation has the time for `count` more steps, if they take as long as this one has so far.
+    pub fn leaves_time_for(&self, count: u32) -> bool {
+        let now = self.context().host.now();
+        now + (now - self.began) * count <= self.last_deadline
     }
 
     pub fn era(&self) -> &Rc<Era> {
