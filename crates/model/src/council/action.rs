@@ -147,6 +147,28 @@ fn changes(world: &World, config: &Config, id: LeaderId, is_confirmed: bool) -> 
     changes
 }
 
+/// A search from the start would need three elections and four maps to get much beyond this, and is too large.
+pub fn leave_rival_maps(world: &mut World, config: &Config) {
+    let is_without_box_2 = |voters: Voters| !voters.lists()[0].contains(BoxId(2));
+    let moves: [&dyn Fn(Action) -> bool; 7] = [
+        &|it| matches!(it, Action::Propose(0, Change::Voters(voters)) if is_without_box_2(voters)),
+        &|it| it == Action::Write(0, BoxId(0)),
+        &|it| it == Action::Elect(1, BoxSet::from_iter([BoxId(1), BoxId(2)])),
+        &|it| it == Action::Write(1, BoxId(1)),
+        &|it| it == Action::Write(1, BoxId(2)),
+        &|it| it == Action::Propose(1, Change::Nothing),
+        &|it| it == Action::Write(1, BoxId(2)),
+    ];
+    for is_next in moves {
+        let mut offered = Vec::new();
+        offer_all(world, config, &mut offered);
+        // A planted bug may take a move away, and is not caught by that.
+        let Some(action) = offered.into_iter().find(|&it| is_next(it)) else { return };
+        apply(world, action, config);
+        world.tidy();
+    }
+}
+
 pub fn apply(world: &mut World, action: Action, config: &Config) {
     match action {
         Action::Elect(id, reached) => elect(world, id, reached, config),

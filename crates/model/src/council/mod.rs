@@ -35,7 +35,11 @@ impl Model for Config {
     type Action = Action;
 
     fn init_states(&self) -> Vec<World> {
-        vec![World::new(self)]
+        let mut world = World::new(self);
+        if self.has_rival_maps {
+            action::leave_rival_maps(&mut world, self);
+        }
+        vec![world]
     }
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {

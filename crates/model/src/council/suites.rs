@@ -68,6 +68,8 @@ pub struct Config {
     pub wrong: Wrong,
     pub wait: Wait,
     pub old_rule: Option<OldRule>,
+    /// The search begins where two leaders have each left a map on one label, and the first was to change the voters.
+    pub has_rival_maps: bool,
     pub goal: Goal,
 }
 
@@ -91,6 +93,7 @@ const THREE: Config = Config {
     wrong: Wrong::Empty,
     wait: Wait::IsOver,
     old_rule: None,
+    has_rival_maps: false,
     goal: Goal::ThirdTerm,
 };
 const FOUR: Config =
@@ -127,6 +130,12 @@ pub const SMALL: &[Config] = &[
     Config { name: "map-lost-labels", budget: Budget { lost_labels: 2, maps: 2, ..CALM }, ..THREE },
     REPLACEMENT,
     Config { name: "map-new-voters", budget: Budget { maps: 2, reconnections: 0, ..CALM }, ..FOUR },
+    Config {
+        name: "map-rival-maps",
+        has_rival_maps: true,
+        budget: Budget { elections: 3, maps: 4, reconnections: 0, ..CALM },
+        ..FOUR
+    },
     Config {
         name: "map-two-in-a-rack",
         in_one_rack: 2,
