@@ -18,13 +18,33 @@ The leap of the seq was a constant.
 **Cost.** Format: a kind of decision, and a time for each partition in the map. A relic takes one entry for good, and `check` counts it. The rank of a bucket whose versions have leapt
 no longer fits a summary, so its calls take one more round trip, and the scrub visits it in every pass.
 
-**Not taken.** Walking the whole pool for the decision's intents: one that lies in another lost bucket would still be missed.
+**Not taken.** Removing a relic after a walk over the pool for its intents: one that lies in another lost bucket would still be missed.
 
-## What is left
+## A decision that is gone
 
-A decision whose state is gone on all three boxes cannot be kept. An intent that is then found in another bucket is discarded, though a third bucket may have applied its own.
-Take two runs. In one the transaction committed, and a plain put then overwrote the key that had applied its intent. In the other it was aborted, and the same put was made.
-What is left is the same, and the last intent must be applied in one and discarded in the other. So no `salvage` can be right with what transactions write today.
+**How it showed.** The anchor's bucket was lost on all three boxes. An intent that was then found in another bucket was discarded, though a third bucket had applied its own.
 
-Another protocol could. If a bucket that applies an intent kept a receipt until all others had applied theirs, then a transaction of which no receipt is left has changed no
-bucket that is left, and could be discarded whole. That costs each transaction one more write in each of its buckets, and each intent a list of the others. It has not been built. `salvage` says for which buckets this may be so. Test, expected to fail: `a_salvage_of_a_bucket_that_is_gone_tears_no_transaction_elsewhere`.
+**Cause.** Take two runs. In one the transaction committed, and a plain put then overwrote the key that had applied its intent. In the other it was aborted, and the same put was made.
+What was left was the same, and the last intent must be applied in one and discarded in the other. So no `salvage` could be right with what transactions wrote.
+
+It had three siblings. A server that had read "committed" before the loss could apply its intent after the salvage. A pending decision from an old state could be made a second time.
+And a commit that only a primary had held could come back, after an abort had overtaken it.
+
+**Fix.** [`protocol::transaction`](../crates/protocol/src/transaction.rs) has the rules.
+- A tag that applies its intents keeps a *receipt* until all others have applied theirs. The receipt of a relic becomes a relic.
+- Unless a bucket's latest state survives, the command first walks the pool, and puts a *stay* on each intent that is anchored there. Whoever meets a new stay reads the decision again.
+- If it finds a receipt, it applies all intents. If it finds none, and one of the tags has no intent either, it discards all. Otherwise no tag has acted, and they follow the decision that is kept.
+- The salvaged state has no pending decision.
+
+An acknowledged transaction that no other bucket has applied yet is lost whole with its anchor. Only the lost bucket knew of it.
+
+**Test.** `a_salvage_of_a_bucket_that_is_gone_tears_no_transaction_elsewhere`, [`orphans.rs`](../crates/sim/src/scenarios/orphans.rs), and [a model](../crates/model/src/transaction/salvage.rs). Only the model shows the pending decision that is made twice.
+
+**Cost.**
+- A transaction on three or more tags writes each tag but the anchor's three times, where it was twice. The third write comes after the answer. One on two tags costs the same as before.
+- Receipts stay while the boxes of another tag are out. A `WATCH` of an absent key in their buckets then makes all its tries, as it does beside a decision.
+- Such a salvage reads every bucket, as a `SCAN` does. It is refused while a bucket that is not lost cannot be read.
+- Format: a receipt is the fourth kind of decision, and an intent counts its stays in the field for a deadline. A build that does not know them takes a receipt for a decision.
+
+**Not taken.** To mark all intents as committed before any is applied costs the same writes, and a key would then wait for the boxes of all the others. A list of all tags in each intent
+would save the walk, but grows with the square of their number.

@@ -125,7 +125,7 @@ impl<'a> Errand<'a> {
     }
 
     /// A call that does no harm if it is made twice. So it is never in doubt: it is done, or may be tried again.
-    async fn repeatable<T: 'static>(
+    pub async fn repeatable<T: 'static>(
         self,
         keys: &[Bytes],
         needs: Needs,
@@ -174,8 +174,49 @@ impl<'a> Errand<'a> {
         self.repeatable(std::slice::from_ref(anchor), Needs::HEADER_ONLY, None, look).await
     }
 
-    async fn carry_out(self, id: TransactionId, (key, trail): Place, verdict: Verdict) -> Result<(), Error> {
-        self.repeatable(&[key], Needs::HEADER_ONLY, trail, move |update| update.carry_out(id, verdict)).await
+    /// Does with a tag's intents as `verdict` says, unless they have got a stay. It leaves a receipt if it applies them,
+    /// and none at all if it knows that they are the transaction's `last`.
+    async fn carry_out(
+        self,
+        (id, anchor): (TransactionId, &Bytes),
+        (key, trail): Place,
+        mut verdict: Verdict,
+        is_last: bool,
+    ) -> Result<(), Error> {
+        let (keys, mut stays_known) = ([key], 0);
+        loop {
+            let write = move |update: &mut Update| {
+                let new_stays = update.stays(id).filter(|&stays| stays != stays_known);
+                if new_stays.is_none() && is_last {
+                    update.carry_out(id, verdict);
+                    update.remove_receipt(id);
+                } else if new_stays.is_none() {
+                    update.carry_out_with_receipt(id, verdict);
+                }
+                new_stays
+            };
+            let Some(stays) = self.repeatable(&keys, Needs::HEADER_ONLY, trail.clone(), write).await? else {
+                return Ok(());
+            };
+            (stays_known, verdict) = (stays, self.decision(id, anchor, true).await?.0.verdict());
+        }
+    }
+
+    /// The decision of a receipt, if that is still to be tidied up. If not, it deals with the receipt.
+    async fn trace(self, &Noted { id, ref key, ref note, .. }: &Noted) -> Result<Option<Noted>, Error> {
+        let anchor = note.keys.get(..1).ok_or(Error::Corrupt)?;
+        let is_wanted = move |noted: &Noted| noted.id == id && !noted.is_receipt;
+        let look =
+            move |update: &mut Update| (update.decision(id), update.decisions().into_iter().find(is_wanted));
+        let (decision, noted) = self.repeatable(anchor, NOTES, None, look).await?;
+        if noted.is_none() {
+            let end = move |update: &mut Update| match decision {
+                Decision::Committed => update.make_relic_of_receipt(id),
+                _ => update.remove_receipt(id),
+            };
+            self.repeatable(std::slice::from_ref(key), Needs::HEADER_ONLY, None, end).await?;
+        }
+        Ok(noted)
     }
 
     /// Does with an intent as its decision says.
@@ -199,7 +240,7 @@ impl<'a> Errand<'a> {
         };
         let verdict = decision.verdict();
         if verdict != Verdict::Wait {
-            self.carry_out(intent.id, (intent.key.clone(), None), verdict).await?;
+            self.carry_out((intent.id, anchor), (intent.key.clone(), None), verdict, false).await?;
         }
         Ok((verdict, pulse))
     }
@@ -301,9 +342,11 @@ impl<'a> Errand<'a> {
             self.wait_out(intent, own).await?;
         }
         // What a dead coordinator has left takes room too, but only this call's last resort is to tidy up after it.
-        for decision in committed.into_iter().filter(|_| intents.iter().all(is_own)) {
+        for noted in committed.into_iter().filter(|_| intents.iter().all(is_own)) {
+            let decision = if noted.is_receipt { self.trace(&noted).await? } else { Some(noted) };
+            let Some(decision) = decision else { continue };
             let others = decision.note.keys.into_iter().map(|key| (key, None)).collect();
-            self.tidy_up(decision.id, Decision::Committed, (decision.key, None), others).await?;
+            self.conclude(decision.id, decision.key, others).await?;
         }
         Ok(())
     }
@@ -353,11 +396,18 @@ impl<'a> Errand<'a> {
         (anchor, trail): Place,
         others: Vec<Place>,
     ) -> Result<(), Error> {
-        let calls = stream::iter(others).map(|place| self.carry_out(id, place, decision.verdict()));
-        let outcomes: Vec<_> = calls.buffer_unordered(calls_at_once(self.shared)).collect().await;
-        // A committed decision must outlive the last of its intents.
-        outcomes.into_iter().collect::<Result<(), Error>>()?;
+        let in_each_tag = async |is_last| {
+            let call =
+                |place: &Place| self.carry_out((id, &anchor), place.clone(), decision.verdict(), is_last);
+            let calls = stream::iter(&others).map(call).buffer_unordered(calls_at_once(self.shared));
+            calls.collect::<Vec<_>>().await.into_iter().collect::<Result<(), Error>>()
+        };
+        // A committed decision and its receipts must outlive the last of its intents.
+        in_each_tag(others.len() == 1).await?;
         if decision == Decision::Committed {
+            if others.len() > 1 {
+                in_each_tag(true).await?;
+            }
             self.repeatable(&[anchor], Needs::HEADER_ONLY, trail, move |update| update.remove_decision(id))
                 .await?;
         }
@@ -366,7 +416,7 @@ impl<'a> Errand<'a> {
 }
 
 /// Lets the mender tidy up after coordinators that have died, with the same calls as a server.
-pub struct Janitor(Rc<Shared>);
+pub struct Janitor(pub(crate) Rc<Shared>);
 
 impl Janitor {
     /// A node has one janitor at a time, and no [`Server`](crate::Server).
@@ -395,9 +445,14 @@ impl Janitor {
                 .for_each(|all| all.retain(|noted| noted.id != slow.id));
         }
         let mut found = 0;
-        for decision in decisions.into_iter().filter(is_old) {
-            let others = decision.note.keys.into_iter().map(|key| (key, None)).collect();
-            errand.conclude(decision.id, decision.key, others).await?;
+        for noted in decisions.into_iter().filter(is_old) {
+            if noted.is_receipt {
+                // If it still has a decision, the walk will come to that.
+                found += u64::from(errand.trace(&noted).await?.is_none());
+                continue;
+            }
+            let others = noted.note.keys.into_iter().map(|key| (key, None)).collect();
+            errand.conclude(noted.id, noted.key, others).await?;
             found += 1;
         }
         for intent in intents.into_iter().filter(is_old) {

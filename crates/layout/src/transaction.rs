@@ -7,11 +7,13 @@
 //! staged     the key's ^ 1       random            the value's             key    | one part of the new value
 //! intent     the key's ^ 2       the transaction   replaces 1, closes 1    key    | note with the anchor
 //! decision   the anchor's ^ id   the transaction   pending or committed    anchor | note with a key of each other tag
+//! receipt    the key's ^ id      the transaction   2, with a decision's role   that of the intent which it was
 //!
 //! note       began 8 | patience 4 | for each key: length 2, key
 //! ```
 //!
-//! So to commit, to abort and to apply an intent all take only a new header.
+//! So to commit, to abort and to apply an intent all take only a new header. An intent has no deadline, and that field
+//! counts its stays.
 
 use std::time::Duration;
 
@@ -21,6 +23,7 @@ use protocol::transaction::{Decision, Effect};
 use crate::geometry::{Fingerprint, Geometry};
 use crate::record::{Blob, Entry, Role, ValueKind, WriteId};
 
+const RECEIPT: ValueKind = ValueKind(2);
 const RELIC: ValueKind = ValueKind(3);
 
 /// A bit of an intent's kind.
@@ -95,7 +98,26 @@ impl Entry {
         self.kind = ValueKind(u8::from(replaces) | if closes { CLOSES } else { 0 });
     }
 
-    /// `None` unless this is a decision.
+    /// How many salvages have put a stay on this intent.
+    pub fn stays(&self) -> u64 {
+        self.expires_at_ms.unwrap_or(0)
+    }
+
+    pub fn add_stay(&mut self) {
+        self.expires_at_ms = Some(self.stays() + 1);
+    }
+
+    /// What is left of an intent that has been applied. It keeps the intent's blob.
+    pub fn as_receipt(&self) -> Entry {
+        Entry { kind: RECEIPT, expires_at_ms: None, ..self.in_role(Role::Decision) }
+    }
+
+    #[inline]
+    pub fn is_receipt(&self) -> bool {
+        (self.role, self.kind) == (Role::Decision, RECEIPT)
+    }
+
+    /// `None` unless this is a decision, or a receipt, which says as much as a committed one.
     pub fn decision(&self) -> Option<Decision> {
         let decision = if self.kind.0 == 0 { Decision::Pending } else { Decision::Committed };
         (self.role == Role::Decision).then_some(decision)
@@ -105,7 +127,7 @@ impl Entry {
         self.kind = ValueKind(1);
     }
 
-    /// What a salvage makes of a committed decision whose blob is lost. It still says that the transaction has
+    /// What a salvage makes of a committed decision or a receipt whose blob is lost. It still says that the transaction has
     /// committed. But nobody knows where its intents are, so nobody but its coordinator may remove it.
     pub fn as_relic(&self, geometry: &Geometry) -> (Entry, Blob) {
         let blob = Blob { key: Bytes::new(), value: Note::default().encode() };
@@ -120,10 +142,15 @@ impl Entry {
         (relic, blob)
     }
 
+    #[inline]
+    pub fn is_relic(&self) -> bool {
+        (self.role, self.kind) == (Role::Decision, RELIC)
+    }
+
     /// Whether this belongs to a transaction, and is yet to be tidied up. A [relic](Entry::as_relic) never is.
     #[inline]
     pub fn is_untidy(&self) -> bool {
-        self.role != Role::Value && (self.role, self.kind) != (Role::Decision, RELIC)
+        self.role != Role::Value && !self.is_relic()
     }
 }
 

@@ -8,9 +8,10 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use bytes::Bytes;
+use client::internal::Noted;
 use fabric::Ticket;
 use layout::{Bucket, Entry, Map, PieceList, Role, State, Tier, Version};
-use protocol::transaction::Effect;
+use protocol::transaction::{Decision, Effect};
 use protocol::{Answer, Rank, Remains, Replica, View};
 use replica::{Fault, PieceReader, Step, recover, write};
 use serde::Serialize;
@@ -31,6 +32,9 @@ pub struct LostBucket {
     pub older_keys: Vec<String>,
     /// It drops these. A name that is itself unreadable is `?`.
     pub unreadable_keys: Vec<String>,
+    /// The committed decisions and the receipts that it keeps.
+    #[serde(skip)]
+    pub commits: Vec<Noted>,
 }
 
 /// The highest state that some replica can still show.
@@ -77,6 +81,7 @@ impl fmt::Display for LostBucket {
 /// Describes a bucket if it is lost. It changes nothing, and needs [`can_judge`].
 pub async fn survey(step: &Step) -> Result<Option<LostBucket>, Fault> {
     let Some(Wreck { highest, kept, .. }) = Wreck::find(step).await? else { return Ok(None) };
+    let is_commit = |entry: &Entry| entry.decision() == Some(Decision::Committed);
     let mut lost = LostBucket {
         partition: step.bucket.partition.0,
         index: step.bucket.index,
@@ -84,6 +89,7 @@ pub async fn survey(step: &Step) -> Result<Option<LostBucket>, Fault> {
         readable_keys: Vec::new(),
         older_keys: Vec::new(),
         unreadable_keys: Vec::new(),
+        commits: Noted::all(&kept.entries, &step.blobs.borrow(), is_commit),
     };
     let Some((holder, highest)) = highest else { return Ok(Some(lost)) };
     let answers = step.heard().answers;
@@ -199,6 +205,8 @@ async fn restart(step: &Step) -> Result<(), Fault> {
         .entries
         .iter()
         .filter(|_| !step.is_void(kept.rank))
+        // It may have been made in a state that is gone.
+        .filter(|entry| entry.decision() != Some(Decision::Pending))
         .map(|&entry| Entry { version: Version::first_of(seq), ..entry })
         .collect();
     // A child that may never have had its keys gets them from its parent.

@@ -121,8 +121,14 @@ fn readable_values(step: &Step, chosen: &State, sources: &[&State]) -> Vec<Entry
         let mut values = sources.iter().map(|state| Vec::from_iter(state.parts(own[0].fingerprint).copied()));
         let value = values.find(|parts| (1..=spare_entries).contains(&parts.len()) && is_whole(step, parts));
         let value = value.or_else(|| relic(step, &own[0])).unwrap_or_default();
-        spare_entries -= value.len();
-        kept.extend(value);
+        // Several receipts of one transaction make the same relic.
+        if !value
+            .iter()
+            .any(|new| new.is_relic() && kept.iter().any(|it: &Entry| it.fingerprint == new.fingerprint))
+        {
+            spare_entries -= value.len();
+            kept.extend(value);
+        }
     }
     // An intent without its staged value would delete the key. So the two go together, and the key keeps its old value.
     let is_change = |entry: &&Entry| matches!(entry.role, Role::Intent | Role::Staged);

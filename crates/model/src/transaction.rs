@@ -7,6 +7,10 @@
 //!
 //! What each key ought to hold changes at each commit and at each plain write, and every answer is compared with that.
 //! The rules about order are in the code that drives the protocol, so each has a [`Flaw`] here that leaves it out.
+//!
+//! Receipts and stays matter only if a bucket is lost, and take more keys. [`salvage`] has those.
+
+pub mod salvage;
 
 use protocol::Fate;
 use protocol::transaction::{Decision, Effect, Verdict};

@@ -49,9 +49,6 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let announce = |lost: admin::LostBucket| {
             salvaged += 1;
             println!("salvaging {lost}");
-            if lost.survivor != admin::Survivor::Latest {
-                println!("  a transaction that was under way in it may stay half done, also in keys of other buckets");
-            }
         };
         admin::salvage(host, addresses, &buckets, announce).await?;
         println!("{salvaged} salvaged, {} not lost and left alone", buckets.len() - salvaged);

@@ -24,6 +24,16 @@
 //!
 //! **A committed decision is removed only after all its intents.** So if somebody sees an intent, and later finds no
 //! decision, either the transaction was aborted or that intent is gone. Removing that very intent is right in both cases.
+//!
+//! # If the anchor's bucket is lost
+//!
+//! A salvage may bring it back without a decision, or with an old one. The other buckets must still end alike.
+//!
+//! - A tag that applies its intents keeps a **receipt** until all others have applied theirs.
+//! - Before the salvage, each intent gets a **stay**: no verdict that was read before the stay counts for it. So the
+//!   other buckets stand still, and their [`Traces`] show whether any of them has acted on the decision.
+//! - If one has, the rest are made to do the same. If none has, any decision will do but a pending one, which could be
+//!   made a second time.
 
 use crate::doubt::Fate;
 
@@ -66,6 +76,28 @@ pub enum Verdict {
     Apply,
     /// Remove it, if it is still there. Nothing follows about the key, which must be read again.
     Discard,
+}
+
+/// What the other tags show of a transaction whose anchor's bucket is lost, once each of its intents has a stay.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Traces {
+    /// Some tag has applied its intents.
+    pub has_receipt: bool,
+    /// Some tag that is known to be among its own has no intent.
+    pub lacks_intent: bool,
+}
+
+impl Traces {
+    /// The verdict on the intents that are left. Those that wait follow whatever decision the salvage keeps.
+    pub fn verdict(self) -> Verdict {
+        if self.has_receipt {
+            Verdict::Apply
+        } else if self.lacks_intent {
+            Verdict::Discard
+        } else {
+            Verdict::Wait
+        }
+    }
 }
 
 impl Decision {

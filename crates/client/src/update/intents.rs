@@ -12,15 +12,19 @@ use super::{KeyChange, Update, assemble};
 /// A value up to this long is written again when its intent is applied, if the step has it at hand.
 const RENEWED_BYTES_MAX: usize = 8 << 10;
 
-/// An intent or a decision, with what its blob says.
-#[derive(Clone)]
+/// An intent, a decision or a receipt, with what its blob says.
+#[derive(Clone, Debug)]
 pub struct Noted {
+    /// Its transaction.
     pub id: TransactionId,
-    /// The key of an intent, or the anchor of a decision.
+    /// The key of an intent or a receipt, or the anchor of a decision.
     pub key: Bytes,
+    /// A decision's names the other tags. Any other names the anchor.
     pub note: Note,
     /// See [`Entry::closes`].
     pub closes: bool,
+    /// See [`Entry::as_receipt`].
+    pub is_receipt: bool,
 }
 
 impl Noted {
@@ -40,6 +44,7 @@ impl Noted {
                 key: Bytes::copy_from_slice(&blob.key),
                 note,
                 closes: first.closes(),
+                is_receipt: first.is_receipt(),
             })
         };
         firsts.into_iter().map(|first| noted(first).expect("a note was fetched, and is sound")).collect()
@@ -75,12 +80,12 @@ impl Update {
         Noted::all(&self.entries, &self.blobs, |entry| entry.role == Role::Intent && self.is_named(entry))
     }
 
-    /// The decisions that are anchored at the call's keys.
+    /// The decisions that are anchored at the call's keys, and the receipts beside those.
     pub(crate) fn decisions(&self) -> Vec<Noted> {
         Noted::all(&self.entries, &self.blobs, |entry| entry.role == Role::Decision && self.is_named(entry))
     }
 
-    /// All intents in the bucket, and all decisions that say "committed".
+    /// All intents in the bucket, and all receipts and decisions that say "committed".
     pub(crate) fn crowd(&self) -> (Vec<Noted>, Vec<Noted>) {
         let intents = Noted::all(&self.entries, &self.blobs, |entry| entry.role == Role::Intent);
         let is_committed = |entry: &Entry| entry.decision() == Some(Decision::Committed);
@@ -108,7 +113,7 @@ impl Update {
 
     /// The call's first key must be the transaction's anchor.
     pub(crate) fn decision(&self, id: TransactionId) -> Decision {
-        let of_id = self.entries.iter().filter(|entry| entry.transaction() == Some(id));
+        let of_id = self.entries.iter().filter(|entry| is_decision_of(entry, id));
         of_id.filter_map(Entry::decision).next().unwrap_or(Decision::Absent)
     }
 
@@ -195,15 +200,71 @@ impl Update {
         }
     }
 
-    /// Applies or discards a transaction's intents in the tag of the call's first key. Other tags may be on their way to
-    /// another bucket.
+    /// Tells a transaction's entries in the tag of the call's first key. Other tags may be on their way to another bucket.
+    fn in_tag(&self, id: TransactionId) -> impl Fn(&Entry) -> bool + use<> {
+        let tag = self.geometry.tag_hash(&self.keys[0].0);
+        move |entry| entry.tag == tag && entry.transaction() == Some(id)
+    }
+
+    /// How many stays a transaction's intents in the call's tag have. `None` if there are no such intents.
+    pub(crate) fn stays(&self, id: TransactionId) -> Option<u64> {
+        let in_tag = self.in_tag(id);
+        self.entries.iter().filter(|it| it.role == Role::Intent && in_tag(it)).map(Entry::stays).max()
+    }
+
+    pub(crate) fn add_stay(&mut self, id: TransactionId) {
+        if self.stays(id).is_some() {
+            let in_tag = self.in_tag(id);
+            self.entries
+                .iter_mut()
+                .filter(|it| it.role == Role::Intent && in_tag(it))
+                .for_each(Entry::add_stay);
+            self.note_change();
+        }
+    }
+
+    pub(crate) fn has_receipt(&self, id: TransactionId) -> bool {
+        let in_tag = self.in_tag(id);
+        self.entries.iter().any(|entry| entry.is_receipt() && in_tag(entry))
+    }
+
+    pub(crate) fn remove_receipt(&mut self, id: TransactionId) {
+        let in_tag = self.in_tag(id);
+        self.remove_where(|entry| entry.is_receipt() && in_tag(entry));
+    }
+
+    /// For the receipt of a [relic](Entry::as_relic). Nobody will ever know that all intents are gone, so it becomes one too.
+    pub(crate) fn make_relic_of_receipt(&mut self, id: TransactionId) {
+        let in_tag = self.in_tag(id);
+        let Some(receipt) = self.entries.iter().find(|it| it.is_receipt() && in_tag(it)) else { return };
+        let (relic, blob) = Entry { version: self.version, ..*receipt }.as_relic(&self.geometry);
+        self.remove_receipt(id);
+        if self.first_part(relic.fingerprint).is_none() {
+            self.entries.push(relic);
+            self.blobs.push((relic, blob));
+        }
+    }
+
+    /// Like [`Update::carry_out`], but intents that are applied leave a receipt.
+    pub(crate) fn carry_out_with_receipt(&mut self, id: TransactionId, verdict: Verdict) {
+        let in_tag = self.in_tag(id);
+        let first = self.entries.iter().find(|it| it.role == Role::Intent && in_tag(it));
+        let parts =
+            self.entries.iter().filter(|it| first.is_some_and(|first| first.fingerprint == it.fingerprint));
+        let receipt = Vec::from_iter(parts.map(Entry::as_receipt));
+        self.carry_out(id, verdict);
+        if verdict == Verdict::Apply && !self.has_receipt(id) {
+            self.entries.extend(receipt);
+        }
+    }
+
+    /// Applies or discards a transaction's intents in the tag of the call's first key.
     pub(crate) fn carry_out(&mut self, id: TransactionId, verdict: Verdict) {
         if verdict == Verdict::Wait {
             return;
         }
-        let tag = self.geometry.tag_hash(&self.keys[0].0);
-        let is_due = |entry: &&Entry| entry.tag == tag && entry.transaction() == Some(id) && entry.part == 0;
-        let due = self.entries.iter().filter(is_due);
+        let in_tag = self.in_tag(id);
+        let due = self.entries.iter().filter(|entry| in_tag(entry) && entry.part == 0);
         let intents: Vec<_> = due.filter_map(|it| Some((it.key_fingerprint(), it.effect()?))).collect();
         for (key, effect) in intents {
             let staged: Vec<Entry> =
@@ -247,7 +308,7 @@ impl Update {
 }
 
 fn is_decision_of(entry: &Entry, id: TransactionId) -> bool {
-    entry.role == Role::Decision && entry.transaction() == Some(id)
+    entry.role == Role::Decision && entry.transaction() == Some(id) && !entry.is_receipt()
 }
 
 fn is_intent_on(entry: &Entry, key: Fingerprint) -> bool {

@@ -54,7 +54,7 @@ fn replace_disk(pool: &Pool, model: &ModelBox) {
     model.boot(&pool.world);
 }
 
-async fn mend_what_can_be(pool: &Rc<Pool>) -> Result<(), String> {
+pub async fn mend_what_can_be(pool: &Rc<Pool>) -> Result<(), String> {
     start_dogged_mender(pool, |config| config.wait_for_third = Some(ms(500)));
     pool.world.sleep(ms(5000)).await;
     all_active(pool).await

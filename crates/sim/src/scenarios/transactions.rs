@@ -412,7 +412,6 @@ fn a_salvage_keeps_a_decision_that_it_can_read() {
 
 /// The anchor's bucket is lost on all three boxes, after one of two other buckets has applied its intent.
 #[test]
-#[should_panic(expected = "a salvage has torn a transaction in buckets that were not lost")]
 fn a_salvage_of_a_bucket_that_is_gone_tears_no_transaction_elsewhere() {
     play_on(in_pairs, async |pool, caller| {
         kill_all(pool, Role::Mender);
