@@ -8,3 +8,9 @@ damaged was left out. An operator would then drop that copy, and perhaps delete 
 **Fix.** Both are listed as `(damaged)`, with their bucket. The line that says that a box's keys were not read at all now heads the problems, whose list is cut. It costs nothing.
 
 **Test.** `check_takes_no_damage_on_a_kept_box_for_a_delete`.
+
+**An attack** on that fix found three more ways in which the list left out what the operator was about to drop. Two need no damage.
+
+- A value in several parts was cut to its first, in silence, also with `--json`. All parts are now listed, and a value with a damaged part is `(damaged)` as a whole. The text form says where it cuts. Test: `check_lists_all_parts_of_a_kept_value`.
+- An acknowledged transaction that had not been tidied up showed the old values, or nothing. What it staged or deletes is now listed too, as pending. Test: `check_lists_what_a_transaction_has_staged_on_a_kept_box`.
+- A bucket whose slot was damaged had no rank to compare, and was skipped. It is now listed as `(damaged)`, though it may have lost nothing. Test: `check_lists_a_kept_bucket_whose_slot_is_damaged`.

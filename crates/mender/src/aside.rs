@@ -22,11 +22,11 @@ use crate::setback::Setback;
 const PARTITIONS_IN_FLIGHT_MAX: usize = 8;
 const BUCKETS_IN_FLIGHT_MAX: usize = 32;
 
-/// A bucket in which a box that was not heard has more than the others went on from.
+/// A bucket in which a box that was not heard has more than the others went on from, or is too damaged to tell.
 pub struct Surplus {
     pub bucket: Bucket,
     pub slot: Slot,
-    /// Otherwise it was the primary and has no commit note, so the write may never have been acknowledged.
+    /// Otherwise it is damaged, or it was the primary and has no commit note, so the write may never have been acknowledged.
     pub was_committed: bool,
 }
 
@@ -136,7 +136,8 @@ pub async fn compare(
     for run in node.geometry.runs(0..node.map().buckets(partition), SLOTS_PER_READ) {
         let (first, count) = (Bucket { partition, index: run.start }, run.len() as u32);
         let held = node.context.host.timeout(limit, held_in(node, link, unheard, first, count)).await;
-        let held = held.and_then(Result::ok).ok_or(Error::Unavailable)?;
+        let (held, damaged) = held.and_then(Result::ok).ok_or(Error::Unavailable)?;
+        found.extend(damaged);
         if held.is_empty() {
             continue;
         }
@@ -181,18 +182,18 @@ async fn has_note(
     Some(found == CommitNote::of(&node.geometry, bucket, rank).0)
 }
 
-/// The states from before the belief that a replica holds in `count` buckets from `first` on.
+/// The states from before the belief that a replica holds in `count` buckets from `first` on, and the buckets that show no rank.
 async fn held_in(
     node: &Node,
     link: &Link,
     unheard: Unheard,
     first: Bucket,
     count: u32,
-) -> Result<Vec<(Bucket, Slot, Rank)>, Broken> {
-    let mut held = Vec::new();
-    let Some(plan) = node.geometry.plan(link.greeting().region_bytes) else { return Ok(held) };
+) -> Result<(Vec<(Bucket, Slot, Rank)>, Vec<Surplus>), Broken> {
+    let (mut held, mut damaged) = (Vec::new(), Vec::new());
+    let Some(plan) = node.geometry.plan(link.greeting().region_bytes) else { return Ok((held, damaged)) };
     if !witness::holds(link, &plan, unheard.site, first).await? {
-        return Ok(held);
+        return Ok((held, damaged));
     }
     let bytes = link
         .read(plan.slot(unheard.site.array, first.index), count as usize * SLOT_BYTES, Flush::Yes)
@@ -200,10 +201,11 @@ async fn held_in(
     for (index, slot) in (first.index..).zip(bytes.chunks(SLOT_BYTES).map(Slot::from_bytes)) {
         let bucket = Bucket { index, ..first };
         let rank = witness::rank_in(link, &plan, bucket, slot).await?;
+        damaged.extend(rank.is_none().then_some(Surplus { bucket, slot, was_committed: false }));
         let rank = rank.filter(|rank| *rank > Rank::default() && rank.view.generation < unheard.generation);
         held.extend(rank.map(|rank| (bucket, slot, rank)));
     }
-    Ok(held)
+    Ok((held, damaged))
 }
 
 /// Whether the other replicas certainly went on from a state below `rank`. A state that was made since the belief tells

@@ -283,13 +283,18 @@ fn write_report(output: &mut impl Write, report: &CheckReport) -> io::Result<()>
     for problem in &report.problems {
         writeln!(output, "{problem}")?;
     }
-    for admin::KeptKey { address, bucket, key, value } in &report.kept_keys {
-        match key.as_ref().zip(value.as_ref()) {
-            Some((key, value)) => {
-                writeln!(output, "KEPT {key} is \"{value:.200}\" on {address}, in bucket {bucket}")?
-            }
-            None => writeln!(output, "KEPT bucket {bucket} is empty on {address}")?,
-        }
+    for admin::KeptKey { address, bucket, key, value, is_pending } in &report.kept_keys {
+        let Some(key) = key else {
+            writeln!(output, "KEPT bucket {bucket} is empty on {address}")?;
+            continue;
+        };
+        let value = match value {
+            Some(value) if value.len() > 200 => format!("\"{value:.200}\" and more (see --json)"),
+            Some(value) => format!("\"{value}\""),
+            None => "deleted".into(),
+        };
+        let condition = if *is_pending { ", if its transaction has committed" } else { "" };
+        writeln!(output, "KEPT {key} is {value} on {address}, in bucket {bucket}{condition}")?;
     }
     report.kept_boxes.iter().try_for_each(|address| write_kept_box(output, address))?;
     for lost in &report.lost_buckets {

@@ -3,8 +3,9 @@
 
 use std::rc::Rc;
 
-use fabric::{Flush, Host};
-use layout::{BoxId, Entry, Scratch};
+use fabric::{Broken, Flush, Host, Link};
+use layout::{BoxId, Bucket, Entry, Plan, Role, Scratch, Slot};
+use protocol::transaction::Effect;
 use protocol::{Disk, Doubt, Group, Replica, Stamps};
 use replica::{Node, board, witness};
 use serde::Serialize;
@@ -27,7 +28,10 @@ pub struct KeptKey {
     pub bucket: String,
     /// `None` if the bucket is empty there, so that what was lost is a delete.
     pub key: Option<String>,
+    /// `None` beside a key if a transaction deletes it.
     pub value: Option<String>,
+    /// This is what a transaction makes of the key. It may have been acknowledged, or aborted.
+    pub is_pending: bool,
 }
 
 /// Lists whole buckets until it has `listed_max` keys. It also says whether it has left any out.
@@ -50,30 +54,56 @@ pub(super) async fn kept_keys(
                 if keys.len() >= listed_max {
                     return Ok((keys, true));
                 }
-                let kept =
-                    |key, value| KeptKey { address: address.into(), bucket: bucket.to_string(), key, value };
-                let Some(header) = witness::header_on(&link, &plan, bucket, slot).await? else {
-                    keys.push(kept(Some(DAMAGED.into()), Some(DAMAGED.into())));
-                    continue;
-                };
-                let entries = header.state.entries;
-                keys.extend(entries.is_empty().then(|| kept(None, None)));
-                for parts in entries.chunk_by(|one, next| one.fingerprint == next.fingerprint) {
-                    let (mut key, mut value) = (None, String::new());
-                    for part in parts.iter().filter(|part| Entry::is_key(part)) {
-                        let blob = witness::blob_on(&link, &plan, part).await?;
-                        value +=
-                            &blob.as_ref().map_or(DAMAGED.into(), |it| it.value.escape_ascii().to_string());
-                        key = key.or(blob.map(|it| it.key.escape_ascii().to_string()));
-                    }
-                    let is_key = parts.iter().any(Entry::is_key);
-                    keys.extend(is_key.then(|| kept(key.or(Some(DAMAGED.into())), Some(value))));
-                }
+                let found = keys_in(&link, &plan, bucket, slot).await?;
+                keys.extend(found.into_iter().map(|(key, value, is_pending)| KeptKey {
+                    address: address.into(),
+                    bucket: bucket.to_string(),
+                    key,
+                    value,
+                    is_pending,
+                }));
             }
         }
         Ok((keys, false))
     };
     visit(host, &link, async { Ok(list.await) }).await?
+}
+
+/// The last three fields of each [`KeptKey`] of one bucket. There is at least one.
+async fn keys_in(
+    link: &Link,
+    plan: &Plan,
+    bucket: Bucket,
+    slot: Slot,
+) -> Result<Vec<(Option<String>, Option<String>, bool)>, Broken> {
+    let Some(header) = witness::header_on(link, plan, bucket, slot).await? else {
+        return Ok(vec![(Some(DAMAGED.into()), Some(DAMAGED.into()), false)]);
+    };
+    let entries = header.state.entries;
+    let is_delete = |intent: &Entry| {
+        let is_staged =
+            |it: &Entry| it.role == Role::Staged && it.key_fingerprint() == intent.key_fingerprint();
+        intent.effect() == Some(Effect::Replace) && !entries.iter().any(is_staged)
+    };
+    let mut keys = Vec::new();
+    for parts in entries.chunk_by(|one, next| one.fingerprint == next.fingerprint) {
+        let has_value = matches!(parts[0].role, Role::Value | Role::Staged);
+        if !has_value && !is_delete(&parts[0]) {
+            continue;
+        }
+        let (mut key, mut value) = (None, Some(String::new()));
+        for part in parts {
+            let blob = witness::blob_on(link, plan, part).await?;
+            value = value.zip(blob.as_ref()).map(|(front, it)| front + &it.value.escape_ascii().to_string());
+            key = key.or(blob.map(|it| it.key.escape_ascii().to_string()));
+        }
+        let [key, value] = [key, value].map(|it| it.unwrap_or(DAMAGED.into()));
+        keys.push((Some(key), has_value.then_some(value), parts[0].role != Role::Value));
+    }
+    if keys.is_empty() {
+        keys.push((None, None, false));
+    }
+    Ok(keys)
 }
 
 async fn canvass(host: &(dyn Host + 'static), addresses: &[String]) -> Option<Canvass<Glance>> {

@@ -722,6 +722,59 @@ fn check_takes_no_damage_on_a_kept_box_for_a_delete() {
     }
 }
 
+async fn kept_values(pool: &Pool) -> Result<Vec<String>, String> {
+    let report = admin::check(pool.operator(), &pool.addresses()).await.map_err(|it| it.to_string())?;
+    Ok(report.kept_keys.into_iter().filter_map(|it| it.value).collect())
+}
+
+/// Has the pool lose a write of its one bucket, and the third box kept for it.
+async fn lose_a_write(pool: &Rc<Pool>, caller: &Caller) -> Result<Scene, String> {
+    let scene = miss_a_write(pool, caller, 0).await?;
+    believe_wrongly(pool, &scene, true).await?;
+    is_kept(pool, &scene.third).await.map(|()| scene)
+}
+
+#[test]
+fn check_lists_all_parts_of_a_kept_value() {
+    play_on(believing, async |pool, caller| {
+        let value = "x".repeat(pool.plan.geometry.part_bytes()) + "end";
+        caller.server.put("long", value.clone()).await.map_err(|it| it.to_string())?;
+        lose_a_write(pool, &caller).await?;
+        require(kept_values(pool).await?.contains(&value), "check lists only a part of the value")
+    });
+}
+
+/// A transaction is acknowledged before its values take their place. Here nobody sees to that.
+#[test]
+fn check_lists_what_a_transaction_has_staged_on_a_kept_box() {
+    let adjust = |recipe: &mut Recipe| {
+        believing(recipe);
+        (recipe.mender.scrub_rest, recipe.mender.quiet_rest) = (ms(60_000), ms(60_000));
+    };
+    play_on(adjust, async |pool, caller| {
+        let change = |update: &mut client::Update| ["a", "b"].map(|key| update.put(key, key));
+        caller.server.update(["a", "b"], change).await.map_err(|it| it.to_string())?;
+        kill_all(pool, Role::Server);
+        let scene = lose_a_write(pool, &new_server(pool).await?).await?;
+        let state = header_on(pool, &scene.third, Bucket::default()).ok_or("no record")?.state;
+        require(state.entries.iter().any(|it| it.role == layout::Role::Staged), "nothing is staged")?;
+        let values = kept_values(pool).await?;
+        let has_all = ["a", "b"].iter().all(|key| values.iter().any(|it| it == key));
+        require(has_all, &format!("check lists {values:?}"))
+    });
+}
+
+/// Such a slot has no rank to compare.
+#[test]
+fn check_lists_a_kept_bucket_whose_slot_is_damaged() {
+    play_on(believing, async |pool, caller| {
+        let scene = lose_a_write(pool, &caller).await?;
+        wipe_slot(pool, &scene.third, Bucket::default());
+        let values = kept_values(pool).await?;
+        require(values == ["(damaged)"], &format!("check lists {values:?}"))
+    });
+}
+
 #[test]
 fn the_third_box_is_kept_when_it_was_the_primary_of_the_lost_write() {
     for is_rewritten in [false, true] {
