@@ -99,7 +99,8 @@ pub fn slot(word: u64, fields: u64, subject: u64) {
 pub fn record(entries: u16, marks: u8, bytes: &[u8]) {
     let (head, mut record, entries) =
         (1, bytes.to_vec(), entries % (GEOMETRY.record_entries_max() as u16 + 1));
-    let length = 56 + usize::from(entries) * 56 + usize::from(marks) * 32;
+    // The top bit of `marks` says that the bucket is unborn.
+    let length = 56 + usize::from(entries) * 56 + usize::from(marks & 0x7f) * 32;
     record.resize(record.len().max(length), 0xff);
     record[48..50].copy_from_slice(&entries.to_le_bytes());
     record[50] = marks;
