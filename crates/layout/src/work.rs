@@ -2,9 +2,10 @@
 //! catching up on that box.
 //!
 //! ```text
-//! board    the leader's sealed report, 256 bytes | a word for each patrol | for each array: a split, and a row of words
+//! board    the leader's sealed report, 256 bytes | a word for each patrol | for each array: a split, a row of words, a ruling
 //! word     state 3 | tag 45 | progress 8 | beat 8                                    one for each range
 //! split    partition 32 | index 32
+//! ruling   pass 48 | consent 1 | check 15
 //! patrol   zero 15 | finding 2 | under way 1 | partition 14 | index 32
 //! ```
 //!
@@ -14,7 +15,7 @@
 
 use fabric::Greeting;
 use fabric::wire::{LEASE_SLOT_BYTES, SCRATCH};
-use protocol::CatchUp;
+use protocol::{CatchUp, Generation, Ruling};
 
 use crate::bits::{bits, checksum_words};
 use crate::export::ExportBoard;
@@ -29,6 +30,7 @@ pub struct WorkBoard {
     pub report: u64,
     splits: u64,
     rows: u64,
+    rulings: u64,
     /// Into how many ranges a replica can be cut.
     pub ranges_max: u32,
 }
@@ -41,10 +43,11 @@ impl WorkBoard {
         let report = SCRATCH + u64::from(greeting.lease_slots) * LEASE_SLOT_BYTES;
         let splits = report + WorkBoard::REPORT_BYTES + WorkBoard::PATROLS as u64 * 8;
         let rows = splits + u64::from(geometry.arrays) * 8;
-        let words = ExportBoard::of(greeting).notice.saturating_sub(rows) / 8;
+        let rulings = ExportBoard::of(greeting).notice - u64::from(geometry.arrays) * 8;
+        let words = rulings.saturating_sub(rows) / 8;
         let ranges_max = (words / u64::from(geometry.arrays)).min(RANGES_MAX) as u32;
         assert!(ranges_max > 0, "a box's scratch space has a word for each of its arrays");
-        WorkBoard { report, splits, rows, ranges_max }
+        WorkBoard { report, splits, rows, rulings, ranges_max }
     }
 
     pub fn patrol(&self, index: usize) -> u64 {
@@ -54,6 +57,11 @@ impl WorkBoard {
     /// The [`SplitWord`] of the replica in `array`.
     pub fn split(&self, array: Array) -> u64 {
         self.splits + u64::from(array.0) * 8
+    }
+
+    /// The [`RulingWord`] of the replica in `array`.
+    pub fn ruling(&self, array: Array) -> u64 {
+        self.rulings + u64::from(array.0) * 8
     }
 
     /// The first word of the replica in `array`.
@@ -116,6 +124,27 @@ impl SplitWord {
     }
 }
 
+/// What a box has ruled on the latest pass of a move that it was asked about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RulingWord {
+    pub pass: Generation,
+    pub ruling: Ruling,
+}
+
+impl RulingWord {
+    pub fn to_word(self, geometry: &Geometry, partition: PartitionId) -> u64 {
+        let said = self.pass.0 << 1 | u64::from(self.ruling == Ruling::Consent);
+        said << 15 | bits(checksum_words(geometry.seed, [partition.0.into(), said]), 0, 15)
+    }
+
+    /// `None` if it is of another partition, which had the array before.
+    pub fn from_word(word: u64, geometry: &Geometry, partition: PartitionId) -> Option<RulingWord> {
+        let ruling = if bits(word, 15, 1) == 1 { Ruling::Consent } else { Ruling::Veto };
+        Some(RulingWord { pass: Generation(word >> 16), ruling })
+            .filter(|it| it.to_word(geometry, partition) == word)
+    }
+}
+
 /// Names one range of one catching up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct TaskTag(u64);
@@ -161,7 +190,7 @@ impl TaskTag {
 
 #[test]
 fn a_word_says_nothing_of_another_task() {
-    use protocol::{Fenced, Generation, Membership, Replica, Stamps};
+    use protocol::{Fenced, Membership, Replica, Stamps};
 
     let geometry = Geometry {
         hash_key: [0; 2],

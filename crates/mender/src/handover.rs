@@ -1,11 +1,12 @@
 //! The end of a move gives up the old replica, which may have the last sound copy of a write. So the new replica is
-//! read back first, and the old array is freed only once nothing depends on it.
+//! read back first, and the old array is freed only once nothing depends on it. A server may also have done without the new
+//! replica, so the boxes are asked for their consent.
 
 use fabric::Flush;
 use futures::{StreamExt, TryStreamExt, stream};
-use layout::{Array, Bucket, Geometry, Owner, Partition, PartitionId, Plan, SLOT_BYTES, Slot};
-use protocol::{Rank, Replica};
-use replica::{Error, Step};
+use layout::{Array, Bucket, Geometry, Map, Owner, Partition, PartitionId, Plan, SLOT_BYTES, Slot};
+use protocol::{Generation, Rank, Replica, Ruling};
+use replica::{Error, Step, veto};
 
 use crate::jobs::Jobs;
 use crate::leader::Leader;
@@ -16,17 +17,30 @@ use crate::vet::is_whole;
 
 const BUCKETS_IN_FLIGHT_MAX: usize = 32;
 
-/// Whether an incoming replica that has caught up may take over. If it has yet to be read back, this asks for that.
+/// The boxes have [consented](Ruling::Consent) to the end of a move.
+pub struct Ready {
+    generation: Generation,
+    is_read_back: bool,
+}
+
+/// An old replica that is out helps nobody, and the partition is short of one until the move ends.
+fn old_one_if_present(leader: &Leader, partition: &Partition) -> Option<Replica> {
+    Some(partition.membership.moving()?.position).filter(|&old| leader.present(partition).contains(old))
+}
+
+/// Whether an incoming replica that has caught up may take over. If not, this asks to make it ready.
 pub fn is_ready(leader: &Leader, id: PartitionId, partition: &Partition) -> bool {
-    let membership = &partition.membership;
-    // An old replica that is out helps nobody, and the partition is short of one until the move ends.
-    if membership.moving().is_none_or(|moving| !leader.present(partition).contains(moving.position)) {
-        return true;
-    }
-    let mut read_back = leader.read_back.borrow_mut();
-    let is_ready = read_back.remove(&id) == Some(Some(membership.generation()));
+    let before = leader.handovers.borrow_mut().remove(&id);
+    let is_new = !matches!(before, Some(None));
+    let is_ready = before.flatten().is_some_and(|ready| {
+        ready.generation == partition.membership.generation()
+            && (ready.is_read_back || old_one_if_present(leader, partition).is_none())
+    });
     if !is_ready {
-        read_back.insert(id, None);
+        leader.handovers.borrow_mut().insert(id, None);
+        if is_new {
+            leader.changed.raise();
+        }
     }
     is_ready
 }
@@ -35,10 +49,10 @@ pub async fn run(leader: &Leader<'_>) -> Setback {
     let mut jobs = Jobs::new();
     loop {
         let asked =
-            Vec::from_iter(leader.read_back.borrow().iter().filter(|it| it.1.is_none()).map(|it| *it.0));
+            Vec::from_iter(leader.handovers.borrow().iter().filter(|it| it.1.is_none()).map(|it| *it.0));
         for id in asked {
             if !jobs.has(id) {
-                jobs.start(id, read_back(leader, id));
+                jobs.start(id, make_ready(leader, id));
             }
         }
         jobs.run_until(leader.next_round()).await;
@@ -46,25 +60,46 @@ pub async fn run(leader: &Leader<'_>) -> Setback {
 }
 
 /// Damage that it finds is reported like any other, and the move waits until the scrub has mended it.
-async fn read_back(leader: &Leader<'_>, id: PartitionId) {
+async fn make_ready(leader: &Leader<'_>, id: PartitionId) {
     let map = leader.node.map();
     let partition = map.partition(id);
-    let (Some(moving), Some(site)) = (partition.membership.moving(), partition.site(Replica::Incoming))
-    else {
-        leader.read_back.borrow_mut().remove(&id);
+    let (Some(pass), Some(site)) = (partition.membership.pass(), partition.site(Replica::Incoming)) else {
+        leader.handovers.borrow_mut().remove(&id);
         return;
     };
-    match read_sole_copies(leader, id, moving.position).await {
-        Ok(()) => {
-            leader.read_back.borrow_mut().insert(id, Some(partition.membership.generation()));
+    let old = old_one_if_present(leader, partition);
+    let has_consent = async {
+        if let Some(old) = old {
+            read_sole_copies(leader, id, old).await?;
+        }
+        // This comes last, for from now on no server can do without the new replica.
+        let ask = async |step: &Step| match step.partition().membership.pass() == Some(pass) {
+            true => Ok(veto::obtain(step, Ruling::Consent).await?.is_some()),
+            false => Ok(false),
+        };
+        leader.retry(Bucket { partition: id, index: 0 }).run(ask).await
+    };
+    match has_consent.await {
+        Ok(true) => {
+            let ready = Ready { generation: partition.membership.generation(), is_read_back: old.is_some() };
+            leader.handovers.borrow_mut().insert(id, Some(ready));
             leader.waiting.borrow_mut().remove(&(id, Replica::Incoming));
+            leader.changed.raise();
             return;
+        }
+        Ok(false) => {
+            let repeat = |map: &mut Map| {
+                let membership = &mut map.partition_mut(id).membership;
+                (membership.pass() == Some(pass)).then(|| membership.repeat_pass()).is_some()
+            };
+            // If this fails, the veto is met again.
+            let _ = leader.publish(repeat).await;
         }
         Err(Error::Corrupt) => _ = leader.waiting.borrow_mut().insert((id, Replica::Incoming)),
         Err(Error::Full) => _ = leader.overflowed.borrow_mut().insert(site.box_id, leader.host().now()),
         Err(Error::Unavailable | Error::Reclaiming) => {}
     }
-    leader.read_back.borrow_mut().remove(&id);
+    leader.handovers.borrow_mut().remove(&id);
     leader.host().sleep(leader.config.round_every).await;
 }
 

@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use fabric::{Host, Time};
 use layout::{BoxId, Bucket, Map, Partition, PartitionId};
-use protocol::{CaughtUp, Generation, ReplicaSet};
+use protocol::{CaughtUp, ReplicaSet};
 use replica::{Node, Retry, Signal};
 
 use crate::catalog::Catalog;
 use crate::config::Config;
 use crate::council::Council;
+use crate::handover::Ready;
 use crate::memory::Memory;
 use crate::setback::Setback;
 use crate::tasks::Target;
@@ -40,8 +41,8 @@ pub struct Leader<'a> {
     pub waiting: RefCell<BTreeSet<Target>>,
     /// Replicas whose ranges have all been finished.
     pub caught_up: RefCell<BTreeMap<Target, CaughtUp>>,
-    /// The generation in which each incoming replica was [read back](crate::handover). `None` asks for that.
-    pub read_back: RefCell<BTreeMap<PartitionId, Option<Generation>>>,
+    /// The incoming replicas that are [ready](crate::handover) to take over. `None` asks to make one so.
+    pub handovers: RefCell<BTreeMap<PartitionId, Option<Ready>>>,
     /// Raised when some duty may have new work.
     pub changed: Signal,
     /// When something was last seen to be written, changed in the map, or out of order.
@@ -69,7 +70,7 @@ impl<'a> Leader<'a> {
             slow_since: RefCell::default(),
             waiting,
             caught_up,
-            read_back: RefCell::default(),
+            handovers: RefCell::default(),
             changed,
             stirred_at,
         }

@@ -15,10 +15,19 @@ pub struct Budget {
     pub moves: u8,
     pub generations: u8,
     pub beliefs: u8,
+    pub vetoes: u8,
 }
 
-pub const NO_FAULTS: Budget =
-    Budget { restarts: 0, old_disks: 0, power_losses: 0, give_ups: 0, moves: 0, generations: 0, beliefs: 0 };
+pub const NO_FAULTS: Budget = Budget {
+    restarts: 0,
+    old_disks: 0,
+    power_losses: 0,
+    give_ups: 0,
+    moves: 0,
+    generations: 0,
+    beliefs: 0,
+    vetoes: 0,
+};
 
 /// Which replicas may be found damaged, at any time and any number of times.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -4,7 +4,7 @@
 //! may ignore a box anyway.
 
 use protocol::{
-    Answer, Belief, Doubt, Generation, PerReplica, Rank, Replica, ReplicaSet, Stamps, Third, Wait,
+    Answer, Belief, Doubt, Generation, PerReplica, Rank, Replica, ReplicaSet, Ruling, Stamps, Third, Wait,
 };
 
 use crate::config::Config;
@@ -27,6 +27,9 @@ pub enum Change {
     /// Some step has found the replica damaged, and quarantines it so that it can be repaired.
     Quarantine(Replica, Option<Rank>),
     BeginMove(Replica),
+    /// A server that has the map with this index gets a veto, or finds one, and does without the incoming replica.
+    Veto(usize),
+    RepeatPass,
     BeginGeneration,
     /// Grace, begun under a map of this generation, ends on the replica's box.
     Fence(Replica, Generation),
@@ -61,7 +64,8 @@ pub fn changes(world: &World, config: &Config, offer: &mut impl FnMut(Change)) {
                 offer(Change::Fence(replica, generation));
             }
         }
-        if world.caught_up[replica].is_some() {
+        let is_vetoed = replica == Replica::Incoming && map.ruling == Some(Ruling::Veto);
+        if world.caught_up[replica].is_some() && !is_vetoed {
             offer(Change::Activate(replica));
         }
     }
@@ -75,6 +79,17 @@ pub fn changes(world: &World, config: &Config, offer: &mut impl FnMut(Change)) {
     }
     if budget.moves > 0 && membership.moving().is_none() {
         Replica::POSITIONS.into_iter().for_each(|position| offer(Change::BeginMove(position)));
+    }
+    for (index, map) in world.maps.iter().enumerate().filter(|_| budget.vetoes > 0) {
+        if map.membership.pass().is_some()
+            && map.ruling != Some(Ruling::Consent)
+            && Ruling::stands_on(map.reachable())
+        {
+            offer(Change::Veto(index));
+        }
+    }
+    if membership.pass().is_some() && map.ruling == Some(Ruling::Veto) {
+        offer(Change::RepeatPass);
     }
     if budget.generations > 0 {
         offer(Change::BeginGeneration);
@@ -108,6 +123,7 @@ fn others_remember(world: &World, config: &Config, replica: Replica) -> bool {
 
 pub fn apply(world: &mut World, change: Change, config: &Config, coverage: &Coverage) {
     let mut map = Map { held: PerReplica::default(), ..world.newest() };
+    let pass = map.membership.pass();
     match change {
         Change::Restart(replica) => {
             world.budget.restarts -= 1;
@@ -142,6 +158,18 @@ pub fn apply(world: &mut World, change: Change, config: &Config, coverage: &Cove
                 world.disks[incoming].images = images.fold(StateSet::default(), StateSet::union);
             }
         }
+        Change::Veto(index) => {
+            world.budget.vetoes -= 1;
+            let mut own = world.maps[index];
+            rule(world, own.membership.pass(), Ruling::Veto);
+            own.membership.give_up(Replica::Incoming);
+            (own.disks[Replica::Incoming], own.held[Replica::Incoming], own.ruling) = Default::default();
+            return world.maps.insert(index, own);
+        }
+        Change::RepeatPass => {
+            coverage.note(Branch::PassRepeats);
+            map.membership.repeat_pass();
+        }
         Change::BeginGeneration => {
             world.budget.generations -= 1;
             map.membership.begin_generation();
@@ -162,7 +190,16 @@ pub fn apply(world: &mut World, change: Change, config: &Config, coverage: &Cove
             belief(world, third).expect("it was offered").activate(&mut map.membership);
         }
     }
+    map.ruling = map.ruling.filter(|_| map.membership.pass() == pass);
     world.maps.push(map);
+}
+
+/// Without servers that veto, a ruling would only tell equal worlds apart.
+fn rule(world: &mut World, pass: Option<Generation>, ruling: Ruling) {
+    let matters = ruling == Ruling::Veto || world.budget.vetoes > 0;
+    for map in world.maps.iter_mut().filter(|map| matters && map.membership.pass() == pass) {
+        map.ruling = Some(ruling);
+    }
 }
 
 /// The map does not know of damage, so nothing is promised of a bucket in which a replica is quarantined.
@@ -176,6 +213,7 @@ fn may_have_committed(world: &World, map: &Map) -> bool {
 fn restart(world: &mut World, map: &mut Map, replica: Replica) {
     world.cut_off(map.disk(replica), |_| true);
     map.membership.restart(replica);
+    map.ruling = None;
 }
 
 fn activate(world: &mut World, map: &mut Map, replica: Replica, coverage: &Coverage) {
@@ -186,6 +224,7 @@ fn activate(world: &mut World, map: &mut Map, replica: Replica, coverage: &Cover
     match moving {
         Some(moving) if replica == Replica::Incoming => {
             coverage.note(Branch::MoveEnds);
+            rule(world, world.newest().membership.pass(), Ruling::Consent);
             map.disks[moving.position] = map.disks[replica].take();
         }
         _ => coverage.note(Branch::RejoinEnds),

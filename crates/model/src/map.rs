@@ -1,6 +1,6 @@
 //! One version of the map, with what the steps under it can reach and may have heard.
 
-use protocol::{Generation, Group, Membership, PerReplica, Replica, ReplicaSet, Vote};
+use protocol::{Generation, Group, Membership, PerReplica, Replica, ReplicaSet, Ruling, Vote};
 
 use crate::ledger::{StateId, StateSet};
 
@@ -15,6 +15,8 @@ pub struct Map {
     pub disks: PerReplica<Option<DiskId>>,
     /// What steps under this map may have heard from each replica.
     pub held: PerReplica<Held>,
+    /// The ruling that stands on its pass, as far as the boxes that it names remember.
+    pub ruling: Option<Ruling>,
 }
 
 impl Map {

@@ -10,6 +10,7 @@ const TRUE_REMAINS: &[Left] = &[Left::TrueTrace, Left::Exactly];
 
 const OLD_DISK: Budget = Budget { old_disks: 1, ..NO_FAULTS };
 const MOVE: Budget = Budget { moves: 1, ..NO_FAULTS };
+const VETO: Budget = Budget { vetoes: 1, ..MOVE };
 
 /// Two primaries in each generation, and steps that decide as soon as they have heard.
 const NARROW: Config = Config { views: 1, stale: Stale::Nothing, ..BASE };
@@ -98,6 +99,15 @@ pub const SMALL: &[Config] = &[
         ..NARROW
     },
     Config { name: "move", budget: MOVE, views: 2, must_reach: &[MoveEnds], ..NARROW },
+    Config {
+        name: "veto",
+        writes: 1,
+        budget: VETO,
+        views: 2,
+        must_reach: &[PassRepeats, MoveEnds],
+        ..NARROW
+    },
+    Config { name: "veto-restart", writes: 1, budget: Budget { restarts: 1, ..VETO }, ..NARROW },
     Config { name: "move-give-up", budget: Budget { give_ups: 1, ..MOVE }, ..NARROW },
     Config { name: "move-damage", writes: 1, budget: MOVE, must_reach: &[CatchUpWaits], ..DAMAGE },
     Config { name: "rebuild-damage", writes: 1, budget: Budget { give_ups: 2, ..MOVE }, ..DAMAGE_AND_STAMPS },
@@ -145,11 +155,23 @@ pub const LARGE: &[Config] = &[
     Config { name: "move-large", budget: MOVE, ..BASE },
     Config { name: "move-damage-large", budget: MOVE, ..DAMAGE },
     Config { name: "move-old-disk-large", budget: Budget { old_disks: 1, ..MOVE }, ..NARROW },
+    Config { name: "veto-large", budget: VETO, views: 2, ..NARROW },
+    Config { name: "veto-damage", writes: 1, budget: VETO, ..DAMAGE },
+    Config { name: "veto-old-disk", writes: 1, budget: Budget { old_disks: 1, ..VETO }, ..NARROW },
+    Config { name: "two-vetoes", writes: 1, budget: Budget { vetoes: 2, give_ups: 1, ..MOVE }, ..NARROW },
     Config { name: "two-moves", writes: 1, budget: Budget { moves: 2, give_ups: 1, ..NO_FAULTS }, ..NARROW },
 ];
 
-const MANY_FAULTS: Budget =
-    Budget { restarts: 2, old_disks: 3, power_losses: 0, give_ups: 2, moves: 3, generations: 1, beliefs: 1 };
+const MANY_FAULTS: Budget = Budget {
+    restarts: 2,
+    old_disks: 3,
+    power_losses: 0,
+    give_ups: 2,
+    moves: 3,
+    generations: 1,
+    beliefs: 1,
+    vetoes: 2,
+};
 const SOME_FAULTS: Budget = Budget { restarts: 1, old_disks: 2, give_ups: 1, moves: 2, ..NO_FAULTS };
 const LONG: Config =
     Config { writes: 8, views: 4, writers: 3, stale: Stale::States, budget: MANY_FAULTS, ..DAMAGE };

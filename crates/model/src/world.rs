@@ -77,6 +77,7 @@ impl World {
             membership: Membership::new(Generation(0)),
             disks: PerReplica([Some(0), Some(1), Some(2), None]),
             held: PerReplica::default(),
+            ruling: None,
         };
         World {
             disks: Replica::POSITIONS.into_iter().chain(spares).map(disk).collect(),

@@ -56,7 +56,7 @@ pub use doubt::Fate;
 pub use election::{Deadlock, Disk, Found, Labelled, Roll, Wait, Welcome};
 pub use group::Group;
 pub use growth::{Frozen, Growth, Taken};
-pub use membership::{Membership, Move, Status};
+pub use membership::{Membership, Move, Ruling, Status};
 pub use rank::{Generation, Mark, Rank, View};
 pub use recovery::{CatchUp, CaughtUp, Covered, Fenced, Need, Outvoted, Passed, Repair, Stamps};
 pub use replica::{PerReplica, Replica, ReplicaSet};

@@ -26,13 +26,33 @@ pub enum Status {
 }
 
 /// [`Replica::Incoming`] is being built to take over a position. Until it has, the two count as one replica,
-/// which answers only if both do and is never the primary. So no step of a move costs a vote.
+/// which answers only if both do and is never the primary. Where that would cost a quorum, a [`Ruling`] frees the old one.
 ///
 /// Switching at once would not be safe: {old, A} and {new, B} have no replica in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Move {
     /// The position that it takes over.
     pub position: Replica,
+}
+
+/// What becomes of one **pass**, in which an incoming replica catches up. The box of each position keeps the first
+/// ruling that it is asked for, and one that two of them have stands. So a pass never gets both.
+///
+/// A box forgets its ruling when it restarts. So that begins a [new pass](Membership::restart).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Ruling {
+    /// The move does not end by this pass. So under any map that names the pass, a step may act as if the incoming
+    /// replica had been [given up](Membership::give_up). To later passes it is like a step from before the move.
+    Veto,
+    /// The mender may end the move by this pass.
+    Consent,
+}
+
+impl Ruling {
+    /// Whether a ruling stands that the boxes of `replicas` have given.
+    pub fn stands_on(replicas: ReplicaSet) -> bool {
+        replicas.without(Replica::Incoming).len() >= 2
+    }
 }
 
 /// The replicas of one partition.
@@ -81,6 +101,11 @@ impl Membership {
         self.moving
     }
 
+    /// The generation in which the incoming replica began its present pass.
+    pub fn pass(&self) -> Option<Generation> {
+        if let Status::CatchingUp { since } = self.status[Replica::Incoming] { Some(since) } else { None }
+    }
+
     /// The replicas that exist.
     #[inline]
     pub fn members(&self) -> ReplicaSet {
@@ -127,10 +152,23 @@ impl Membership {
         (survivor + (1 << 32)).max((self.salvaged_at_ms << 10) + (u64::from(self.salvages) << 40))
     }
 
-    /// Lets a replica back in after its box has restarted.
+    /// Lets a replica back in after its box has restarted. That box may have forgotten a veto.
     pub fn restart(&mut self, replica: Replica) {
         assert!(self.members().contains(replica), "a lost replica comes back only through a move");
         self.let_in(replica);
+        self.begin_pass();
+    }
+
+    /// Has the incoming replica catch up once more, after a veto. It keeps what it has.
+    pub fn repeat_pass(&mut self) {
+        self.begin_generation();
+        self.begin_pass();
+    }
+
+    fn begin_pass(&mut self) {
+        if self.moving.is_some() {
+            self.status[Replica::Incoming] = Status::CatchingUp { since: self.generation };
+        }
     }
 
     /// Starts to build a replica that will take over `position`.

@@ -21,7 +21,7 @@ use crate::membership::{Membership, Status};
 use crate::rank::{Generation, Rank};
 use crate::replica::{Replica, ReplicaSet};
 
-/// Proof that no step from before a replica was let in can commit anything unseen: a quorum is fenced.
+/// Proof that no step from before a replica was let in can commit anything unseen: it and a quorum are fenced.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Fenced {
     target: Replica,
@@ -32,7 +32,9 @@ impl Fenced {
     /// `None` if `target` is not catching up, or the map does not show enough fences yet.
     pub fn shown_by(membership: &Membership, target: Replica) -> Option<Fenced> {
         let Status::CatchingUp { since } = membership.status(target) else { return None };
-        Group::new(membership, 0).is_quorum(membership.fenced_at(since)).then_some(Fenced { target, since })
+        let fenced = membership.fenced_at(since);
+        (fenced.contains(target) && Group::new(membership, 0).is_quorum(fenced))
+            .then_some(Fenced { target, since })
     }
 
     /// False once the target has restarted again, has been given up, or has been activated.

@@ -127,8 +127,10 @@ impl Step {
     ) -> Step {
         let era = node.era();
         let partition = era.map.partition(bucket.partition);
+        let group = era.group(bucket);
         let route = |replica| {
-            let site = partition.site(replica).filter(|_| !left_out.contains(replica))?;
+            let site =
+                partition.site(replica).filter(|_| group.members().minus(left_out).contains(replica))?;
             let lease = era.lease(site.box_id)?;
             Some(Route { lease: lease.clone(), address: lease.plan.slot(site.array, bucket.index) })
         };
@@ -146,7 +148,7 @@ impl Step {
             given_up: Cell::default(),
             has_inherited: Cell::new(false),
             has_met_twin: Cell::new(false),
-            heard: RefCell::new(Heard::new(era.group(bucket))),
+            heard: RefCell::new(Heard::new(group)),
             sights: RefCell::default(),
             era,
         }

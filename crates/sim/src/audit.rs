@@ -10,6 +10,7 @@ mod ledger;
 mod lineage;
 mod quarantine;
 mod rejoins;
+mod vetoes;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,6 +27,7 @@ pub use self::labels::LabelAudit;
 pub use self::ledger::Ledger;
 pub use self::quarantine::QuarantineAudit;
 pub use self::rejoins::RejoinAudit;
+use self::vetoes::Vetoes;
 use crate::anatomy::{Anatomy, Chances, MapFacts, Place, ReplicaFacts, span};
 use crate::machine::{Access, ModelBox, Observer, World};
 
@@ -60,9 +62,11 @@ pub struct Auditor {
     /// By box: the map that it showed when its epoch last rose. Servers look for a new map only then.
     pub announced: RefCell<BTreeMap<String, u64>>,
     /// The newest map that a server may be using. That can be one which is staged, and not yet shown.
+    /// It leaves out a move that has been vetoed.
     newest: RefCell<Option<Rc<Map>>>,
     chances: Chances,
     boards: Boards,
+    vetoes: Vetoes,
     pub hearing: Hearing,
     /// By boot id: the meta that last took that box.
     metas: RefCell<BTreeMap<u64, String>>,
@@ -89,6 +93,7 @@ impl Auditor {
             newest: RefCell::default(),
             chances: Chances::default(),
             boards: Boards::default(),
+            vetoes: Vetoes::default(),
             hearing: Hearing::default(),
             metas: RefCell::default(),
         }
@@ -128,7 +133,7 @@ impl Auditor {
     fn stages(&self, map: Map) -> Result<(), String> {
         self.is_on_a_majority(&map)?;
         if self.newest_map().is_none_or(|newest| newest.version < map.version) {
-            self.newest.replace(Some(Rc::new(map)));
+            self.newest.replace(Some(Rc::new(self.vetoes.applied_to(map))));
         }
         Ok(())
     }
@@ -156,7 +161,9 @@ impl Auditor {
         let (_, version) = map.ballot();
         let mut shown = self.shown.borrow_mut();
         let before = shown.range(..version).next_back();
-        if let Some(flaw) = map.flaw().or_else(|| map.flaw_after(before?.1)) {
+        if let Some(flaw) =
+            map.flaw().or_else(|| map.flaw_after(before?.1)).or_else(|| self.vetoes.flaw(&map, before?.1))
+        {
             return Err(format!("shows map {version}, which {flaw}"));
         }
         let same = *shown.entry(version).or_insert_with(|| map.clone()) == map;
@@ -290,6 +297,10 @@ impl Observer for Auditor {
         let excused = by_server && self.chances.excuses(access, anatomy);
         let place = anatomy.place_meant_by(access);
         self.boards.note(access, place, self.world.now());
+        if place == Place::WorkBoard && self.vetoes.note(access, anatomy) {
+            self.newest
+                .replace(self.newest_map().map(|map| Rc::new(self.vetoes.applied_to(Map::clone(&map)))));
+        }
         self.hearing.note(access, self.world.now());
         if length == 0
             || (!matches!(place, Place::Shown | Place::StagedMap | Place::Epoch)

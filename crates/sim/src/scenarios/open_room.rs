@@ -1,4 +1,4 @@
-//! Calls that are still refused for want of room or amid a move. The README has each among its known issues.
+//! Calls that are still refused for want of room. The README has each among its known issues.
 
 use super::room::{adjust, crowd_on, delete_all, fill};
 use super::*;
@@ -59,28 +59,5 @@ fn a_crowd_that_has_no_time_to_take_turns_is_served() {
     crowd_on(1, async |_, server, number| {
         let outcome = server.with_timeout(ms(100)).put(format!("cart{number}"), "x").await;
         require(outcome.is_ok(), "the turns at the segments outlast the timeout")
-    });
-}
-
-/// The mender and the new box are lost as a move begins, and so is a box that stays.
-#[test]
-#[should_panic(expected = "a new replica has cost the old one its vote")]
-fn a_moving_key_is_served_by_its_two_sound_replicas() {
-    let adjust = |recipe: &mut Recipe| make_roomy(recipe, 4, 1);
-    play_on_seeds(1, adjust, async |pool, caller| {
-        assert_eq!(caller.server.put("key", "x").await, Ok(()));
-        let [leaving, dying] = [Replica::A, Replica::B].map(|it| box_of(pool, Bucket::default(), it));
-        let incoming = &pool.network.boxes[idle_box(&caller.server.node().map())?];
-        leave_request(&leaving, &Wish::Drain { address: leaving.address.clone() });
-        upon(pool, |pool, access, _| {
-            let is_moving =
-                |model| pool.map_on(model).is_some_and(|it| it.partitions[0].membership.moving().is_some());
-            let is_shown = raises_epoch(access) && pool.network.boxes.iter().all(|model| is_moving(model));
-            is_shown.then(|| access.sender.pause_until(pool.world.now() + ms(60_000))).is_some()
-        })
-        .await?;
-        pool.world.sleep(ms(300)).await;
-        [incoming, &dying].into_iter().for_each(|model| model.lose_power(&pool.world));
-        require(caller.server.get("key").await.is_ok(), "a new replica has cost the old one its vote")
     });
 }

@@ -1,0 +1,169 @@
+//! A move must not cost the old replica its vote, also while no mender runs.
+
+use layout::{Array, RulingWord, TaskState, WorkBoard};
+use protocol::Ruling;
+
+use super::*;
+
+/// The boxes of a move that has got stuck, for its mender sleeps.
+struct Scene {
+    leaving: Rc<ModelBox>,
+    incoming: Rc<ModelBox>,
+    staying: [Rc<ModelBox>; 2],
+}
+
+fn adjust(recipe: &mut Recipe) {
+    make_roomy(recipe, 4, 1);
+}
+
+fn is_moving(pool: &Pool, model: &ModelBox) -> bool {
+    pool.map_on(model).is_some_and(|map| map.partitions[0].membership.moving().is_some())
+}
+
+/// Drains replica A's box. The mender falls asleep for `nap` at the first of its verbs in that move which is `fatal`.
+async fn stall_move(
+    pool: &Rc<Pool>,
+    caller: &Caller,
+    nap: std::time::Duration,
+    fatal: impl Fn(&Pool, &Access, &Scene) -> bool + 'static,
+) -> Result<Rc<Scene>, String> {
+    assert_eq!(caller.server.put("key", "old").await, Ok(()));
+    let [leaving, staying @ ..] = Replica::POSITIONS.map(|it| box_of(pool, Bucket::default(), it));
+    let incoming = pool.network.boxes[idle_box(&caller.server.node().map())?].clone();
+    leave_request(&leaving, &Wish::Drain { address: leaving.address.clone() });
+    let scene = Rc::new(Scene { leaving, incoming, staying });
+    let watched = scene.clone();
+    upon(pool, move |pool, access, _| {
+        let is_due = access.sender.name.starts_with("mender")
+            && pool.network.boxes.iter().all(|model| is_moving(pool, model))
+            && fatal(pool, access, &watched);
+        is_due.then(|| access.sender.pause_until(pool.world.now() + nap)).is_some()
+    })
+    .await?;
+    pool.world.sleep(ms(300)).await;
+    Ok(scene)
+}
+
+/// Whether a verb marks the incoming replica's last range as finished.
+fn ends_pass(pool: &Pool, access: &Access, scene: &Scene) -> bool {
+    let is_on_board = pool.anatomy(access.target).place(access.verb.span().0) == Place::WorkBoard;
+    let finishes = matches!(access.verb, Verb::Cas { new, .. } if new >> 61 == TaskState::Finished as u64);
+    let (bucket, _) = pool.plan.geometry.locate(b"key");
+    let has_key = header_on(pool, &scene.incoming, bucket).is_some_and(|it| !it.state.entries.is_empty());
+    is_on_board && finishes && has_key
+}
+
+async fn holds(caller: &Caller, value: &str) -> Result<(), String> {
+    let found = caller.server.get("key").await.map(|item| item.map(|it| it.value));
+    require(found == Ok(Some(value.to_string().into())), &format!("the get of {value} ends as {found:?}"))
+}
+
+/// The mender and the new box are lost as a move begins, and so is a box that stays.
+#[test]
+fn a_moving_key_is_served_by_its_two_sound_replicas() {
+    for dying in 0..2 {
+        play_on_seeds(4, adjust, async move |pool, caller| {
+            let scene = stall_move(pool, &caller, ms(60_000), |_, access, _| raises_epoch(access)).await?;
+            [&scene.incoming, &scene.staying[dying]].iter().for_each(|model| model.lose_power(&pool.world));
+            require(caller.server.get("key").await.is_ok(), "a new replica has cost the old one its vote")?;
+            require(caller.server.put("key", "new").await.is_ok(), "the old replica takes no write")?;
+            let (_, other) = super::transactions::another_server(pool).await?;
+            holds(&other, "new").await
+        });
+    }
+}
+
+/// The new replica has the key already, and then misses a write, as does a box that stays. Those two are a quorum
+/// once the move has ended. With `restarts`, both boxes that have given the veto forget it.
+fn misses_a_write(restarts: bool) {
+    play_on_seeds(8, adjust, async move |pool, caller| {
+        let scene = stall_move(pool, &caller, ms(4000), ends_pass).await?;
+        let (node, writer) = super::transactions::another_server(pool).await?;
+        let [lagging, witness] = &scene.staying;
+        for model in [&scene.incoming, lagging] {
+            pool.network.cut(
+                Some(node.process.clone()),
+                Some(model.process()),
+                pool.world.now() + ms(60_000),
+            );
+        }
+        let put =
+            async || writer.server.put("key", "new").await.map_err(|it| format!("the put ends as {it:?}"));
+        pool.eventually(ms(3000), put).await?;
+        pool.kill(&node);
+        for model in [&scene.leaving, witness].into_iter().filter(|_| restarts) {
+            model.lose_power(&pool.world);
+            model.boot(&pool.world);
+        }
+        let (bucket, _) = pool.plan.geometry.locate(b"key");
+        let rank_on = |model| header_on(pool, model, bucket).map(|header| header.state.rank);
+        let written = rank_on(witness);
+        require(rank_on(&scene.incoming) < written, "the new replica was to miss the write")?;
+        let incoming = scene.incoming.clone();
+        let has_ended = move |pool: &Pool| Rc::ptr_eq(&box_of(pool, bucket, Replica::A), &incoming);
+        pool.eventually(ms(20_000), async || require(has_ended(pool), "the move does not end")).await?;
+        require(rank_on(&scene.incoming) >= written, "the move has ended without a write")?;
+        holds(&caller, "new").await
+    });
+}
+
+#[test]
+fn a_vetoed_move_ends_after_another_pass() {
+    misses_a_write(false);
+}
+
+#[test]
+fn a_veto_outlives_the_boxes_that_gave_it() {
+    misses_a_write(true);
+}
+
+/// The mender falls asleep with the consent of all three boxes, before it has written the map that ends the move.
+async fn stall_end(pool: &Rc<Pool>, caller: &Caller) -> Result<Rc<Scene>, String> {
+    let consents = |pool: &Pool, model: &Rc<ModelBox>| {
+        let (geometry, partition) = (&pool.plan.geometry, Bucket::default().partition);
+        let board = WorkBoard::of(model.greeting(), geometry);
+        let ruling =
+            |array| RulingWord::from_word(model.word(board.ruling(Array(array))), geometry, partition);
+        (0..geometry.arrays).filter_map(ruling).any(|word| word.ruling == Ruling::Consent)
+    };
+    let is_second = move |pool: &Pool, access: &Access, _: &Scene| {
+        let board = WorkBoard::of(access.target.greeting(), &pool.plan.geometry);
+        let is_ruling =
+            (0..pool.plan.geometry.arrays).any(|it| board.ruling(Array(it)) == access.verb.span().0);
+        is_ruling && pool.network.boxes.iter().any(|model| consents(pool, model))
+    };
+    stall_move(pool, caller, ms(4000), is_second).await
+}
+
+/// The audit finds a put that is acknowledged without the new replica, if the move then ends.
+#[test]
+fn no_veto_follows_a_consent() {
+    play_on_seeds(8, adjust, async |pool, caller| {
+        let scene = stall_end(pool, &caller).await?;
+        let (node, writer) = super::transactions::another_server(pool).await?;
+        for model in [&scene.incoming, &scene.staying[0]] {
+            pool.network.cut(
+                Some(node.process.clone()),
+                Some(model.process()),
+                pool.world.now() + ms(60_000),
+            );
+        }
+        for _ in 0..3 {
+            require(writer.server.put("key", "new").await.is_err(), "a put does without the new replica")?;
+        }
+        pool.eventually(ms(20_000), async || require(!is_moving(pool, &scene.incoming), "the move goes on"))
+            .await?;
+        holds(&caller, "old").await
+    });
+}
+
+/// See "Known issues" in the README.
+#[test]
+#[should_panic(expected = "a move that is about to end needs both its replicas")]
+fn a_key_is_served_by_two_sound_replicas_in_the_last_moment_of_a_move() {
+    play_on_seeds(1, adjust, async |pool, caller| {
+        let scene = stall_end(pool, &caller).await?;
+        [&scene.incoming, &scene.staying[0]].iter().for_each(|model| model.lose_power(&pool.world));
+        require(caller.server.get("key").await.is_ok(), "a move that is about to end needs both its replicas")
+    });
+}
