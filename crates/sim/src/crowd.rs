@@ -11,12 +11,14 @@ use client::{Condition, Error, Expiry, Server, Stats};
 use futures::future::join_all;
 use layout::Geometry;
 
-use crate::machine::{Weather, World};
+use crate::machine::{Clock, Process, Weather, World};
 use crate::pool::Pool;
 use crate::recipe::{Recipe, ms};
 use crate::run::run;
 
 const CALLS_AFTERWARDS: usize = 50;
+/// About what Linux gives a thread while others wait for its core.
+const SLICE: Duration = Duration::from_millis(3);
 
 /// What a caller does next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
@@ -69,6 +71,9 @@ pub struct Crowd {
     /// One frame in this many is up to ten round trips late, as when a thread loses its core.
     #[arg(long, default_value_t = 0)]
     pub late_one_in: usize,
+    /// The machine is short of cores: each box and each server runs for a slice, and then waits for up to this long.
+    #[arg(long, default_value_t = 0)]
+    pub starved_ms: usize,
     #[arg(long, default_value_t = 3)]
     pub boxes: usize,
     /// How long calls are begun for, in round trips.
@@ -164,13 +169,15 @@ impl Crowd {
         pool.init().await?;
         let calm = Weather { delay: round_trip * 4 / 5, ..Weather::CALM };
         pool.network.set_weather(Weather { late_one_in: self.late_one_in, lag: round_trip * 10, ..calm });
-        let connect = async |_| {
+        let new_process = |_| Process::new("operator", Clock::TRUE);
+        let mut processes = Vec::from_iter((0..self.servers + self.loners.len()).map(new_process));
+        let connect = async |process| {
             let server =
-                Server::connect(pool.operator(), &pool.addresses(), pool.recipe.client.clone()).await;
+                Server::connect(pool.network.host(process), &pool.addresses(), pool.recipe.client.clone())
+                    .await;
             server.map_err(|error| error.to_string())
         };
-        let servers =
-            futures::future::try_join_all((0..self.servers + self.loners.len()).map(connect)).await?;
+        let servers = futures::future::try_join_all(processes.iter().map(connect)).await?;
         world.sleep(ms(50)).await;
 
         let end = world.now() + round_trip * self.round_trips;
@@ -191,7 +198,16 @@ impl Crowd {
         };
         let (many, loners) = servers.split_at(self.servers);
         let many = many.iter().flat_map(|server| std::iter::repeat_n((server, &self.acts[..]), self.depth));
-        join_all(many.chain(loners.iter().zip(self.loners.chunks(1))).map(keep_calling)).await;
+        let calls = join_all(many.chain(loners.iter().zip(self.loners.chunks(1))).map(keep_calling));
+        let starve = async |process: &Rc<Process>| {
+            while self.starved_ms > 0 && world.now() < end {
+                let wait = world.dice.up_to(ms(self.starved_ms));
+                process.pause_until(world.now() + wait);
+                world.sleep(wait + SLICE).await;
+            }
+        };
+        processes.extend(pool.network.boxes.iter().map(|model| model.process()));
+        futures::join!(calls, join_all(processes.iter().map(starve)));
         servers.iter().for_each(|server| fortunes.borrow_mut().stats += server.stats());
         for _ in 0..CALLS_AFTERWARDS {
             let (waited, _) = call(world, &servers[0], self.acts[0], 0).await;
