@@ -14,6 +14,7 @@ const VETO: Budget = Budget { vetoes: 1, ..MOVE };
 
 /// Two primaries in each generation, and steps that decide as soon as they have heard.
 const NARROW: Config = Config { views: 1, stale: Stale::Nothing, ..BASE };
+const ONE_WRITE: Config = Config { writes: 1, writers: 1, ..NARROW };
 const DAMAGE: Config = Config { flaky: Flaky::AnyOne, remains: ANY_REMAINS, ..NARROW };
 /// Every replica may have a flipped bit, at any time.
 const FLIPS: Config = Config { flaky: Flaky::All, remains: &[Left::AllButOneBit, Left::Exactly], ..NARROW };
@@ -99,15 +100,8 @@ pub const SMALL: &[Config] = &[
         ..NARROW
     },
     Config { name: "move", budget: MOVE, views: 2, must_reach: &[MoveEnds], ..NARROW },
-    Config {
-        name: "veto",
-        writes: 1,
-        budget: VETO,
-        views: 2,
-        must_reach: &[PassRepeats, MoveEnds],
-        ..NARROW
-    },
-    Config { name: "veto-restart", writes: 1, budget: Budget { restarts: 1, ..VETO }, ..NARROW },
+    Config { name: "veto", budget: VETO, must_reach: &[PassRepeats, MoveEnds], ..ONE_WRITE },
+    Config { name: "veto-restart", budget: Budget { restarts: 1, ..VETO }, views: 0, ..ONE_WRITE },
     Config { name: "move-give-up", budget: Budget { give_ups: 1, ..MOVE }, ..NARROW },
     Config { name: "move-damage", writes: 1, budget: MOVE, must_reach: &[CatchUpWaits], ..DAMAGE },
     Config { name: "rebuild-damage", writes: 1, budget: Budget { give_ups: 2, ..MOVE }, ..DAMAGE_AND_STAMPS },
@@ -155,10 +149,8 @@ pub const LARGE: &[Config] = &[
     Config { name: "move-large", budget: MOVE, ..BASE },
     Config { name: "move-damage-large", budget: MOVE, ..DAMAGE },
     Config { name: "move-old-disk-large", budget: Budget { old_disks: 1, ..MOVE }, ..NARROW },
-    Config { name: "veto-large", budget: VETO, views: 2, ..NARROW },
-    Config { name: "veto-damage", writes: 1, budget: VETO, ..DAMAGE },
-    Config { name: "veto-old-disk", writes: 1, budget: Budget { old_disks: 1, ..VETO }, ..NARROW },
-    Config { name: "two-vetoes", writes: 1, budget: Budget { vetoes: 2, give_ups: 1, ..MOVE }, ..NARROW },
+    Config { name: "veto-views", writes: 1, budget: VETO, views: 2, ..NARROW },
+    Config { name: "veto-two-writes", budget: VETO, writes: 2, ..ONE_WRITE },
     Config { name: "two-moves", writes: 1, budget: Budget { moves: 2, give_ups: 1, ..NO_FAULTS }, ..NARROW },
 ];
 
@@ -182,6 +174,12 @@ pub const HUGE: &[Config] = &[
         name: "walk-no-damage",
         flaky: Flaky::None,
         budget: Budget { power_losses: 1, ..MANY_FAULTS },
+        ..LONG
+    },
+    Config {
+        name: "walk-vetoes",
+        flaky: Flaky::None,
+        budget: Budget { restarts: 1, vetoes: 3, ..MOVE },
         ..LONG
     },
     Config { name: "walk-damage", budget: SOME_FAULTS, ..LONG },

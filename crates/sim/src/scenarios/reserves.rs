@@ -150,8 +150,9 @@ fn many_servers_share_the_reserves() {
 
 /// The mender dies as a move begins, and so do meta and another box. The old and the incoming replica count as one, so
 /// some gets must first copy their buckets to the incoming one, whose box has nothing left but the last reserve.
+/// Then they veto the move.
 #[test]
-fn gets_beside_a_stalled_move_are_refused_only_once_the_last_reserve_is_gone() {
+fn gets_beside_a_stalled_move_go_on_when_the_last_reserve_is_gone() {
     const VALUE_BYTES: usize = 900;
     play_on_seeds(
         2,
@@ -177,27 +178,11 @@ fn gets_beside_a_stalled_move_are_refused_only_once_the_last_reserve_is_gone() {
             dying.lose_power(&pool.world);
             hog(pool, &caller, incoming, |tier| tier == Tier::Settle);
 
-            let mut refused = Vec::new();
             for key in &keys {
-                if caller.server.get(key).await.is_err() {
-                    refused.push(key);
-                    pool.world.sleep(ms(300)).await;
-                    let (bucket, _) = pool.plan.geometry.locate(key.as_bytes());
-                    let entries = header_on(pool, &leaving, bucket).map_or(0, |it| it.state.entries.len());
-                    let needed_bytes = entries as u64 * layout::room_for(VALUE_BYTES + 100);
-                    let room_bytes = pool.anatomy(incoming).room_bytes(Tier::Settle);
-                    require(room_bytes < needed_bytes, "a get is refused beside room for its copy")?;
-                }
+                require(caller.server.get(key).await.is_ok(), "a get is refused beside two sound replicas")?;
             }
-            require(!refused.is_empty(), "the reserve was to run out")?;
-            pool.start(Role::Meta);
-            pool.anatomy(incoming).revoke_servers();
-            for key in refused {
-                let is_served =
-                    async || require(caller.server.get(key).await.is_ok(), "a get is refused beside meta");
-                pool.eventually(ms(3000), is_served).await?;
-            }
-            Ok(())
+            let group = caller.server.node().era().group(Bucket::default());
+            require(!group.members().contains(Replica::Incoming), "the reserve was to run out")
         },
     );
 }
