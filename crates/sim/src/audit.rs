@@ -66,7 +66,7 @@ pub struct Auditor {
     newest: RefCell<Option<Rc<Map>>>,
     chances: Chances,
     boards: Boards,
-    vetoes: Vetoes,
+    pub vetoes: Vetoes,
     pub hearing: Hearing,
     /// By boot id: the meta that last took that box.
     metas: RefCell<BTreeMap<u64, String>>,

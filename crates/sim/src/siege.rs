@@ -195,7 +195,7 @@ fn is_owed(pool: &Pool, key: Key, third: &ModelBox, has_mender: bool, lets_boxes
         shown.range(..=version).any(|(_, map)| map.replicas(bucket.partition).any(is_it))
     };
     maps.all(|map| {
-        // The two ends of a move are one replica, which is out with either of them until a mender abandons the move.
+        // The two ends of a move that is about to end are one replica. It is out with either, until a mender abandons the move.
         let others_are_open =
             map.addresses().all(|address| address == third.address || is_open(pool, address));
         let abandons_moves = lets_boxes_in || (has_mender && others_are_open);
@@ -204,7 +204,8 @@ fn is_owed(pool: &Pool, key: Key, third: &ModelBox, has_mender: bool, lets_boxes
             let holds_up = |end: ReplicaFacts| {
                 end.is_incoming && (end.address == third.address || !is_open(pool, end.address))
             };
-            replica.address == third.address || (!abandons_moves && ends.any(holds_up))
+            let is_ending = pool.auditor.vetoes.has_consent(map, bucket.partition);
+            replica.address == third.address || (is_ending && !abandons_moves && ends.any(holds_up))
         };
         let sound = map.replicas(bucket.partition).filter(|it| !it.is_incoming && !is_out(it));
         // A box without which others were believed must be compared by a mender.

@@ -10,12 +10,15 @@ use protocol::{Generation, Replica, Ruling};
 use crate::anatomy::Anatomy;
 use crate::machine::Access;
 
-/// The boxes that have vetoed each pass.
 #[derive(Default)]
-pub struct Vetoes(RefCell<BTreeMap<(PartitionId, Generation), BTreeSet<String>>>);
+pub struct Vetoes {
+    /// The boxes that have vetoed each pass.
+    vetoes: RefCell<BTreeMap<(PartitionId, Generation), BTreeSet<String>>>,
+    consents: RefCell<BTreeSet<(PartitionId, Generation)>>,
+}
 
 impl Vetoes {
-    /// Returns whether the verb sets a veto.
+    /// Returns whether the verb sets a ruling.
     pub fn note(&self, &Access { target, verb, .. }: &Access, anatomy: Anatomy) -> bool {
         let Verb::Cas { address, expected, new, .. } = verb else { return false };
         let geometry = &anatomy.plan.geometry;
@@ -23,19 +26,22 @@ impl Vetoes {
         let array = (0..geometry.arrays).map(Array).find(|&array| board.ruling(array) == address);
         let Some(owner) = array.and_then(|array| anatomy.owner(array)) else { return false };
         let word = RulingWord::from_word(new, geometry, owner.partition);
-        let veto = word.filter(|word| word.ruling == Ruling::Veto && target.word(address) == expected);
-        veto.is_some_and(|veto| {
-            self.0
-                .borrow_mut()
-                .entry((owner.partition, veto.pass))
-                .or_default()
-                .insert(target.address.clone())
-        })
+        let Some(word) = word.filter(|_| target.word(address) == expected) else { return false };
+        let pass = (owner.partition, word.pass);
+        match word.ruling {
+            Ruling::Veto => self.vetoes.borrow_mut().entry(pass).or_default().insert(target.address.clone()),
+            Ruling::Consent => self.consents.borrow_mut().insert(pass),
+        }
     }
 
     fn is_vetoed(&self, map: &Map, id: PartitionId) -> bool {
         let pass = map.partition(id).membership.pass();
-        pass.is_some_and(|pass| self.0.borrow().get(&(id, pass)).is_some_and(|boxes| boxes.len() >= 2))
+        pass.is_some_and(|pass| self.vetoes.borrow().get(&(id, pass)).is_some_and(|boxes| boxes.len() >= 2))
+    }
+
+    /// Whether a mender has begun to end a partition's move, so that a veto may come too late.
+    pub fn has_consent(&self, map: &Map, id: PartitionId) -> bool {
+        map.partition(id).membership.pass().is_some_and(|pass| self.consents.borrow().contains(&(id, pass)))
     }
 
     /// The map as a server may use it.
