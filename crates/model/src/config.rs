@@ -16,6 +16,8 @@ pub struct Budget {
     pub generations: u8,
     pub beliefs: u8,
     pub vetoes: u8,
+    /// Passes that are repeated after a veto.
+    pub passes: u8,
 }
 
 pub const NO_FAULTS: Budget = Budget {
@@ -27,6 +29,7 @@ pub const NO_FAULTS: Budget = Budget {
     generations: 0,
     beliefs: 0,
     vetoes: 0,
+    passes: 0,
 };
 
 /// Which replicas may be found damaged, at any time and any number of times.

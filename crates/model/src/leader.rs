@@ -88,7 +88,7 @@ pub fn changes(world: &World, config: &Config, offer: &mut impl FnMut(Change)) {
             offer(Change::Veto(index));
         }
     }
-    if membership.pass().is_some() && map.ruling == Some(Ruling::Veto) {
+    if budget.passes > 0 && membership.pass().is_some() && map.ruling == Some(Ruling::Veto) {
         offer(Change::RepeatPass);
     }
     if budget.generations > 0 {
@@ -167,6 +167,7 @@ pub fn apply(world: &mut World, change: Change, config: &Config, coverage: &Cove
             return world.maps.insert(index, own);
         }
         Change::RepeatPass => {
+            world.budget.passes -= 1;
             coverage.note(Branch::PassRepeats);
             map.membership.repeat_pass();
         }

@@ -10,7 +10,7 @@ const TRUE_REMAINS: &[Left] = &[Left::TrueTrace, Left::Exactly];
 
 const OLD_DISK: Budget = Budget { old_disks: 1, ..NO_FAULTS };
 const MOVE: Budget = Budget { moves: 1, ..NO_FAULTS };
-const VETO: Budget = Budget { vetoes: 1, ..MOVE };
+const VETO: Budget = Budget { vetoes: 1, passes: 1, ..MOVE };
 
 /// Two primaries in each generation, and steps that decide as soon as they have heard.
 const NARROW: Config = Config { views: 1, stale: Stale::Nothing, ..BASE };
@@ -101,7 +101,7 @@ pub const SMALL: &[Config] = &[
     },
     Config { name: "move", budget: MOVE, views: 2, must_reach: &[MoveEnds], ..NARROW },
     Config { name: "veto", budget: VETO, must_reach: &[PassRepeats, MoveEnds], ..ONE_WRITE },
-    Config { name: "veto-restart", budget: Budget { restarts: 1, ..VETO }, views: 0, ..ONE_WRITE },
+    Config { name: "veto-restart", budget: Budget { restarts: 1, passes: 0, ..VETO }, views: 0, ..ONE_WRITE },
     Config { name: "move-give-up", budget: Budget { give_ups: 1, ..MOVE }, ..NARROW },
     Config { name: "move-damage", writes: 1, budget: MOVE, must_reach: &[CatchUpWaits], ..DAMAGE },
     Config { name: "rebuild-damage", writes: 1, budget: Budget { give_ups: 2, ..MOVE }, ..DAMAGE_AND_STAMPS },
@@ -163,6 +163,7 @@ const MANY_FAULTS: Budget = Budget {
     generations: 1,
     beliefs: 1,
     vetoes: 2,
+    passes: 2,
 };
 const SOME_FAULTS: Budget = Budget { restarts: 1, old_disks: 2, give_ups: 1, moves: 2, ..NO_FAULTS };
 const LONG: Config =
@@ -179,7 +180,7 @@ pub const HUGE: &[Config] = &[
     Config {
         name: "walk-vetoes",
         flaky: Flaky::None,
-        budget: Budget { restarts: 1, vetoes: 3, ..MOVE },
+        budget: Budget { restarts: 1, vetoes: 3, passes: 3, ..MOVE },
         ..LONG
     },
     Config { name: "walk-damage", budget: SOME_FAULTS, ..LONG },
