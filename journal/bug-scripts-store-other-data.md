@@ -39,10 +39,26 @@ rounds in another way. So `numbers.rs` has it once more.
 
 **What differs and does no harm.** A reply that is nested more than 64 deep has an error at that depth. `pairs` takes keys of 32 bytes or more in another order; Redis 7.0 and Valkey differ in that too.
 
-## Open
+## The words of an error that is caught
 
-A script that catches an error of a library gets other words than in Redis, and may store them. Test, expected to fail: `an_error_of_a_library_is_stored_in_the_words_of_redis`.
+**How it showed.** A script that caught an error of a library, and stored its text, stored other words than in Redis.
 
-- Redis's text has the script's line and the name by which it called the function. Ours are written or wrapped in Lua, so that the clock covers them, and a tail call to Lua leaves no trace of either.
-- To end the script would break `pcall(cjson.decode, redis.call('GET', key))` on an absent key, which is common and never looks at the text.
-- Not tried: to send such a script to the slow lane, and give that Redis's own libraries in C.
+**Cause.** Redis's text has the script's line, and the name by which it called the function. Ours are written or wrapped in Lua, so that the clock covers them, and a tail call to Lua leaves no trace of either.
+
+**Fix.** Such a function is called through a frame in C (`lua/frames.rs`), which raises its errors again by Lua's own `luaL_argerror` and `luaL_error`. The libraries check their arguments in Redis's order and words.
+On a serving thread only `cjson`, `cmsgpack`, `error` and `setmetatable` have such frames, and an error of any other sends the script to the slow lane. What still cannot have Redis's words ends the script:
+a level of `error` that reaches through `pcall` or a library, a handler of `xpcall` that fails, an insert into a library's table, and an unknown option of `EXPIRE` that is long or not printable.
+
+**Tests.** `an_error_of_a_library_is_stored_in_the_words_of_redis`; `errors_of_libraries_are_stored_in_the_words_of_valkey`, with some 37,000 calls; the last part of `same_as_redis.txt`.
+
+**Cost.** The gateway's only `unsafe` code, about 20 lines. One more protected call for each call of those functions. An error of `bit` or `math.random` now takes the slow lane.
+
+**Not taken.** To end the script would break `pcall(cjson.decode, redis.call('GET', key))` on an absent key, which is common and never looks at the text. A safe function of `mlua` cannot raise a plain text.
+
+**Found beside it,** by the comparison from outside:
+
+- `MULTI` queued a subcommand that is unknown or has too few words, and `EXEC` applied the rest. Redis applies nothing. Test: `a_transaction_with_a_bad_subcommand_applies_as_much_as_in_valkey`.
+- `HSCAN` of an absent key complained of its options, which a script could catch. A command's error lacked the field `ignore_error_stats_update`.
+- A number beyond 64 bits that a script returned was not the one that x86-64 makes of it, and a status or an error that is not UTF-8 lost bytes.
+
+Where Redis 7 and Valkey differ from each other, we follow one of them: in the words of `redis.*`'s own errors, and in whether `GETEX` looks first at its key or at its time. The error that *ends* a script does not name its line.

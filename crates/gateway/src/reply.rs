@@ -36,6 +36,7 @@ pub enum Reply {
     Pairs(Vec<Reply>),
     Set(Vec<Reply>),
     /// A script's double, big number or verbatim string, with its marker in RESP3. In RESP2 it is a bulk string.
+    /// Also its status or error, if that is not UTF-8.
     Marked(u8, Bytes),
     /// Never sent. A script has been undone because it was too slow, and must run again in the slow lane.
     Deferred,
@@ -126,7 +127,7 @@ impl Reply {
             }
             // It begins with its format and a colon.
             Reply::Marked(b'=', text) => put_bulk(out, &text[4..]),
-            Reply::Marked(marker, text) if resp3 => put_line(out, &[*marker], text),
+            Reply::Marked(marker, text) if resp3 || b"+-".contains(marker) => put_line(out, &[*marker], text),
             Reply::Marked(_, text) => put_bulk(out, text),
             Reply::Set(items) => {
                 put_number(out, if resp3 { b"~" } else { b"*" }, items.len());

@@ -84,6 +84,15 @@ pub fn set_deadline(draft: &mut Draft, key: &[u8], deadline_ms: Option<u64>) {
     }
 }
 
+const UNSUPPORTED: &str = "ERR Unsupported option ";
+
+/// Whether this is an error that may quote a word in another way than Redis. A script must not catch it, and store that.
+pub fn misquotes(reply: &Reply) -> bool {
+    let Reply::Error(text) = reply else { return false };
+    text.strip_prefix(UNSUPPORTED)
+        .is_some_and(|word| word.len() >= 128 || !word.bytes().all(|it| it.is_ascii_graphic()))
+}
+
 pub fn expire(draft: &mut Draft, words: &[Bytes], clock: Clock) -> Answer {
     let [mut if_none, mut if_some, mut if_later, mut if_sooner] = [false; 4];
     for option in &words[3..] {
@@ -92,7 +101,7 @@ pub fn expire(draft: &mut Draft, words: &[Bytes], clock: Clock) -> Answer {
             b"xx" => if_some = true,
             b"gt" => if_later = true,
             b"lt" => if_sooner = true,
-            _ => return Err(Reply::error(format!("ERR Unsupported option {}", quoted(option)))),
+            _ => return Err(Reply::error(format!("{UNSUPPORTED}{}", quoted(option)))),
         }
     }
     let clash = |options| Reply::error(format!("ERR {options} options at the same time are not compatible"));

@@ -191,7 +191,8 @@ pub fn scan(draft: &mut Draft, words: &[Bytes]) -> Answer {
     quoted(&words[2]).parse::<u64>().map_err(|_| Reply::fixed_error("ERR invalid cursor"))?;
     let mut fields = read_all(draft, &words[1])?;
     let mut pattern = None;
-    for option in words[3..].chunks(2) {
+    // Redis does not look at the options for a key that is absent.
+    for option in words[3..].chunks(2).filter(|_| !fields.is_empty()) {
         let [name, operand] = option else { return Err(Reply::SYNTAX) };
         match &lowercase(name)[..] {
             b"count" if integer(operand)? > 0 => {}

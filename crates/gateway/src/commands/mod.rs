@@ -23,6 +23,7 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 
 use self::expiry::Clock;
+pub use self::subcommand::check_subcommand;
 use crate::activity::Label;
 use crate::draft::Draft;
 use crate::glob;
@@ -387,7 +388,7 @@ fn call_from_script(draft: &mut Draft, declared: &[Bytes], words: Vec<Bytes>) ->
         }
         _ => {
             let reply = request.apply(draft);
-            if is_own_limit(&reply) { Err(reply) } else { Ok(reply) }
+            if is_own_limit(&reply) || expiry::misquotes(&reply) { Err(reply) } else { Ok(reply) }
         }
     }
 }

@@ -24,7 +24,7 @@ local function array_length(subject)
     if key > length then length = key < 2^31 and key or -2^31 end
     count = count + 1
   end
-  if length > 10 and length > 2 * count then error("Cannot serialise table: excessively sparse array", 0) end
+  if length > 10 and length > 2 * count then error("Cannot serialise table: excessively sparse array") end
   return length
 end
 
@@ -39,9 +39,9 @@ local function encode(value, depth)
   elseif kind == "number" and -huge < value and value < huge then
     return format("%.14g", value)
   elseif kind ~= "table" then
-    error("Cannot serialise " .. kind .. (kind == "number" and ": must not be NaN or Inf" or ": type not supported"), 0)
+    error("Cannot serialise " .. kind .. (kind == "number" and ": must not be NaN or Inf" or ": type not supported"))
   elseif depth > DEPTH_MAX then
-    error("Cannot serialise, excessive nesting", 0)
+    error("Cannot serialise, excessive nesting (" .. depth .. ")")
   end
 
   value = host.contents(value)
@@ -50,7 +50,7 @@ local function encode(value, depth)
   if #parts > 0 then return "[" .. concat(parts, ",") .. "]" end
   for key, item in pairs(value) do
     if type(key) ~= "string" and type(key) ~= "number" then
-      error("Cannot serialise table: table key must be a number or string", 0)
+      error("Cannot serialise " .. type(key) .. ": table key must be a number or string")
     end
     parts[#parts + 1] = quote(type(key) == "number" and encode(key) or key) .. ":" .. encode(item, depth + 1)
   end
@@ -58,7 +58,7 @@ local function encode(value, depth)
 end
 
 local function only(...)
-  if select("#", ...) ~= 1 then error("bad argument #1 (expected 1 argument)", 3) end
+  if select("#", ...) ~= 1 then host.blame(1, "expected 1 argument") end
   return ...
 end
 
@@ -68,8 +68,8 @@ return {
   null = host.null,
   encode = function(...) return encode(only(...), 1) end,
   decode = function(...)
-    local value, problem = host.decode_json(host.text(only(...)))
-    if problem then error(problem, 2) end
+    local value, problem = host.decode_json(host.text_at(1, only(...)))
+    if problem then error(problem) end
     return value
   end,
 }

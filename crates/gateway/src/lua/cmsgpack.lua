@@ -37,14 +37,15 @@ return {
   _NAME = "cmsgpack",
   _VERSION = "lua-cmsgpack 0.4.0",
   pack = function(...)
-    if select("#", ...) == 0 then error("MessagePack pack needs input.", 2) end
+    if select("#", ...) == 0 then host.blame(0, "MessagePack pack needs input.") end
     local parts, values = {}, { ... }
     for index = 1, select("#", ...) do pack(parts, values[index], 0) end
     return table.concat(parts)
   end,
-  unpack = function(packed)
-    local values, count, problem = host.unpack_all(host.text(packed))
-    if problem then error(problem, 2) end
+  unpack = function(...)
+    local values, count, problem = host.unpack_all(host.text_at(1, ...))
+    -- Lua itself complains of a key, and names no line then.
+    if problem then error(problem, string.find(problem, "^table index") and 0 or 1) end
     return unpack(values, 1, count)
   end,
 }

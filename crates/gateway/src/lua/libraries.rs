@@ -35,7 +35,8 @@ pub fn load(lua: &Lua, host: &Table, input_bytes_max: usize) -> mlua::Result<Tab
         ("cmsgpack", include_str!("cmsgpack.lua")),
         ("math", include_str!("math.lua")),
     ] {
-        libraries.set(name, lua.load(source).set_name(format!("@{name}")).call::<Table>(host)?)?;
+        // By this name `sandbox.lua` knows their errors.
+        libraries.set(name, lua.load(source).set_name("@sandbox").call::<Table>(host)?)?;
     }
     Ok(libraries)
 }

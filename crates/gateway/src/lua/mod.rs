@@ -3,6 +3,7 @@
 //! Each thread has one interpreter, which keeps the scripts that it has compiled. `sandbox.lua` decides what a
 //! script can see and do.
 
+mod frames;
 mod json;
 mod libraries;
 mod numbers;
@@ -97,6 +98,9 @@ impl Interpreter {
         host.set("afford_search", lua.create_function(move |lua, call| afford_search(lua, call, limits))?)?;
         let sha1hex = |_: &Lua, text: LuaString| Ok(Digest::of(&text.as_bytes()).to_string());
         host.set("sha1hex", lua.create_function(sha1hex)?)?;
+        host.set("framed", frames::framer(&lua)?)?;
+        host.set("are_the_scripts", lua.create_function(frames::are_the_scripts)?)?;
+        host.set("is_in_lua", lua.create_function(|_, it: Function| Ok(it.info().what == "Lua"))?)?;
         let libraries = libraries::load(&lua, &host, limits.decoded_bytes)?;
         let (globals, runner, forget) =
             lua.load(include_str!("sandbox.lua")).set_name("@sandbox").call((host, libraries))?;

@@ -1,13 +1,16 @@
 -- Builds the only globals that a script can see. Returns them, a function that runs a script among them, and one that
 -- lets go of its arguments. A run returns what `pcall` does, and then whether the error is one of rule 3.
 --
--- Three rules keep a script in its bounds, and keep it from storing what it would not store in Redis:
+-- Four rules keep a script in its bounds, and keep it from storing what it would not store in Redis:
 --
 -- 1. The gateway looks at the clock at every call of a function, and every few instructions. It cannot interrupt
 --    a function that is written in C. So those that can run for long on little memory are wrapped, and say
 --    beforehand how long at worst. For a search, that is found by a rehearsal (patterns.rs).
 -- 2. A script cannot catch the error that stops it.
 -- 3. Nor can it catch an error that Redis would not have raised. It would go on by a branch that it never takes there.
+-- 4. An error that it catches has Redis's words. A library raises its errors at level 1, so they begin with the name of
+--    this chunk. A frame in C (frames.rs) then puts the script's line in its place. An error that meets no such frame
+--    sends the script to the slow lane, where every library function has one.
 
 local host, libraries = ...
 local error, pcall, rawset, select, tostring, type = error, pcall, rawset, select, tostring, type
@@ -23,15 +26,31 @@ end
 
 -- Arguments, as a function in C takes them.
 
-function host.text(argument)
-  if type(argument) ~= "string" and type(argument) ~= "number" then
-    error("bad argument (string expected, got " .. type(argument) .. ")", 0)
-  end
+function host.blame(position, problem)
+  error("bad argument #" .. position .. " to '?' (" .. problem .. ")")
+end
+
+local function expect(kind, position, ...)
+  host.blame(position, kind .. " expected, got " .. (select("#", ...) < position and "no value" or type((select(position, ...)))))
+end
+
+local function table_at_first(...)
+  if type((...)) ~= "table" then expect("table", 1, ...) end
+  return (...)
+end
+
+function host.text_at(position, ...)
+  local argument = select(position, ...)
+  if type(argument) ~= "string" and type(argument) ~= "number" then expect("string", position, ...) end
   return argument .. ""
 end
 
-function host.integer(argument)
-  local number = tonumber(argument) or error("bad argument (number expected, got " .. type(argument) .. ")", 0)
+function host.number_at(position, ...)
+  return tonumber((select(position, ...))) or expect("number", position, ...)
+end
+
+function host.integer_at(position, ...)
+  local number = host.number_at(position, ...)
   -- What C makes of such a number depends on the machine.
   if not (abs(number) < 2^63) then refuse("a number is too large for an integer") end
   local low_bits = math.modf(number) % 2^32
@@ -42,8 +61,10 @@ end
 
 local frozen = {}
 
+local READONLY = "Attempt to modify a readonly table"
+
 local function refuse_change()
-  error("Attempt to modify a readonly table", 2)
+  error(READONLY, 2)
 end
 
 local function freeze(contents)
@@ -59,7 +80,7 @@ end
 host.contents = contents
 
 local function changeable(subject)
-  if frozen[subject] then refuse_change() end
+  if frozen[subject] then error(READONLY, 0) end
   return subject
 end
 
@@ -100,7 +121,7 @@ function strings.gsub(subject, pattern, replacement, count)
 end
 
 function strings.rep(text, count)
-  afford(host.integer(count))
+  afford(host.integer_at(1, count))
   return rep(text, count)
 end
 
@@ -128,45 +149,50 @@ if host.is_last_resort then
   for name in pairs(strings) do strings[name] = string[name] end
 end
 
-local tables = pick(table, "concat getn maxn")
+local tables = pick(table, "concat getn maxn setn")
 
 -- To move a hole, Lua may rebuild the whole table. So only elements that are there may move. C cuts a position to 32 bits,
 -- so one that is near the length may be far from it afterwards.
-local function afford_move(list, position)
-  position = host.integer(position)
+local function afford_move(...)
+  local list, position = table_at_first(...), host.integer_at(2, ...)
   if host.is_last_resort then return end
   for index = position + 1, #list do
     if rawget(list, index) == nil then host.give_up() end
   end
 end
 
-function tables.insert(list, ...)
-  if select("#", ...) > 1 then afford_move(list, (...)) end
-  return insert(changeable(list), ...)
+function tables.insert(...)
+  if select("#", ...) == 3 then afford_move(...) end
+  if frozen[(...)] then refuse(READONLY) end
+  return insert(...)
 end
 
-function tables.remove(list, position)
-  if position then afford_move(list, position) end
-  return remove(changeable(list), position)
+function tables.remove(...)
+  if select(2, ...) then afford_move(...) end
+  return remove(...)
 end
 
 -- With a comparison in Lua, the clock is looked at meanwhile.
-function tables.sort(list, is_before)
-  if is_before ~= nil and type(is_before) ~= "function" then error("bad argument #2 to 'sort' (function expected)", 2) end
-  return sort(changeable(list), function(one, other)
+function tables.sort(...)
+  local list, is_before = ...
+  if host.is_last_resort or (is_before ~= nil and type(is_before) ~= "function") then return sort(...) end
+  return sort(list, function(one, other)
     if is_before then return is_before(one, other) end
     return one < other
   end)
 end
 
--- Rules 2 and 3.
+-- Rules 2 to 4.
 
 local function is_fatal(problem)
   -- Whatever error the gateway raises is a userdata, which a script cannot make.
   if type(problem) == "userdata" then return problem ~= host.null end
-  if type(problem) ~= "string" or #problem > 200 then return false end
-  -- A wrapper has put its own line into this text, where Redis has the script's.
-  if not host.is_last_resort and find(problem, "^sandbox:%d+: ") then return true end
+  if type(problem) ~= "string" then return false end
+  if find(problem, "^sandbox:%d+: ") then
+    if not host.is_last_resort then return true end
+    refusal = "this error cannot be worded as in Redis: " .. problem
+  end
+  if #problem > 200 then return false end
   -- When the limit on memory keeps Lua's stack from growing, its libraries raise these as ordinary errors. The stack
   -- is also deeper here than in Redis.
   if find(problem, "stack overflow", 1, true) or find(problem, "too many results to unpack", 1, true) then
@@ -188,7 +214,8 @@ end
 -- Lua would run the handler of rule 1's error with the clock switched off.
 local function handle(handler, succeeded, ...)
   if succeeded then return true, ... end
-  local _, handled = try(handler, ...)
+  local has_handled, handled = try(handler, ...)
+  if not has_handled then refuse("the handler of an xpcall has failed") end
   return false, handled
 end
 
@@ -252,11 +279,12 @@ function redis.log(level, ...)
   if not (-1 < level and level < 4) then error({ err = "ERR Invalid debug level." }) end
 end
 
-function redis.setresp(version)
-  if tonumber(version) ~= 2 then refuse("scripts see replies only as in RESP2") end
+function redis.setresp(...)
+  if select("#", ...) ~= 1 then error({ err = "ERR redis.setresp() requires one argument." }) end
+  if tonumber((...)) ~= 2 then refuse("scripts see replies only as in RESP2") end
 end
 
-local globals = pick(_G, "_VERSION assert error ipairs rawequal select setmetatable tonumber tostring type")
+local globals = pick(_G, "_VERSION assert ipairs rawequal select tonumber tostring type")
 
 -- Redis has these globals, so a script must not learn that they are absent.
 local LACKING = {}
@@ -282,9 +310,10 @@ local function as_text(succeeded, ...)
 end
 
 function globals.pcall(body, ...) return as_text(try(body, ...)) end
-function globals.xpcall(body, ...)
-  if select("#", ...) == 0 then error("bad argument #2 to 'xpcall' (value expected)", 2) end
-  return handle((...), try(body))
+function globals.xpcall(...)
+  local body, handler = ...
+  if select("#", ...) < 2 then host.blame(2, "value expected") end
+  return handle(handler, try(body))
 end
 function globals.getmetatable(...)
   local subject = ...
@@ -292,22 +321,44 @@ function globals.getmetatable(...)
   if frozen[subject] then return nil end
   return getmetatable(...)
 end
-function globals.rawget(subject, ...)
-  if subject == globals._G then refuse_lacking((...)) end
-  return rawget(contents(subject), ...)
+function globals.setmetatable(...)
+  local subject, metatable = ...
+  if select("#", ...) > 1 and (metatable == nil or type(metatable) == "table") then changeable(subject) end
+  return setmetatable(...)
 end
-function globals.next(subject, key) return next(contents(subject), key) end
-function globals.pairs(subject)
-  if frozen[subject] then return globals.next, subject, nil end
-  return pairs(subject)
+function globals.rawget(...)
+  local subject, key = ...
+  if subject == globals._G then refuse_lacking(key) end
+  return rawget(contents(table_at_first(...)), select(2, ...))
 end
-function globals.rawset(subject, ...) return rawset(changeable(subject), ...) end
+function globals.next(...) return next(contents(table_at_first(...)), select(2, ...)) end
+function globals.pairs(...)
+  if frozen[(...)] then return globals.next, (...), nil end
+  return pairs(...)
+end
+function globals.rawset(...)
+  if select("#", ...) > 2 then changeable((...)) end
+  return rawset(...)
+end
 
 -- Lua's own check of the range overflows, and it then writes beyond its stack.
-function globals.unpack(list, first, last)
-  first, last = first == nil and 1 or host.integer(first), last == nil and #list or host.integer(last)
+function globals.unpack(...)
+  local list, first, last = table_at_first(...), select(2, ...)
+  first, last = first == nil and 1 or host.integer_at(2, ...), last == nil and #list or host.integer_at(3, ...)
   if first <= last and (last - first > 2^20 or last == 2^31 - 1) then refuse("too many results to unpack") end
   return unpack(list, first, last)
+end
+
+-- This function and its frame lie between the script's level 1 and Lua's.
+function globals.error(...)
+  local problem, level = ...
+  level = level == nil and 1 or host.integer_at(2, ...)
+  -- Whoever has called a script's function is the script, or has no line, as in Redis.
+  local last = level == 2 and 3 or level + 2
+  if level > 1 and (type(problem) == "string" or type(problem) == "number") and not host.are_the_scripts(3, last) then
+    refuse("the level of an error reaches beyond the script's own functions")
+  end
+  error(problem, level > 0 and math.min(level, 2^30) + 2 or 0)
 end
 
 -- What Redis has, and this has not.
@@ -324,6 +375,31 @@ for library, names in pairs({
   end
 end
 
+-- Rule 4.
+
+local function explain(problem)
+  local text = type(problem) == "string" and not refusal and string.match(problem, "^sandbox:%d+: (.*)")
+  if not text then error(problem, 0) end
+  local position, complaint = string.match(text, "^bad argument #(%d+) to '.-' %((.*)%)$")
+  return complaint or text, position
+end
+
+local function frame(library)
+  for name, member in pairs(library) do
+    if type(member) == "function" and host.is_in_lua(member) then library[name] = host.framed(member, explain) end
+  end
+end
+
+if host.is_last_resort then
+  for _, library in pairs({ globals, tables, libraries.bit, libraries.math }) do frame(library) end
+else
+  globals.error = host.framed(globals.error, explain)
+  globals.setmetatable = host.framed(globals.setmetatable, explain)
+end
+-- Scripts often catch their errors, and that should not cost the slow lane.
+frame(libraries.cjson)
+frame(libraries.cmsgpack)
+
 for name, library in pairs(libraries) do globals[name] = freeze(library) end
 globals.redis = freeze(redis)
 globals.server = globals.redis
@@ -334,6 +410,9 @@ globals._G = freeze(globals)
 setmetatable(globals, {
   __index = function(_, name)
     refuse_lacking(name)
+    if type(name) ~= "string" and type(name) ~= "number" then
+      error("Second argument to luaProtectedTableError must be a string or number", 2)
+    end
     error(nonexistent(name), 2)
   end,
 })

@@ -31,6 +31,31 @@ fn json_that_is_decoded_and_encoded_again_has_its_fields_in_the_order_of_redis()
     assert!(matches!(ending, Ending::Returned(reply) if reply == Reply::bulk(again)));
 }
 
+#[test]
+fn a_status_or_an_error_that_is_returned_keeps_its_bytes() {
+    let source = r"return {{ok = '\205\r\1\0x'}, {err = 'MINE \146\n'}}";
+    let Ending::Returned(reply) = run(&Interpreter::new(UNHURRIED), source, &[]) else {
+        panic!("it has failed")
+    };
+    let mut bytes = Vec::new();
+    reply.encode(Default::default(), &mut bytes);
+    assert_eq!(bytes, b"*2\r\n+\xcd \x01\r\n-MINE \x92\r\n");
+}
+
+/// On a hot key, the slow lane would refuse most such scripts.
+#[test]
+fn a_script_that_catches_an_error_of_a_decoder_stays_on_its_thread() {
+    for call in [
+        "cjson.decode, false",
+        "function() return cjson.decode('{') end",
+        "cmsgpack.unpack, false",
+        "error, 'x'",
+    ] {
+        let ending = run(&Interpreter::new(UNHURRIED), &format!("return (pcall({call}))"), &[]);
+        assert!(matches!(ending, Ending::Returned(Reply::Nil)), "{call}");
+    }
+}
+
 /// The processor time of the quickest of a few runs, each with a millisecond to spend.
 fn time_taken(source: &str, arguments: &[Bytes]) -> Duration {
     let (interpreter, script) = (Interpreter::new(TIGHT), Script::new(&source.to_owned().into()));

@@ -13,6 +13,11 @@ use crate::reply::Reply;
 /// Encoding and dropping a reply are recursive.
 const DEPTH_MAX: usize = 64;
 
+// The errors of a call that makes no command.
+const NO_WORD: Reply = Reply::fixed_error("ERR Lua redis lib command arguments must be strings or integers");
+const NO_COMMAND: Reply =
+    Reply::fixed_error("ERR Please specify at least one argument for this redis lib call");
+
 pub fn list(lua: &Lua, words: &[Bytes]) -> mlua::Result<Table> {
     let table = lua.create_table_with_capacity(words.len(), 0)?;
     words.iter().try_for_each(|word| table.raw_push(lua.create_string(word)?))?;
@@ -35,23 +40,25 @@ pub fn command(
             Value::Integer(number) => numbers::argument(number as f64).into(),
             // Its digits can take ten microseconds to find.
             Value::Number(number) => watch.check().map(|()| numbers::argument(number).into()).ok()?,
-            _ => {
-                let error = "ERR Lua redis lib command arguments must be strings or integers";
-                return Some(Err(Reply::fixed_error(error)));
-            }
+            _ => return Some(Err(NO_WORD)),
         };
         room_bytes = room_bytes.checked_sub(word.len())?;
         words.push(word);
     }
-    let error = Reply::fixed_error("ERR Please specify at least one argument for this redis lib call");
-    Some(if words.is_empty() { Err(error) } else { Ok(words) })
+    Some(if words.is_empty() { Err(NO_COMMAND) } else { Ok(words) })
 }
 
 pub fn from_reply(lua: &Lua, reply: &Reply) -> mlua::Result<Value> {
     let field = |name: &str, text: &str| lua.create_table_from([(name, text)]).map(Value::Table);
     match reply {
         Reply::Status(text) => field("ok", text),
-        Reply::Error(text) => field("err", text),
+        Reply::Error(text) if [NO_WORD, NO_COMMAND].contains(reply) => field("err", text),
+        Reply::Error(text) => {
+            let table = lua.create_table_from([("err", &**text)])?;
+            // A script that walks or encodes the error sees this field in Redis.
+            table.raw_set("ignore_error_stats_update", true)?;
+            Ok(Value::Table(table))
+        }
         Reply::Integer(number) => Ok(Value::Number(*number as f64)),
         Reply::Bulk(bytes) => lua.create_string(bytes).map(Value::String),
         Reply::Array(items) | Reply::Pairs(items) => {
@@ -73,7 +80,9 @@ fn to_reply_at(value: &Value, depth: usize, room_bytes: &mut usize, watch: &Watc
     let reply = match value {
         Value::Boolean(true) => Reply::Integer(1),
         Value::Integer(number) => Reply::Integer(*number),
-        Value::Number(number) => Reply::Integer(*number as i64),
+        Value::Number(number) if number.abs() < -(i64::MIN as f64) => Reply::Integer(*number as i64),
+        // So does C on x86-64.
+        Value::Number(_) => Reply::Integer(i64::MIN),
         Value::String(text) => Reply::Bulk(Bytes::copy_from_slice(&text.as_bytes())),
         Value::Table(_) if watch.check().is_err() => return None,
         Value::Table(_) if depth == DEPTH_MAX => Reply::fixed_error("ERR reached lua stack limit"),
@@ -99,12 +108,10 @@ fn scalar_in(table: &Table) -> Option<Reply> {
         let number = number.as_number().or(number.as_integer().map(|whole| whole as f64))?;
         Some(Reply::Marked(b',', numbers::double(number).into()))
     };
+    let unbreak = |byte| if b"\r\n".contains(&byte) { b' ' } else { byte };
     let big_number = || {
         let digits = string(table, "big_number")?.into_iter();
-        Some(Reply::Marked(
-            b'(',
-            digits.map(|byte| if b"\r\n".contains(&byte) { b' ' } else { byte }).collect(),
-        ))
+        Some(Reply::Marked(b'(', digits.map(unbreak).collect()))
     };
     let verbatim = || {
         let parts = field(table, "verbatim_string")?;
@@ -112,10 +119,18 @@ fn scalar_in(table: &Table) -> Option<Reply> {
         format.resize(3, b' ');
         Some(Reply::Marked(b'=', [&format[..], b":", &text].concat().into()))
     };
-    let status = || Some(Reply::Line(text_field(table, "ok")?.replace(['\r', '\n'], " ")));
-    text_field(table, "err")
-        .map(Reply::error)
-        .or_else(status)
+    let line = |marker, text: &[u8], as_text: fn(String) -> Reply| {
+        let text = String::from_utf8(text.iter().copied().map(unbreak).collect());
+        text.map_or_else(|raw| Reply::Marked(marker, raw.into_bytes().into()), as_text)
+    };
+    let c_string =
+        |name| Some(Vec::from_iter(string(table, name)?.into_iter().take_while(|&byte| byte != 0)));
+    let error = c_string("err").map(|text| {
+        let breaks = text.iter().rev().take_while(|byte| b"\r\n".contains(byte)).count();
+        line(b'-', &text[..text.len() - breaks], Reply::error)
+    });
+    error
+        .or_else(|| Some(line(b'+', &c_string("ok")?, Reply::Line)))
         .or_else(double)
         .or_else(big_number)
         .or_else(verbatim)

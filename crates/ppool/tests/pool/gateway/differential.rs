@@ -5,6 +5,7 @@ use std::process::Command;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use testkit::{Redis, Reply};
 
 use super::scripts::SLOWLY;
 use super::{Wire, encode, installed, port, spawn_gateway};
@@ -161,6 +162,77 @@ fn scripts_answer_and_store_as_in_valkey() {
         }
     }
     assert!(differences.is_empty(), "{differences}");
+}
+
+/// Every function of every library gets odd arguments, in each way in which it can be called.
+#[test]
+fn errors_of_libraries_are_stored_in_the_words_of_valkey() {
+    let Some((mut pool, reference)) = start() else { return };
+    let gateway = spawn_gateway(&mut pool, &["--timeout-ms", "80000"]);
+    let functions = "assert ipairs next pairs rawequal rawget rawset select setmetatable tonumber type unpack \
+        bit.tobit bit.bnot bit.bswap bit.tohex bit.band bit.bor bit.bxor bit.lshift bit.rshift bit.arshift bit.rol bit.ror \
+        cjson.encode cjson.decode cmsgpack.pack cmsgpack.unpack math.floor math.max math.min math.random math.randomseed \
+        string.byte string.char string.find string.format string.gmatch string.gsub string.match string.rep string.sub \
+        table.concat table.insert table.remove table.sort redis.sha1hex";
+    let values = ["nil", "false", "2", "'[x'", "{1, 'a'}", "type"];
+    let longer = |lists: &[String]| {
+        Vec::from_iter(lists.iter().flat_map(|list| values.map(|value| format!("{list}, {value}"))))
+    };
+    let ones = values.map(String::from).to_vec();
+    let few = [vec![String::new()], ones.clone()].concat();
+    let all = [few.clone(), longer(&ones), longer(&longer(&ones))].concat();
+    let calls = |function: &str, arguments: &str| {
+        let comma = if arguments.is_empty() { "" } else { "," };
+        format!(
+            "keep(pcall({function}{comma} {arguments}))
+             keep(pcall(function() return {function}({arguments}) end))
+             keep(xpcall(function() local alias = {function} alias({arguments}) end, function(it) return it end))\n"
+        )
+    };
+    let mut wires = [&gateway, &reference].map(|address| Redis::connect(address));
+    let mut differences = String::new();
+    for function in functions.split(' ') {
+        // The short scripts begin on a serving thread, and the long one is for the slow lane.
+        for lists in few.chunks(1).chain([&all[..]]) {
+            let script = format!(
+                "local kept = {{}} local function keep(is_fine, it)
+                    if type(it) == 'table' then it = it.err end
+                    kept[#kept + 1] = not is_fine and type(it) == 'string' and it or tostring(is_fine)
+                 end
+                 {} redis.call('SET', KEYS[1], table.concat(kept, '\\n'))",
+                String::from_iter(lists.iter().map(|arguments| calls(function, arguments)))
+            );
+            let [ours, theirs] = wires.each_mut().map(|redis| {
+                assert_eq!(redis.call(&["EVAL", &script, "1", "k"]), Reply::Nil, "{function} {}", lists[0]);
+                let Reply::Text(kept) = redis.call(&["GET", "k"]) else { panic!("nothing is stored") };
+                String::from_utf8_lossy(&kept).into_owned()
+            });
+            assert_eq!(ours.lines().count(), theirs.lines().count(), "{function}");
+            let pairs = ours.lines().zip(theirs.lines()).enumerate();
+            for (index, (ours, theirs)) in pairs.filter(|(_, (ours, theirs))| ours != theirs).take(3) {
+                differences +=
+                    &format!("{function}({})\n  here:   {ours}\n  Valkey: {theirs}\n", lists[index / 3]);
+            }
+        }
+    }
+    assert!(differences.is_empty(), "{differences}");
+}
+
+#[test]
+fn a_transaction_with_a_bad_subcommand_applies_as_much_as_in_valkey() {
+    let Some((mut pool, reference)) = start() else { return };
+    let gateway = spawn_gateway(&mut pool, &[]);
+    let mut wires = [&gateway, &reference].map(|address| Wire::connect(address));
+    let subcommands = "CLIENT ID,CLIENT GETNAME,CLIENT SETNAME,CLIENT SETINFO,CLIENT INFO,CLIENT LIST,CLIENT NONE,\
+        CLUSTER SLOTS,CLUSTER KEYSLOT,COMMAND COUNT,COMMAND INFO,COMMAND NONE,CONFIG GET,CONFIG SET,FUNCTION FLUSH,FUNCTION NONE,\
+        MEMORY USAGE,MEMORY NONE,SCRIPT LOAD,SCRIPT EXISTS,SCRIPT FLUSH,SCRIPT KILL,SCRIPT NONE,SLOWLOG GET,SLOWLOG LEN,SLOWLOG RESET";
+    for command in
+        subcommands.split(',').flat_map(|it| (0..4).map(move |more| format!("{it}{}", " x".repeat(more))))
+    {
+        let commands = ["DEL k", "MULTI", "SET k 1", &command, "EXEC", "GET k"];
+        let [ours, theirs] = wires.each_mut().map(|wire| wire.pipeline(&commands).pop());
+        assert_eq!(ours, theirs, "{command}");
+    }
 }
 
 /// On other machines, Valkey's floats have another width.

@@ -73,6 +73,9 @@ fn a_script_cannot_catch_an_error_that_redis_would_not_raise() {
         ("xpcall(function() cjson.encode_sparse_array(true) end, type)", "'encode_sparse_array'"),
         ("pcall(pcall, redis.setresp, 3)", "RESP2"),
         ("pcall(rawget, _G, 'struct')", "'struct'"),
+        ("pcall(error, 'x', 2)", "level of an error"),
+        ("xpcall(error, error)", "handler"),
+        ("redis.pcall('EXPIRE', KEYS[1], 1, '\\205')", "Unsupported option"),
         ("pcall(getmetatable, '')", "metatable"),
         ("pcall(getmetatable, _G)", "metatable"),
         ("redis.pcall('INCRBYFLOAT', KEYS[1], '1e-400')", "above 5e-324"),
@@ -86,9 +89,7 @@ fn a_script_cannot_catch_an_error_that_redis_would_not_raise() {
     assert_eq!(scene.eval("return redis.call('EXISTS', KEYS[1])", &["k"]), Reply::Integer(0));
 }
 
-/// See "Known issues" in the README.
 #[test]
-#[should_panic(expected = "an error is stored in other words than in Redis")]
 fn an_error_of_a_library_is_stored_in_the_words_of_redis() {
     let mut scene = Scene::start();
     scene.eval(
