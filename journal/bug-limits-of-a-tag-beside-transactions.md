@@ -11,3 +11,5 @@ Any other waits for the bucket's transactions to end, and runs again. Expired ke
 **Tests.** `a_delete_across_tags_makes_room_once_it_has_committed_and_no_sooner`, `expired_keys_take_no_room_from_a_transaction`, `all_values_of_a_full_tag_change_together_with_another_tag`.
 
 **Cost.** Format: a record may have more entries. A write at a limit may wait for a transaction on other keys.
+
+The last two tests have been seen to fail with their fix taken out: with no expiry beside an intent, and with records of 1,024 entries.

@@ -352,3 +352,35 @@ fn racing_scripts_through_two_gateways_each_count_once() {
     assert!((1..=640).all(|balance| replies.contains(&Reply::Integer(balance))), "{replies:?}");
     assert_eq!(pool.redis().call(&["GET", "{bank}a"]), Reply::text("360"));
 }
+
+/// See "Known issues" in the README, also for the next three.
+#[test]
+#[should_panic(expected = "the error does not name its line")]
+fn an_error_that_ends_a_script_names_its_line() {
+    let reply = Scene::start().eval("redis.call('SET', KEYS[1], 1, 'EX', 0)", &["k"]);
+    let Reply::Error(text) = reply else { panic!("it gave {reply:?}") };
+    assert!(text.ends_with(", on @user_script:1."), "the error does not name its line");
+}
+
+#[test]
+#[should_panic(expected = "GETEX looks at the time before the key")]
+fn getex_of_an_absent_key_ignores_a_bad_time() {
+    let mut scene = Scene::start();
+    let [bad, plain] = [&["GETEX", "k", "EX", "0"][..], &["GETEX", "k"]].map(|it| scene.redis.call(it));
+    assert_eq!(bad, plain, "GETEX looks at the time before the key");
+}
+
+#[test]
+#[should_panic(expected = "an argument is quoted beyond its zero byte")]
+fn an_unknown_command_is_quoted_as_in_redis() {
+    let reply = Scene::start().redis.call(&["NOSUCH", "a\0b"]);
+    let Reply::Error(text) = reply else { panic!("it gave {reply:?}") };
+    assert!(text.contains("'a'"), "an argument is quoted beyond its zero byte");
+}
+
+#[test]
+#[should_panic(expected = "the script cannot catch the error")]
+fn a_script_catches_a_ping_with_too_many_words() {
+    let reply = Scene::start().eval("redis.pcall('PING', 'a', 'b') return 'caught'", &[]);
+    assert_eq!(reply, Reply::text("caught"), "the script cannot catch the error");
+}
