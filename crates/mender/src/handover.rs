@@ -5,23 +5,17 @@
 use fabric::Flush;
 use futures::{StreamExt, TryStreamExt, stream};
 use layout::{Array, Bucket, Geometry, Map, Owner, Partition, PartitionId, Plan, SLOT_BYTES, Slot};
-use protocol::{Generation, Rank, Replica, Ruling};
+use protocol::{Rank, Replica, Ruling};
 use replica::{Error, Step, veto};
 
 use crate::jobs::Jobs;
-use crate::leader::Leader;
+use crate::leader::{Leader, Ready};
 use crate::scrub::{Row, SLOTS_PER_READ, read_run};
 use crate::session::Session;
 use crate::setback::Setback;
 use crate::vet::is_whole;
 
 const BUCKETS_IN_FLIGHT_MAX: usize = 32;
-
-/// The boxes have [consented](Ruling::Consent) to the end of a move.
-pub struct Ready {
-    generation: Generation,
-    is_read_back: bool,
-}
 
 /// An old replica that is out helps nobody, and the partition is short of one until the move ends.
 fn old_one_if_present(leader: &Leader, partition: &Partition) -> Option<Replica> {

@@ -7,13 +7,12 @@ use std::time::Duration;
 
 use fabric::{Host, Time};
 use layout::{BoxId, Bucket, Map, Partition, PartitionId};
-use protocol::{CaughtUp, ReplicaSet};
+use protocol::{CaughtUp, Generation, ReplicaSet};
 use replica::{Node, Retry, Signal};
 
 use crate::catalog::Catalog;
 use crate::config::Config;
 use crate::council::Council;
-use crate::handover::Ready;
 use crate::memory::Memory;
 use crate::setback::Setback;
 use crate::tasks::Target;
@@ -23,6 +22,12 @@ pub const SCRUB_EVERY_ROUNDS: u32 = 32;
 
 /// A pool is quiet once nothing has changed for this long.
 const QUIET_AFTER_ROUNDS: u32 = 20;
+
+/// The boxes have [consented](protocol::Ruling::Consent) to the end of a move.
+pub struct Ready {
+    pub generation: Generation,
+    pub is_read_back: bool,
+}
 
 pub struct Leader<'a> {
     pub config: &'a Config,

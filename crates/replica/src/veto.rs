@@ -5,10 +5,9 @@ use std::rc::Rc;
 use fabric::{Flush, Time};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use layout::{Bucket, RulingWord, WorkBoard};
+use layout::{RulingWord, WorkBoard};
 use protocol::{Generation, Group, Replica, ReplicaSet, Ruling};
 
-use crate::retry::Retry;
 use crate::step::{Fault, Step};
 
 /// Asks for `wanted` on the present pass of the step's partition. Returns that pass, or `None` if nothing moves or some
@@ -65,7 +64,7 @@ pub(crate) fn start_if_needed(step: &Step, useful: ReplicaSet) {
     }
     let node = Rc::clone(node);
     step.context().host.spawn(Box::pin(async move {
-        let step = Retry::new(&node, Bucket { index: 0, ..bucket }, Time::MAX).step();
+        let step = Step::begin(&node, bucket, Time::MAX, ReplicaSet::EMPTY, ReplicaSet::EMPTY);
         if let Ok(Some(pass)) = obtain(&step, Ruling::Veto).await {
             node.do_without_move(bucket.partition, pass);
         }
