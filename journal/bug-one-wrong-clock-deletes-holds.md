@@ -19,6 +19,13 @@ A second review found five more:
 - A node whose place in the table was shared on all three boxes could stay unheard, and went on voting for the old time of a machine that had been paused. That one saw a tie, and refused.
   On the first box a node's place now changes with each beat (`a_clock_that_shares_its_place_on_every_board_is_heard_all_the_same`).
 
+Two more were suspected later, and were real:
+- A reading had 16 bits for when its machine booted. A clock that had been set by a multiple of 65,536 s, while no node ran, passed for the same clock and expired keys at once. It has 40 bits now, in the same word, beside
+  the distance between its two times. An older build misreads such a reading. (`a_clock_that_was_set_by_a_power_of_two_does_not_pass_for_the_same_clock`)
+- A new node read only the first three boxes. If a dead machine's fast reading was left only on another, a write met it later, and took it for a pause of its own machine. In a pool of one machine that never ended,
+  and a restart did not help. A new node now reads every box (`a_dead_machines_reading_on_a_far_box_costs_a_new_node_only_its_probation`). Nodes that were running when such a reading came still refuse until
+  they are restarted or a second machine comes: they cannot tell it from a pause.
+
 **Tests.** `crates/sim/src/scenarios/clocks.rs` sells seats under each fault, and looks for two winners and for holds that last too long. The search now sets a wrong clock while calls run,
 follows each such seed with a sale under random jumps, creep, pauses, restarts and silence (`crates/sim/src/sale.rs`),
 and a lone server with a wrong clock makes calls unless the boxes remember no time.

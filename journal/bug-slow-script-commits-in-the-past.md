@@ -46,7 +46,7 @@ several keys of which one has a deadline. One key that is merely alive needs non
 The guard's own write changed the witness of absent keys, so `WATCH` and then `SET … EX` would never have gone through. A batch overlooks its own guard, and `WATCH` reads again after another's.
 
 **Tests.** `a_write_of_one_tag_that_is_held_up_on_its_way_does_not_take_effect_late`, `no_kind_of_reader_misses_a_bid_that_was_told_an_earlier_time`, `a_hold_that_is_held_up_on_its_way_gets_its_whole_time_to_live`,
-`a_write_does_not_take_its_own_guard_for_a_change`, and three crowds in `crowd.rs`. The model does not have guards.
+`a_write_does_not_take_its_own_guard_for_a_change`, and three crowds in `crowd.rs`.
 
 **Cost.** Format: a bit in a header. Such a write takes two writes and runs twice, unless its bucket is hot. There it waits for the commit of the batch before. A get of any key in a guarded bucket looks again,
 and the first one after a burst writes. A `WATCH` of an absent key also fails if somebody else's guard comes or goes in its bucket.
@@ -56,21 +56,41 @@ and the first one after a burst writes. A `WATCH` of an absent key also fails if
 **Scans and exports ignored guards.** One that began after the end missed a key, which a held-up swap then created. Now they treat a guard as a get does, and a scan no longer passes over a guarded bucket that has no key.
 So they too may have to write. Tests: `no_kind_of_reader_misses_a_bid_that_was_told_an_earlier_time`, `a_scan_does_not_miss_a_bid_that_is_the_first_key_of_its_bucket`.
 
+## What running against guards found
+
+`calls_that_are_held_up_at_random_take_effect_at_the_times_that_they_were_told` holds up servers and links under every kind of call on one key, and checks each version against the times that calls were told. It finds
+the first of these. The others were found by reading, and each then shown by its test. [The model](../crates/model/src/guard.rs) now has guards, and fails without any of six rules.
+
+**A plain put with a time to live took no guard.** If it was held up, a get could miss it at a time from which its life was then already counted. Now it takes one. A hot key with hundreds of servers is served only by absorbing,
+and such a put takes effect just after the commit of its base. So it absorbs only the puts that began before that: those whose ceiling is two states below it. A summary shows such a state by "read the record" beside "blind".
+Tests: `a_plain_put_that_is_held_up_on_its_way_gets_its_whole_time_to_live`, `a_put_is_not_absorbed_by_one_that_has_an_earlier_time`, `puts_with_a_time_to_live_are_absorbed_too`.
+Cost: two writes for each such put, unless its bucket is hot. Format: an older build takes the summary of such a state for damage.
+
+**A call could see a write at a time before its commit.** It found a state on the primary alone, read the clock, and only then saw to the commit. A get that heard only the followers missed the write in between.
+So a read was told an early time, or found a key alive that came only after its deadline. Now the commit comes first, for any call that asks for the time or meets a deadline.
+Tests: `a_read_is_told_no_time_before_the_commit_of_what_it_sees`, `a_read_finds_no_key_alive_that_is_committed_only_after_its_deadline`. Cost: on a hot key with a deadline, a batch waits for the copies of the one before.
+
+**So could a call of the same batch.** One set a fixed deadline, the next found the key alive, and their swap was late. Such a batch now takes a guard, unless the first only created the key and the second only read it.
+Test: `a_call_does_not_rest_on_a_deadline_of_its_own_batch_that_has_passed_since`.
+
+**A scan only hid an expired key,** and a `PERSIST` that was held up then brought it back. Now it deletes the key, as a get does. Test: `a_key_that_a_scan_saw_gone_stays_gone`. Cost: a write for each such key.
+
+## Refusals that guards caused
+
+**Steady gets starved a server on a slow link.** Any get lifted a guard after two more looks, which also failed the writer's `WATCH`. Now a guard says how long its writer needs, eight of its round trips rounded up to a power of two, and readers
+wait for that or for the next state. They keep two thirds of their time. Tests: `a_slow_server_sets_a_hold_on_a_seat_that_is_polled`, `a_slow_server_takes_a_watched_seat_that_is_polled`.
+Cost: the first readers after a dead writer wait that long. Format: five bits in a header, in which zero means no wait.
+
+**A crowd of updates that read the time was refused sooner than others.** That was the check of the clock, a round trip between the record and the swap. It now travels with the read of the record.
+Test: `no_update_that_reads_the_time_fails_at_that_rate_either`.
+
+**A guard that was left for the next writer could outlast a box.** If another box was full and had missed the bucket's values, the first reader had no room to lift it. Now a writer whose guard some replica has missed lifts it itself,
+unless another write comes within 16 round trips. To leave no guard would halve the turns on a hot key whenever a box is out. Test: `guarded_keys_that_a_full_box_has_missed_are_read_after_the_loss_of_another`.
+
 ## Open
 
-A plain put with a time to live takes no guard. If it is held up, a get can miss it at a time from which its life is then already counted. The life never begins before the call did.
-Test, expected to fail: `a_plain_put_that_is_held_up_on_its_way_gets_its_whole_time_to_live`.
+Those readers are still refused if the writer dies while its guard stands, or the box is lost just then. Test, expected to fail: `a_key_that_a_dead_writer_has_guarded_is_read_beside_a_full_box_and_a_lost_one`.
 
-Not tried: to give it a guard too, in `Update::apply`. A guarded batch absorbs no puts, and a hot key with hundreds of servers is served only by absorbing. So that needs a rule for absorbing beside a guard first.
-
-Updates that depend on the time are served by turns that take longer: with 35 servers at 7 ms the median call waits 200 round trips, against 142 for other updates, and the deadline is at 285. So a few are refused.
-A lone one takes 10 round trips, against 5. Test, expected to fail: `no_update_that_reads_the_time_fails_at_that_rate_either`. To keep the guard whenever the bucket has rivals, and to check the clock
-while waiting for the guard's commit, changed nothing. Not measured: how much of this is the check of the clock, which such updates made before there were guards.
-
-Any get lifts a guard after two more looks. A server on a slow link needs longer than that from its guard to its swap, so beside a steady reader it loses every time, and is refused at its deadline. The lifting also changes the witness of an
-absent key, so `WATCH` and then `SET … EX` fails at every try. In the tests each read, swap and flush of the writer is 30 ms late, and the key is read every 5 ms. Without the reader both writes succeed.
-Tests, expected to fail: `a_slow_server_sets_a_hold_on_a_seat_that_is_polled`, `a_slow_server_takes_a_watched_seat_that_is_polled`. Not tried: to let readers wait for a writer that has lost before, as they do for a closed key.
-
-A write that has lost a race leaves its guard for the next, and the first reader must then write. If one box is lost, and another is full and has missed the bucket's values, that write has no room, and the reader is refused.
-A scan or an export fails at that bucket too. Without the race the same gets are served. Test, expected to fail: `guarded_keys_that_a_full_box_has_missed_are_read_after_the_loss_of_another`.
-Not tried: to leave no guard while a box is skipped. That would not help if the writer dies after its guard.
+If the lost box is the primary, the late swap may lie there, and the two others look the same either way. It takes effect if that box comes back while the sound one is out, unless the full box holds a higher rank by then.
+A promise does not stop that. So the reader must put a state on the full box, and there is no room for its values. That needs copies without values, which the protocol does not have.
+Not built: where the primary is in reach, a reader could change only the heads. That would serve two buckets of three.

@@ -1,13 +1,14 @@
 //! A speed-up: puts that need not be written, because a concurrent put of the same key stands in for them.
 //!
 //! Such a put is ordered just before the other, where nobody can see it. That moment lies within the call if the
-//! other was not yet committed when the call began, and is committed when it ends.
+//! other was not yet committed when the call began, and is committed when it ends. A put that depends on the time takes effect
+//! earlier, just after the commit of its base. So there it is the base that must not have been committed yet.
 
 use std::cell::Cell;
 use std::rc::Rc;
 
 use layout::{Bucket, State, Summary};
-use protocol::{Heard, Read};
+use protocol::{Heard, Rank, Read};
 use replica::commit::settle;
 use replica::{Fault, Step};
 
@@ -107,7 +108,9 @@ fn note_ceiling(step: &Step, batch: &Batch) {
 }
 
 fn absorbs(other: &Summary, call: &Call) -> bool {
-    let has_overtaken = call.ceiling.get().is_some_and(|ceiling| other.rank() > ceiling);
+    let is_timely = |ceiling: Rank| !other.may_rest_on_time() || other.rank().seq > ceiling.seq + 1;
+    let has_overtaken =
+        call.ceiling.get().is_some_and(|ceiling| other.rank() > ceiling && is_timely(ceiling));
     call.needs == Needs::Nothing && has_overtaken && other.blind && other.subject == Some(call.keys[0].1)
 }
 

@@ -30,7 +30,7 @@ pub async fn take(shared: &Rc<Shared>, deadline: Time) -> Result<Census, Error> 
     let mut sample = Census::default();
     let mut cursor = 0;
     while sample.keys < SAMPLE_KEYS {
-        match scan::live_page(shared, cursor, BUCKETS_PER_PAGE, deadline, scan::deadlines).await {
+        match scan::timed_page(shared, cursor, BUCKETS_PER_PAGE, deadline, scan::deadlines).await {
             Ok((next, deadlines)) => {
                 sample.keys += deadlines.len() as u64;
                 sample.expiring += deadlines.iter().flatten().count() as u64;

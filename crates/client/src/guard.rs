@@ -9,15 +9,23 @@
 //!    reads a later time, so the reader comes first.
 //! 3. Any other reader writes. Either the late swap has won, and the reader sees it, or it loses.
 //!
-//! A guard is no lock. Any write may lift it, and nearly every write does.
+//! A guard is no lock. Any write may lift it, and nearly every write does. But readers first wait for about as long as
+//! its writer has said that it needs, or they would spoil every try of one that is slower than they are.
 
 use std::cell::Cell;
+use std::rc::Rc;
 
-use layout::{State, Tier};
-use protocol::{Heard, Rank, Read, View};
-use replica::commit::settle;
-use replica::{Fault, Step, write};
+use fabric::Time;
+use layout::{Patience, State, Tier};
+use protocol::{Heard, Rank, View};
+use replica::{Fault, Retry, Step, write};
 
+use crate::shared::Shared;
+
+/// From its guard to its swap a writer copies, checks the clock and prepares. With flushes that takes up to this long.
+const SWAP_ROUND_TRIPS: u32 = 8;
+/// A bucket that nobody has written for this long is no longer hot.
+const NEXT_WRITE_ROUND_TRIPS: u32 = 16;
 const LOOKS_MAX: u32 = 2;
 /// To lift a guard takes no longer than this many looks.
 const LOOKS_FOR_A_WRITE: u32 = 8;
@@ -33,12 +41,29 @@ pub fn lets_read(rank: Rank, ceiling: Option<Rank>) -> bool {
     ceiling.is_some_and(|ceiling| rank > ceiling)
 }
 
-/// Whether the guarded state at `rank` is committed, if need be by this step's copy.
-pub async fn stands(step: &Step, rank: Rank) -> bool {
-    match step.judge(Heard::read) {
-        Ok(Read::Committed(latest)) => latest == rank,
-        Ok(Read::Copy(latest)) => latest == rank && settle(step, rank).await.is_ok(),
-        _ => false,
+/// What a writer asks of readers.
+pub fn patience(step: &Step) -> Patience {
+    Patience::at_least(step.context().round_trip.get() * SWAP_ROUND_TRIPS)
+}
+
+/// Since when a reader has been waiting for guards.
+#[derive(Default)]
+pub struct Wait(Cell<Option<Time>>);
+
+impl Wait {
+    /// Pauses, and fails so that the reader looks again, until it is time to lift the guard of `state`. Its writer may be
+    /// dead, and no call may fail for that. So most of the time until `deadline` is kept.
+    pub async fn give_way(&self, step: &Step, state: &State, deadline: Time) -> Result<(), Fault> {
+        let host = &step.context().host;
+        let since = self.0.get().unwrap_or(host.now());
+        self.0.set(Some(since));
+        let waited = host.now() - since;
+        let patience = state.patience.time().min(deadline.saturating_sub(since) / 3);
+        if waited >= patience || !step.leaves_time_for(LOOKS_FOR_A_WRITE) {
+            return Ok(());
+        }
+        host.sleep((waited / 4).min(step.context().suspect_after())).await;
+        Err(Fault::Raced)
     }
 }
 
@@ -47,6 +72,7 @@ pub async fn stands(step: &Step, rank: Rank) -> bool {
 pub struct Listing {
     ceiling: Cell<Option<Rank>>,
     looks: Cell<u32>,
+    wait: Wait,
 }
 
 impl Listing {
@@ -63,7 +89,31 @@ impl Listing {
         if may_look_again(step, self.looks.replace(self.looks.get() + 1)) {
             return Err(Fault::Raced);
         }
-        let plan = write::plan(step, View::default())?;
-        Box::pin(write::advance(step, plan, Tier::Settle, |state| state.guarded = false)).await
+        self.wait.give_way(step, &state, step.last_deadline()).await?;
+        Box::pin(lift(step)).await
     }
+}
+
+async fn lift(step: &Step) -> Result<State, Fault> {
+    let plan = write::plan(step, View::default())?;
+    write::advance(step, plan, Tier::Settle, |state| (state.guarded, state.patience) = Default::default())
+        .await
+}
+
+/// For a writer that has left its guard for the next. If a replica has missed that state, and no next writer comes, it lifts
+/// the guard itself. Should another box be lost, a reader would need room for all that the replica has missed.
+pub fn lift_if_left(shared: &Rc<Shared>, step: &Step, rank: Rank) {
+    if step.judge(|heard| heard.holding(|vote| vote.rank >= rank)).includes(step.group().members()) {
+        return;
+    }
+    let (node, wait) = (shared.node.clone(), step.context().round_trip.get() * NEXT_WRITE_ROUND_TRIPS);
+    let retry = Retry::new(&node, step.bucket, shared.host().now() + wait + shared.timeout);
+    shared.spawn_awaited(async move {
+        node.context.host.sleep(wait).await;
+        let lift_if_latest = async |step: &Step| {
+            write::look(step).await?;
+            if step.heard().latest()? == rank { lift(step).await.map(drop) } else { Ok(()) }
+        };
+        _ = retry.run(lift_if_latest).await;
+    });
 }

@@ -40,7 +40,7 @@ pub struct Summary {
     /// This state's step began, as far as the subject goes, with a put that had no condition.
     pub blind: bool,
     /// The record has something that the next state must carry on, such as a view history. So nobody writes from
-    /// the summary alone.
+    /// the summary alone. It is also set for a state that is both blind and guarded: see [`Summary::may_rest_on_time`].
     pub read_record: bool,
     /// The subject has the first version of this state's step, and no deadline.
     pub plain: bool,
@@ -62,13 +62,19 @@ impl Summary {
             }),
             blind: state.blind,
             unborn: state.unborn,
-            read_record: !state.history.marks.is_empty(),
+            read_record: !state.history.marks.is_empty() || (state.blind && state.guarded),
         }
     }
 
     #[inline]
     pub fn rank(&self) -> Rank {
         self.vote.rank
+    }
+
+    /// For a blind state: false if its step certainly did not depend on the time.
+    #[inline]
+    pub fn may_rest_on_time(&self) -> bool {
+        self.neighbours && self.read_record
     }
 
     /// False if the key is certainly absent.

@@ -22,6 +22,7 @@
 //! - **Agreement on the map, and grace.** The map is one linearizable register, and a fence always holds.
 //!   [`council`] is a model of its own, which shows the first.
 //! - **Other buckets.** A catch-up has one bucket to pass. [`growth`] and [`transaction`] have models of their own, with two.
+//! - **Time.** [`guard`] has a model of its own.
 //! - **Faults beyond the promise.** No second replica forgets before the first is active again. An old disk holds
 //!   what this same replica once held, and never what an earlier replica held on that box. An old disk
 //!   always meets a `Doubt`. Where stamps are believed beside damage, the damage shows its true rank, and no
@@ -37,6 +38,7 @@ mod config;
 pub mod council;
 mod coverage;
 pub mod growth;
+pub mod guard;
 mod hearing;
 mod leader;
 mod ledger;

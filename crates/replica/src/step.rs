@@ -159,6 +159,11 @@ impl Step {
         Step::begin(&self.node, bucket, self.deadline, ReplicaSet::EMPTY, ReplicaSet::EMPTY)
     }
 
+    /// That of the whole operation.
+    pub fn last_deadline(&self) -> Time {
+        self.last_deadline
+    }
+
     /// Whether the operation has the time for `count` more steps, if they take as long as this one has so far.
     pub fn leaves_time_for(&self, count: u32) -> bool {
         let now = self.context().host.now();
@@ -330,8 +335,17 @@ impl Step {
     /// Looks on one of the boxes how far the pool's time has got. A call that rests on the time must, because a
     /// machine that was paused with all its clocks cannot tell by itself.
     pub async fn check_clock(&self) -> Result<(), Fault> {
-        while let Some(replica) = self.willing().iter().next() {
-            let ticket = clock::ask_for_table(&self.route(replica)?.lease.link);
+        self.finish_check_of_clock(None).await
+    }
+
+    /// Begins that check.
+    pub fn ask_clock(&self) -> Option<(Replica, Ticket)> {
+        let replica = self.willing().iter().next()?;
+        Some((replica, clock::ask_for_table(&self.route(replica).ok()?.lease.link)))
+    }
+
+    pub async fn finish_check_of_clock(&self, mut asked: Option<(Replica, Ticket)>) -> Result<(), Fault> {
+        while let Some((replica, ticket)) = asked.take().or_else(|| self.ask_clock()) {
             if let Ok(table) = self.answer(replica, &ticket).await {
                 self.context().clock.note_table(table);
                 return Ok(());

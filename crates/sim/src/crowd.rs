@@ -24,6 +24,8 @@ const SLICE: Duration = Duration::from_millis(3);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Act {
     Put,
+    /// A put with a time to live.
+    PutInTime,
     /// A get, and then a put if the key is still at that version. Only the put is timed.
     PutIf,
     /// The same as a gateway does it: by an update, which finds out for itself that it need not write.
@@ -228,6 +230,7 @@ async fn call(world: &World, server: &Server, act: Act, key: usize) -> (Duration
     let outcome = match (act, seen) {
         (_, Err(error)) => Err(error),
         (Act::Put, _) => server.put(value, "put").await,
+        (Act::PutInTime, _) => server.put_expiring(value, "put", Expiry::After(ms(60_000))).await,
         (Act::PutIf, Ok(seen)) => {
             let condition = seen.map_or(Condition::Absent, |item| Condition::At(item.version));
             server.put_if(value, "put if", Expiry::Never, condition).await.map(drop)
@@ -293,9 +296,8 @@ mod tests {
         gather("--servers 35 --depth 4 --acts update --round-trip-us 7000 --round-trips 1500");
     }
 
-    /// An open bug. A turn takes them longer, and in many runs a few miss their deadline.
+    /// Their check of the clock must not make a turn longer.
     #[test]
-    #[should_panic(expected = "updates have been refused")]
     fn no_update_that_reads_the_time_fails_at_that_rate_either() {
         let flags =
             "crowd --servers 35 --depth 4 --acts update-in-time --round-trip-us 7000 --round-trips 1500";
@@ -309,6 +311,16 @@ mod tests {
     #[test]
     fn no_update_that_reads_the_time_fails_while_each_server_has_fourteen_round_trips() {
         gather("--servers 20 --depth 4 --acts update-in-time --round-trip-us 7000 --round-trips 1500");
+    }
+
+    /// There is no time for turns: the deadline is 285 round trips away.
+    #[test]
+    fn puts_with_a_time_to_live_are_absorbed_too() {
+        for acts in ["put-in-time", "put-in-time,put,get,get"] {
+            let fortunes =
+                gather(&format!("--servers 300 --acts {acts} --round-trip-us 7000 --round-trips 500"));
+            assert!(fortunes.wait(Act::PutInTime, 1.0) < 100.0, "{fortunes}");
+        }
     }
 
     #[test]

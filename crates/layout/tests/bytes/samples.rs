@@ -141,6 +141,9 @@ pub fn header() -> impl Strategy<Value = Header> {
                 unborn: author % 8 == 0,
                 combined,
                 guarded: author % 3 == 0,
+                patience: layout::Patience::at_least(std::time::Duration::from_micros(
+                    author >> (author % 64),
+                )),
                 history,
                 entries: entries.into(),
             },

@@ -269,6 +269,46 @@ fn a_machine_that_was_right_when_the_pool_stopped_needs_no_probation() {
     });
 }
 
+/// A reading once had only 16 bits for when its machine booted, in halves of the tolerance.
+#[test]
+fn a_clock_that_was_set_by_a_power_of_two_does_not_pass_for_the_same_clock() {
+    play_on(on_one_machine, async |pool, caller| {
+        assert_eq!(caller.server.put_expiring("hold", "x", Expiry::After(HOLD * 100)).await, Ok(()));
+        pool.world.sleep(HOLD).await;
+        stop_all(pool);
+        pool.world.sleep(HOLD).await;
+        let server = connected(pool, &start(pool, Role::Server, 1, 100 << 16)).await?;
+        pool.world.sleep(HOLD).await;
+        require(server.get("hold").await != Ok(None), "a clock that was set has deleted a hold")
+    });
+}
+
+/// The last reading of a fast machine is left only on a box that is not one of those which all nodes read.
+#[test]
+fn a_dead_machines_reading_on_a_far_box_costs_a_new_node_only_its_probation() {
+    let adjust = |recipe: &mut Recipe| {
+        make_roomy(recipe, 12, 12);
+        on_one_machine(recipe);
+    };
+    play_on(adjust, async |pool, caller| {
+        let unix_ms = caller.server.unix_ms() + 3000;
+        stop_all(pool);
+        let id = fabric::ClockId { machine: 7, process: 7 };
+        let reading = ClockReading { id, unix_ms, kept_ms: Some(unix_ms), booted_s: 0, is_vague: false };
+        for model in &pool.network.boxes[3..] {
+            model.store(Scratch::of(model.greeting()).clock(20), &reading.encode());
+        }
+        drop(start(pool, Role::Meta, 1, 0));
+        let server = connected(pool, &start(pool, Role::Server, 1, 0)).await?;
+        let take_all = async || {
+            let seats = Vec::from_iter((0..30).map(|seat| format!("seat{seat}")));
+            let taken = futures::future::join_all(seats.iter().map(|seat| take(&server, seat))).await;
+            require(!taken.contains(&Err(Error::ClocksDisagree)), "a dead machine's reading stops all holds")
+        };
+        pool.eventually(ms(9000), take_all).await
+    });
+}
+
 /// Stops the pool, and starts it again on one machine whose clock is fast. The others come back after a while.
 async fn fast_machine_keeps_a_hold(pool: &Rc<Pool>, caller: Caller, power_fails: bool) -> Result<(), String> {
     assert_eq!(caller.server.put_expiring("hold", "x", Expiry::After(HOLD * 100)).await, Ok(()));

@@ -85,7 +85,7 @@ fn a_write_of_one_tag_that_is_held_up_on_its_way_does_not_take_effect_late() {
     });
 }
 
-async fn is_listed(server: &Server) -> Result<bool, client::Error> {
+pub async fn is_listed(server: &Server) -> Result<bool, client::Error> {
     let mut cursor = 0;
     loop {
         let (next, keys) = server.scan(cursor, 100).await?;
@@ -227,9 +227,7 @@ fn take_a_polled_seat(take: impl AsyncFn(&Server) -> bool + Copy + 'static) {
     });
 }
 
-/// See "Known issues" in the README.
 #[test]
-#[should_panic(expected = "gets keep a slow server from writing")]
 fn a_slow_server_takes_a_watched_seat_that_is_polled() {
     take_a_polled_seat(async |server| {
         let watch = |update: &mut Update| (update.witness(b"seat"), update.is_untidy());
@@ -248,9 +246,7 @@ fn a_slow_server_takes_a_watched_seat_that_is_polled() {
     });
 }
 
-/// See "Known issues" in the README.
 #[test]
-#[should_panic(expected = "gets keep a slow server from writing")]
 fn a_slow_server_sets_a_hold_on_a_seat_that_is_polled() {
     take_a_polled_seat(async |server| {
         let hold = |update: &mut Update| update.put_expiring("seat", "A", Expiry::After(ms(60_000)));
@@ -312,9 +308,7 @@ fn a_hold_that_is_held_up_on_its_way_gets_its_whole_time_to_live() {
     });
 }
 
-/// See "Known issues" in the README.
 #[test]
-#[should_panic(expected = "a time to live began early")]
 fn a_plain_put_that_is_held_up_on_its_way_gets_its_whole_time_to_live() {
     play_on(be_patient, async |pool, Caller { server, .. }| {
         kill_all(pool, Role::Mender);
