@@ -191,7 +191,8 @@ pub async fn trust_disk(host: Rc<dyn Host>, addresses: &[String], address: &str)
         link.write(Scratch::of(link.greeting()).trusted, &version.0.to_le_bytes(), Flush::No).await?;
         for _ in 0..LOOKS_MAX {
             let map = board::fetch_map(&link).await?;
-            if map.is_some_and(|map| map.member(box_id).is_some_and(|member| member.cleared > version)) {
+            // A box that was being drained may have left the pool since it was let in.
+            if map.is_some_and(|map| map.member(box_id).is_none_or(|member| member.cleared > version)) {
                 return Ok(());
             }
             host.sleep(PATIENCE / 10).await;
