@@ -385,13 +385,12 @@ fn no_put_is_absorbed_by_a_twin_on_the_primary() {
 
 /// A box that has lost the taking of a segment gives the same space to two writers. So the loser of a race writes its
 /// record over the winner's, with the same head and the same summary.
-#[test]
-fn a_loser_that_has_overwritten_the_winners_record_takes_the_replica_out() {
+fn overwrite_the_winners_record(winner_sleeps: bool) {
     let adjust = |recipe: &mut Recipe| {
         roomy(recipe);
         recipe.client.timing.release_after = ms(5000);
     };
-    play_on(adjust, async |pool, caller| {
+    play_on(adjust, async move |pool, caller| {
         let (bucket, primary, _) = lone_key(pool, &caller).await;
         let rival = pool.start(Role::Server);
         pool.world.sleep(ms(200)).await;
@@ -417,11 +416,32 @@ fn a_loser_that_has_overwritten_the_winners_record_takes_the_replica_out() {
             }
             strikes
         });
-        let overtake = async { asleep.await.and(add(&rival, 10).await) };
+        let overtake = async {
+            asleep.await?;
+            if !winner_sleeps {
+                return add(&rival, 10).await;
+            }
+            let paused = pause_next_swapper(pool);
+            // Its call outlasts its deadline.
+            let excused =
+                async { paused.await.map(|()| pool.workload.history.borrow_mut().excuse(rival.id)) };
+            futures::join!(excused, add(&rival, 10)).0
+        };
         let (slept, overtaken) = futures::join!(add(&caller, 1), overtake);
         slept.and(overtaken).and(overwritten.await)?;
         done(get(pool, &rival, 1).await)
     });
+}
+
+#[test]
+fn a_loser_that_has_overwritten_the_winners_record_takes_the_replica_out() {
+    overwrite_the_winners_record(false);
+}
+
+/// No follower has the winner's state, so there is no twin to be met.
+#[test]
+fn a_loser_that_has_overwritten_the_only_record_of_the_winner_does_not_count_twice() {
+    overwrite_the_winners_record(true);
 }
 
 /// The word of a free array gets the bytes of another word, and names a partition that the pool does not have.
