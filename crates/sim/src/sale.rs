@@ -198,16 +198,20 @@ async fn upset_clocks(pool: &Rc<Pool>) -> Result<(), String> {
     let (mut is_new, mut is_behind) = (false, false);
     for _ in 0..4 {
         let (fault, is_silent) = (dice.below(6), dice.one_in(2));
+        let ahead_ms = match fault {
+            0 => dice.pick(&[HOUR_MS, -HOUR_MS, 450, -450, 0]),
+            _ => odd[0].process.stepped_ms.get(),
+        };
         // Two of the README's known issues: a new machine is alone for longer than its clock is off, and one that has
-        // stood still is held up until its clock has reached the silent others' last readings.
-        let is_near = fault <= 1 || odd[0].process.stepped_ms.get().abs() < HOUR_MS / 2;
+        // stood still with all its clocks is held up until they have reached the silent others' last readings.
+        let is_near = fault == 1 || (TOLERANCE..HOLD * 2).contains(&ms(ahead_ms.unsigned_abs() as usize));
         if is_silent && (is_new && is_near && fault != 4 || is_behind && fault == 5) {
             world.sleep(odd[0].process.paused_until().saturating_sub(world.now()) + HEARING).await;
             (is_new, is_behind) = (false, false);
         }
         world.note(format_args!("=== fault {fault} of clocks; the others fall silent: {is_silent}"));
         match fault {
-            0 => set_clocks(&odd, dice.pick(&[HOUR_MS, -HOUR_MS, 450, -450, 0])),
+            0 => set_clocks(&odd, ahead_ms),
             1 => {}
             2 | 3 => pause_machine(pool, &odd, fault == 2).await,
             4 => {
@@ -226,7 +230,7 @@ async fn upset_clocks(pool: &Rc<Pool>) -> Result<(), String> {
         world.sleep(silent_until.saturating_sub(world.now()) + calm).await;
         let has_heard = calm >= HEARING && odd[0].process.paused_until() + HEARING <= world.now();
         is_new = (is_new || fault == 4) && !has_heard;
-        is_behind = (is_behind || fault == 2 || fault == 3) && !has_heard;
+        is_behind = (is_behind || fault == 3) && !has_heard;
     }
     Ok(())
 }

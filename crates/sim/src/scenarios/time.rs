@@ -135,9 +135,13 @@ fn a_wrong_clock_is_excused_only_on_a_server_that_has_nothing_to_go_by() {
         pool.world.sleep(ms(500)).await;
         require(lone.caller().is_none() && excused(), "a lone server with a wrong clock makes calls")?;
         pool.start(Role::Meta);
+        pool.world.sleep(ms(1000)).await;
+        let server = lone.caller().ok_or("it has company, and stays out")?.server;
+        // It is one clock against one, and nothing says which is right.
+        let seat = server.get("seat").await;
+        require(seat == Err(client::Error::ClocksDisagree), &format!("beside one other it says {seat:?}"))?;
         pool.start(Role::Mender);
         pool.world.sleep(ms(1000)).await;
-        let seat = lone.caller().ok_or("it has company, and stays out")?.server.get("seat").await;
-        require(matches!(seat, Ok(Some(_))), "the seat has expired early")
+        require(matches!(server.get("seat").await, Ok(Some(_))), "the seat has expired early")
     });
 }
