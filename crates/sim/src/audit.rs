@@ -142,6 +142,7 @@ impl Auditor {
         let (_, version) = map.ballot();
         let holds = |model: &&Rc<ModelBox>| {
             self.damaged_labels.borrow().contains(&model.address)
+                || self.damaged.borrow().contains(&model.address)
                 || self.anatomy(model).label().is_some_and(|label| label.map.ballot().1 >= version)
         };
         let is_on_most = |voters: &Vec<&str>| {
@@ -149,7 +150,7 @@ impl Auditor {
                 self.boxes.iter().filter(holds).filter(|model| voters.contains(&&*model.address)).count();
             (labels + usize::from(self.one_lost.get())) * 2 > voters.len()
         };
-        if !map.voter_lists().iter().all(is_on_most) && self.damaged.borrow().is_empty() {
+        if !map.voter_lists().iter().all(is_on_most) {
             return Err(format!("shows map {version}, which no majority holds"));
         }
         Ok(())
@@ -231,6 +232,7 @@ impl Auditor {
                     .all(|head| anatomy.has_reached(bucket, slot, head, version))
             };
             anatomy.slots_of(bucket).any(has_it)
+                || self.damaged.borrow().contains(&model.address)
                 || self.damaged_labels.borrow().contains(&model.address)
                 || self.damaged_buckets.borrow().contains(&(bucket, model.address.clone()))
         };
@@ -248,7 +250,7 @@ impl Auditor {
         };
         let one_lost = self.one_lost.get() || self.boxes.iter().any(still_lacks_it);
         let copies = self.boxes.iter().filter(keeps).count();
-        if copies + usize::from(one_lost) < 2 && self.damaged.borrow().is_empty() {
+        if copies + usize::from(one_lost) < 2 {
             Err(format!("a caller saw version {version} of {bucket:?}, durable on {copies} boxes"))
         } else if self.rests_on_half_a_move(bucket, version) {
             Err(format!("a caller saw version {version} of {bucket:?}, which half of a move lacks"))

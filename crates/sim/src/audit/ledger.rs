@@ -8,6 +8,10 @@
 //! - Every quorum has the last committed state or a later one, also after a power loss.
 //! - No state comes to a replica against its promise, unless it is committed or two others have held it.
 //! - Nothing destroys the last evidence of a committed state.
+//! - A slot that is in use changes only by CAS.
+//!
+//! A box that mishandles sectors breaks these rules by itself, so they hold only for the others. Once it has given a
+//! rank twice, ranks no longer tell that bucket's family tree, and only the history judges the bucket.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -53,6 +57,8 @@ pub struct Ledger {
     images: RefCell<Vec<Image>>,
     /// An operator has accepted the loss of these, so no rule holds for them any more.
     salvaged: RefCell<BTreeSet<Bucket>>,
+    /// A box that mishandles sectors has given one of their ranks twice.
+    twinned: RefCell<BTreeSet<Bucket>>,
     /// An operator has given these boxes up, with whatever evidence they hold.
     written_off: RefCell<BTreeSet<String>>,
     /// By box: the newest map that had been shown when it last got another disk.
@@ -70,6 +76,7 @@ impl Ledger {
             unflushed: RefCell::default(),
             images: RefCell::default(),
             salvaged: RefCell::default(),
+            twinned: RefCell::default(),
             written_off: RefCell::default(),
             disk_replaced_at: RefCell::default(),
             summaries_replaced: RefCell::default(),
@@ -80,6 +87,20 @@ impl Ledger {
     pub fn accept_loss_of(&self, bucket: Bucket) {
         self.salvaged.borrow_mut().insert(bucket);
         self.auditor.unprovable.borrow_mut().insert(bucket);
+        self.forget(bucket);
+    }
+
+    /// Stops judging a bucket.
+    fn excuse_twins_of(&self, bucket: Bucket) {
+        self.twinned.borrow_mut().insert(bucket);
+        self.forget(bucket);
+    }
+
+    pub fn buckets_twinned(&self) -> u64 {
+        self.twinned.borrow().len() as u64
+    }
+
+    fn forget(&self, bucket: Bucket) {
         self.lineages.borrow_mut().remove(&bucket);
         self.unflushed.borrow_mut().retain(|swap| swap.bucket != bucket);
     }
@@ -176,14 +197,21 @@ impl Ledger {
         let mut lineages = self.lineages.borrow_mut();
         let lineage = lineages.entry(bucket).or_insert_with(|| self.first_lineage(bucket));
         let state = lineage.enter(facts, &target.address, now);
+        let is_sound = !target.mishandles_sectors.get();
+        if state.is_none() && !is_sound {
+            drop(lineages);
+            self.excuse_twins_of(bucket);
+            return Ok(());
+        }
         let state = state.ok_or_else(|| format!("gives {rank} of bucket {bucket} to a second state"))?;
-        if anatomy.overrides_promise(bucket, target.word(slot), head)
+        if is_sound
+            && anatomy.overrides_promise(bucket, target.word(slot), head)
             && lineage.holders(state).len() < 3
             && !lineage.is_committed(state)
         {
             return Err(format!("breaks a promise with {rank} of bucket {bucket}, which is not committed"));
         }
-        if lineage.would_undo_commit(state) {
+        if is_sound && lineage.would_undo_commit(state) {
             return Err(format!("publishes {rank} of bucket {bucket}, which lacks a committed state"));
         }
         let boot = target.greeting().boot;
@@ -254,7 +282,8 @@ impl Ledger {
         };
         let mut lagging = Vec::new();
         for replica in map.replicas(bucket.partition) {
-            let Some(model) = self.auditor.running_box(&replica) else { continue };
+            let model = self.auditor.running_box(&replica).filter(|it| !it.mishandles_sectors.get());
+            let Some(model) = model else { continue };
             let anatomy = self.auditor.anatomy(model);
             let heads = anatomy.possible_heads(anatomy.plan.slot(replica.array, bucket.index));
             let states: Vec<StateFacts> = heads.iter().filter_map(|&it| anatomy.state(bucket, it)).collect();
@@ -286,6 +315,7 @@ impl Ledger {
             anatomy.rank_shown(bucket, slot, anatomy.model.word(slot)) >= committed
         };
         if self.written_off.borrow().contains(&target.model.address)
+            || target.model.mishandles_sectors.get()
             || left >= committed
             || !is_evidence(target, slot)
         {
@@ -315,7 +345,16 @@ impl Ledger {
     fn judge(&self, &Access { sender, target, verb, .. }: &Access) -> Result<(), String> {
         let anatomy = self.auditor.anatomy(target);
         let bucket_at = |array, index| {
-            anatomy.bucket(array, index).filter(|bucket| !self.salvaged.borrow().contains(bucket))
+            let is_excused =
+                |it: &Bucket| self.salvaged.borrow().contains(it) || self.twinned.borrow().contains(it);
+            // Servers go by the map, whatever has become of the box's table of arrays.
+            let mapped = || {
+                let map = self.auditor.newest_map().filter(|_| target.mishandles_sectors.get())?;
+                let replica =
+                    map.all_replicas().find(|it| it.address == target.address && it.array == array)?;
+                Some(Bucket { partition: replica.owner.partition, index })
+            };
+            mapped().or(anatomy.bucket(array, index)).filter(|bucket| !is_excused(bucket))
         };
 
         for array in
@@ -352,6 +391,12 @@ impl Ledger {
                     self.summaries_replaced.borrow_mut().insert(swap_at(slot), (bucket, target.process()));
                 }
                 Ok(())
+            }
+            (Verb::Write { .. }, Place::Head { array, index } | Place::Summary { array, index })
+                if anatomy.bucket(array, index).is_some()
+                    && !self.auditor.damaged.borrow().contains(&target.address) =>
+            {
+                Err("writes to a slot without CAS".into())
             }
             // The auditor has just seen this verb, and noted its map.
             (Verb::Write { .. }, Place::Shown) => {
