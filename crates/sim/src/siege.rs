@@ -7,8 +7,7 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 use history::{Key, Outcome, Refusal, Request};
-use layout::{Member, Tier, intent_on};
-use protocol::{Doubt, Stamps};
+use layout::{Tier, intent_on};
 
 use crate::anatomy::{MapFacts, ReplicaFacts};
 use crate::demands::Demand;
@@ -16,7 +15,7 @@ use crate::faults::Saboteur;
 use crate::machine::{Hang, ModelBox, Weather};
 use crate::pool::{Pool, Role};
 use crate::recipe::ms;
-use crate::trap;
+use crate::{doubts, trap};
 
 /// How long two replicas may take to serve, once all other faults are over.
 const SERVICE_LIMIT: Duration = Duration::from_secs(8);
@@ -96,40 +95,9 @@ async fn demand_service(
         pool.eventually(SERVICE_LIMIT, attempt).await
     };
     let served = futures::future::try_join_all((0..pool.recipe.mix.keys as Key).map(is_served));
-    match select(pin!(served), pin!(answer_doubts(pool, &third.address))).await {
+    match select(pin!(served), pin!(doubts::answer(pool, &saboteur.vigil, Some(&third.address)))).await {
         Either::Left((served, _)) => served.map(drop),
         Either::Right((complaint, _)) => Err(complaint),
-    }
-}
-
-/// A box that went down while no mender watched it waits for the third box, or for an operator. This is that operator.
-/// It ends only with a complaint.
-pub async fn answer_doubts(pool: &Pool, third: &str) -> String {
-    loop {
-        pool.world.sleep(ms(300)).await;
-        let Some(map) = pool.map().filter(|map| map.mending.stamps == Stamps::Believed) else { continue };
-        let is_let_in = |member: &Member| {
-            pool.network.boxes.iter().any(|it| member.admits(it.greeting().boot) && pool.map_on(it).is_some())
-        };
-        let mut doubted = Vec::new();
-        for (_, member) in map.members().filter(|(_, member)| member.address != third && is_let_in(member)) {
-            let has_cause = match member.doubt {
-                None => continue,
-                Some(Doubt::Unwatched) => true,
-                Some(Doubt::Accused) => pool.counts.borrow().contains_key("old disks with a good stamp"),
-                Some(Doubt::Copied | Doubt::Superseded) => false,
-            };
-            if !has_cause {
-                return format!("{} is doubted for no reason", member.address);
-            }
-            doubted.push(&*member.address);
-        }
-        // All at once, for each command first waits two seconds for a box that hangs.
-        let trust = async |address| {
-            let trusted = mender::admin::trust_disk(pool.operator(), &pool.addresses(), address).await;
-            pool.count("disks trusted", trusted.is_ok().into());
-        };
-        futures::future::join_all(doubted.into_iter().map(trust)).await;
     }
 }
 

@@ -76,6 +76,8 @@ pub struct ModelBox {
     pub mishandles_sectors: Cell<bool>,
     pub slip: Cell<Option<Slip>>,
     pub booted_at: Cell<Time>,
+    /// Each boot that has ended, and when.
+    pub stops: RefCell<Vec<(BootId, Time)>>,
     /// What it can tell of its medium at its next boot: see [`BootId::new`].
     pub origin: Cell<u64>,
     /// Each word that was damaged, with the value that this left in it.
@@ -93,6 +95,7 @@ impl ModelBox {
             mishandles_sectors: Cell::default(),
             slip: Cell::default(),
             booted_at: Cell::default(),
+            stops: RefCell::default(),
             origin: Cell::default(),
             damage: RefCell::default(),
             card_state: CardState::default(),
@@ -121,6 +124,9 @@ impl ModelBox {
     }
 
     pub fn lose_power(&self, world: &World) {
+        if self.process().is_alive() {
+            self.stops.borrow_mut().push((self.greeting().boot, world.now()));
+        }
         world.kill(&self.process());
         self.medium.borrow_mut().lose_power(&world.dice);
     }

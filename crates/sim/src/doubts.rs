@@ -1,0 +1,165 @@
+//! The operator who answers doubts about disks, and what really happened to those disks.
+//!
+//! A doubted disk waits for the third box of its keys. So the operator trusts it only while that box is really out, and
+//! only if the doubt has a real cause. In any other case the pool must get on by itself.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use fabric::Time;
+use fabric::wire::Verb;
+use layout::{BoxId, Map, Member, StampTable};
+use protocol::{Doubt, Replica, Stamps};
+
+use crate::machine::{Access, ModelBox, Observer, World};
+use crate::pool::Pool;
+use crate::recipe::ms;
+
+/// Whether a mender could see each box go down. It is judged by the verbs and the faults, with none of the mender's code.
+pub struct Vigil {
+    world: Rc<World>,
+    /// A mender that gets no stamp to a box for so long is as good as cut off from it.
+    patience: Duration,
+    /// By boot id: when a mender last wrote stamps there, and whether it had done so before.
+    stamped_at: RefCell<BTreeMap<u64, (Time, bool)>>,
+    /// When a mender was dead, paused, cut off or without a session.
+    blind_spells: RefCell<Vec<Range<Time>>>,
+    /// When the catalog may last have lost what a mender had seen.
+    forgotten_at: Cell<Time>,
+}
+
+impl Observer for Vigil {
+    fn before(&self, &Access { sender, target, verb, .. }: &Access) -> bool {
+        if matches!(verb, Verb::Write { address, .. } if address == StampTable::PLACE.addresses[0])
+            && sender.name.starts_with("mender")
+        {
+            let (boot, now) = (target.greeting().boot.0, self.world.now());
+            let before = self.stamped_at.borrow().get(&boot).map(|&(at, _)| at);
+            self.stamped_at.borrow_mut().insert(boot, (now, before.is_some()));
+            self.blind_spells
+                .borrow_mut()
+                .extend(before.filter(|&at| now > at + self.patience).map(|at| at..now));
+        }
+        false
+    }
+}
+
+impl Vigil {
+    pub fn set_up(pool: &Pool) -> Rc<Vigil> {
+        let (stamped_at, blind_spells, forgotten_at) = Default::default();
+        let (world, patience) = (pool.world.clone(), pool.recipe.mender.patience);
+        let vigil = Rc::new(Vigil { world, patience, stamped_at, blind_spells, forgotten_at });
+        pool.network.add_observer(vigil.clone());
+        vigil
+    }
+
+    pub fn note_blind(&self, until: Time) {
+        self.blind_spells.borrow_mut().push(self.world.now()..until);
+    }
+
+    pub fn note_forgetting(&self, until: Time) {
+        self.forgotten_at.update(|at| at.max(until));
+    }
+
+    /// For each time that a box went down: when its stamps had ended, and when it went.
+    fn ends(&self, model: &ModelBox) -> Vec<(u64, Range<Time>)> {
+        let (stamped_at, mut ends) = (self.stamped_at.borrow(), Vec::<(u64, Range<Time>)>::new());
+        for &(boot, down_at) in model.stops.borrow().iter() {
+            // The mender may not have learnt of the last stamp, so a single one does not count.
+            let end = stamped_at.get(&boot.0).map(|&(at, is_second)| if is_second { at } else { Time::ZERO });
+            let end = end.map(|at| at..down_at);
+            // A box that has restarted takes no write before it is stamped.
+            let end = end.or(ends.last().map(|(_, end)| end.clone())).unwrap_or(Time::ZERO..down_at);
+            ends.push((boot.0, end));
+        }
+        ends
+    }
+
+    /// Whether this box, or another after it, has gone down unseen since the last map that had no doubt about it.
+    fn has_missed(&self, pool: &Pool, model: &ModelBox) -> bool {
+        let config = &pool.recipe.mender;
+        let round = config.round_every.max(config.quiet_round_every);
+        let is_unseen = |end: &Range<Time>| {
+            let noticed_by = end.end + (config.patience + round) * 2;
+            let hides_it = |spell: &Range<Time>| spell.start <= noticed_by && end.start <= spell.end + round;
+            end.end > end.start + round * 2 || self.blind_spells.borrow().iter().any(hides_it)
+        };
+        let shown = pool.auditor.shown.borrow();
+        let mut members = shown.values().rev().filter_map(|map| map.member(map.find(&model.address)?));
+        let last_boot = members.find(|member| member.doubt.is_none()).map(|member| member.boot);
+        let own = self.ends(model).into_iter().find(|&(boot, _)| Some(boot) == last_boot);
+        let since = own.map_or(Time::ZERO, |(_, end)| end.start);
+        let mut ends = pool.network.boxes.iter().flat_map(|model| self.ends(model));
+        self.forgotten_at.get() >= since || ends.any(|(_, end)| end.end >= since && is_unseen(&end))
+    }
+}
+
+/// Whether a box has ever lost something that it had flushed, other than in single buckets.
+fn has_lost_its_past(pool: &Pool, model: &ModelBox) -> bool {
+    let auditor = &pool.auditor;
+    auditor.has_had_another_disk(model)
+        || auditor.damaged_labels.borrow().contains(&model.address)
+        || auditor.damaged.borrow().contains(&model.address)
+}
+
+fn model_of<'a>(pool: &'a Pool, member: &Member) -> &'a ModelBox {
+    pool.network.boxes.iter().find(|it| it.address == member.address).expect("a member is a box")
+}
+
+fn is_let_in(pool: &Pool, member: &Member) -> bool {
+    let model = model_of(pool, member);
+    member.admits(model.greeting().boot) && pool.map_on(model).is_some()
+}
+
+/// Whether one of a box's replicas cannot catch up, because another is on the `besieged` box or has lost its disk.
+fn lacks_a_third(pool: &Pool, map: &Map, box_id: BoxId, besieged: Option<&str>) -> bool {
+    map.replicas_on(box_id).any(|(id, replica, _)| {
+        let partition = map.partition(id);
+        let is_out = |position| {
+            partition.site(position).and_then(|site| map.member(site.box_id)).is_none_or(|member| {
+                Some(&*member.address) == besieged
+                    || !is_let_in(pool, member) && has_lost_its_past(pool, model_of(pool, member))
+            })
+        };
+        replica != Replica::Incoming
+            && !partition.membership.active().contains(replica)
+            && Replica::POSITIONS.into_iter().any(is_out)
+    })
+}
+
+/// Runs `ppool trust-disk` wherever a pool may rightly wait for that. It ends only with a complaint.
+pub async fn answer(pool: &Pool, vigil: &Vigil, besieged: Option<&str>) -> String {
+    loop {
+        pool.world.sleep(ms(300)).await;
+        let Some(map) = pool.map() else { continue };
+        let mut doubted = Vec::new();
+        for (box_id, member) in map.members().filter(|(_, member)| is_let_in(pool, member)) {
+            let Some(doubt) = member.doubt else { continue };
+            let model = model_of(pool, member);
+            let waits = map.mending.stamps == Stamps::Believed
+                && Some(&*member.address) != besieged
+                && lacks_a_third(pool, &map, box_id, besieged);
+            let has_cause = match doubt {
+                // A mender that has missed a box's end costs nothing while the third box is there.
+                Doubt::Unwatched => !waits || vigil.has_missed(pool, model),
+                Doubt::Accused => has_lost_its_past(pool, model),
+                Doubt::Copied | Doubt::Superseded => false,
+            };
+            if !has_cause {
+                return format!("{} is doubted as {doubt:?} for no reason", member.address);
+            }
+            doubted.extend(waits.then_some(&*member.address));
+        }
+        // All at once, for each command first waits two seconds for a box that hangs.
+        let trust = async |address| {
+            pool.world.note(format_args!("=== the operator trusts {address}"));
+            let trusted = mender::admin::trust_disk(pool.operator(), &pool.addresses(), address).await;
+            pool.count("disks trusted", trusted.is_ok().into());
+            pool.count("disks trusted after a storm", (trusted.is_ok() && besieged.is_none()).into());
+        };
+        futures::future::join_all(doubted.into_iter().map(trust)).await;
+    }
+}
