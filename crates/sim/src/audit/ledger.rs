@@ -11,7 +11,7 @@
 //! - A slot that is in use changes only by CAS.
 //!
 //! A box that mishandles sectors breaks these rules by itself, so they hold only for the others. Once it has given a
-//! rank twice, ranks no longer tell that bucket's family tree, and only the history judges the bucket.
+//! rank twice, or lost a state's parent, that bucket's family tree is unknown, and only the history judges the bucket.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -57,7 +57,7 @@ pub struct Ledger {
     images: RefCell<Vec<Image>>,
     /// An operator has accepted the loss of these, so no rule holds for them any more.
     salvaged: RefCell<BTreeSet<Bucket>>,
-    /// A box that mishandles sectors has given one of their ranks twice.
+    /// A box that mishandles sectors has given one of their ranks twice, or lost a link of their tree.
     twinned: RefCell<BTreeSet<Bucket>>,
     /// An operator has given these boxes up, with whatever evidence they hold.
     written_off: RefCell<BTreeSet<String>>,
@@ -198,7 +198,10 @@ impl Ledger {
         let lineage = lineages.entry(bucket).or_insert_with(|| self.first_lineage(bucket));
         let state = lineage.enter(facts, &target.address, now);
         let is_sound = !target.mishandles_sectors.get();
-        if state.is_none() && !is_sound {
+        // The writer knows a state whose record the box has lost, and may build on it. The ledger does not.
+        let is_orphan =
+            |state| lineage.would_undo_commit(state) && anatomy.state(bucket, target.word(slot)).is_none();
+        if !is_sound && state.is_none_or(is_orphan) {
             drop(lineages);
             self.excuse_twins_of(bucket);
             return Ok(());
