@@ -8,37 +8,62 @@
 
 **Cause.** One CAS on one box settles a race, and everybody else knows a state by its rank alone. Two states of one rank are **twins**.
 
-**Fix.** The rules of agreement are as they were. What is new only withholds an answer, quarantines a primary that is proved wrong, or changes a view. See [`twin.rs`](../crates/replica/src/twin.rs).
-- Each copy is signed, in the same frame, in its follower's [roll](../crates/layout/src/roll.rs). That outlasts later writes of the bucket, and names the author of an empty state too.
-- A writer reads both rolls beside its swap on the primary, and copies nothing if a twin is signed. It reads them again with its copies, and acknowledges only when both prompt followers have answered.
-- Records are compared where a follower has the same rank: a copy's, and a write's base, both when that is read and before it is copied over.
-- Gets, scans and absorbed puts go by a follower's state and not the primary's, if both have the rank.
-- A writer that has met a twin quarantines the primary and ends the view. It then goes by authors alone, and no longer by having won. If the followers have moved on, its write ends unknown.
-- A swap that loses to its own head quarantines that replica, and is in doubt: a reader may have copied its record.
+**The first fix** looked for proof of a twin: each copy was signed in a table that later copies overwrite. It left four ways to lose a write, which now have a test each in the simulator's `twins.rs`. All four failed.
 
-**Tests.** Those from `a_writer_notices_that_its_primary…` to `a_loser_that_has_overwritten_the_winners_record…` in `sectors.rs`, and the seeds from 1,000,000,000,000 on, which bring old slots back also while calls run, some within a few round trips of a swap.
-The model has no slot that goes back.
+| way | test |
+|---|---|
+| 1. The twin's signature is gone, and the followers have moved on. | `a_primary_that_goes_back_loses_no_write_of_a_server_that_sleeps_for_long` |
+| 2. Each twin reaches one follower. | `copies_of_twins_that_cross…`, `a_twin_that_comes_late…` |
+| 3. A twin's descendant is copied over the other twin. | `no_descendant_of_a_twin…` |
+| 4. A call that has waited for another's commit reads the primary's twin. | `a_get_that_has_waited_for_a_commit…` |
 
-**Cost.** A write takes 8 frames and not 6; the two new ones touch only scratch space. It waits for the slower follower, until that is suspect. One that reads its base also reads the followers' headers.
-The roll takes 2 MiB of a box's scratch space from the lanes. Two unrelated signatures are taken for twins about once in 2^49 reads of a row, which costs a repair and perhaps an unknown write.
+A sibling failed too: a new primary forgot that it had ended the old view, and took a late copy, whose author acknowledged (`a_follower_that_forgets_the_end_of_a_view…`).
+
+**Fix.** Nothing rests on the primary's CAS alone any more. See [`twin.rs`](../crates/replica/src/twin.rs).
+- **Copies go in order.** The second follower gets only what the first has taken, unless that one is out. That closes 2. If the two differ all the same, the second is believed.
+- **Within a view, a state is made only from one that a follower holds.** A twin that has lost then has no descendants, so no header needs ancestors. That closes 3.
+- **Answers come from what a follower holds.** Whoever has waited for a commit goes on from the follower's state, however far that has got. That closes 4.
+- **An author needs proof of its own state:** its CAS on the follower, the record there, or a **voucher**. Whoever replaces a state on a follower first writes vouchers for it in that box's [roll](../crates/layout/src/roll.rs).
+  Without proof the write ends unknown. That closes 1. Nor does an author acknowledge if a prompt follower has a state of a later view: it asks the view history.
+- **Both followers promise a new view** if both can. The model found that: with one promise, a new primary that went back let a view begin from a state before the committed one.
+- The first state of a view is never put over an earlier state of that view.
+- Copies are still signed, which shows most twins in the two cases that are left.
+- Whoever meets a twin quarantines the primary and ends the view. A swap that loses to its own head quarantines that replica, and is in doubt: a reader may have copied its record.
+
+**Tests.** `twins.rs`, `a_loser_that_has_overwritten_the_winners_record…`, and the seeds from 1,000,000,000,000 on, which bring old slots back also while calls run, some within a few round trips of a swap.
+
+[The model](../crates/model/src/twins.rs) lets any one replica's slot go back to anything that it has held. It has one map, no folded states, no quarantine, and one view change at a time between two swaps.
+It finds a lost write or a stale read without any one of the six rules, and passes with them:
+
+| states made | highest view | times that the slot goes back | worlds |
+|---|---|---|---|
+| 3 | 2 | 2 | 1,236,425 |
+| 4 | 1 | 1 | 198,413 |
+| 3 | 3 | 1 | 4,372,419 |
+
+**Cost.** A write takes four round trips and not three, and an overwrite nine frames and not eight. It reads both followers' headers. One server writes a hot bucket at every second round trip, in larger batches:
+the median wait of 50 callers is 4.2 round trips, and was under 3.5. A writer that meets another's write waits for its first copy. A slow first follower holds up the second until it is suspect.
+Servers that take turns at one key get a tenth fewer updates through. The crowd of `no_increment_fails_on_a_slow_and_uneven_network` is nearer its limit: it has refusals on 4 of 36 seeds, and had them on 2 of 48.
+Gets read a bucket's records on one follower, and no longer on both in turn.
+
+A writer that was overtaken ends unknown if all its vouchers have been overwritten before it looks. There are three on each follower, among 262,144 places. If each box has taken 1,000 copies meanwhile, that is 1 in 10^11 such writers;
+after 10,000 copies 1 in 100,000, and after 100,000 one in four. The figures are computed, for a state that both followers have held. So it takes a server or a link that stalls.
+
+**What failed.** Making both promises again at each view change, one after the other, left that crowd with refusals on 3 seeds of 6. So a second promise is made only where it is missing, and both at once.
+Withholding the answer for a mere promise on the second follower made it 7 of 24.
 
 ## What is left
 
-Each case needs the primary to forget amid a race, and one more thing.
+**A racing server also does without a sound box** (`twins_whose_authors_each_miss_another_follower…`). No design that serves from two boxes of three avoids this. Let X reach only the primary and one follower, and Y only the primary and the other.
+X must be served, and is. The primary then goes back. All that Y can reach is now as if X had never called, so Y must be served from the state before X's write.
+The same entry of the README covers the milder case that only one of them misses a box. The usual form of that is closed (`a_twin_that_comes_late…`), but not all:
+a get may answer from the first follower just before the twin of a server that cannot reach it lands on the second.
 
-1. **The twin's signature is gone or was never made,** and the followers have moved on. The roll has 262,144 places, so a writer that stalls between its swap and its copies for 26,000 copies to those boxes misses one twin in ten
-   (`a_primary_that_goes_back_loses_no_write_of_a_server_that_sleeps_for_long`). A state is not signed if its author dies and a plain put builds on it. One twin in 4,096 has the same signature.
-   A writer whose swap is answered only after it has resolved its doubt does not read the rolls.
-2. **Each twin reaches one follower,** because their copies cross, or because a writer stalls after its swap and one follower lags. Gets may then see either until the view has changed, and that change may drop the one that was
-   acknowledged while a follower was out of reach.
-3. **A twin's descendant is copied over the other twin** by somebody who does not know its base: a reader, or a writer two ranks further on. The twin's author must have stalled or died, or it has quarantined the primary by then.
-4. **A call that has waited for another's commit** reads the primary's twin, if the followers have meanwhile gone past its rank.
-
-Weighed and not built:
-- *To call every overtaken write unknown,* or each whose own signature is missing. Hot keys would have unknown writes with no fault.
-- *Ancestors in the header.* That would close most of 3, but it reaches back less far than the roll, so 1 stays. A plain put would have to read its base, and an empty state could not be folded.
-- *To copy to one follower first, and then to the other.* That CAS would settle 2 while both are prompt. The third copy would come a round trip later, and a hot bucket would take half the batches.
-- *A link from each record to the one before,* which a step can follow as far as it likes, since nothing is reused while it lasts. It is the only way seen to close 1, and fails for a writer that outsleeps its step.
+**Two writes that both empty the bucket** (`of_two_deletes_only_one_finds_the_key_however_long…`). A folded head has no room for an author, so the two states are the same bytes on every box, and a voucher fits both.
+The bucket is right either way. But each author must learn whether it was the one, and for that the two look for each other's signature. One that stalls for 26,000 writes misses about one signature in three.
+- *The author in the words beside the head* does not work. They are set by CASes of their own, so of two deletes that race with no fault, the loser may get them.
+- *To call such a write unknown unless its own CAS has won on the follower* would be safe, but any get that finishes a delete would then make it unknown, with no fault.
+- **Left to try:** a delete writes a record with its author, and folds it by a second swap once that is committed. It would need room, which a delete of a bucket's last key does not today.
 
 Two smaller things. A segment whose word goes back to a lease that has given it up is free again only when that lease ends. And the word after a folded head equals that head, so a CAS of it that
 lands exactly 8 bytes early would pass for the swap. The simulator misdirects writes by whole slots.

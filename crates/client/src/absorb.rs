@@ -141,8 +141,8 @@ pub async fn absorb(overtaking: &Overtaking, step: &Step, batch: &mut Batch) -> 
     if let Read::Copy(rank) = heard.read()? {
         let (_, latest) = step.holder(rank)?;
         if !batch.is_empty() && batch.iter().all(|call| absorbs(&latest, call)) {
-            Box::pin(settle(step, rank)).await?;
-            absorb_into(batch, &step.holder(rank)?.1);
+            let committed = Box::pin(settle(step, rank)).await?;
+            absorb_into(batch, &step.holder(committed)?.1);
         }
     }
     if batch.is_empty() {

@@ -1,10 +1,10 @@
 //! A speed-up: a batch that has waited for its bucket's turn builds on the state that the batch before it has just
-//! swapped in. It needs no look and no record, so a hot bucket takes a batch at every round trip.
+//! committed. It needs no look and no record, so a hot bucket takes a batch at every second round trip.
 //!
 //! ```text
-//! batch 1    look    record    swap    copy
-//! batch 2                              swap    copy
-//! batch 3                                      swap    copy
+//! batch 1    look    record    swap    copy    copy
+//! batch 2                                      swap    copy    copy
+//! batch 3                                                      swap    copy    copy
 //! ```
 //!
 //! A batch copies only once the batch before it has, so that the two do not race on the followers. Why all this is

@@ -40,7 +40,17 @@ async fn find_out(
     Proposal { state, swap, .. }: &Proposal,
     mut has_twin: bool,
 ) -> Result<Fate, Error> {
-    let committed = loop {
+    let own = Identity::of(state);
+    let fate = |committed: &State, is_proved: bool| match swap.won() {
+        Some(false) => Fate::Dropped,
+        won => protocol::doubt::fate(
+            state.mark(),
+            won.is_some() && is_proved,
+            committed.mark(),
+            &committed.history.marks,
+        ),
+    };
+    let (committed, is_proved) = loop {
         if swap.won() == Some(false) {
             return Ok(Fate::Dropped);
         }
@@ -52,31 +62,24 @@ async fn find_out(
             reach(&step, state.rank).await
         };
         match reached {
-            Ok(committed) if !has_twin && swap.won() == Some(true) => {
-                has_twin = Identity::of(state).is_twin_of(&committed)
-                    || twin::is_contested(&step, &twin::inquire(&step, state.mark())).await;
+            Ok(committed) if has_twin => break (committed, false),
+            Ok(committed) => {
+                has_twin = swap.won() == Some(true)
+                    && (own.is_twin_of(&committed) || twin::is_contested(&step, state).await);
                 if !has_twin {
-                    break committed;
+                    let is_open = fate(&committed, false) == Fate::Unknown;
+                    let is_proved = is_open && twin::is_in_line(&step, own, &committed).await;
+                    break (committed, is_proved);
                 }
             }
-            Ok(committed) => break committed,
             Err(fault) => shared.pause(&mut retry, step, fault).await?,
         }
     };
-    let fate = || match swap.won() {
-        Some(false) => Fate::Dropped,
-        won => protocol::doubt::fate(
-            state.mark(),
-            won.is_some() && !has_twin,
-            committed.mark(),
-            &committed.history.marks,
-        ),
-    };
-    if fate() == Fate::Unknown {
+    if fate(&committed, is_proved) == Fate::Unknown {
         // A box that was only slow will yet say whether the swap won.
         shared.host().timeout(shared.context().timing.step_limit, swap.answered()).await;
     }
-    Ok(fate())
+    Ok(fate(&committed, is_proved))
 }
 
 /// Each follower may have one of the twins at `rank`. Only a state of a later view decides between them.

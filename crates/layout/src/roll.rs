@@ -1,19 +1,22 @@
-//! The roll, in a box's scratch space: who has made the states that were lately copied there.
+//! The roll, in a box's scratch space: which states were lately replaced there, and who has made those that were copied there.
 //!
 //! ```text
-//! row         8 signatures. A hash of the bucket and the rank picks the row, and the author the place in it
+//! voucher     a hash of the bucket, the rank and the author, in three places that other such hashes pick
+//! row         8 words. A hash of the bucket and the rank picks a signature's row, and the author the place in it
 //! signature   another such hash 52 | the author's lowest bits 12
 //! ```
 //!
-//! Only a state that has won on its primary is signed. So two signatures of one rank prove that it was given twice.
-//! Later ones overwrite them, so their absence proves nothing.
+//! A voucher proves that a follower has held that very state. Only a state that has won on its primary is signed, so two
+//! signatures of one rank prove that it was given twice. Later words overwrite both, so their absence proves nothing.
 
-use protocol::{Mark, Rank};
+use protocol::{BoxId, Mark, Rank};
 
 use crate::bits::{bits, checksum_words, words};
 use crate::geometry::{Bucket, Geometry};
 
 const AUTHOR_BITS: u32 = 12;
+/// A writer that finds none of its vouchers ends unknown. With this many on each follower, that takes a long stall.
+const VOUCHER_PLACES: u64 = 3;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Roll {
@@ -34,6 +37,22 @@ impl Roll {
 
     pub fn bytes(self) -> u64 {
         self.rows * Roll::ROW_BYTES as u64
+    }
+
+    /// The address and the word of each voucher for a state. The places differ by box, so that no one write takes all.
+    pub fn vouchers(
+        self,
+        geometry: &Geometry,
+        box_id: BoxId,
+        bucket: Bucket,
+        Mark { rank: Rank { view, seq }, author }: Mark,
+    ) -> impl Iterator<Item = (u64, u64)> {
+        let word =
+            checksum_words(geometry.seed, [bucket.to_word(), view.generation.0, view.number, seq, author]);
+        (0..VOUCHER_PLACES).filter_map(move |turn| {
+            let place = checksum_words(word, [box_id.0.into(), turn]).checked_rem(self.bytes() / 8)?;
+            Some((self.start + place * 8, word))
+        })
     }
 
     /// `None` if the author is not known, or the box has no room for a roll.

@@ -31,7 +31,7 @@ pub enum Violation {
 }
 
 /// Names a state by its place in the ledger, because a broken rule may give two states one rank.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct StateId(u8);
 
 impl StateId {

@@ -17,6 +17,7 @@
 //!   Damage is always noticed. A damaged value under a sound head does not occur. [`summary`] has a model of a slot's words.
 //! - **Flushes.** Whoever hears a replica flushes it, so a swap that a power loss undoes has been heard by nobody.
 //!   It counts as a swap that never landed. A box that loses what it has flushed is an old disk.
+//!   [`twins`] has a model of a slot that goes back while steps run.
 //! - **Heads that come again.** Every swap and every quarantine makes a new head. An empty bucket's head depends
 //!   on its rank alone, but it cannot come again either, because no replica goes back, which is checked.
 //! - **Agreement on the map, and grace.** The map is one linearizable register, and a fence always holds.
@@ -53,6 +54,7 @@ pub mod summary;
 mod swaps;
 mod trace;
 pub mod transaction;
+pub mod twins;
 mod world;
 mod writer;
 

@@ -1,19 +1,30 @@
 //! **Twins**: two states of one rank. Only a primary that has lost a flushed swap makes them.
 //!
-//! Nothing here is needed while boxes keep what they have flushed. Whoever meets a twin takes the primary out, and no
-//! longer believes that a swap which has won there was the only one for its rank.
+//! Nothing here is needed while boxes keep what they have flushed. These rules make a twin harmless:
+//!
+//! 1. **Copies go in order.** The second follower gets only what the first has taken, unless that one is out. So the
+//!    first follower's CAS settles the race again.
+//! 2. **Within a view, a state is made only from one that a follower holds.** So a twin that has lost has no
+//!    descendants, and whatever a follower holds is an ancestor of every later state of that view.
+//! 3. **Answers come from what a follower holds,** and never from the primary's state of the same rank.
+//! 4. **An author needs proof** that a follower has held its very state: its own CAS, the record there, or a voucher
+//!    that was left by whoever replaced it. A higher rank on a follower is no proof.
+//! 5. **Both followers promise a new view** if both can, and a view is not begun twice.
+//!
+//! Whoever meets a twin takes the primary out.
 
 use fabric::{Flush, Ticket};
 use layout::{Roll, Scratch, Signature, State};
 use protocol::{Mark, Rank, Replica};
 
+use crate::lease::Lease;
 use crate::step::{Fault, Step};
 use crate::swap::quarantine;
 
 /// A busy primary has a new head at every round trip, so a quarantine may lose its CAS.
 const QUARANTINES_MAX: usize = 8;
 
-/// What tells a state from its twin.
+/// What tells a state from its twin. One that folds has no author on any box, so it has none here.
 #[derive(Clone, Copy)]
 pub struct Identity {
     pub mark: Mark,
@@ -22,18 +33,91 @@ pub struct Identity {
 
 impl Identity {
     pub fn of(state: &State) -> Identity {
-        Identity { mark: state.mark(), is_empty: state.entries.is_empty() }
+        let author = if state.folds(state.rank.view) { 0 } else { state.author };
+        Identity { mark: Mark { rank: state.rank, author }, is_empty: state.entries.is_empty() }
     }
 
-    /// A folded state has no author, but it is empty.
+    /// The scrub folds an empty state on one replica after another, so a missing author alone makes no twin.
     pub fn is_twin_of(self, other: &State) -> bool {
         let Mark { rank, author } = self.mark;
         let has_other_author = author != other.author && author != 0 && other.author != 0;
         rank == other.rank && (has_other_author || self.is_empty != other.entries.is_empty())
     }
+
+    fn vouchers(self, step: &Step, lease: &Lease) -> impl Iterator<Item = (u64, u64)> {
+        Scratch::of(lease.link.greeting()).roll.vouchers(
+            step.geometry(),
+            lease.box_id,
+            step.bucket,
+            self.mark,
+        )
+    }
 }
 
-/// A read of the row in a follower's [`Roll`] that a state's twin would have signed.
+/// Leaves vouchers for what a follower holds, if the step has read that, and is about to replace it by a state at
+/// `rank`. They go ahead of the swap, so whoever sees the new state finds them.
+pub(crate) fn leave_vouchers(step: &Step, replica: Replica, lease: &Lease, rank: Rank) {
+    let held = step.sights.borrow()[replica].record.as_ref().map(|it| Identity::of(&it.header.state));
+    let is_due = |Identity { mark: held, .. }: &Identity| {
+        held.rank < rank
+            && step.group().following(held.rank.view).contains(replica)
+            && !step.is_damaged(replica)
+    };
+    for (address, word) in held.filter(is_due).into_iter().flat_map(|held| held.vouchers(step, lease)) {
+        lease.link.write(address, &word.to_le_bytes(), Flush::No);
+    }
+}
+
+/// Whether a box that answers has a voucher for `state`.
+async fn has_voucher(step: &Step, state: Identity) -> bool {
+    let mut asked = Vec::new();
+    for replica in (step.group().following(state.mark.rank.view) & step.willing()).iter() {
+        let Ok(route) = step.route(replica) else { continue };
+        let ask = |(address, word)| (replica, word, route.lease.link.read(address, 8, Flush::No));
+        asked.extend(state.vouchers(step, &route.lease).map(ask));
+    }
+    for (replica, word, ticket) in asked {
+        if step.answer(replica, &ticket).await.is_ok_and(|found| found == word.to_le_bytes()) {
+            return true;
+        }
+    }
+    false
+}
+
+/// Fails unless `follower`, which was last heard at the rank of `state` or past it in that view, has come by `state`.
+pub async fn prove(step: &Step, follower: Replica, state: Identity) -> Result<(), Fault> {
+    let rank = state.mark.rank;
+    if step.summary(follower).ok_or(Fault::Silent)?.rank() != rank {
+        return if has_voucher(step, state).await { Ok(()) } else { Err(Fault::Raced) };
+    }
+    let record = step.record(follower, false).await?;
+    if state.is_twin_of(&record.header.state) { Err(Box::pin(meet(step, rank)).await) } else { Ok(()) }
+}
+
+/// Whether `state`, and no twin of it, is the one of its rank that `committed` may have come by.
+pub async fn is_in_line(step: &Step, state: Identity, committed: &State) -> bool {
+    let is_named = (committed.rank == state.mark.rank && !state.is_twin_of(committed))
+        || committed.history.marks.contains(&state.mark);
+    if is_named || has_voucher(step, state).await {
+        return true;
+    }
+    // One follower may have skipped it, and the other be slow. A step that has given up on a box cannot ask it again.
+    let (step, rank) = (step.beside(step.bucket), state.mark.rank);
+    let followers = step.group().following(rank.view);
+    step.insist_on(followers);
+    step.ask(followers);
+    for follower in followers.iter() {
+        step.hear(follower.into()).await;
+        if step.summary(follower).is_some_and(|held| held.rank() == rank) {
+            // Another state there is no twin if the swap of `state` has lost, so this accuses nobody.
+            return step.record(follower, false).await.is_ok_and(|it| !state.is_twin_of(&it.header.state));
+        }
+    }
+    has_voucher(&step, state).await
+}
+
+/// Each copy signs a row in its follower's [`Roll`], and reads it. That shows most twins where the rules cannot: when
+/// both states fold, and so are alike, or when each has reached another follower.
 pub struct Inquiry {
     follower: Replica,
     signature: Signature,
@@ -41,18 +125,14 @@ pub struct Inquiry {
 }
 
 impl Inquiry {
-    fn begin(step: &Step, follower: Replica, mark: Mark) -> Option<Inquiry> {
+    /// It must come before the copy. `None` if the author is not known.
+    pub fn sign(step: &Step, follower: Replica, state: &State) -> Option<Inquiry> {
         let link = &step.route(follower).ok()?.lease.link;
-        let signature = Scratch::of(link.greeting()).roll.signature(step.geometry(), step.bucket, mark)?;
-        Some(Inquiry { follower, signature, row: link.read(signature.row, Roll::ROW_BYTES, Flush::No) })
-    }
-
-    /// Also signs the row. That must come before the copy, so that no state gets to a follower unsigned.
-    pub fn sign(step: &Step, follower: Replica, mark: Mark) -> Option<Inquiry> {
-        let inquiry = Inquiry::begin(step, follower, mark)?;
-        let Signature { address, word, .. } = inquiry.signature;
-        step.route(follower).ok()?.lease.link.write(address, &word.to_le_bytes(), Flush::No);
-        Some(inquiry)
+        let signature =
+            Scratch::of(link.greeting()).roll.signature(step.geometry(), step.bucket, state.mark())?;
+        let row = link.read(signature.row, Roll::ROW_BYTES, Flush::No);
+        link.write(signature.address, &signature.word.to_le_bytes(), Flush::No);
+        Some(Inquiry { follower, signature, row })
     }
 
     pub async fn finds_twin(&self, step: &Step) -> Result<bool, Fault> {
@@ -60,46 +140,25 @@ impl Inquiry {
     }
 }
 
-/// Asks each follower that is worth asking.
-pub fn inquire(step: &Step, mark: Mark) -> Vec<Inquiry> {
-    let followers = step.group().following(mark.rank.view) & step.willing();
-    followers.iter().filter_map(|follower| Inquiry::begin(step, follower, mark)).collect()
-}
-
-/// Whether one of those that answer has the signature of a twin.
-pub async fn is_contested(step: &Step, inquiries: &[Inquiry]) -> bool {
-    for inquiry in inquiries {
-        if let Ok(true) = inquiry.finds_twin(step).await {
+/// Signs for `state` on each follower that is worth asking. Returns whether one of them has another's signature.
+pub async fn is_contested(step: &Step, state: &State) -> bool {
+    for follower in (step.group().following(state.rank.view) & step.willing()).iter() {
+        if let Some(inquiry) = Inquiry::sign(step, follower, state)
+            && let Ok(true) = inquiry.finds_twin(step).await
+        {
             return true;
         }
     }
     false
 }
 
-/// Fails if `follower` was last heard with a twin of `state`.
-pub async fn rule_out(step: &Step, follower: Replica, state: Identity) -> Result<(), Fault> {
-    let rank = state.mark.rank;
-    if step.summary(follower).is_some_and(|held| held.rank() == rank)
-        && let Ok(record) = step.record(follower, false).await
-        && state.is_twin_of(&record.header.state)
-    {
-        return Err(Box::pin(meet(step, rank)).await);
-    }
-    Ok(())
-}
-
-/// The same for the state at `rank`, if the step has read the primary's record of it.
-pub async fn compare_with_primary(step: &Step, rank: Rank) -> Result<(), Fault> {
-    match (on_primary(step, rank), step.holder(rank)) {
-        (Some(state), Ok((holder, _))) => rule_out(step, holder, state).await,
-        _ => Ok(()),
-    }
-}
-
-/// The state at `rank`, if the step has read the primary's record of it.
-pub(crate) fn on_primary(step: &Step, rank: Rank) -> Option<Identity> {
-    let record = step.sights.borrow()[step.group().primary(rank.view)].record.clone()?;
-    Some(Identity::of(&record.header.state)).filter(|it| it.mark.rank == rank)
+/// Fails if `state` is the first of its view, and a follower was last heard with an earlier one of that view. The
+/// primary has then begun the view twice, from different states.
+pub async fn rule_out_second_start(step: &Step, state: &State) -> Result<(), Fault> {
+    let Rank { view, seq } = state.rank;
+    let is_first = state.history.marks.first().is_some_and(|mark| mark.rank == state.rank);
+    let earlier = step.judge(|heard| heard.holding(|vote| vote.rank.view == view && vote.rank.seq < seq));
+    if is_first && !earlier.is_empty() { Err(Box::pin(meet(step, state.rank)).await) } else { Ok(()) }
 }
 
 /// What a step does that has found twins at `rank`.

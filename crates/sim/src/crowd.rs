@@ -377,11 +377,11 @@ mod tests {
         assert!(fortunes.wait(Act::Put, 0.99) < 18.0, "{fortunes}");
     }
 
-    /// It waits for the swap before its own, and then takes two round trips.
+    /// It waits for the swap before its own and its first copy, and then takes three round trips.
     #[test]
-    fn a_busy_server_swaps_at_every_round_trip() {
+    fn a_busy_server_swaps_at_every_second_round_trip() {
         let fortunes = gather("--servers 1 --depth 50 --acts increment --rest-round-trips 5");
-        assert!(fortunes.wait(Act::Increment, 0.5) < 3.5, "{fortunes}");
+        assert!(fortunes.wait(Act::Increment, 0.5) < 4.5, "{fortunes}");
     }
 
     #[test]

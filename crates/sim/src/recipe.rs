@@ -195,7 +195,7 @@ impl Recipe {
                 0
             },
             region_bytes: (28 << 10) + segments * u64::from(geometry.segment_bytes + 136),
-            scratch_bytes: 16 << 10,
+            scratch_bytes: 64 << 10,
             // With the fewest, dead servers' leases must be revoked before new ones can be had.
             lease_slots: servers as u32 + dice.pick(&[6, 12]),
             on_disk: false,

@@ -23,7 +23,7 @@ use crate::pool::Pool;
 use crate::recipe::{Recipe, ms};
 use crate::run::{Verdict, run};
 
-const SEEDS: u64 = 100;
+const SEEDS: u64 = 125;
 const GATEWAYS: usize = 2;
 const READERS: usize = 3;
 const PIPELINE_DEPTH_MAX: usize = 12;
@@ -302,7 +302,7 @@ fn run_seeds_with(threads_per_gateway: usize, clocks: Clocks, script: impl Scrip
         failed += verdict.counts.get("commands failed").unwrap_or(&0);
     }
     println!("{done} commands were done, and {failed} failed");
-    assert!(chosen.is_some() || (done > 100 * SEEDS && failed > 0), "the test has gone blunt");
+    assert!(chosen.is_some() || (done > 10_000 && failed > 0), "the test has gone blunt");
 }
 
 #[test]

@@ -4,16 +4,16 @@ use layout::SLOT_BYTES;
 
 use super::*;
 
-fn roomy(recipe: &mut Recipe) {
+pub(super) fn roomy(recipe: &mut Recipe) {
     make_roomy(recipe, 3, 1);
 }
 
-fn bytes_at(model: &ModelBox, address: u64, length: usize) -> Vec<u8> {
+pub(super) fn bytes_at(model: &ModelBox, address: u64, length: usize) -> Vec<u8> {
     model.peek(address, length, <[u8]>::to_vec)
 }
 
 /// Changes the medium behind everybody's back.
-fn overwrite(pool: &Pool, model: &ModelBox, address: u64, bytes: &[u8]) {
+pub(super) fn overwrite(pool: &Pool, model: &ModelBox, address: u64, bytes: &[u8]) {
     pool.auditor.damaged.borrow_mut().push(model.address.clone());
     model.overwrite(address, bytes);
 }
@@ -170,216 +170,6 @@ fn a_swap_that_its_box_drops_counts_for_nothing() {
         };
         futures::join!(pool.workload.call(&caller, INCREMENT), overtake).1?;
         done(get(pool, &caller, 1).await)
-    });
-}
-
-/// Two servers, and the boxes of the bucket of keys 0 and 1: the primary's first.
-struct Race {
-    pool: Rc<Pool>,
-    sleeper: Caller,
-    rival: Caller,
-    boxes: [Rc<ModelBox>; 3],
-    bucket: Bucket,
-}
-
-impl Race {
-    fn play(story: impl AsyncFnOnce(Race) -> Result<(), String> + Clone + 'static) {
-        let adjust = |recipe: &mut Recipe| {
-            roomy(recipe);
-            recipe.scratch_bytes *= 4;
-            recipe.client.timing.release_after = ms(5000);
-        };
-        play_on_seeds(3, adjust, async move |pool, sleeper| {
-            let (bucket, primary, [first, second]) = lone_key(pool, &sleeper).await;
-            let rival = pool.start(Role::Server);
-            pool.world.sleep(ms(200)).await;
-            let rival = rival.caller().ok_or("no second server")?;
-            kill_all(pool, Role::Meta);
-            let boxes = [primary, first, second].map(|it| box_of(pool, bucket, it));
-            story(Race { pool: pool.clone(), sleeper, rival, boxes, bucket }).await
-        });
-    }
-
-    async fn add(&self, caller: &Caller, by: i64) -> Outcome {
-        self.pool.workload.call(caller, Request::Increment { key: 1, by, min: 0, max: 100 }).await
-    }
-
-    /// What it returns brings the primary's slot back to what it is now.
-    async fn remember_slot(&self) -> impl Fn() {
-        self.pool.world.sleep(ms(20)).await;
-        let slot = slot_on(&self.pool, &self.boxes[0], self.bucket);
-        let old = bytes_at(&self.boxes[0], slot, SLOT_BYTES);
-        move || overwrite(&self.pool, &self.boxes[0], slot, &old)
-    }
-
-    async fn falls_asleep(&self, after_swap: bool) -> Result<(), String> {
-        self.puts_to_sleep(&self.sleeper, after_swap).await
-    }
-
-    /// A server's next swap, or else its next read of a record, puts it to sleep.
-    async fn puts_to_sleep(&self, caller: &Caller, after_swap: bool) -> Result<(), String> {
-        let sleeper = caller.process.clone();
-        upon(&self.pool, move |pool, access, place| {
-            let reads_record = matches!((access.verb, place), (Verb::Read { .. }, Place::Heap { .. }));
-            let strikes = if after_swap { swaps_head(access, place) } else { reads_record };
-            (strikes && Rc::ptr_eq(access.sender, &sleeper))
-                .then(|| sleeper.pause_until(pool.world.now() + ms(200)))
-                .is_some()
-        })
-        .await?;
-        self.pool.world.sleep(ms(5)).await;
-        Ok(())
-    }
-}
-
-/// A writer sleeps before or after its swap on the primary. A rival makes so many increments, and the primary's slot goes
-/// back to what the sleeper saw. So the primary gives one rank to both.
-fn play_rank_given_twice(sleeps_after_swap: bool, increments: usize, meanwhile: fn(&Race)) {
-    Race::play(async move |race| {
-        let name = race.pool.workload.name(1);
-        let increment = async |caller: &Caller| caller.server.increment(name.clone(), 1, 0..=100).await;
-        require(increment(&race.sleeper).await.is_ok(), "the first increment has failed")?;
-        let go_back = race.remember_slot().await;
-        let overtake = async {
-            race.falls_asleep(sleeps_after_swap).await?;
-            sleeps_after_swap.then(&go_back);
-            for _ in 0..increments {
-                require(increment(&race.rival).await.is_ok(), "the rival has failed")?;
-            }
-            race.pool.world.sleep(ms(5)).await;
-            (!sleeps_after_swap).then(&go_back);
-            meanwhile(&race);
-            Ok::<_, String>(())
-        };
-        let (overtaken, slept) = futures::join!(overtake, increment(&race.sleeper));
-        overtaken?;
-        // Once the followers have moved on, nothing says which twin they came by.
-        let may_end_so = slept.is_ok() || (increments > 1 && slept == Err(client::Error::Unknown));
-        require(may_end_so, &format!("an increment ended as {slept:?}"))?;
-        let sum = race.rival.server.get(name.clone()).await.map(|item| item.map(|item| item.value));
-        let acknowledged = 1 + increments + usize::from(slept.is_ok());
-        require(sum == Ok(Some(acknowledged.to_string().into())), "an acknowledged increment is lost")
-    });
-}
-
-/// As enough writes of other buckets would.
-fn overwrite_rolls(race: &Race) {
-    for model in &race.boxes {
-        let roll = layout::Scratch::of(model.greeting()).roll;
-        model.store(roll.start, &vec![1; roll.bytes() as usize]);
-    }
-}
-
-#[test]
-fn a_writer_notices_that_its_primary_has_given_its_rank_again() {
-    play_rank_given_twice(true, 1, |_| ());
-    play_rank_given_twice(true, 1, overwrite_rolls);
-}
-
-#[test]
-fn a_writer_notices_that_its_primary_had_given_its_rank_before() {
-    play_rank_given_twice(false, 1, |_| ());
-    play_rank_given_twice(false, 1, overwrite_rolls);
-}
-
-#[test]
-fn a_primary_that_goes_back_amid_racing_writes_loses_none() {
-    play_rank_given_twice(true, 2, |_| ());
-    play_rank_given_twice(false, 2, |_| ());
-}
-
-/// README.md, Known issues.
-#[test]
-#[should_panic(expected = "an acknowledged increment is lost")]
-fn a_primary_that_goes_back_loses_no_write_of_a_server_that_sleeps_for_long() {
-    play_rank_given_twice(true, 2, overwrite_rolls);
-}
-
-/// Both states are empty, so no record names their authors.
-#[test]
-fn of_two_deletes_that_get_one_rank_only_one_finds_the_key() {
-    Race::play(async |race| {
-        let go_back = race.remember_slot().await;
-        let delete = Request::Delete { key: 0, condition: history::Condition::Present };
-        let overtake = async {
-            race.falls_asleep(true).await?;
-            go_back();
-            done(race.pool.workload.call(&race.rival, delete.clone()).await)
-        };
-        futures::join!(overtake, race.pool.workload.call(&race.sleeper, delete.clone())).0?;
-        done(get(&race.pool, &race.rival, 0).await)
-    });
-}
-
-/// One follower has never had the rival's state, and would take the sleeper's.
-#[test]
-fn a_follower_that_lags_is_given_no_twin() {
-    for lagging in [1, 2] {
-        Race::play(async move |race| {
-            let (pool, rival) = (&race.pool, &race.rival);
-            done(race.add(&race.sleeper, 1).await)?;
-            let go_back = race.remember_slot().await;
-            let overtake = async {
-                race.falls_asleep(false).await?;
-                let link = (Some(rival.process.clone()), Some(race.boxes[lagging].process()));
-                pool.network.cut(link.0, link.1, ms(600_000));
-                done(race.add(rival, 10).await)?;
-                go_back();
-                Ok::<_, String>(())
-            };
-            let (overtaken, slept) = futures::join!(overtake, race.add(&race.sleeper, 1));
-            overtaken.and(done(slept))?;
-            done(get(pool, &race.sleeper, 1).await)
-        });
-    }
-}
-
-/// The twin stays on the primary, for its author sleeps again.
-#[test]
-fn nobody_reads_a_twin_on_the_primary_or_builds_on_it() {
-    Race::play(async |race| {
-        done(race.add(&race.sleeper, 1).await)?;
-        let go_back = race.remember_slot().await;
-        let overtake = async {
-            race.falls_asleep(false).await?;
-            done(race.add(&race.rival, 10).await)?;
-            race.pool.world.sleep(ms(5)).await;
-            go_back();
-            race.falls_asleep(true).await?;
-            done(get(&race.pool, &race.rival, 1).await)?;
-            done(race.add(&race.rival, 20).await)
-        };
-        futures::join!(overtake, race.add(&race.sleeper, 1)).0?;
-        done(get(&race.pool, &race.rival, 1).await)
-    });
-}
-
-/// A third server loses its race to a put that stays on the primary, and whose twin is committed.
-#[test]
-fn no_put_is_absorbed_by_a_twin_on_the_primary() {
-    Race::play(async |race| {
-        let (pool, third) = (&race.pool, race.pool.start(Role::Server));
-        pool.world.sleep(ms(200)).await;
-        let third = third.caller().ok_or("no third server")?;
-        done(race.add(&third, 1).await).and(done(race.add(&race.sleeper, 1).await))?;
-        let go_back = race.remember_slot().await;
-        let overtake = async {
-            race.puts_to_sleep(&third, false).await?;
-            done(race.add(&race.rival, 10).await)?;
-            pool.world.sleep(ms(5)).await;
-            go_back();
-            race.falls_asleep(true).await
-        };
-        let lose = async {
-            race.falls_asleep(false).await?;
-            pool.world.sleep(ms(50)).await;
-            let (overtaken, lost) = futures::join!(overtake, put(pool, &third, 0));
-            overtaken.and(done(lost))?;
-            // A call that begins at the instant when another ends counts as concurrent with it.
-            pool.world.sleep(ms(1)).await;
-            done(get(pool, &race.rival, 0).await)
-        };
-        futures::join!(lose, put(pool, &race.sleeper, 0)).0
     });
 }
 

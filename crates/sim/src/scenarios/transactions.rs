@@ -264,7 +264,7 @@ impl Payment {
         let (sleeper, print) = (node.process.clone(), geometry.fingerprint(hold.as_bytes()));
         let asleep = upon(pool, move |pool, access, _| {
             let strikes = Rc::ptr_eq(access.sender, &sleeper)
-                && two_boxes_show(pool, |state| intent_on(&state.entries, print).is_some());
+                && boxes_show(pool, 3, |state| intent_on(&state.entries, print).is_some());
             strikes.then(|| sleeper.pause_until(end + ms(3000))).is_some()
         });
         let outcome = Rc::new(Cell::new(None));
@@ -298,9 +298,9 @@ impl Payment {
     }
 }
 
-fn two_boxes_show(pool: &Pool, is_so: impl Fn(&State) -> bool) -> bool {
+fn boxes_show(pool: &Pool, count: usize, is_so: impl Fn(&State) -> bool) -> bool {
     let headers = pool.network.boxes.iter().filter_map(|model| header_on(pool, model, Bucket::default()));
-    headers.filter(|header| is_so(&header.state)).count() >= 2
+    headers.filter(|header| is_so(&header.state)).count() >= count
 }
 
 /// The mender first comes by after the deadline, and stops as soon as the value is gone. So it must have aborted the
@@ -314,7 +314,7 @@ fn the_mender_aborts_a_transaction_before_it_reaps_its_key() {
         let mender = pool.start(Role::Mender).process.clone();
         let print = pool.plan.geometry.fingerprint(payment.hold.as_bytes());
         let reaped = upon(pool, move |pool, _, _| {
-            let is_gone = two_boxes_show(pool, |state| state.parts(print).next().is_none());
+            let is_gone = boxes_show(pool, 2, |state| state.parts(print).next().is_none());
             is_gone.then(|| mender.pause_until(pool.world.now() + ms(60_000))).is_some()
         });
         reaped.await?;

@@ -1,0 +1,409 @@
+//! A primary's slot goes back amid a race, so that it gives one rank to two states.
+
+use layout::SLOT_BYTES;
+
+use super::sectors::{bytes_at, overwrite, roomy};
+use super::*;
+
+/// Two servers, and the boxes of the bucket of keys 0 and 1: the primary's first.
+struct Race {
+    pool: Rc<Pool>,
+    sleeper: Caller,
+    rival: Caller,
+    boxes: [Rc<ModelBox>; 3],
+    bucket: Bucket,
+}
+
+impl Race {
+    fn play(story: impl AsyncFnOnce(Race) -> Result<(), String> + Clone + 'static) {
+        let adjust = |recipe: &mut Recipe| {
+            roomy(recipe);
+            recipe.scratch_bytes *= 4;
+            recipe.client.timing.release_after = ms(5000);
+        };
+        play_on_seeds(3, adjust, async move |pool, sleeper| {
+            let (bucket, primary, [first, second]) = lone_key(pool, &sleeper).await;
+            let rival = pool.start(Role::Server);
+            pool.world.sleep(ms(200)).await;
+            let rival = rival.caller().ok_or("no second server")?;
+            kill_all(pool, Role::Meta);
+            let boxes = [primary, first, second].map(|it| box_of(pool, bucket, it));
+            story(Race { pool: pool.clone(), sleeper, rival, boxes, bucket }).await
+        });
+    }
+
+    async fn add(&self, caller: &Caller, by: i64) -> Outcome {
+        self.pool.workload.call(caller, Request::Increment { key: 1, by, min: 0, max: 100 }).await
+    }
+
+    /// What it returns brings the primary's slot back to what it is now.
+    async fn remember_slot(&self) -> impl Fn() {
+        self.remember_slot_on(&self.boxes[0]).await
+    }
+
+    async fn remember_slot_on(&self, model: &ModelBox) -> impl Fn() {
+        self.pool.world.sleep(ms(20)).await;
+        let slot = slot_on(&self.pool, model, self.bucket);
+        let old = bytes_at(model, slot, SLOT_BYTES);
+        move || overwrite(&self.pool, model, slot, &old)
+    }
+
+    /// More servers. All have written once, so none has to look for room in its next write.
+    async fn others<const N: usize>(&self) -> Result<[Caller; N], String> {
+        let nodes = [(); N].map(|()| self.pool.start(Role::Server));
+        self.pool.world.sleep(ms(200)).await;
+        let others = nodes.map(|node| node.caller().expect("it has connected"));
+        for caller in others.iter().chain([&self.rival, &self.sleeper]) {
+            done(self.add(caller, 1).await)?;
+        }
+        Ok(others)
+    }
+
+    /// Lets a server reach one of the boxes no more.
+    fn cut(&self, caller: &Caller, index: usize) {
+        self.pool.network.cut(Some(caller.process.clone()), Some(self.boxes[index].process()), ms(600_000));
+    }
+
+    /// A server's next swap on the primary puts it to sleep.
+    async fn sleeps_after_proposing(&self, caller: &Caller, for_ms: usize) -> Result<(), String> {
+        let (sleeper, primary) = (caller.process.clone(), self.boxes[0].clone());
+        upon(&self.pool, move |pool, access, place| {
+            let is_on_primary = Rc::ptr_eq(access.sender, &sleeper) && Rc::ptr_eq(access.target, &primary);
+            (is_on_primary && swaps_head(access, place))
+                .then(|| sleeper.pause_until(pool.world.now() + ms(for_ms)))
+                .is_some()
+        })
+        .await
+    }
+
+    /// The history judges the answers. A call that begins at the instant when another ends counts as concurrent with it.
+    async fn reads_and_counts_on(&self, caller: &Caller) -> Result<(), String> {
+        for request in [Request::Get { key: 1 }, INCREMENT, Request::Get { key: 1 }] {
+            self.pool.world.sleep(ms(1)).await;
+            done(self.pool.workload.call(caller, request).await)?;
+        }
+        Ok(())
+    }
+
+    async fn falls_asleep(&self, after_swap: bool) -> Result<(), String> {
+        self.puts_to_sleep(&self.sleeper, after_swap).await
+    }
+
+    /// A server's next swap, or else its next read of a record, puts it to sleep.
+    async fn puts_to_sleep(&self, caller: &Caller, after_swap: bool) -> Result<(), String> {
+        let sleeper = caller.process.clone();
+        upon(&self.pool, move |pool, access, place| {
+            let reads_record = matches!((access.verb, place), (Verb::Read { .. }, Place::Heap { .. }));
+            let strikes = if after_swap { swaps_head(access, place) } else { reads_record };
+            (strikes && Rc::ptr_eq(access.sender, &sleeper))
+                .then(|| sleeper.pause_until(pool.world.now() + ms(200)))
+                .is_some()
+        })
+        .await?;
+        self.pool.world.sleep(ms(5)).await;
+        Ok(())
+    }
+}
+
+/// A writer sleeps before or after its swap on the primary. A rival makes so many increments, and the primary's slot goes
+/// back to what the sleeper saw. So the primary gives one rank to both.
+fn play_rank_given_twice(sleeps_after_swap: bool, increments: usize, meanwhile: fn(&Race)) {
+    Race::play(async move |race| {
+        let name = race.pool.workload.name(1);
+        let increment = async |caller: &Caller| caller.server.increment(name.clone(), 1, 0..=100).await;
+        require(increment(&race.sleeper).await.is_ok(), "the first increment has failed")?;
+        let go_back = race.remember_slot().await;
+        let overtake = async {
+            race.falls_asleep(sleeps_after_swap).await?;
+            sleeps_after_swap.then(&go_back);
+            for _ in 0..increments {
+                require(increment(&race.rival).await.is_ok(), "the rival has failed")?;
+            }
+            race.pool.world.sleep(ms(5)).await;
+            (!sleeps_after_swap).then(&go_back);
+            meanwhile(&race);
+            Ok::<_, String>(())
+        };
+        let (overtaken, slept) = futures::join!(overtake, increment(&race.sleeper));
+        overtaken?;
+        // Once the followers have moved on, nothing says which twin they came by.
+        let may_end_so = slept.is_ok() || (increments > 1 && slept == Err(client::Error::Unknown));
+        require(may_end_so, &format!("an increment ended as {slept:?}"))?;
+        let sum = race.rival.server.get(name.clone()).await.map(|item| item.map(|item| item.value));
+        let acknowledged = 1 + increments + usize::from(slept.is_ok());
+        require(sum == Ok(Some(acknowledged.to_string().into())), "an acknowledged increment is lost")
+    });
+}
+
+/// As enough writes of other buckets would.
+fn overwrite_rolls(race: &Race) {
+    for model in &race.boxes {
+        let roll = layout::Scratch::of(model.greeting()).roll;
+        model.store(roll.start, &vec![1; roll.bytes() as usize]);
+    }
+}
+
+#[test]
+fn a_writer_notices_that_its_primary_has_given_its_rank_again() {
+    play_rank_given_twice(true, 1, |_| ());
+    play_rank_given_twice(true, 1, overwrite_rolls);
+}
+
+#[test]
+fn a_writer_notices_that_its_primary_had_given_its_rank_before() {
+    play_rank_given_twice(false, 1, |_| ());
+    play_rank_given_twice(false, 1, overwrite_rolls);
+}
+
+#[test]
+fn a_primary_that_goes_back_amid_racing_writes_loses_none() {
+    play_rank_given_twice(true, 2, |_| ());
+    play_rank_given_twice(false, 2, |_| ());
+}
+
+#[test]
+fn a_primary_that_goes_back_loses_no_write_of_a_server_that_sleeps_for_long() {
+    play_rank_given_twice(true, 2, overwrite_rolls);
+}
+
+/// Both states are empty, and the primary forgets the sleeper's.
+fn play_two_deletes(meanwhile: fn(&Race)) {
+    Race::play(async move |race| {
+        let go_back = race.remember_slot().await;
+        let delete = Request::Delete { key: 0, condition: history::Condition::Present };
+        let overtake = async {
+            race.falls_asleep(true).await?;
+            go_back();
+            done(race.pool.workload.call(&race.rival, delete.clone()).await)?;
+            meanwhile(&race);
+            Ok::<_, String>(())
+        };
+        futures::join!(overtake, race.pool.workload.call(&race.sleeper, delete.clone())).0?;
+        done(get(&race.pool, &race.rival, 0).await)
+    });
+}
+
+#[test]
+fn of_two_deletes_that_get_one_rank_only_one_finds_the_key() {
+    play_two_deletes(|_| ());
+}
+
+/// README.md, Known issues.
+#[test]
+#[should_panic(expected = "NotLinearizable")]
+fn of_two_deletes_only_one_finds_the_key_however_long_the_other_sleeps() {
+    play_two_deletes(overwrite_rolls);
+}
+
+/// One follower has never had the rival's state, and would take the sleeper's.
+#[test]
+fn a_follower_that_lags_is_given_no_twin() {
+    for lagging in [1, 2] {
+        Race::play(async move |race| {
+            let (pool, rival) = (&race.pool, &race.rival);
+            done(race.add(&race.sleeper, 1).await)?;
+            let go_back = race.remember_slot().await;
+            let overtake = async {
+                race.falls_asleep(false).await?;
+                let link = (Some(rival.process.clone()), Some(race.boxes[lagging].process()));
+                pool.network.cut(link.0, link.1, ms(600_000));
+                done(race.add(rival, 10).await)?;
+                go_back();
+                Ok::<_, String>(())
+            };
+            let (overtaken, slept) = futures::join!(overtake, race.add(&race.sleeper, 1));
+            overtaken.and(done(slept))?;
+            done(get(pool, &race.sleeper, 1).await)
+        });
+    }
+}
+
+/// The twin stays on the primary, for its author sleeps again.
+#[test]
+fn nobody_reads_a_twin_on_the_primary_or_builds_on_it() {
+    Race::play(async |race| {
+        done(race.add(&race.sleeper, 1).await)?;
+        let go_back = race.remember_slot().await;
+        let overtake = async {
+            race.falls_asleep(false).await?;
+            done(race.add(&race.rival, 10).await)?;
+            race.pool.world.sleep(ms(5)).await;
+            go_back();
+            race.falls_asleep(true).await?;
+            done(get(&race.pool, &race.rival, 1).await)?;
+            done(race.add(&race.rival, 20).await)
+        };
+        futures::join!(overtake, race.add(&race.sleeper, 1)).0?;
+        done(get(&race.pool, &race.rival, 1).await)
+    });
+}
+
+/// A third server loses its race to a put that stays on the primary, and whose twin is committed.
+#[test]
+fn no_put_is_absorbed_by_a_twin_on_the_primary() {
+    Race::play(async |race| {
+        let (pool, third) = (&race.pool, race.pool.start(Role::Server));
+        pool.world.sleep(ms(200)).await;
+        let third = third.caller().ok_or("no third server")?;
+        done(race.add(&third, 1).await).and(done(race.add(&race.sleeper, 1).await))?;
+        let go_back = race.remember_slot().await;
+        let overtake = async {
+            race.puts_to_sleep(&third, false).await?;
+            done(race.add(&race.rival, 10).await)?;
+            pool.world.sleep(ms(5)).await;
+            go_back();
+            race.falls_asleep(true).await
+        };
+        let lose = async {
+            race.falls_asleep(false).await?;
+            pool.world.sleep(ms(50)).await;
+            let (overtaken, lost) = futures::join!(overtake, put(pool, &third, 0));
+            overtaken.and(done(lost))?;
+            // A call that begins at the instant when another ends counts as concurrent with it.
+            pool.world.sleep(ms(1)).await;
+            done(get(pool, &race.rival, 0).await)
+        };
+        futures::join!(lose, put(pool, &race.sleeper, 0)).0
+    });
+}
+
+/// Both authors have won on the primary. The frames of each to one follower are late, and then both stall.
+#[test]
+fn copies_of_twins_that_cross_show_no_get_the_wrong_one() {
+    for (late, is_seq_even) in [(1, false), (1, true), (2, false), (2, true)] {
+        Race::play(async move |race| {
+            let (pool, [reader]) = (&race.pool, race.others().await?);
+            if is_seq_even {
+                done(race.add(&reader, 1).await)?;
+            }
+            let go_back = race.remember_slot().await;
+            let authors = [(&race.sleeper, late), (&race.rival, 3 - late)];
+            let cross = async {
+                let wakes_at = pool.world.now() + ms(150);
+                race.sleeps_after_proposing(&race.sleeper, 150).await?;
+                go_back();
+                race.sleeps_after_proposing(&race.rival, 150).await?;
+                for (author, late) in authors {
+                    author.process.pause_until(wakes_at + ms(100));
+                    let link = (Some(author.process.clone()), Some(race.boxes[late].process()));
+                    pool.network.cut(link.0, link.1, wakes_at + ms(300));
+                }
+                pool.world.sleep(wakes_at + ms(100) + pool.network.weather().delay - pool.world.now()).await;
+                authors.iter().for_each(|(author, _)| author.process.pause_until(wakes_at + ms(300)));
+                pool.world.sleep(ms(10)).await;
+                race.reads_and_counts_on(&reader).await
+            };
+            let follow = async {
+                pool.world.sleep(ms(40)).await;
+                race.add(&race.rival, 10).await
+            };
+            futures::join!(cross, race.add(&race.sleeper, 20), follow).0?;
+            race.reads_and_counts_on(&reader).await
+        });
+    }
+}
+
+/// The sleeper has won first. The rival's twin is acknowledged without one follower, which then takes what it is given.
+fn play_twin_without_a_follower(lagging: usize, increments: usize, sleeper_misses: Option<usize>) {
+    Race::play(async move |race| {
+        let [reader] = race.others().await?;
+        let go_back = race.remember_slot().await;
+        let overtake = async {
+            race.falls_asleep(true).await?;
+            go_back();
+            race.cut(&race.rival, lagging);
+            sleeper_misses.into_iter().for_each(|index| race.cut(&race.sleeper, index));
+            for _ in 0..increments {
+                done(race.add(&race.rival, 10).await)?;
+            }
+            Ok::<_, String>(())
+        };
+        futures::join!(overtake, race.add(&race.sleeper, 20)).0?;
+        race.reads_and_counts_on(&reader).await
+    });
+}
+
+#[test]
+fn a_twin_that_comes_late_displaces_no_write_that_one_follower_has_missed() {
+    for (lagging, increments) in [(1, 1), (1, 2), (2, 1), (2, 2)] {
+        play_twin_without_a_follower(lagging, increments, None);
+    }
+}
+
+/// README.md, Known issues.
+#[test]
+#[should_panic(expected = "StaleRead")]
+fn twins_whose_authors_each_miss_another_follower_are_not_both_acknowledged() {
+    play_twin_without_a_follower(1, 1, Some(2));
+}
+
+/// Three writers each build on the one before, and stall. The primary forgets all three, and the last wakes first.
+#[test]
+fn no_descendant_of_a_twin_is_copied_over_the_other() {
+    Race::play(async |race| {
+        let (world, [second, third]) = (&race.pool.world, race.others().await?);
+        let go_back = race.remember_slot().await;
+        let propose = async |caller, after_ms, for_ms| {
+            world.sleep(ms(after_ms)).await;
+            futures::join!(race.sleeps_after_proposing(caller, for_ms), race.add(caller, 1)).0
+        };
+        let overtake = async {
+            world.sleep(ms(120)).await;
+            go_back();
+            done(race.add(&race.rival, 10).await)
+        };
+        let (first, second, third, overtaken) = futures::join!(
+            propose(&race.sleeper, 0, 400),
+            propose(&second, 40, 400),
+            propose(&third, 80, 150),
+            overtake
+        );
+        first.and(second).and(third).and(overtaken)?;
+        race.reads_and_counts_on(&race.rival).await
+    });
+}
+
+/// A get has heard the sleeper's state on the primary alone, and stalls. The followers go past that rank by its twin.
+#[test]
+fn a_get_that_has_waited_for_a_commit_reads_no_twin_on_the_primary() {
+    Race::play(async |race| {
+        let (pool, [reader]) = (&race.pool, race.others().await?);
+        let go_back = race.remember_slot().await;
+        let overtake = async {
+            race.sleeps_after_proposing(&race.sleeper, 400).await?;
+            let (process, heads) = (reader.process.clone(), Cell::new(0));
+            let has_heard_all = upon(pool, move |pool, access, place| {
+                let is_heard = Rc::ptr_eq(access.sender, &process) && matches!(place, Place::Head { .. });
+                heads.update(|heads| heads + u32::from(is_heard));
+                (heads.get() == 3).then(|| process.pause_until(pool.world.now() + ms(150))).is_some()
+            });
+            let pass = async {
+                has_heard_all.await?;
+                go_back();
+                done(race.add(&race.rival, 10).await).and(done(race.add(&race.rival, 10).await))
+            };
+            let (passed, found) = futures::join!(pass, get(pool, &reader, 1));
+            passed.and(done(found))
+        };
+        futures::join!(overtake, race.add(&race.sleeper, 1)).0?;
+        race.reads_and_counts_on(&reader).await
+    });
+}
+
+/// The rival ends the sleeper's view. The new primary forgets that, and takes the sleeper's copy as a follower.
+#[test]
+fn a_follower_that_forgets_the_end_of_a_view_gets_no_write_acknowledged() {
+    Race::play(async |race| {
+        let [reader] = race.others().await?;
+        let go_back = race.remember_slot_on(&race.boxes[1]).await;
+        let overtake = async {
+            race.falls_asleep(true).await?;
+            race.cut(&race.rival, 0);
+            done(race.add(&race.rival, 10).await)?;
+            go_back();
+            Ok::<_, String>(())
+        };
+        futures::join!(overtake, race.add(&race.sleeper, 20)).0?;
+        race.reads_and_counts_on(&reader).await
+    });
+}
