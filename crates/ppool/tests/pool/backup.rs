@@ -8,6 +8,7 @@ use crc_fast::{CrcAlgorithm, Digest};
 use testkit::{Wire, installed};
 
 use crate::common::*;
+use crate::salvage::with_server;
 
 #[test]
 fn an_export_under_load_moves_values_and_expiry_to_a_larger_pool() {
@@ -190,6 +191,27 @@ fn an_import_has_the_index_doubled_before_it_writes() {
     write_export(&file, tags.take(count as usize).flat_map(|tag| tagged(&tag, 256, 1)));
     pool.run(&["import", &file]);
     assert_eq!(pool.check()["keys"], count * 256);
+}
+
+/// The keys are few and small, but their tags share a bucket in any index that fits on these boxes.
+#[test]
+fn an_import_whose_index_has_no_room_to_grow_changes_nothing() {
+    let pool = Pool::start(&["--box-size", "16M"]);
+    let geometry = with_server(&pool, async |server| server.node().geometry);
+    let plan = geometry.plan(16 << 20).unwrap();
+    let top = (0..).take_while(|&level| plan.allows(level)).last().unwrap();
+    let bucket = |tag: &str| geometry.locate_at(tag.as_bytes(), |_| top).0;
+    let tags = (0..).map(|number: u32| number.to_string()).filter(|tag| bucket(tag) == bucket("0"));
+    let tags = Vec::from_iter(tags.take(geometry.entries_max() / 256 + 1));
+    let (file, buckets) = (pool.path("backup"), pool.status()["buckets"].clone());
+    write_export(&file, tags.iter().flat_map(|tag| tagged(tag, 256, 1)));
+    refuses(&mut pool.command(&["import", &file]), "has no room to grow");
+    assert_eq!(pool.check()["keys"], 0);
+    assert_eq!(pool.status()["buckets"], buckets);
+
+    write_export(&file, tags[1..].iter().flat_map(|tag| tagged(tag, 256, 1)));
+    pool.run(&["import", &file]);
+    assert_eq!(pool.check()["keys"], (tags.len() - 1) * 256);
 }
 
 #[test]

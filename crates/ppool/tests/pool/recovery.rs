@@ -180,6 +180,21 @@ fn status_names_damaged_labels_and_the_command_that_makes_a_new_map() {
 }
 
 #[test]
+fn a_map_is_recovered_without_a_box_only_if_the_operator_names_it() {
+    let mut pool = Pool::start(&["--boxes", "5"]);
+    let gone = ["box2", "box3", "box4"];
+    let addresses = gone.map(|name| pool.node(name).addr);
+    gone.into_iter().for_each(|name| pool.kill(name));
+    pool.kill("mender0");
+    let mut words = vec!["recover-map", "--accept-loss"];
+    for address in &addresses {
+        refuses(&mut pool.command(&words), &format!("--lost {address}"));
+        words.extend(["--lost", address]);
+    }
+    assert!(pool.run(&words).contains("made a new map"));
+}
+
+#[test]
 fn menders_share_a_rebuild_that_status_follows_and_an_operator_paces() {
     let pool = Pool::start(&["--boxes", "4", "--menders", "2", "--rebuild-after", "0.5"]);
     let mut redis = pool.redis();
