@@ -30,4 +30,19 @@ Alone, the second had been tried in vain. The first alone passes its test, but a
 A turn takes about ten round trips, and if the turns of all outlast the timeout, the last are refused (`a_crowd_that_has_no_time_to_take_turns_is_served`).
 With the 160 servers on four cores of a machine at three times its load, three runs had 0%, 4% and 9% of the puts refused. Three runs in between, without both changes, had 26% to 37%.
 
-**Left to try:** segments that several servers can allocate from, or one lease for all threads of a gateway.
+**Shorter turns were built, and are not enough.** Forty servers put at once on two segments, on five seeds of the simulator. None of these changes was kept.
+
+| change | the last put ends after | served within 100 ms |
+|---|---|---|
+| none | 354 ms | 15% |
+| 1. Give a segment back as soon as the swap is queued | 362 ms | 16% |
+| 2. Whoever has its turn on the first box searches the others at once | 347 ms | 19% |
+| 3. Search again without a rest | 284 ms | 18% |
+| 1, 2 and 3 | 250 ms | 25% |
+| 1, and also give it back when an earmark ends | four in five were refused even after 2 s | 12% |
+
+While one server at a time holds a segment, the wait grows with the crowd, however short a turn is.
+
+The test first had one segment. That holds only 34 of the 40 records, so no cure could have passed it. It now has two.
+
+**Left to try:** segments that several servers can allocate from, or one lease for all threads of a gateway. Neither has been built. The first needs a new state of a segment, which the sweep must close before its grace.

@@ -52,11 +52,11 @@ fn a_small_pool_that_is_full_takes_the_largest_delete() {
     });
 }
 
-/// Any one of them could put many times within its timeout.
+/// Any one of them could put many times within its timeout. Two segments are the fewest that hold all their records.
 #[test]
 #[should_panic(expected = "the turns at the segments outlast the timeout")]
 fn a_crowd_that_has_no_time_to_take_turns_is_served() {
-    crowd_on(1, async |_, server, number| {
+    crowd_on(2, async |_, server, number| {
         let outcome = server.with_timeout(ms(100)).put(format!("cart{number}"), "x").await;
         require(outcome.is_ok(), "the turns at the segments outlast the timeout")
     });
