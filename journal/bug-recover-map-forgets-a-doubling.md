@@ -72,7 +72,7 @@ Or the only child that a searched replica had was damaged.
 
 | what is unknown | what happens | the operator's way out | test |
 |---|---|---|---|
-| A box of the map or of the pool file is down, or has an old or empty disk. | The command refuses and names it, unless it has a replica of every partition. | `--lost` | `replicas_that_were_left_behind_do_not_serve_while…` |
+| A box of the map or of the pool file is down, or has an old or empty disk. | The command refuses and names it, unless it has a replica of every partition once the heirs have their positions. | `--lost` | `replicas_that_were_left_behind_do_not_serve_while…` |
 | Only the stamps of boxes without labels tell of an added box. | It refuses. | `--lost` | `a_map_is_not_recovered_behind_the_back…` |
 | An array has moved, and has no deed that can be followed: a *stray*. | The partition's boxes get the doubt `Superseded`. So all three are heard, of which at most one is stale. The stray is kept until then. | `trust-disk` | `…_to_a_move_whose_mender_died_as_it_ended`, `…_whose_deed_is_damaged`, `an_operator_ends_the_wait…` |
 | A partition has two strays. | It refuses. | `--lost` | `a_map_is_not_recovered_if_several_moves…` |

@@ -226,7 +226,6 @@ async fn rewrite_labels(
     let has_voters = |map: &&Map| voters.all().iter().all(|it| map.member(it).is_some());
     let maps = staged.iter().flatten().filter(has_voters).chain([&canvass.map]);
     let found = maps.max_by_key(|map| map.to_ballot()).unwrap_or(&canvass.map);
-    evidence.require_every_box(found)?;
     let term = Term(canvass.term().0 + MAPS_LEAP);
     let mut map = Map { term, version: MapVersion(found.version.0 + MAPS_LEAP), voters, ..found.clone() };
     map.partitions.iter_mut().for_each(forgotten::doubt);
@@ -236,6 +235,8 @@ async fn rewrite_labels(
     }
     map.partitions.iter_mut().for_each(|partition| partition.membership.leap_generations(GENERATIONS_LEAP));
     let Some(()) = evidence.follow_heirs(&mut map).await? else { return Ok(None) };
+    // Only now, for a box that an heir has replaced may have been given another position.
+    evidence.require_every_box(&map)?;
     let searches =
         believed().map(|(box_id, _, session)| forgotten::search(host, PATIENCE, &map, *box_id, session));
     // All at once, for a mender that runs soon takes the boxes back.

@@ -200,7 +200,10 @@ fn an_import_whose_index_has_no_room_to_grow_changes_nothing() {
     let geometry = with_server(&pool, async |server| server.node().geometry);
     let plan = geometry.plan(16 << 20).unwrap();
     let top = (0..).take_while(|&level| plan.allows(level)).last().unwrap();
-    let bucket = |tag: &str| geometry.locate_at(tag.as_bytes(), |_| top).0;
+    let bucket = |tag: &str| {
+        let finest = geometry.finest_bucket(tag.as_bytes());
+        (finest.partition, finest.index % geometry.buckets_at(top))
+    };
     let tags = (0..).map(|number: u32| number.to_string()).filter(|tag| bucket(tag) == bucket("0"));
     let tags = Vec::from_iter(tags.take(geometry.entries_max() / 256 + 1));
     let (file, buckets) = (pool.path("backup"), pool.status()["buckets"].clone());

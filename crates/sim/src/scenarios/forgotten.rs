@@ -628,6 +628,20 @@ async fn serves_on_the_operators_word(
     require(pool.map().is_some_and(|map| map.partitions[0].unsearched.is_empty()), "the search has not ended")
 }
 
+/// The map that is left gives it a replica of every partition. But that has moved away, so another may have come.
+#[test]
+fn a_recovery_waits_for_a_box_that_an_heir_has_replaced() {
+    play_on(with_five_idle_boxes, async |pool, caller| {
+        let (holders, heirs, out) = move_all_replicas(pool, &caller).await?;
+        stop(pool, &holders[0]);
+        holders[1..].iter().chain(&heirs).for_each(|model| restart_without_label(pool, model));
+        out.iter().for_each(|model| model.boot(&pool.world));
+        let outcome = recover_without(pool, &[]).await;
+        let names_it = outcome.as_ref().is_err_and(|it| named_in(it) == [holders[0].address.clone()]);
+        require(names_it, &format!("the recovery has ended as {outcome:?}"))
+    });
+}
+
 /// The three replicas that were left behind agree with each other.
 #[test]
 fn a_map_is_not_recovered_if_several_moves_of_a_partition_have_lost_their_deeds() {
