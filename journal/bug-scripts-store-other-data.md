@@ -59,6 +59,7 @@ a level of `error` that reaches through `pcall` or a library, a handler of `xpca
 
 - `MULTI` queued a subcommand that is unknown or has too few words, and `EXEC` applied the rest. Redis applies nothing. Test: `a_transaction_with_a_bad_subcommand_applies_as_much_as_in_valkey`.
 - `HSCAN` of an absent key complained of its options, which a script could catch. A command's error lacked the field `ignore_error_stats_update`.
+- A script could not catch the error of a `PING` with two arguments, and an unknown command's arguments were quoted beyond a zero byte.
 - A number beyond 64 bits that a script returned was not the one that x86-64 makes of it, and a status or an error that is not UTF-8 lost bytes.
 
 Where Redis 7 and Valkey differ from each other, we follow one of them: in the words of `redis.*`'s own errors, and in whether `GETEX` looks first at its key or at its time. The error that *ends* a script does not name its line.

@@ -380,6 +380,7 @@ fn call_from_script(draft: &mut Draft, declared: &[Bytes], words: Vec<Bytes>) ->
     match (request.command.name, &request.words[..]) {
         ("ping", [_]) => Ok(Reply::Status("PONG")),
         ("ping" | "echo", [_, message]) => Ok(Reply::Bulk(message.clone())),
+        ("ping", _) => Ok(Reply::wrong_arity("ping")),
         _ if request.is_script() || !request.runs_on_draft() => {
             Err(Reply::fixed_error("ERR This Redis command is not allowed from script"))
         }

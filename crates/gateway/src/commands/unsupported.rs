@@ -64,6 +64,8 @@ pub fn error(words: &[Bytes]) -> Reply {
     let mut arguments = String::new();
     for word in &words[1..] {
         let Some(room @ 1..) = 128usize.checked_sub(arguments.len()) else { break };
+        // Redis quotes it as a string of C.
+        let word = word.split(|&byte| byte == 0).next().unwrap_or_default();
         arguments += &format!("'{}' ", quoted(&word[..word.len().min(room)]));
     }
     Reply::error(format!("ERR unknown command '{name}', with args beginning with: {arguments}"))

@@ -371,7 +371,6 @@ fn getex_of_an_absent_key_ignores_a_bad_time() {
 }
 
 #[test]
-#[should_panic(expected = "an argument is quoted beyond its zero byte")]
 fn an_unknown_command_is_quoted_as_in_redis() {
     let reply = Scene::start().redis.call(&["NOSUCH", "a\0b"]);
     let Reply::Error(text) = reply else { panic!("it gave {reply:?}") };
@@ -379,7 +378,6 @@ fn an_unknown_command_is_quoted_as_in_redis() {
 }
 
 #[test]
-#[should_panic(expected = "the script cannot catch the error")]
 fn a_script_catches_a_ping_with_too_many_words() {
     let reply = Scene::start().eval("redis.pcall('PING', 'a', 'b') return 'caught'", &[]);
     assert_eq!(reply, Reply::text("caught"), "the script cannot catch the error");
