@@ -181,7 +181,7 @@ fn status_names_damaged_labels_and_the_command_that_makes_a_new_map() {
 
 #[test]
 fn a_map_is_recovered_without_a_box_only_if_the_operator_names_it() {
-    let mut pool = Pool::start(&["--boxes", "5"]);
+    let pool = Pool::start(&["--boxes", "5"]);
     let gone = ["box2", "box3", "box4"];
     let addresses = gone.map(|name| pool.node(name).addr);
     gone.into_iter().for_each(|name| pool.kill(name));
