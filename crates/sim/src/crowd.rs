@@ -290,6 +290,26 @@ mod tests {
         gather("--servers 200 --depth 8 --keys 30 --round-trip-us 7000 --late-one-in 20 --round-trips 600");
     }
 
+    /// An open bug. The deadline has eleven round trips for each server, but a quarter of it is kept for the commit.
+    #[test]
+    #[should_panic(expected = "updates have been refused")]
+    fn no_update_fails_among_three_servers_when_the_deadline_has_few_round_trips() {
+        let flags = "crowd --servers 3 --depth 4 --acts update --round-trip-us 60000 --round-trips 400";
+        for seed in 0..8 {
+            let fortunes = Crowd { seed, ..Crowd::parse_from(flags.split(' ')) }.gather().unwrap();
+            assert!(fortunes.failures.is_empty(), "{} updates have been refused", fortunes.failures.len());
+        }
+    }
+
+    /// The same open bug. Every thread waits for its core for up to 90 ms at a time.
+    #[test]
+    #[should_panic(expected = "increments have been refused")]
+    fn no_increment_fails_on_a_machine_that_is_short_of_cores() {
+        let flags = "crowd --servers 3 --depth 4 --starved-ms 90 --round-trips 60000";
+        let fortunes = Crowd::parse_from(flags.split(' ')).gather().unwrap();
+        assert!(fortunes.failures.is_empty(), "{} increments have been refused", fortunes.failures.len());
+    }
+
     /// The rate that docs/guarantees.md promises: the deadline is 285 round trips away, and each server needs eight of them.
     #[test]
     fn no_update_fails_while_the_deadline_has_eight_round_trips_for_each_server() {

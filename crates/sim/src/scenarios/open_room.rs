@@ -40,6 +40,51 @@ fn deletes_go_on_beside_a_lost_box_and_a_full_one_that_lags() {
     });
 }
 
+/// This passes, and is what a cure for the two above must not break. The primary goes out with a delete that nobody else has.
+/// A later write goes on without that delete, and so needs a second copy of the value that the primary has dropped.
+#[test]
+fn a_value_keeps_two_copies_beside_a_full_box_when_its_delete_is_abandoned() {
+    play_on_seeds(2, adjust, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        let (bucket, _) = pool.plan.geometry.locate(b"{cart}");
+        let primary = box_of(pool, bucket, first_primary(pool, bucket));
+        let full = pool.network.boxes.iter().find(|it| !Rc::ptr_eq(it, &primary)).ok_or("no follower")?;
+        full.process().pause_until(pool.world.now() + ms(5000));
+        for index in 0..40 {
+            assert_eq!(caller.server.put(format!("{{cart}}{index}"), vec![1; 900]).await, Ok(()));
+        }
+        pool.world.sleep(ms(6000)).await;
+        hog(pool, &caller, full, |tier| tier > Tier::Repair);
+
+        let (node, dying) = super::transactions::another_server(pool).await?;
+        let asleep = pause_next_swapper(pool);
+        pool.world.spawn(&node.process, Box::pin(async move { _ = dying.server.delete("{cart}0").await }));
+        asleep.await?;
+        pool.world.sleep(ms(100)).await;
+        pool.kill(&node);
+        let holds = |model: &ModelBox| header_on(pool, model, bucket).map_or(0, |it| it.state.entries.len());
+        let holder =
+            pool.network.boxes.iter().find(|model| holds(model) == 39).ok_or("the delete was to land")?;
+        holder.lose_power(&pool.world);
+        let _ = caller.server.delete("{cart}1").await;
+
+        let states = Vec::from_iter(
+            pool.network.boxes.iter().filter_map(|it| Some((it, header_on(pool, it, bucket)?.state))),
+        );
+        let (_, latest) = states.iter().max_by_key(|(_, state)| state.rank).ok_or("no state")?;
+        let copies = |entry: &layout::Entry| {
+            let is_sound = |model: &ModelBox, own: &layout::Entry| {
+                own.open(&pool.plan.geometry, pool.anatomy(model).blob(own).bytes.into(), None).is_some()
+            };
+            let has_it = |(model, state): &&(&Rc<ModelBox>, layout::State)| {
+                state.entries.iter().any(|own| own.same_blob(entry) && is_sound(model, own))
+            };
+            states.iter().filter(has_it).count()
+        };
+        require(latest.entries.iter().all(|entry| copies(entry) >= 2), "an acknowledged value is on one box")
+    });
+}
+
 #[test]
 #[should_panic(expected = "the intents of a delete do not fit")]
 fn a_small_pool_that_is_full_takes_the_largest_delete() {
