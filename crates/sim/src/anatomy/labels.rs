@@ -47,6 +47,15 @@ impl Anatomy<'_> {
         self.read_twin(self.label_place())
     }
 
+    /// Each sound copy. An election takes the newer one, though its write may never have ended.
+    pub fn label_copies(self) -> impl Iterator<Item = Label> {
+        let Twin { addresses, room_bytes } = self.label_place();
+        addresses
+            .map(|start| self.model.peek(start, room_bytes as usize, layout::unseal))
+            .into_iter()
+            .flatten()
+    }
+
     /// Whether a fault has damaged the first copy. The second then counts, though its write may never have ended.
     pub fn label_has_fallen_back(self) -> bool {
         let [first, second] = self.label_place().addresses;
