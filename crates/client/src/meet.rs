@@ -53,13 +53,42 @@ pub fn calls_at_once(shared: &Shared) -> usize {
 pub struct Progress {
     /// How many of its calls pause for a rival.
     pauses: Cell<usize>,
-    has_moved: Cell<bool>,
+    /// How many of its calls and pauses have ended.
+    moves: Cell<u64>,
+    has_paused: Cell<bool>,
+}
+
+/// Counts a pause until it is dropped.
+struct Pause<'a>(&'a Progress);
+
+impl Drop for Pause<'_> {
+    fn drop(&mut self) {
+        self.0.pauses.update(|count| count - 1);
+        self.0.moves.update(|count| count + 1);
+    }
 }
 
 impl Progress {
-    /// Whether it has neither ended a call nor paused since this was last asked.
-    pub fn is_stuck(&self) -> bool {
-        !self.has_moved.take() && self.pauses.get() == 0
+    /// Sleeps, and returns whether it has neither ended a call nor paused meanwhile.
+    pub async fn is_stuck_during(&self, sleep: impl Future<Output = ()>) -> bool {
+        let before = self.moves.get();
+        sleep.await;
+        self.moves.get() == before && !self.is_pausing()
+    }
+
+    pub fn is_pausing(&self) -> bool {
+        self.pauses.get() > 0
+    }
+
+    /// Whether it has paused since this was last asked.
+    pub fn has_paused(&self) -> bool {
+        self.has_paused.take()
+    }
+
+    fn begin_pause(&self) -> Pause<'_> {
+        self.pauses.update(|count| count + 1);
+        self.has_paused.set(true);
+        Pause(self)
     }
 }
 
@@ -99,7 +128,7 @@ impl<'a> Errand<'a> {
         let terms = Terms { needs, origin: self.origin, deadline: self.deadline };
         let (change, result) = with_result(change);
         let outcome = once(self.shared, keys, terms, trail, change).await;
-        self.progress.inspect(|progress| progress.has_moved.set(true));
+        self.progress.inspect(|progress| progress.moves.update(|count| count + 1));
         outcome?.map_or_else(|| Ok(result()), |blocked| Err(blocked.obstacle))
     }
 
@@ -143,12 +172,8 @@ impl<'a> Errand<'a> {
 
     /// Lets a rival work for a while.
     pub async fn pause(self, length: Duration) {
-        self.progress.inspect(|progress| progress.pauses.update(|count| count + 1));
+        let _pause = self.progress.map(Progress::begin_pause);
         self.shared.host().sleep(length).await;
-        if let Some(progress) = self.progress {
-            progress.pauses.update(|count| count - 1);
-            progress.has_moved.set(true);
-        }
     }
 
     /// An error if there is none. That is the bound of every loop that waits for a transaction.

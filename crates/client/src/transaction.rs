@@ -27,7 +27,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use fabric::Time;
 use futures::channel::oneshot;
-use futures::future::select;
+use futures::future::{Either, select};
 use futures::{StreamExt, stream};
 use replica::PoolTime;
 
@@ -52,6 +52,8 @@ const BREAK_ROUND_TRIPS: u32 = 12;
 const SNAPSHOT_ROUNDS_MAX: usize = 8;
 /// So it does once it has looked for this share of its time, for among transactions each look waits for a gap on each key.
 const SNAPSHOT_SHARE: u32 = 16;
+/// After this share of its time, any change stops waiting for gaps even in the middle of a look.
+const GAPS_SHARE: u32 = 4;
 
 const TOO_MANY_KEYS: Error = Error::Invalid(
     "an update names from 1 to 4096 keys, and at most 256 of one {tag}; split it into several",
@@ -119,6 +121,8 @@ struct Coordinator {
     meter: Rc<Meter>,
     progress: Progress,
     is_slow: bool,
+    /// It has given up reading in the gaps between other transactions, and would not find one for its anchor either.
+    is_starved: Cell<bool>,
 }
 
 /// Sorts distinct keys into tags, and checks the limits.
@@ -197,6 +201,7 @@ impl Coordinator {
             meter: Rc::new(Meter { reading, total_bytes: Cell::new(0) }),
             progress: Progress::default(),
             is_slow: false,
+            is_starved: Cell::new(false),
         }
     }
 
@@ -223,11 +228,7 @@ impl Coordinator {
         // It may be waiting for boxes that those behind it do not need. Otherwise they would only be more rivals.
         let step_aside = async {
             let patience = || self.shared.context().suspect_after() * PATIENCE_FACTOR * 2;
-            self.progress.is_stuck();
-            self.shared.host().sleep(patience()).await;
-            while !self.progress.is_stuck() {
-                self.shared.host().sleep(patience()).await;
-            }
+            while !self.progress.is_stuck_during(self.shared.host().sleep(patience())).await {}
             places.leave();
             std::future::pending().await
         };
@@ -286,6 +287,29 @@ impl Coordinator {
         &self,
         change: &mut impl FnMut(&mut Update) -> T,
     ) -> Result<ControlFlow<Result<T, Error>, FirstRun<T>>, Error> {
+        let (host, patience) = (self.shared.host(), self.errand().time_left()? / GAPS_SHARE);
+        let is_starved = async {
+            host.sleep(patience).await;
+            while !self.progress.is_pausing() {
+                host.sleep(self.shared.context().suspect_after()).await;
+            }
+        };
+        if let Either::Left((outcome, _)) = select(pin!(self.read_in_gaps(change)), pin!(is_starved)).await {
+            return outcome;
+        }
+        self.is_starved.set(true);
+        // What lies beside an intent may be out of date. But each key is checked again as it gets one of its own.
+        let needs = Needs::Intents { values: self.meter.reading.values, notes: false };
+        let excerpts = self.for_each(0..self.tags.len(), |number| self.read_for(needs, number)).await?;
+        let run = self.apply(&excerpts, change);
+        Ok(ControlFlow::Continue((excerpts, run)))
+    }
+
+    /// The same, but it reads each key only while no other transaction is about to change it.
+    async fn read_in_gaps<T>(
+        &self,
+        change: &mut impl FnMut(&mut Update) -> T,
+    ) -> Result<ControlFlow<Result<T, Error>, FirstRun<T>>, Error> {
         let numbers = || 0..self.tags.len();
         let looks_until = self.shared.host().now() + self.errand().time_left()? / SNAPSHOT_SHARE;
         let mut excerpts = self.for_each(numbers(), |number| self.read(number)).await?;
@@ -305,6 +329,7 @@ impl Coordinator {
                 break;
             }
         }
+        self.is_starved.update(|is_starved| is_starved || run.changes.is_none());
         Ok(ControlFlow::Continue((excerpts, run)))
     }
 
@@ -324,8 +349,11 @@ impl Coordinator {
     }
 
     async fn read(&self, number: usize) -> Result<Excerpt, Error> {
+        self.read_for(if self.meter.reading.values { Needs::Values } else { Needs::Entries }, number).await
+    }
+
+    async fn read_for(&self, needs: Needs, number: usize) -> Result<Excerpt, Error> {
         let tag = &self.tags[number];
-        let needs = if self.meter.reading.values { Needs::Values } else { Needs::Entries };
         let (meter, kept_bytes) = (self.meter.clone(), tag.kept_bytes.clone());
         let look = move |update: &mut Update| meter.excerpt(update, &kept_bytes);
         self.errand().call_past_rivals(&tag.keys, needs, Some(&tag.trail), None, look).await

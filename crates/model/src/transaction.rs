@@ -38,6 +38,7 @@ pub enum Flaw {
     DiscardsAnyIntent,
     SnapshotLooksOnce,
     GivesUpInDoubt,
+    AppliesInDoubt,
     TimeReadBeforeIntents,
     GetPassesClosedKey,
 }
@@ -347,6 +348,11 @@ impl Model for Transactions {
                 (world.keys[key].value, world.truth[key]) = (Value::Plain, Value::Plain);
             }
             Action::Snapshot => world.snapshot(self.0)?,
+            Action::GiveUp(one, key)
+                if self.0 == Some(Flaw::AppliesInDoubt) && world.coordinators[one].in_doubt =>
+            {
+                world.carry_out(key, one, Verdict::Apply);
+            }
             Action::GiveUp(one, key) => {
                 let Coordinator { in_doubt, told, .. } = world.coordinators[one];
                 (told.is_none() && (!in_doubt || self.0 == Some(Flaw::GivesUpInDoubt))).then_some(())?;
@@ -417,6 +423,7 @@ fn each_rule_about_order_is_needed() {
         DiscardsAnyIntent,
         SnapshotLooksOnce,
         GivesUpInDoubt,
+        AppliesInDoubt,
         TimeReadBeforeIntents,
         GetPassesClosedKey,
     ];

@@ -1,11 +1,13 @@
 //! The writes of one attempt at a transaction: its decision, its intents, its commit, and the tidying up.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use fabric::Time;
+use futures::future::select;
 use layout::{Note, TransactionId, Version};
 use protocol::Fate;
 use protocol::transaction::Decision;
@@ -20,6 +22,11 @@ use crate::update::{BLOCKED, Changes, Excerpt, KeyChange, Needs, PARTED, Update}
 const NAMES_TOO_LONG: Error =
     Error::Invalid("the keys of an update across tags are too long together; split it into several");
 
+/// After the anchor's, this many buckets get their intents at once. Each wave after that is [`WAVE_GROWTH`] times as large.
+/// All transactions go in the same order, so two large ones meet while they have few intents and little to lose.
+const FIRST_WAVE: usize = 4;
+const WAVE_GROWTH: usize = 4;
+
 /// One attempt. It has a decision of its own.
 pub(super) struct Attempt {
     pub id: TransactionId,
@@ -27,8 +34,11 @@ pub(super) struct Attempt {
     pub closes: Cell<bool>,
     intent_note: Bytes,
     decision_note: Bytes,
+    patience: Duration,
     /// From then on, others may have lost patience and aborted it.
     overdue_at: Time,
+    /// For each tag, the changes in the intents that were sent last. `None` if it has been sent none.
+    staged: RefCell<Vec<Option<Rc<[KeyChange]>>>>,
 }
 
 /// One tag's part in a write of intents.
@@ -72,9 +82,24 @@ impl Coordinator {
             notices::await_hold(self.errand(), &self.tags[0].keys[0]).await?;
         }
         let attempt = self.new_attempt(Duration::ZERO)?;
-        let prepared = self.prepare(&attempt, &mut excerpts, run, change).await;
+        let prepared = {
+            let prepare = pin!(self.prepare(&attempt, &mut excerpts, run, change));
+            select(prepare, pin!(self.show_life(&attempt))).await.factor_first().0
+        };
         drop(excerpts);
         self.end(&attempt, prepared).await
+    }
+
+    /// Never ends. Others would take a large attempt for dead while it works, or waits behind several rivals.
+    async fn show_life<T>(&self, &Attempt { id, patience, .. }: &Attempt) -> T {
+        let errand = Errand::new(&self.shared, self.deadline);
+        while self.tags.len() > 1 + FIRST_WAVE && errand.time_left().is_ok() {
+            if !self.progress.is_stuck_during(self.shared.host().sleep(patience / 3)).await {
+                let beat = move |update: &mut Update| update.beat(id);
+                _ = errand.call([self.tags[0].place().0], Needs::HEADER_ONLY, None, beat).await;
+            }
+        }
+        std::future::pending().await
     }
 
     /// Commits what has been prepared, and has the attempt tidied up.
@@ -93,7 +118,7 @@ impl Coordinator {
             Ok((_, Err(Error::Unknown))) => Fate::Unknown,
             _ => Fate::Dropped,
         };
-        self.tidy_up(attempt.id, fate);
+        self.tidy_up(attempt, fate);
         Ok(match ending? {
             (output, Ok(Ending::Committed | Ending::OnlyRead)) => Some(output),
             (_, Ok(Ending::Aborted)) => None,
@@ -120,7 +145,9 @@ impl Coordinator {
             closes: Cell::new(false),
             intent_note,
             decision_note,
+            patience,
             overdue_at: host.now() + patience,
+            staged: vec![None; self.tags.len()].into(),
         })
     }
 
@@ -134,7 +161,7 @@ impl Coordinator {
     ) -> Result<Prepared<T>, Error> {
         let has_changes = run.changes.is_some();
         attempt.closes.set(run.must_close);
-        let mut changes = run.changes.filter(|_| !run.must_close).unwrap_or_else(|| self.no_changes());
+        let changes = run.changes.filter(|_| !run.must_close).unwrap_or_else(|| self.no_changes());
         let mut groups = self.tags_by_bucket();
         let (mut newer, refusal) = self.stage_all(attempt, &mut groups, excerpts, &changes).await?;
         if let Some(refusal) = refusal {
@@ -156,25 +183,19 @@ impl Coordinator {
         drop(run.output);
         let mut run = self.apply(excerpts, change);
         if run.must_close && !attempt.closes.replace(true) {
-            changes = self.no_changes();
+            let changes = self.no_changes();
             let close = async |number| self.stage(attempt, &[number], None, &changes).await;
             self.for_each(0..self.tags.len(), close).await?;
             run = self.apply(excerpts, change);
         }
-        self.stage_again(attempt, &changes, run).await
+        self.stage_again(attempt, run).await
     }
 
-    /// Stages the `run` on keys that have their intents, in place of the `changes` that those have.
-    pub(super) async fn stage_again<T>(
-        &self,
-        attempt: &Attempt,
-        changes: &Changes,
-        run: Run<T>,
-    ) -> Result<Prepared<T>, Error> {
+    /// Stages the `run` on keys that have their intents, where it differs from what those have.
+    pub(super) async fn stage_again<T>(&self, attempt: &Attempt, run: Run<T>) -> Result<Prepared<T>, Error> {
         let Some(new_changes) = run.changes else { return Ok((run.output, false)) };
-        let only_keeps = |changes: &[KeyChange]| changes.iter().all(|it| matches!(it, KeyChange::Keep));
         let due =
-            (0..self.tags.len()).filter(|&it| !only_keeps(&changes[it]) || !only_keeps(&new_changes[it]));
+            (0..self.tags.len()).filter(|&it| attempt.staged.borrow()[it].as_ref() != Some(&new_changes[it]));
         match self
             .for_each(due, async |number| self.stage(attempt, &[number], None, &new_changes).await)
             .await
@@ -208,10 +229,17 @@ impl Coordinator {
             Ok(None)
         };
         // An intent that came before its decision would be taken for that of an aborted transaction.
-        let at_anchor = stage(&groups[0]).await?;
-        let elsewhere = self.for_each(&groups[1..], stage).await?;
-
-        let staged = Vec::from_iter([at_anchor].into_iter().chain(elsewhere));
+        let mut staged = vec![stage(&groups[0]).await?];
+        let mut wave = FIRST_WAVE;
+        self.progress.has_paused();
+        while staged.len() < groups.len() {
+            // The rival that it has waited for may have aborted it.
+            if self.progress.has_paused() && matches!(self.confirm(attempt.id).await?, Ending::Aborted) {
+                return Err(Error::Unknown);
+            }
+            staged.extend(self.for_each(groups[staged.len()..].iter().take(wave), stage).await?);
+            wave *= WAVE_GROWTH;
+        }
         let mut have_none = staged.iter().map(Option::is_none);
         groups.retain(|_| have_none.next() == Some(true));
         Ok((staged.into_iter().flatten().flatten().collect(), refusal.get()))
@@ -245,7 +273,8 @@ impl Coordinator {
         let closes = attempt.closes.get();
         let decision_note = (group[0] == 0 && read.is_some()).then(|| attempt.decision_note.clone());
         // Whoever has no intent yet is in nobody's way, and need not hurry anybody.
-        let own: Option<Seniority> = decision_note.is_none().then_some((self.began_ms, id));
+        let hurries = decision_note.is_none() || self.is_starved.get();
+        let own: Option<Seniority> = hurries.then_some((self.began_ms, id));
         let needs = Needs::Intents { values: self.meter.reading.values && read.is_some(), notes: false };
         let part = |&number: &usize| Part {
             number,
@@ -272,7 +301,18 @@ impl Coordinator {
             Ok(newer.into_iter().flatten().collect())
         };
         let keys = Vec::from_iter(group.iter().flat_map(|&number| &self.tags[number].keys).cloned());
-        self.errand().call_past_rivals(&keys, needs, Some(&self.tags[group[0]].trail), own, write).await
+        if hurries && read.is_some() && group[0] == 0 {
+            // The rival that is there now may have done much. One that slips in after it has little to lose.
+            self.errand().clear(BLOCKED, &keys, None, &mut 0).await?;
+        }
+        let note = |number: usize, changes| attempt.staged.borrow_mut()[number] = Some(changes);
+        group.iter().for_each(|&number| note(number, changes[number].clone()));
+        let trail = &self.tags[group[0]].trail;
+        let newer: Vec<Newer> = self.errand().call_past_rivals(&keys, needs, Some(trail), own, write).await?;
+        newer
+            .iter()
+            .for_each(|&(number, _)| note(number, vec![KeyChange::Keep; changes[number].len()].into()));
+        Ok(newer)
     }
 
     /// A commit may be sent again, for only one can find the decision pending.
@@ -314,10 +354,11 @@ impl Coordinator {
     }
 
     /// Starts a task that removes all that an attempt has left. It has a timeout of its own.
-    fn tidy_up(&self, id: TransactionId, fate: Fate) {
+    fn tidy_up(&self, &Attempt { id, ref staged, .. }: &Attempt, fate: Fate) {
         let shared = self.shared.clone();
         let anchor = self.tags[0].place();
-        let others = self.tags[1..].iter().map(Tag::place).collect();
+        let touched = (1..self.tags.len()).filter(|&number| staged.borrow()[number].is_some());
+        let others = touched.map(|number| self.tags[number].place()).collect();
         let deadline = shared.host().now() + shared.timeout;
         self.shared.spawn_awaited(async move {
             let errand = Errand::new(&shared, deadline);

@@ -90,7 +90,7 @@ impl Coordinator {
             beats.await;
             std::future::pending().await
         };
-        select(pin!(self.stage_again(attempt, &no_changes, run)), pin!(beats)).await.factor_first().0
+        select(pin!(self.stage_again(attempt, run)), pin!(beats)).await.factor_first().0
     }
 
     /// Goes on until the attempt is in vain. [`Error::Unknown`] means that it has been aborted.

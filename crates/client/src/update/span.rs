@@ -24,7 +24,7 @@ pub(super) struct Span {
 }
 
 /// What a transaction does to one key.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub enum KeyChange {
     Keep,
     Delete,

@@ -173,14 +173,23 @@ fn large_transactions_of_one_server_keep_their_line() {
 }
 
 async fn add_slowly(server: Server, nap: Duration, waited: Duration) -> Result<Option<()>, Error> {
+    add_slowly_to("count", server, nap, waited).await
+}
+
+async fn add_slowly_to(
+    key: &'static str,
+    server: Server,
+    nap: Duration,
+    waited: Duration,
+) -> Result<Option<()>, Error> {
     let reading = Reading { values: true, may_write: true, may_keep: Box::new(|_| true) };
     let think = async |count: i64| {
         server.node().context.host.sleep(nap).await;
         count + 10
     };
-    let write = |update: &mut Update, sum: i64| update.put("count", sum.to_string());
-    let look = |update: &mut Update| number(update, "count");
-    server.update_slowly(vec!["count".into()], reading, waited, look, think, write).await
+    let write = |update: &mut Update, sum: i64| update.put(key, sum.to_string());
+    let look = |update: &mut Update| number(update, key);
+    server.update_slowly(vec![key.into()], reading, waited, look, think, write).await
 }
 
 /// It takes far longer than the mender would leave a dead one alone, and than a writer would wait for that.
@@ -294,4 +303,82 @@ fn large_transactions_of_three_servers_take_little_longer_together_than_in_a_row
         futures::future::join_all((0..24).map(set_many)).await.into_iter().try_for_each(said)?;
         require(world.now() - began <= in_a_row * 5, "together they take over five times as long")
     });
+}
+
+/// A server's processor is what such transactions run out of, and each call takes some of it.
+#[test]
+fn large_transactions_of_six_servers_waste_few_calls() {
+    let adjust = |recipe: &mut Recipe| {
+        be_patient(recipe);
+        (recipe.client.calls_max, recipe.client.timeout) = (16 << 10, ms(600_000));
+        (recipe.geometry.segment_bytes, recipe.region_bytes) = (32 << 10, 8 << 20);
+        recipe.geometry.buckets_per_partition = 1024;
+    };
+    play_on_seeds(1, adjust, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        let (world, others) = (&pool.world, [(); 5].map(|()| pool.start(Role::Server)));
+        world.sleep(ms(500)).await;
+        let mut callers = Vec::from_iter(others.iter().filter_map(|it| it.caller()));
+        callers.push(caller);
+        let set_many = async |nth: usize| {
+            let keys = Vec::from_iter((0..200).filter(|_| world.dice.one_in(2)).map(|it| format!("k{it}")));
+            let server = &callers[nth % callers.len()].server;
+            server.update(keys.clone(), move |update| keys.iter().for_each(|key| update.put(key, "1"))).await
+        };
+        let calls = || callers.iter().map(|caller| caller.server.stats().writes).sum::<u64>();
+        for nth in 0..12 {
+            said(set_many(nth).await)?;
+        }
+        world.sleep(ms(1000)).await;
+        let in_a_row = calls();
+        futures::future::join_all((0..12).map(set_many)).await.into_iter().try_for_each(said)?;
+        let together = calls() - in_a_row;
+        require(together <= in_a_row * 5 / 2, &format!("{together} calls together, and {in_a_row} in a row"))
+    });
+}
+
+/// Each key has a server that runs one slow update on it after another. A key is open only for a moment between two.
+fn snapshots_beside_slow_updates(nap: Duration) {
+    const NAMES: [&str; 12] = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"];
+    let adjust = |recipe: &mut Recipe| {
+        be_patient(recipe);
+        recipe.client.timeout = ms(2000);
+    };
+    play_on_seeds(1, adjust, async move |pool, Caller { server: reader, .. }| {
+        let end = pool.world.now() + ms(15_000);
+        let keep_adding = async |number: usize| {
+            let (_node, Caller { server, .. }) = another_server(pool).await?;
+            pool.world.sleep(ms(number * 70)).await;
+            while pool.world.now() < end {
+                let began = pool.world.now();
+                let mut outcome = Ok(None);
+                while let (Ok(None), waited) = (outcome, pool.world.now() - began) {
+                    let server = server.with_timeout(ms(2000).saturating_sub(waited));
+                    outcome = add_slowly_to(NAMES[number], server, nap, waited).await;
+                }
+                outcome.map_err(|error| format!("a slow update ends as {error:?}"))?;
+            }
+            Ok::<_, String>(())
+        };
+        let keep_reading = async {
+            while pool.world.now() < end {
+                pool.world.sleep(ms(130)).await;
+                let snapshot = reader.update(NAMES, |update| NAMES.map(|key| number(update, key))).await;
+                snapshot.map_err(|error| format!("a snapshot ends as {error:?}"))?;
+            }
+            Ok(())
+        };
+        let adders = futures::future::try_join_all((0..NAMES.len()).map(keep_adding));
+        futures::try_join!(adders, keep_reading).map(drop)
+    });
+}
+
+#[test]
+fn a_snapshot_is_not_starved_by_slow_updates() {
+    snapshots_beside_slow_updates(ms(300));
+}
+
+#[test]
+fn a_snapshot_and_updates_that_take_a_third_of_the_timeout_are_all_served() {
+    snapshots_beside_slow_updates(ms(700));
 }
