@@ -22,3 +22,25 @@ So one side must refuse. This is the blocking of atomic commit.
 | Let a commit win in any of the transaction's buckets, and an abort only once it has fenced them all. A living coordinator can then finish wherever it reaches. | Every get that meets an intent must wait. After a coordinator's death, two boxes of *any* of its keys block all the others. |
 
 A coordinator in doubt cannot simply apply its intents elsewhere: somebody may have aborted it just before the boxes went.
+ The model fails if it does (`AppliesInDoubt`), and also if it discards them.
+
+## The argument, attacked
+
+The proof holds. It does not even need a cut: a side cannot tell one from the death of the other side and of the coordinator. Nor does it need separate triples, but only a majority of each key's boxes that share no box.
+Two things follow that the table above misses.
+
+- **In a pool of four boxes no design avoids it even for two boxes.** Let one key be on boxes 1, 2 and 3, and the other on 2, 3 and 4. Boxes 1 and 2 must serve the first key alone, and boxes 3 and 4 the second.
+  Those are the two sides. So the first design needs five boxes, and four would keep the exception.
+- **The second design's price cannot be avoided.** Let a living coordinator be cut off together with the second key, while a write to the first is on its way. Suppose that the first key is served without them, as it is today.
+  Then some write turns its side from "not done" to "done". The coordinator cannot know whether that one has arrived, so it cannot serve the second key.
+  A design thus either refuses when two boxes go under a living coordinator, or refuses for *any* key's two boxes once the coordinator is gone too.
+
+Three cheaper ways were looked at, and each gives a wrong answer.
+
+| way | what breaks it |
+|---|---|
+| Believe the anchor's one box that is left. | If it has the commit, the two others may have changed the view and aborted. If it lacks it, they may have committed. |
+| Let the other keys' intents vote: commit if all are still there. | Whoever has aborted at the anchor may have written the anchor's key since, and need not have touched another. |
+| Copy the decision beside each key before the answer. | The boxes can go between the commit and the copy. That is the very case that is open. |
+
+So with five or more boxes, as in the test, the refusal is not shown to be unavoidable. Agreement on five boxes would avoid it, and has not been built.

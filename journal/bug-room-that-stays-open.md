@@ -27,4 +27,9 @@ Its record would have to name the one before, no such delete could fold its buck
 ## The largest delete on a small box
 
 Each intent has its key and the anchor's name, so the largest delete takes about 10 MiB, and a box keeps back at most a sixteenth of itself. To delete such keys in several steps would not be atomic.
-**Left to try:** intents that name both by their hashes.
+**Worked out, and not built:** intents that name both by their hashes. An intent would then take its entry of 56 bytes, and 8 in the decision. The largest delete would take 256 KiB, which a box of a few MiB keeps back.
+But the test would still fail: its 465 keys would take 29,760 bytes, and its boxes have 15,360 for deletes, and as much again that gets need. And every call finds its bucket by its key's name, so all tidying up would need calls by hash.
+
+To keep back more does not remove it either. An intent can take more room than its key does, and a delete may name keys that are absent.
+
+**Left to try:** one such delete at a time in a pool, which marks its keys by a bit in their own entries, and keeps its decision in a fixed place. That takes no room but for headers. It is a second protocol of transactions, and an entry has no spare bit.

@@ -11,6 +11,42 @@ So soon all ran at once, each had some intents, and they aborted each other.
 
 **Cost.** Whoever is behind a large transaction waits for all of it.
 
+## Rivals on different servers wasted the processors
+
+**How it showed.** On a busy machine, 4 of 120 such `MSET`s were still refused. With a deadline of three times what all take in a row, and not five, 23 to 60 were, in three runs.
+
+**Cause.** The heads of all servers' lines wrote 256 intents at once, and each got some. Every blocked call then polled a decision. One that had been aborted did not notice, and went on to its commit.
+One that only waited behind several others was taken for dead. Together they made 2.5 times as many calls as in a row, and in the simulator four times. There work costs no time, so none failed.
+
+**Fix.** 
+- Intents go in the order of their tags, in waves of 4, 16, 64 and so on. So rivals meet while they have few.
+- After a wave in which it has waited, a coordinator looks whether it has been aborted.
+- One with more than a wave touches its decision, as a slow one does, unless it only waits for a box.
+- A second run stages only what differs, and an attempt that fails tidies up only the tags that it has written to.
+
+On real processes they now make 1.5 times as many calls, and none was refused in three runs with that shorter deadline.
+[Receipts](bug-salvage-loses-more-than-it-must.md#a-decision-that-is-gone) have meanwhile made each a third dearer, so the row is longer too.
+
+**Test.** `large_transactions_of_six_servers_waste_few_calls`. It counts calls, which is the cause. No test in the simulator shows the refusal itself.
+
+**Cost.** A transaction on 500 tags writes its intents in five rounds, where it took two. In the simulator one on 100 takes half as long again. A write waits for a large one that is alive for up to two thirds of its timeout, where it was a quarter.
+
+**Built, and not kept,** for they saved nothing on real processes: one poll for all of a coordinator's blocked calls, a first read that passes intents, and counting a transaction's age from the end of its line.
+
+## A snapshot was starved by slow scripts
+
+**How it showed.** Twelve keys each had one slow update after another. Of the snapshots of all twelve, a fifth were refused beside updates of 300 ms, and seven of eight beside those of 700 ms.
+
+**Cause.** A key is open only for a moment between two slow updates. A look needs such a gap on each key, and was never cut short. Nor did the anchor's intent hurry anybody.
+
+**Fix.** After a quarter of its time a transaction stops waiting for gaps, reads beside the intents, and takes its own. At its anchor it waits for one rival, and aborts a younger one that slips in after that.
+
+**Test.** `a_snapshot_is_not_starved_by_slow_updates`, `a_snapshot_and_updates_that_take_a_third_of_the_timeout_are_all_served`.
+
+**Cost.** Slow updates that began after the snapshot are aborted, and run again.
+
+**Not kept.** To abort the first rival at the anchor too. Updates of 700 ms were then refused.
+
 ## A snapshot was starved by transfers
 
 **How it showed.** On an overloaded machine, updates that only read four accounts were refused at their deadline, while 24 clients of three servers made transfers among those.
