@@ -38,8 +38,10 @@ On real processes they now make 1.5 times as many calls, and none was refused in
 **How it showed.** Twelve keys each had one slow update after another. Of the snapshots of all twelve, a fifth were refused beside updates of 300 ms, and seven of eight beside those of 700 ms.
 
 **Cause.** A key is open only for a moment between two slow updates. A look needs such a gap on each key, and was never cut short. Nor did the anchor's intent hurry anybody.
+And the rivals on two keys of one bucket were aborted one after another, so the first was back before the second had gone.
 
 **Fix.** After a quarter of its time a transaction stops waiting for gaps, reads beside the intents, and takes its own. At its anchor it waits for one rival, and aborts a younger one that slips in after that.
+All rivals in a bucket are waited out at once.
 
 **Test.** `a_snapshot_is_not_starved_by_slow_updates`, `a_snapshot_and_updates_that_take_a_third_of_the_timeout_are_all_served`.
 

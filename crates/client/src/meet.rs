@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fabric::Time;
 use futures::future::{Either, select};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use layout::{TransactionId, Version};
 use protocol::transaction::{Decision, Effect, Verdict};
 use replica::Node;
@@ -363,9 +363,10 @@ impl<'a> Errand<'a> {
             _ => (self.repeatable(keys, NOTES, None, |update| update.intents()).await?, Vec::new()),
         };
         let is_own = |intent: &Noted| own.is_some_and(|(_, id)| id == intent.id);
-        for intent in intents.iter().filter(|intent| !is_own(intent)) {
-            self.wait_out(intent, own).await?;
-        }
+        // One after another, the first key could be taken again before the last is free.
+        let waits =
+            stream::iter(intents.iter().filter(|intent| !is_own(intent))).map(|it| self.wait_out(it, own));
+        waits.buffer_unordered(calls_at_once(self.shared)).try_collect::<()>().await?;
         // What a dead coordinator has left takes room too, but only this call's last resort is to tidy up after it.
         for noted in committed.into_iter().filter(|_| intents.iter().all(is_own)) {
             let decision = if noted.is_receipt { self.trace(&noted).await? } else { Some(noted) };
