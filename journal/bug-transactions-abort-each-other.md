@@ -25,7 +25,8 @@ One that only waited behind several others was taken for dead. Together they mad
 - A second run stages only what differs, and an attempt that fails tidies up only the tags that it has written to.
 
 On real processes they now make 1.5 times as many calls, and none was refused in three runs with that shorter deadline.
-[Receipts](bug-salvage-loses-more-than-it-must.md#a-decision-that-is-gone) have meanwhile made each a third dearer, so the row is longer too.
+[Receipts](bug-salvage-loses-more-than-it-must.md#a-decision-that-is-gone) have meanwhile made each a third dearer, so the row is longer too. With a fixed deadline of 4.5 s on one busy machine, 17 of 360 were refused
+where it was 49. Those were runs in which the row alone took half of the deadline.
 
 **Test.** `large_transactions_of_six_servers_waste_few_calls`. It counts calls, which is the cause. No test in the simulator shows the refusal itself.
 
