@@ -39,7 +39,7 @@ It finds a lost write or a stale read without any one of the six rules, and pass
 |---|---|---|---|
 | 3 | 2 | 2 | 1,236,425 |
 | 4 | 1 | 1 | 198,413 |
-| 3 | 3 | 1 | 4,372,419 |
+| 3 | 3 | 1 | 2,556,445 |
 
 **Cost.** A write takes four round trips and not three, and an overwrite nine frames and not eight. It reads both followers' headers. One server writes a hot bucket at every second round trip, in larger batches:
 the median wait of 50 callers is 4.2 round trips, and was under 3.5. A writer that meets another's write waits for its first copy. A slow first follower holds up the second until it is suspect.
