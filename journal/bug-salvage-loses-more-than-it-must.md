@@ -40,6 +40,10 @@ An acknowledged transaction that no other bucket has applied yet is lost whole w
 
 **Test.** `a_salvage_of_a_bucket_that_is_gone_tears_no_transaction_elsewhere`, [`orphans.rs`](../crates/sim/src/scenarios/orphans.rs), and [a model](../crates/model/src/transaction/salvage.rs). Only the model shows the pending decision that is made twice.
 
+**An attack** found that the command could itself tear a transaction. It also deals with anchors whose buckets serve: one that it has just salvaged with its latest state, or the child of a lost parent.
+A commit there, between the walk and the stays, left the anchor's tag with neither intent nor receipt, and the other intents were discarded. A committed decision that a stay finds now counts as a receipt.
+Test: `a_salvage_tears_no_transaction_that_commits_meanwhile`.
+
 **Cost.**
 - A transaction on three or more tags writes each tag but the anchor's three times, where it was twice. The third write comes after the answer. One on two tags costs the same as before.
 - Receipts stay while the boxes of another tag are out. A `WATCH` of an absent key in their buckets then makes all its tries, as it does beside a decision.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use layout::{Bucket, Entry, Role, TransactionId};
-use protocol::transaction::Traces;
+use protocol::transaction::{Decision, Traces};
 use replica::{Retry, Step};
 
 use crate::error::Error;
@@ -47,7 +47,9 @@ impl Janitor {
             let mut traces = Traces { has_receipt: receipts.contains(&id), lacks_intent: false };
             let stay = move |update: &mut Update| {
                 update.add_stay(id);
-                Traces { has_receipt: update.has_receipt(id), lacks_intent: update.stays(id).is_none() }
+                // An anchor's bucket may serve by now, and its tag keeps the decision in place of a receipt.
+                let has_receipt = update.has_receipt(id) || update.decision(id) == Decision::Committed;
+                Traces { has_receipt, lacks_intent: update.stays(id).is_none() }
             };
             for key in keys.chunks(1) {
                 let found = errand().repeatable(key, Needs::HEADER_ONLY, None, stay).await?;

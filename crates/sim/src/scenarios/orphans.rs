@@ -125,3 +125,39 @@ fn the_receipt_of_a_relic_is_kept_for_good() {
         require(is_there(&server, "second").await?, "the second salvage has torn the transaction")
     });
 }
+
+/// The command takes the anchor's bucket for lost, though it serves: it has just salvaged it with its latest state, or the
+/// parent is lost. The transaction commits there between the command's walk and its last stay.
+#[test]
+fn a_salvage_tears_no_transaction_that_commits_meanwhile() {
+    play_on_seeds(12, adjust, async |pool, Caller { server, .. }| {
+        let wakes_at = pool.world.now() + ms(5000);
+        let coordinator = begin(pool, COMMIT - 1, ms(5000)).await?;
+        let copies_with = |pool: &Pool, name: &str, is_wanted: fn(&layout::Entry) -> bool| {
+            let headers =
+                pool.network.boxes.iter().filter_map(|it| header_on(pool, it, bucket_of(pool, name)));
+            headers.filter(|header| header.state.entries.iter().any(is_wanted)).count()
+        };
+        let has_walked = upon(pool, move |pool, access, _| {
+            let strikes = access.sender.name == "operator"
+                && NAMES.iter().any(|name| copies_with(pool, name, |entry| entry.stays() > 0) > 0);
+            strikes.then(|| access.sender.pause_until(wakes_at + ms(1500))).is_some()
+        });
+        let process = coordinator.node.process.clone();
+        let has_committed = upon(pool, move |pool, access, _| {
+            let strikes = Rc::ptr_eq(access.sender, &process)
+                && copies_with(pool, NAMES[0], layout::Entry::is_key) >= 2;
+            strikes.then(|| process.pause_until(wakes_at + ms(5000))).is_some()
+        });
+        let node = replica::connect(pool.operator(), &pool.addresses(), Default::default(), ms(2000)).await;
+        let (janitor, lost) = (Janitor::new(node.map_err(|it| it.to_string())?), [bucket_of(pool, NAMES[0])]);
+        said(janitor.prepare_salvage(&lost, &[], async |_| false, ms(60_000)).await)?;
+        has_walked.await?;
+        has_committed.await?;
+        said(coordinator.outcome(pool).await?)?;
+        for name in NAMES {
+            require(is_there(&server, name).await?, "a part of an acknowledged transaction is lost")?;
+        }
+        Ok(())
+    });
+}
