@@ -79,6 +79,7 @@ Or the only child that a searched replica had was damaged.
 | A table of arrays is damaged, lacks an array of the map, or is empty beside slots that were written. | As if the box had a stray of each partition that it lacks. | `trust-disk` | `…_to_a_table_of_arrays_that_is_wiped` |
 | A slot is damaged, at a level above any child that was found. | That box gets the doubt, and the search goes on to the third replica. | `trust-disk` | `…_its_only_child_is_damaged…`, `…_comes_back_later_with_a_damaged_child` |
 | A level word is damaged beyond its three copies. | The box counts as an old disk. | `trust-disk` | `…_though_a_box_has_lost_its_level` |
+| A level word is wiped, and so says 0. Where the slots of level 1 would be, there is a sound state of a forgotten generation. | The same. So the search reads that place on each box of level 0. | `trust-disk` | `…_though_a_level_word_is_wiped` |
 
 **Cost.** Format: a fourth kind of doubt, which only a recovered map has. With more than three boxes, the operator must name each that is gone. A doubt is about a whole box, so its other partitions wait for
 their third boxes too. A move that was under way when the maps were lost is a stray. The command reads all slots of a box that has no replica.

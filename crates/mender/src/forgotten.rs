@@ -138,6 +138,22 @@ pub async fn search(
         has_damage.set(has_damage.get() || is_damaged);
         Ok(false)
     };
+    // A level word that is wiped says 0. These bytes may be anything else, so only a sound state counts.
+    let has_hidden_children = async |partition: PartitionId, array: Array| {
+        for run in map.geometry.runs(map.geometry.added_at(1), SLOTS_PER_READ) {
+            let read = link.read(plan.slot(array, run.start), run.len() * SLOT_BYTES, Flush::Yes);
+            let slots = within(host, patience, read).await?;
+            for (index, slot) in run.zip(slots.chunks(SLOT_BYTES)) {
+                let rank = rank_in(link, plan, Bucket { partition, index }, Slot::from_bytes(slot));
+                if let Shown::Sound(rank) = within(host, patience, rank).await?
+                    && rank.view.generation >= map.partition(partition).forgotten_from
+                {
+                    return Ok::<_, Setback>(true);
+                }
+            }
+        }
+        Ok(false)
+    };
     let word = link.read(plan.level_word(), 8, Flush::Yes).word();
     let reads = try_join3(sweep::level(link, plan), sweep::array_table(link, plan), word);
     let (box_level, table, word) = within(host, patience, reads).await?;
@@ -147,6 +163,9 @@ pub async fn search(
         if table[site.array.0 as usize] != Some(site.owner(id)) {
             traces.is_illegible = true;
             continue;
+        }
+        if box_level == 0 && plan.allows(1) && !traces.has_lost_level {
+            traces.has_lost_level = has_hidden_children(id, site.array).await?;
         }
         // From the top, for a replica may have missed one doubling and taken part in the next.
         let (known, mut level) = (map.partition(id).growth.level(), traces.box_level);

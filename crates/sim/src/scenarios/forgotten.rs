@@ -179,7 +179,7 @@ fn noise_does_not_pass_for_a_forgotten_doubling() {
 enum Harm {
     None,
     ToChild,
-    ToLevelWord,
+    ToLevelWord(u64),
 }
 
 /// The only bucket that has been split has its child on two replicas, one of which is down when the map is recovered.
@@ -206,7 +206,7 @@ fn recovers_a_map_from_before_one_split(harm: Harm, is_late: bool) {
         match harm {
             Harm::None => {}
             Harm::ToChild => wipe_slot(pool, &holders[2], CHILD),
-            Harm::ToLevelWord => holders[2].damage(pool.plan.level_word(), !0),
+            Harm::ToLevelWord(word) => holders[2].damage(pool.plan.level_word(), word),
         }
         [&holders[0], &holders[2]].into_iter().for_each(|model| restart_without_label(pool, model));
         if is_late {
@@ -243,7 +243,12 @@ fn a_forgotten_doubling_is_found_though_a_box_comes_back_later_with_a_damaged_ch
 
 #[test]
 fn a_forgotten_doubling_is_found_though_a_box_has_lost_its_level() {
-    recovers_a_map_from_before_one_split(Harm::ToLevelWord, false);
+    recovers_a_map_from_before_one_split(Harm::ToLevelWord(!0), false);
+}
+
+#[test]
+fn a_forgotten_doubling_is_found_though_a_level_word_is_wiped() {
+    recovers_a_map_from_before_one_split(Harm::ToLevelWord(0), false);
 }
 
 /// A state of a child gets to one replica only, and the map is recovered while all three are off. Returns the idle boxes, the two
@@ -639,6 +644,56 @@ fn a_recovery_waits_for_a_box_that_an_heir_has_replaced() {
         let outcome = recover_without(pool, &[]).await;
         let names_it = outcome.as_ref().is_err_and(|it| named_in(it) == [holders[0].address.clone()]);
         require(names_it, &format!("the recovery has ended as {outcome:?}"))
+    });
+}
+
+/// One box loses its replica while it is out, and is then given another's. The map that is left has it hold every partition.
+#[test]
+fn a_box_that_has_lost_its_position_is_awaited_for_it_may_have_got_another() {
+    play_on(with_five_idle_boxes, async |pool, caller| {
+        done(put(pool, &caller, 0).await)?;
+        let (holders, mut out) = stop_idle_boxes(pool, &caller);
+        let ([twice, left, third], others) = ([0, 1, 2].map(|it| holders[it].clone()), out.split_off(2));
+        others.iter().for_each(|model| model.boot(&pool.world));
+        start_dogged_mender(pool, |config| config.rebuild_after = ms(500));
+        pool.world.sleep(ms(3000)).await;
+        stop(pool, &twice);
+        let is_rebuilt = |map: &Map| !has_replica(map, &twice) && is_all_active(map);
+        pool.eventually(ms(20_000), async || await_map(pool, "no rebuild", is_rebuilt).await).await?;
+        twice.boot(&pool.world);
+        let map = pool.map().ok_or("no map")?;
+        let (heirs, idle): (Boxes, Boxes) = others.iter().cloned().partition(|it| has_replica(&map, it));
+        for model in &idle {
+            pool.eventually(ms(20_000), async || drain(pool, model).await).await?;
+        }
+        // The mender dies before it frees the array that is left.
+        let target = twice.clone();
+        let has_moved = upon(pool, move |pool, access, place| {
+            let is_deed = matches!(access.verb, Verb::Write { bytes, .. } if bytes.iter().any(|&it| it != 0));
+            let strikes = is_deed && matches!(place, Place::Deed) && Rc::ptr_eq(access.target, &target);
+            strikes.then(|| access.sender.pause_until(pool.world.now() + ms(60_000))).is_some()
+        });
+        let drain = async || ask(pool, Wish::Drain { address: left.address.clone() }).await;
+        pool.eventually(ms(20_000), drain).await?;
+        has_moved.await?;
+        pool.world.sleep(ms(100)).await;
+        kill_all(pool, Role::Mender);
+        pool.eventually(ms(5000), async || done(put(pool, &caller, 0).await)).await?;
+        stop(pool, &heirs[0]);
+        pool.eventually(ms(5000), async || done(put(pool, &caller, 0).await)).await?;
+        let written = value_of(pool, &caller, 0).await?;
+
+        [&twice, &third].into_iter().for_each(|model| stop(pool, model));
+        others.iter().chain([&left]).for_each(|model| restart_without_label(pool, model));
+        out.iter().for_each(|model| model.boot(&pool.world));
+        if let Err(refusal) = recover_without(pool, &[]).await {
+            require(named_in(&refusal) == [twice.address.clone()], &refusal)?;
+            restart_without_label(pool, &twice);
+            recover_without(pool, &[]).await?;
+        }
+        start_dogged_mender(pool, |config| config.wait_for_third = Some(ms(10)));
+        let found = value_of(pool, &caller, 0).await?;
+        require(found == written, "a write is lost, though no box was given up")
     });
 }
 
