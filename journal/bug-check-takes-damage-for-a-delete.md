@@ -14,3 +14,5 @@ damaged was left out. An operator would then drop that copy, and perhaps delete 
 - A value in several parts was cut to its first, in silence, also with `--json`. All parts are now listed, and a value with a damaged part is `(damaged)` as a whole. The text form says where it cuts. Test: `check_lists_all_parts_of_a_kept_value`.
 - An acknowledged transaction that had not been tidied up showed the old values, or nothing. What it staged or deletes is now listed too, as pending. Test: `check_lists_what_a_transaction_has_staged_on_a_kept_box`.
 - A bucket whose slot was damaged had no rank to compare, and was skipped. It is now listed as `(damaged)`, though it may have lost nothing. Test: `check_lists_a_kept_bucket_whose_slot_is_damaged`.
+- A replica whose word in the table of arrays was damaged was skipped whole. All its written buckets are now listed. With a level word that is damaged, one bucket stands
+  for each run that cannot be found; no test shows that. Test: `check_lists_a_kept_replica_whose_owner_word_is_damaged`.

@@ -182,7 +182,7 @@ async fn has_note(
     Some(found == CommitNote::of(&node.geometry, bucket, rank).0)
 }
 
-/// The states from before the belief that a replica holds in `count` buckets from `first` on, and the buckets that show no rank.
+/// The states from before the belief that a replica holds in `count` buckets from `first` on, and the buckets that cannot be compared.
 async fn held_in(
     node: &Node,
     link: &Link,
@@ -192,8 +192,15 @@ async fn held_in(
 ) -> Result<(Vec<(Bucket, Slot, Rank)>, Vec<Surplus>), Broken> {
     let (mut held, mut damaged) = (Vec::new(), Vec::new());
     let Some(plan) = node.geometry.plan(link.greeting().region_bytes) else { return Ok((held, damaged)) };
-    if !witness::holds(link, &plan, unheard.site, first).await? {
-        return Ok((held, damaged));
+    let is_named = witness::holds(link, &plan, unheard.site, first).await?;
+    if !is_named {
+        let level = link.read(plan.level_word(), 8, Flush::No).word().await?;
+        if first.index >= node.geometry.buckets_at(layout::level_in(level)) {
+            // Without its level, nothing says which bytes are slots.
+            let slot = Slot::from_bytes(&[0; SLOT_BYTES]);
+            let unknown = Surplus { bucket: first, slot, was_committed: false };
+            return Ok((held, Vec::from_iter(layout::is_level_lost(level).then_some(unknown))));
+        }
     }
     let bytes = link
         .read(plan.slot(unheard.site.array, first.index), count as usize * SLOT_BYTES, Flush::Yes)
@@ -201,9 +208,14 @@ async fn held_in(
     for (index, slot) in (first.index..).zip(bytes.chunks(SLOT_BYTES).map(Slot::from_bytes)) {
         let bucket = Bucket { index, ..first };
         let rank = witness::rank_in(link, &plan, bucket, slot).await?;
-        damaged.extend(rank.is_none().then_some(Surplus { bucket, slot, was_committed: false }));
-        let rank = rank.filter(|rank| *rank > Rank::default() && rank.view.generation < unheard.generation);
-        held.extend(rank.map(|rank| (bucket, slot, rank)));
+        let earlier =
+            rank.filter(|rank| *rank > Rank::default() && rank.view.generation < unheard.generation);
+        // The array's word may be damaged, or the array another replica's. So its states prove no loss.
+        if rank.is_none() || (earlier.is_some() && !is_named) {
+            damaged.push(Surplus { bucket, slot, was_committed: false });
+        } else {
+            held.extend(earlier.map(|rank| (bucket, slot, rank)));
+        }
     }
     Ok((held, damaged))
 }

@@ -776,6 +776,21 @@ fn check_lists_a_kept_bucket_whose_slot_is_damaged() {
 }
 
 #[test]
+fn check_lists_a_kept_replica_whose_owner_word_is_damaged() {
+    for word in [0, !0] {
+        play_on(believing, async move |pool, caller| {
+            let scene = lose_a_write(pool, &caller).await?;
+            let before = kept_values(pool).await?;
+            pool.auditor.damaged.borrow_mut().push(scene.third.address.clone());
+            let arrays = (0..pool.plan.geometry.arrays).map(layout::Array);
+            arrays.for_each(|array| scene.third.damage(pool.plan.array_word(array), word));
+            let values = kept_values(pool).await?;
+            require(!values.is_empty() && values == before, &format!("check lists {values:?}"))
+        });
+    }
+}
+
+#[test]
 fn the_third_box_is_kept_when_it_was_the_primary_of_the_lost_write() {
     for is_rewritten in [false, true] {
         play_on(believing, async move |pool, caller| {
