@@ -55,6 +55,15 @@ a level of `error` that reaches through `pcall` or a library, a handler of `xpca
 
 **Not taken.** To end the script would break `pcall(cjson.decode, redis.call('GET', key))` on an absent key, which is common and never looks at the text. A safe function of `mlua` cannot raise a plain text.
 
+**An attack on this fix** found three more.
+
+- **One script could keep a serving thread for as long as it liked.** The frame takes an error's text apart with a pattern, whose time grew with the square of a text that the script can choose. Nothing interrupts that:
+  60 KB took ten seconds. The pattern is now linear. Test: `no_text_of_an_error_keeps_the_thread`.
+- A script's own error that began like a library's, with `sandbox:1: `, was caught without those words. It now ends the script. Test: `an_error_of_a_script_is_not_reworded_as_that_of_a_library`.
+- A script could catch the error of a subcommand of `MEMORY` that only Redis has.
+
+Recursion through each kind of frame, 7,990 arguments and results, metamethods that raise, and endless loops of caught errors all ended within their limits.
+
 **Found beside it,** by the comparison from outside:
 
 - `MULTI` queued a subcommand that is unknown or has too few words, and `EXEC` applied the rest. Redis applies nothing. Test: `a_transaction_with_a_bad_subcommand_applies_as_much_as_in_valkey`.

@@ -373,7 +373,10 @@ fn call_from_script(draft: &mut Draft, declared: &[Bytes], words: Vec<Bytes>) ->
     if words.iter().any(|word| word.len() > client::VALUE_BYTES_MAX) {
         return Err(Reply::fixed_error("ERR too large: a value may have 1 MiB"));
     }
-    find(&words[0]).ok_or_else(|| unsupported::error(&words))?;
+    let command = find(&words[0]).ok_or_else(|| unsupported::error(&words))?;
+    if command.name == "memory" && words.get(1).is_some_and(|word| !word.eq_ignore_ascii_case(b"usage")) {
+        return Err(subcommand::bad_subcommand("memory", &words[1], &["usage"]));
+    }
     let Ok(request) = Request::new(words) else {
         return Ok(Reply::fixed_error("ERR Wrong number of args calling Redis command from script"));
     };

@@ -353,6 +353,7 @@ end
 function globals.error(...)
   local problem, level = ...
   level = level == nil and 1 or host.integer_at(2, ...)
+  if type(problem) == "string" and find(problem, "^sandbox:%d+: ") then refuse("this error would pass for a library's") end
   -- Whoever has called a script's function is the script, or has no line, as in Redis.
   local last = level == 2 and 3 or level + 2
   if level > 1 and (type(problem) == "string" or type(problem) == "number") and not host.are_the_scripts(3, last) then
@@ -380,7 +381,8 @@ end
 local function explain(problem)
   local text = type(problem) == "string" and not refusal and string.match(problem, "^sandbox:%d+: (.*)")
   if not text then error(problem, 0) end
-  local position, complaint = string.match(text, "^bad argument #(%d+) to '.-' %((.*)%)$")
+  -- A script can choose this text, so the search must be quick on any.
+  local position, complaint = string.match(text, "^bad argument #(%d+) to '[^']*' %((.*)%)$")
   return complaint or text, position
 end
 

@@ -125,6 +125,24 @@ fn a_call_whose_arguments_make_it_slow_is_not_made() {
     }
 }
 
+/// Nothing can interrupt the search that takes an error's text apart. It once took ten seconds for these 60 KB.
+#[test]
+fn no_text_of_an_error_keeps_the_thread() {
+    let complaint = format!("bad argument #1 to '{}", "' (".repeat(20_000));
+    let texts = [format!("sandbox:1: {complaint}").into(), complaint.into()];
+    for source in ["error(ARGV[1], 0)", "table.sort({ 1, ARGV[2] }, error)"] {
+        let (interpreter, began) = (Interpreter::new(UNHURRIED), processor_time());
+        run(&interpreter, source, &texts);
+        assert!(processor_time() - began < Duration::from_millis(500), "{source}");
+    }
+}
+
+#[test]
+fn an_error_of_a_script_is_not_reworded_as_that_of_a_library() {
+    let ending = run(&Interpreter::new(UNHURRIED), "return { pcall(error, 'sandbox:1: mine', 0) }", &[]);
+    assert!(matches!(ending, Ending::Refused(_)));
+}
+
 #[test]
 fn neither_garbage_nor_compiled_scripts_pile_up() {
     let interpreter = Interpreter::new(UNHURRIED);

@@ -66,6 +66,7 @@ fn a_script_cannot_catch_an_error_that_redis_would_not_raise() {
         ("redis.pcall('GET', 'other')", "given in KEYS"),
         ("redis.pcall('LPUSH', KEYS[1], 1)", "lists are not a goal"),
         ("redis.pcall('DBSIZE')", "not allowed from script"),
+        ("redis.pcall('MEMORY', 'DOCTOR')", "unknown subcommand"),
         ("redis.pcall('SETRANGE', KEYS[1], 2e6, 'x')", "maximum allowed size"),
         ("redis.pcall('HSET', KEYS[1], ('f'):rep(6e5), ('v'):rep(6e5))", "at most 1 MiB"),
         ("redis.pcall('SET', KEYS[1], 1, 'EXAT', 1e12)", "6429"),
