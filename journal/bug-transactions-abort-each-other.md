@@ -32,6 +32,10 @@ where it was 49. Those were runs in which the row alone took half of the deadlin
 
 **Cost.** A transaction on 500 tags writes its intents in five rounds, where it took two. In the simulator one on 100 takes half as long again. A write waits for a large one that is alive for up to two thirds of its timeout, where it was a quarter.
 
+So a write with a short timeout has less left for itself: beside such transactions and slow updates, one put in 400 with a timeout of 100 ms was refused in the simulator, and none before. None with 2 s was.
+
+**Attacked** by `large_transactions_are_whole_while_their_servers_stall_and_die`. None was torn on 40 seeds.
+
 **Built, and not kept,** for they saved nothing on real processes: one poll for all of a coordinator's blocked calls, a first read that passes intents, and counting a transaction's age from the end of its line.
 
 ## A snapshot was starved by slow scripts
@@ -46,7 +50,8 @@ All rivals in a bucket are waited out at once.
 
 **Test.** `a_snapshot_is_not_starved_by_slow_updates`, `a_snapshot_and_updates_that_take_a_third_of_the_timeout_are_all_served`.
 
-**Cost.** Slow updates that began after the snapshot are aborted, and run again.
+**Cost.** Slow updates that began after the snapshot are aborted, and run again. One that takes over half of the timeout may have no time left for that.
+Beside two servers' snapshots, a third of the updates of 1.2 s on one key were refused, and a tenth before. Of those of 1 s, the longest that a script may compute, none was, and one in twenty before.
 
 **Not kept.** To abort the first rival at the anchor too. Updates of 700 ms were then refused.
 

@@ -382,3 +382,75 @@ fn a_snapshot_is_not_starved_by_slow_updates() {
 fn a_snapshot_and_updates_that_take_a_third_of_the_timeout_are_all_served() {
     snapshots_beside_slow_updates(ms(700));
 }
+
+/// Several waves of intents, second runs that stage only a part, and snapshots that have given up waiting for gaps.
+#[test]
+fn large_transactions_are_whole_while_their_servers_stall_and_die() {
+    let adjust = |recipe: &mut Recipe| {
+        be_patient(recipe);
+        (recipe.client.timeout, recipe.lease_slots) = (ms(400), 40);
+        (recipe.geometry.segment_bytes, recipe.region_bytes) = (32 << 10, 8 << 20);
+        recipe.geometry.buckets_per_partition = 64;
+    };
+    play_on_seeds(4, adjust, async |pool, caller| {
+        let (world, all) = (&pool.world, Vec::from_iter((0..24).map(|it| format!("k{it:02}"))));
+        let sum = async |server: &Server| {
+            let keys = all.clone();
+            server
+                .update(all.clone(), move |update| keys.iter().map(|it| number(update, it)).sum::<i64>())
+                .await
+        };
+        let start = async || {
+            let (node, Caller { server, .. }) = another_server(pool).await?;
+            let (all, pool) = (all.clone(), pool.clone());
+            world.spawn(
+                &node.process,
+                Box::pin(async move {
+                    loop {
+                        let dice = &pool.world.dice;
+                        let keys = Vec::from_iter(all.iter().filter(|_| !dice.one_in(3)).cloned());
+                        let (named, closes) = (keys.clone(), dice.one_in(3));
+                        // Most keys get the same value in a second run, and the first gets what they have lost.
+                        let gather = move |update: &mut Update| {
+                            _ = closes.then(|| update.now());
+                            let total: i64 = keys.iter().map(|it| number(update, it)).sum();
+                            keys[1..].iter().for_each(|key| update.put(key, keys.len().to_string()));
+                            update
+                                .put(&keys[0], (total - (keys.len() * (keys.len() - 1)) as i64).to_string());
+                        };
+                        _ = server.update(named, gather).await;
+                        pool.world.sleep(ms(dice.pick(&[1, 20, 100]))).await;
+                    }
+                }),
+            );
+            Ok::<_, String>(node)
+        };
+        let mut nodes = [start().await?, start().await?, start().await?];
+        let done = Cell::new(false);
+        let harm = async {
+            for nth in 0..30 {
+                world.sleep(ms(world.dice.pick(&[13, 50, 170]))).await;
+                if world.dice.one_in(4) {
+                    pool.kill(&std::mem::replace(&mut nodes[nth % 3], start().await?));
+                } else {
+                    nodes[nth % 3].process.pause_until(world.now() + ms(world.dice.pick(&[5, 60, 300])));
+                }
+            }
+            nodes.iter().for_each(|node| pool.kill(node));
+            done.set(true);
+            Ok(())
+        };
+        let audit = async {
+            while !done.get() {
+                let total = sum(&caller.server).await;
+                require(total.unwrap_or(0) == 0, &format!("a snapshot adds up to {total:?}"))?;
+                world.sleep(ms(10)).await;
+            }
+            Ok::<_, String>(())
+        };
+        futures::try_join!(harm, audit)?;
+        let total = pool.eventually(ms(5000), async || said(sum(&caller.server).await)).await?;
+        require(total == 0, "a transaction is torn")?;
+        require(said(caller.server.get("k20").await)?.is_some(), "no transaction has committed")
+    });
+}

@@ -48,7 +48,13 @@ async fn recover_map(pool: &Pool, idle: &[Rc<ModelBox>]) -> Result<(), String> {
     idle.iter().for_each(|model| model.boot(&pool.world));
     match recover_without(pool, &[]).await {
         Err(refusal) if refusal.contains("boxes that are down") => {
-            recover_without(pool, &named_in(&refusal)).await
+            let named = named_in(&refusal);
+            let mut up = pool.network.boxes.iter().filter(|model| model.process().is_alive());
+            require(
+                up.all(|model| !named.contains(&model.address)),
+                &format!("it names a box that is up: {refusal}"),
+            )?;
+            recover_without(pool, &named).await
         }
         outcome => outcome,
     }
@@ -185,6 +191,13 @@ enum Harm {
 /// The only bucket that has been split has its child on two replicas, one of which is down when the map is recovered.
 /// If `is_late`, so is the other.
 fn recovers_a_map_from_before_one_split(harm: Harm, is_late: bool) {
+    recovers_one_split_with(None, harm, is_late);
+    if harm != Harm::None {
+        recovers_one_split_with(Some(ms(10)), harm, is_late);
+    }
+}
+
+fn recovers_one_split_with(wait_for_third: Option<std::time::Duration>, harm: Harm, is_late: bool) {
     play_on(with_two_idle_boxes, async move |pool, caller| {
         let key = first_key_in(pool, 1);
         done(put(pool, &caller, key).await)?;
@@ -213,15 +226,18 @@ fn recovers_a_map_from_before_one_split(harm: Harm, is_late: bool) {
             stop(pool, &holders[2]);
         }
         recover_map(pool, &idle).await?;
-        // A mender that believes no stamp answers with an error for a bucket that is damaged after a power loss.
-        start_dogged_mender(pool, |config| config.wait_for_third = (harm != Harm::None).then(|| ms(10)));
+        start_dogged_mender(pool, |config| config.wait_for_third = wait_for_third);
         if is_late {
             pool.world.sleep(ms(500)).await;
             holders[2].boot(&pool.world);
         }
         pool.world.sleep(ms(1000)).await;
         holders[1].boot(&pool.world);
-        let found = value_of(pool, &caller, key).await?;
+        let found = match value_of(pool, &caller, key).await {
+            // A mender that believes no stamp refuses a bucket that is damaged after a power loss.
+            Err(_) if harm != Harm::None && wait_for_third.is_none() => return Ok(()),
+            found => found?,
+        };
         require(found == written, "a key is lost, though a box that has its child is back")
     });
 }
