@@ -125,6 +125,8 @@ fn a_put_is_not_absorbed_by_one_that_has_an_earlier_time() {
             let world = pool.world.clone();
             // It takes one nap without a guard, and one with.
             let nap = move |update: &mut Update| {
+                // A call that only reads would leave its batch after a lost race.
+                update.unix_ms();
                 let length = std::mem::take(&mut naps[usize::from(update.is_untidy())]);
                 node.process.pause_until(world.now() + ms(length));
             };
