@@ -87,6 +87,12 @@ Test: `no_update_that_reads_the_time_fails_at_that_rate_either`.
 **A guard that was left for the next writer could outlast a box.** If another box was full and had missed the bucket's values, the first reader had no room to lift it. Now a writer whose guard some replica has missed lifts it itself,
 unless another write comes within 16 round trips. To leave no guard would halve the turns on a hot key whenever a box is out. Test: `guarded_keys_that_a_full_box_has_missed_are_read_after_the_loss_of_another`.
 
+**With no meta and no mender, only gets found the room to lift a guard.** Two puts with a time to live that meet leave one behind. Once the free space was used, a scan, an export or an update that only read
+such a key was told that the pool is full. Now a server sweeps for those too. Tests: [`listings.rs`](../crates/sim/src/scenarios/listings.rs), which also scans by a wrong clock.
+
+**A full pool told some puts with a time to live that boxes did not answer.** A guard fits into a small hole. That ends the drought, and a put whose time ran out before the next search had no verdict on room.
+Now it keeps the one that it had. Test: `a_full_pool_refuses_puts_with_a_time_to_live_as_full_and_lists_its_keys`.
+
 ## Open
 
 Those readers are still refused if the writer dies while its guard stands, or the box is lost just then. Test, expected to fail: `a_key_that_a_dead_writer_has_guarded_is_read_beside_a_full_box_and_a_lost_one`.

@@ -216,7 +216,7 @@ impl Reader<'_> {
         deadline: Time,
         is_wanted: impl Fn(&Entry) -> bool,
     ) -> Result<Vec<(Bytes, Item)>, Error> {
-        let listing = Listing::default();
+        let listing = Listing::new(self.shared, deadline);
         let read = async |step: &Step, minds_intents: bool| {
             let (source, mut entries) = scan::committed_entries(step, &listing).await?;
             entries.retain(&is_wanted);

@@ -76,6 +76,12 @@ pub struct Listing {
 }
 
 impl Listing {
+    /// One that gets the room to lift a guard as a get does, even with no meta and no mender.
+    pub fn new(shared: &Shared, deadline: Time) -> Listing {
+        shared.sweeps.want_until(deadline);
+        Listing::default()
+    }
+
     /// A committed state that it may answer from. If a guard stays in its way, it lifts that.
     pub async fn reach(&self, step: &Step) -> Result<State, Fault> {
         let state = write::reach(step, Rank::default()).await?;

@@ -1,5 +1,5 @@
-//! A get sometimes has to write, and only a sweep brings back the room for that. So with no meta and no mender, a
-//! server sweeps for its own gets.
+//! A read sometimes has to write, and only a sweep brings back the room for that. So with no meta and no mender, a
+//! server sweeps for its own reads.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -21,7 +21,7 @@ pub struct Sweeps {
 }
 
 impl Sweeps {
-    /// A get with this deadline may have to write.
+    /// A read with this deadline may have to write.
     pub fn want_until(&self, deadline: Time) {
         self.wanted_until.update(|until| until.max(deadline));
     }
