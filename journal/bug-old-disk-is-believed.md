@@ -50,6 +50,23 @@ While a box is out, that costs each server up to four reads of a stamp table a s
 **`trust-disk` deposed the mender.** It revoked the leader's session to make it look again. Where that cost the majority, the leader took the operator for a rival, and stood by for over two seconds.
 The leader looks at the pleas in each round anyway. Test: `an_operator_ends_the_wait_for_a_box_that_no_mender_saw_go`.
 
+## Five more ways in which an image got through
+
+| how | fix | test |
+|---|---|---|
+| A server's evidence died with it. | Each box has a **notch**, a count that any node raises by a CAS. A write that only two boxes have raises both before it is acknowledged. The node then notes the counts on three other boxes, on their disks. Whoever connects compares them, and so does the mender before a belief. Counts merge by their maximum, so one word for each box does for all servers. | `what_a_server_knew_of_a_box_that_is_down_outlives_it`, and the two after it |
+| A reader forgot, after 32 buckets. | It keeps every read of a state that some replica may lack, until its next notch stands for it. What all three have needs no witness. | `a_server_exposes_an_image_however_much_it_has_read_since` |
+| A box that woke with its memory served before a witness had connected. | A node that does not reach all partners of a box first says what it knows, and then waits half a second. It stops early if some lease acknowledges a new epoch, for that lease has been through the wait, and the box has not gone back since. | `a_box_that_wakes_on_an_old_image_serves_nobody…` |
+| The third box was the primary, and had no commit note. | The answer waits for the note, also after a doubt. A writer sets it by a CAS, and so replaces no later one. A step that answers no write still leaves it without waiting. The note of any state above the others' counts. | `…was_the_primary_and_has_no_commit_note`, `…went_down_amid_the_next_write` |
+| The bucket was unwritten, and a second box was out. | After a belief the mender **levels** the two replicas, and says so in the map. Then one of them is enough to judge by. | `…only_one_other_is_left_and_the_bucket_is_unwritten` |
+
+New notches must not hide an old disk from a late witness. So the first lease of each boot records in scratch with which notch the box has started. A note is void once the mender has dealt with an accusation.
+A damaged notch counts as none, so its box is accused, and catches up.
+
+**What it cost.** Nothing while all three replicas keep up. While one is out or slow, a write takes one or two more round trips and a flush, and may end unknown if a second box goes in that time.
+Each node that reads then makes up to four flushed CASes for each box, ten times a second. A lease takes up to half a second longer to claim, and two more reads for each other box.
+In the simulator's storms on gateways, a fifth fewer commands got done. Nothing was measured on real boxes. The region has the notch and the notes in bytes that were spare, and the map has one more state of a box.
+
 ## What is left
 
 The corner is wider than the time between two stamps. In these runs nobody in reach is a witness either:
@@ -57,15 +74,14 @@ The corner is wider than the time between two stamps. In these runs nobody in re
 - No mender ran, and every box in reach has restarted with the same last stamp. That is what a power loss leaves.
 - The mender's pause was under a second, or the write came before a server had looked at the stamps again, or the boxes that it told went before the mender had asked.
 
-These lie outside the proof. Each has a test that is expected to fail, and a way to go on that has been thought through, but not built.
-- A server's evidence dies with it. It could hand it to other boxes when it loses one. That takes a table with a place for each server and box, on disk if it is to outlast a power loss.
-- One that only read the write forgets it once it reads another bucket with the same place in its table. A read does not tell how new its state is, so a larger table only puts that off.
-- A box that wakes with its boot id may serve a server that knows nothing until one that knows has connected. Such a server cannot tell this from any broken connection. To wait for witnesses
-  after each would stall its keys for half a second whenever a second box is out, and a slower witness would still be missed.
-- What the third box holds as a primary without a commit note may never have been acknowledged, and is not reported. Any crash amid a write leaves that, so to keep the box would call an operator for nothing.
-  The answer would have to wait for the note, which is one more round trip for each write while a box is out.
-- Nor is a write reported whose bucket has not been written since, if one of the other two boxes is out when the third returns. The one that is left may simply lag. To wait for the other would refuse keys that have two right disks.
-  The belief would have to level its two replicas, and record that in the map.
+A witness that stays silent for longer than the wait counts as out. For a box that wakes with its memory that wait is half a second.
+
+These lie outside the proof, and each has a test that is expected to fail.
+- A server reads a write, loses the box before its next notch, which is up to 100 ms, and dies before the box is back. The writer has died too before it told another box. To close that, each get would have to wait for a notch while a box is out:
+  a flushed CAS on one word of each box, for 85% of the calls. That was not built. A put that is absorbed counts as a read here, and neither leaves a commit note.
+- One of the two believed boxes goes out before they have been levelled, and a lost write is in a bucket that has not been written since. To keep the third box whenever the one that is left is behind was built, and failed (below).
+  To level before the belief would close it, but keys would wait for a reading of all slots in the plainest case of two outages. That was not built.
+- A box that is set aside needs a mender to compare it, as a restarted one needs a mender to let it in. A server could compare each bucket as it goes, but could not record in the map what it has found. That was not built.
 
 An election goes by stamps alone, so a doubted disk still votes on the map.
 
@@ -74,6 +90,10 @@ An election goes by stamps alone, so a doubted disk still votes on the map.
 To accuse by a flag that the mender clears: a late accuser undid the operator's word. An accusation now carries the version of the map under which the swap was made.
 
 To take it for a power loss whenever all boxes that answer have restarted. The box with the highest stamp then always passed, though the other had gone long before.
+
+To keep the third box, until the second was back, whenever the only box in reach was behind it. A box that merely lagged then kept two right disks from serving, in 2 of 2,000 seeds. In one the second disk was lost, and the pool never healed.
+
+To let the notes on a kept box accuse the disk that had been believed. That disk then waited for the kept box, and `drop-copy` could not heal the pool. A format erases the notes for the same reason.
 
 To put the hash of the medium in the upper half of the boot id. A card's addresses come from there, and a frame for an earlier boot then hit once in 256 restarts.
 
@@ -84,5 +104,8 @@ To put the hash of the medium in the upper half of the boot id. A card's address
 **Cause.** Stamps hardly advance without a majority, so all three boxes seem to have gone at once. One is later found running, and `Watch::review` concludes that it was the mender that was cut off. It forgets that it saw
 the killed box go. That box then waits for its third, which is empty. Without the cut the same script heals (`a_pool_heals_after_a_lost_disk_beside_a_killed_box`).
 
-**Open.** No fix has been tried. A box that refused a connection was down, whatever became of the mender's links, so that sighting might be kept. It must not let a firewall's reset pass for it.
-Test: `a_pool_heals_after_a_lost_disk_though_all_boxes_seemed_to_go_at_once`.
+**Fix.** The mender keeps a sighting if another box has answered a frame that was sent half a round after the loss. It was not cut off from all boxes then, so this is as good as any box that it sees go alone.
+A firewall that resets all of its connections at once does not pass. The catalog keeps these sightings too.
+Tests: `a_pool_heals_after_a_lost_disk_though_all_boxes_seemed_to_go_at_once`, `a_mender_whose_connections_were_all_reset_has_seen_no_box_go`.
+
+A box that goes while the mender is paused is still doubted, also if its third comes back empty. Nobody saw it go, and the third's right disk may yet turn up.

@@ -4,7 +4,7 @@ use layout::State;
 use protocol::{Fate, Rank};
 use replica::twin::{self, Identity};
 use replica::write::{Proposal, reach};
-use replica::{Fault, Retry, Step};
+use replica::{Fault, Retry, Step, notch};
 
 use crate::call::Batch;
 use crate::error::Error;
@@ -13,14 +13,17 @@ use crate::shared::Shared;
 /// Ends the calls of `batch`, but for those that certainly have not happened. Those it returns, to be run again.
 pub async fn resolve(
     shared: &Shared,
-    retry: Retry,
+    mut retry: Retry,
     mut batch: Batch,
     mut proposal: Box<Proposal>,
     has_met_twin: bool,
 ) -> Batch {
     proposal.give_up_copying();
     shared.context().stats().doubts += 1;
-    let fate = find_out(shared, retry, &proposal, has_met_twin).await;
+    let mut fate = find_out(shared, &mut retry, &proposal, has_met_twin).await;
+    if fate == Ok(Fate::Applied) {
+        fate = secure(shared, &mut retry, proposal.state.rank).await.map(|()| Fate::Applied);
+    }
     for call in &batch {
         match fate {
             Ok(Fate::Applied) => call.finish(),
@@ -36,7 +39,7 @@ pub async fn resolve(
 
 async fn find_out(
     shared: &Shared,
-    mut retry: Retry,
+    retry: &mut Retry,
     Proposal { state, swap, .. }: &Proposal,
     mut has_twin: bool,
 ) -> Result<Fate, Error> {
@@ -72,7 +75,7 @@ async fn find_out(
                     break (committed, is_proved);
                 }
             }
-            Err(fault) => shared.pause(&mut retry, step, fault).await?,
+            Err(fault) => shared.pause(retry, step, fault).await?,
         }
     };
     if fate(&committed, is_proved) == Fate::Unknown {
@@ -80,6 +83,26 @@ async fn find_out(
         shared.host().timeout(shared.context().timing.step_limit, swap.answered()).await;
     }
     Ok(fate(&committed, is_proved))
+}
+
+/// [Secures](notch::secure) the committed state at `rank`, or a later one. If one of its two holders is gone, that takes
+/// a new state.
+async fn secure(shared: &Shared, retry: &mut Retry, rank: Rank) -> Result<(), Error> {
+    loop {
+        let step = retry.step();
+        let attempt = async {
+            let latest = reach(&step, rank).await?.rank;
+            if notch::secure(&step, latest).await.is_err() {
+                let next = reach(&step, Rank { seq: latest.seq + 1, ..latest }).await?.rank;
+                notch::secure(&step, next).await?;
+            }
+            Ok(())
+        };
+        match attempt.await {
+            Ok(()) => return Ok(()),
+            Err(fault) => shared.pause(retry, step, fault).await?,
+        }
+    }
 }
 
 /// Each follower may have one of the twins at `rank`. Only a state of a later view decides between them.

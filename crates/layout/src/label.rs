@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! 0       "ppool" 5 | format version 1 | its check 1 | zero 1
-//! 64      the table of stamps, twice
+//! 8       the notch
+//! 64      the table of stamps, twice, each followed by notes of other boxes' notches
 //! 4096    the label, twice
 //! ```
 
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::geometry::{LABELS_START, PoolId, label_room_bytes};
 use crate::map::Map;
+use crate::notch::NotchNote;
 
 /// The first word of a region. It is read only to explain why there is no label.
 pub const MAGIC: [u8; 8] = [b'p', b'p', b'o', b'o', b'l', FORMAT_VERSION, format_check(FORMAT_VERSION), 0];
@@ -99,7 +101,10 @@ pub struct StampTable {
 }
 
 impl StampTable {
-    pub const PLACE: Twin = Twin::at(64, (LABELS_START - 64) / 2);
+    pub const PLACE: Twin = {
+        let halves = Twin::at(64, (LABELS_START - 64) / 2);
+        Twin { room_bytes: halves.room_bytes - NotchNote::PLACES_IN_A_ROW * 8, ..halves }
+    };
 
     pub fn own(&self) -> Stamp {
         self.stamps.get(self.box_id.index()).copied().unwrap_or_default()

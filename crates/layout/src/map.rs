@@ -72,6 +72,8 @@ pub enum Aside {
     Kept,
     /// The operator has given those up, and it is yet to be formatted.
     Dropped,
+    /// As `Uncompared`, and the others have since been given the same states. So one of them is enough to compare it with.
+    Levelled,
 }
 
 /// A replica that was out when another was believed by its stamp, and has not been compared since.
@@ -304,13 +306,13 @@ impl Map {
     pub fn set_aside(&mut self, id: PartitionId, replica: Replica) {
         let partition = self.partition_mut(id);
         let Some(site) = partition.site(replica) else { return };
-        if partition.unheard.iter().all(|earlier| earlier.site != site) {
+        let is_new = partition.unheard.iter().all(|earlier| earlier.site != site);
+        if is_new {
             partition.unheard.push(Unheard { replica, site, generation: partition.membership.generation() });
         }
-        self.member_mut(site.box_id)
-            .expect("a replica is on a member")
-            .aside
-            .get_or_insert(Aside::Uncompared);
+        let aside = &mut self.member_mut(site.box_id).expect("a replica is on a member").aside;
+        aside.take_if(|it| is_new && *it == Aside::Levelled);
+        aside.get_or_insert(Aside::Uncompared);
     }
 
     /// Nothing on the box is to be compared any more.

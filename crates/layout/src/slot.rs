@@ -312,4 +312,13 @@ impl CommitNote {
         let Rank { view, seq } = rank;
         CommitNote(checksum_words(geometry.seed, [bucket.to_word(), view.generation.0, view.number, seq]))
     }
+
+    /// Whether it is the note of a state from `low` to `high`, in the view of either.
+    pub fn is_within(self, geometry: &Geometry, bucket: Bucket, low: Rank, high: Rank) -> bool {
+        /// A primary is never this far ahead of its note, unless all followers have kept up meanwhile.
+        const SEQS_MAX: usize = 1024;
+        let seqs = (low.seq..=high.seq).rev().take(SEQS_MAX);
+        let mut ranks = seqs.flat_map(|seq| [low.view, high.view].map(|view| Rank { view, seq }));
+        ranks.any(|rank| CommitNote::of(geometry, bucket, rank) == self)
+    }
 }

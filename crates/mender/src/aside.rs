@@ -51,7 +51,7 @@ pub async fn run(leader: &Leader<'_>) -> Setback {
                 Some(Aside::Kept) if !is_trusted => {
                     session.standing.set(Standing::Unbelieved)
                 }
-                Some(Aside::Kept | Aside::Uncompared) if !jobs.has(box_id) => jobs.start(box_id, async move {
+                Some(Aside::Kept | Aside::Uncompared | Aside::Levelled) if !jobs.has(box_id) => jobs.start(box_id, async move {
                     if let Err(setback) = judge(leader, box_id, &session, is_trusted).await {
                         tracing::warn!(session.address, %setback, "a box that was out is yet to be compared");
                         // It is as good as out, and must not keep the others waiting.
@@ -150,13 +150,14 @@ pub async fn compare(
             ranks.map(|it| it.rank()).any(|other| other >= rank && other.view.generation < unheard.generation)
         };
         let judge = async |(bucket, slot, rank): (Bucket, Slot, Rank)| {
-            let is_lost =
-                Retry::mending(node, bucket, limit).run(async |step: &Step| lacks(step, unheard, rank).await);
-            if !is_lost.await? {
+            let find_base = async |step: &Step| base_below(step, unheard, rank).await;
+            let Some(base) = Retry::mending(node, bucket, limit).run(find_base).await? else {
                 return Ok(None);
-            }
+            };
             let was_committed = node.map().group(bucket).primary(rank.view) != unheard.replica
-                || has_note(node, link, unheard, bucket, rank, limit).await.ok_or(Error::Unavailable)?;
+                || has_note(node, link, unheard, bucket, [base, rank], limit)
+                    .await
+                    .ok_or(Error::Unavailable)?;
             Ok::<_, Error>(Some(Surplus { bucket, slot, was_committed }))
         };
         let verdicts = stream::iter(held.into_iter().filter(|it| !is_matched(it))).map(judge);
@@ -167,19 +168,22 @@ pub async fn compare(
     Ok(found)
 }
 
-/// Whether the replica has the [`CommitNote`] of the state at `rank`. `None` if its box does not answer.
+/// Whether the replica, which holds `rank`, has the [`CommitNote`] of any state above `base`. `None` if its box does not
+/// answer.
 async fn has_note(
     node: &Node,
     link: &Link,
     unheard: Unheard,
     bucket: Bucket,
-    rank: Rank,
+    [base, rank]: [Rank; 2],
     limit: Duration,
 ) -> Option<bool> {
     let address =
         node.geometry.plan(link.greeting().region_bytes)?.location_hint(unheard.site.array, bucket.index);
     let found = node.context.host.timeout(limit, link.read(address, 8, Flush::No).word()).await?.ok()?;
-    Some(found == CommitNote::of(&node.geometry, bucket, rank).0)
+    let is_within = |low| CommitNote(found).is_within(&node.geometry, bucket, low, rank);
+    // A branch of an earlier view may be longer than what replaced it.
+    Some(is_within(rank) || is_within(Rank { seq: base.seq + 1, ..base }))
 }
 
 /// The states from before the belief that a replica holds in `count` buckets from `first` on, and the buckets that cannot be compared.
@@ -220,14 +224,18 @@ async fn held_in(
     Ok((held, damaged))
 }
 
-/// Whether the other replicas certainly went on from a state below `rank`. A state that was made since the belief tells
-/// that alone. Otherwise each of the two must.
-async fn lacks(step: &Step, unheard: Unheard, rank: Rank) -> Result<bool, Fault> {
-    let others = step.reachable() & positions().without(unheard.replica);
+/// What the other replicas went on from, unless that may be `rank` or more. A state that was made since the belief tells
+/// that alone. Otherwise each of the two must, unless they have been [levelled](crate::level).
+async fn base_below(step: &Step, unheard: Unheard, rank: Rank) -> Result<Option<Rank>, Fault> {
+    let members = step.group().members() & positions().without(unheard.replica);
+    let others = step.reachable() & members;
+    if others.is_empty() && !members.is_empty() {
+        return Err(Fault::Silent);
+    }
     step.insist_on(others);
     step.ask(others);
     step.hear(others).await;
-    let mut behind = 0;
+    let mut behind = Vec::new();
     for replica in others.minus(step.heard().damaged()).iter() {
         step.summary(replica).ok_or(Fault::Silent)?;
         let record = match step.record(replica, false).await {
@@ -236,9 +244,13 @@ async fn lacks(step: &Step, unheard: Unheard, rank: Rank) -> Result<bool, Fault>
         };
         let state = &record.header.state;
         if let Some(made) = state.history.entry_into(unheard.generation) {
-            return Ok(state.history.marks[made + 1].rank < rank);
+            let base = state.history.marks[made + 1].rank;
+            return Ok((base < rank).then_some(base));
         }
-        behind += u8::from(state.rank < rank);
+        behind.extend(Some(state.rank).filter(|&it| it < rank));
     }
-    Ok(behind == 2)
+    let aside = step.map().member(unheard.site.box_id).and_then(|member| member.aside);
+    let is_levelled = matches!(aside, Some(Aside::Levelled | Aside::Kept));
+    let is_certain = behind.len() == 2 || (is_levelled && others.len() == 1);
+    Ok(behind.into_iter().max().filter(|_| is_certain))
 }

@@ -176,6 +176,7 @@ impl<'a> Leader<'a> {
     }
 
     pub async fn store_memo(&self) {
+        self.council.watch.note_outlasted(self.node.outlasted(self.config.round_every / 2));
         let stored = self.catalog.store(self.memory.note_down(&self.council.map(), self.council.stamps()));
         self.host().timeout(self.config.round_every, stored).await;
     }

@@ -9,6 +9,7 @@
 //! | `watch` | tells whether a box was being stamped until it went down |
 //! | `activate` | fences old generations, and activates replicas |
 //! | `slow`, `aside` | finds a third box that is too slow to wait for, and compares one that was not waited for |
+//! | `level` | gives the same states to two replicas that were believed without the third |
 //! | `tally` | gathers the proofs of the workers, and reports on their progress |
 //! | `relocate`, `placement` | starts and abandons moves, which also rebuild lost replicas, and changes the voters |
 //! | `grow`, `widen` | doubles the index when it gets crowded |
@@ -44,6 +45,7 @@ mod handover;
 mod jobs;
 mod kit;
 mod leader;
+mod level;
 mod memory;
 mod patrol;
 mod placement;
@@ -216,6 +218,7 @@ impl Mender {
             handover::run(leader).boxed_local(),
             slow::run(leader).boxed_local(),
             aside::run(leader).boxed_local(),
+            level::run(leader).boxed_local(),
             tally::run(leader).boxed_local(),
             relocate::run(leader).boxed_local(),
             grow::run(leader).boxed_local(),

@@ -80,12 +80,15 @@ impl Memory {
             last_stamps,
             power_loss: self.watch.power_loss.get(),
         });
-        layout::seal(&*self.memo.borrow())
+        // The second part may be absent, and is not missed by a mender that does not know it.
+        [layout::seal(&*self.memo.borrow()), layout::seal(&self.watch.outlasted())].concat()
     }
 
     /// Takes in what the catalog has kept, which may be older than what this mender knows.
     pub fn recall(&self, sealed: &[u8]) {
         let Some(mut memo) = layout::unseal::<Memo>(sealed) else { return };
+        let rest = sealed.get(layout::seal(&memo).len()..);
+        self.watch.recall_outlasted(rest.and_then(layout::unseal).unwrap_or_default());
         for (stamp, known) in memo.stamps.iter_mut().zip(self.stamps(memo.pool)) {
             *stamp = known.max(*stamp);
         }

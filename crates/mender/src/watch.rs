@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use fabric::Time;
 use layout::{BoxId, Map, Stamp};
+use protocol::BoxSet;
 
 use crate::canvass::{self, Answer, Canvass};
 
@@ -24,6 +25,8 @@ pub struct Watch {
     given: RefCell<BTreeMap<BoxId, (Stamp, Time)>>,
     /// The stamp with which each box went down.
     last: RefCell<BTreeMap<BoxId, Stamp>>,
+    /// Those of them that went while the mender still reached some other box.
+    outlasted: RefCell<BTreeMap<BoxId, Stamp>>,
     /// When this mender last showed that it was running.
     awake_at: Cell<Time>,
     /// The stamp at which boxes last went down unseen, in what looked like a power loss. To a box that had gone before,
@@ -51,6 +54,12 @@ impl Watch {
         if let Some(&(stamp, _)) = self.given.borrow().get(&box_id).filter(|&&(_, at)| at >= since) {
             self.last.borrow_mut().insert(box_id, stamp);
         }
+    }
+
+    /// Others have answered since these boxes were lost.
+    pub fn note_outlasted(&self, boxes: BoxSet) {
+        let last = self.last.borrow();
+        self.outlasted.borrow_mut().extend(last.iter().filter(|&(&box_id, _)| boxes.contains(box_id)));
     }
 
     /// The box has not gone down after all.
@@ -85,7 +94,11 @@ impl Watch {
             let cuts = running.clone().filter_map(|(box_id, ..)| last.get(box_id).copied());
             let cuts: Vec<Stamp> = cuts.filter(|&stamp| went_with(stamp)).collect();
             running.for_each(|(box_id, ..)| _ = last.remove(box_id));
-            return last.retain(|_, stamp| !cuts.iter().any(|&it| are_close(it, *stamp, map)));
+            let went_before =
+                |box_id: &BoxId, stamp: &Stamp| self.outlasted.borrow().get(box_id) == Some(stamp);
+            return last.retain(|box_id, stamp| {
+                went_before(box_id, stamp) || !cuts.iter().any(|&it| are_close(it, *stamp, map))
+            });
         }
         // Every box has restarted. Those that others know to have been stamped to the end went down together.
         noted.resize(stamps.len(), Stamp::default());
@@ -112,6 +125,17 @@ impl Watch {
     /// For the catalog to keep.
     pub fn last_stamps(&self) -> BTreeMap<BoxId, Stamp> {
         self.last.borrow().clone()
+    }
+
+    /// The same.
+    pub fn outlasted(&self) -> BTreeMap<BoxId, Stamp> {
+        self.outlasted.borrow().clone()
+    }
+
+    pub fn recall_outlasted(&self, kept: BTreeMap<BoxId, Stamp>) {
+        for (box_id, stamp) in kept {
+            self.outlasted.borrow_mut().entry(box_id).and_modify(|it| *it = stamp.max(*it)).or_insert(stamp);
+        }
     }
 
     pub fn recall(&self, kept: &BTreeMap<BoxId, Stamp>) {

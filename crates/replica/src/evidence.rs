@@ -1,11 +1,15 @@
 //! What a node has seen flushed on one box. It outlasts the node's leases there, and a right disk lacks none of it.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 
-use layout::{Bucket, MapVersion, Site};
+use fabric::BootId;
+use layout::{BoxId, Bucket, MapVersion, NotchNote, Site};
 use protocol::Rank;
 
-/// How many buckets' ranks are remembered from reads. Each costs five small reads when the node connects.
+use crate::lease::Lease;
+
+/// How many buckets' ranks are remembered from reads of what all replicas have. Each costs five small reads when the node connects.
 const READS_KEPT: usize = 32;
 
 /// A replica had this rank under the map of this version.
@@ -25,6 +29,12 @@ pub(crate) struct Evidence {
     last_swap: Cell<Option<(u64, Sighting)>>,
     /// A read does not tell when its state was written, so none stands for another.
     reads: [Cell<Option<Sighting>>; READS_KEPT],
+    /// Reads of states that another replica may lack, each with its turn. None is forgotten until a notch stands for it.
+    scarce: RefCell<BTreeMap<Bucket, (u64, Sighting)>>,
+    /// The latest notch that the node has seen to.
+    note: Cell<Option<NotchNote>>,
+    /// What it has last noted of that on each other box, and in which boot of that box.
+    told: RefCell<BTreeMap<BoxId, (BootId, NotchNote)>>,
 }
 
 impl Evidence {
@@ -44,6 +54,43 @@ impl Evidence {
         self.reads[(index as usize + partition.0 as usize * 7) % READS_KEPT].set(Some(sighting));
     }
 
+    pub fn note_scarce(&self, sighting: Sighting) {
+        let mut scarce = self.scarce.borrow_mut();
+        let is_later =
+            |(_, known): &(u64, Sighting)| known.site == sighting.site && known.rank > sighting.rank;
+        if !scarce.get(&sighting.bucket).is_some_and(is_later) {
+            scarce.insert(sighting.bucket, (self.next_turn(), sighting));
+        }
+    }
+
+    pub fn awaits_notch(&self) -> bool {
+        !self.scarce.borrow().is_empty()
+    }
+
+    /// The notch has risen since this `turn`.
+    pub fn note_notch(&self, turn: u64, note: NotchNote) {
+        if self.note().is_none_or(|old| (old.of.cleared, old.notch) <= (note.of.cleared, note.notch)) {
+            self.note.set(Some(note));
+        }
+        self.scarce.borrow_mut().retain(|_, (seen, _)| *seen > turn);
+    }
+
+    pub fn note(&self) -> Option<NotchNote> {
+        self.note.get()
+    }
+
+    pub fn has_told(&self, other: &Lease, note: NotchNote) -> bool {
+        self.told.borrow().get(&other.box_id) == Some(&(other.link.greeting().boot, note))
+    }
+
+    pub fn note_told(&self, other: &Lease, note: NotchNote) {
+        self.told.borrow_mut().insert(other.box_id, (other.link.greeting().boot, note));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.note().is_none() && self.sightings().is_empty()
+    }
+
     pub fn sightings(&self) -> Vec<Sighting> {
         let swap = self.last_swap.get().map(|(_, sighting)| sighting);
         let adds_something = |read: &Sighting| {
@@ -52,6 +99,8 @@ impl Evidence {
                     (swap.site, swap.bucket) != (read.site, read.bucket) || swap.rank < read.rank
                 })
         };
-        self.reads.iter().filter_map(Cell::get).filter(adds_something).chain(swap).collect()
+        let scarce = self.scarce.borrow();
+        let reads = self.reads.iter().filter_map(Cell::get).chain(scarce.values().map(|&(_, it)| it));
+        reads.filter(adds_something).chain(swap).collect()
     }
 }

@@ -98,6 +98,8 @@ pub struct Step {
     pub(crate) has_inherited: Cell<bool>,
     /// It has seen that a primary gave one rank twice.
     pub has_met_twin: Cell<bool>,
+    /// What it has committed is being [secured](crate::notch::secure).
+    pub(crate) secures: Cell<bool>,
     heard: RefCell<Heard>,
     pub(crate) sights: RefCell<PerReplica<Sight>>,
 }
@@ -148,6 +150,7 @@ impl Step {
             given_up: Cell::default(),
             has_inherited: Cell::new(false),
             has_met_twin: Cell::new(false),
+            secures: Cell::new(false),
             heard: RefCell::new(Heard::new(group)),
             sights: RefCell::default(),
             era,
@@ -297,6 +300,10 @@ impl Step {
         self.insisted_on.set(replicas);
     }
 
+    pub(crate) fn insist_also_on(&self, replicas: ReplicaSet) {
+        self.insisted_on.update(|so_far| so_far | replicas);
+    }
+
     /// The replicas that are worth sending to. The latest suspect is left out, if the others can be a quorum.
     #[inline]
     pub fn willing(&self) -> ReplicaSet {
@@ -387,6 +394,11 @@ impl Step {
     pub async fn answer<'t>(&self, replica: Replica, ticket: &'t Ticket) -> Result<&'t [u8], Fault> {
         poll_fn(|task| self.poll_answer(replica, ticket, task)).await?;
         ticket.peek().and_then(Result::ok).ok_or(Fault::Silent)
+    }
+
+    /// The same, as a word.
+    pub(crate) async fn word(&self, replica: Replica, ticket: Ticket) -> Result<u64, Fault> {
+        layout::words(self.answer(replica, &ticket).await?).next().ok_or(Fault::Silent)
     }
 
     /// The same, as bytes that can be kept.

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use crate::context::{Context, Timing};
 use crate::lease::Lease;
 use crate::node::{Node, Reach};
-use crate::{board, keeper};
+use crate::{board, keeper, notch};
 
 /// A node is idle after this many of its [idle polls](Timing::idle_poll_every) without a step or a new era.
 const IDLE_AFTER_POLLS: u32 = 8;
@@ -22,6 +22,7 @@ pub fn start(host: Rc<dyn Host>, timing: Timing, map: Map) -> Rc<Node> {
     keeper::keep_all(&node);
     node.context.host.spawn(Box::pin(run(node.clone())));
     node.context.host.spawn(Box::pin(compare_clocks(node.clone())));
+    node.context.host.spawn(Box::pin(notch::keep(node.clone())));
     node
 }
 

@@ -18,6 +18,7 @@ use crate::board;
 use crate::evidence::{Evidence, Sighting};
 use crate::lease::Lease;
 use crate::node::Node;
+use crate::notch;
 use crate::pieces::PieceReader;
 
 /// Every box that is up has the stamps of all, so a few are enough.
@@ -38,7 +39,7 @@ pub(crate) struct Witness {
 
 impl Witness {
     pub fn has_news_for(&self, boot: BootId) -> bool {
-        self.examined != boot && !self.evidence.sightings().is_empty()
+        self.examined != boot && !self.evidence.is_empty()
     }
 
     /// Looks for what it has seen, and accuses the box if any of that is missing. The link must have a pass.
@@ -56,6 +57,9 @@ impl Witness {
             Ok::<_, Broken>(())
         };
         try_join_all(self.evidence.sightings().into_iter().filter(is_placed).map(look_for)).await?;
+        if let Some(note) = self.evidence.note() {
+            notch::look_for(link, note).await?;
+        }
         self.examined = link.greeting().boot;
         Ok(())
     }
@@ -157,14 +161,14 @@ pub(crate) fn report_if_unstamped(node: &Node, lease: &Rc<Lease>) {
     }
 }
 
-/// Compares the stamps of a box that has just been reached with those of some others, and accuses whichever is behind
+/// Compares the stamps and notches of a box that has just been reached with those of others, and accuses whichever is behind
 /// what the other has noted of it.
 pub(crate) async fn compare_stamps(node: &Node, new: &Rc<Lease>) {
     let others: Vec<Rc<Lease>> = {
         let mut compared = node.compared.borrow_mut();
         compared.retain(|lease| lease.upgrade().is_some_and(|it| it.link.broken().is_none()));
         let others = compared.iter().filter_map(|it| it.upgrade()).filter(|it| it.is_prompt());
-        let others = others.take(BOXES_COMPARED_MAX).collect();
+        let others = others.collect();
         compared.push(Rc::downgrade(new));
         others
     };
@@ -177,12 +181,21 @@ pub(crate) async fn compare_stamps(node: &Node, new: &Rc<Lease>) {
         board::accuse(&noted.link, map.version).await.ok()?;
         board::revoke_from(&noted.link, SERVER_SLOTS_START, None).await.ok()
     };
-    let pairs = others.iter().flat_map(|other| [judge(other, new), judge(new, other)]);
+    let judge_notch = async |noter: &Lease, noted: &Lease| {
+        // What a box that is set aside knows is for the mender to judge.
+        map.member(noter.box_id).filter(|member| member.aside.is_none())?;
+        notch::compare(&map, noted.box_id, &noted.link, &noter.link).await.ok()?.then_some(())?;
+        board::revoke_from(&noted.link, SERVER_SLOTS_START, None).await.ok()
+    };
+    let pairs = others.iter().flat_map(|other| [(other, new), (new, other)]);
+    let stamps =
+        join_all(pairs.clone().take(BOXES_COMPARED_MAX * 2).map(|(noter, noted)| judge(noter, noted)));
+    let notches = join_all(pairs.map(|(noter, noted)| judge_notch(noter, noted)));
     // A box that has just fallen silent must not keep this one out.
     let context = &node.context;
     let limit =
         (context.suspect_after() * 16).max(new.slow_round_trip() * 8).min(context.timing.hang_up_after / 4);
-    context.host.timeout(limit, join_all(pairs)).await;
+    context.host.timeout(limit, futures::future::join(stamps, notches)).await;
 }
 
 /// For a box that runs under another boot than `map` has let in. If it is open all the same, by a map that is no newer,

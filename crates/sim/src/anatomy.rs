@@ -27,25 +27,48 @@ use crate::machine::{Access, ModelBox};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Place {
     Magic,
+    /// The box's own, or a note of another's.
+    Notch,
     Stamps,
     Label,
-    ArrayWord { array: Array },
+    ArrayWord {
+        array: Array,
+    },
     Level,
     Deed,
-    Head { array: Array, index: u32 },
-    Summary { array: Array, index: u32 },
+    Head {
+        array: Array,
+        index: u32,
+    },
+    Summary {
+        array: Array,
+        index: u32,
+    },
     LocationHint,
-    SegmentWord { segment: u32 },
-    Holes { segment: u32 },
-    Heap { segment: u32, offset: u32 },
-    LeaseKey { slot: u64 },
-    LeaseEpoch { slot: u64 },
+    SegmentWord {
+        segment: u32,
+    },
+    Holes {
+        segment: u32,
+    },
+    Heap {
+        segment: u32,
+        offset: u32,
+    },
+    LeaseKey {
+        slot: u64,
+    },
+    LeaseEpoch {
+        slot: u64,
+    },
     Epoch,
     Shown,
     StagedMap,
     WorkBoard,
 
-    Scratch { offset: u64 },
+    Scratch {
+        offset: u64,
+    },
 }
 
 impl Place {
@@ -128,8 +151,14 @@ impl Anatomy<'_> {
             Place::ArrayWord { array: Array(divide(plan.array_table, 8).0) }
         } else if address >= self.label_place().addresses[0] {
             Place::Label
-        } else if address >= StampTable::PLACE.addresses[0] {
+        } else if StampTable::PLACE
+            .addresses
+            .iter()
+            .any(|&it| (it..it + StampTable::PLACE.room_bytes).contains(&address))
+        {
             Place::Stamps
+        } else if address >= layout::Notch::ADDRESS {
+            Place::Notch
         } else {
             Place::Magic
         }

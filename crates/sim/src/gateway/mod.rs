@@ -23,7 +23,7 @@ use crate::pool::Pool;
 use crate::recipe::{Recipe, ms};
 use crate::run::{Verdict, run};
 
-const SEEDS: u64 = 125;
+const SEEDS: u64 = 175;
 const GATEWAYS: usize = 2;
 const READERS: usize = 3;
 const PIPELINE_DEPTH_MAX: usize = 12;

@@ -42,13 +42,25 @@ async fn miss_a_write_among(
     pool.network.cut(None, Some(lagging.process()), pool.world.now() + ms(3000 + age));
     pool.network.reset(ms(0), |_, to| Rc::ptr_eq(to, &lagging.process()));
     pool.world.sleep(ms(2000)).await;
+    // A patrol that comes by makes the mender a witness.
+    let has_seen = Rc::new(Cell::new(false));
+    let (sees, watched) = (has_seen.clone(), old.clone());
+    drop(upon(pool, move |_, access, place| {
+        let is_step = matches!(place, Place::Head { .. }) && access.whole.span().1 == layout::SLOT_BYTES;
+        let is_there = is_from(access, Role::Mender) && Rc::ptr_eq(access.target, &watched);
+        sees.update(|so_far| so_far || (is_there && (is_step || place == Place::Notch)));
+        false
+    }));
     loop {
+        if has_seen.replace(false) {
+            pool.network.cut(None, Some(lagging.process()), pool.world.now() + ms(1000 + age));
+        }
         let (image, stamp) = (image_of(&old), pool.anatomy(&old).stamp(old_id));
         pool.world.sleep(ms(age)).await;
         done(put(pool, caller, 0).await)?;
-        // The commit note follows the answer.
+        // What follows the answer gets a moment.
         pool.world.sleep(ms(10)).await;
-        if age > 0 || pool.anatomy(&old).stamp(old_id) == stamp {
+        if age > 0 || (pool.anatomy(&old).stamp(old_id) == stamp && !has_seen.get()) {
             return Ok(Scene { old, lagging, third, image });
         }
     }
@@ -340,7 +352,6 @@ fn an_image_from_before_what_looks_like_a_power_loss_is_not_believed() {
 
 /// The writer had seconds in which to tell the box that is left.
 #[test]
-#[should_panic(expected = "StaleRead")]
 fn what_a_server_knew_of_a_box_that_is_down_outlives_it() {
     play_on(believing, async |pool, caller| {
         let scene = miss_a_write(pool, &caller, 0).await?;
@@ -348,13 +359,57 @@ fn what_a_server_knew_of_a_box_that_is_down_outlives_it() {
         pool.world.sleep(ms(4000)).await;
         kill_all(pool, Role::Server);
         scene.restart_on_the_image(pool);
+        read_and_recover(pool, &scene).await
+    });
+}
+
+/// The writer tells the box that it had missed, and is gone before anything else happens. Then all lose power.
+#[test]
+fn what_a_server_knew_outlasts_a_power_loss() {
+    play_on(believing, async |pool, caller| {
+        pool.world.sleep(ms(500)).await;
+        kill_all(pool, Role::Mender);
+        let scene = miss_a_write(pool, &caller, 0).await?;
+        pool.world.sleep(ms(3000)).await;
+        kill_all(pool, Role::Server);
+        scene.restart_on_the_image(pool);
+        restart(pool, [&scene.lagging]);
+        pool.start(Role::Mender);
+        read_and_recover(pool, &scene).await
+    });
+}
+
+/// The writer dies before it has told anybody. The two boxes go `lead` after a get, and its server some seconds later.
+fn read_and_die(lead: Duration) {
+    play_on(believing, async move |pool, caller| {
+        let reader = new_server(pool).await?;
+        kill_all(pool, Role::Mender);
+        let scene = miss_a_write(pool, &caller, 0).await?;
+        pool.kill(&pool.with_role(Role::Server)[0]);
+        done(get(pool, &reader, 0).await)?;
+        pool.world.sleep(lead).await;
+        [&scene.old, &scene.third].iter().for_each(|model| model.lose_power(&pool.world));
         pool.world.sleep(ms(4000)).await;
-        done(get(pool, &new_server(pool).await?, 0).await)
+        kill_all(pool, Role::Server);
+        scene.restart_on_the_image(pool);
+        restart(pool, [&scene.lagging]);
+        pool.start(Role::Mender);
+        read_and_recover(pool, &scene).await
     });
 }
 
 #[test]
+fn what_a_server_has_read_outlives_it() {
+    read_and_die(ms(150));
+}
+
+#[test]
 #[should_panic(expected = "StaleRead")]
+fn what_a_server_has_read_in_the_last_moment_of_a_box_outlives_it() {
+    read_and_die(ms(0));
+}
+
+#[test]
 fn a_server_exposes_an_image_however_much_it_has_read_since() {
     let adjust = |recipe: &mut Recipe| {
         believing(recipe);
@@ -372,13 +427,13 @@ fn a_server_exposes_an_image_however_much_it_has_read_since() {
         reader.server.get(other.as_bytes()).await.map_err(|error| error.to_string())?;
         scene.restart_on_the_image(pool);
         pool.world.sleep(ms(4000)).await;
-        done(get(pool, &reader, 0).await)
+        get(pool, &reader, 0).await;
+        read_and_recover(pool, &scene).await
     });
 }
 
 /// The writer is in reach, and slow by a third of a second. A box that restarts is kept waiting for longer.
 #[test]
-#[should_panic(expected = "StaleRead")]
 fn a_box_that_wakes_on_an_old_image_serves_nobody_before_its_witnesses_have_spoken() {
     play_on(believing, async |pool, caller| {
         kill_all(pool, Role::Mender);
@@ -389,7 +444,9 @@ fn a_box_that_wakes_on_an_old_image_serves_nobody_before_its_witnesses_have_spok
         pool.world.sleep(ms(500)).await;
         caller.process.pause_until(pool.world.now() + ms(300));
         scene.wake_on_the_image(pool);
-        done(get(pool, &reader, 0).await)
+        get(pool, &reader, 0).await;
+        pool.start(Role::Mender);
+        read_and_recover(pool, &scene).await
     });
 }
 
@@ -812,7 +869,6 @@ fn the_third_box_is_kept_when_only_one_other_is_left_to_compare_it_with() {
 }
 
 #[test]
-#[should_panic(expected = "status says nothing")]
 fn the_third_box_is_kept_when_only_one_other_is_left_and_the_bucket_is_unwritten() {
     play_on(believing, async |pool, caller| {
         let scene = miss_a_write(pool, &caller, 0).await?;
@@ -822,16 +878,99 @@ fn the_third_box_is_kept_when_only_one_other_is_left_and_the_bucket_is_unwritten
     });
 }
 
-/// The note follows the answer, and so may never arrive.
+fn without_patrols(recipe: &mut Recipe) {
+    believing(recipe);
+    (recipe.mender.scrub_rest, recipe.mender.quiet_rest) = (ms(8000), ms(8000));
+}
+
+/// The box that is left had lagged, and nothing is lost.
+#[test]
+fn the_third_box_is_not_kept_for_a_write_that_one_other_had_only_missed() {
+    play_on(without_patrols, async |pool, caller| {
+        let scene = miss_a_write(pool, &caller, 0).await?;
+        scene.third.lose_power(&pool.world);
+        restart(pool, [&scene.old]);
+        pool.world.sleep(ms(3000)).await;
+        scene.old.lose_power(&pool.world);
+        scene.third.boot(&pool.world);
+        is_served(pool).await
+    });
+}
+
+/// The old disk goes as soon as it has been believed and read.
 #[test]
 #[should_panic(expected = "status says nothing")]
-fn the_third_box_is_kept_when_it_was_the_primary_and_has_no_commit_note() {
+fn the_third_box_is_kept_when_one_other_has_gone_before_the_two_were_levelled() {
     play_on(believing, async |pool, caller| {
-        let scene = miss_a_write_among(pool, &caller, 0, [Replica::B, Replica::C, Replica::A]).await?;
-        let site = pool.map().and_then(|map| map.partitions[0].site(Replica::A)).ok_or("no replica")?;
-        scene.third.store(pool.plan.location_hint(site.array, 0), &[0; 8]);
+        let scene = miss_a_write(pool, &caller, 0).await?;
+        kill_all(pool, Role::Server);
+        scene.restart_on_the_image(pool);
+        let is_believed = |map: Map| map.members().any(|(_, member)| member.aside.is_some());
+        while !pool.map().is_some_and(is_believed) {
+            pool.world.sleep(Duration::from_micros(100)).await;
+        }
+        kill_all(pool, Role::Mender);
+        new_server(pool).await?.server.get(pool.workload.name(0)).await.map_err(|it| it.to_string())?;
+        scene.old.lose_power(&pool.world);
+        pool.start(Role::Mender);
+        is_kept(pool, &scene.third).await
+    });
+}
+
+/// The primary loses power as the commit note is about to reach it. Its writer must not acknowledge.
+#[test]
+fn the_third_box_is_kept_when_it_was_the_primary_and_has_no_commit_note() {
+    play_on(without_patrols, async |pool, caller| {
+        let mut scene = miss_a_write_among(pool, &caller, 0, [Replica::B, Replica::C, Replica::A]).await?;
+        scene.image = image_of(&scene.old);
+        let primary = scene.third.clone();
+        let cut = upon(pool, move |pool, access, place| {
+            let strikes = place == Place::LocationHint
+                && is_from(access, Role::Server)
+                && Rc::ptr_eq(access.target, &primary);
+            strikes.then(|| primary.lose_power(&pool.world)).is_some()
+        });
+        let is_acknowledged = done(put(pool, &caller, 0).await).is_ok();
+        cut.await?;
+        if !is_acknowledged {
+            scene.third.boot(&pool.world);
+            return recovers(pool).await;
+        }
         believe_wrongly(pool, &scene, true).await?;
         is_kept(pool, &scene.third).await
+    });
+}
+
+/// The primary's note is of the state before the one that it holds.
+#[test]
+fn the_third_box_is_kept_when_it_was_the_primary_and_went_down_amid_the_next_write() {
+    play_on(without_patrols, async |pool, caller| {
+        let scene = miss_a_write_among(pool, &caller, 0, [Replica::B, Replica::C, Replica::A]).await?;
+        let (swapped, server, name) =
+            (pause_next_swapper(pool), caller.server.clone(), pool.workload.name(0));
+        pool.world.spawn(&caller.process, Box::pin(async move { _ = server.put(name, "never").await }));
+        swapped.await?;
+        pool.world.sleep(ms(10)).await;
+        believe_wrongly(pool, &scene, true).await?;
+        is_kept(pool, &scene.third).await
+    });
+}
+
+/// The third box was only cut off, and has its right disk. The other two were believed without it.
+#[test]
+#[should_panic(expected = "a call ended as NotDone(Unavailable)")]
+fn a_box_that_was_set_aside_serves_while_no_mender_runs() {
+    play_on(believing, async |pool, caller| {
+        let [first, _, third] = Replica::POSITIONS.map(|it| box_of(pool, Bucket::default(), it));
+        done(put(pool, &caller, 0).await)?;
+        pool.network.cut(None, Some(third.process()), pool.world.now() + ms(8000));
+        pool.world.sleep(ms(2000)).await;
+        restart(pool, [&first]);
+        is_served(pool).await.map_err(|_| "the restarted box is not believed")?;
+        kill_all(pool, Role::Mender);
+        pool.world.sleep(ms(8000)).await;
+        first.lose_power(&pool.world);
+        is_served(pool).await
     });
 }
 
@@ -906,7 +1045,23 @@ fn a_pool_heals_after_a_lost_disk_beside_a_killed_box() {
 }
 
 #[test]
-#[should_panic(expected = "the pool waits for an operator")]
 fn a_pool_heals_after_a_lost_disk_though_all_boxes_seemed_to_go_at_once() {
     lose_a_disk_amid_two_outages(true);
+}
+
+/// All of the mender's connections are reset at once, and it stays cut off while a box takes a write and goes back.
+#[test]
+fn a_mender_whose_connections_were_all_reset_has_seen_no_box_go() {
+    play_on(believing, async |pool, caller| {
+        lose_the_second_box(pool, &caller).await?;
+        let mender = pool.with_role(Role::Mender)[0].process.clone();
+        for model in &pool.network.boxes {
+            pool.network.cut(Some(mender.clone()), Some(model.process()), pool.world.now() + ms(4000));
+        }
+        pool.network.reset(ms(0), |from, _| Rc::ptr_eq(from, &mender));
+        pool.world.sleep(ms(3000)).await;
+        let scene = go_back_on_a_write(pool, &caller).await?;
+        pool.world.sleep(ms(2000)).await;
+        read_and_recover(pool, &scene).await
+    });
 }

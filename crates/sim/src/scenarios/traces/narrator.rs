@@ -188,7 +188,8 @@ impl Observer for Narrator {
     fn before(&self, access: &Access) -> bool {
         let place = self.pool.anatomy(access.target).place(access.verb.span().0);
         let pair = (access.sender.name.clone(), access.target.address.clone());
-        let is_in_region = access.verb.span().0 < fabric::wire::SCRATCH && place != Place::Stamps;
+        let is_in_region =
+            access.verb.span().0 < fabric::wire::SCRATCH && !matches!(place, Place::Stamps | Place::Notch);
         let last = is_in_region.then(|| self.last_places.borrow_mut().insert(pair, place)).flatten();
         // A server that connects looks for its last swap, and for that it first reads the level. It is no step.
         let testifies = matches!((last, access.verb), (Some(Place::Level), Verb::Read { .. }));

@@ -1,0 +1,94 @@
+//! A count on each box that nodes raise, and the notes of it that they leave on others. An image from before a raise
+//! has a lower count, so one number stands for all that a node had seen flushed there until then.
+//!
+//! ```text
+//! notch     count 42 | checksum 22
+//! note      count 42 | boot 6 | checksum 16
+//! ```
+
+use std::ops::Range;
+
+use fabric::BootId;
+use protocol::BoxId;
+
+use crate::bits::{bits, checksum_words};
+use crate::geometry::PoolId;
+use crate::label::StampTable;
+use crate::map::MapVersion;
+
+/// How often a box has been notched.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Notch(pub u64);
+
+impl Notch {
+    pub const ADDRESS: u64 = 8;
+    const MAX: u64 = (1 << 42) - 1;
+
+    pub fn next(self) -> Notch {
+        Notch((self.0 + 1).min(Notch::MAX))
+    }
+
+    /// Never zero.
+    pub fn to_word(self, pool: PoolId) -> u64 {
+        self.0 << 22 | bits(checksum_words(pool.0, [self.0]), 0, 22) | 1
+    }
+
+    /// A word that is damaged, or has never been written, counts as no notch at all.
+    pub fn from_word(word: u64, pool: PoolId) -> Notch {
+        Some(Notch(word >> 22)).filter(|notch| notch.to_word(pool) == word).unwrap_or_default()
+    }
+}
+
+/// A box, for as long as its disk has not been [cleared](crate::Member::cleared) again. Notes of earlier times are void.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Notched {
+    pub pool: PoolId,
+    pub box_id: BoxId,
+    pub cleared: MapVersion,
+}
+
+/// Says that a box had flushed a notch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NotchNote {
+    pub of: Notched,
+    pub notch: Notch,
+    /// A few bits of the boot in which it had.
+    boot: u64,
+}
+
+impl NotchNote {
+    /// After each table of stamps there is room for this many.
+    pub(crate) const PLACES_IN_A_ROW: u64 = 16;
+
+    pub fn new(of: Notched, notch: Notch, boot: BootId) -> NotchNote {
+        NotchNote { of, notch, boot: boot.0 >> 58 }
+    }
+
+    pub fn may_be_from(self, boot: BootId) -> bool {
+        self == NotchNote::new(self.of, self.notch, boot)
+    }
+
+    pub fn rows() -> [Range<u64>; 2] {
+        let starts = StampTable::PLACE.addresses.map(|table| table + StampTable::PLACE.room_bytes);
+        starts.map(|start| start..start + NotchNote::PLACES_IN_A_ROW * 8)
+    }
+
+    /// Where others keep their note of a box. Boxes whose ids are far apart share a place.
+    pub fn address(box_id: BoxId) -> u64 {
+        let place = u64::from(box_id.0);
+        let row = NotchNote::rows()[(place / NotchNote::PLACES_IN_A_ROW % 2) as usize].start;
+        row + place % NotchNote::PLACES_IN_A_ROW * 8
+    }
+
+    pub fn to_word(self) -> u64 {
+        let Notched { pool, box_id, cleared } = self.of;
+        let fields = self.notch.0 << 6 | self.boot;
+        fields << 16 | bits(checksum_words(pool.0, [fields, box_id.0.into(), cleared.0]), 0, 16)
+    }
+
+    /// `None` if there is none, or it is damaged, void or of another box.
+    pub fn from_word(word: u64, of: Notched) -> Option<NotchNote> {
+        let note = NotchNote { of, notch: Notch(word >> 22), boot: bits(word, 16, 6) };
+        (word != 0 && note.to_word() == word).then_some(note)
+    }
+}

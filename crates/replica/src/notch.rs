@@ -1,0 +1,199 @@
+//! Making what only two boxes have outlive the node that knows of it.
+//!
+//! If one of the two goes back to an image while the other is out, only a witness can tell. So a node that has seen such
+//! a state raises the [`Notch`] on both, and notes each new count on other boxes. A write waits for the notch, and a read
+//! is [remembered](crate::evidence) until the next one. Nothing waits for the notes.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use fabric::{Broken, Flush, Link};
+use futures::future::{join_all, try_join_all};
+use layout::{BoxId, Map, MapVersion, Notch, NotchNote, Notched, PoolId, Scratch, State};
+use protocol::{Rank, ReplicaSet};
+
+use crate::evidence::Evidence;
+use crate::lease::Lease;
+use crate::node::Node;
+use crate::signal::Signal;
+use crate::step::{Fault, Step};
+use crate::{board, commit};
+
+/// On how many other boxes a notch is noted.
+const NOTES_MAX: usize = 3;
+
+/// How often a note is tried while others keep changing its word. The next round tries again.
+const TRIES_MAX: usize = 4;
+
+/// [Commits](commit::commit) a state. `acknowledge` runs as soon as it is also [`secure`].
+pub async fn commit_securely(
+    step: &Step,
+    state: &State,
+    taken: impl FnOnce(),
+    acknowledge: impl Fn(),
+) -> Result<(), Fault> {
+    let (is_due, goes_on) = (Cell::new(false), Signal::default());
+    let (rank, turn) = (state.rank, goes_on.next());
+    let committed = || {
+        if holders_if_scarce(step, rank).is_none() {
+            return acknowledge();
+        }
+        step.secures.set(true);
+        is_due.set(true);
+        goes_on.raise();
+    };
+    let copy = async {
+        let outcome = commit::commit(step, state, taken, committed).await;
+        goes_on.raise();
+        outcome
+    };
+    let answer = async {
+        turn.await;
+        if is_due.get() { secure(step, rank).await.map(|()| acknowledge()) } else { Ok(()) }
+    };
+    let (copied, answered) = futures::join!(copy, answer);
+    copied.and(answered)
+}
+
+fn holders_if_scarce(step: &Step, rank: Rank) -> Option<ReplicaSet> {
+    let (group, holders) = (step.group(), step.judge(|heard| heard.holding(|vote| vote.rank >= rank)));
+    (group.positions_in(holders).with(group.primary(rank.view)).len() < 3).then_some(holders)
+}
+
+/// Must come before a committed state at `rank` is acknowledged. If a replica may lack it, its holders are notched, and
+/// its primary gets a commit note.
+pub async fn secure(step: &Step, rank: Rank) -> Result<(), Fault> {
+    match holders_if_scarce(step, rank) {
+        None => Ok(()),
+        Some(holders) if step.group().positions_in(holders).len() < 2 => Err(Fault::Silent),
+        Some(holders) => Box::pin(notch_and_note(step, rank, holders)).await,
+    }
+}
+
+async fn notch_and_note(step: &Step, rank: Rank, holders: ReplicaSet) -> Result<(), Fault> {
+    step.insist_also_on(holders);
+    let notch = async |replica| {
+        let lease = &step.route(replica)?.lease;
+        raise(&step.node, lease, async |ticket| step.word(replica, ticket).await).await
+    };
+    futures::try_join!(try_join_all(holders.iter().map(notch)), commit::await_note(step, rank)).map(drop)
+}
+
+/// Sees to it that the box's notch rises after this was called, by whose hand does not matter.
+async fn raise<E>(
+    node: &Node,
+    lease: &Lease,
+    wait: impl AsyncFn(fabric::Ticket) -> Result<u64, E>,
+) -> Result<(), E> {
+    let (pool, evidence) = (node.geometry.pool(), &lease.evidence);
+    let covered = evidence.next_turn();
+    let cas = |word| {
+        let next = Notch::from_word(word, pool).next();
+        (next, lease.link.cas(Notch::ADDRESS, word, next.to_word(pool), Flush::Yes))
+    };
+    let mut expected = evidence.note().map_or(0, |note| note.notch.to_word(pool));
+    let mut notch = Notch::default();
+    // The first CAS only guesses. If the second loses, somebody else has raised the notch between the two.
+    for _ in 0..2 {
+        let (next, ticket) = cas(expected);
+        let found = wait(ticket).await?;
+        notch = if found == expected { next } else { Notch::from_word(found, pool) };
+        if std::mem::replace(&mut expected, found) == found {
+            break;
+        }
+    }
+    evidence.note_notch(covered, NotchNote::new(lease.notched, notch, lease.link.greeting().boot));
+    node.want_notches();
+    Ok(())
+}
+
+/// Notches the boxes on which the node has read what a replica may lack, and notes on others what it has notched.
+pub(crate) async fn keep(node: Rc<Node>) {
+    let (host, timing) = (&*node.context.host, &node.context.timing);
+    while !node.is_closed() {
+        if !node.needs_notches.replace(false) {
+            node.notches_wanted.next().await;
+            continue;
+        }
+        let next_round = host.now() + timing.reconnect_every;
+        if host.timeout(timing.hang_up_after, hand_over(&node)).await != Some(true) {
+            node.needs_notches.set(true);
+        }
+        host.sleep(next_round.saturating_sub(host.now())).await;
+    }
+}
+
+/// Returns whether all that is in reach has been told.
+pub(crate) async fn hand_over(node: &Node) -> bool {
+    // An era that is held would hold up grace.
+    let (map, leases) = (node.map(), Vec::from_iter(node.era().leases().cloned()));
+    let evidence = Vec::from_iter(node.evidence.borrow().values().cloned());
+    let hand_over = async |evidence: &Rc<Evidence>| {
+        let own = leases.iter().find(|lease| Rc::ptr_eq(&lease.evidence, evidence));
+        if let Some(lease) = own.filter(|lease| evidence.awaits_notch() && lease.is_prompt()) {
+            let _ = raise(node, lease, async |ticket| ticket.word().await).await;
+        }
+        let is_notched = own.is_none() || !evidence.awaits_notch();
+        let Some(note) = evidence.note().filter(|note| Some(note.of) == notched(&map, note.of.box_id)) else {
+            return is_notched;
+        };
+        // Each box has its notes on those that follow it, so boxes that share a place seldom meet there.
+        let mut others = Vec::from_iter(leases.iter().filter(|it| it.box_id != note.of.box_id));
+        others.sort_by_key(|it| (!it.is_prompt(), it.box_id.0.wrapping_sub(note.of.box_id.0)));
+        let tell = async |other: &&Rc<Lease>| {
+            let is_told = evidence.has_told(other, note)
+                || (other.is_prompt() && leave_note(&other.link, note).await == Ok(true));
+            is_told.then(|| evidence.note_told(other, note)).is_some()
+        };
+        join_all(others.iter().take(NOTES_MAX).map(tell)).await.into_iter().all(|it| it) && is_notched
+    };
+    join_all(evidence.iter().map(hand_over)).await.into_iter().all(|it| it)
+}
+
+async fn leave_note(link: &Link, note: NotchNote) -> Result<bool, Broken> {
+    let address = NotchNote::address(note.of.box_id);
+    let mut word = link.read(address, 8, Flush::Yes).word().await?;
+    for _ in 0..TRIES_MAX {
+        if NotchNote::from_word(word, note.of).is_some_and(|found| found.notch >= note.notch) {
+            return Ok(true);
+        }
+        let found = link.cas(address, word, note.to_word(), Flush::Yes).word().await?;
+        if std::mem::replace(&mut word, found) == found {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+pub(crate) fn notched(map: &Map, box_id: BoxId) -> Option<Notched> {
+    Some(Notched { pool: map.pool(), box_id, cleared: map.member(box_id)?.cleared })
+}
+
+/// Comes before a lease is used. Otherwise new notches would hide from a late witness that the box had started with too few.
+pub(crate) async fn record_first(link: &Link, pool: PoolId) -> Result<(), Broken> {
+    let notch = Notch::from_word(link.read(Notch::ADDRESS, 8, Flush::Yes).word().await?, pool);
+    link.cas(Scratch::of(link.greeting()).first_notch, 0, notch.to_word(pool), Flush::No).await.map(drop)
+}
+
+/// Accuses the box if it lacks the notch. Returns whether it has done so.
+pub(crate) async fn look_for(link: &Link, note: NotchNote) -> Result<bool, Broken> {
+    let word = |address| link.read(address, 8, Flush::No).word();
+    let (now, first) =
+        futures::try_join!(word(Notch::ADDRESS), word(Scratch::of(link.greeting()).first_notch))?;
+    let word = if first == 0 || note.may_be_from(link.greeting().boot) { now } else { first };
+    let is_missing = Notch::from_word(word, note.of.pool) < note.notch;
+    if is_missing {
+        tracing::warn!("a box has come back without a notch that it had flushed");
+        board::accuse(link, note.of.cleared.max(MapVersion(1))).await?;
+    }
+    Ok(is_missing)
+}
+
+/// Looks on the box at `link` for the notch that `other` has a note of. Returns whether it has accused the box.
+pub async fn compare(map: &Map, box_id: BoxId, link: &Link, other: &Link) -> Result<bool, Broken> {
+    let word = other.read(NotchNote::address(box_id), 8, Flush::No).word().await?;
+    match notched(map, box_id).and_then(|of| NotchNote::from_word(word, of)) {
+        Some(note) => look_for(link, note).await,
+        None => Ok(false),
+    }
+}
