@@ -78,7 +78,9 @@ A witness that stays silent for longer than the wait counts as out. For a box th
 
 These lie outside the proof, and each has a test that is expected to fail.
 - A server reads a write, loses the box before its next notch, which is up to 100 ms, and dies before the box is back. The writer has died too before it told another box. To close that, each get would have to wait for a notch while a box is out:
-  a flushed CAS on one word of each box, for 85% of the calls. That was not built. A put that is absorbed counts as a read here, and neither leaves a commit note.
+  a flushed CAS on one word of each box, for 85% of the calls. That was not built. A put that is absorbed counts as a read here.
+- Neither a get nor an absorbed put leaves a commit note. If the writer has left none either, and the third box was the primary, its state looks like one that was never committed. So the loss is not reported.
+  Each such call would have to wait for a flushed CAS while a box is out. That was not built. Test, of the get alone: `…of_a_write_that_was_only_read`.
 - One of the two believed boxes goes out before they have been levelled, and a lost write is in a bucket that has not been written since. To keep the third box whenever the one that is left is behind was built, and failed (below).
   To level before the belief would close it, but keys would wait for a reading of all slots in the plainest case of two outages. That was not built.
 - A box that is set aside needs a mender to compare it, as a restarted one needs a mender to let it in. A server could compare each bucket as it goes, but could not record in the map what it has found. That was not built.
@@ -109,3 +111,12 @@ A firewall that resets all of its connections at once does not pass. The catalog
 Tests: `a_pool_heals_after_a_lost_disk_though_all_boxes_seemed_to_go_at_once`, `a_mender_whose_connections_were_all_reset_has_seen_no_box_go`.
 
 A box that goes while the mender is paused is still doubted, also if its third comes back empty. Nobody saw it go, and the third's right disk may yet turn up.
+That breaks the promise that a pool heals by itself, and no cure was built. `a_pool_heals_after_a_lost_disk_beside_a_box_that_went_while_the_mender_was_paused` is expected to fail.
+
+## A power loss that had not happened
+
+**How it showed.** In one seed all boxes lost power. The mender let three in and stamped them, but one restarted again before any was opened. The fourth, which the mender had seen go, came back and was doubted.
+
+**Cause.** An election that finds no open box concludes that all have restarted. So it took the new stamps for those of a second power loss, and a box that had gone before that one is not believed.
+
+**Fix.** A box that runs under the boot that the map has let in has not gone down, and its stamp shows no power loss. It costs nothing. Test: `a_box_that_is_yet_to_be_opened_shows_no_second_power_loss`.

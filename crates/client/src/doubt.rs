@@ -4,7 +4,7 @@ use layout::State;
 use protocol::{Fate, Rank};
 use replica::twin::{self, Identity};
 use replica::write::{Proposal, reach};
-use replica::{Fault, Retry, Step, notch};
+use replica::{Fault, Retry, Step, secure};
 
 use crate::call::Batch;
 use crate::error::Error;
@@ -85,16 +85,16 @@ async fn find_out(
     Ok(fate(&committed, is_proved))
 }
 
-/// [Secures](notch::secure) the committed state at `rank`, or a later one. If one of its two holders is gone, that takes
+/// [Secures](secure::secure) the committed state at `rank`, or a later one. If one of its two holders is gone, that takes
 /// a new state.
 async fn secure(shared: &Shared, retry: &mut Retry, rank: Rank) -> Result<(), Error> {
     loop {
         let step = retry.step();
         let attempt = async {
             let latest = reach(&step, rank).await?.rank;
-            if notch::secure(&step, latest).await.is_err() {
+            if secure::secure(&step, latest).await.is_err() {
                 let next = reach(&step, Rank { seq: latest.seq + 1, ..latest }).await?.rank;
-                notch::secure(&step, next).await?;
+                secure::secure(&step, next).await?;
             }
             Ok(())
         };

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use fabric::Time;
 use layout::State;
+use protocol::{Heard, Rank};
 use replica::{Claim, ClaimWord, Claims, Fault, Retry, Step, write};
 
 use crate::absorb;
@@ -93,7 +94,14 @@ impl Rivals {
     }
 
     /// Like [`write::look`], but it ends the puts that another server's put stands in for, and drops them from `batch`.
-    pub async fn look(&mut self, shared: &Shared, step: &Step, batch: &mut Batch) -> Result<(), Fault> {
+    /// `own_guard` is the last [guard](crate::guard) that the batch has set.
+    pub async fn look(
+        &mut self,
+        shared: &Shared,
+        step: &Step,
+        batch: &mut Batch,
+        own_guard: Option<Rank>,
+    ) -> Result<(), Fault> {
         if step.has_inherited() {
             // States above those that it has heard of may have been committed before its calls began.
             return write::look(step).await;
@@ -111,7 +119,9 @@ impl Rivals {
         write::look(step).await?;
         absorb::absorb(&shared.overtaking, step, batch).await?;
         let seen_before = self.senior.take();
-        if let Some(claims) = claims.filter(|_| !batch.is_empty()) {
+        // A turn that began with a guard lasts while that stands. The claim may be a reader's, which waits for this batch.
+        let has_turn = own_guard.is_some() && step.judge(Heard::top) == own_guard;
+        if let Some(claims) = claims.filter(|_| !batch.is_empty() && !has_turn) {
             self.heed(shared, batch, claims, seen_before);
         }
         // A call that may turn out to change nothing is in nobody's way, so it gets to run first. A

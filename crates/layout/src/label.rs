@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::geometry::{LABELS_START, PoolId, label_room_bytes};
 use crate::map::Map;
-use crate::notch::NotchNote;
 
 /// The first word of a region. It is read only to explain why there is no label.
 pub const MAGIC: [u8; 8] = [b'p', b'p', b'o', b'o', b'l', FORMAT_VERSION, format_check(FORMAT_VERSION), 0];
@@ -101,9 +100,11 @@ pub struct StampTable {
 }
 
 impl StampTable {
+    /// After each table there is room for this many [notes of notches](crate::NotchNote).
+    pub(crate) const NOTES_IN_A_ROW: u64 = 16;
     pub const PLACE: Twin = {
         let halves = Twin::at(64, (LABELS_START - 64) / 2);
-        Twin { room_bytes: halves.room_bytes - NotchNote::PLACES_IN_A_ROW * 8, ..halves }
+        Twin { room_bytes: halves.room_bytes - StampTable::NOTES_IN_A_ROW * 8, ..halves }
     };
 
     pub fn own(&self) -> Stamp {

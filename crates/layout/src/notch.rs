@@ -57,9 +57,6 @@ pub struct NotchNote {
 }
 
 impl NotchNote {
-    /// After each table of stamps there is room for this many.
-    pub(crate) const PLACES_IN_A_ROW: u64 = 16;
-
     pub fn new(of: Notched, notch: Notch, boot: BootId) -> NotchNote {
         NotchNote { of, notch, boot: boot.0 >> 58 }
     }
@@ -70,14 +67,14 @@ impl NotchNote {
 
     pub fn rows() -> [Range<u64>; 2] {
         let starts = StampTable::PLACE.addresses.map(|table| table + StampTable::PLACE.room_bytes);
-        starts.map(|start| start..start + NotchNote::PLACES_IN_A_ROW * 8)
+        starts.map(|start| start..start + StampTable::NOTES_IN_A_ROW * 8)
     }
 
     /// Where others keep their note of a box. Boxes whose ids are far apart share a place.
     pub fn address(box_id: BoxId) -> u64 {
         let place = u64::from(box_id.0);
-        let row = NotchNote::rows()[(place / NotchNote::PLACES_IN_A_ROW % 2) as usize].start;
-        row + place % NotchNote::PLACES_IN_A_ROW * 8
+        let row = NotchNote::rows()[(place / StampTable::NOTES_IN_A_ROW % 2) as usize].start;
+        row + place % StampTable::NOTES_IN_A_ROW * 8
     }
 
     pub fn to_word(self) -> u64 {

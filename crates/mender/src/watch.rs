@@ -108,7 +108,13 @@ impl Watch {
             noted[box_id.index()] = by_others;
         }
         let end = stamps.iter().copied().max().unwrap_or_default();
-        for (box_id, stamp) in BoxId::all().zip(noted).filter(|&(_, stamp)| are_close(stamp, end, map)) {
+        // A box that was let in, and is yet to be opened, has not gone down since.
+        let is_waiting = |box_id| {
+            let boot = members.iter().find(|it| it.0 == box_id).map(|(.., it)| it.identity().greeting.boot);
+            boot.zip(map.member(box_id)).is_some_and(|(boot, member)| member.admits(boot))
+        };
+        let has_ended = |&(box_id, stamp): &(BoxId, Stamp)| are_close(stamp, end, map) && !is_waiting(box_id);
+        for (box_id, stamp) in BoxId::all().zip(noted).filter(has_ended) {
             if last.insert(box_id, stamp).is_none_or(|seen| !are_close(seen, stamp, map)) {
                 self.power_loss.update(|earlier| earlier.max(end));
             }

@@ -7,8 +7,6 @@ use fabric::BootId;
 use layout::{BoxId, Bucket, MapVersion, NotchNote, Site};
 use protocol::Rank;
 
-use crate::lease::Lease;
-
 /// How many buckets' ranks are remembered from reads of what all replicas have. Each costs five small reads when the node connects.
 const READS_KEPT: usize = 32;
 
@@ -79,12 +77,12 @@ impl Evidence {
         self.note.get()
     }
 
-    pub fn has_told(&self, other: &Lease, note: NotchNote) -> bool {
-        self.told.borrow().get(&other.box_id) == Some(&(other.link.greeting().boot, note))
+    pub fn has_told(&self, other: BoxId, boot: BootId, note: NotchNote) -> bool {
+        self.told.borrow().get(&other) == Some(&(boot, note))
     }
 
-    pub fn note_told(&self, other: &Lease, note: NotchNote) {
-        self.told.borrow_mut().insert(other.box_id, (other.link.greeting().boot, note));
+    pub fn note_told(&self, other: BoxId, boot: BootId, note: NotchNote) {
+        self.told.borrow_mut().insert(other, (boot, note));
     }
 
     pub fn is_empty(&self) -> bool {

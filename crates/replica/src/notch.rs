@@ -4,20 +4,16 @@
 //! a state raises the [`Notch`] on both, and notes each new count on other boxes. A write waits for the notch, and a read
 //! is [remembered](crate::evidence) until the next one. Nothing waits for the notes.
 
-use std::cell::Cell;
 use std::rc::Rc;
 
 use fabric::{Broken, Flush, Link};
-use futures::future::{join_all, try_join_all};
-use layout::{BoxId, Map, MapVersion, Notch, NotchNote, Notched, PoolId, Scratch, State};
-use protocol::{Rank, ReplicaSet};
+use futures::future::join_all;
+use layout::{BoxId, Map, MapVersion, Notch, NotchNote, Notched, PoolId, Scratch};
 
+use crate::board;
 use crate::evidence::Evidence;
 use crate::lease::Lease;
 use crate::node::Node;
-use crate::signal::Signal;
-use crate::step::{Fault, Step};
-use crate::{board, commit};
 
 /// On how many other boxes a notch is noted.
 const NOTES_MAX: usize = 3;
@@ -25,62 +21,8 @@ const NOTES_MAX: usize = 3;
 /// How often a note is tried while others keep changing its word. The next round tries again.
 const TRIES_MAX: usize = 4;
 
-/// [Commits](commit::commit) a state. `acknowledge` runs as soon as it is also [`secure`].
-pub async fn commit_securely(
-    step: &Step,
-    state: &State,
-    taken: impl FnOnce(),
-    acknowledge: impl Fn(),
-) -> Result<(), Fault> {
-    let (is_due, goes_on) = (Cell::new(false), Signal::default());
-    let (rank, turn) = (state.rank, goes_on.next());
-    let committed = || {
-        if holders_if_scarce(step, rank).is_none() {
-            return acknowledge();
-        }
-        step.secures.set(true);
-        is_due.set(true);
-        goes_on.raise();
-    };
-    let copy = async {
-        let outcome = commit::commit(step, state, taken, committed).await;
-        goes_on.raise();
-        outcome
-    };
-    let answer = async {
-        turn.await;
-        if is_due.get() { secure(step, rank).await.map(|()| acknowledge()) } else { Ok(()) }
-    };
-    let (copied, answered) = futures::join!(copy, answer);
-    copied.and(answered)
-}
-
-fn holders_if_scarce(step: &Step, rank: Rank) -> Option<ReplicaSet> {
-    let (group, holders) = (step.group(), step.judge(|heard| heard.holding(|vote| vote.rank >= rank)));
-    (group.positions_in(holders).with(group.primary(rank.view)).len() < 3).then_some(holders)
-}
-
-/// Must come before a committed state at `rank` is acknowledged. If a replica may lack it, its holders are notched, and
-/// its primary gets a commit note.
-pub async fn secure(step: &Step, rank: Rank) -> Result<(), Fault> {
-    match holders_if_scarce(step, rank) {
-        None => Ok(()),
-        Some(holders) if step.group().positions_in(holders).len() < 2 => Err(Fault::Silent),
-        Some(holders) => Box::pin(notch_and_note(step, rank, holders)).await,
-    }
-}
-
-async fn notch_and_note(step: &Step, rank: Rank, holders: ReplicaSet) -> Result<(), Fault> {
-    step.insist_also_on(holders);
-    let notch = async |replica| {
-        let lease = &step.route(replica)?.lease;
-        raise(&step.node, lease, async |ticket| step.word(replica, ticket).await).await
-    };
-    futures::try_join!(try_join_all(holders.iter().map(notch)), commit::await_note(step, rank)).map(drop)
-}
-
 /// Sees to it that the box's notch rises after this was called, by whose hand does not matter.
-async fn raise<E>(
+pub(crate) async fn raise<E>(
     node: &Node,
     lease: &Lease,
     wait: impl AsyncFn(fabric::Ticket) -> Result<u64, E>,
@@ -141,9 +83,10 @@ pub(crate) async fn hand_over(node: &Node) -> bool {
         let mut others = Vec::from_iter(leases.iter().filter(|it| it.box_id != note.of.box_id));
         others.sort_by_key(|it| (!it.is_prompt(), it.box_id.0.wrapping_sub(note.of.box_id.0)));
         let tell = async |other: &&Rc<Lease>| {
-            let is_told = evidence.has_told(other, note)
+            let boot = other.link.greeting().boot;
+            let is_told = evidence.has_told(other.box_id, boot, note)
                 || (other.is_prompt() && leave_note(&other.link, note).await == Ok(true));
-            is_told.then(|| evidence.note_told(other, note)).is_some()
+            is_told.then(|| evidence.note_told(other.box_id, boot, note)).is_some()
         };
         join_all(others.iter().take(NOTES_MAX).map(tell)).await.into_iter().all(|it| it) && is_notched
     };

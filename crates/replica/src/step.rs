@@ -98,7 +98,7 @@ pub struct Step {
     pub(crate) has_inherited: Cell<bool>,
     /// It has seen that a primary gave one rank twice.
     pub has_met_twin: Cell<bool>,
-    /// What it has committed is being [secured](crate::notch::secure).
+    /// What it has committed is being [secured](crate::secure).
     pub(crate) secures: Cell<bool>,
     heard: RefCell<Heard>,
     pub(crate) sights: RefCell<PerReplica<Sight>>,

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::{Broken, ConnectError, Flush, Host, Time};
+use futures::future::join_all;
 use layout::{Epoch, Map};
 use smallvec::SmallVec;
 
@@ -51,6 +52,21 @@ pub async fn connect(
     }
     unclaimed.0 = None;
     Ok(node)
+}
+
+impl Node {
+    /// Gives back the leases and the space held under them, which otherwise takes a sweep, and closes.
+    pub async fn leave(&self) {
+        let context = &self.context;
+        // Copies that go on behind their acknowledgements get a moment to finish.
+        context.host.sleep(context.round_trip.get() * 2 + context.timing.tick).await;
+        context.host.timeout(context.suspect_after() * 8, notch::hand_over(self)).await;
+        self.closed.set(true);
+        let era = self.era();
+        let farewells = era.leases().map(|lease| lease.resign());
+        context.host.timeout(context.suspect_after() * 8, join_all(farewells)).await;
+        self.close();
+    }
 }
 
 async fn compare_clocks(node: Rc<Node>) {

@@ -194,7 +194,8 @@ fn take_a_polled_seat(take: impl AsyncFn(&Server) -> bool + Copy + 'static) {
         super::cards::behind_cards(recipe);
         recipe.wall_skew_ms = 0;
     };
-    play_on(adjust, async move |pool, Caller { server, .. }| {
+    // In some of them the reader claims the bucket while it waits for the guard.
+    play_on_seeds(40, adjust, async move |pool, Caller { server, .. }| {
         kill_all(pool, Role::Mender);
         let (node, slow) = another_server(pool).await?;
         // Now both have space, and need not ask for any.

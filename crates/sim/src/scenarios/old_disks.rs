@@ -299,6 +299,33 @@ fn two_boxes_serve_after_a_power_loss_whether_the_third_went_before_it_or_in_it(
     }
 }
 
+/// After a power loss, the mender has stamped two boxes and opened neither, when one of them restarts again.
+#[test]
+fn a_box_that_is_yet_to_be_opened_shows_no_second_power_loss() {
+    for nth in 1..=6 {
+        play_on(believing, async move |pool, caller| {
+            let (world, boxes) = (&pool.world, &pool.network.boxes);
+            done(put(pool, &caller, 0).await)?;
+            world.sleep(ms(500)).await;
+            boxes[0].lose_power(world);
+            restart(pool, &boxes[1..]);
+            let (last, stamps) = (boxes[2].clone(), Cell::new(0));
+            let goes_again = upon(pool, move |pool, access, _| {
+                let is_stamp = writes_stamps(access) && Rc::ptr_eq(access.target, &last);
+                stamps.update(|count| count + u32::from(is_stamp));
+                (is_stamp && stamps.get() == nth).then(|| last.lose_power(&pool.world)).is_some()
+            });
+            goes_again.await?;
+            world.sleep(ms(300)).await;
+            [&boxes[0], &boxes[2]].iter().for_each(|model| model.boot(world));
+            all_active(pool).await?;
+            let doubt = |map: &Map| map.member(map.find(&boxes[0].address)?)?.doubt;
+            let was_doubted = pool.auditor.shown.borrow().values().any(|map| doubt(map).is_some());
+            require(!was_doubted, "a box that the mender saw go is doubted")
+        });
+    }
+}
+
 #[test]
 fn a_disk_that_its_box_knows_for_a_copy_is_not_believed() {
     play_on(believing, async |pool, caller| {
@@ -941,6 +968,30 @@ fn the_third_box_is_kept_when_it_was_the_primary_and_has_no_commit_note() {
     });
 }
 
+/// The writer falls asleep as its copy lands, so only a get tells of the write.
+#[test]
+#[should_panic(expected = "status says nothing")]
+fn the_third_box_is_kept_when_it_was_the_primary_of_a_write_that_was_only_read() {
+    play_on(without_patrols, async |pool, caller| {
+        let reader = new_server(pool).await?.server;
+        let mut scene = miss_a_write_among(pool, &caller, 0, [Replica::B, Replica::C, Replica::A]).await?;
+        scene.image = image_of(&scene.old);
+        let follower = scene.old.clone();
+        let copied = upon(pool, move |pool, access, place| {
+            let strikes = swaps_head(access, place) && Rc::ptr_eq(access.target, &follower);
+            strikes.then(|| access.sender.pause_until(pool.world.now() + ms(1500))).is_some()
+        });
+        let (server, name) = (caller.server.clone(), pool.workload.name(0));
+        pool.world.spawn(&caller.process, Box::pin(async move { _ = server.put(name, "only read").await }));
+        copied.await?;
+        pool.world.sleep(ms(10)).await;
+        let found = reader.get(pool.workload.name(0)).await.map_err(|it| it.to_string())?;
+        require(found.is_some_and(|item| item.value == "only read"), "the write was not read")?;
+        believe_wrongly(pool, &scene, true).await?;
+        is_kept(pool, &scene.third).await
+    });
+}
+
 /// The primary's note is of the state before the one that it holds.
 #[test]
 fn the_third_box_is_kept_when_it_was_the_primary_and_went_down_amid_the_next_write() {
@@ -1047,6 +1098,32 @@ fn a_pool_heals_after_a_lost_disk_beside_a_killed_box() {
 #[test]
 fn a_pool_heals_after_a_lost_disk_though_all_boxes_seemed_to_go_at_once() {
     lose_a_disk_amid_two_outages(true);
+}
+
+/// One box hangs, another comes back empty, and the last is killed, all while the mender is paused.
+#[test]
+#[should_panic(expected = "the pool waits for an operator")]
+fn a_pool_heals_after_a_lost_disk_beside_a_box_that_went_while_the_mender_was_paused() {
+    play_on(believing, async |pool, caller| {
+        let (world, boxes) = (&pool.world, &pool.network.boxes);
+        done(put(pool, &caller, 0).await)?;
+        world.sleep(ms(1000)).await;
+        pool.with_role(Role::Mender)[0].process.pause_until(world.now() + ms(2800));
+        world.sleep(ms(2000)).await;
+        pool.network.cut(None, Some(boxes[1].process()), world.now() + ms(2000));
+        roll_back(pool, &boxes[0], empty_disk(pool));
+        boxes[0].boot(world);
+        world.sleep(ms(600)).await;
+        boxes[2].lose_power(world);
+        world.sleep(ms(6000)).await;
+        boxes[2].boot(world);
+        world.sleep(ms(8000)).await;
+        if all_active(pool).await.is_ok() {
+            return Ok(());
+        }
+        status_names(pool, &boxes[2], "no mender was watching").await?;
+        Err("the pool waits for an operator".into())
+    });
 }
 
 /// All of the mender's connections are reset at once, and it stays cut off while a box takes a write and goes back.
