@@ -63,7 +63,7 @@ The leader looks at the pleas in each round anyway. Test: `an_operator_ends_the_
 New notches must not hide an old disk from a late witness. So the first lease of each boot records in scratch with which notch the box has started. A note is void once the mender has dealt with an accusation.
 A damaged notch counts as none, so its box is accused, and catches up.
 
-**What it cost.** Nothing while all three replicas keep up. While one is out or slow, a write takes one or two more round trips and a flush, and may end unknown if a second box goes in that time.
+**What it cost.** No call waits longer while all three replicas keep up, though a read that falls between the two copies of a write is followed by a notch. While one is out or slow, a write takes one or two more round trips and a flush, and may end unknown if a second box goes in that time.
 Each node that reads then makes up to four flushed CASes for each box, ten times a second. A lease takes up to half a second longer to claim, and two more reads for each other box.
 In the simulator's storms on gateways, a fifth fewer commands got done. Nothing was measured on real boxes. The region has the notch and the notes in bytes that were spare, and the map has one more state of a box.
 

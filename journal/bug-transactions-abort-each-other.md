@@ -47,6 +47,8 @@ And the rivals on two keys of one bucket were aborted one after another, so the 
 
 **Fix.** After a quarter of its time a transaction stops waiting for gaps, reads beside the intents, and takes its own. At its anchor it waits for one rival, and aborts a younger one that slips in after that.
 All rivals in a bucket are waited out at once.
+Two slow rivals in one bucket could still take turns: while the call gave one its short time, the other came back. So from its second wait in a bucket on, a call aborts a younger slow rival at once.
+That costs the rival what it would nearly always have lost a moment later.
 
 **Test.** `a_snapshot_is_not_starved_by_slow_updates`, `a_snapshot_and_updates_that_take_a_third_of_the_timeout_are_all_served`.
 

@@ -313,6 +313,16 @@ impl<'a> Errand<'a> {
 
     /// Waits for the transaction of an intent to end, and aborts it if that takes long. Then the intent is gone.
     pub async fn wait_out(self, intent: &Noted, own: Option<Seniority>) -> Result<(), Error> {
+        self.wait_out_again(intent, own, false).await
+    }
+
+    /// The same, for a call that `has_waited` for other intents in this bucket already.
+    async fn wait_out_again(
+        self,
+        intent: &Noted,
+        own: Option<Seniority>,
+        has_waited: bool,
+    ) -> Result<(), Error> {
         let (host, context) = (self.shared.host(), self.shared.context());
         let (began, round_trip) = (host.now(), context.round_trip.get());
         // Its coordinator may be dead, and no call may fail for that. One that shows that it is alive gets longer.
@@ -325,6 +335,10 @@ impl<'a> Errand<'a> {
         }
         if own.is_some_and(|own| own < (intent.note.began_ms, intent.id)) {
             patience = patience.min(context.suspect_after().max(round_trip * YOUNGER_ROUND_TRIPS));
+            if has_waited && intent.note.patience >= SLOW_PATIENCE && intent.closes {
+                // A slow rival will not end in that time, but the one that was aborted before it would be back.
+                patience = Duration::ZERO;
+            }
             limit = patience;
         }
         let (mut aborts_at, mut last_pulse) = (began + patience, None);
@@ -364,8 +378,8 @@ impl<'a> Errand<'a> {
         };
         let is_own = |intent: &Noted| own.is_some_and(|(_, id)| id == intent.id);
         // One after another, the first key could be taken again before the last is free.
-        let waits =
-            stream::iter(intents.iter().filter(|intent| !is_own(intent))).map(|it| self.wait_out(it, own));
+        let (rivals, has_waited) = (intents.iter().filter(|intent| !is_own(intent)), *times_blocked > 1);
+        let waits = stream::iter(rivals).map(|it| self.wait_out_again(it, own, has_waited));
         waits.buffer_unordered(calls_at_once(self.shared)).try_collect::<()>().await?;
         // What a dead coordinator has left takes room too, but only this call's last resort is to tidy up after it.
         for noted in committed.into_iter().filter(|_| intents.iter().all(is_own)) {
