@@ -109,12 +109,10 @@ fn so_they_do_on_a_disk() {
     report(&mut Bench::new().command(&flags));
 }
 
-/// Through a gateway the keys are loaded one after another. That takes minutes if every hop is pinned to a busy core.
-const TWO_GATEWAYS: [&str; 3] = ["--gateways=2", "--gateway-threads=1", "--no-pin"];
-
 #[test]
 fn servers_go_on_to_the_next_gateway_when_theirs_is_killed() {
-    let report = report(Bench::new().on_own_pool(&TWO_GATEWAYS).arg("--fault=kill-gateway@0.3"));
+    let flags = ["--gateways=2", "--gateway-threads=1", "--fault=kill-gateway@0.3"];
+    let report = report(&mut Bench::new().on_own_pool(&flags));
     assert_eq!([&report["events"][0]["role"], &report["events"][0]["what"]], ["gateway", "killed"]);
     assert!(report["served_again_after_s"].is_number(), "{report}");
     assert!(report["phases"][1]["server_ops_min"].as_u64().unwrap() > 0, "{report}");
@@ -122,7 +120,7 @@ fn servers_go_on_to_the_next_gateway_when_theirs_is_killed() {
 
 #[test]
 fn cluster_clients_find_each_keys_gateway() {
-    let report = report(Bench::new().on_own_pool(&TWO_GATEWAYS).arg("--cluster"));
+    let report = report(&mut Bench::new().on_own_pool(&["--cluster", "--gateways=2", "--gateway-threads=1"]));
     assert!(report["phases"][0]["counts"]["redirects"].is_number(), "{report}");
 }
 

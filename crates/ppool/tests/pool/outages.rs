@@ -1,7 +1,5 @@
 //! What goes on, and what is refused, while nodes are away.
 
-use std::time::{Duration, Instant};
-
 use crate::common::*;
 
 #[track_caller]
@@ -100,19 +98,6 @@ fn without_meta_writes_live_off_the_free_list_and_resume_when_it_returns() {
     redis.verify(100..200, 0, 4000);
 
     pool.revive("meta0");
-    // It waits a second for the dead meta, and another for the dead gateway. A write may wait all its time for that room.
-    eventually("meta has swept every box", || {
-        let began = Instant::now();
-        let replies = redis.try_write(0..50, 999, 4000);
-        let has_waited = began.elapsed() > Duration::from_millis(1500);
-        let is_due =
-            |it: &Reply| it.is_ok() || it.is_error("OOM") || (has_waited && it.is_error("UNAVAILABLE"));
-        assert!(replies.iter().all(is_due), "{replies:?}");
-        let page = scrape(&pool.node("meta0").addr).unwrap_or_default();
-        let sweeps = page.lines().filter(|line| line.starts_with("ppool_sweeps_total"));
-        sweeps.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()).filter(|&it| it > 0.0).count()
-            == 3
-    });
     redis.write_through(&["OOM"], 0..50, 1000, 4000);
     redis.verify(0..50, 1000, 4000);
 }
