@@ -61,7 +61,11 @@ The leader looks at the pleas in each round anyway. Test: `an_operator_ends_the_
 | The bucket was unwritten, and a second box was out. | After a belief the mender **levels** the two replicas, and says so in the map. Then one of them is enough to judge by. | `…only_one_other_is_left_and_the_bucket_is_unwritten` |
 
 New notches must not hide an old disk from a late witness. So the first lease of each boot records in scratch with which notch the box has started. A note is void once the mender has dealt with an accusation.
-A damaged notch counts as none, so its box is accused, and catches up.
+One flipped bit in a notch is undone by whoever reads it. At first it was not, and while another box was down that one bit shut all their keys (`a_flipped_bit_in_a_notch_keeps_no_box_out`).
+A notch that is damaged worse counts as none, so its box is accused, and catches up. That needs the other two. `notches.rs` also has the plain cases under load, in which no right disk may be blamed.
+
+A node used to compare a new lease only with boxes that were prompt. If the one with the note was late just then, it was never asked, though the next get was answered by those two, with the old value.
+Now a node takes no further lease while all that it has are late, for the new box would make no quorum anyway. Test: `a_box_that_wakes_on_an_old_image_is_exposed_by_a_partner_that_was_late`.
 
 **What it cost.** No call waits longer while all three replicas keep up, though a read that falls between the two copies of a write is followed by a notch. While one is out or slow, a write takes one or two more round trips and a flush, and may end unknown if a second box goes in that time.
 Each node that reads then makes up to four flushed CASes for each box, ten times a second. A lease takes up to half a second longer to claim, and two more reads for each other box.
@@ -74,7 +78,7 @@ The corner is wider than the time between two stamps. In these runs nobody in re
 - No mender ran, and every box in reach has restarted with the same last stamp. That is what a power loss leaves.
 - The mender's pause was under a second, or the write came before a server had looked at the stamps again, or the boxes that it told went before the mender had asked.
 
-A witness that stays silent for longer than the wait counts as out. For a box that wakes with its memory that wait is half a second.
+A witness that stays silent for longer than the wait counts as out. For a box that wakes with its memory that wait is half a second. A box with a note counts as out if it is late while another is prompt, or stalls amid the comparison.
 
 These lie outside the proof, and each has a test that is expected to fail.
 - A server reads a write, loses the box before its next notch, which is up to 100 ms, and dies before the box is back. The writer has died too before it told another box. To close that, each get would have to wait for a notch while a box is out:

@@ -33,9 +33,11 @@ impl Notch {
         self.0 << 22 | bits(checksum_words(pool.0, [self.0]), 0, 22) | 1
     }
 
-    /// A word that is damaged, or has never been written, counts as no notch at all.
+    /// One flipped bit is undone. A word that is damaged worse, or has never been written, counts as no notch at all.
     pub fn from_word(word: u64, pool: PoolId) -> Notch {
-        Some(Notch(word >> 22)).filter(|notch| notch.to_word(pool) == word).unwrap_or_default()
+        let sound = |word: u64| Some(Notch(word >> 22)).filter(|notch| notch.to_word(pool) == word);
+        let mended = || (0..u64::BITS).filter(|_| word != 0).find_map(|bit| sound(word ^ 1 << bit));
+        sound(word).or_else(mended).unwrap_or_default()
     }
 }
 

@@ -6,6 +6,7 @@
 //! has not gone back since.
 
 use std::pin::pin;
+use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::wire::SCRATCH;
@@ -16,6 +17,7 @@ use protocol::BoxSet;
 
 use crate::board;
 use crate::context::Timing;
+use crate::lease::Lease;
 use crate::node::Node;
 use crate::witness::Witness;
 
@@ -46,7 +48,22 @@ pub(crate) async fn hold(
     };
     // If the link has broken, its next verb says so.
     context.host.timeout(span(&context.timing), select(pin!(others_answer), pin!(hear_witnesses))).await;
+    await_company(node).await;
     Ok(())
+}
+
+/// Waits while every other box that the node has is late. The new one makes no quorum without them, and they may have
+/// the only note against it.
+async fn await_company(node: &Node) {
+    let (host, began) = (&node.context.host, node.context.host.now());
+    let is_alone = || {
+        let era = node.era();
+        let is_late = |lease: &Rc<Lease>| !lease.is_prompt() && lease.reached_at() < began;
+        era.leases().next().is_some() && era.leases().all(is_late) && node.arriving.borrow().len() == 1
+    };
+    while is_alone() {
+        host.sleep(node.context.timing.tick).await;
+    }
 }
 
 /// Ends once the box is known to be in reach.

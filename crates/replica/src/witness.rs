@@ -167,8 +167,10 @@ pub(crate) async fn compare_stamps(node: &Node, new: &Rc<Lease>) {
     let others: Vec<Rc<Lease>> = {
         let mut compared = node.compared.borrow_mut();
         compared.retain(|lease| lease.upgrade().is_some_and(|it| it.link.broken().is_none()));
-        let others = compared.iter().filter_map(|it| it.upgrade()).filter(|it| it.is_prompt());
-        let others = others.collect();
+        let mut others = Vec::from_iter(compared.iter().filter_map(|it| it.upgrade()));
+        if others.iter().any(|it| it.is_prompt()) {
+            others.retain(|it| it.is_prompt());
+        }
         compared.push(Rc::downgrade(new));
         others
     };

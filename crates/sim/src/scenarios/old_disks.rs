@@ -477,6 +477,30 @@ fn a_box_that_wakes_on_an_old_image_serves_nobody_before_its_witnesses_have_spok
     });
 }
 
+/// The writer has told the box that it had missed, and is gone. That box is late while the reader connects anew.
+#[test]
+fn a_box_that_wakes_on_an_old_image_is_exposed_by_a_partner_that_was_late() {
+    let adjust = |recipe: &mut Recipe| {
+        believing(recipe);
+        recipe.client.timing.hang_up_after = ms(3000);
+    };
+    play_on(adjust, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        let scene = miss_a_write(pool, &caller, 0).await?;
+        scene.third.lose_power(&pool.world);
+        pool.world.sleep(ms(4000)).await;
+        kill_all(pool, Role::Server);
+        let reader = new_server(pool).await?;
+        pool.world.sleep(ms(1000)).await;
+        scene.lagging.process().pause_until(pool.world.now() + ms(1200));
+        scene.wake_on_the_image(pool);
+        pool.world.sleep(ms(2000)).await;
+        get(pool, &reader, 0).await;
+        pool.start(Role::Mender);
+        read_and_recover(pool, &scene).await
+    });
+}
+
 /// Nothing here is an old disk, and no operator helps.
 #[test]
 fn plain_restarts_leave_no_doubt() {

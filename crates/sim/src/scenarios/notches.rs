@@ -1,0 +1,159 @@
+//! What guards against old disks must cost right disks nothing but time.
+
+use layout::{Notch, NotchNote};
+
+use super::*;
+
+/// The waits of a real pool.
+fn patient(recipe: &mut Recipe) {
+    recipe.client.timeout = ms(2000);
+    recipe.client.timing.hang_up_after = ms(3000);
+    recipe.mender.wait_for_third = Some(ms(600));
+    (recipe.mender.round_every, recipe.mender.quiet_round_every) = (ms(100), ms(250));
+    (recipe.mender.patience, recipe.mender.rebuild_after) = (ms(1000), ms(600_000));
+}
+
+async fn servers(pool: &Rc<Pool>, count: usize) -> Result<Vec<Caller>, String> {
+    let nodes = Vec::from_iter((0..count).map(|_| pool.start(Role::Server)));
+    let all = async || nodes.iter().map(|it| it.caller().ok_or("a server cannot connect".into())).collect();
+    pool.eventually(ms(5000), all).await
+}
+
+/// Puts and gets while `faults` runs. Returns how the first call ended that was not done.
+async fn under_load(pool: &Pool, callers: &[Caller], faults: impl Future<Output = ()>) -> Result<(), String> {
+    let (world, is_over) = (&pool.world, Cell::new(false));
+    let work = async |caller| {
+        let mut verdict = Ok(());
+        while !is_over.get() {
+            let key = world.dice.pick(&Vec::from_iter(0..KEYS));
+            let outcome = if world.dice.one_in(2) {
+                put(pool, caller, key).await
+            } else {
+                get(pool, caller, key).await
+            };
+            verdict = verdict.and(done(outcome));
+            world.sleep(world.dice.up_to(ms(10))).await;
+        }
+        verdict
+    };
+    let faults = async {
+        faults.await;
+        is_over.set(true);
+    };
+    futures::join!(futures::future::join_all(callers.iter().map(work)), faults).0.into_iter().collect()
+}
+
+fn has_no_doubt(pool: &Pool) -> Result<(), String> {
+    let shown = pool.auditor.shown.borrow();
+    let mut members = shown.values().flat_map(|map| map.members().map(|(_, member)| member));
+    let is_blamed = |it: &&layout::Member| {
+        it.doubt == Some(protocol::Doubt::Accused) || it.aside == Some(layout::Aside::Kept)
+    };
+    members.find(is_blamed).map_or(Ok(()), |it| Err(format!("a right disk is blamed: {it:?}")))
+}
+
+#[test]
+fn no_call_fails_while_one_box_after_another_is_out() {
+    play_on(patient, async |pool, _| {
+        let (world, callers) = (&pool.world, servers(pool, 3).await?);
+        for _ in 0..3 {
+            let model = world.dice.pick(&pool.network.boxes);
+            let fault = async {
+                world.sleep(world.dice.up_to(ms(100))).await;
+                let span = world.dice.up_to(ms(world.dice.pick(&[30, 300, 1500])));
+                match world.dice.below(3) {
+                    0 => model.lose_power(world),
+                    1 => model.process().pause_until(world.now() + span),
+                    _ => pool.network.cut(None, Some(model.process()), world.now() + span),
+                }
+                world.sleep(span).await;
+                if !model.process().is_alive() {
+                    model.boot(world);
+                }
+                world.sleep(ms(600)).await;
+            };
+            under_load(pool, &callers, fault).await?;
+            world.sleep(ms(1000)).await;
+            all_active(pool).await?;
+        }
+        has_no_doubt(pool)
+    });
+}
+
+#[test]
+fn right_disks_that_restart_under_load_while_a_box_is_out_are_not_blamed() {
+    play_on(patient, async |pool, _| {
+        let (world, boxes, callers) = (&pool.world, &pool.network.boxes, servers(pool, 3).await?);
+        for _ in 0..2 {
+            let first = world.dice.below(3);
+            let [out, one, other] = [0, 1, 2].map(|nth| &boxes[(first + nth) % 3]);
+            world.sleep(ms(500)).await;
+            out.lose_power(world);
+            for _ in 0..2 {
+                let fault = async {
+                    world.sleep(ms(300) + world.dice.up_to(ms(300))).await;
+                    restart(pool, world.dice.pick(&[vec![one], vec![other], vec![one, other]]));
+                };
+                let _ = under_load(pool, &callers, fault).await;
+                pool.eventually(ms(8000), async || put_all(pool, &callers[0]).await).await?;
+            }
+            out.boot(world);
+            world.sleep(ms(3000)).await;
+            all_active(pool).await?;
+        }
+        has_no_doubt(pool)
+    });
+}
+
+/// One box is down, so the others have been notched. Then `damage` strikes one of those, and a server connects.
+fn serves_after(damage: fn(&Pool, &ModelBox)) {
+    play_on(patient, async move |pool, caller| {
+        let (world, boxes) = (&pool.world, &pool.network.boxes);
+        boxes[0].lose_power(world);
+        put_all(pool, &caller).await?;
+        world.sleep(ms(500)).await;
+        damage(pool, &boxes[1]);
+        if world.dice.one_in(2) {
+            done(put(pool, &caller, 0).await)?;
+        }
+        let newcomer = servers(pool, 1).await?.remove(0);
+        world.sleep(ms(3000)).await;
+        put_all(pool, &newcomer).await?;
+        has_no_doubt(pool)
+    });
+}
+
+#[test]
+fn a_flipped_bit_in_a_notch_keeps_no_box_out() {
+    serves_after(|pool, model| {
+        model.damage(Notch::ADDRESS, model.word(Notch::ADDRESS) ^ 1 << pool.world.dice.below(64))
+    });
+}
+
+/// The box can no longer show that it is not an image, so it is accused, and catches up.
+#[test]
+fn noise_in_a_notch_fails_no_call_while_the_others_are_up() {
+    play_on(patient, async |pool, caller| {
+        let (world, boxes) = (&pool.world, &pool.network.boxes);
+        boxes[0].lose_power(world);
+        put_all(pool, &caller).await?;
+        boxes[0].boot(world);
+        world.sleep(ms(2000)).await;
+        all_active(pool).await?;
+        boxes[1].damage(Notch::ADDRESS, world.dice.word());
+        under_load(pool, &servers(pool, 2).await?, world.sleep(ms(2000))).await?;
+        all_active(pool).await?;
+        boxes[0].lose_power(world);
+        put_all(pool, &servers(pool, 1).await?[0]).await
+    });
+}
+
+#[test]
+fn noise_in_the_notes_on_one_box_keeps_no_other_out() {
+    serves_after(|pool, model| {
+        for address in NotchNote::rows().into_iter().flat_map(|row| row.step_by(8)) {
+            let noise = pool.world.dice.pick(&[pool.world.dice.word(), 1 << pool.world.dice.below(64)]);
+            model.damage(address, model.word(address) ^ noise);
+        }
+    });
+}
