@@ -42,7 +42,8 @@ pub struct Move {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Ruling {
     /// The move does not end by this pass. So under any map that names the pass, a step may act as if the incoming
-    /// replica had been [given up](Membership::give_up). To later passes it is like a step from before the move.
+    /// replica had been [given up](Membership::give_up). To later passes it is like a step from before the move,
+    /// so they believe nothing uncommitted that the incoming replica has kept.
     Veto,
     /// The mender may end the move by this pass.
     Consent,

@@ -175,15 +175,19 @@ impl CatchUp {
             heard.holding(|vote| wanted(vote.rank))
                 | ReplicaSet::of(|replica| is_wanted(heard.answers[replica]))
         };
+        let is_committed = heard.is_committed_by(known(&|rank| rank == top), top);
+        // A step with a veto may have ended that state's view without the target. The end of the move would commit it.
+        let is_of_earlier_pass =
+            self.target() == Replica::Incoming && top.view.generation < self.fenced.since;
         if !is_quorum(known(&|rank| rank <= top)) {
             None
-        } else if own.rank == top {
-            Some(self.nothing(heard))
-        } else if heard.is_committed_by(known(&|rank| rank == top), top) {
-            Some(Need::Raise(own.raised_to(top)))
-        } else {
+        } else if !is_committed && (own.rank < top || is_of_earlier_pass) {
             // Only sound replicas can commit it.
             is_quorum(heard.sound()).then_some(Need::Commit)
+        } else if own.rank == top {
+            Some(self.nothing(heard))
+        } else {
+            Some(Need::Raise(own.raised_to(top)))
         }
     }
 
@@ -325,4 +329,19 @@ fn ranges_make_a_proof_only_without_a_gap_and_within_one_catching_up() {
     assert!(!proves(covered(&later, 0..3), covered(&later, 4..8)));
     assert!(!proves(covered(&later, 0..4), covered(&later, 4..7)));
     assert!(!proves(covered(&later, 0..4), covered(&earlier, 4..8)));
+}
+
+#[test]
+fn a_later_pass_commits_what_the_incoming_replica_has_kept() {
+    let mut membership = Membership::new(Generation(0));
+    membership.begin_move(Replica::B);
+    let kept = Rank { view: membership.generation().first_view(), seq: 1 };
+    membership.repeat_pass();
+    Replica::ALL.into_iter().for_each(|it| membership.fence(it, membership.generation()));
+    let mut heard = Heard::new(Group::new(&membership, 0));
+    for (replica, rank) in [(Replica::A, kept), (Replica::B, Rank::default()), (Replica::Incoming, kept)] {
+        heard.answers[replica] = Answer::Sound(Vote { rank, promised: kept.view });
+    }
+    let fenced = Fenced::shown_by(&membership, Replica::Incoming).expect("all are fenced");
+    assert_eq!(CatchUp::begin(fenced, Stamps::Believed, 0..1).need(&membership, &heard), Ok(Need::Commit));
 }

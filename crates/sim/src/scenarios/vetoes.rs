@@ -167,3 +167,61 @@ fn a_key_is_served_by_two_sound_replicas_in_the_last_moment_of_a_move() {
         require(caller.server.get("key").await.is_ok(), "a move that is about to end needs both its replicas")
     });
 }
+
+/// Cuts `node` off from two boxes, and from no others.
+fn cut_off(pool: &Pool, node: &crate::pool::Node, models: [&Rc<ModelBox>; 2], time: std::time::Duration) {
+    for model in models {
+        pool.network.cut(Some(node.process.clone()), Some(model.process()), pool.world.now() + time);
+    }
+}
+
+fn has_vetoed(caller: &Caller) -> bool {
+    let node = caller.server.node();
+    node.map().group(Bucket::default()) != node.era().group(Bucket::default())
+}
+
+/// Only one server has vetoed, so it makes the old replica a primary, which the other never would.
+#[test]
+fn a_server_that_has_vetoed_shares_its_keys_with_one_that_has_not() {
+    for dying in 0..2 {
+        play_on_seeds(6, adjust, async move |pool, caller| {
+            let scene = stall_move(pool, &caller, ms(60_000), |_, access, _| raises_epoch(access)).await?;
+            let (node, vetoer) = super::transactions::another_server(pool).await?;
+            cut_off(pool, &node, [&scene.incoming, &scene.staying[dying]], ms(60_000));
+            scene.staying[dying].lose_power(&pool.world);
+            pool.eventually(ms(5000), async || put_all(pool, &vetoer).await).await?;
+            for key in (0..KEYS).cycle().take(4 * KEYS as usize) {
+                for (writer, reader) in [(&vetoer, &caller), (&caller, &vetoer)] {
+                    done(put(pool, writer, key).await)?;
+                    done(get(pool, reader, key).await)?;
+                }
+            }
+            let end = pool.world.now() + ms(300);
+            let keep_putting = async |caller| {
+                while pool.world.now() < end {
+                    done(put(pool, caller, 0).await)?;
+                }
+                Ok::<_, String>(())
+            };
+            futures::try_join!(keep_putting(&caller), keep_putting(&vetoer))?;
+            require(has_vetoed(&vetoer) && !has_vetoed(&caller), "only one was to veto")
+        });
+    }
+}
+
+/// See "Known issues" in the README.
+#[test]
+#[should_panic(expected = "one server holds up a move for ever")]
+fn a_move_ends_beside_a_server_that_keeps_vetoing() {
+    play_on_seeds(1, adjust, async move |pool, caller| {
+        let scene = stall_move(pool, &caller, ms(4000), |_, it, _| raises_epoch(it)).await?;
+        let (node, vetoer) = super::transactions::another_server(pool).await?;
+        cut_off(pool, &node, [&scene.incoming, &scene.staying[0]], ms(60_000));
+        let end = pool.world.now() + ms(8000);
+        while pool.world.now() < end {
+            put(pool, &vetoer, 0).await;
+            pool.world.sleep(ms(1)).await;
+        }
+        require(!is_moving(pool, &scene.incoming), "one server holds up a move for ever")
+    });
+}
