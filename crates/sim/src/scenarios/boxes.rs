@@ -54,6 +54,18 @@ fn a_restarted_box_whose_disk_hangs_does_not_stop_the_mender() {
     });
 }
 
+/// After a restart it has no bytes that wait for a flush, so it may well be read. Only its new label hangs.
+#[test]
+fn a_box_whose_disk_hangs_after_a_restart_does_not_stop_the_mender() {
+    with_hung_disk(async |pool, _, hang| {
+        restart(pool, [&pool.network.boxes[0]]);
+        hang();
+        pool.world.sleep(ms(500)).await;
+        restart(pool, [&pool.network.boxes[1]]);
+        Ok(())
+    });
+}
+
 /// Its label is fresh, so the election first counts on it, and not on the box that has restarted.
 #[test]
 fn a_box_whose_disk_hangs_blocks_no_election() {

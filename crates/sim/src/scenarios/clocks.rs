@@ -127,11 +127,13 @@ fn a_hold_that_is_made_just_after_all_clocks_stood_still_lasts() {
 #[test]
 fn a_key_that_expired_while_all_clocks_stood_still_is_not_served() {
     for kind in 0..3 {
-        play_on(without_sweeps, async move |pool, _| {
+        play_on_seeds(12, without_sweeps, async move |pool, _| {
             let node = start(pool, Role::Server, 7, 0);
             let sleeper = connected(pool, &node).await?;
             kill_all(pool, Role::Mender);
             assert_eq!(take(&sleeper, "seat").await, Ok(true));
+            // The node itself looks at the others' clocks with every second beat, and so may as it wakes.
+            pool.world.sleep(pool.world.dice.up_to(ms(30))).await;
             pause_machine(pool, &[node], false).await;
             let is_served = match kind {
                 0 => sleeper.get("seat").await.map(|item| item.is_some()),
@@ -396,11 +398,11 @@ fn a_pause_shows_to_a_machine_that_looks_only_when_it_has_reached_the_last_readi
 #[test]
 fn a_time_to_live_runs_from_when_its_write_takes_effect() {
     const LIFE: Expiry = Expiry::After(Duration::from_millis(200));
-    for (kind, after_run) in (0..4).flat_map(|kind| [(kind, false), (kind, true)]) {
+    for (kind, after_run) in (0..5).flat_map(|kind| [(kind, false), (kind, true)]) {
         let adjust =
             |recipe: &mut Recipe| (recipe.wall_skew_ms, recipe.client.timing.release_after) = (0, ms(1));
         play_on(adjust, async move |pool, Caller { server, process, .. }| {
-            assert_eq!(server.put("hold", "old").await, Ok(()));
+            assert_eq!(server.put(if kind == 4 { "other" } else { "hold" }, "old").await, Ok(()));
             // It has given its space back, so it must take some after its run.
             pool.world.sleep(ms(100)).await;
             let paused = upon(pool, move |pool, access, place| {
@@ -412,7 +414,9 @@ fn a_time_to_live_runs_from_when_its_write_takes_effect() {
                 0 => server.put_expiring("hold", "new", LIFE).await,
                 1 => server.put_if("hold", "new", LIFE, Condition::Present).await.map(drop),
                 2 => server.expire("hold", LIFE).await.map(drop),
-                _ => server.update(["hold"], |update| update.put_expiring("hold", "new", LIFE)).await,
+                3 => server.update(["hold"], |update| update.put_expiring("hold", "new", LIFE)).await,
+                // The others take their space for a guard, before they read the time.
+                _ => server.put_if("hold", "new", LIFE, Condition::Absent).await.map(drop),
             };
             paused.await?;
             let hold = server.get("hold").await;

@@ -166,9 +166,9 @@ fn an_active_replica_that_missed_its_stamp_loses_no_write() {
 /// Its summary still shows the put, so the two that agree on the state before must not overrule it.
 #[test]
 fn a_sound_summary_of_a_later_state_is_not_overruled() {
-    for wait_for_third in [None, Some(ms(10))] {
+    for (wait_for_third, is_trusted) in [(None, false), (Some(ms(10)), false), (Some(ms(10)), true)] {
         let adjust = |recipe: &mut Recipe| recipe.mender.wait_for_third = wait_for_third;
-        play_on(adjust, async |pool, caller| {
+        play_on(adjust, async move |pool, mut caller| {
             let (world, (bucket, primary, [first, second])) = (&pool.world, lone_key(pool, &caller).await);
             let [old, witness, lagging] = [primary, first, second].map(|it| box_of(pool, bucket, it));
             let image = image_of(&old);
@@ -179,10 +179,18 @@ fn a_sound_summary_of_a_later_state_is_not_overruled() {
             pool.auditor.damaged.borrow_mut().push(witness.address.clone());
             flip_two_bits(&witness, record.address);
             roll_back(pool, &old, image);
-            [old, lagging].iter().for_each(|model| model.boot(world));
+            [&old, &lagging].iter().for_each(|model| model.boot(world));
+            if is_trusted {
+                // Otherwise no stamp is believed: no mender has watched, and the writer knows better.
+                kill_all(pool, Role::Server);
+                [old, lagging].iter().for_each(|model| trust(pool, model));
+            }
             pool.start(Role::Mender);
             world.sleep(ms(5000)).await;
             all_active(pool).await?;
+            if is_trusted {
+                caller = super::transactions::another_server(pool).await?.1;
+            }
             let outcome = get(pool, &caller, 0).await;
             let slot =
                 witness.peek(slot_on(pool, &witness, bucket), layout::SLOT_BYTES, layout::Slot::from_bytes);

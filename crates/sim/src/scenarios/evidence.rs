@@ -351,6 +351,24 @@ fn a_move_does_not_end_on_a_box_that_has_died_after_its_last_range() {
     });
 }
 
+/// It dies last of all: the other boxes have consented to the end of the move.
+#[test]
+fn a_move_does_not_end_on_a_box_that_has_died_after_the_consent() {
+    fails_to_move(async |pool, incoming| {
+        let process = incoming.process();
+        let consented = upon(pool, move |pool, access, _| {
+            let board = layout::WorkBoard::of(access.target.greeting(), &pool.plan.geometry);
+            let is_ruling = |(_, site): (_, layout::Site)| board.ruling(site.array) == access.verb.span().0;
+            let consents =
+                is_cas(access) && pool.map().is_some_and(|map| map.partitions[0].replicas().any(is_ruling));
+            consents.then(|| process.pause_until(pool.world.now() + ms(1000))).is_some()
+        });
+        consented.await?;
+        incoming.lose_power(&pool.world);
+        Ok(())
+    });
+}
+
 #[test]
 fn a_replica_without_room_to_catch_up_moves_to_another_box() {
     let adjust = |recipe: &mut Recipe| {
@@ -362,7 +380,14 @@ fn a_replica_without_room_to_catch_up_moves_to_another_box() {
         kill_all(pool, Role::Meta);
         full.lose_power(&pool.world);
         put_all(pool, &caller).await?;
-        pool.anatomy(&full).use_up_free_space();
+        // The mender would make room by a sweep, so none is ever left.
+        let model = full.clone();
+        drop(upon(pool, move |pool, access, _| {
+            if Rc::ptr_eq(access.target, &model) {
+                pool.anatomy(&model).use_up_free_space();
+            }
+            false
+        }));
         full.boot(&pool.world);
         pool.world.sleep(ms(500)).await;
         all_active(pool).await

@@ -160,6 +160,8 @@ fn a_flipped_bit_in_a_list_of_pieces_is_mended() {
                     let address = list_on(model)?;
                     model.damage(address, model.word(address) ^ 1 << world.dice.below(64));
                 }
+                // Only segments that are closed are swept.
+                boxes.iter().for_each(|model| pool.anatomy(model).use_up_free_space());
                 pool.start(Role::Meta);
                 world.sleep(ms(500)).await;
                 is_not_freed(pool, &boxes[0], &kept)?;

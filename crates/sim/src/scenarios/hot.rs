@@ -111,6 +111,36 @@ fn a_frozen_combiner_fails_no_increment_that_it_never_had() {
     });
 }
 
+/// Combiners nap after their swaps in the scratch space. So one may wake with a post that another has claimed since, and
+/// be the first at its stub.
+#[test]
+fn two_combiners_make_no_increment_twice() {
+    play_with_servers(6, ms(2), async |pool, nodes| {
+        let nap = server_of(&nodes[0]).node().context.suspect_after() * 4;
+        drop(upon(pool, move |pool, access, place| {
+            let is_combiner =
+                is_from(access, Role::Server) && is_cas(access) && matches!(place, Place::Scratch { .. });
+            if is_combiner && pool.world.dice.one_in(12) {
+                access.sender.pause_until(pool.world.now() + pool.world.dice.up_to(nap));
+            }
+            false
+        }));
+        let count = async |node: &Rc<crate::pool::Node>| {
+            let mut outcomes = Vec::new();
+            for _ in 0..400 {
+                outcomes.push(server_of(node).increment("sold", 1, 0..=i64::MAX).await.map(drop));
+            }
+            outcomes
+        };
+        let outcomes = join_all(nodes.iter().map(count)).await.concat();
+        let sum = number_in(server_of(&nodes[0]).get("sold").await.map_err(|error| error.to_string())?);
+        let count = |wanted| outcomes.iter().filter(|&&outcome| outcome == wanted).count() as i64;
+        let (done, unknown) = (count(Ok(())), count(Err(Error::Unknown)));
+        require(nodes.iter().any(|node| server_of(node).stats().combined > 0), "nothing was combined")?;
+        require((done..=done + unknown).contains(&sum), &format!("{done} done, {unknown} unknown, sum {sum}"))
+    });
+}
+
 /// Frames are late, servers are paused, and deadlines are so near that many calls are refused or end unknown. Each
 /// server adds to its own twelve bits of one counter, by increments and by updates.
 #[test]

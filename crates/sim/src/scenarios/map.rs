@@ -2,6 +2,7 @@
 
 use layout::{Label, Scratch, Stamp, StampTable, Term};
 
+use super::transactions::another_server;
 use super::*;
 use crate::machine::Medium;
 
@@ -112,13 +113,16 @@ fn hasty_recovery(recipe: &mut Recipe) {
 fn a_mender_forgets_no_stamp_to_an_older_catalog() {
     play_on(hasty_recovery, async |pool, caller| {
         let (world, [old, away, lagging]) = (&pool.world, &pool.network.boxes[..]) else { unreachable!() };
+        let (writer, writes) = another_server(pool).await?;
         lagging.lose_power(world);
         world.sleep(ms(100)).await;
         let image = old.medium.borrow().image();
         for key in 0..KEYS {
-            done(put(pool, &caller, key).await)?;
+            done(put(pool, &writes, key).await)?;
         }
         world.sleep(ms(100)).await;
+        // It would miss its writes on the old disk, and expose that.
+        pool.kill(&writer);
         [old, away].iter().for_each(|model| model.lose_power(world));
         world.sleep(ms(300)).await;
         pool.catalog.keep_memos(1);

@@ -318,6 +318,9 @@ fn the_mender_aborts_a_transaction_before_it_reaps_its_key() {
             is_gone.then(|| mender.pause_until(pool.world.now() + ms(60_000))).is_some()
         });
         reaped.await?;
+        // A get would abort it too.
+        let is_aborted = boxes_show(pool, 2, |state| intent_on(&state.entries, print).is_none());
+        require(is_aborted, "a value has been reaped from under its intent")?;
         payment.comes_too_late(pool, &caller).await
     });
 }
@@ -333,6 +336,10 @@ fn a_key_that_has_an_intent_does_not_expire_amid_a_split() {
         let load = in_steps(&caller, Bucket::default(), async |step| freeze(step, &split).await).await;
         let split = in_steps(&caller, child, async |step| bear(step, &split, &load, Tier::Put).await).await;
         in_steps(&caller, Bucket::default(), async |step| shed(step, &split, false, Tier::Put).await).await;
+        let print = pool.plan.geometry.fingerprint(payment.hold.as_bytes());
+        let is_parted =
+            |state: &State| state.parts(print).next().is_some() != intent_on(&state.entries, print).is_some();
+        require(!boxes_show(pool, 2, is_parted), "a value has been parted from its intent")?;
         payment.outlive_the_hold(pool).await;
         // A write to a key that stays in the parent drops what has expired there.
         done(put(pool, &caller, first_key_in(pool, 0)).await)?;
