@@ -12,7 +12,7 @@ fn other_key_is_served(nth: usize) {
         make_roomy(recipe, 6, 2);
         (recipe.client.timeout, recipe.mender.rebuild_after) = (ms(600), ms(60_000));
     };
-    play_on(adjust, async move |pool, Caller { server, .. }| {
+    play_on_seeds(24, adjust, async move |pool, Caller { server, .. }| {
         let boxes_of = |key: &str| {
             let bucket = pool.plan.geometry.locate(key.as_bytes()).0;
             [0, 1, 2].map(|index| box_of(pool, bucket, Replica::ALL[index]))

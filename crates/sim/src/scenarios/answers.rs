@@ -344,7 +344,7 @@ fn snapshots_beside_slow_updates(nap: Duration) {
         be_patient(recipe);
         recipe.client.timeout = ms(2000);
     };
-    play_on_seeds(1, adjust, async move |pool, Caller { server: reader, .. }| {
+    play_on_seeds(3, adjust, async move |pool, Caller { server: reader, .. }| {
         let end = pool.world.now() + ms(15_000);
         let keep_adding = async |number: usize| {
             let (_node, Caller { server, .. }) = another_server(pool).await?;

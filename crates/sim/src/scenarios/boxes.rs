@@ -54,16 +54,22 @@ fn a_restarted_box_whose_disk_hangs_does_not_stop_the_mender() {
     });
 }
 
-/// After a restart it has no bytes that wait for a flush, so it may well be read. Only its new label hangs.
+/// After a restart it has no bytes that wait for a flush, so it can be read. Only its new label hangs. The other boxes
+/// remain a majority, so no election comes to the rescue.
 #[test]
-fn a_box_whose_disk_hangs_after_a_restart_does_not_stop_the_mender() {
-    with_hung_disk(async |pool, _, hang| {
-        restart(pool, [&pool.network.boxes[0]]);
-        hang();
-        pool.world.sleep(ms(500)).await;
-        restart(pool, [&pool.network.boxes[1]]);
-        Ok(())
-    });
+fn a_box_whose_disk_hangs_after_a_restart_keeps_no_other_out() {
+    play_on(
+        |recipe| recipe.boxes = 5,
+        async |pool, _| {
+            let [hung, other] = [0, 1].map(|index| &pool.network.boxes[index]);
+            restart(pool, [hung]);
+            hung.hang.set(Hang { until: Time::MAX, spares_clean_bytes: true });
+            pool.world.sleep(ms(500)).await;
+            restart(pool, [other]);
+            let is_let_in = |map: &Map| map.member(id(1)).is_some_and(|it| it.admits(other.greeting().boot));
+            await_map(pool, "the restarted box stays out", is_let_in).await
+        },
+    );
 }
 
 /// Its label is fresh, so the election first counts on it, and not on the box that has restarted.

@@ -117,11 +117,17 @@ fn a_hold_that_is_made_just_after_a_suspend_lasts() {
 
 #[test]
 fn a_hold_that_is_made_just_after_all_clocks_stood_still_lasts() {
-    let adjust = |recipe: &mut Recipe| {
-        without_sweeps(recipe);
-        recipe.boxes = 6;
-    };
-    play_on(adjust, async |pool, rival| sell_just_after_a_pause(pool, rival, false).await);
+    for keeps_space in [false, true] {
+        let adjust = |recipe: &mut Recipe| {
+            without_sweeps(recipe);
+            recipe.boxes = 6;
+            // A writer that has to ask for space runs again, and then checks its clock first.
+            if keeps_space {
+                recipe.client.timing.release_after = ms(60_000);
+            }
+        };
+        play_on(adjust, async |pool, rival| sell_just_after_a_pause(pool, rival, false).await);
+    }
 }
 
 #[test]
@@ -394,15 +400,40 @@ fn a_pause_shows_to_a_machine_that_looks_only_when_it_has_reached_the_last_readi
     });
 }
 
+/// A put that only creates takes no guard. It is paused as it checks its clock, between its run and its swap.
+#[test]
+fn a_time_to_live_runs_from_when_its_key_is_created() {
+    // A writer that had to ask for space would run again anyway.
+    let adjust =
+        |recipe: &mut Recipe| (recipe.wall_skew_ms, recipe.client.timing.release_after) = (0, ms(3000));
+    play_on(adjust, async |pool, Caller { server, process, .. }| {
+        assert_eq!(server.put("other", "old").await, Ok(()));
+        pool.world.sleep(ms(5)).await;
+        let has_looked = Cell::new(false);
+        let paused = upon(pool, move |pool, access, place| {
+            let is_own = Rc::ptr_eq(access.sender, &process);
+            has_looked.update(|it| it || (is_own && matches!(place, Place::Head { .. })));
+            let reads_table = matches!(access.verb, Verb::Read { .. })
+                && access.verb.span().0 == layout::Scratch::of(access.target.greeting()).clock(0);
+            let is_due = is_own && has_looked.get() && reads_table;
+            is_due.then(|| process.pause_until(pool.world.now() + ms(300))).is_some()
+        });
+        let written = server.put_if("hold", "new", Expiry::After(ms(200)), Condition::Absent).await;
+        paused.await?;
+        let hold = server.get("hold").await;
+        require(written.is_ok() && matches!(hold, Ok(Some(_))), &format!("{written:?}, {hold:?}"))
+    });
+}
+
 /// The writer is paused before its look, or between its run and its swap.
 #[test]
 fn a_time_to_live_runs_from_when_its_write_takes_effect() {
     const LIFE: Expiry = Expiry::After(Duration::from_millis(200));
-    for (kind, after_run) in (0..5).flat_map(|kind| [(kind, false), (kind, true)]) {
+    for (kind, after_run) in (0..4).flat_map(|kind| [(kind, false), (kind, true)]) {
         let adjust =
             |recipe: &mut Recipe| (recipe.wall_skew_ms, recipe.client.timing.release_after) = (0, ms(1));
         play_on(adjust, async move |pool, Caller { server, process, .. }| {
-            assert_eq!(server.put(if kind == 4 { "other" } else { "hold" }, "old").await, Ok(()));
+            assert_eq!(server.put("hold", "old").await, Ok(()));
             // It has given its space back, so it must take some after its run.
             pool.world.sleep(ms(100)).await;
             let paused = upon(pool, move |pool, access, place| {
@@ -414,9 +445,7 @@ fn a_time_to_live_runs_from_when_its_write_takes_effect() {
                 0 => server.put_expiring("hold", "new", LIFE).await,
                 1 => server.put_if("hold", "new", LIFE, Condition::Present).await.map(drop),
                 2 => server.expire("hold", LIFE).await.map(drop),
-                3 => server.update(["hold"], |update| update.put_expiring("hold", "new", LIFE)).await,
-                // The others take their space for a guard, before they read the time.
-                _ => server.put_if("hold", "new", LIFE, Condition::Absent).await.map(drop),
+                _ => server.update(["hold"], |update| update.put_expiring("hold", "new", LIFE)).await,
             };
             paused.await?;
             let hold = server.get("hold").await;

@@ -337,36 +337,22 @@ fn a_move_does_not_end_on_a_box_that_has_died() {
 /// The new box dies later still: the leader has read that every range is finished, and asks which boxes are present.
 #[test]
 fn a_move_does_not_end_on_a_box_that_has_died_after_its_last_range() {
-    fails_to_move(async |pool, incoming| {
-        let (has_begun, process) = (Cell::new(false), incoming.process());
-        let asked = upon(pool, move |pool, access, place| {
-            has_begun.update(|it| it || (is_cas(access) && matches!(place, Place::WorkBoard)));
-            let confirms =
-                has_begun.get() && matches!((access.verb, place), (Verb::Read { .. }, Place::Magic));
-            confirms.then(|| process.pause_until(pool.world.now() + ms(1000))).is_some()
+    // It asks all four boxes, gets the consent to the end of the move, and asks again.
+    for nth in [1, 5] {
+        fails_to_move(async move |pool, incoming| {
+            let (has_begun, asks, process) = (Cell::new(false), Cell::new(0), incoming.process());
+            let asked = upon(pool, move |pool, access, place| {
+                has_begun.update(|it| it || (is_cas(access) && matches!(place, Place::WorkBoard)));
+                let confirms =
+                    has_begun.get() && matches!((access.verb, place), (Verb::Read { .. }, Place::Magic));
+                asks.update(|asks| asks + usize::from(confirms));
+                (asks.get() == nth).then(|| process.pause_until(pool.world.now() + ms(1000))).is_some()
+            });
+            asked.await?;
+            incoming.lose_power(&pool.world);
+            Ok(())
         });
-        asked.await?;
-        incoming.lose_power(&pool.world);
-        Ok(())
-    });
-}
-
-/// It dies last of all: the other boxes have consented to the end of the move.
-#[test]
-fn a_move_does_not_end_on_a_box_that_has_died_after_the_consent() {
-    fails_to_move(async |pool, incoming| {
-        let process = incoming.process();
-        let consented = upon(pool, move |pool, access, _| {
-            let board = layout::WorkBoard::of(access.target.greeting(), &pool.plan.geometry);
-            let is_ruling = |(_, site): (_, layout::Site)| board.ruling(site.array) == access.verb.span().0;
-            let consents =
-                is_cas(access) && pool.map().is_some_and(|map| map.partitions[0].replicas().any(is_ruling));
-            consents.then(|| process.pause_until(pool.world.now() + ms(1000))).is_some()
-        });
-        consented.await?;
-        incoming.lose_power(&pool.world);
-        Ok(())
-    });
+    }
 }
 
 #[test]

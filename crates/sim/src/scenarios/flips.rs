@@ -163,7 +163,7 @@ fn a_flipped_bit_in_a_list_of_pieces_is_mended() {
                 // Only segments that are closed are swept.
                 boxes.iter().for_each(|model| pool.anatomy(model).use_up_free_space());
                 pool.start(Role::Meta);
-                world.sleep(ms(500)).await;
+                world.sleep(ms(1500)).await;
                 is_not_freed(pool, &boxes[0], &kept)?;
                 pool.start(Role::Mender);
                 let is_sound =

@@ -111,7 +111,7 @@ fn hasty_recovery(recipe: &mut Recipe) {
 /// The catalog comes back old, and only the mender remembers the stamp that exposes a disk.
 #[test]
 fn a_mender_forgets_no_stamp_to_an_older_catalog() {
-    play_on(hasty_recovery, async |pool, caller| {
+    play_on_seeds(16, hasty_recovery, async |pool, caller| {
         let (world, [old, away, lagging]) = (&pool.world, &pool.network.boxes[..]) else { unreachable!() };
         let (writer, writes) = another_server(pool).await?;
         lagging.lose_power(world);

@@ -194,17 +194,33 @@ fn no_increment_ends_unknown_for_one_box() {
 /// A combiner that waited for a sweep would outlast the patience of those who have posted.
 #[test]
 fn no_increment_ends_unknown_for_want_of_room() {
+    count_until_full(false);
+}
+
+/// No room ever comes, and a server would wait for it for longer than a call lasts.
+#[test]
+fn no_increment_ends_unknown_for_want_of_room_that_never_comes() {
+    count_until_full(true);
+}
+
+fn count_until_full(for_good: bool) {
     let adjust = |recipe: &mut Recipe| {
         make_roomy(recipe, 3, 1);
         (recipe.client.timing.space_patience, recipe.client.timeout) = (ms(1200), ms(2000));
         (recipe.client.timing.step_limit, recipe.client.timing.release_after) = (ms(500), ms(3000));
         (recipe.client.timing.tick, recipe.client.combine_after_races) = (ms(1), 2);
+        if for_good {
+            recipe.client.timing.space_patience = ms(5000);
+        }
     };
-    play_on_seeds(4, adjust, async |pool, _| {
+    play_on_seeds(4, adjust, async move |pool, _| {
         pool.auditor.is_hasty.set(true);
         let nodes: Vec<_> = (0..4).map(|_| pool.start(Role::Server)).collect();
         pool.world.sleep(ms(300)).await;
         kill_all(pool, Role::Meta);
+        if for_good {
+            kill_all(pool, Role::Mender);
+        }
         let count = async |node: &Rc<crate::pool::Node>| {
             let server = node.caller().expect("the server has connected").server;
             loop {
@@ -272,8 +288,8 @@ fn a_slow_update_gets_its_turn_beside_a_busy_server() {
     });
 }
 
-/// A server is paused just after its swap on the primary. A rival then does `overtake`, and only after that does
-/// `late` begin. It waits for the paused batch, and so inherits a state that is out of date.
+/// A server is paused just after its swap on the primary, or its first copy. A rival then does `overtake`, and only after
+/// that does `late` begin. It waits for the paused batch, and so inherits a state that is out of date.
 fn play_overtaken_chain(
     overtake: impl AsyncFnOnce(&Server) -> bool + Clone + 'static,
     late: impl AsyncFnOnce(&Server) -> bool + Clone + 'static,
@@ -282,25 +298,32 @@ fn play_overtaken_chain(
         make_roomy(recipe, 3, 1);
         recipe.client.timing.release_after = ms(3000);
     };
-    play_on(adjust, async |pool, rival| {
-        let sleeper = pool.start(Role::Server);
-        pool.world.sleep(ms(200)).await;
-        let server = sleeper.caller().ok_or("the server has not connected")?.server;
-        // A sweep would end the era.
-        [Role::Meta, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
-        pool.world.sleep(ms(200)).await;
-        let paused = upon(pool, move |pool, access, place| {
-            let is_swap = matches!((access.verb, place), (Verb::Cas { .. }, Place::Head { .. }));
-            let has_swapped = is_swap && Rc::ptr_eq(access.sender, &sleeper.process);
-            has_swapped.then(|| sleeper.process.pause_until(pool.world.now() + ms(150))).is_some()
+    for nth in [1, 2] {
+        let (overtake, late) = (overtake.clone(), late.clone());
+        play_on(adjust, async move |pool, rival| {
+            let sleeper = pool.start(Role::Server);
+            pool.world.sleep(ms(200)).await;
+            let server = sleeper.caller().ok_or("the server has not connected")?.server;
+            // A sweep would end the era.
+            [Role::Meta, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
+            pool.world.sleep(ms(200)).await;
+            let swaps = Cell::new(0);
+            let paused = upon(pool, move |pool, access, place| {
+                let is_swap = matches!((access.verb, place), (Verb::Cas { .. }, Place::Head { .. }));
+                let has_swapped = is_swap && Rc::ptr_eq(access.sender, &sleeper.process);
+                swaps.update(|swaps| swaps + usize::from(has_swapped));
+                (swaps.get() == nth)
+                    .then(|| sleeper.process.pause_until(pool.world.now() + ms(150)))
+                    .is_some()
+            });
+            let afterwards = async {
+                paused.await?;
+                require(overtake(&rival.server).await, "the rival has failed")?;
+                require(late(&server).await, "a call has missed a write that ended before it began")
+            };
+            futures::join!(server.put("seat", "first"), afterwards).1
         });
-        let afterwards = async {
-            paused.await?;
-            require(overtake(&rival.server).await, "the rival has failed")?;
-            require(late(&server).await, "a call has missed a write that ended before it began")
-        };
-        futures::join!(server.put("seat", "first"), afterwards).1
-    });
+    }
 }
 
 #[test]

@@ -46,7 +46,8 @@ fn delete_in_full_pool(weather: Weather) {
 
 /// The gets have read their slots on one box and wait for another, while the keys are overwritten and swept.
 fn slow_reader(grace_patience: Duration) {
-    play_on(
+    play_on_seeds(
+        24,
         |recipe| recipe.meta.grace_patience = grace_patience,
         async |pool, reader| {
             let (world, writer) = (&pool.world, pool.start(Role::Server));
