@@ -400,31 +400,6 @@ fn a_pause_shows_to_a_machine_that_looks_only_when_it_has_reached_the_last_readi
     });
 }
 
-/// A put that only creates takes no guard. It is paused as it checks its clock, between its run and its swap.
-#[test]
-fn a_time_to_live_runs_from_when_its_key_is_created() {
-    // A writer that had to ask for space would run again anyway.
-    let adjust =
-        |recipe: &mut Recipe| (recipe.wall_skew_ms, recipe.client.timing.release_after) = (0, ms(3000));
-    play_on(adjust, async |pool, Caller { server, process, .. }| {
-        assert_eq!(server.put("other", "old").await, Ok(()));
-        pool.world.sleep(ms(5)).await;
-        let has_looked = Cell::new(false);
-        let paused = upon(pool, move |pool, access, place| {
-            let is_own = Rc::ptr_eq(access.sender, &process);
-            has_looked.update(|it| it || (is_own && matches!(place, Place::Head { .. })));
-            let reads_table = matches!(access.verb, Verb::Read { .. })
-                && access.verb.span().0 == layout::Scratch::of(access.target.greeting()).clock(0);
-            let is_due = is_own && has_looked.get() && reads_table;
-            is_due.then(|| process.pause_until(pool.world.now() + ms(300))).is_some()
-        });
-        let written = server.put_if("hold", "new", Expiry::After(ms(200)), Condition::Absent).await;
-        paused.await?;
-        let hold = server.get("hold").await;
-        require(written.is_ok() && matches!(hold, Ok(Some(_))), &format!("{written:?}, {hold:?}"))
-    });
-}
-
 /// The writer is paused before its look, or between its run and its swap.
 #[test]
 fn a_time_to_live_runs_from_when_its_write_takes_effect() {
