@@ -32,4 +32,4 @@ The edit of `no-reserve-for-deletes` had ceased to break its rule, because a lat
 - `old-time-swapped-in`. A writer that waits for space runs again, and one that has a guard checks its clock before its run. So the script's pauses do not fall between a run and its swap.
   A script that paused a put of an absent key at its check of the clock failed for that reason. What is left to try is a change that computes for long.
 - `doubt-trusts-rank`. By reading, a write in doubt must now be proved by its vouchers too, which hides the bug. Breaking both rules has not been tried.
-- `early-record-believed`, `acknowledgement-overtakes-reads` and `intent-renewed-by-split` were not looked into.
+- `early-record-believed` and `acknowledgement-overtakes-reads` were not looked into.
