@@ -75,6 +75,7 @@ Or the only child that a searched replica had was damaged.
 | A box of the map or of the pool file is down, or has an old or empty disk. | The command refuses and names it, unless it has a replica of every partition once the heirs have their positions. | `--lost` | `replicas_that_were_left_behind_do_not_serve_while…` |
 | Only the stamps of boxes without labels tell of an added box. | It refuses. | `--lost` | `a_map_is_not_recovered_behind_the_back…` |
 | An array has moved, and has no deed that can be followed: a *stray*. | The partition's boxes get the doubt `Superseded`. So all three are heard, of which at most one is stale. The stray is kept until then. | `trust-disk` | `…_to_a_move_whose_mender_died_as_it_ended`, `…_whose_deed_is_damaged`, `an_operator_ends_the_wait…` |
+| An array's word is wiped or damaged, and its deed, of a forgotten map, fits some replica. | It is a stray. A wiped word used to pass for a free array. | `trust-disk` | `…_to_one_word_of_a_table_of_arrays_that_is_wiped`, `…_have_lost_their_owner_words` |
 | A partition has two strays. | It refuses. | `--lost` | `a_map_is_not_recovered_if_several_moves…` |
 | A table of arrays is damaged, lacks an array of the map, or is empty beside slots that were written. | As if the box had a stray of each partition that it lacks. | `trust-disk` | `…_to_a_table_of_arrays_that_is_wiped` |
 | A slot is damaged, at a level above any child that was found. | That box gets the doubt, and the search goes on to the third replica. | `trust-disk` | `…_its_only_child_is_damaged…`, `…_comes_back_later_with_a_damaged_child` |
@@ -83,6 +84,7 @@ Or the only child that a searched replica had was damaged.
 
 **Cost.** Format: a fourth kind of doubt, which only a recovered map has. With more than three boxes, the operator must name each that is gone. A doubt is about a whole box, so its other partitions wait for
 their third boxes too. A move that was under way when the maps were lost is a stray. The command reads all slots of a box that has no replica.
+An array that was freed keeps its deed, so it is a stray too, unless a later deed for its position has been followed.
 
 **What failed.** A box without its level was first only doubted. It then counted as searched and too narrow, which kept out the box that had the child.
 

@@ -75,9 +75,16 @@ pub async fn heirs(link: &Link, plan: &Plan, map: &Map, box_id: BoxId) -> Result
     Ok((0..).map(Array).zip(table).zip(words).filter_map(heir).filter(|it| it.is_due(map)).collect())
 }
 
-/// The partitions of a box's arrays that may have taken a position, and have not been given one: their deeds are
-/// missing or damaged, or could not be followed. `None` if its table of arrays may be damaged, so that it could have any.
-/// `box_id` is its place in the map, and `patience` is for each read.
+/// A box's arrays that may have taken a position, and have not been given one.
+#[derive(Default)]
+pub struct Strays {
+    /// The partitions of those whose deeds are missing or damaged, have no owner, or could not be followed.
+    pub known: Vec<PartitionId>,
+    /// Its table of arrays may be damaged.
+    pub may_have_any: bool,
+}
+
+/// `box_id` is the box's place in the map, and `patience` is for each read.
 pub async fn strays(
     host: &(dyn Host + 'static),
     patience: Duration,
@@ -85,24 +92,33 @@ pub async fn strays(
     plan: &Plan,
     map: &Map,
     box_id: Option<BoxId>,
-) -> Result<Option<Vec<PartitionId>>, Setback> {
+) -> Result<Strays, Setback> {
     let geometry = &plan.geometry;
     let table = link.read(plan.array_table, geometry.arrays as usize * 8, Flush::Yes);
     let (table, deeds) = within(host, patience, try_join(table, read(link, plan))).await?;
     let table = Vec::from_iter(layout::words(&table));
     let named = Vec::from_iter(box_id.into_iter().flat_map(|box_id| map.replicas_on(box_id)));
-    let mut strays = Vec::new();
+    let (mut strays, mut is_damaged) = (Vec::new(), false);
     for ((array, &word), deed) in (0..).map(Array).zip(&table).zip(deeds) {
         let owner = layout::array_owner(word).filter(|it| it.partition.0 < geometry.partitions);
         let named = named.iter().find(|(.., site)| site.array == array);
-        if word != layout::array_word(owner)
-            || named.is_some_and(|&(id, _, site)| owner != Some(site.owner(id)))
-        {
-            return Ok(None);
+        let is_sound = word == layout::array_word(owner);
+        is_damaged |= !is_sound || named.is_some_and(|&(id, _, site)| owner != Some(site.owner(id)));
+        let placed = named.filter(|it| it.1 != Replica::Incoming).map(|&(id, _, site)| site.owner(id));
+        // A word that is wiped looks like that of a free array, but a deed fits only its own replica.
+        if !is_sound || owner.is_none() {
+            let is_heir_of = |&partition: &PartitionId| {
+                let owners = (1..=u8::MAX).map(|birth| Owner { partition, birth });
+                let mut deeds = owners
+                    .filter(|&it| Some(it) != placed)
+                    .filter_map(|it| Deed::from_word(deed, geometry, array, it));
+                deed != 0 && deeds.any(|deed| map.partition(partition).has_forgotten(deed))
+            };
+            strays.extend(map.each_partition().map(|it| it.0).filter(is_heir_of));
+            continue;
         }
-        let has_position = named.is_some_and(|&(_, replica, _)| replica != Replica::Incoming);
         // A replica of birth 0 has never moved.
-        let Some(owner) = owner.filter(|it| it.birth != 0 && !has_position) else { continue };
+        let Some(owner) = owner.filter(|it| it.birth != 0 && Some(*it) != placed) else { continue };
         let deed = Deed::from_word(deed, geometry, array, owner);
         if deed.is_none_or(|deed| map.partition(owner.partition).has_forgotten(deed)) {
             strays.push(owner.partition);
@@ -111,7 +127,7 @@ pub async fn strays(
     // A table that has been wiped looks like that of a box which never had a replica. Its slots do not.
     let is_wiped =
         table.iter().all(|&word| word == 0) && has_been_written(host, patience, link, plan).await?;
-    Ok(Some(strays).filter(|_| !is_wiped))
+    Ok(Strays { known: strays, may_have_any: is_damaged || is_wiped })
 }
 
 async fn has_been_written(

@@ -119,19 +119,17 @@ impl Evidence<'_> {
         let asked = || self.sessions().filter(|(_, session)| !self.is_given_up(&session.address));
         let strays_on = async |box_id, session: &Session| match session.plan(map) {
             Ok(plan) => deeds::strays(self.host, PATIENCE, &session.link, &plan, map, box_id).await,
-            Err(_) => Ok(Some(Vec::new())),
+            Err(_) => Ok(deeds::Strays::default()),
         };
         let all = try_join_all(asked().map(|(box_id, session)| strays_on(box_id, session)));
         let Ok(all) = all.await else { return Ok(None) };
         let mut unsure = BTreeSet::new();
         let mut strays: Vec<(PartitionId, &str)> = Vec::new();
         for ((box_id, session), found) in asked().zip(all) {
-            match found {
-                Some(found) => strays.extend(found.into_iter().map(|id| (id, &*session.address))),
-                None => {
-                    let may_have_come = |id| map.partition(id).on(|it| Some(it) == box_id).is_empty();
-                    unsure.extend(map.each_partition().map(|it| it.0).filter(|&id| may_have_come(id)));
-                }
+            strays.extend(found.known.into_iter().map(|id| (id, &*session.address)));
+            if found.may_have_any {
+                let may_have_come = |id| map.partition(id).on(|it| Some(it) == box_id).is_empty();
+                unsure.extend(map.each_partition().map(|it| it.0).filter(|&id| may_have_come(id)));
             }
         }
         let has_another = |id| strays.iter().filter(|stray| stray.0 == id).count() > 1;

@@ -541,6 +541,8 @@ enum DeedIs {
     Damaged,
     /// With the table of arrays, whose sector it shares.
     Wiped,
+    /// Its array's word is zero, and the box has another array.
+    Ownerless,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -551,7 +553,11 @@ enum Second {
 
 /// One replica moves, and takes a write together with a second. That one is down when the map is recovered.
 fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
-    play_on(with_five_idle_boxes, async move |pool, caller| {
+    let adjust = |recipe: &mut Recipe| {
+        with_five_idle_boxes(recipe);
+        recipe.geometry.arrays += u32::from(deed == DeedIs::Ownerless);
+    };
+    play_on(adjust, async move |pool, caller| {
         done(put(pool, &caller, 0).await)?;
         let (holders, mut out) = stop_idle_boxes(pool, &caller);
         let others = out.split_off(2);
@@ -584,6 +590,12 @@ fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
         for (.., site) in map.replicas_on(box_id).filter(|_| deed == DeedIs::Damaged) {
             let address = pool.plan.deed_word(site.array);
             heir.damage(address, heir.word(address) ^ 1);
+        }
+        for (partition, _, site) in map.replicas_on(box_id).filter(|_| deed == DeedIs::Ownerless) {
+            let other = layout::Array((site.array.0 + 1) % pool.plan.geometry.arrays);
+            let unmoved = layout::Owner { partition, birth: 0 };
+            heir.damage(pool.plan.array_word(other), layout::array_word(Some(unmoved)));
+            heir.damage(pool.plan.array_word(site.array), 0);
         }
         if deed == DeedIs::Wiped {
             let end = pool.plan.deed_word(layout::Array(pool.plan.geometry.arrays));
@@ -625,6 +637,11 @@ fn a_recovered_map_loses_no_write_to_a_move_whose_deed_is_damaged() {
 #[test]
 fn a_recovered_map_loses_no_write_to_a_table_of_arrays_that_is_wiped() {
     recovers_a_map_from_before_one_move(DeedIs::Wiped, Second::ComesBack);
+}
+
+#[test]
+fn a_recovered_map_loses_no_write_to_one_word_of_a_table_of_arrays_that_is_wiped() {
+    recovers_a_map_from_before_one_move(DeedIs::Ownerless, Second::ComesBack);
 }
 
 #[test]
@@ -726,6 +743,20 @@ fn a_map_is_not_recovered_if_several_moves_of_a_partition_have_lost_their_deeds(
         let refusal = recover_map(pool, &out).await.err().ok_or("stale replicas are about to serve")?;
         require(named_in(&refusal).len() == heirs.len(), &refusal)?;
         recover_without(pool, &named_in(&refusal)).await
+    });
+}
+
+#[test]
+fn a_map_is_not_recovered_if_several_moves_of_a_partition_have_lost_their_owner_words() {
+    play_on(with_five_idle_boxes, async |pool, caller| {
+        let (holders, heirs, out) = leave_replicas_behind(pool, &caller).await?;
+        for model in &heirs {
+            let arrays = (0..pool.plan.geometry.arrays).map(layout::Array);
+            arrays.for_each(|array| model.damage(pool.plan.array_word(array), 0));
+        }
+        holders.iter().chain(&heirs).for_each(|model| restart_without_label(pool, model));
+        let refusal = recover_map(pool, &out).await.err().ok_or("stale replicas are about to serve")?;
+        require(named_in(&refusal).len() == heirs.len(), &refusal)
     });
 }
 
