@@ -44,6 +44,9 @@ An acknowledged transaction that no other bucket has applied yet is lost whole w
 A commit there, between the walk and the stays, left the anchor's tag with neither intent nor receipt, and the other intents were discarded. A committed decision that a stay finds now counts as a receipt.
 Test: `a_salvage_tears_no_transaction_that_commits_meanwhile`.
 
+**Tidying up could never end.** The mender had one timeout for both passes over all tags, and began at the first tag each time. If that was too short even for passes that change nothing, the decision stayed for good.
+It now has a whole timeout after each tag that is done. That holds up its walk for as long. Test: `a_transaction_is_tidied_up_however_many_tags_it_has`, which asks that one try be enough.
+
 **Cost.**
 - A transaction on three or more tags writes each tag but the anchor's three times, where it was twice. The third write comes after the answer. One on two tags costs the same as before.
 - Receipts stay while the boxes of another tag are out. A `WATCH` of an absent key in their buckets then makes all its tries, as it does beside a decision.

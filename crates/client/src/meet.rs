@@ -101,16 +101,25 @@ pub struct Errand<'a> {
     progress: Option<&'a Progress>,
     /// It is part of a slow transaction.
     is_slow: bool,
+    /// While it tidies up, it has at least this long after each tag that is done.
+    renewal: Duration,
 }
 
 impl<'a> Errand<'a> {
     pub fn new(shared: &'a Rc<Shared>, deadline: Time) -> Errand<'a> {
-        Errand { shared, deadline, origin: Origin::Transaction, progress: None, is_slow: false }
+        Errand {
+            shared,
+            deadline,
+            origin: Origin::Transaction,
+            progress: None,
+            is_slow: false,
+            renewal: Duration::ZERO,
+        }
     }
 
     /// Its writes may use the last reserve of space, for a reader has nothing to delete.
     pub fn for_reader(shared: &'a Rc<Shared>, deadline: Time) -> Errand<'a> {
-        Errand { shared, deadline, origin: Origin::Get, progress: None, is_slow: false }
+        Errand { origin: Origin::Get, ..Errand::new(shared, deadline) }
     }
 
     pub fn of_coordinator(self, progress: &'a Progress, is_slow: bool) -> Errand<'a> {
@@ -436,9 +445,23 @@ impl<'a> Errand<'a> {
         (anchor, trail): Place,
         others: Vec<Place>,
     ) -> Result<(), Error> {
+        let deadline = Cell::new(self.deadline);
+        let renewed = || Errand { deadline: deadline.get(), ..self };
         let in_each_tag = async |is_last| {
-            let call =
-                |place: &Place| self.carry_out((id, &anchor), place.clone(), decision.verdict(), is_last);
+            let call = async |place: &Place| {
+                let mut errand = renewed();
+                while let Err(error) =
+                    errand.carry_out((id, &anchor), place.clone(), decision.verdict(), is_last).await
+                {
+                    // It may only have waited behind the others.
+                    if error != Error::Unavailable || deadline.get() == errand.deadline {
+                        return Err(error);
+                    }
+                    errand = renewed();
+                }
+                deadline.update(|it| it.max(self.shared.host().now() + self.renewal));
+                Ok(())
+            };
             let calls = stream::iter(&others).map(call).buffer_unordered(calls_at_once(self.shared));
             calls.collect::<Vec<_>>().await.into_iter().collect::<Result<(), Error>>()
         };
@@ -448,7 +471,8 @@ impl<'a> Errand<'a> {
             if others.len() > 1 {
                 in_each_tag(true).await?;
             }
-            self.repeatable(&[anchor], Needs::HEADER_ONLY, trail, move |update| update.remove_decision(id))
+            renewed()
+                .repeatable(&[anchor], Needs::HEADER_ONLY, trail, move |update| update.remove_decision(id))
                 .await?;
         }
         Ok(())
@@ -492,6 +516,8 @@ impl Janitor {
                 continue;
             }
             let others = noted.note.keys.into_iter().map(|key| (key, None)).collect();
+            // The next try would begin at the first tag again, so this one goes on while it gets anywhere.
+            let errand = Errand { renewal: timeout, ..Errand::new(&self.0, self.0.host().now() + timeout) };
             errand.conclude(noted.id, noted.key, others).await?;
             found += 1;
         }

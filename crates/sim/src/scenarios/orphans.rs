@@ -161,3 +161,22 @@ fn a_salvage_tears_no_transaction_that_commits_meanwhile() {
         Ok(())
     });
 }
+
+/// The mender's timeout is enough for any call, but not for a call in each tag.
+#[test]
+fn a_transaction_is_tidied_up_however_many_tags_it_has() {
+    play_on_seeds(3, adjust, async |pool, Caller { server, .. }| {
+        kill_all(pool, Role::Mender);
+        let keys = Vec::from_iter((0..600).map(|number| format!("k{number}")));
+        let named = keys.clone();
+        let put_all = move |update: &mut Update| named.iter().for_each(|key| update.put(key, "1"));
+        said(server.update(keys.clone(), put_all).await)?;
+        kill_all(pool, Role::Server);
+        require(has_no_transaction_left(pool).is_err(), "it has tidied up, so this shows nothing")?;
+        let node = replica::connect(pool.operator(), &pool.addresses(), Default::default(), ms(2000)).await;
+        let janitor = Janitor::new(node.map_err(|it| it.to_string())?);
+        pool.world.sleep(ms(20_000)).await;
+        said(janitor.tidy(keys[0].clone().into(), ms(80)).await)?;
+        has_no_transaction_left(pool)
+    });
+}
