@@ -14,5 +14,18 @@ damaged was left out. An operator would then drop that copy, and perhaps delete 
 - A value in several parts was cut to its first, in silence, also with `--json`. All parts are now listed, and a value with a damaged part is `(damaged)` as a whole. The text form says where it cuts. Test: `check_lists_all_parts_of_a_kept_value`.
 - An acknowledged transaction that had not been tidied up showed the old values, or nothing. What it staged or deletes is now listed too, as pending. Test: `check_lists_what_a_transaction_has_staged_on_a_kept_box`.
 - A bucket whose slot was damaged had no rank to compare, and was skipped. It is now listed as `(damaged)`, though it may have lost nothing. Test: `check_lists_a_kept_bucket_whose_slot_is_damaged`.
-- A replica whose word in the table of arrays was damaged was skipped whole. All its written buckets are now listed. With a level word that is damaged, one bucket stands
-  for each run that cannot be found; no test shows that. Test: `check_lists_a_kept_replica_whose_owner_word_is_damaged`.
+- A replica whose word in the table of arrays was damaged was skipped whole. It is now compared like any other. Test: `check_lists_a_kept_replica_whose_owner_word_is_damaged`.
+
+## Damage kept the loss itself from being seen
+
+**How it showed.** A third box came back with a write that an old disk had lost, and with a damaged owner word, level word or head. It was let in, and `status` said nothing.
+
+**Cause.** What was damaged proved no loss, though the slot still showed its rank.
+
+**Fix.** A slot's checks name its bucket, so it counts unless a sound word gives its array to another replica. For a level word that says 0, the map's level counts. Under a damaged head, the summary's rank counts.
+Tests: `the_third_box_is_kept_though_its_owner_word_is_damaged`, `…_its_level_word_is_damaged`, `…_its_head_is_damaged`.
+
+**Cost.** That summary may be of a swap that lost, and a word that is zero may be of an array that an old disk had freed. Such a box may be kept needlessly, until `drop-copy`.
+
+**Open.** A slot that shows no rank at all is the same whether the box had a lost write or not. To keep the box would report a loss, and leave all its keys on two copies,
+for any bad sector on a box that was out during a restart. That was not built. Test: `the_third_box_is_kept_though_its_slot_is_wiped`.

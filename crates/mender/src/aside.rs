@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use fabric::{Broken, Flush, Link};
 use futures::{StreamExt, TryStreamExt, stream};
-use layout::{Aside, BoxId, Bucket, CommitNote, Map, Member, PartitionId, SLOT_BYTES, Slot, Unheard};
+use layout::{Aside, BoxId, Bucket, CommitNote, Head, Map, Member, PartitionId, SLOT_BYTES, Slot, Unheard};
 use protocol::Rank;
 use replica::{Error, Fault, Node, Retry, Step, witness};
 
@@ -196,15 +196,18 @@ async fn held_in(
 ) -> Result<(Vec<(Bucket, Slot, Rank)>, Vec<Surplus>), Broken> {
     let (mut held, mut damaged) = (Vec::new(), Vec::new());
     let Some(plan) = node.geometry.plan(link.greeting().region_bytes) else { return Ok((held, damaged)) };
-    let is_named = witness::holds(link, &plan, unheard.site, first).await?;
-    if !is_named {
-        let level = link.read(plan.level_word(), 8, Flush::No).word().await?;
-        if first.index >= node.geometry.buckets_at(layout::level_in(level)) {
-            // Without its level, nothing says which bytes are slots.
-            let slot = Slot::from_bytes(&[0; SLOT_BYTES]);
-            let unknown = Surplus { bucket: first, slot, was_committed: false };
-            return Ok((held, Vec::from_iter(layout::is_level_lost(level).then_some(unknown))));
-        }
+    let word = |address| link.read(address, 8, Flush::No).word();
+    let (owner, level) =
+        futures::try_join!(word(plan.array_word(unheard.site.array)), word(plan.level_word()))?;
+    // A slot's checks name its bucket. So it counts behind words that are damaged or wiped, but not in another's array.
+    let is_anothers = layout::array_owner(owner)
+        .is_some_and(|it| it != unheard.site.owner(first.partition) && owner == layout::array_word(Some(it)));
+    let level = match layout::level_in(level) {
+        0 => node.map().member(unheard.site.box_id).map_or(0, |member| member.level),
+        level => level,
+    };
+    if first.index >= node.geometry.buckets_at(level) || (level > 0 && !plan.allows(level)) {
+        return Ok((held, damaged));
     }
     let bytes = link
         .read(plan.slot(unheard.site.array, first.index), count as usize * SLOT_BYTES, Flush::Yes)
@@ -212,10 +215,11 @@ async fn held_in(
     for (index, slot) in (first.index..).zip(bytes.chunks(SLOT_BYTES).map(Slot::from_bytes)) {
         let bucket = Bucket { index, ..first };
         let rank = witness::rank_in(link, &plan, bucket, slot).await?;
-        let earlier =
-            rank.filter(|rank| *rank > Rank::default() && rank.view.generation < unheard.generation);
-        // The array's word may be damaged, or the array another replica's. So its states prove no loss.
-        if rank.is_none() || (earlier.is_some() && !is_named) {
+        let trace =
+            || slot.remains(&node.geometry, bucket).shown_rank().filter(|_| !Head::is_folded(slot.head));
+        let is_earlier = |rank: &Rank| *rank > Rank::default() && rank.view.generation < unheard.generation;
+        let earlier = rank.or_else(trace).filter(is_earlier);
+        if rank.or(earlier).is_none() || (earlier.is_some() && is_anothers) {
             damaged.push(Surplus { bucket, slot, was_committed: false });
         } else {
             held.extend(earlier.map(|rank| (bucket, slot, rank)));

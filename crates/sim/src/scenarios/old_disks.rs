@@ -883,6 +883,67 @@ fn check_lists_a_kept_bucket_whose_slot_is_damaged() {
     });
 }
 
+/// The third box comes back with one word changed for each address that `harm` names.
+fn is_kept_with_damage(harm: impl Fn(&Pool, &ModelBox) -> Vec<(u64, u64)> + Clone + 'static) {
+    play_on(believing, async move |pool, caller| {
+        let scene = miss_a_write(pool, &caller, 0).await?;
+        believe_wrongly(pool, &scene, true).await?;
+        pool.auditor.damaged.borrow_mut().push(scene.third.address.clone());
+        harm(pool, &scene.third).into_iter().for_each(|(address, word)| scene.third.damage(address, word));
+        is_kept(pool, &scene.third).await
+    });
+}
+
+#[test]
+fn the_third_box_is_kept_though_its_owner_word_is_damaged() {
+    for word in [0, !0] {
+        is_kept_with_damage(move |pool, _| {
+            (0..pool.plan.geometry.arrays).map(|it| (pool.plan.array_word(layout::Array(it)), word)).collect()
+        });
+    }
+}
+
+/// On some seeds the key lies in the bucket that the doubling has added.
+#[test]
+fn the_third_box_is_kept_though_its_level_word_is_damaged() {
+    for word in [0, !0] {
+        let adjust = |recipe: &mut Recipe| {
+            believing(recipe);
+            recipe.mender.levels_max = 1;
+        };
+        play_on(adjust, async move |pool, caller| {
+            for key in 0..KEYS {
+                done(put(pool, &caller, key).await)?;
+            }
+            super::growth::has_doubled(pool).await?;
+            let scene = miss_a_write(pool, &caller, 0).await?;
+            believe_wrongly(pool, &scene, true).await?;
+            pool.auditor.damaged.borrow_mut().push(scene.third.address.clone());
+            scene.third.damage(pool.plan.level_word(), word);
+            is_kept(pool, &scene.third).await
+        });
+    }
+}
+
+#[test]
+fn the_third_box_is_kept_though_its_head_is_damaged() {
+    for flips in [1 << 20, 0xff << 20] {
+        is_kept_with_damage(move |pool, third| {
+            let slot = slot_on(pool, third, Bucket::default());
+            vec![(slot, third.word(slot) ^ flips)]
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "status says nothing")]
+fn the_third_box_is_kept_though_its_slot_is_wiped() {
+    is_kept_with_damage(|pool, third| {
+        let slot = slot_on(pool, third, Bucket::default());
+        (slot..).step_by(8).take(layout::SLOT_BYTES / 8).map(|address| (address, 0)).collect()
+    });
+}
+
 #[test]
 fn check_lists_a_kept_replica_whose_owner_word_is_damaged() {
     for word in [0, !0] {
