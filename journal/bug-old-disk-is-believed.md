@@ -60,6 +60,8 @@ The leader looks at the pleas in each round anyway. Test: `an_operator_ends_the_
 | The third box was the primary, and had no commit note. | The answer waits for the note, also after a doubt. A writer sets it by a CAS, and so replaces no later one. A step that answers no write still leaves it without waiting. The note of any state above the others' counts. | `…was_the_primary_and_has_no_commit_note`, `…went_down_amid_the_next_write` |
 | The bucket was unwritten, and a second box was out. | After a belief the mender **levels** the two replicas, and says so in the map. Then one of them is enough to judge by. | `…only_one_other_is_left_and_the_bucket_is_unwritten` |
 
+The test of the wait for witnesses also passes with `woken-box-not-waited-for` planted, so it does not show that the wait is needed.
+
 New notches must not hide an old disk from a late witness. So the first lease of each boot records in scratch with which notch the box has started. A note is void once the mender has dealt with an accusation.
 One flipped bit in a notch is undone by whoever reads it. At first it was not, and while another box was down that one bit shut all their keys (`a_flipped_bit_in_a_notch_keeps_no_box_out`).
 A notch that is damaged worse counts as none, so its box is accused, and catches up. That needs the other two. `notches.rs` also has the plain cases under load, in which no right disk may be blamed.
@@ -123,4 +125,5 @@ That breaks the promise that a pool heals by itself, and no cure was built. `a_p
 
 **Cause.** An election that finds no open box concludes that all have restarted. So it took the new stamps for those of a second power loss, and a box that had gone before that one is not believed.
 
-**Fix.** A box that runs under the boot that the map has let in has not gone down, and its stamp shows no power loss. It costs nothing. Test: `a_box_that_is_yet_to_be_opened_shows_no_second_power_loss`.
+**Fix.** A box that runs under the boot that the map has let in has not gone down, and its stamp shows no power loss. It costs nothing. The cause was read from the seed's trace.
+`a_box_that_is_yet_to_be_opened_shows_no_second_power_loss` also passes with `unopened-box-has-lost-power` planted, so no test shows this fix yet.
