@@ -65,5 +65,13 @@ The bucket is right either way. But each author must learn whether it was the on
 - *To call such a write unknown unless its own CAS has won on the follower* would be safe, but any get that finishes a delete would then make it unknown, with no fault.
 - **Left to try:** a delete writes a record with its author, and folds it by a second swap once that is committed. It would need room, which a delete of a bucket's last key does not today.
 
+**A writer whose vouchers are gone ends unknown,** though no box has failed (`a_writer_that_is_overtaken_gets_its_answer…`; the figures are under *Cost*). To acknowledge without proof is way 1 above, which loses a write.
+With a table of any fixed size, a stall can be long enough. A larger roll would make it rarer, and has not been tried.
+
+**So may one whose first follower fails** (`a_writer_that_is_overtaken_needs_no_proof…`). The second follower skips a state whose author stalls between its two copies, so its only vouchers are on the first.
+In the simulator, with six servers on one key that wait up to 5 ms for a core, that followed 10 of 1,200 failures of a box. Twice as many left a write unknown because its swap on the primary got no answer, while others went past its rank.
+- **Built, and not yet kept:** whoever builds on a state also leaves its vouchers on a follower that was not heard with it, and reads the record for that. The test then passes, and the 10 become none.
+  But `no_update_that_reads_the_time_fails_at_that_rate_either` then had refusals on one seed. That was not traced.
+
 Two smaller things. A segment whose word goes back to a lease that has given it up is free again only when that lease ends. And the word after a folded head equals that head, so a CAS of it that
 lands exactly 8 bytes early would pass for the swap. The simulator misdirects writes by whole slots.

@@ -66,12 +66,21 @@ impl Race {
 
     /// A server's next swap on the primary puts it to sleep.
     async fn sleeps_after_proposing(&self, caller: &Caller, for_ms: usize) -> Result<(), String> {
-        let (sleeper, primary) = (caller.process.clone(), self.boxes[0].clone());
+        let sleeper = caller.process.clone();
+        self.at_swap(caller, 0, move |pool| sleeper.pause_until(pool.world.now() + ms(for_ms))).await
+    }
+
+    /// Does `act` when a server next swaps a head on one of the boxes.
+    async fn at_swap(
+        &self,
+        caller: &Caller,
+        index: usize,
+        act: impl Fn(&Pool) + 'static,
+    ) -> Result<(), String> {
+        let (sender, target) = (caller.process.clone(), self.boxes[index].clone());
         upon(&self.pool, move |pool, access, place| {
-            let is_on_primary = Rc::ptr_eq(access.sender, &sleeper) && Rc::ptr_eq(access.target, &primary);
-            (is_on_primary && swaps_head(access, place))
-                .then(|| sleeper.pause_until(pool.world.now() + ms(for_ms)))
-                .is_some()
+            let is_there = Rc::ptr_eq(access.sender, &sender) && Rc::ptr_eq(access.target, &target);
+            (is_there && swaps_head(access, place)).then(|| act(pool)).is_some()
         })
         .await
     }
@@ -405,5 +414,52 @@ fn a_follower_that_forgets_the_end_of_a_view_gets_no_write_acknowledged() {
         };
         futures::join!(overtake, race.add(&race.sleeper, 20)).0?;
         race.reads_and_counts_on(&reader).await
+    });
+}
+
+/// No box forgets. The sleeper has reached only the first follower, so the second skips its state. The first is lost
+/// before the rival's copy, or after it. README.md, Known issues.
+#[test]
+#[should_panic(expected = "a call ended as Unknown")]
+fn a_writer_that_is_overtaken_needs_no_proof_from_a_box_that_is_lost() {
+    for (is_blind, lost_at) in [(false, 2), (true, 2), (false, 0), (true, 0)] {
+        Race::play(async move |race| {
+            let (pool, sleeper, first) = (&race.pool, race.sleeper.process.clone(), race.boxes[1].process());
+            let write =
+                async |caller| if is_blind { put(pool, caller, 0).await } else { race.add(caller, 1).await };
+            done(write(&race.rival).await).and(done(write(&race.sleeper).await))?;
+            pool.world.sleep(ms(20)).await;
+            let overtake = async {
+                race.at_swap(&race.sleeper, 1, move |pool| sleeper.pause_until(pool.world.now() + ms(200)))
+                    .await?;
+                let hang = race.at_swap(&race.rival, lost_at, move |pool| {
+                    first.pause_until(pool.world.now() + ms(60_000))
+                });
+                let (hung, written) = futures::join!(hang, write(&race.rival));
+                race.boxes[1].lose_power(&pool.world);
+                hung.and(done(written))
+            };
+            let (overtaken, slept) = futures::join!(overtake, write(&race.sleeper));
+            overtaken.and(done(slept))?;
+            race.reads_and_counts_on(&race.rival).await
+        });
+    }
+}
+
+/// README.md, Known issues. No box forgets or fails.
+#[test]
+#[should_panic(expected = "a call ended as Unknown")]
+fn a_writer_that_is_overtaken_gets_its_answer_however_much_is_written_meanwhile() {
+    Race::play(async |race| {
+        race.others::<0>().await?;
+        let overtake = async {
+            race.sleeps_after_proposing(&race.sleeper, 200).await?;
+            done(race.add(&race.rival, 10).await)?;
+            overwrite_rolls(&race);
+            Ok::<_, String>(())
+        };
+        let (overtaken, slept) = futures::join!(overtake, race.add(&race.sleeper, 1));
+        assert_eq!(overtaken, Ok(()));
+        done(slept)
     });
 }
