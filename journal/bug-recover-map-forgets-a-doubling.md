@@ -87,6 +87,8 @@ their third boxes too. A move that was under way when the maps were lost is a st
 An array that was freed keeps its deed, so it is a stray too, unless a later deed for its position has been followed.
 
 **What failed.** A box without its level was first only doubted. It then counted as searched and too narrow, which kept out the box that had the child.
+The search behind a level word of zero first took one replica and one slot at a time. A mender that cannot be elected tries again within 100 ms, and so ended the command's sessions in each of its attempts:
+`status_names_damaged_labels_and_the_command_that_makes_a_new_map` failed 11 times in 12. It now skips blank slots, and reads several replicas at once. For a large index the menders must still be stopped, as the error says.
 
 **Not taken.** Writing the deed before any box shows the map closes one case of the seven. A stray cannot simply take its position, for it may be half filled. So a write that only a stray and a box which never
 returns have is given up by `trust-disk`.

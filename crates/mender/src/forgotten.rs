@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use fabric::{Broken, Flush, Host, Link, Ticket};
 use futures::future::try_join3;
+use futures::{StreamExt, TryStreamExt, stream};
 use layout::{Array, BoxId, Bucket, Head, Header, Map, Parsed, Partition, PartitionId, PieceList, Plan};
 use layout::{SLOT_BYTES, Slot};
 use meta::sweep;
@@ -25,6 +26,7 @@ use crate::setback::Setback;
 /// `recover-map` skips this many of a partition's generations. A larger leap would make each rank take more room.
 pub const GENERATIONS_LEAP: u64 = 1 << 12;
 pub const SLOTS_PER_READ: u32 = 8192;
+const REPLICAS_IN_FLIGHT_MAX: usize = 16;
 
 /// What one box has shown.
 pub struct Traces {
@@ -143,7 +145,9 @@ pub async fn search(
         for run in map.geometry.runs(map.geometry.added_at(1), SLOTS_PER_READ) {
             let read = link.read(plan.slot(array, run.start), run.len() * SLOT_BYTES, Flush::Yes);
             let slots = within(host, patience, read).await?;
-            for (index, slot) in run.zip(slots.chunks(SLOT_BYTES)) {
+            for (index, slot) in
+                run.zip(slots.chunks(SLOT_BYTES)).filter(|(_, slot)| *slot != [0; SLOT_BYTES])
+            {
                 let rank = rank_in(link, plan, Bucket { partition, index }, Slot::from_bytes(slot));
                 if let Shown::Sound(rank) = within(host, patience, rank).await?
                     && rank.view.generation >= map.partition(partition).forgotten_from
@@ -159,13 +163,18 @@ pub async fn search(
     let (box_level, table, word) = within(host, patience, reads).await?;
     traces.box_level = box_level;
     traces.has_lost_level = layout::is_level_lost(word);
+    if box_level == 0 && plan.allows(1) && !traces.has_lost_level {
+        // Several at once, for a mender that runs soon takes the box back from `recover-map`.
+        let owned =
+            in_doubt.iter().filter(|(id, _, site)| table[site.array.0 as usize] == Some(site.owner(*id)));
+        let searches = stream::iter(owned).map(|&(id, _, site)| has_hidden_children(id, site.array));
+        traces.has_lost_level =
+            searches.buffer_unordered(REPLICAS_IN_FLIGHT_MAX).try_any(async |it| it).await?;
+    }
     for (id, replica, site) in in_doubt {
         if table[site.array.0 as usize] != Some(site.owner(id)) {
             traces.is_illegible = true;
             continue;
-        }
-        if box_level == 0 && plan.allows(1) && !traces.has_lost_level {
-            traces.has_lost_level = has_hidden_children(id, site.array).await?;
         }
         // From the top, for a replica may have missed one doubling and taken part in the next.
         let (known, mut level) = (map.partition(id).growth.level(), traces.box_level);
