@@ -2,7 +2,7 @@
 //!
 //! If one of the two goes back to an image while the other is out, only a witness can tell. So a node that has seen such
 //! a state raises the [`Notch`] on both, and notes each new count on other boxes. A write waits for the notch, and a read
-//! is [remembered](crate::evidence) until the next one. Nothing waits for the notes.
+//! is remembered until the next one. Nothing waits for the notes.
 
 use std::rc::Rc;
 
