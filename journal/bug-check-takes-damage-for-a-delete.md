@@ -29,3 +29,7 @@ Tests: `the_third_box_is_kept_though_its_owner_word_is_damaged`, `…_its_level_
 
 **Open.** A slot that shows no rank at all is the same whether the box had a lost write or not. To keep the box would report a loss, and leave all its keys on two copies,
 for any bad sector on a box that was out during a restart. That was not built. Test: `the_third_box_is_kept_though_its_slot_is_wiped`.
+
+A damaged head that looks folded shows no rank either, because noise passes for one too often. That hides a lost delete which emptied its bucket behind any flipped bit, and any lost write behind a flip of the top bit.
+No other single flip of a record's head hides it. Tests: `…_though_a_bit_has_flipped_in_an_emptied_bucket`, `…_though_the_top_bit_of_its_head_has_flipped`.
+Not yet tried: to judge by the head with its bit flipped back, as `Slot::readable_head` gives it. For a record's head the summary would confirm that. For a folded one, noise would now and then keep a box needlessly.

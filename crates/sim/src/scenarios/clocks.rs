@@ -132,14 +132,16 @@ fn a_hold_that_is_made_just_after_all_clocks_stood_still_lasts() {
 
 #[test]
 fn a_key_that_expired_while_all_clocks_stood_still_is_not_served() {
-    for kind in 0..3 {
+    for (kind, is_at_once) in (0..3).flat_map(|kind| [(kind, true), (kind, false)]) {
         play_on_seeds(12, without_sweeps, async move |pool, _| {
             let node = start(pool, Role::Server, 7, 0);
             let sleeper = connected(pool, &node).await?;
             kill_all(pool, Role::Mender);
             assert_eq!(take(&sleeper, "seat").await, Ok(true));
             // The node itself looks at the others' clocks with every second beat, and so may as it wakes.
-            pool.world.sleep(pool.world.dice.up_to(ms(30))).await;
+            if !is_at_once {
+                pool.world.sleep(pool.world.dice.up_to(ms(30))).await;
+            }
             pause_machine(pool, &[node], false).await;
             let is_served = match kind {
                 0 => sleeper.get("seat").await.map(|item| item.is_some()),

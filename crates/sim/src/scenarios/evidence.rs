@@ -357,19 +357,24 @@ fn a_move_does_not_end_on_a_box_that_has_died_after_its_last_range() {
 
 #[test]
 fn a_replica_without_room_to_catch_up_moves_to_another_box() {
+    [false, true].into_iter().for_each(come_back_full);
+}
+
+/// The mender would make room by a sweep. If the box `stays_full`, none is ever left.
+fn come_back_full(stays_full: bool) {
     let adjust = |recipe: &mut Recipe| {
         one_partition(recipe);
         recipe.boxes = 4;
     };
-    play_on(adjust, async |pool, caller| {
+    play_on(adjust, async move |pool, caller| {
         let full = box_of(pool, Bucket::default(), Replica::A);
         kill_all(pool, Role::Meta);
         full.lose_power(&pool.world);
         put_all(pool, &caller).await?;
-        // The mender would make room by a sweep, so none is ever left.
+        pool.anatomy(&full).use_up_free_space();
         let model = full.clone();
         drop(upon(pool, move |pool, access, _| {
-            if Rc::ptr_eq(access.target, &model) {
+            if stays_full && Rc::ptr_eq(access.target, &model) {
                 pool.anatomy(&model).use_up_free_space();
             }
             false

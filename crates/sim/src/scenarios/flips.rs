@@ -138,7 +138,7 @@ fn a_large_bucket_is_restored_within_one_step() {
 /// A flip that was only read through would stay until a second one made the list useless.
 #[test]
 fn a_flipped_bit_in_a_list_of_pieces_is_mended() {
-    for on_every_box in [false, true] {
+    for (on_every_box, is_swept) in [(false, false), (true, false), (false, true), (true, true)] {
         play_on(
             |recipe| make_roomy(recipe, 3, 1),
             async move |pool, caller| {
@@ -161,9 +161,11 @@ fn a_flipped_bit_in_a_list_of_pieces_is_mended() {
                     model.damage(address, model.word(address) ^ 1 << world.dice.below(64));
                 }
                 // Only segments that are closed are swept.
-                boxes.iter().for_each(|model| pool.anatomy(model).use_up_free_space());
+                if is_swept {
+                    boxes.iter().for_each(|model| pool.anatomy(model).use_up_free_space());
+                }
                 pool.start(Role::Meta);
-                world.sleep(ms(1500)).await;
+                world.sleep(ms(if is_swept { 1500 } else { 500 })).await;
                 is_not_freed(pool, &boxes[0], &kept)?;
                 pool.start(Role::Mender);
                 let is_sound =

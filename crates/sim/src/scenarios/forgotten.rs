@@ -233,9 +233,14 @@ fn recovers_one_split_with(wait_for_third: Option<std::time::Duration>, harm: Ha
         }
         pool.world.sleep(ms(1000)).await;
         holders[1].boot(&pool.world);
+        // After a power loss, a mender that believes no stamp needs all three replicas. A box without its level stays out.
+        let refusal = match harm {
+            Harm::None => None,
+            Harm::ToChild => Some(client::Error::Corrupt.to_string()),
+            Harm::ToLevelWord(_) => Some(client::Error::Unavailable.to_string()),
+        };
         let found = match value_of(pool, &caller, key).await {
-            // A mender that believes no stamp refuses a bucket that is damaged after a power loss.
-            Err(_) if harm != Harm::None && wait_for_third.is_none() => return Ok(()),
+            Err(error) if wait_for_third.is_none() && refusal.as_ref() == Some(&error) => return Ok(()),
             found => found?,
         };
         require(found == written, "a key is lost, though a box that has its child is back")

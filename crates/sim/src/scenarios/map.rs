@@ -111,18 +111,22 @@ fn hasty_recovery(recipe: &mut Recipe) {
 /// The catalog comes back old, and only the mender remembers the stamp that exposes a disk.
 #[test]
 fn a_mender_forgets_no_stamp_to_an_older_catalog() {
-    play_on_seeds(16, hasty_recovery, async |pool, caller| {
+    [false, true].into_iter().for_each(meet_an_older_catalog);
+}
+
+fn meet_an_older_catalog(writer_dies: bool) {
+    play_on_seeds(16, hasty_recovery, async move |pool, caller| {
         let (world, [old, away, lagging]) = (&pool.world, &pool.network.boxes[..]) else { unreachable!() };
-        let (writer, writes) = another_server(pool).await?;
+        let writer = if writer_dies { Some(another_server(pool).await?) } else { None };
         lagging.lose_power(world);
         world.sleep(ms(100)).await;
         let image = old.medium.borrow().image();
         for key in 0..KEYS {
-            done(put(pool, &writes, key).await)?;
+            done(put(pool, writer.as_ref().map_or(&caller, |it| &it.1), key).await)?;
         }
         world.sleep(ms(100)).await;
         // It would miss its writes on the old disk, and expose that.
-        pool.kill(&writer);
+        writer.iter().for_each(|(node, _)| pool.kill(node));
         [old, away].iter().for_each(|model| model.lose_power(world));
         world.sleep(ms(300)).await;
         pool.catalog.keep_memos(1);

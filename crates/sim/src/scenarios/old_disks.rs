@@ -944,6 +944,41 @@ fn the_third_box_is_kept_though_its_slot_is_wiped() {
     });
 }
 
+/// The head then looks folded.
+#[test]
+#[should_panic(expected = "status says nothing")]
+fn the_third_box_is_kept_though_the_top_bit_of_its_head_has_flipped() {
+    is_kept_with_damage(|pool, third| {
+        let slot = slot_on(pool, third, Bucket::default());
+        vec![(slot, third.word(slot) ^ 1 << 63)]
+    });
+}
+
+fn is_kept_for_a_delete(flips: u64) {
+    play_on_seeds(1, believing, async move |pool, caller| {
+        let scene = miss_a_write(pool, &caller, 0).await?;
+        caller.server.delete(&pool.workload.name(0)).await.map_err(|error| error.to_string())?;
+        pool.world.sleep(ms(10)).await;
+        believe_wrongly(pool, &scene, true).await?;
+        pool.auditor.damaged.borrow_mut().push(scene.third.address.clone());
+        let slot = slot_on(pool, &scene.third, Bucket::default());
+        require(layout::Head::is_folded(scene.third.word(slot)), "the bucket is not empty")?;
+        scene.third.damage(slot, scene.third.word(slot) ^ flips);
+        is_kept(pool, &scene.third).await
+    });
+}
+
+#[test]
+fn the_third_box_is_kept_for_a_delete_that_has_emptied_its_bucket() {
+    is_kept_for_a_delete(0);
+}
+
+#[test]
+#[should_panic(expected = "status says nothing")]
+fn the_third_box_is_kept_though_a_bit_has_flipped_in_an_emptied_bucket() {
+    is_kept_for_a_delete(1 << 20);
+}
+
 #[test]
 fn check_lists_a_kept_replica_whose_owner_word_is_damaged() {
     for word in [0, !0] {
