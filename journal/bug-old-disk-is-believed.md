@@ -60,11 +60,12 @@ The leader looks at the pleas in each round anyway. Test: `an_operator_ends_the_
 | The third box was the primary, and had no commit note. | The answer waits for the note, also after a doubt. A writer sets it by a CAS, and so replaces no later one. A step that answers no write still leaves it without waiting. The note of any state above the others' counts. | `…was_the_primary_and_has_no_commit_note`, `…went_down_amid_the_next_write` |
 | The bucket was unwritten, and a second box was out. | After a belief the mender **levels** the two replicas, and says so in the map. Then one of them is enough to judge by. | `…only_one_other_is_left_and_the_bucket_is_unwritten` |
 
-The test of the wait for witnesses also passes with `woken-box-not-waited-for` planted, so it does not show that the wait is needed.
+The test of the wait for witnesses at first passed with `woken-box-not-waited-for` planted, for the writer's note exposed the image. It now keeps the writer from the box that would take that note, and fails without the wait.
 
 New notches must not hide an old disk from a late witness. So the first lease of each boot records in scratch with which notch the box has started. A note is void once the mender has dealt with an accusation.
 One flipped bit in a notch is undone by whoever reads it. At first it was not, and while another box was down that one bit shut all their keys (`a_flipped_bit_in_a_notch_keeps_no_box_out`).
-A notch that is damaged worse counts as none, so its box is accused, and catches up. That needs the other two. `notches.rs` also has the plain cases under load, in which no right disk may be blamed.
+A notch that is damaged worse counts as none, so its box is accused, and catches up. That needs the other two, so its keys are refused while one of them is down. Only one undamaged replica is in reach then, and the promise is of two.
+`notches.rs` also has the plain cases under load, in which no right disk may be blamed.
 
 A node used to compare a new lease only with boxes that were prompt. If the one with the note was late just then, it was never asked, though the next get was answered by those two, with the old value.
 Now a node takes no further lease while all that it has are late, for the new box would make no quorum anyway. Test: `a_box_that_wakes_on_an_old_image_is_exposed_by_a_partner_that_was_late`.
@@ -80,9 +81,11 @@ The corner is wider than the time between two stamps. In these runs nobody in re
 - No mender ran, and every box in reach has restarted with the same last stamp. That is what a power loss leaves.
 - The mender's pause was under a second, or the write came before a server had looked at the stamps again, or the boxes that it told went before the mender had asked.
 
-A witness that stays silent for longer than the wait counts as out. For a box that wakes with its memory that wait is half a second. A box with a note counts as out if it is late while another is prompt, or stalls amid the comparison.
+A witness that stays silent for longer than the wait counts as out. For a box that wakes with its memory that wait is half a second.
 
 These lie outside the proof, and each has a test that is expected to fail.
+- A box wakes on an image with its memory. The one with the note is late as a server connects, while another is prompt, or it stalls amid the comparison. The two are not compared later, and answer that server's get with the old value.
+  A pair of leases would have to make no quorum until they have been compared. That was not built. Tests: `…by_a_late_partner_beside_a_prompt_box`, `…by_a_partner_that_stalls_amid_the_comparison`.
 - A server reads a write, loses the box before its next notch, which is up to 100 ms, and dies before the box is back. The writer has died too before it told another box. To close that, each get would have to wait for a notch while a box is out:
   a flushed CAS on one word of each box, for 85% of the calls. That was not built. A put that is absorbed counts as a read here.
 - Neither a get nor an absorbed put leaves a commit note. If the writer has left none either, and the third box was the primary, its state looks like one that was never committed. So the loss is not reported.
@@ -126,4 +129,5 @@ That breaks the promise that a pool heals by itself, and no cure was built. `a_p
 **Cause.** An election that finds no open box concludes that all have restarted. So it took the new stamps for those of a second power loss, and a box that had gone before that one is not believed.
 
 **Fix.** A box that runs under the boot that the map has let in has not gone down, and its stamp shows no power loss. It costs nothing. The cause was read from the seed's trace.
-`a_box_that_is_yet_to_be_opened_shows_no_second_power_loss` also passes with `unopened-box-has-lost-power` planted, so no test shows this fix yet.
+Test: `a_box_that_is_yet_to_be_opened_shows_no_second_power_loss`. At first it passed with `unopened-box-has-lost-power` planted. It cut a box's power from within one of that box's verbs,
+which leaves the simulator serving that connection, so the mender went on and opened both. And it looked at the map before the boxes had been judged.

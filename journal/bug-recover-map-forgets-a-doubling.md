@@ -92,3 +92,13 @@ The search behind a level word of zero first took one replica and one slot at a 
 
 **Not taken.** Writing the deed before any box shows the map closes one case of the seven. A stray cannot simply take its position, for it may be half filled. So a write that only a stray and a box which never
 returns have is given up by `trust-disk`.
+
+## What is left
+
+Each of these has a test that is expected to fail. In both, the only other box that has the write is down while the map is recovered. No cure was built.
+
+- An heir's owner word and its deed are both wiped, on a box that has other arrays. Its array passes for free, and the replica that it had replaced serves an older value.
+  The slots of each free array would have to be read. Test: `…_an_owner_word_and_a_deed_that_are_both_wiped`.
+- Behind a wiped level word only level 1 is searched, so children at level 2 are missed, and their keys are lost. It takes two searched replicas that both show nothing of the first doubling.
+  If the other shows it, the command refuses and names the box that seems too narrow (`a_second_doubling_is_found_behind_a_wiped_level_word`).
+  Each level that the box has room for would have to be read. Test: `…_though_the_first_has_left_no_trace`.

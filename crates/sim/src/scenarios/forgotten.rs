@@ -272,6 +272,63 @@ fn a_forgotten_doubling_is_found_though_a_level_word_is_wiped() {
     recovers_a_map_from_before_one_split(Harm::ToLevelWord(0), false);
 }
 
+/// One replica misses the first split of the second doubling, and another is down when the map is recovered. The level word
+/// of the third is wiped. Of the two that are searched, those in `lack_first_child` show nothing of the first doubling.
+fn recovers_a_map_from_before_two_doublings(lack_first_child: &'static [usize]) {
+    play_on(with_two_idle_boxes, async move |pool, caller| {
+        let geometry = pool.plan.geometry;
+        let moves_last = |&key: &Key| geometry.index_at(2, geometry.tag_hash(&pool.workload.name(key))) == 2;
+        let key = (0..64).find(moves_last).ok_or("no key moves")?;
+        done(put(pool, &caller, key).await)?;
+        let (holders, idle) = stop_idle_boxes(pool, &caller);
+        start_dogged_mender(pool, |config| (config.levels_max, config.occupied_share_max) = (2, 0.1));
+        let is_splitting = |map: Map| map.partitions[0].growth.level() == 2;
+        let watched = holders.clone();
+        mender_dies_once(pool, move |pool, _| {
+            watched.iter().all(|it| pool.map_on(it).is_some_and(is_splitting))
+        })
+        .await?;
+        stop(pool, &holders[0]);
+        pool.eventually(ms(5000), async || done(put(pool, &caller, key).await)).await?;
+        let written = value_of(pool, &caller, key).await?;
+        stop(pool, &holders[1]);
+        if lack_first_child.contains(&0) {
+            // As if it had missed that split too.
+            holders[0]
+                .overwrite(slot_on(pool, &holders[0], CHILD), &Slot::initial(&geometry, CHILD).to_bytes());
+        }
+        if lack_first_child.contains(&2) {
+            wipe_slot(pool, &holders[2], CHILD);
+        }
+        holders[2].damage(pool.plan.level_word(), 0);
+        [&holders[0], &holders[2]].into_iter().for_each(|model| restart_without_label(pool, model));
+        if let Err(refusal) = recover_map(pool, &idle).await {
+            require(refusal.starts_with(&holders[2].address) && refusal.contains("stop it"), &refusal)?;
+            stop(pool, &holders[2]);
+            recover_map(pool, &[]).await?;
+        }
+        start_dogged_mender(pool, |config| config.wait_for_third = Some(ms(10)));
+        pool.world.sleep(ms(1000)).await;
+        holders[1].boot(&pool.world);
+        let found = value_of(pool, &caller, key).await?;
+        require(found == written, "a key is lost, though a box that has its child is back")
+    });
+}
+
+#[test]
+fn a_second_doubling_is_found_behind_a_wiped_level_word() {
+    for lack_first_child in [&[][..], &[0], &[2]] {
+        recovers_a_map_from_before_two_doublings(lack_first_child);
+    }
+}
+
+/// Behind a level word of zero, only the first level is searched.
+#[test]
+#[should_panic(expected = "a key is lost")]
+fn a_second_doubling_is_found_behind_a_wiped_level_word_though_the_first_has_left_no_trace() {
+    recovers_a_map_from_before_two_doublings(&[0, 2]);
+}
+
 /// A state of a child gets to one replica only, and the map is recovered while all three are off. Returns the idle boxes, the two
 /// that lack the child, and the one that has it.
 async fn forget_a_child(
@@ -548,6 +605,8 @@ enum DeedIs {
     Wiped,
     /// Its array's word is zero, and the box has another array.
     Ownerless,
+    /// So is the deed.
+    Blank,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -558,9 +617,10 @@ enum Second {
 
 /// One replica moves, and takes a write together with a second. That one is down when the map is recovered.
 fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
+    let is_ownerless = matches!(deed, DeedIs::Ownerless | DeedIs::Blank);
     let adjust = |recipe: &mut Recipe| {
         with_five_idle_boxes(recipe);
-        recipe.geometry.arrays += u32::from(deed == DeedIs::Ownerless);
+        recipe.geometry.arrays += u32::from(is_ownerless);
     };
     play_on(adjust, async move |pool, caller| {
         done(put(pool, &caller, 0).await)?;
@@ -596,11 +656,14 @@ fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
             let address = pool.plan.deed_word(site.array);
             heir.damage(address, heir.word(address) ^ 1);
         }
-        for (partition, _, site) in map.replicas_on(box_id).filter(|_| deed == DeedIs::Ownerless) {
+        for (partition, _, site) in map.replicas_on(box_id).filter(|_| is_ownerless) {
             let other = layout::Array((site.array.0 + 1) % pool.plan.geometry.arrays);
             let unmoved = layout::Owner { partition, birth: 0 };
             heir.damage(pool.plan.array_word(other), layout::array_word(Some(unmoved)));
             heir.damage(pool.plan.array_word(site.array), 0);
+            if deed == DeedIs::Blank {
+                heir.damage(pool.plan.deed_word(site.array), 0);
+            }
         }
         if deed == DeedIs::Wiped {
             let end = pool.plan.deed_word(layout::Array(pool.plan.geometry.arrays));
@@ -613,6 +676,7 @@ fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
         if deed != DeedIs::Sound {
             pool.world.sleep(ms(2000)).await;
             let found = caller.server.get(&pool.workload.name(0)).await.map(|it| it.map(|it| it.value));
+            require(!found.as_ref().is_ok_and(|it| *it != written), "a get answers without the last write")?;
             require(found.is_err(), "a write is lost, though the box that its replica moved to is up")?;
             if second == Second::StaysDown {
                 return serves_on_the_operators_word(pool, &caller, &holders[..2]).await;
@@ -647,6 +711,13 @@ fn a_recovered_map_loses_no_write_to_a_table_of_arrays_that_is_wiped() {
 #[test]
 fn a_recovered_map_loses_no_write_to_one_word_of_a_table_of_arrays_that_is_wiped() {
     recovers_a_map_from_before_one_move(DeedIs::Ownerless, Second::ComesBack);
+}
+
+/// The array then passes for a free one.
+#[test]
+#[should_panic(expected = "a get answers without the last write")]
+fn a_recovered_map_loses_no_write_to_an_owner_word_and_a_deed_that_are_both_wiped() {
+    recovers_a_map_from_before_one_move(DeedIs::Blank, Second::ComesBack);
 }
 
 #[test]

@@ -313,11 +313,16 @@ fn a_box_that_is_yet_to_be_opened_shows_no_second_power_loss() {
             let goes_again = upon(pool, move |pool, access, _| {
                 let is_stamp = writes_stamps(access) && Rc::ptr_eq(access.target, &last);
                 stamps.update(|count| count + u32::from(is_stamp));
-                (is_stamp && stamps.get() == nth).then(|| last.lose_power(&pool.world)).is_some()
+                // To cut its power here would leave it the connection that is being served.
+                let hangs = || last.process().pause_until(pool.world.now() + ms(60_000));
+                (is_stamp && stamps.get() == nth).then(hangs).is_some()
             });
             goes_again.await?;
+            boxes[2].lose_power(world);
             world.sleep(ms(300)).await;
             [&boxes[0], &boxes[2]].iter().for_each(|model| model.boot(world));
+            // Until both have been judged, the map may call them active.
+            world.sleep(ms(4000)).await;
             all_active(pool).await?;
             let doubt = |map: &Map| map.member(map.find(&boxes[0].address)?)?.doubt;
             let was_doubted = pool.auditor.shown.borrow().values().any(|map| doubt(map).is_some());
@@ -465,6 +470,12 @@ fn a_box_that_wakes_on_an_old_image_serves_nobody_before_its_witnesses_have_spok
     play_on(believing, async |pool, caller| {
         kill_all(pool, Role::Mender);
         let scene = miss_a_write(pool, &caller, 0).await?;
+        // Or it would leave a note there, which exposes the image without any wait.
+        pool.network.cut(
+            Some(caller.process.clone()),
+            Some(scene.lagging.process()),
+            pool.world.now() + ms(6000),
+        );
         scene.third.lose_power(&pool.world);
         pool.world.sleep(ms(2000)).await;
         let reader = new_server(pool).await?;
@@ -498,6 +509,61 @@ fn a_box_that_wakes_on_an_old_image_is_exposed_by_a_partner_that_was_late() {
         get(pool, &reader, 0).await;
         pool.start(Role::Mender);
         read_and_recover(pool, &scene).await
+    });
+}
+
+/// The same beside a fourth box, which is prompt, and which the writer could not tell.
+#[test]
+#[should_panic(expected = "StaleRead")]
+fn a_box_that_wakes_on_an_old_image_is_exposed_by_a_late_partner_beside_a_prompt_box() {
+    let adjust = |recipe: &mut Recipe| {
+        believing(recipe);
+        (recipe.boxes, recipe.client.timing.hang_up_after) = (4, ms(3000));
+    };
+    play_on(adjust, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        let fourth = pool.network.boxes[idle_box(&caller.server.node().map())?].process();
+        pool.network.cut(Some(caller.process.clone()), Some(fourth), pool.world.now() + ms(60_000));
+        let scene = miss_a_write(pool, &caller, 0).await?;
+        scene.third.lose_power(&pool.world);
+        pool.world.sleep(ms(4000)).await;
+        kill_all(pool, Role::Server);
+        let reader = new_server(pool).await?;
+        pool.world.sleep(ms(1000)).await;
+        scene.lagging.process().pause_until(pool.world.now() + ms(1200));
+        scene.wake_on_the_image(pool);
+        pool.world.sleep(ms(2000)).await;
+        get(pool, &reader, 0).await;
+        Ok(())
+    });
+}
+
+/// The same among three boxes. The one with the note stalls as the reader begins to compare the notches.
+#[test]
+#[should_panic(expected = "StaleRead")]
+fn a_box_that_wakes_on_an_old_image_is_exposed_by_a_partner_that_stalls_amid_the_comparison() {
+    let adjust = |recipe: &mut Recipe| {
+        believing(recipe);
+        recipe.client.timing.hang_up_after = ms(3000);
+    };
+    play_on(adjust, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        let scene = miss_a_write(pool, &caller, 0).await?;
+        scene.third.lose_power(&pool.world);
+        pool.world.sleep(ms(4000)).await;
+        kill_all(pool, Role::Server);
+        let reader = new_server(pool).await?;
+        pool.world.sleep(ms(1000)).await;
+        let (old, lagging) = (scene.old.clone(), scene.lagging.process());
+        let stalls = upon(pool, move |pool, access, place| {
+            let strikes = place == Place::Notch && Rc::ptr_eq(access.target, &old);
+            strikes.then(|| lagging.pause_until(pool.world.now() + ms(1200))).is_some()
+        });
+        scene.wake_on_the_image(pool);
+        stalls.await?;
+        pool.world.sleep(ms(2000)).await;
+        get(pool, &reader, 0).await;
+        Ok(())
     });
 }
 
