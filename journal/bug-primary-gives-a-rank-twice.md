@@ -52,6 +52,14 @@ after 10,000 copies 1 in 100,000, and after 100,000 one in four. The figures are
 **What failed.** Making both promises again at each view change, one after the other, left that crowd with refusals on 3 seeds of 6. So a second promise is made only where it is missing, and both at once.
 Withholding the answer for a mere promise on the second follower made it 7 of 24.
 
+## A put no longer mended a follower
+
+**How it showed.** One box lost the write of a record. Later puts were acknowledged, but stayed on two boxes until the mender came. A second box that lost a write meanwhile left the key `CORRUPT`.
+
+**Cause.** To leave vouchers, a copy now reads the record that it replaces, and gave up if that was damaged. It used to go by the summary, and write over it.
+
+**Fix.** It does so again. That record gets no voucher, so its author may end unknown, if it has stalled. Test: `a_put_replaces_a_record_that_a_follower_has_lost`.
+
 ## What is left
 
 **A racing server also does without a sound box** (`twins_whose_authors_each_miss_another_follower…`). No design that serves from two boxes of three avoids this. Let X reach only the primary and one follower, and Y only the primary and the other.

@@ -91,6 +91,27 @@ fn an_earlier_record_under_the_same_head_counts_as_damage() {
     });
 }
 
+/// With no mender, nothing else would give the bucket its third copy again.
+#[test]
+fn a_put_replaces_a_record_that_a_follower_has_lost() {
+    for victim in 0..2 {
+        play_on(roomy, async move |pool, caller| {
+            let (bucket, primary, followers) = lone_key(pool, &caller).await;
+            kill_all(pool, Role::Mender);
+            let model = box_of(pool, bucket, followers[victim]);
+            let head = model.word(slot_on(pool, &model, bucket));
+            let record = pool.anatomy(&model).reach(bucket, head).next().ok_or("no record")?;
+            overwrite(pool, &model, record.address, &[0; 16]);
+
+            done(put(pool, &caller, 0).await)?;
+            pool.world.sleep(ms(20)).await;
+            let rank_on = |model: &ModelBox| header_on(pool, model, bucket).map(|it| it.state.rank);
+            require(rank_on(&model) == rank_on(&box_of(pool, bucket, primary)), "the put has two copies")?;
+            done(get(pool, &caller, 0).await)
+        });
+    }
+}
+
 /// The slot of one replica goes back by a put. With `lagging`, another replica has never had that put.
 /// Replicas are counted from the primary. There is no mender, so only `meet` can notice.
 fn play_slot_that_goes_back(
