@@ -122,6 +122,9 @@ Tests: `a_pool_heals_after_a_lost_disk_though_all_boxes_seemed_to_go_at_once`, `
 A box that goes while the mender is paused is still doubted, also if its third comes back empty. Nobody saw it go, and the third's right disk may yet turn up.
 That breaks the promise that a pool heals by itself, and no cure was built. `a_pool_heals_after_a_lost_disk_beside_a_box_that_went_while_the_mender_was_paused` is expected to fail.
 
+So is `a_pool_heals_after_a_lost_disk_on_the_last_of_three_boxes_to_go`, after the check's `empty-disk` with seed 2902. The mender runs throughout, and sees two boxes go. The last comes back empty, and the first is doubted
+if it went three rounds or more before the second. By reading, the last box goes unseen because the mender has no majority by then, which `Watch::review` takes for a power loss after the first had gone. No cure has been tried.
+
 ## A power loss that had not happened
 
 **How it showed.** In one seed all boxes lost power. The mender let three in and stamped them, but one restarted again before any was opened. The fourth, which the mender had seen go, came back and was doubted.

@@ -1312,6 +1312,32 @@ fn a_pool_heals_after_a_lost_disk_beside_a_box_that_went_while_the_mender_was_pa
     });
 }
 
+/// Two boxes are killed one after the other, which leaves the mender no majority. Then the last loses its disk.
+#[test]
+#[should_panic(expected = "the pool waits for an operator")]
+fn a_pool_heals_after_a_lost_disk_on_the_last_of_three_boxes_to_go() {
+    play_on(believing, async |pool, caller| {
+        let (world, boxes) = (&pool.world, &pool.network.boxes);
+        done(put(pool, &caller, 0).await)?;
+        world.sleep(ms(1000)).await;
+        boxes[1].lose_power(world);
+        world.sleep(ms(1030)).await;
+        boxes[2].lose_power(world);
+        world.sleep(ms(1800)).await;
+        roll_back(pool, &boxes[0], empty_disk(pool));
+        boxes[0].boot(world);
+        boxes[1].boot(world);
+        world.sleep(ms(5500)).await;
+        boxes[2].boot(world);
+        world.sleep(ms(8000)).await;
+        if all_active(pool).await.is_ok() {
+            return Ok(());
+        }
+        status_names(pool, &boxes[1], "no mender was watching").await?;
+        Err("the pool waits for an operator".into())
+    });
+}
+
 /// All of the mender's connections are reset at once, and it stays cut off while a box takes a write and goes back.
 #[test]
 fn a_mender_whose_connections_were_all_reset_has_seen_no_box_go() {
