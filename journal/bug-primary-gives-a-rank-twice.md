@@ -58,7 +58,8 @@ Withholding the answer for a mere promise on the second follower made it 7 of 24
 
 **Cause.** To leave vouchers, a copy now reads the record that it replaces, and gave up if that was damaged. It used to go by the summary, and write over it.
 
-**Fix.** It does so again. That record gets no voucher, so its author may end unknown, if it has stalled. Test: `a_put_replaces_a_record_that_a_follower_has_lost`.
+**Fix.** It does so again, and reports the damage. As before, that takes a step which has all of the bucket's values; otherwise the repair is the mender's.
+That record gets no voucher, so its author may end unknown, if it has stalled. Test: `a_put_replaces_a_record_that_a_follower_has_lost`.
 
 ## What is left
 

@@ -107,6 +107,7 @@ fn a_put_replaces_a_record_that_a_follower_has_lost() {
             pool.world.sleep(ms(20)).await;
             let rank_on = |model: &ModelBox| header_on(pool, model, bucket).map(|it| it.state.rank);
             require(rank_on(&model) == rank_on(&box_of(pool, bucket, primary)), "the put has two copies")?;
+            require(caller.server.node().context.stats().damage_found > 0, "the damage is not counted")?;
             done(get(pool, &caller, 0).await)
         });
     }
