@@ -340,7 +340,14 @@ impl Anatomy<'_> {
         let live = heads.flat_map(|(bucket, head)| self.reach(bucket, head));
         let mut live: Vec<_> = live.map(span).collect();
         // A segment's word that has gone back may have offered the spare bytes of the index, which count already.
-        live.retain(|it| !(self.model.mishandles_sectors.get() && self.index_span().contains(&it.start)));
+        let was_offered = |segment| {
+            let word = self.plan.segment_word(segment);
+            self.model.mishandles_sectors.get() && self.model.was_harmed_in(word..word + 8)
+        };
+        for segment in self.plan.index_segments(self.level()).filter(|&it| was_offered(it)) {
+            let bytes = self.plan.segment_start(segment)..self.plan.segment_start(segment + 1);
+            live.retain(|it| !bytes.contains(&it.start));
+        }
         live.sort_by_key(|span| (span.start, std::cmp::Reverse(span.end)));
         live.dedup_by(|inner, outer| inner.end <= outer.end);
         live.iter().map(|span| span.end - span.start).sum::<u64>() + self.plan.level_bytes(self.level())

@@ -17,8 +17,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 
+use fabric::BootId;
 use fabric::wire::Verb;
-use layout::{Bucket, Map, Plan, Segment, Version};
+use layout::{Bucket, Map, Notch, Plan, Segment, Version};
 
 use self::boards::Boards;
 pub use self::generations::GenerationAudit;
@@ -50,8 +51,8 @@ pub struct Auditor {
     /// While this is set, what is written or freed is not held against all live bytes, which takes too long in
     /// a full pool. Whoever sets it reads the values back, or has `check` do so.
     pub is_hasty: Cell<bool>,
-    /// The boxes that have ever been given another disk.
-    changed_disks: RefCell<BTreeSet<String>>,
+    /// The boxes that have ever been given another disk, each with the boot after which it last was.
+    changed_disks: RefCell<BTreeMap<String, BootId>>,
     /// The highest seq that a box had of a bucket when it lost its disk.
     lost_seqs: RefCell<BTreeMap<(Bucket, String), u64>>,
     /// The lowest seq of a state in which a child has its keys.
@@ -179,7 +180,7 @@ impl Auditor {
     /// Call this just before a box gets another disk.
     pub fn note_lost_disk(&self, model: &ModelBox) {
         self.one_lost.set(true);
-        self.changed_disks.borrow_mut().insert(model.address.clone());
+        self.changed_disks.borrow_mut().insert(model.address.clone(), model.greeting().boot);
         let anatomy = self.anatomy(model);
         for (bucket, slot) in anatomy.slots() {
             let head = anatomy.readable_head(bucket, slot, model.word(slot));
@@ -191,7 +192,24 @@ impl Auditor {
     }
 
     pub fn has_had_another_disk(&self, model: &ModelBox) -> bool {
-        self.changed_disks.borrow().contains(&model.address)
+        self.changed_disks.borrow().contains_key(&model.address)
+    }
+
+    /// Whether a box can lack a stamp, a notch or a swap that it had flushed, by a fault in the boot `since` or later.
+    /// Noise cannot do that: what it hits is undone, has a twin, or fails its checksum.
+    pub fn may_have_gone_back(&self, model: &ModelBox, since: Option<BootId>) -> bool {
+        let stops = model.stops.borrow();
+        let turn = |boot| stops.iter().position(|&(it, _)| it == boot).unwrap_or(stops.len());
+        let is_recent = |boot| turn(boot) >= since.map_or(0, turn);
+        let is_witnessed = |address| match self.anatomy(model).place(address) {
+            Place::Notch => address == Notch::ADDRESS,
+            place => matches!(place, Place::Stamps | Place::Head { .. } | Place::Summary { .. }),
+        };
+        let explains = |(boot, span): &(BootId, Range<u64>)| {
+            is_recent(*boot) && span.clone().step_by(8).any(is_witnessed)
+        };
+        self.changed_disks.borrow().get(&model.address).is_some_and(|&boot| is_recent(boot))
+            || model.mishandles_sectors.get() && model.harms.borrow().iter().any(explains)
     }
 
     /// Every bucket that a key has had so far, the first one first.

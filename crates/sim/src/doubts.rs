@@ -4,23 +4,26 @@
 //! only if the doubt has a real cause. In any other case the pool must get on by itself.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use fabric::Time;
 use fabric::wire::Verb;
-use layout::{BoxId, Map, Member, StampTable};
+use fabric::{BootId, Time};
+use layout::{BoxId, Map, MapVersion, Member, Scratch, StampTable};
 use protocol::{Doubt, Replica, Stamps};
 
+use crate::audit::Auditor;
 use crate::machine::{Access, ModelBox, Observer, World};
 use crate::pool::Pool;
 use crate::recipe::ms;
 
-/// Whether a mender could see each box go down. It is judged by the verbs and the faults, with none of the mender's code.
+/// Whether a mender could see each box go down, and whether each accusation has a cause. That is judged by the verbs and
+/// the faults, with none of the mender's code.
 pub struct Vigil {
     world: Rc<World>,
+    auditor: Rc<Auditor>,
     /// A mender that gets no stamp to a box for so long is as good as cut off from it.
     patience: Duration,
     /// By boot id: when a mender last wrote stamps there, and whether it had done so before.
@@ -28,7 +31,18 @@ pub struct Vigil {
     /// When a mender was dead, paused, cut off or without a session.
     blind_spells: RefCell<Vec<Range<Time>>>,
     /// When the catalog may last have lost what a mender had seen.
-    forgotten_at: Cell<Time>,
+    forgotten_at: Cell<Option<Time>>,
+    accused: RefCell<BTreeSet<String>>,
+}
+
+/// One time that a box went down.
+#[derive(Clone)]
+struct End {
+    boot: u64,
+    /// From its last stamp until it went.
+    unstamped: Range<Time>,
+    /// That stamp was the only one of its boot, and a mender may not have learnt that it had landed.
+    is_unlearnt: bool,
 }
 
 impl Observer for Vigil {
@@ -43,15 +57,32 @@ impl Observer for Vigil {
                 .borrow_mut()
                 .extend(before.filter(|&at| now > at + self.patience).map(|at| at..now));
         }
+        if let Verb::Cas { address, expected, new, .. } = verb
+            && address == Scratch::of(target.greeting()).accused
+            && target.word(address) == expected
+        {
+            self.accused.borrow_mut().insert(target.address.clone());
+            if self.is_slander(target, MapVersion(new)) {
+                self.world.fail(format!("{} accuses {} for no reason", sender.name, target.address));
+            }
+        }
         false
     }
 }
 
 impl Vigil {
     pub fn set_up(pool: &Pool) -> Rc<Vigil> {
-        let (stamped_at, blind_spells, forgotten_at) = Default::default();
+        let (stamped_at, blind_spells, forgotten_at, accused) = Default::default();
         let (world, patience) = (pool.world.clone(), pool.recipe.mender.patience);
-        let vigil = Rc::new(Vigil { world, patience, stamped_at, blind_spells, forgotten_at });
+        let vigil = Rc::new(Vigil {
+            world,
+            auditor: pool.auditor.clone(),
+            patience,
+            stamped_at,
+            blind_spells,
+            forgotten_at,
+            accused,
+        });
         pool.network.add_observer(vigil.clone());
         vigil
     }
@@ -61,19 +92,27 @@ impl Vigil {
     }
 
     pub fn note_forgetting(&self, until: Time) {
-        self.forgotten_at.update(|at| at.max(until));
+        self.forgotten_at.update(|at| at.max(Some(until)));
     }
 
-    /// For each time that a box went down: when its stamps had ended, and when it went.
-    fn ends(&self, model: &ModelBox) -> Vec<(u64, Range<Time>)> {
-        let (stamped_at, mut ends) = (self.stamped_at.borrow(), Vec::<(u64, Range<Time>)>::new());
-        for &(boot, down_at) in model.stops.borrow().iter() {
-            // The mender may not have learnt of the last stamp, so a single one does not count.
-            let end = stamped_at.get(&boot.0).map(|&(at, is_second)| if is_second { at } else { Time::ZERO });
-            let end = end.map(|at| at..down_at);
-            // A box that has restarted takes no write before it is stamped.
-            let end = end.or(ends.last().map(|(_, end)| end.clone())).unwrap_or(Time::ZERO..down_at);
-            ends.push((boot.0, end));
+    /// Whether nothing has set a box back since it was last cleared by the map of this version.
+    fn is_slander(&self, model: &ModelBox, version: MapVersion) -> bool {
+        let shown = self.auditor.shown.borrow();
+        let members = || shown.values().filter_map(|map| map.member(map.find(&model.address)?));
+        let cleared = members().map(|member| member.cleared).filter(|&it| it <= version).max();
+        let since = members().find(|member| Some(member.cleared) == cleared).map(|it| BootId(it.boot));
+        !self.auditor.may_have_gone_back(model, since)
+    }
+
+    fn ends(&self, model: &ModelBox) -> Vec<End> {
+        let (stamped_at, mut ends) = (self.stamped_at.borrow(), Vec::<End>::new());
+        for &(BootId(boot), down_at) in model.stops.borrow().iter() {
+            ends.push(match (stamped_at.get(&boot), ends.last()) {
+                (Some(&(at, is_second)), _) => End { boot, unstamped: at..down_at, is_unlearnt: !is_second },
+                // A box that has restarted takes no write before it is stamped.
+                (None, Some(end)) => End { boot, ..end.clone() },
+                (None, None) => End { boot, unstamped: Time::ZERO..down_at, is_unlearnt: false },
+            });
         }
         ends
     }
@@ -82,18 +121,21 @@ impl Vigil {
     fn has_missed(&self, pool: &Pool, model: &ModelBox) -> bool {
         let config = &pool.recipe.mender;
         let round = config.round_every.max(config.quiet_round_every);
-        let is_unseen = |end: &Range<Time>| {
+        let is_unseen = |End { unstamped: end, is_unlearnt, .. }: &End| {
             let noticed_by = end.end + (config.patience + round) * 2;
             let hides_it = |spell: &Range<Time>| spell.start <= noticed_by && end.start <= spell.end + round;
-            end.end > end.start + round * 2 || self.blind_spells.borrow().iter().any(hides_it)
+            *is_unlearnt || end.end > end.start + round * 2 || self.blind_spells.borrow().iter().any(hides_it)
         };
         let shown = pool.auditor.shown.borrow();
         let mut members = shown.values().rev().filter_map(|map| map.member(map.find(&model.address)?));
         let last_boot = members.find(|member| member.doubt.is_none()).map(|member| member.boot);
-        let own = self.ends(model).into_iter().find(|&(boot, _)| Some(boot) == last_boot);
-        let since = own.map_or(Time::ZERO, |(_, end)| end.start);
+        let Some(own) = self.ends(model).into_iter().find(|end| Some(end.boot) == last_boot) else {
+            return false;
+        };
+        let since = own.unstamped.start;
         let mut ends = pool.network.boxes.iter().flat_map(|model| self.ends(model));
-        self.forgotten_at.get() >= since || ends.any(|(_, end)| end.end >= since && is_unseen(&end))
+        self.forgotten_at.get() >= Some(since)
+            || ends.any(|end| end.unstamped.end >= since && is_unseen(&end))
     }
 }
 
@@ -145,7 +187,8 @@ pub async fn answer(pool: &Pool, vigil: &Vigil, besieged: Option<&str>) -> Strin
             let has_cause = match doubt {
                 // A mender that has missed a box's end costs nothing while the third box is there.
                 Doubt::Unwatched => !waits || vigil.has_missed(pool, model),
-                Doubt::Accused => has_lost_its_past(pool, model),
+                // Each accusation is judged as it is made.
+                Doubt::Accused => vigil.accused.borrow().contains(&model.address),
                 Doubt::Copied | Doubt::Superseded => false,
             };
             if !has_cause {

@@ -68,7 +68,9 @@ impl Anatomy<'_> {
         fn is_only_copy<T: DeserializeOwned>(model: &ModelBox, place: Twin, address: u64) -> bool {
             let is_sound =
                 |start| model.peek(start, place.room_bytes as usize, layout::unseal::<T>).is_some();
+            let was_harmed = |start| model.was_harmed_in(start..start + place.room_bytes);
             place.addresses.contains(&address)
+                && !place.addresses.into_iter().any(was_harmed)
                 && place.addresses.iter().all(|&it| is_sound(it) == (it == address))
         }
         let Verb::Write { address, bytes, .. } = access.whole else { return false };
@@ -76,7 +78,6 @@ impl Anatomy<'_> {
         let changes_nothing = self.model.peek(address, bytes.len(), |held| held == bytes);
         !erases
             && !changes_nothing
-            && !self.model.was_ever_damaged()
             && (is_only_copy::<Label>(self.model, self.label_place(), address)
                 || is_only_copy::<StampTable>(self.model, StampTable::PLACE, address))
     }
@@ -87,6 +88,11 @@ impl Anatomy<'_> {
 
     pub fn stamps(self) -> Option<StampTable> {
         self.read_twin(StampTable::PLACE)
+    }
+
+    pub fn stamps_were_harmed(self) -> bool {
+        let Twin { addresses, room_bytes } = StampTable::PLACE;
+        addresses.into_iter().any(|start| self.model.was_harmed_in(start..start + room_bytes))
     }
 
     pub fn stamps_written_by(self, access: &Access) -> Option<StampTable> {

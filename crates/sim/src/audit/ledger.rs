@@ -59,6 +59,8 @@ pub struct Ledger {
     salvaged: RefCell<BTreeSet<Bucket>>,
     /// A box that mishandles sectors has given one of their ranks twice, or lost a link of their tree.
     twinned: RefCell<BTreeSet<Bucket>>,
+    /// The heads that such a box has taken after it had lost their records, each with its slot.
+    hollow_heads: RefCell<BTreeSet<(u64, u64)>>,
     /// An operator has given these boxes up, with whatever evidence they hold.
     written_off: RefCell<BTreeSet<String>>,
     /// By box: the newest map that had been shown when it last got another disk.
@@ -77,6 +79,7 @@ impl Ledger {
             images: RefCell::default(),
             salvaged: RefCell::default(),
             twinned: RefCell::default(),
+            hollow_heads: RefCell::default(),
             written_off: RefCell::default(),
             disk_replaced_at: RefCell::default(),
             summaries_replaced: RefCell::default(),
@@ -192,16 +195,20 @@ impl Ledger {
         let anatomy = self.auditor.anatomy(target);
         let now = self.auditor.world.now();
         let slot = anatomy.plan.slot(array, bucket.index);
-        let Some(facts) = anatomy.state(bucket, head) else { return Ok(()) };
+        let is_sound = !target.mishandles_sectors.get();
+        let Some(facts) = anatomy.state(bucket, head) else {
+            self.hollow_heads.borrow_mut().extend((!is_sound).then_some((slot, head)));
+            return Ok(());
+        };
         let rank = facts.rank;
         let mut lineages = self.lineages.borrow_mut();
         let lineage = lineages.entry(bucket).or_insert_with(|| self.first_lineage(bucket));
         let state = lineage.enter(facts, &target.address, now);
-        let is_sound = !target.mishandles_sectors.get();
         // The writer knows a state whose record the box has lost, and may build on it. The ledger does not.
-        let is_orphan =
-            |state| lineage.would_undo_commit(state) && anatomy.state(bucket, target.word(slot)).is_none();
-        if !is_sound && state.is_none_or(is_orphan) {
+        let is_orphan = state.is_some_and(|state| lineage.would_undo_commit(state))
+            && self.hollow_heads.borrow().contains(&(slot, target.word(slot)));
+        let is_twin = state.is_none() && target.was_harmed_in(slot..slot + 8);
+        if !is_sound && (is_twin || is_orphan) {
             drop(lineages);
             self.excuse_twins_of(bucket);
             return Ok(());

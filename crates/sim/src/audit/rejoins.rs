@@ -269,7 +269,7 @@ impl RejoinAudit {
         if let (Verb::Write { bytes, .. }, Place::Label | Place::Stamps) = (verb, place) {
             if contact.twin_bytes_left == 0 {
                 contact.twin_bytes_left = access.whole.span().1;
-                if anatomy.overwrites_only_sound_copy(access) && !target.mishandles_sectors.get() {
+                if anatomy.overwrites_only_sound_copy(access) {
                     return Err("overwrites the only sound copy of a twin".into());
                 }
             }
@@ -286,7 +286,8 @@ impl RejoinAudit {
                 .map_or(Ok(()), |label| self.writes_label(mender, anatomy, &label))?,
             // Only a format writes the table. All else changes it by CAS.
             (Verb::Write { .. }, Place::SegmentWord { .. }) => {
-                if anatomy.stamps().is_some() && !target.mishandles_sectors.get() {
+                let has_old_stamps = target.mishandles_sectors.get() && anatomy.stamps_were_harmed();
+                if anatomy.stamps().is_some() && !has_old_stamps {
                     return Err("formats a disk that still has a stamp".into());
                 } else if mender.witnesses(target) == 0 {
                     return Err("formats a disk before any other box has confirmed the term".into());

@@ -82,6 +82,8 @@ pub struct ModelBox {
     pub origin: Cell<u64>,
     /// Each word that was damaged, with the value that this left in it.
     damage: RefCell<Vec<(u64, u64)>>,
+    /// The bytes that have been damaged or have missed a change, each with the boot in or after which that was.
+    pub harms: RefCell<Vec<(BootId, Range<u64>)>>,
 }
 
 impl ModelBox {
@@ -98,6 +100,7 @@ impl ModelBox {
             stops: RefCell::default(),
             origin: Cell::default(),
             damage: RefCell::default(),
+            harms: RefCell::default(),
             card_state: CardState::default(),
             address,
             card,
@@ -158,6 +161,16 @@ impl ModelBox {
         let bits = (0..64).filter(|bit| flipped >> bit & 1 == 1);
         bits.for_each(|bit| self.medium.borrow_mut().flip(address + bit as u64 / 8, bit % 8));
         self.damage.borrow_mut().push((address, word));
+        self.note_harm(address..address + 8);
+    }
+
+    fn note_harm(&self, span: Range<u64>) {
+        self.harms.borrow_mut().push((self.greeting().boot, span));
+    }
+
+    /// Whether some byte of `span` has ever been damaged, or has missed a change.
+    pub fn was_harmed_in(&self, span: Range<u64>) -> bool {
+        self.harms.borrow().iter().any(|(_, harm)| harm.start < span.end && span.start < harm.end)
     }
 
     /// Changes whole words on the medium, behind everybody's back.
@@ -170,6 +183,7 @@ impl ModelBox {
     pub(super) fn store_or_slip(&self, address: u64, bytes: &[u8]) {
         match self.slip.take() {
             Some(Slip { within, lands_at }) if within.contains(&address) => {
+                self.note_harm(address..address + bytes.len() as u64);
                 let elsewhere = lands_at.map(|sector| sector + address % 32).filter(|&it| it != address);
                 elsewhere.into_iter().for_each(|address| self.overwrite(address, bytes));
             }

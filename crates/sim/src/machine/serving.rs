@@ -93,7 +93,12 @@ impl ModelBox {
                 self.admit(pass, &verb)?;
             }
             let access = Access { sender, target: self, verb: narrow(verb, piece.clone()), whole: verb };
+            let stops = self.stops.borrow().len();
             let interrupted = network.observe(&access);
+            if self.stops.borrow().len() > stops {
+                // An observer has cut the power, so neither this verb nor any later one happens.
+                return std::future::pending().await;
+            }
             self.apply(access.verb, answer.get_mut(piece.start..).unwrap_or_default());
             if self.card.is_some_and(|card| card.flushing == Flushing::Needless) {
                 self.flush_all(network);

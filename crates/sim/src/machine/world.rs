@@ -294,7 +294,10 @@ impl World {
             if std::mem::replace(&mut task.parked_until, resumes_at) != resumes_at {
                 self.wake_at(resumes_at, task.waker.clone());
             }
-        } else if task.future.as_mut().poll(&mut Context::from_waker(&task.waker)).is_ready() {
+        } else if task.future.as_mut().poll(&mut Context::from_waker(&task.waker)).is_ready()
+            // It may have been killed during its own poll, when it was not in its place.
+            || !task.process.is_alive()
+        {
             self.tasks.borrow_mut().remove(index);
             return;
         }
