@@ -61,6 +61,8 @@ pub struct Ledger {
     twinned: RefCell<BTreeSet<Bucket>>,
     /// The heads that such a box has taken after it had lost their records, each with its slot.
     hollow_heads: RefCell<BTreeSet<(u64, u64)>>,
+    /// The buckets in which that was in a slot that had gone back. Such a twin first shows on a sound box.
+    hollow_twins: RefCell<BTreeSet<Bucket>>,
     /// An operator has given these boxes up, with whatever evidence they hold.
     written_off: RefCell<BTreeSet<String>>,
     /// By box: the newest map that had been shown when it last got another disk.
@@ -80,6 +82,7 @@ impl Ledger {
             salvaged: RefCell::default(),
             twinned: RefCell::default(),
             hollow_heads: RefCell::default(),
+            hollow_twins: RefCell::default(),
             written_off: RefCell::default(),
             disk_replaced_at: RefCell::default(),
             summaries_replaced: RefCell::default(),
@@ -196,7 +199,9 @@ impl Ledger {
         let now = self.auditor.world.now();
         let slot = anatomy.plan.slot(array, bucket.index);
         let is_sound = !target.mishandles_sectors.get();
+        let may_give_twice = !is_sound && target.was_harmed_in(slot..slot + 8);
         let Some(facts) = anatomy.state(bucket, head) else {
+            self.hollow_twins.borrow_mut().extend(may_give_twice.then_some(bucket));
             self.hollow_heads.borrow_mut().extend((!is_sound).then_some((slot, head)));
             return Ok(());
         };
@@ -207,8 +212,8 @@ impl Ledger {
         // The writer knows a state whose record the box has lost, and may build on it. The ledger does not.
         let is_orphan = state.is_some_and(|state| lineage.would_undo_commit(state))
             && self.hollow_heads.borrow().contains(&(slot, target.word(slot)));
-        let is_twin = state.is_none() && target.was_harmed_in(slot..slot + 8);
-        if !is_sound && (is_twin || is_orphan) {
+        let is_twin = state.is_none() && (may_give_twice || self.hollow_twins.borrow().contains(&bucket));
+        if is_twin || (is_orphan && !is_sound) {
             drop(lineages);
             self.excuse_twins_of(bucket);
             return Ok(());
