@@ -190,6 +190,12 @@ impl World {
         self.timers.borrow_mut().push(Reverse((time.as_nanos() as u64, sleeper)));
     }
 
+    /// Lets time pass within one poll, as a long computation does. No other task runs meanwhile.
+    #[cfg(test)]
+    pub fn compute_for(&self, duration: Duration) {
+        self.now.update(|now| now + duration);
+    }
+
     /// Lets other tasks run, even if `duration` is zero.
     pub async fn sleep(&self, duration: Duration) {
         let (due, mut armed) = (self.now() + duration, false);

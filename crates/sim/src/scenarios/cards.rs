@@ -30,7 +30,7 @@ fn delay_next_swap(pool: &Rc<Pool>, delay: Duration) {
 }
 
 /// Meta first revokes the leases of the mender, which is dead. Grace would wait for those until the late swap had landed.
-async fn stop_meta_once_grace_is_quick(pool: &Pool) {
+pub async fn stop_meta_once_grace_is_quick(pool: &Pool) {
     pool.world.sleep(ms(1000)).await;
     kill_all(pool, Role::Meta);
 }

@@ -3,6 +3,7 @@
 use layout::{Array, RulingWord, TaskState, WorkBoard};
 use protocol::Ruling;
 
+use super::answers::{Sleeper, said};
 use super::*;
 
 /// The boxes of a move that has got stuck, for its mender sleeps.
@@ -223,5 +224,42 @@ fn a_move_ends_beside_a_server_that_keeps_vetoing() {
             pool.world.sleep(ms(1)).await;
         }
         require(!is_moving(pool, &scene.incoming), "one server holds up a move for ever")
+    });
+}
+
+/// The first follower is being moved, and a writer falls asleep when only its old replica has the copy.
+#[test]
+fn no_put_is_absorbed_by_one_that_half_of_a_move_has() {
+    let adjust = |recipe: &mut Recipe| {
+        adjust(recipe);
+        recipe.client.timing.suspect_after = ms(300);
+    };
+    play_on(adjust, async move |pool, Caller { server, process, .. }| {
+        let (_, caller) = super::transactions::another_server(pool).await?;
+        let scene = stall_move(pool, &caller, ms(60_000), |_, it, _| raises_epoch(it)).await?;
+        let bucket_of = |key: &String| pool.plan.geometry.locate(key.as_bytes()).0;
+        let is_led_by_a = |key: &String| layout::LocationHint::replicas(bucket_of(key))[0] == Replica::A;
+        let key = (0..).map(|number| format!("key{number}")).find(is_led_by_a).expect("a third are");
+        let bucket = bucket_of(&key);
+        assert_eq!(server.put(&key, "old").await, Ok(()));
+        let (primary, [first, second]) = roles(&caller, bucket).await;
+        require(first == Replica::A, "the first follower is not the one that moves")?;
+        let primary = box_of(pool, bucket, primary);
+        let has_looked = upon(pool, move |pool, access, place| {
+            let looks = Rc::ptr_eq(access.sender, &process)
+                && Rc::ptr_eq(access.target, &primary)
+                && matches!(place, Place::Head { .. });
+            looks.then(|| process.pause_until(pool.world.now() + ms(200))).is_some()
+        });
+        let overtake = async {
+            has_looked.await?;
+            let key = key.clone();
+            Sleeper::begin(pool, 2, ms(60_000), async move |rival| rival.put(key, "rival's").await).await
+        };
+        let (put, rival) = futures::join!(server.put(&key, "own"), overtake);
+        rival.and(said(put))?;
+        let rank_on = |model: &ModelBox| header_on(pool, model, bucket).map(|header| header.state.rank);
+        let others = rank_on(&scene.incoming).max(rank_on(&box_of(pool, bucket, second)));
+        require(others >= rank_on(&scene.leaving), "a put was absorbed by one that is not committed")
     });
 }

@@ -1,0 +1,105 @@
+//! Rules that others stand in front of, so that it takes a rare case to need them.
+
+use client::Expiry;
+use fabric::Flush;
+use history::Condition;
+use layout::LocationHint;
+use replica::board;
+
+use super::answers::said;
+use super::transactions::another_server;
+use super::*;
+
+/// The key is absent, so the run needs no guard, and nothing but its own length lies between it and its swap.
+#[test]
+fn a_time_to_live_is_not_spent_by_a_change_that_computes_for_long() {
+    let adjust = |recipe: &mut Recipe| {
+        (recipe.wall_skew_ms, recipe.client.timing.release_after) = (0, ms(5000));
+        (recipe.client.timeout, recipe.client.timing.step_limit) = (ms(2000), ms(2000));
+    };
+    play_on(adjust, async |pool, Caller { server, .. }| {
+        said(server.put_expiring("other", "", Expiry::After(ms(60_000))).await)?;
+        let (world, mut is_first) = (pool.world.clone(), true);
+        let change = move |update: &mut client::Update| {
+            update.put_expiring("hold", "new", Expiry::After(ms(100)));
+            if std::mem::take(&mut is_first) {
+                world.compute_for(ms(150));
+            }
+        };
+        said(server.update(["hold"], change).await)?;
+        require(said(server.get("hold").await)?.is_some(), "a key has expired before it was put")
+    });
+}
+
+/// An empty bucket is folded into its head, which names no author. So the rival's state looks like the doubter's own.
+#[test]
+fn a_delete_in_doubt_does_not_take_a_rivals_delete_for_its_own() {
+    play(async |pool, doubter| {
+        let (bucket, primary, _) = lone_key(pool, &doubter).await;
+        let (_, rival) = another_server(pool).await?;
+        let (primary, process) = (box_of(pool, bucket, primary), doubter.process.clone());
+        let has_looked = upon(pool, move |pool, access, place| {
+            let looks = Rc::ptr_eq(access.sender, &process)
+                && Rc::ptr_eq(access.target, &primary)
+                && matches!(place, Place::Head { .. });
+            if looks {
+                pool.network.cut(Some(process.clone()), Some(primary.process()), pool.world.now() + ms(2000));
+            }
+            looks
+        });
+        let delete = async |caller| {
+            pool.workload.call(caller, Request::Delete { key: 0, condition: Condition::Present }).await
+        };
+        let (_, won, looked) = futures::join!(delete(&doubter), delete(&rival), has_looked);
+        // The history fails if both say that they have deleted the key.
+        looked.and(done(won))
+    });
+}
+
+/// A hint has no checksum and only a few bits of a rank, so it may name the old record of a follower that lags.
+#[test]
+fn a_location_hint_does_not_lead_a_get_to_a_follower_that_lags() {
+    let adjust = |recipe: &mut Recipe| {
+        recipe.on_disk = false;
+        (recipe.mender.scrub_rest, recipe.client.timing.suspect_after) = (ms(60_000), ms(20));
+    };
+    play_on(adjust, async |pool, writer| {
+        let (bucket, ..) = lone_key(pool, &writer).await;
+        let (_, reader) = another_server(pool).await?;
+        let [first, second] = LocationHint::replicas(bucket);
+        let array =
+            writer.server.node().map().partition(bucket.partition).site(first).ok_or("no site")?.array;
+        let (first, second) = (box_of(pool, bucket, first), box_of(pool, bucket, second));
+        pool.network.cut(Some(writer.process.clone()), Some(second.process()), pool.world.now() + ms(60_000));
+        done(put(pool, &writer, 0).await)?;
+        let rank = header_on(pool, &first, bucket).ok_or("no header")?.state.rank;
+        let hint = LocationHint::to(second.word(slot_on(pool, &second, bucket)), rank);
+        first.store(pool.plan.location_hint(array, bucket.index), &hint.0.to_le_bytes());
+        // The history fails if it returns the old value.
+        done(get(pool, &reader, 0).await)
+    });
+}
+
+/// Nobody waits for the read any more, so its step is over and holds up no acknowledgement.
+#[test]
+fn an_acknowledgement_passes_no_read_on_the_second_connection() {
+    let adjust = |recipe: &mut Recipe| {
+        super::cards::behind_cards(recipe);
+        recipe.on_disk = true;
+    };
+    play_on(adjust, async |pool, caller| {
+        let (bucket, primary, _) = lone_key(pool, &caller).await;
+        super::cards::stop_meta_once_grace_is_quick(pool).await;
+        let model = box_of(pool, bucket, primary);
+        let link = pool.operator().connect(&model.address).await.map_err(|error| error.to_string())?;
+        let (address, lands_at) = (slot_on(pool, &model, bucket), pool.world.now() + ms(400));
+        pool.network.delay(move |access| (access.verb.span() == (address, 8)).then_some(lands_at));
+        {
+            let era = caller.server.node().era();
+            let lease = era.map.find(&model.address).and_then(|it| era.lease(it)).ok_or("no lease")?;
+            lease.reader().read(address, 8, Flush::No);
+        }
+        board::grace(&*pool.operator(), &link, ms(1000)).await.map_err(|error| error.to_string())?;
+        require(pool.world.now() >= lands_at, "grace has ended before a read of an earlier step")
+    });
+}
