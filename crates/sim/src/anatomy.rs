@@ -102,6 +102,10 @@ pub fn span(extent: Extent) -> Range<u64> {
 
 impl Anatomy<'_> {
     pub fn place(self, address: u64) -> Place {
+        self.place_at_level(self.level(), address)
+    }
+
+    pub fn place_at_level(self, level: u8, address: u64) -> Place {
         let (plan, geometry) = (self.plan, &self.plan.geometry);
         let divide =
             |start: u64, size: u64| (((address - start) / size) as u32, ((address - start) % size) as u32);
@@ -119,7 +123,7 @@ impl Anatomy<'_> {
         } else if let Some(offset) = address.checked_sub(SCRATCH) {
             let slot = offset / LEASE_SLOT_BYTES;
             if offset % LEASE_SLOT_BYTES == 0 { Place::LeaseKey { slot } } else { Place::LeaseEpoch { slot } }
-        } else if let Some(LevelPlace { array, slot }) = plan.level_place(self.level(), address) {
+        } else if let Some(LevelPlace { array, slot }) = plan.level_place(level, address) {
             match slot {
                 Some((index, 0)) => Place::Head { array, index },
                 Some((index, _)) => Place::Summary { array, index },

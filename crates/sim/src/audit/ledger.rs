@@ -380,16 +380,20 @@ impl Ledger {
             }
         }
         let address = verb.span().0;
+        // They go by the map for its level too.
+        let map = self.auditor.newest_map().filter(|_| target.mishandles_sectors.get());
+        let level = map.and_then(|map| Some(map.member(map.find(&target.address)?)?.level));
+        let place = anatomy.place_at_level(level.unwrap_or(0).max(anatomy.level()), address);
         let swap_at = |slot| (sender.name.clone(), target.address.clone(), slot);
         // Won or lost, such a swap must be of a state that is built on what the summary showed.
-        if let (Verb::Cas { new, .. }, Place::Head { array, index }) = (verb, anatomy.place(address))
+        if let (Verb::Cas { new, .. }, Place::Head { array, index }) = (verb, place)
             && self.summaries_replaced.borrow_mut().remove(&swap_at(address)).is_some()
             && let Some(bucket) = bucket_at(array, index)
             && anatomy.rank_shown(bucket, address, new) < self.committed_rank(bucket)
         {
             return Err(format!("has destroyed the last evidence of bucket {bucket}'s committed state"));
         }
-        match (verb, anatomy.place(address)) {
+        match (verb, place) {
             (Verb::Cas { expected, .. }, _) if target.word(address) != expected => Ok(()),
             (Verb::Cas { new, .. }, Place::Head { array, index }) => {
                 let Some(bucket) = bucket_at(array, index) else { return Ok(()) };
