@@ -61,7 +61,7 @@ pub struct Ledger {
     twinned: RefCell<BTreeSet<Bucket>>,
     /// The heads that such a box has taken after it had lost their records, each with its slot.
     hollow_heads: RefCell<BTreeSet<(u64, u64)>>,
-    /// The buckets in which that was in a slot that had gone back. Such a twin first shows on a sound box.
+    /// The buckets in which that was while it could give a rank twice. Such a twin first shows on a sound box.
     hollow_twins: RefCell<BTreeSet<Bucket>>,
     /// An operator has given these boxes up, with whatever evidence they hold.
     written_off: RefCell<BTreeSet<String>>,
@@ -199,7 +199,10 @@ impl Ledger {
         let now = self.auditor.world.now();
         let slot = anatomy.plan.slot(array, bucket.index);
         let is_sound = !target.mishandles_sectors.get();
-        let may_give_twice = !is_sound && target.was_harmed_in(slot..slot + 8);
+        // A head comes back with its sector, or because two writers have been given the place of its record.
+        let free_list = anatomy.plan.segment_table..anatomy.plan.segment_start(0);
+        let may_give_twice =
+            !is_sound && (target.was_harmed_in(slot..slot + 8) || target.was_harmed_in(free_list));
         let Some(facts) = anatomy.state(bucket, head) else {
             self.hollow_twins.borrow_mut().extend(may_give_twice.then_some(bucket));
             self.hollow_heads.borrow_mut().extend((!is_sound).then_some((slot, head)));

@@ -10,7 +10,7 @@ use super::answers::said;
 use super::transactions::another_server;
 use super::*;
 
-/// The key is absent, so the run needs no guard, and nothing but its own length lies between it and its swap.
+/// The first run only sets a guard. Nothing but its own length lies between the second and its swap.
 #[test]
 fn a_time_to_live_is_not_spent_by_a_change_that_computes_for_long() {
     let adjust = |recipe: &mut Recipe| {
@@ -19,10 +19,11 @@ fn a_time_to_live_is_not_spent_by_a_change_that_computes_for_long() {
     };
     play_on(adjust, async |pool, Caller { server, .. }| {
         said(server.put_expiring("other", "", Expiry::After(ms(60_000))).await)?;
-        let (world, mut is_first) = (pool.world.clone(), true);
+        let (world, mut runs) = (pool.world.clone(), 0);
         let change = move |update: &mut client::Update| {
             update.put_expiring("hold", "new", Expiry::After(ms(100)));
-            if std::mem::take(&mut is_first) {
+            runs += 1;
+            if runs == 2 {
                 world.compute_for(ms(150));
             }
         };
@@ -75,6 +76,7 @@ fn a_location_hint_does_not_lead_a_get_to_a_follower_that_lags() {
         let rank = header_on(pool, &first, bucket).ok_or("no header")?.state.rank;
         let hint = LocationHint::to(second.word(slot_on(pool, &second, bucket)), rank);
         first.store(pool.plan.location_hint(array, bucket.index), &hint.0.to_le_bytes());
+        pool.world.sleep(ms(1)).await;
         // The history fails if it returns the old value.
         done(get(pool, &reader, 0).await)
     });
