@@ -40,7 +40,7 @@ pub async fn resolve(
 async fn find_out(
     shared: &Shared,
     retry: &mut Retry,
-    Proposal { state, swap, .. }: &Proposal,
+    Proposal { state, swap, title, .. }: &Proposal,
     mut has_twin: bool,
 ) -> Result<Fate, Error> {
     let own = Identity::of(state);
@@ -71,7 +71,10 @@ async fn find_out(
                     && (own.is_twin_of(&committed) || twin::is_contested(&step, state).await);
                 if !has_twin {
                     let is_open = fate(&committed, false) == Fate::Unknown;
-                    let is_proved = is_open && twin::is_in_line(&step, own, &committed).await;
+                    let mut is_proved = is_open && twin::is_in_line(&step, own, &committed).await;
+                    if let Some(title) = title.as_ref().filter(|_| is_proved && swap.won() != Some(false)) {
+                        is_proved = title.is_won(&step).await;
+                    }
                     break (committed, is_proved);
                 }
             }

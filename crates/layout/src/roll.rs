@@ -4,6 +4,7 @@
 //! voucher     a hash of the bucket, the rank and the author, in three places that other such hashes pick
 //! row         8 words. A hash of the bucket and the rank picks a signature's row, and the author the place in it
 //! signature   another such hash 52 | the author's lowest bits 12
+//! title       four words that a hash of the bucket and the rank picks, and that the author of an empty state CASes
 //! ```
 //!
 //! A voucher proves that a follower has held that very state. Only a state that has won on its primary is signed, so two
@@ -17,6 +18,8 @@ use crate::geometry::{Bucket, Geometry};
 const AUTHOR_BITS: u32 = 12;
 /// A writer that finds none of its vouchers ends unknown. With this many on each follower, that takes a long stall.
 const VOUCHER_PLACES: u64 = 3;
+/// Likewise for the author of an empty state, which needs one of these to have stayed as it was.
+const TITLE_PLACES: u64 = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Roll {
@@ -52,6 +55,17 @@ impl Roll {
         (0..VOUCHER_PLACES).filter_map(move |turn| {
             let place = checksum_words(word, [box_id.0.into(), turn]).checked_rem(self.bytes() / 8)?;
             Some((self.start + place * 8, word))
+        })
+    }
+
+    /// The words that the authors of empty states at `rank` race for. No two are the same.
+    pub fn title(self, geometry: &Geometry, bucket: Bucket, rank: Rank) -> impl Iterator<Item = u64> {
+        let Rank { view, seq } = rank;
+        let hash = checksum_words(geometry.seed, [bucket.to_word(), view.generation.0, view.number, seq]);
+        let part_words = self.bytes() / 8 / TITLE_PLACES;
+        (0..TITLE_PLACES).filter_map(move |part| {
+            let place = checksum_words(hash, [part]).checked_rem(part_words)?;
+            Some(self.start + (part * part_words + place) * 8)
         })
     }
 

@@ -21,6 +21,7 @@ use crate::evidence::{Evidence, Sighting};
 use crate::heap::Demand;
 use crate::lease::Lease;
 use crate::node::{Era, Node};
+use crate::title::Title;
 
 /// Why a step stopped short.
 #[derive(Clone)]
@@ -98,6 +99,8 @@ pub struct Step {
     pub(crate) has_inherited: Cell<bool>,
     /// It has seen that a primary gave one rank twice.
     pub has_met_twin: Cell<bool>,
+    /// Set if it is the author of a state that empties the bucket.
+    pub(crate) title: RefCell<Option<Rc<Title>>>,
     /// What it has committed is being [secured](crate::secure).
     pub(crate) secures: Cell<bool>,
     heard: RefCell<Heard>,
@@ -150,6 +153,7 @@ impl Step {
             given_up: Cell::default(),
             has_inherited: Cell::new(false),
             has_met_twin: Cell::new(false),
+            title: RefCell::default(),
             secures: Cell::new(false),
             heard: RefCell::new(Heard::new(group)),
             sights: RefCell::default(),

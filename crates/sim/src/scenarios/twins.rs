@@ -197,9 +197,7 @@ fn of_two_deletes_that_get_one_rank_only_one_finds_the_key() {
     play_two_deletes(|_| ());
 }
 
-/// README.md, Known issues.
 #[test]
-#[should_panic(expected = "NotLinearizable")]
 fn of_two_deletes_only_one_finds_the_key_however_long_the_other_sleeps() {
     play_two_deletes(overwrite_rolls);
 }
