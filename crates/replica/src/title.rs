@@ -29,6 +29,8 @@ struct Stake {
     on: (BoxId, BootId),
     places: Vec<Place>,
     rounds: u64,
+    /// The places were read before the proposal.
+    is_staked: bool,
     is_won: bool,
 }
 
@@ -62,6 +64,7 @@ pub async fn stake(step: &Step, state: &State) -> Result<(), Fault> {
         }
         let Ok(words) = words_of(step, follower, &words).await else { continue };
         title.with_stake(step, follower, |stake| {
+            stake.is_staked = true;
             stake.places.iter_mut().zip(words).for_each(|(it, word)| (it.word, it.is_held) = (word, true));
         });
     }
@@ -91,7 +94,7 @@ impl Title {
             let roll = Scratch::of(greeting).roll;
             let addresses = roll.title(step.geometry(), step.bucket, self.mark.rank);
             let places = addresses.map(|address| Place { address, word: 0, is_held: false }).collect();
-            Stake { on, places, rounds: 0, is_won: false }
+            Stake { on, places, rounds: 0, is_staked: false, is_won: false }
         })))
     }
 
@@ -148,13 +151,13 @@ impl Title {
         self.with_stake(step, follower, note).ok_or(Fault::Silent)
     }
 
-    /// Wins the title on a follower that has reached the rank. One whose places were never read counts as silent.
+    /// Wins the title on a follower that has reached the rank. One that was out before the proposal counts as silent.
     pub(crate) async fn win_on(&self, step: &Step, follower: Replica) -> Result<(), Fault> {
         loop {
             let judge = |stake: &mut Stake| match stake {
                 Stake { is_won: true, .. } => Some(Ok(())),
                 stake if stake.has_hope() && stake.rounds < ROUNDS_MAX => None,
-                Stake { rounds: 0, .. } => Some(Err(Fault::Silent)),
+                Stake { is_staked: false, .. } => Some(Err(Fault::Silent)),
                 _ => Some(Err(Fault::Raced)),
             };
             if let Some(outcome) = self.with_stake(step, follower, judge).ok_or(Fault::Silent)? {

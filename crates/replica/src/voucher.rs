@@ -7,22 +7,23 @@ use protocol::{Mark, Rank, Replica};
 use crate::lease::Lease;
 use crate::step::Step;
 
-/// What tells a state from its twin. One that folds has no author on any box, so it has none here.
+/// What tells a state from its twin. One that folds has no author on any box, so it has none in its mark.
 #[derive(Clone, Copy)]
 pub struct Identity {
     pub mark: Mark,
+    author: u64,
     is_empty: bool,
 }
 
 impl Identity {
     pub fn of(state: &State) -> Identity {
         let author = if state.folds(state.rank.view) { 0 } else { state.author };
-        Identity { mark: Mark { rank: state.rank, author }, is_empty: state.entries.is_empty() }
+        Identity { mark: Mark { rank: state.rank, author }, author: state.author, is_empty: state.entries.is_empty() }
     }
 
     /// The scrub folds an empty state on one replica after another, so a missing author alone makes no twin.
     pub fn is_twin_of(self, other: &State) -> bool {
-        let Mark { rank, author } = self.mark;
+        let (rank, author) = (self.mark.rank, self.author);
         let has_other_author = author != other.author && author != 0 && other.author != 0;
         rank == other.rank && (has_other_author || self.is_empty != other.entries.is_empty())
     }
