@@ -8,7 +8,7 @@
 //!    descendants, and whatever a follower holds is an ancestor of every later state of that view.
 //! 3. **Answers come from what a follower holds,** and never from the primary's state of the same rank.
 //! 4. **An author needs proof** that a follower has held its very state: its own CAS, the record there, or a voucher
-//!    that was left by whoever replaced it. A higher rank on a follower is no proof.
+//!    that was left by whoever replaced it or built on it. A higher rank on a follower is no proof.
 //! 5. **Both followers promise a new view** if both can, and a view is not begun twice.
 //!
 //! Whoever meets a twin takes the primary out.
@@ -19,8 +19,8 @@ use protocol::{Rank, Replica};
 
 use crate::step::{Fault, Step};
 use crate::swap::quarantine;
-pub use crate::voucher::Identity;
 use crate::voucher::has_voucher;
+pub use crate::voucher::{Identity, skipping};
 
 /// A busy primary has a new head at every round trip, so a quarantine may lose its CAS.
 const QUARANTINES_MAX: usize = 8;

@@ -2,7 +2,7 @@
 
 use fabric::Flush;
 use layout::{Scratch, State};
-use protocol::{Mark, Rank, Replica};
+use protocol::{Mark, Rank, Replica, ReplicaSet};
 
 use crate::lease::Lease;
 use crate::step::Step;
@@ -36,6 +36,12 @@ impl Identity {
             self.mark,
         )
     }
+
+    fn vouch(self, step: &Step, lease: &Lease) {
+        for (address, word) in self.vouchers(step, lease) {
+            lease.link.write(address, &word.to_le_bytes(), Flush::No);
+        }
+    }
 }
 
 /// Leaves vouchers for what a follower holds, if the step has read that, and is about to replace it by a state at
@@ -47,8 +53,23 @@ pub(crate) fn leave_vouchers(step: &Step, replica: Replica, lease: &Lease, rank:
             && step.group().following(held.rank.view).contains(replica)
             && !step.is_damaged(replica)
     };
-    for (address, word) in held.filter(is_due).into_iter().flat_map(|held| held.vouchers(step, lease)) {
-        lease.link.write(address, &word.to_le_bytes(), Flush::No);
+    held.filter(is_due).into_iter().for_each(|held| held.vouch(step, lease));
+}
+
+/// The followers that were not heard with the state at `base`, and so may go past it without ever holding it.
+pub fn skipping(step: &Step, base: Rank) -> ReplicaSet {
+    let holders = step.judge(|heard| heard.holding(|vote| vote.rank == base));
+    (step.group().following(base.view) & step.willing()).minus(holders)
+}
+
+/// Leaves vouchers on [those followers](skipping) for what the other holds, if the step has read that. Otherwise the
+/// loss of that one box would leave the author of `base` without proof.
+pub(crate) fn vouch_for_base(step: &Step, base: Rank) {
+    let Ok((holder, _)) = step.holder(base) else { return };
+    let held = step.sights.borrow()[holder].record.as_ref().map(|it| Identity::of(&it.header.state));
+    let Some(held) = held.filter(|_| step.group().following(base.view).contains(holder)) else { return };
+    for route in skipping(step, base).iter().filter_map(|follower| step.route(follower).ok()) {
+        held.vouch(step, &route.lease);
     }
 }
 

@@ -416,9 +416,8 @@ fn a_follower_that_forgets_the_end_of_a_view_gets_no_write_acknowledged() {
 }
 
 /// No box forgets. The sleeper has reached only the first follower, so the second skips its state. The first is lost
-/// before the rival's copy, or after it. README.md, Known issues.
+/// before the rival's copy, or after it.
 #[test]
-#[should_panic(expected = "a call ended as Unknown")]
 fn a_writer_that_is_overtaken_needs_no_proof_from_a_box_that_is_lost() {
     for (is_blind, lost_at) in [(false, 2), (true, 2), (false, 0), (true, 0)] {
         Race::play(async move |race| {
