@@ -61,6 +61,30 @@ Withholding the answer for a mere promise on the second follower made it 7 of 24
 **Fix.** It does so again, and reports the damage. As before, that takes a step which has all of the bucket's values; otherwise the repair is the mender's.
 That record gets no voucher, so its author may end unknown, if it has stalled. Test: `a_put_replaces_a_record_that_a_follower_has_lost`.
 
+## Two deletes both found the key
+
+**How it showed.** `of_two_deletes_only_one_finds_the_key_however_long_the_other_sleeps`. A folded head has no room for an author, so two empty twins are the same bytes on every box, and a voucher fits both.
+Their authors looked for each other's signature, and one that stalled for 26,000 writes missed about one in three.
+
+**Fix.** The author of an empty state needs a [title](../crates/replica/src/title.rs), for which a word must have stayed *unchanged*. So a word that is overwritten can cost an answer, but makes none wrong.
+It reads four words of the roll before it proposes, and again just ahead of its copy, and CASes them behind that. Also, a folded state no longer takes another's empty record for its own.
+More tests: `of_two_deletes_that_a_get_has_finished…`, `a_delete_that_stalls_keeps_its_title`. The model has no folded states, so it does not cover this.
+
+**Cost.** A write that empties its bucket takes one more round trip, and a dozen more verbs on each follower. It needs no room. If it stalls and somebody else copies its state, it ends unknown once all four words are overwritten:
+by computation 1 in 20 million after 1,000 copies, and 1 in 2,500 after 10,000.
+
+**Not taken.** A delete could write a record with its author, to be folded later. But it would then need room, and something else on a full pool. The words beside the head cannot hold the author: the loser of a race may get them.
+
+## The loss of the first follower cost an answer
+
+**How it showed.** `a_writer_that_is_overtaken_needs_no_proof_from_a_box_that_is_lost`. The second follower skips a state whose author stalls between its two copies, so its only vouchers were on the first.
+In the simulator, with six servers on one key that wait up to 5 ms for a core, an unknown followed 10 of 1,200 failures of a box for that reason.
+
+**Fix.** Whoever builds on a state also leaves its vouchers on a follower that was not heard with it. For that, a put that would need no record reads one while a follower lags.
+
+At first the vouchers were queued ahead of the swap. That changed the order of the frames, and so the dice of every crowd, and two tests that are near their limits changed their verdicts. Behind the swap they join a frame that leaves anyway.
+The crowd of `no_update_that_reads_the_time_fails_at_that_rate_either` has no refusal on 64 seeds, with them or without.
+
 ## What is left
 
 **A racing server also does without a sound box** (`twins_whose_authors_each_miss_another_follower…`). No design that serves from two boxes of three avoids this. Let X reach only the primary and one follower, and Y only the primary and the other.
@@ -68,19 +92,8 @@ X must be served, and is. The primary then goes back. All that Y can reach is no
 The same entry of the README covers the milder case that only one of them misses a box. The usual form of that is closed (`a_twin_that_comes_late…`), but not all:
 a get may answer from the first follower just before the twin of a server that cannot reach it lands on the second.
 
-**Two writes that both empty the bucket** (`of_two_deletes_only_one_finds_the_key_however_long…`). A folded head has no room for an author, so the two states are the same bytes on every box, and a voucher fits both.
-The bucket is right either way. But each author must learn whether it was the one, and for that the two look for each other's signature. One that stalls for 26,000 writes misses about one signature in three.
-- *The author in the words beside the head* does not work. They are set by CASes of their own, so of two deletes that race with no fault, the loser may get them.
-- *To call such a write unknown unless its own CAS has won on the follower* would be safe, but any get that finishes a delete would then make it unknown, with no fault.
-- **Left to try:** a delete writes a record with its author, and folds it by a second swap once that is committed. It would need room, which a delete of a bucket's last key does not today.
-
 **A writer whose vouchers are gone ends unknown,** though no box has failed (`a_writer_that_is_overtaken_gets_its_answer…`; the figures are under *Cost*). To acknowledge without proof is way 1 above, which loses a write.
 With a table of any fixed size, a stall can be long enough. A larger roll would make it rarer, and has not been tried.
-
-**So may one whose first follower fails** (`a_writer_that_is_overtaken_needs_no_proof…`). The second follower skips a state whose author stalls between its two copies, so its only vouchers are on the first.
-In the simulator, with six servers on one key that wait up to 5 ms for a core, that followed 10 of 1,200 failures of a box. Twice as many left a write unknown because its swap on the primary got no answer, while others went past its rank.
-- **Built, and not yet kept:** whoever builds on a state also leaves its vouchers on a follower that was not heard with it, and reads the record for that. The test then passes, and the 10 become none.
-  But `no_update_that_reads_the_time_fails_at_that_rate_either` then had refusals on one seed. That was not traced.
 
 Two smaller things. A segment whose word goes back to a lease that has given it up is free again only when that lease ends. And the word after a folded head equals that head, so a CAS of it that
 lands exactly 8 bytes early would pass for the swap. The simulator misdirects writes by whole slots.

@@ -18,7 +18,11 @@ pub struct Identity {
 impl Identity {
     pub fn of(state: &State) -> Identity {
         let author = if state.folds(state.rank.view) { 0 } else { state.author };
-        Identity { mark: Mark { rank: state.rank, author }, author: state.author, is_empty: state.entries.is_empty() }
+        Identity {
+            mark: Mark { rank: state.rank, author },
+            author: state.author,
+            is_empty: state.entries.is_empty(),
+        }
     }
 
     /// The scrub folds an empty state on one replica after another, so a missing author alone makes no twin.

@@ -176,7 +176,7 @@ fn a_primary_that_goes_back_loses_no_write_of_a_server_that_sleeps_for_long() {
 }
 
 /// Both states are empty, and the primary forgets the sleeper's.
-fn play_two_deletes(meanwhile: fn(&Race)) {
+fn play_two_deletes(meanwhile: fn(&Race), shows: bool) {
     Race::play(async move |race| {
         let go_back = race.remember_slot().await;
         let delete = Request::Delete { key: 0, condition: history::Condition::Present };
@@ -188,18 +188,77 @@ fn play_two_deletes(meanwhile: fn(&Race)) {
             Ok::<_, String>(())
         };
         futures::join!(overtake, race.pool.workload.call(&race.sleeper, delete.clone())).0?;
+        let is_reported = race.sleeper.server.node().context.stats().damage_found > 0;
+        require(is_reported || !shows, "the primary is not reported")?;
         done(get(&race.pool, &race.rival, 0).await)
     });
 }
 
 #[test]
 fn of_two_deletes_that_get_one_rank_only_one_finds_the_key() {
-    play_two_deletes(|_| ());
+    play_two_deletes(|_| (), true);
 }
 
 #[test]
 fn of_two_deletes_only_one_finds_the_key_however_long_the_other_sleeps() {
-    play_two_deletes(overwrite_rolls);
+    play_two_deletes(overwrite_rolls, false);
+}
+
+/// Neither copies its own state: a get does. Each wakes to find the bucket empty, and no trace of the other.
+#[test]
+fn of_two_deletes_that_a_get_has_finished_only_one_finds_the_key() {
+    for wraps_at_ms in [60, 100, 250] {
+        Race::play(async move |race| {
+            let (pool, [reader]) = (&race.pool, race.others().await?);
+            let delete = |key| Request::Delete { key, condition: history::Condition::Present };
+            done(pool.workload.call(&reader, delete(1)).await)?;
+            let go_back = race.remember_slot().await;
+            let stall = async |caller, after_ms, for_ms| {
+                pool.world.sleep(ms(after_ms)).await;
+                let delete = Request::Delete { key: 0, condition: history::Condition::Present };
+                futures::join!(
+                    race.sleeps_after_proposing(caller, for_ms),
+                    pool.workload.call(caller, delete)
+                )
+                .0
+            };
+            let finish = async {
+                pool.world.sleep(ms(30)).await;
+                go_back();
+                pool.world.sleep(ms(50)).await;
+                done(get(pool, &reader, 0).await)
+            };
+            let wrap = async {
+                pool.world.sleep(ms(wraps_at_ms)).await;
+                overwrite_rolls(&race);
+            };
+            let (slept, raced, found, ()) =
+                futures::join!(stall(&race.sleeper, 0, 400), stall(&race.rival, 40, 150), finish, wrap);
+            slept.and(raced).and(found)
+        });
+    }
+}
+
+/// No box forgets. The roll wraps while the deleter sleeps, or a get finishes its delete, but not both.
+#[test]
+fn a_delete_that_stalls_keeps_its_title() {
+    for (stalls_at, wraps, for_ms) in
+        [(0, true, 20), (1, true, 20), (0, true, 300), (0, false, 20), (0, false, 300)]
+    {
+        Race::play(async move |race| {
+            let (pool, sleeper) = (&race.pool, race.sleeper.process.clone());
+            let meanwhile = async {
+                let sleep = move |pool: &Pool| sleeper.pause_until(pool.world.now() + ms(for_ms));
+                race.at_swap(&race.sleeper, stalls_at, sleep).await?;
+                pool.world.sleep(ms(2)).await;
+                wraps.then(|| overwrite_rolls(&race));
+                if wraps { Ok(()) } else { done(get(pool, &race.rival, 0).await) }
+            };
+            let delete = Request::Delete { key: 0, condition: history::Condition::Present };
+            let (met, deleted) = futures::join!(meanwhile, pool.workload.call(&race.sleeper, delete));
+            met.and(done(deleted))
+        });
+    }
 }
 
 /// One follower has never had the rival's state, and would take the sleeper's.
