@@ -21,7 +21,7 @@ use crate::evidence::{Evidence, Sighting};
 use crate::heap::Demand;
 use crate::lease::Lease;
 use crate::node::{Era, Node};
-use crate::title::Title;
+use crate::stake::Title;
 
 /// Why a step stopped short.
 #[derive(Clone)]

@@ -9,38 +9,15 @@
 
 use std::cell::RefCell;
 
-use fabric::{BootId, Flush, Ticket};
+use fabric::{Flush, Ticket};
 use layout::{Scratch, State};
-use protocol::{BoxId, Mark, PerReplica, Replica};
+use protocol::Replica;
 
+use crate::stake::{Place, Stake, Title};
 use crate::step::{Fault, Step};
 
 /// A round is repeated only if another write has hit one of the places since the last.
 const ROUNDS_MAX: u64 = 16;
-
-/// How far the author of an empty state has got with its title on each follower.
-pub struct Title {
-    mark: Mark,
-    stakes: RefCell<PerReplica<Option<Stake>>>,
-}
-
-struct Stake {
-    /// A restart wipes the roll.
-    on: (BoxId, BootId),
-    places: Vec<Place>,
-    rounds: u64,
-    /// The places were read before the proposal.
-    is_staked: bool,
-    is_won: bool,
-}
-
-struct Place {
-    address: u64,
-    /// What it was last known to hold.
-    word: u64,
-    /// Nobody else has changed it since the follower was below the rank.
-    is_held: bool,
-}
 
 /// A CAS of each place, which has been sent.
 pub(crate) struct Round {
@@ -178,12 +155,5 @@ impl Title {
             }
         }
         self.stakes.borrow().0.iter().flatten().any(|stake| stake.is_won)
-    }
-}
-
-impl Stake {
-    /// A box that has no room for a roll has no places.
-    fn has_hope(&self) -> bool {
-        self.places.is_empty() || self.places.iter().any(|place| place.is_held)
     }
 }
