@@ -12,10 +12,14 @@ pub async fn run(
     transaction: &mut Transaction,
     request: Result<Request, Reply>,
 ) -> Answer {
-    let request = request.map_err(|error| transaction.spoil(error))?;
+    let request = match request {
+        Ok(request) => request,
+        Err(error) if error == Reply::wrong_arity("exec") => return Err(transaction.abort(error)),
+        Err(error) => return Err(transaction.spoil(error)),
+    };
     let name = request.command.name;
     if !session.authenticated && !matches!(name, "auth" | "hello" | "quit" | "reset") {
-        return Err(local::NO_AUTH);
+        return Err(if name == "exec" { transaction.abort(local::NO_AUTH) } else { local::NO_AUTH });
     }
     match request.command.action {
         Action::Multi => transaction.begin(),

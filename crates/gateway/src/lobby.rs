@@ -104,6 +104,7 @@ impl Lobby {
             b"hello" => Credentials::of_hello(words),
             b"quit" => return Verdict::Close(Reply::OK),
             b"reset" => Err(Reply::Status("RESET")),
+            b"exec" => Err(local::NO_AUTH.of_exec()),
             // A web page can make a browser post to this port, with commands in the body.
             b"post" | b"host:" => return Verdict::Close(local::NO_AUTH),
             _ => Err(local::NO_AUTH),

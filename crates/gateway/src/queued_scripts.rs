@@ -8,6 +8,7 @@ use crate::commands::{Request, find};
 use crate::reply::Reply;
 use crate::request::REQUEST_BYTES_MAX;
 use crate::script_cache::{self, Digest};
+use crate::words::is_flush_mode;
 
 /// A transaction runs `SCRIPT LOAD` and `SCRIPT FLUSH` after its commands on keys. So this gives each `EVALSHA` the
 /// script that it would find if all ran in order.
@@ -24,7 +25,9 @@ pub fn resolve_digests(mut requests: Vec<Request>) -> Result<Vec<Request>, Reply
                 loaded.insert(Digest::of(source), source.clone());
             }
             ("eval" | "eval_ro", [source, ..]) => _ = loaded.insert(Digest::of(source), source.clone()),
-            ("script", [verb] | [verb, _]) if verb.eq_ignore_ascii_case(b"flush") => {
+            ("script", [verb, options @ ..])
+                if verb.eq_ignore_ascii_case(b"flush") && is_flush_mode(options) =>
+            {
                 loaded.clear();
                 is_flushed = true;
             }

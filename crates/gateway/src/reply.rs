@@ -49,6 +49,7 @@ impl Reply {
     pub const OK: Reply = Reply::Status("OK");
     pub const SYNTAX: Reply = Reply::fixed_error("ERR syntax error");
     pub const NOT_AN_INTEGER: Reply = Reply::fixed_error("ERR value is not an integer or out of range");
+    pub const BAD_CURSOR: Reply = Reply::fixed_error("ERR invalid cursor");
     pub const WRONG_TYPE: Reply =
         Reply::fixed_error("WRONGTYPE Operation against a key holding the wrong kind of value");
     pub const TOO_LARGE: Reply = Reply::fixed_error("ERR reply exceeds 64 MiB; ask for less at a time");
@@ -82,6 +83,13 @@ impl Reply {
     pub fn partly_applied(self) -> Reply {
         let Reply::Error(cause) = self else { return self };
         Reply::error(format!("UNKNOWN some keys may have been changed, but one part failed: {cause}"))
+    }
+
+    /// What an EXEC answers that is itself refused with this error.
+    pub fn of_exec(self) -> Reply {
+        let Reply::Error(cause) = self else { return self };
+        let cause = cause.strip_prefix("ERR ").unwrap_or(&cause);
+        Reply::error(format!("EXECABORT Transaction discarded because of: {cause}"))
     }
 
     /// At least the reply's size, in memory or on the wire.

@@ -27,3 +27,28 @@ pub fn lowercase(word: &[u8]) -> SmallVec<[u8; NAME_BYTES_MAX]> {
     let word = if word.len() <= NAME_BYTES_MAX { word } else { &[] };
     word.iter().map(u8::to_ascii_lowercase).collect()
 }
+
+/// The same for an option, which Redis reads as a string of C.
+pub fn option_name(word: &[u8]) -> SmallVec<[u8; NAME_BYTES_MAX]> {
+    lowercase(up_to_zero(&word[..word.len().min(NAME_BYTES_MAX + 1)]))
+}
+
+pub fn up_to_zero(word: &[u8]) -> &[u8] {
+    word.split(|&byte| byte == 0).next().unwrap_or_default()
+}
+
+/// Whether these are the options of a flush.
+pub fn is_flush_mode(options: &[Bytes]) -> bool {
+    options.len() <= 1 && options.iter().all(|mode| matches!(&option_name(mode)[..], b"sync" | b"async"))
+}
+
+/// The cursor of a scan, as C's `strtoul` reads it.
+pub fn parse_cursor(word: &[u8]) -> Option<u64> {
+    match str::from_utf8(up_to_zero(word)).ok()? {
+        "" => Some(0),
+        text => match text.strip_prefix('-').filter(|digits| !digits.starts_with('+')) {
+            Some(digits) => digits.parse().ok().map(u64::wrapping_neg),
+            None => text.parse().ok(),
+        },
+    }
+}

@@ -8,7 +8,7 @@ use client::internal::expiry_at_ms;
 
 use crate::draft::Draft;
 use crate::reply::{Answer, Reply, integer, quoted};
-use crate::words::lowercase;
+use crate::words::{lowercase, option_name, up_to_zero};
 
 /// In the year 6429, and well within the 48 bits that the pool keeps of a deadline.
 const DEADLINE_MS_MAX: i64 = (1 << 47) - 1;
@@ -96,12 +96,12 @@ pub fn misquotes(reply: &Reply) -> bool {
 pub fn expire(draft: &mut Draft, words: &[Bytes], clock: Clock) -> Answer {
     let [mut if_none, mut if_some, mut if_later, mut if_sooner] = [false; 4];
     for option in &words[3..] {
-        match &lowercase(option)[..] {
+        match &option_name(option)[..] {
             b"nx" => if_none = true,
             b"xx" => if_some = true,
             b"gt" => if_later = true,
             b"lt" => if_sooner = true,
-            _ => return Err(Reply::error(format!("{UNSUPPORTED}{}", quoted(option)))),
+            _ => return Err(Reply::error(format!("{UNSUPPORTED}{}", quoted(up_to_zero(option))))),
         }
     }
     let clash = |options| Reply::error(format!("ERR {options} options at the same time are not compatible"));

@@ -16,7 +16,7 @@ use super::strings::OVERFLOW;
 use crate::draft::{Draft, Value};
 use crate::glob::{self, Glob};
 use crate::reply::{Answer, REPLY_BYTES_MAX, Reply, integer, quoted};
-use crate::words::{WORD_OVERHEAD_BYTES, lowercase, parse_integer};
+use crate::words::{WORD_OVERHEAD_BYTES, lowercase, option_name, parse_cursor, parse_integer};
 
 const MARKER: u8 = 0xff;
 const WORD_HEADER_BYTES: usize = 5;
@@ -188,13 +188,13 @@ pub fn increment_float(draft: &mut Draft, words: &[Bytes]) -> Answer {
 
 /// The whole hash is one page, as a small one is in Redis.
 pub fn scan(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    quoted(&words[2]).parse::<u64>().map_err(|_| Reply::fixed_error("ERR invalid cursor"))?;
+    parse_cursor(&words[2]).ok_or(Reply::BAD_CURSOR)?;
     let mut fields = read_all(draft, &words[1])?;
     let mut pattern = None;
     // Redis does not look at the options for a key that is absent.
     for option in words[3..].chunks(2).filter(|_| !fields.is_empty()) {
         let [name, operand] = option else { return Err(Reply::SYNTAX) };
-        match &lowercase(name)[..] {
+        match &option_name(name)[..] {
             b"count" if integer(operand)? > 0 => {}
             b"match" => pattern = Some(operand),
             _ => return Err(Reply::SYNTAX),

@@ -42,8 +42,12 @@ pub fn time_at(unix_ms: u64) -> Reply {
 
 /// Every write that was acknowledged is durable on two boxes, which Redis would call a primary and one replica.
 pub fn wait(_: &mut Session, words: &[Bytes]) -> Answer {
-    words[1..].iter().try_for_each(|word| integer(word).map(drop))?;
-    Ok(Reply::Integer(1))
+    integer(&words[1])?;
+    match parse_integer(&words[2]) {
+        None => Err(Reply::fixed_error("ERR timeout is not an integer or out of range")),
+        Some(..0) => Err(Reply::fixed_error("ERR timeout is negative")),
+        Some(_) => Ok(Reply::Integer(1)),
+    }
 }
 
 pub fn select(_: &mut Session, words: &[Bytes]) -> Answer {

@@ -14,10 +14,10 @@ use bytes::Bytes;
 use super::subcommand::bad_subcommand;
 use crate::draft::Draft;
 use crate::lua::{Ending, Interpreter, Limits, Run};
-use crate::reply::{Answer, REPLY_BYTES_MAX, Reply, integer};
+use crate::reply::{Answer, REPLY_BYTES_MAX, Reply, integer, quoted};
 use crate::script_cache::{self, Script};
 use crate::session::Session;
-use crate::words::{footprint_bytes, lowercase};
+use crate::words::{footprint_bytes, is_flush_mode, lowercase};
 
 pub const TIGHT: Limits = Limits {
     time: Duration::from_millis(1),
@@ -120,10 +120,11 @@ pub fn script(_: &mut Session, words: &[Bytes]) -> Answer {
         (b"exists", names @ [_, ..]) => {
             Ok(Reply::Array(names.iter().map(|name| script_cache::find(name).is_some().into()).collect()))
         }
-        (b"flush", [] | [_]) => {
+        (b"flush", options) if is_flush_mode(options) => {
             script_cache::flush();
             Ok(Reply::OK)
         }
+        (b"flush", _) => Err(Reply::fixed_error("ERR SCRIPT FLUSH only support SYNC|ASYNC option")),
         // No script keeps a gateway busy.
         (b"kill", []) => Err(Reply::fixed_error("NOTBUSY No scripts in execution right now.")),
         _ => Err(bad_subcommand("script", &words[1], &["load", "exists", "flush", "kill"])),
@@ -133,7 +134,12 @@ pub fn script(_: &mut Session, words: &[Bytes]) -> Answer {
 /// There are no functions, so there are none to list or to flush. Tools ask all the same.
 pub fn function(_: &mut Session, words: &[Bytes]) -> Answer {
     match &lowercase(&words[1])[..] {
-        b"flush" => Ok(Reply::OK),
+        b"flush" if is_flush_mode(&words[2..]) => Ok(Reply::OK),
+        b"flush" if words.len() > 3 => Err(Reply::error(format!(
+            "ERR unknown subcommand or wrong number of arguments for '{}'. Try FUNCTION HELP.",
+            quoted(&words[1])
+        ))),
+        b"flush" => Err(Reply::fixed_error("ERR FUNCTION FLUSH only supports SYNC|ASYNC option")),
         b"list" => Ok(Reply::Array(Vec::new())),
         _ => Err(Reply::fixed_error("ERR functions are not supported; use EVAL or EVALSHA")),
     }

@@ -8,7 +8,7 @@ use super::floats::Float;
 use super::subcommand::bad_subcommand;
 use crate::draft::{Draft, Value};
 use crate::reply::{Answer, REPLY_BYTES_MAX, Reply, integer, quoted};
-use crate::words::lowercase;
+use crate::words::{lowercase, option_name};
 
 pub const OVERFLOW: Reply = Reply::fixed_error("ERR increment or decrement would overflow");
 pub const TOO_LONG: Reply =
@@ -48,7 +48,7 @@ impl<'a> Options<'a> {
                 (Some(Lifetime::Until(old, _)), Lifetime::Until(new, _)) => old == new,
                 (old, new) => old.is_none_or(|old| old == new),
             };
-            let agrees = match (&lowercase(word)[..], for_set) {
+            let agrees = match (&option_name(word)[..], for_set) {
                 (b"nx", true) => only(Only::Absent),
                 (b"xx", true) => only(Only::Present),
                 (b"ifeq", true) => options.only.replace(Only::Equal(operand()?)).is_none(),
@@ -152,7 +152,6 @@ pub fn get_and_delete(draft: &mut Draft, words: &[Bytes]) -> Answer {
 
 pub fn get_and_expire(draft: &mut Draft, words: &[Bytes]) -> Answer {
     let options = Options::parse(&words[2..], false)?;
-    options.deadline_ms(0, &words[0])?;
     let Some(item) = draft.get_string(&words[1])? else { return Ok(Reply::Nil) };
     if options.lifetime.is_some() {
         let deadline_ms = options.deadline_in(draft, &words[0])?;
@@ -279,6 +278,12 @@ pub fn kind(draft: &mut Draft, words: &[Bytes]) -> Answer {
 pub fn memory_usage(draft: &mut Draft, words: &[Bytes]) -> Answer {
     if &lowercase(&words[1])[..] != b"usage" {
         return Err(bad_subcommand("memory", &words[1], &["usage"]));
+    }
+    for option in words[3..].chunks(2) {
+        match option {
+            [name, count] if &option_name(name)[..] == b"samples" && integer(count)? >= 0 => {}
+            _ => return Err(Reply::SYNTAX),
+        }
     }
     let key = &words[2];
     Ok(if draft.contains(key) {

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 
 use crate::reply::{Reply, quoted};
-use crate::words::lowercase;
+use crate::words::{lowercase, up_to_zero};
 
 const FAMILIES: [(&str, &str); 6] = [
     (
@@ -50,7 +50,7 @@ const ADVICE: [(&str, &str); 4] = [
 ];
 
 pub fn error(words: &[Bytes]) -> Reply {
-    let name = quoted(&words[0]);
+    let name = quoted(up_to_zero(&words[0]));
     let lowercase = lowercase(&words[0]);
     let has_it = |names: &str| names.split(' ').any(|known| known.as_bytes() == &lowercase[..]);
     if let Some((family, _)) = FAMILIES.iter().find(|(_, names)| has_it(names)) {
@@ -65,7 +65,7 @@ pub fn error(words: &[Bytes]) -> Reply {
     for word in &words[1..] {
         let Some(room @ 1..) = 128usize.checked_sub(arguments.len()) else { break };
         // Redis quotes it as a string of C.
-        let word = word.split(|&byte| byte == 0).next().unwrap_or_default();
+        let word = up_to_zero(word);
         arguments += &format!("'{}' ", quoted(&word[..word.len().min(room)]));
     }
     Reply::error(format!("ERR unknown command '{name}', with args beginning with: {arguments}"))

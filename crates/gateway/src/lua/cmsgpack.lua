@@ -4,6 +4,8 @@ local host = ...
 
 -- As in Redis, a table that lies deeper is packed as nil.
 local DEPTH_MAX = 16
+-- Redis wants room for each argument twice, on a stack of 8,000.
+local ARGUMENTS_MAX = 4000
 
 -- How many keys a table has, and whether those are the whole numbers from 1 to that count.
 local function measure(subject)
@@ -38,6 +40,7 @@ return {
   _VERSION = "lua-cmsgpack 0.4.0",
   pack = function(...)
     if select("#", ...) == 0 then host.blame(0, "MessagePack pack needs input.") end
+    if select("#", ...) > ARGUMENTS_MAX then host.blame(0, "Too many arguments for MessagePack pack.") end
     local parts, values = {}, { ... }
     for index = 1, select("#", ...) do pack(parts, values[index], 0) end
     return table.concat(parts)

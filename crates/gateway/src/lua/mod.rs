@@ -100,6 +100,8 @@ impl Interpreter {
         host.set("sha1hex", lua.create_function(sha1hex)?)?;
         host.set("framed", frames::framer(&lua)?)?;
         host.set("are_the_scripts", lua.create_function(frames::are_the_scripts)?)?;
+        host.set("prefix_at", lua.create_function(frames::prefix_at)?)?;
+        host.set("place_of_error", lua.create_function(frames::place_of_error)?)?;
         host.set("is_in_lua", lua.create_function(|_, it: Function| Ok(it.info().what == "Lua"))?)?;
         let libraries = libraries::load(&lua, &host, limits.decoded_bytes)?;
         let (globals, runner, forget) =
@@ -185,7 +187,7 @@ impl Interpreter {
         let room_bytes = self.limits.memory_bytes;
         let keys = values::list(&self.lua, run.keys)?;
         let arguments = values::list(&self.lua, run.arguments)?;
-        let (succeeded, result, is_refusal): (bool, Value, bool) = self.lua.scope(|scope| {
+        let (succeeded, result, place): (bool, Value, Option<String>) = self.lua.scope(|scope| {
             let call = scope.create_function_mut(|lua, (words, count): (Table, usize)| {
                 let reply = match values::command(&words, count, room_bytes, &self.watch).ok_or_else(stop)? {
                     Ok(words) => call(words).ok_or_else(stop)?,
@@ -198,8 +200,11 @@ impl Interpreter {
         if succeeded {
             return values::to_reply(&result, room_bytes, &self.watch).map(Ending::Returned).ok_or_else(stop);
         }
-        let error = Reply::error(format!("{} script: {}", values::error_text(&result), run.script.digest));
-        Ok(if is_refusal { Ending::Refused(error) } else { Ending::Failed(error) })
+        let digest = run.script.digest;
+        Ok(match place {
+            Some(place) => Ending::Failed(values::error(&result, &format!(" script: {digest}, on {place}."))),
+            None => Ending::Refused(values::error(&result, &format!(" script: {digest}"))),
+        })
     }
 }
 

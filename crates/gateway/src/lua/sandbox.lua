@@ -1,5 +1,6 @@
 -- Builds the only globals that a script can see. Returns them, a function that runs a script among them, and one that
--- lets go of its arguments. A run returns what `pcall` does, and then whether the error is one of rule 3.
+-- lets go of its arguments. A run returns true and the script's result, or false, the text of its error and its place.
+-- An error of rule 3 has no place.
 --
 -- Four rules keep a script in its bounds, and keep it from storing what it would not store in Redis:
 --
@@ -10,7 +11,7 @@
 -- 3. Nor can it catch an error that Redis would not have raised. It would go on by a branch that it never takes there.
 -- 4. An error that it catches has Redis's words. A library raises its errors at level 1, so they begin with the name of
 --    this chunk. A frame in C (frames.rs) then puts the script's line in its place. An error that meets no such frame
---    sends the script to the slow lane, where every library function has one.
+--    sends the script to the slow lane, where every library function has one. So does one whose line only those can tell.
 
 local host, libraries = ...
 local error, pcall, rawset, select, tostring, type = error, pcall, rawset, select, tostring, type
@@ -175,12 +176,15 @@ end
 -- With a comparison in Lua, the clock is looked at meanwhile.
 function tables.sort(...)
   local list, is_before = ...
-  if host.is_last_resort or (is_before ~= nil and type(is_before) ~= "function") then return sort(...) end
+  if is_before ~= nil and type(is_before) ~= "function" then return sort(...) end
   return sort(list, function(one, other)
     if is_before then return is_before(one, other) end
     return one < other
   end)
 end
+
+-- A frame would hide the line at which a comparison has failed.
+if host.is_last_resort then tables.sort = sort end
 
 -- Rules 2 to 4.
 
@@ -211,10 +215,15 @@ local function try(...)
   return pass_on_fatal(pcall(...))
 end
 
+-- How many handlers of `xpcall` are running.
+local handlers
+
 -- Lua would run the handler of rule 1's error with the clock switched off.
 local function handle(handler, succeeded, ...)
   if succeeded then return true, ... end
+  handlers = handlers + 1
   local has_handled, handled = try(handler, ...)
+  handlers = handlers - 1
   if not has_handled then refuse("the handler of an xpcall has failed") end
   return false, handled
 end
@@ -232,7 +241,7 @@ local redis = {
 function redis.pcall(...) return call_command({ ... }, select("#", ...)) end
 
 function redis.call(...)
-  local reply = redis.pcall(...)
+  local reply = call_command({ ... }, select("#", ...))
   if type(reply) == "table" and reply.err then error(reply) end
   return reply
 end
@@ -357,7 +366,10 @@ function globals.error(...)
   -- Whoever has called a script's function is the script, or has no line, as in Redis.
   local last = level == 2 and 3 or level + 2
   if level > 1 and (type(problem) == "string" or type(problem) == "number") and not host.are_the_scripts(3, last) then
-    refuse("the level of an error reaches beyond the script's own functions")
+    if not host.is_last_resort then host.give_up() end
+    -- In Redis the functions that have failed are still there, between the handler and `xpcall`.
+    if handlers > 0 then refuse("the level of an error reaches beyond the handler of an xpcall") end
+    error(host.prefix_at(level) .. problem, 0)
   end
   error(problem, level > 0 and math.min(level, 2^30) + 2 or 0)
 end
@@ -393,10 +405,11 @@ local function frame(library)
 end
 
 if host.is_last_resort then
-  for _, library in pairs({ globals, tables, libraries.bit, libraries.math }) do frame(library) end
+  for _, library in pairs({ globals, redis, tables, libraries.bit, libraries.math }) do frame(library) end
 else
   globals.error = host.framed(globals.error, explain)
   globals.setmetatable = host.framed(globals.setmetatable, explain)
+  redis.call = host.framed(redis.call, explain)
 end
 -- Scripts often catch their errors, and that should not cost the slow lane.
 frame(libraries.cjson)
@@ -422,16 +435,31 @@ local string_metatable = getmetatable("")
 string_metatable.__index = strings
 string_metatable.__metatable = false
 
+-- Where the error was raised that ends the script, if its stack tells that.
+local place
+
+local function note_place(problem)
+  if type(problem) ~= "userdata" or problem == host.null then place = host.place_of_error(host.is_last_resort) end
+  return problem
+end
+
+local function text_of(problem)
+  if type(problem) ~= "table" then return "ERR " .. tostring(problem) end
+  local text = rawget(problem, "err")
+  return (type(text) == "string" or type(text) == "number") and text .. "" or "ERR unknown error"
+end
+
 local function finish(succeeded, result)
   if not succeeded and is_fatal(result) then error(result, 0) end
-  if refusal then return false, refusal, true end
-  return succeeded, result
+  if refusal then return false, text_of(refusal) end
+  if succeeded then return true, result end
+  return false, text_of(result), place or host.give_up()
 end
 
 local function run(script, call, keys, arguments)
   call_command, globals.KEYS, globals.ARGV = call, keys, arguments
-  refusal, host.random_state = nil, nil
-  return finish(pcall(script))
+  refusal, place, handlers, host.random_state = nil, nil, 0, nil
+  return finish(xpcall(script, note_place))
 end
 
 local function forget()

@@ -4,11 +4,12 @@
 //! is counted against some room, and `None` means that it did not fit.
 
 use bytes::Bytes;
-use mlua::{Lua, LuaString, Table, Value};
+use mlua::{Lua, Table, Value};
 
 use super::numbers;
 use super::watch::Watch;
 use crate::reply::Reply;
+use crate::words::up_to_zero;
 
 /// Encoding and dropping a reply are recursive.
 const DEPTH_MAX: usize = 64;
@@ -108,7 +109,6 @@ fn scalar_in(table: &Table) -> Option<Reply> {
         let number = number.as_number().or(number.as_integer().map(|whole| whole as f64))?;
         Some(Reply::Marked(b',', numbers::double(number).into()))
     };
-    let unbreak = |byte| if b"\r\n".contains(&byte) { b' ' } else { byte };
     let big_number = || {
         let digits = string(table, "big_number")?.into_iter();
         Some(Reply::Marked(b'(', digits.map(unbreak).collect()))
@@ -118,10 +118,6 @@ fn scalar_in(table: &Table) -> Option<Reply> {
         let (mut format, text) = (string(parts.as_table()?, "format")?, string(parts.as_table()?, "string")?);
         format.resize(3, b' ');
         Some(Reply::Marked(b'=', [&format[..], b":", &text].concat().into()))
-    };
-    let line = |marker, text: &[u8], as_text: fn(String) -> Reply| {
-        let text = String::from_utf8(text.iter().copied().map(unbreak).collect());
-        text.map_or_else(|raw| Reply::Marked(marker, raw.into_bytes().into()), as_text)
     };
     let c_string =
         |name| Some(Vec::from_iter(string(table, name)?.into_iter().take_while(|&byte| byte != 0)));
@@ -151,21 +147,18 @@ fn collection_in(table: &Table, mut convert: impl FnMut(Value) -> Option<Reply>)
     }
 }
 
-/// What a script has raised, as the text of an error reply.
-pub fn error_text(raised: &Value) -> String {
-    let text = match raised {
-        Value::String(text) => Some(format!("ERR {}", line(text))),
-        Value::Table(table) => text_field(table, "err"),
-        _ => None,
-    };
-    text.unwrap_or_else(|| "ERR unknown error".into())
+/// An error or a status with this marker, which need not be UTF-8.
+fn line(marker: u8, text: &[u8], as_text: fn(String) -> Reply) -> Reply {
+    let text = String::from_utf8(text.iter().copied().map(unbreak).collect());
+    text.map_or_else(|raw| Reply::Marked(marker, raw.into_bytes().into()), as_text)
 }
 
-fn text_field(table: &Table, name: &str) -> Option<String> {
-    table.raw_get::<Value>(name).ok()?.as_string().map(line)
+fn unbreak(byte: u8) -> u8 {
+    if b"\r\n".contains(&byte) { b' ' } else { byte }
 }
 
-/// As in Redis, it ends at a zero byte.
-fn line(text: &LuaString) -> String {
-    String::from_utf8_lossy(text.as_bytes().split(|&byte| byte == 0).next().unwrap_or_default()).into()
+/// The reply of a script that has raised an error with this text. As in Redis, that ends at a zero byte.
+pub fn error(text: &Value, suffix: &str) -> Reply {
+    let text = text.as_string().map(|text| text.as_bytes().to_vec()).unwrap_or_default();
+    line(b'-', &[up_to_zero(&text), suffix.as_bytes()].concat(), Reply::error)
 }

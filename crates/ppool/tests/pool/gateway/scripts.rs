@@ -74,7 +74,7 @@ fn a_script_cannot_catch_an_error_that_redis_would_not_raise() {
         ("xpcall(function() cjson.encode_sparse_array(true) end, type)", "'encode_sparse_array'"),
         ("pcall(pcall, redis.setresp, 3)", "RESP2"),
         ("pcall(rawget, _G, 'struct')", "'struct'"),
-        ("pcall(error, 'x', 2)", "level of an error"),
+        ("xpcall(error, function() pcall(error, 'x', 3) end)", "level of an error"),
         ("xpcall(error, error)", "handler"),
         ("redis.pcall('EXPIRE', KEYS[1], 1, '\\205')", "Unsupported option"),
         ("pcall(getmetatable, '')", "metatable"),
@@ -354,21 +354,62 @@ fn racing_scripts_through_two_gateways_each_count_once() {
     assert_eq!(pool.redis().call(&["GET", "{bank}a"]), Reply::text("360"));
 }
 
-/// See "Known issues" in the README, also for the next three.
+/// The texts are those of Redis 7.0, whose handler of errors 7.2 has kept. Valkey words them otherwise.
 #[test]
-#[should_panic(expected = "the error does not name its line")]
 fn an_error_that_ends_a_script_names_its_line() {
-    let reply = Scene::start().eval("redis.call('SET', KEYS[1], 1, 'EX', 0)", &["k"]);
-    let Reply::Error(text) = reply else { panic!("it gave {reply:?}") };
-    assert!(text.ends_with(", on @user_script:1."), "the error does not name its line");
+    let mut scene = Scene::start();
+    for (script, words, place) in [
+        (
+            "redis.call('SET', KEYS[1], 1, 'EX', 0)",
+            "ERR invalid expire time in 'set' command",
+            "@user_script:1",
+        ),
+        (
+            "local function f()\n return redis.call('GET') end\n f()",
+            "ERR Wrong number of args",
+            "@user_script:2",
+        ),
+        ("\n\n return error({ err = 'MINE no' })", "MINE no", "@user_script:3"),
+        ("\n error()", "ERR nil", "@user_script:2"),
+        ("\n local sum = 1 + {}", "ERR user_script:2: attempt to perform arithmetic", "@user_script:2"),
+        ("\n return nosuch", "ERR user_script:2: Script attempted to access", "@user_script:2"),
+        ("local function f()\n return next({}, 1) end\n f()", "ERR invalid key to 'next'", "@user_script:2"),
+        ("table.sort({ 1, 2 }, function()\n error('x', 0) end)", "ERR x", "@user_script:2"),
+        ("string.gsub('x', '.', error)", "ERR x", "=[C]:-1"),
+    ] {
+        for lane in ["", SLOWLY] {
+            let reply = scene.eval(&format!("{lane}{script}"), &["k"]);
+            let Reply::Error(text) = reply else { panic!("{script} gave {reply:?}") };
+            assert!(text.starts_with(words), "{script} gave {text}");
+            assert!(text.ends_with(&format!(", on {place}.")), "the error does not name its line: {text}");
+        }
+    }
+}
+
+/// On a hot key, the slow lane would refuse most such scripts.
+#[test]
+fn the_line_of_a_plain_error_is_found_without_the_slow_lane() {
+    let mut scene = Scene::start();
+    let scripts = ["return redis.call('GET')", "return error('sold out')", "assert(false)", "return #nil"];
+    // A busy machine may send a run there all the same.
+    for script in scripts {
+        let stays = |_| {
+            let before = scene.slow_scripts();
+            scene.assert_fails(script, &[], "on @user_script:1.");
+            scene.slow_scripts() == before
+        };
+        assert!((0..20).any(stays), "{script}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "GETEX looks at the time before the key")]
 fn getex_of_an_absent_key_ignores_a_bad_time() {
     let mut scene = Scene::start();
-    let [bad, plain] = [&["GETEX", "k", "EX", "0"][..], &["GETEX", "k"]].map(|it| scene.redis.call(it));
-    assert_eq!(bad, plain, "GETEX looks at the time before the key");
+    scene.redis.call(&["HSET", "hash", "field", "1"]);
+    for key in ["absent", "hash"] {
+        let [bad, plain] = [&["GETEX", key, "EX", "0"][..], &["GETEX", key]].map(|it| scene.redis.call(it));
+        assert_eq!(bad, plain, "GETEX looks at the time before the key");
+    }
 }
 
 #[test]
