@@ -25,4 +25,13 @@ Both runs are made by stock clients. We recorded what redis-py 8's `RedisCluster
 
 The last three rows are from a second reader, who attacked this argument and could not break it.
 
+**A third reader tried the one gap.** The argument takes it that the client asks B, but `CLUSTER SLOTS` decides whom it asks. If the first run of hash slots also lists all other gateways as its replicas, redis-py 8
+takes them for replicas, and still sends each its keys. We tried that on three gateways, by rewriting the reply in the client. `scan_iter()` did yield each of 300 keys once. But:
+
+- redis-py's `Lock` fails with `NOSCRIPT` on the keys of the other two, for it loads its scripts on primaries only.
+- A `MOVED` makes a gateway a primary again. After a fourth had joined, the same scan gave 600 and 900 keys, until the client fetched its map anew.
+- ioredis lets "master" win over "replica". It found three masters, and 900 keys.
+
+So a client like ioredis asks each gateway that has hash slots, whatever else it is told, and for that client the argument holds as it stands.
+
 **Tests.** `gateway::cluster::a_client_that_asks_every_gateway_gets_each_key_once` is expected to fail. `a_client_that_asks_any_one_gateway_gets_each_key_once` holds the promise.

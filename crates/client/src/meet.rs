@@ -56,6 +56,8 @@ pub struct Progress {
     /// How many of its calls and pauses have ended.
     moves: Cell<u64>,
     has_paused: Cell<bool>,
+    /// It has at some time waited for a rival, or in vain for room.
+    pub was_held_up: Cell<bool>,
 }
 
 /// Counts a pause until it is dropped.
@@ -88,6 +90,7 @@ impl Progress {
     fn begin_pause(&self) -> Pause<'_> {
         self.pauses.update(|count| count + 1);
         self.has_paused.set(true);
+        self.was_held_up.set(true);
         Pause(self)
     }
 }
@@ -137,7 +140,10 @@ impl<'a> Errand<'a> {
         let terms = Terms { needs, origin: self.origin, deadline: self.deadline };
         let (change, result) = with_result(change);
         let outcome = once(self.shared, keys, terms, trail, change).await;
-        self.progress.inspect(|progress| progress.moves.update(|count| count + 1));
+        if let Some(progress) = self.progress {
+            progress.moves.update(|count| count + 1);
+            progress.was_held_up.update(|was| was || matches!(outcome, Err(Error::Full)));
+        }
         outcome?.map_or_else(|| Ok(result()), |blocked| Err(blocked.obstacle))
     }
 

@@ -155,7 +155,7 @@ pub async fn run<T: 'static>(
                     Ok(()) => {}
                     Err(error) => break Err(error),
                 },
-                outcome => break outcome,
+                outcome => break outcome.map_err(|error| coordinator.explain(error)),
             }
         };
         drop((change, coordinator));
@@ -209,6 +209,15 @@ impl Coordinator {
         Errand::new(&self.shared, self.deadline).of_coordinator(&self.progress, self.is_slow)
     }
 
+    /// In a full pool a writer's time goes in waiting for room, and for rivals that do. Whichever of its calls then has too
+    /// little time knows nothing of that. Each of these errors says that nothing was applied.
+    fn explain(&self, error: Error) -> Error {
+        let is_late =
+            matches!(error, Error::Unavailable | Error::Reclaiming) && self.progress.was_held_up.get();
+        let is_full = self.shared.was_full_at.get().is_some_and(|at| at >= self.began);
+        if is_late && is_full && self.meter.reading.may_write { Error::Full } else { error }
+    }
+
     async fn run<T>(&self, change: &mut impl FnMut(&mut Update) -> T) -> Result<T, Error> {
         let keys = || self.tags.iter().flat_map(|tag| &tag.keys);
         let mut first_run = None;
@@ -223,6 +232,7 @@ impl Coordinator {
         let places = self.shared.lines.join(keys());
         if !places.is_first() {
             first_run = None;
+            self.progress.was_held_up.set(true);
             self.await_turn(&places).await?;
         }
         // It may be waiting for boxes that those behind it do not need. Otherwise they would only be more rivals.

@@ -63,6 +63,15 @@ impl Lease {
         })
     }
 
+    /// It is dry, and meta has been silent for long, perhaps since before this drought. A small hole ends a drought, so
+    /// the next may be too young to tell. That only says what to tell a caller whose time is up.
+    pub(crate) fn is_forsaken(&self, demand: Demand) -> bool {
+        let heap = self.heap.borrow();
+        let is_silent =
+            |(_, since): (u16, Time)| heap.refilled_at - since >= self.context.timing.space_patience / 4;
+        self.is_dry(demand) && !heap.is_crowded && heap.beat.is_some_and(is_silent)
+    }
+
     /// Whether a write should do without this box if it can. A short wait for a sweep is better than a replica that lags.
     pub(crate) fn is_worth_skipping(&self, demand: Demand) -> bool {
         let has_lasted = |it: Drought| it.searched_at - it.since >= self.context.timing.space_patience / 8;

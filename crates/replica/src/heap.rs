@@ -86,6 +86,8 @@ pub struct Heap {
     pub asked_at: Time,
     /// Most of the segments that the last search saw were held.
     pub is_crowded: bool,
+    /// Meta's beat at the last refill, and when it was first seen.
+    pub beat: Option<(u16, Time)>,
 }
 
 impl Heap {

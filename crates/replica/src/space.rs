@@ -104,6 +104,8 @@ impl Lease {
             heap.budget_bytes = stock_bytes.saturating_sub(target_bytes / 2).max(stock_bytes / 2) as i64;
             heap.refilled_at = self.context.host.now();
             heap.used_at = heap.refilled_at;
+            heap.beat =
+                heap.beat.filter(|it| it.0 == outlook.beat).or(Some((outlook.beat, heap.refilled_at)));
             for &tier in tiers {
                 let room_bytes = heap.room_bytes(tier);
                 if room_bytes < needed.bytes {

@@ -3,7 +3,7 @@
 use std::task::Waker;
 use std::time::Duration;
 
-use client::{Error, Increment, Server};
+use client::{Error, Increment, Server, Update};
 use fabric::{ConnectError, Host, Link, LocalFuture, Time};
 use futures::future::{Either, join_all};
 
@@ -54,6 +54,17 @@ fn a_delete_passes_a_put_that_waits_for_space() {
 #[test]
 fn a_delete_leaves_the_batch_of_a_put_that_waits_for_space() {
     delete_after_put(Duration::ZERO);
+}
+
+/// Its time is up while it waits for room, so it has none for the look that would confirm the refusal.
+#[test]
+fn a_transaction_that_waits_for_space_until_its_deadline_is_told_that_there_is_none() {
+    play_in_drought(async |_, caller| {
+        let keys = ["cart", "hold"];
+        let put_all = move |update: &mut Update| keys.into_iter().for_each(|key| update.put(key, "2"));
+        let outcome = caller.server.update(keys, put_all).await;
+        require(outcome == Err(Error::Full), &format!("the transaction ends as {outcome:?}"))
+    });
 }
 
 /// Each increment comes by itself, finds no space, and lets the next one pass.

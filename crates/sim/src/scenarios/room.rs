@@ -1,7 +1,9 @@
 //! A lack of room in one place must not stop calls that have room enough.
 
-use client::{Error, Expiry};
+use client::{Error, Expiry, Update};
+use futures::future::try_join_all;
 
+use super::transactions::another_server;
 use super::*;
 use crate::ballast::Ballast;
 use crate::machine::Hang;
@@ -311,6 +313,34 @@ fn a_put_beside_a_full_box_and_a_hanging_disk_is_told_that_there_is_no_room() {
             require(outcome == Err(Error::Full), &format!("put {index} ends as {outcome:?}"))?;
         }
         Ok(())
+    });
+}
+
+/// Some wait for room themselves, and others behind those.
+#[test]
+fn transactions_that_race_while_the_space_runs_out_are_done_or_told_so() {
+    play_on_seeds(8, adjust, async |pool, caller| {
+        let callers = [caller, another_server(pool).await?.1, another_server(pool).await?.1];
+        [Role::Meta, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
+        let race = async |(index, caller): (usize, &Caller)| {
+            let mut refusals = 0;
+            while refusals < 6 {
+                let keys = ["a", "b", "c", "d"].map(|key| format!("{key}{}", index % 2));
+                let (named, value) = (keys.clone(), vec![0; 1 + pool.world.dice.below(300)]);
+                let put_all =
+                    move |update: &mut Update| named.iter().for_each(|key| update.put(key, value.clone()));
+                match caller.server.update(keys, put_all).await {
+                    Ok(()) => {}
+                    Err(Error::Full) => refusals += 1,
+                    Err(error) => return Err(format!("a transaction ends as {error:?}")),
+                }
+                pool.world.sleep(ms(20)).await;
+            }
+            Ok(())
+        };
+        let races = callers.iter().cycle().take(6).enumerate().map(race);
+        let fills = callers.iter().zip(["x", "y", "z"]).map(|(caller, prefix)| fill(pool, caller, prefix));
+        futures::try_join!(try_join_all(races), try_join_all(fills)).map(drop)
     });
 }
 

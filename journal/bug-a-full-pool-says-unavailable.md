@@ -1,0 +1,19 @@
+# A transaction in a full pool was told UNAVAILABLE
+
+**How it showed.** In the check's `no-meta`, one `MSET` across tags got `UNAVAILABLE` at its deadline, where its neighbours got `OOM`. That run has no trace. The simulator shows the same, in two ways.
+
+**Cause.** A write waits up to 1.2 s for room, and a transaction makes several. If one of them waits until the deadline, the look that should confirm its refusal has no time, and *that* error was the answer.
+Or the time goes in waiting behind rivals that wait for room. Its own write then begins too late to learn that meta is silent, and ends as `Unavailable` or `Reclaiming`.
+A plain put can end as `Reclaiming` too: a small hole ends its drought, and the next one is too young to show that meta is silent.
+
+**Fix.** Both rules only choose among errors that say "not applied".
+- A transaction that may write, and that has been held up by a rival or by a lack of room, is told `Full` if some call of its server has found a box full meanwhile. One that only waits for boxes that are out is still told `Unavailable`.
+- A lease remembers since when meta's beat has stood still, also from before the present drought.
+
+**Tests.** `a_transaction_that_waits_for_space_until_its_deadline_is_told_that_there_is_none`, and `transactions_that_race_while_the_space_runs_out_are_done_or_told_so`.
+
+**What failed.** We first counted only the transaction's own refusals. The second test then still failed on 22 seeds of 120. With the refusals of all the server's calls, it failed on 7 of 520. It now fails on none of those.
+
+**Cost.** In a pool that is full just then, a transaction that loses its time to rivals is told `OOM`, even if it only deletes.
+
+**What this does not cover.** If no call of a server has met the lack of room, it knows nothing of it. A call that spends all its time behind others is then refused as on any hot key, and so is a plain write.
