@@ -95,13 +95,13 @@ fn pipeline(random: &mut SmallRng) -> Vec<String> {
 
 /// Redis's GETEX looks at its time only if the key holds a string, and Valkey's looks at it first. So where the time may be
 /// bad, Valkey gets a script that puts its two answers in Redis's order.
-fn in_the_order_of_redis(command: &String) -> String {
+fn in_the_order_of_redis(command: &str) -> String {
     const SCRIPT: &str = "local\tgot,held=redis.pcall('GETEX',KEYS[1],unpack(ARGV)),redis.pcall('GET',KEYS[1])\t\
         local\tproblem=type(got)=='table'and\tgot.err\t\
         if\tproblem\tand\tproblem~='ERR\\32syntax\\32error'and\ttype(held)~='string'then\treturn\theld\tend\treturn\tgot";
     match command.strip_prefix("GETEX ") {
         Some(rest) if rest.contains("EX ") || rest.contains("PX ") => format!("EVAL {SCRIPT} 1 {rest}"),
-        _ => command.clone(),
+        _ => command.to_owned(),
     }
 }
 
@@ -127,7 +127,7 @@ fn random_commands_get_the_same_replies_as_from_valkey() {
         let mut random = SmallRng::seed_from_u64(seed);
         for _ in 0..400 {
             let commands = pipeline(&mut random);
-            let for_valkey = Vec::from_iter(commands.iter().map(in_the_order_of_redis));
+            let for_valkey = Vec::from_iter(commands.iter().map(|it| in_the_order_of_redis(it)));
             let replies = ours.pipeline(&commands).into_iter().zip(theirs.pipeline(&for_valkey));
             for (index, (got, expected)) in replies.enumerate() {
                 assert_eq!(got, expected, "seed {seed}, the last of {:?}", &commands[..=index]);
