@@ -22,14 +22,19 @@ Mostly a newer rule had come to stand in front of an older one, so that its scri
 
 ## Another rule does the same
 
-These now break all such rules at once, and `planted/bugs.toml` names the others: `quick-get-returns-uncommitted`, `absorbed-before-commit`, `jump-taken-for-wrong`, `combiner-waits-for-a-sweep`,
+These now break all such rules at once, and `planted/bugs.toml` names the others: `quick-get-returns-uncommitted`, `jump-taken-for-wrong`, `combiner-waits-for-a-sweep`,
 `time-before-the-commit` and `told-before-the-commit`. The scripts of the last two pass if only the other rules are broken.
 
 The edit of `no-reserve-for-deletes` had ceased to break its rule, because a later line gives the reserve to any call that shrinks its bucket. It now edits the place where the tier is used.
 
-## Still missed
+## They needed a script of their own
 
-- `old-time-swapped-in`. A writer that waits for space runs again, and one that has a guard checks its clock before its run. So the script's pauses do not fall between a run and its swap.
-  A script that paused a put of an absent key at its check of the clock failed for that reason. What is left to try is a change that computes for long.
-- `doubt-trusts-rank`. By reading, a write in doubt must now be proved by its vouchers too, which hides the bug. Breaking both rules has not been tried.
-- `early-record-believed` and `acknowledgement-overtakes-reads` were not looked into.
+None of these rules is redundant. The first four scripts are in `scenarios/backstops.rs`, and the last in `vetoes.rs`.
+
+| bug | why it was missed | what the script does |
+|---|---|---|
+| `old-time-swapped-in` | A writer that waits for space runs again, and one that has a guard checks its clock before its run. So no pause fell between a run and its swap. | The change itself computes for longer than its time to live. |
+| `doubt-trusts-rank` | A write in doubt must also be proved by its author, but a folded state has none. | Two deletes empty one bucket, and the loser's swap gets no answer. Both say that they deleted the key. |
+| `early-record-believed` | It takes a hint with the new rank's bits that names the old record of a follower that lags. | It plants that hint. The get returns the old value. |
+| `acknowledgement-overtakes-reads` | It takes a read that is late and that nobody waits for. | It sends one, and grace must outlast it. This shows that the rule is kept. |
+| `absorbed-before-commit` | What a follower has is committed, unless that follower is moving. | A writer falls asleep when only the old replica of a move has its copy. It looks at the boxes, too. |

@@ -20,7 +20,7 @@ use std::rc::Rc;
 use fabric::wire::Verb;
 use fabric::{BootId, Time};
 use layout::{Array, BoxId, Bucket, Stamp};
-use protocol::Rank;
+use protocol::{Rank, View};
 
 use super::Auditor;
 use super::lineage::{Lineage, StateId};
@@ -63,6 +63,8 @@ pub struct Ledger {
     hollow_heads: RefCell<BTreeSet<(u64, u64)>>,
     /// The buckets in which that was while it could give a rank twice. Such a twin first shows on a sound box.
     hollow_twins: RefCell<BTreeSet<Bucket>>,
+    /// The highest view that such a box has ever promised in each bucket.
+    promises: RefCell<BTreeMap<Bucket, View>>,
     /// An operator has given these boxes up, with whatever evidence they hold.
     written_off: RefCell<BTreeSet<String>>,
     /// By box: the newest map that had been shown when it last got another disk.
@@ -83,6 +85,7 @@ impl Ledger {
             twinned: RefCell::default(),
             hollow_heads: RefCell::default(),
             hollow_twins: RefCell::default(),
+            promises: RefCell::default(),
             written_off: RefCell::default(),
             disk_replaced_at: RefCell::default(),
             summaries_replaced: RefCell::default(),
@@ -231,6 +234,15 @@ impl Ledger {
         }
         if is_sound && lineage.would_undo_commit(state) {
             return Err(format!("publishes {rank} of bucket {bucket}, which lacks a committed state"));
+        }
+        if let Some(header) = anatomy.header(bucket, head).filter(|_| !is_sound) {
+            let mut promises = self.promises.borrow_mut();
+            let promised = promises.entry(bucket).or_default();
+            *promised = header.promised.max(*promised);
+            if rank.view < *promised {
+                // It may have forgotten that promise, and then this copy commits nothing.
+                return Ok(());
+            }
         }
         let boot = target.greeting().boot;
         self.unflushed.borrow_mut().push(Unflushed { boot, bucket, slot, head, state });

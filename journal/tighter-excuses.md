@@ -1,0 +1,35 @@
+# Excuses of the search, made as narrow as their causes
+
+Each box of the simulator now remembers which of its bytes were damaged or missed a change, and in which boot.
+
+| what | was excused by | is excused by |
+|---|---|---|
+| An accusation | Any other disk, damaged label or mishandled sector that the box had ever had. It was judged only if its doubt outlasted the storm. | Another disk, or a mishandled sector with the notch, the stamps or a slot, since the box was last cleared. Noise excuses none. Each is judged at its CAS. |
+| An unwatched disk whose boot had one stamp | That made any earlier fault of a mender count, for every doubt. | Only what is about the time of that stamp, or later. |
+| An unwatched disk that has never gone down | Always, by a slip in a comparison. | Nothing. |
+| A write over the only sound copy of a label or of stamps | Any damage on the box. | Harm to that label, or those stamps. |
+| A format of a disk that has a stamp | Any mishandled sector. | One with the stamps. |
+| A rank that is given twice | Any mishandled sector. | One with that head, or with the free list, which can give one record's place to two writers. |
+| A state whose parent the ledger has not seen | Any unreadable slot on the faulty box. | A head that was swapped in there after its record was lost. |
+| Live bytes inside the index | Any mishandled sector. | One with that segment's word. |
+
+**Left as it was.** A gap in any box's stamps that is longer than the mender's patience still counts as a time in which the mender was blind. It applies to about one seed in 60,000, too few to test a narrower rule.
+
+## What the seeds showed
+
+No accusation lacked a cause. All but the third of these fail at `213492d` too.
+
+| seed | cause | |
+|---|---|---|
+| 1,000,000,000,847 | The faulty primary lost a swap, and then the twin's record. So the ledger first met the twin on a sound box. | A false alarm, mended. |
+| 1,000,000,001,065 | The faulty box lost the swap of its level, so the ledger took its new slots for heap, and missed a commit. | A false alarm. The ledger now goes by the map. |
+| 1,000,000,008,273 | A lost swap of a segment's word gave it to two writers. A head came back with another record, and a stale swap won. | The first narrower rule was too narrow. |
+| 1,000,000,013,672 | Twins. The first follower had just revoked one author's lease, so that one copied to the second alone. A put was absorbed by the other twin, and lost. | **A wrong answer,** of [this kind](bug-primary-gives-a-rank-twice.md#what-is-left). |
+| 95,008,512 | Two boxes went down at once, while the mender's first session with the third was late. One came back empty, and the other was doubted. | A [needless doubt](bug-old-disk-is-believed.md#a-needless-doubt). It is not excused. |
+
+The ledger also counted a copy as a commit that the faulty box had taken against a promise which it had forgotten. It no longer does.
+
+## A power cut within a verb
+
+A script may cut a box's power just before one of that box's verbs. That connection's task was then not in its place, and lived on: it ran the verb and answered. Now the verb does not happen, and the task ends.
+All scripts pass as they were. No seed does this.
