@@ -25,6 +25,7 @@ No accusation lacked a cause. All but the third of these fail at `213492d` too.
 | 1,000,000,001,065 | The faulty box lost the swap of its level, so the ledger took its new slots for heap, and missed a commit. | A false alarm. The ledger now goes by the map. |
 | 1,000,000,008,273 | A lost swap of a segment's word gave it to two writers. A head came back with another record, and a stale swap won. | The first narrower rule was too narrow. |
 | 1,000,000,013,672 | Twins. The first follower had just revoked one author's lease, so that one copied to the second alone. A put was absorbed by the other twin, and lost. | **A wrong answer,** of [this kind](bug-primary-gives-a-rank-twice.md#what-is-left). |
+| 1,000,000,020,675 | A write was on two boxes, for the third lacked room. One's slot went back, and the other revoked a writer's lease, who changed the view without it. | **A lost write,** which needs no race. |
 | 95,008,512 | Two boxes went down at once, while the mender's first session with the third was late. One came back empty, and the other was doubted. | A [needless doubt](bug-old-disk-is-believed.md#a-needless-doubt). It is not excused. |
 
 The ledger also counted a copy as a commit that the faulty box had taken against a promise which it had forgotten. It no longer does.
@@ -33,3 +34,7 @@ The ledger also counted a copy as a commit that the faulty box had taken against
 
 A script may cut a box's power just before one of that box's verbs. That connection's task was then not in its place, and lived on: it ran the verb and answered. Now the verb does not happen, and the task ends.
 All scripts pass as they were. No seed does this.
+
+## What a seed costs
+
+About 90 ms of a core in the release build, and 130 ms with debug assertions, as CI runs it. The profile is flat: no function has 5%, and memory does not grow. Another allocator gained 2%, and was taken out again.
