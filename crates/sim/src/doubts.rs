@@ -98,6 +98,10 @@ impl Vigil {
     /// Whether nothing has set a box back since it was last cleared by the map of this version.
     fn is_slander(&self, model: &ModelBox, version: MapVersion) -> bool {
         let shown = self.auditor.shown.borrow();
+        // A box that has left is stamped no more, and a node with its old map takes the notes of its successor for its own.
+        if shown.values().last().is_some_and(|map| map.find(&model.address).is_none()) {
+            return false;
+        }
         let members = || shown.values().filter_map(|map| map.member(map.find(&model.address)?));
         let cleared = members().map(|member| member.cleared).filter(|&it| it <= version).max();
         let since = members().find(|member| Some(member.cleared) == cleared).map(|it| BootId(it.boot));
