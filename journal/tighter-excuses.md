@@ -17,7 +17,7 @@ Each box of the simulator now remembers which of its bytes were damaged or misse
 
 ## What the seeds showed
 
-No accusation of a member lacked a cause. A node with an old map may accuse a box that has left and whose id has gone to another, which is not judged.
+No accusation of a member lacked a cause. A node with an old lease may accuse a box that has left and whose id has gone to another, which is not judged.
 All but the third of these fail at `213492d` too.
 
 | seed | cause | |

@@ -98,7 +98,7 @@ impl Vigil {
     /// Whether nothing has set a box back since it was last cleared by the map of this version.
     fn is_slander(&self, model: &ModelBox, version: MapVersion) -> bool {
         let shown = self.auditor.shown.borrow();
-        // A box that has left is stamped no more, and a node with its old map takes the notes of its successor for its own.
+        // A node may still have a lease on a box that has left, and hold it to the stamps of the next with its id.
         if shown.values().last().is_some_and(|map| map.find(&model.address).is_none()) {
             return false;
         }
