@@ -6,20 +6,17 @@
 //! has not gone back since.
 
 use std::pin::pin;
-use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::wire::SCRATCH;
 use fabric::{Broken, Flush, Link, Pass};
 use futures::future::{join_all, select};
 use layout::{BoxId, Epoch, SERVER_SLOTS_START, Scratch};
-use protocol::BoxSet;
 
 use crate::board;
 use crate::context::Timing;
-use crate::lease::Lease;
 use crate::node::Node;
-use crate::witness::Witness;
+use crate::witness::{Witness, partners_of};
 
 /// How long witnesses are waited for. A box that has restarted gets as long from the mender.
 pub(crate) fn span(timing: &Timing) -> Duration {
@@ -38,9 +35,7 @@ pub(crate) async fn hold(
     let Some((box_id, member)) = map.members().find(|(_, member)| member.address == address) else {
         return Ok(());
     };
-    let partitions = map.replicas_on(box_id).map(|(id, ..)| map.partition(id));
-    let partners: BoxSet = partitions.flat_map(|it| it.replicas().map(|(_, site)| site.box_id)).collect();
-    let others_answer = join_all(partners.iter().filter(|&it| it != box_id).map(|it| await_answer(node, it)));
+    let others_answer = join_all(partners_of(&map, box_id).iter().map(|it| await_answer(node, it)));
     let hear_witnesses = async {
         context.host.sleep(context.suspect_after()).await;
         testify_apart(node, address, previous, witness).await?;
@@ -48,22 +43,7 @@ pub(crate) async fn hold(
     };
     // If the link has broken, its next verb says so.
     context.host.timeout(span(&context.timing), select(pin!(others_answer), pin!(hear_witnesses))).await;
-    await_company(node).await;
     Ok(())
-}
-
-/// Waits while every other box that the node has is late. The new one makes no quorum without them, and they may have
-/// the only note against it.
-async fn await_company(node: &Node) {
-    let (host, began) = (&node.context.host, node.context.host.now());
-    let is_alone = || {
-        let era = node.era();
-        let is_late = |lease: &Rc<Lease>| !lease.is_prompt() && lease.reached_at() < began;
-        era.leases().next().is_some() && era.leases().all(is_late) && node.arriving.borrow().len() == 1
-    };
-    while is_alone() {
-        host.sleep(node.context.timing.tick).await;
-    }
 }
 
 /// Ends once the box is known to be in reach.

@@ -120,6 +120,24 @@ pub struct Haul {
     pub(crate) blobs: Blobs,
 }
 
+/// Of two boxes that are yet to be compared, it leaves out the one that keeps the comparison waiting.
+#[inline]
+fn without_uncompared(mut routes: PerReplica<Option<Route>>) -> PerReplica<Option<Route>> {
+    let delay = |lease: &Lease| (lease.link.broken().is_some(), lease.lateness());
+    for (nth, one) in Replica::ALL.into_iter().enumerate() {
+        for &other in &Replica::ALL[..nth] {
+            if let (Some(Route { lease, .. }), Some(Route { lease: partner, .. })) =
+                (&routes[one], &routes[other])
+                && !lease.is_compared_with(partner)
+            {
+                let later = if delay(lease) < delay(partner) { other } else { one };
+                routes[later] = None;
+            }
+        }
+    }
+    routes
+}
+
 impl Step {
     /// A step on the bucket's replicas that are not `left_out`, under the boots that the map names.
     #[inline]
@@ -147,7 +165,7 @@ impl Step {
             deadline: node.begin_step(deadline),
             began: node.context.host.now(),
             last_deadline: deadline,
-            routes: PerReplica(Replica::ALL.map(route)),
+            routes: without_uncompared(PerReplica(Replica::ALL.map(route))),
             roomless: roomless.into(),
             insisted_on: Cell::default(),
             given_up: Cell::default(),

@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fabric::{BootId, Broken, Flush, Link, Ticket};
-use futures::future::{join_all, try_join_all};
-use layout::{Blob, Entry, Parsed, PieceList, Scratch, Unstamped};
+use futures::future::{join, try_join_all};
+use layout::{Blob, BoxId, Entry, Parsed, PieceList, Scratch, Unstamped};
 use layout::{Bucket, Head, Header, Map, Plan, SERVER_SLOTS_START, SLOT_BYTES, Site, Slot, StampTable};
-use protocol::{Rank, Stamp};
+use protocol::{BoxSet, Rank, Stamp};
 
 use crate::board;
 use crate::evidence::{Evidence, Sighting};
@@ -20,8 +20,9 @@ use crate::lease::Lease;
 use crate::node::Node;
 use crate::notch;
 use crate::pieces::PieceReader;
+use crate::signal::Signal;
 
-/// Every box that is up has the stamps of all, so a few are enough.
+/// Every box that is up has the stamps of all, so a few are enough besides its partners.
 const BOXES_COMPARED_MAX: usize = 4;
 
 /// A box is [reported](report_if_unstamped) once it has missed more rounds of stamps than this, to so many others.
@@ -161,43 +162,65 @@ pub(crate) fn report_if_unstamped(node: &Node, lease: &Rc<Lease>) {
     }
 }
 
-/// Compares the stamps and notches of a box that has just been reached with those of others, and accuses whichever is behind
-/// what the other has noted of it.
-pub(crate) async fn compare_stamps(node: &Node, new: &Rc<Lease>) {
-    let others: Vec<Rc<Lease>> = {
+/// Compares a box that has just been reached with each other one. Until that has ended, the two make no quorum.
+pub(crate) async fn compare_with_others(node: &Node, new: &Rc<Lease>) {
+    let mut others: Vec<Rc<Lease>> = {
         let mut compared = node.compared.borrow_mut();
         compared.retain(|lease| lease.upgrade().is_some_and(|it| it.link.broken().is_none()));
-        let mut others = Vec::from_iter(compared.iter().filter_map(|it| it.upgrade()));
-        if others.iter().any(|it| it.is_prompt()) {
-            others.retain(|it| it.is_prompt());
-        }
+        let others = Vec::from_iter(compared.iter().filter_map(|it| it.upgrade()));
+        new.uncompared.replace(compared.clone());
         compared.push(Rc::downgrade(new));
         others
     };
-    let map = node.map();
-    // A stamp is noted only after its box has it. So the note is read first.
-    let judge = async |noter: &Lease, noted: &Lease| {
-        let note = *stamps_on(noter, &map).await?.stamps.get(noted.box_id.index())?;
-        (stamps_on(noted, &map).await?.own() < note).then_some(())?;
+    others.sort_by_key(|it| !it.is_prompt());
+    let (context, map) = (&node.context, node.map());
+    let (partners, ended) = (partners_of(&map, new.box_id), Rc::new(Signal::default()));
+    for (nth, other) in others.into_iter().enumerate() {
+        let with_stamps = nth < BOXES_COMPARED_MAX || partners.contains(other.box_id);
+        let (map, new, ended) = (map.clone(), new.clone(), ended.clone());
+        // A link that stays silent is closed in the end, and a broken one is of no use to a step.
+        context.host.spawn(Box::pin(async move {
+            join(judge(&map, &other, &new, with_stamps), judge(&map, &new, &other, with_stamps)).await;
+            new.uncompared.borrow_mut().retain(|it| it.as_ptr() != Rc::as_ptr(&other));
+            ended.raise();
+        }));
+    }
+    let all_ended = async {
+        while !new.uncompared.borrow().is_empty() {
+            ended.next().await;
+        }
+    };
+    // A box that has fallen silent must not keep this one from serving with the others.
+    let limit =
+        (context.suspect_after() * 16).max(new.slow_round_trip() * 8).min(context.timing.hang_up_after / 4);
+    context.host.timeout(limit, all_ended).await;
+}
+
+/// Accuses a box that is behind what another has noted of its stamp or its notch.
+async fn judge(map: &Map, noter: &Lease, noted: &Lease, with_stamps: bool) {
+    let lacks_stamp = async {
+        with_stamps.then_some(())?;
+        // A stamp is noted only after its box has it. So the note is read first.
+        let note = *stamps_on(noter, map).await?.stamps.get(noted.box_id.index())?;
+        (stamps_on(noted, map).await?.own() < note).then_some(())?;
         tracing::warn!("a box has come back without a stamp that it had flushed");
         board::accuse(&noted.link, map.version).await.ok()?;
         board::revoke_from(&noted.link, SERVER_SLOTS_START, None).await.ok()
     };
-    let judge_notch = async |noter: &Lease, noted: &Lease| {
+    let lacks_notch = async {
         // What a box that is set aside knows is for the mender to judge.
         map.member(noter.box_id).filter(|member| member.aside.is_none())?;
-        notch::compare(&map, noted.box_id, &noted.link, &noter.link).await.ok()?.then_some(())?;
+        notch::compare(map, noted.box_id, &noted.link, &noter.link).await.ok()?.then_some(())?;
         board::revoke_from(&noted.link, SERVER_SLOTS_START, None).await.ok()
     };
-    let pairs = others.iter().flat_map(|other| [(other, new), (new, other)]);
-    let stamps =
-        join_all(pairs.clone().take(BOXES_COMPARED_MAX * 2).map(|(noter, noted)| judge(noter, noted)));
-    let notches = join_all(pairs.map(|(noter, noted)| judge_notch(noter, noted)));
-    // A box that has just fallen silent must not keep this one out.
-    let context = &node.context;
-    let limit =
-        (context.suspect_after() * 16).max(new.slow_round_trip() * 8).min(context.timing.hang_up_after / 4);
-    context.host.timeout(limit, futures::future::join(stamps, notches)).await;
+    join(lacks_stamp, lacks_notch).await;
+}
+
+/// The other boxes that have a replica of one of this box's partitions.
+pub(crate) fn partners_of(map: &Map, box_id: BoxId) -> BoxSet {
+    let partitions = map.replicas_on(box_id).map(|(id, ..)| map.partition(id));
+    let boxes = partitions.flat_map(|it| it.replicas().map(|(_, site)| site.box_id));
+    boxes.filter(|&it| it != box_id).collect()
 }
 
 /// For a box that runs under another boot than `map` has let in. If it is open all the same, by a map that is no newer,
