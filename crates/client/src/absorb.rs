@@ -10,6 +10,7 @@ use std::rc::Rc;
 use layout::{Bucket, State, Summary};
 use protocol::{Heard, Rank, Read};
 use replica::commit::settle;
+use replica::secure::secure_read;
 use replica::{Fault, Step};
 
 use crate::call::{Batch, Call};
@@ -123,26 +124,28 @@ pub async fn absorb(overtaking: &Overtaking, step: &Step, batch: &mut Batch) -> 
         return Ok(());
     }
     let heard = step.heard();
-    let absorb_into = |batch: &mut Batch, other: &Summary| {
+    let absorb_into = async |batch: &mut Batch, other: &Summary| {
+        secure_read(step, other.rank()).await?;
         for call in batch.iter().filter(|call| absorbs(other, call)) {
             step.context().stats().absorbed += 1;
             call.succeed();
         }
         batch.retain(|call| call.is_open());
+        Ok::<_, Fault>(())
     };
     // What the primary has may be a twin of what is committed.
     let followed =
         |replica| step.summary(replica).filter(|it| replica != heard.group.primary(it.rank().view));
     for other in heard.sound().iter().filter_map(followed) {
         if batch.iter().any(|call| absorbs(&other, call)) && heard.is_committed(other.rank()) {
-            absorb_into(batch, &other);
+            Box::pin(absorb_into(batch, &other)).await?;
         }
     }
-    if let Read::Copy(rank) = heard.read()? {
+    if let Read::Copy(rank) = step.judge(Heard::read)? {
         let (_, latest) = step.holder(rank)?;
         if !batch.is_empty() && batch.iter().all(|call| absorbs(&latest, call)) {
             let committed = Box::pin(settle(step, rank)).await?;
-            absorb_into(batch, &step.holder(committed)?.1);
+            Box::pin(absorb_into(batch, &step.holder(committed)?.1)).await?;
         }
     }
     if batch.is_empty() {

@@ -1,12 +1,12 @@
 //! Making what only two boxes have outlive the node that knows of it.
 //!
 //! If one of the two goes back to an image while the other is out, only a witness can tell. So a node that has seen such
-//! a state raises the [`Notch`] on both, and notes each new count on other boxes. A write waits for the notch, and a read
-//! is remembered until the next one. Nothing waits for the notes.
+//! a state raises the [`Notch`] on both, and notes each new count on other boxes. A call [waits](crate::secure) for the notch,
+//! and any other read is remembered until the next one.
 
 use std::rc::Rc;
 
-use fabric::{Broken, Flush, Link};
+use fabric::{Broken, Flush, Link, Ticket};
 use futures::future::join_all;
 use layout::{BoxId, Map, MapVersion, Notch, NotchNote, Notched, PoolId, Scratch};
 
@@ -25,13 +25,19 @@ const TRIES_MAX: usize = 4;
 pub(crate) async fn raise<E>(
     node: &Node,
     lease: &Lease,
-    wait: impl AsyncFn(fabric::Ticket) -> Result<u64, E>,
-) -> Result<(), E> {
+    wait: impl AsyncFn(Ticket) -> Result<u64, E>,
+) -> Result<NotchNote, E> {
     let (pool, evidence) = (node.geometry.pool(), &lease.evidence);
     let covered = evidence.next_turn();
     let cas = |word| {
         let next = Notch::from_word(word, pool).next();
-        (next, lease.link.cas(Notch::ADDRESS, word, next.to_word(pool), Flush::Yes))
+        // All who ask before a frame leaves share one CAS.
+        let last = &mut *lease.last_notching.borrow_mut();
+        let unsent = lease.link.ticket_if_unsent(&last.1).filter(|_| last.0 == word);
+        let ticket =
+            unsent.unwrap_or_else(|| lease.link.cas(Notch::ADDRESS, word, next.to_word(pool), Flush::Yes));
+        *last = (word, ticket.stub());
+        (next, ticket)
     };
     let mut expected = evidence.note().map_or(0, |note| note.notch.to_word(pool));
     let mut notch = Notch::default();
@@ -44,9 +50,10 @@ pub(crate) async fn raise<E>(
             break;
         }
     }
-    evidence.note_notch(covered, NotchNote::new(lease.notched, notch, lease.link.greeting().boot));
+    let note = NotchNote::new(lease.notched, notch, lease.link.greeting().boot);
+    evidence.note_notch(covered, note);
     node.want_notches();
-    Ok(())
+    Ok(note)
 }
 
 /// Notches the boxes on which the node has read what a replica may lack, and notes on others what it has notched.
@@ -73,7 +80,7 @@ pub(crate) async fn hand_over(node: &Node) -> bool {
     let hand_over = async |evidence: &Rc<Evidence>| {
         let own = leases.iter().find(|lease| Rc::ptr_eq(&lease.evidence, evidence));
         if let Some(lease) = own.filter(|lease| evidence.awaits_notch() && lease.is_prompt()) {
-            let _ = raise(node, lease, async |ticket| ticket.word().await).await;
+            let _ = raise(node, lease, Ticket::word).await;
         }
         let is_notched = own.is_none() || !evidence.awaits_notch();
         let Some(note) = evidence.note().filter(|note| Some(note.of) == notched(&map, note.of.box_id)) else {
@@ -85,7 +92,7 @@ pub(crate) async fn hand_over(node: &Node) -> bool {
         let tell = async |other: &&Rc<Lease>| {
             let boot = other.link.greeting().boot;
             let is_told = evidence.has_told(other.box_id, boot, note)
-                || (other.is_prompt() && leave_note(&other.link, note).await == Ok(true));
+                || (other.is_prompt() && leave_note(&other.link, note, Ticket::word).await == Ok(true));
             is_told.then(|| evidence.note_told(other.box_id, boot, note)).is_some()
         };
         join_all(others.iter().take(NOTES_MAX).map(tell)).await.into_iter().all(|it| it) && is_notched
@@ -93,14 +100,19 @@ pub(crate) async fn hand_over(node: &Node) -> bool {
     join_all(evidence.iter().map(hand_over)).await.into_iter().all(|it| it)
 }
 
-async fn leave_note(link: &Link, note: NotchNote) -> Result<bool, Broken> {
+/// Returns whether the box at `link` now has that note, or a later one.
+pub(crate) async fn leave_note<E>(
+    link: &Link,
+    note: NotchNote,
+    wait: impl AsyncFn(Ticket) -> Result<u64, E>,
+) -> Result<bool, E> {
     let address = NotchNote::address(note.of.box_id);
-    let mut word = link.read(address, 8, Flush::Yes).word().await?;
+    let mut word = wait(link.read(address, 8, Flush::Yes)).await?;
     for _ in 0..TRIES_MAX {
         if NotchNote::from_word(word, note.of).is_some_and(|found| found.notch >= note.notch) {
             return Ok(true);
         }
-        let found = link.cas(address, word, note.to_word(), Flush::Yes).word().await?;
+        let found = wait(link.cas(address, word, note.to_word(), Flush::Yes)).await?;
         if std::mem::replace(&mut word, found) == found {
             return Ok(true);
         }

@@ -1,15 +1,40 @@
-//! What a write that only two boxes have waits for before it is acknowledged: their [notches](crate::notch), and a commit note.
+//! What an answer waits for if only two boxes have its state: their [notches](crate::notch), and a commit note.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
-use layout::State;
-use protocol::{Rank, ReplicaSet};
+use layout::{Bucket, State};
+use protocol::{Heard, Rank, ReplicaSet};
 
 use crate::commit;
-use crate::notch::raise;
+use crate::node::Era;
+use crate::notch::{self, raise};
 use crate::signal::Signal;
 use crate::step::{Fault, Step};
+
+const SECURED_MAX: usize = 1024;
+
+/// The states that a node has lately secured, with their holders. It is good for one map and one set of leases.
+#[derive(Default)]
+pub(crate) struct Secured(RefCell<BTreeMap<Bucket, (Rank, ReplicaSet)>>);
+
+impl Secured {
+    fn has(&self, bucket: Bucket, rank: Rank, holders: ReplicaSet) -> bool {
+        self.0
+            .borrow()
+            .get(&bucket)
+            .is_some_and(|&(known, notched)| known == rank && notched.includes(holders))
+    }
+
+    fn note(&self, bucket: Bucket, rank: Rank, holders: ReplicaSet) {
+        let mut secured = self.0.borrow_mut();
+        if secured.len() >= SECURED_MAX {
+            secured.clear();
+        }
+        secured.insert(bucket, (rank, holders));
+    }
+}
 
 /// [Commits](commit::commit) a state. `acknowledge` runs as soon as it is also [`secure()`].
 pub async fn commit_securely(
@@ -21,7 +46,7 @@ pub async fn commit_securely(
     let (is_due, goes_on) = (Cell::new(false), Signal::default());
     let (rank, turn) = (state.rank, goes_on.next());
     let committed = || {
-        if holders_if_scarce(step, rank).is_none() {
+        if step.judge(|heard| holders_if_scarce(heard, rank)).is_none() {
             return acknowledge();
         }
         step.secures.set(true);
@@ -41,26 +66,80 @@ pub async fn commit_securely(
     copied.and(answered)
 }
 
-fn holders_if_scarce(step: &Step, rank: Rank) -> Option<ReplicaSet> {
-    let (group, holders) = (step.group(), step.judge(|heard| heard.holding(|vote| vote.rank >= rank)));
+#[inline]
+fn holders_if_scarce(heard: &Heard, rank: Rank) -> Option<ReplicaSet> {
+    let (group, holders) = (heard.group, heard.holding(|vote| vote.rank >= rank));
     (group.positions_in(holders).with(group.primary(rank.view)).len() < 3).then_some(holders)
 }
 
 /// Must come before a committed state at `rank` is acknowledged. If a replica may lack it, its holders are notched, and
 /// its primary gets a commit note.
 pub async fn secure(step: &Step, rank: Rank) -> Result<(), Fault> {
-    match holders_if_scarce(step, rank) {
+    match step.judge(|heard| holders_if_scarce(heard, rank)) {
         None => Ok(()),
         Some(holders) if step.group().positions_in(holders).len() < 2 => Err(Fault::Silent),
-        Some(holders) => Box::pin(notch_and_note(step, rank, holders)).await,
+        Some(holders) => {
+            step.insist_also_on(holders);
+            Box::pin(notch_and_note(step, rank, holders)).await
+        }
+    }
+}
+
+/// Whether a call may answer from the committed state at `rank` with no more ado.
+#[inline]
+pub fn is_secure(era: &Era, bucket: Bucket, heard: &Heard, rank: Rank) -> bool {
+    rank == Rank::default()
+        || holders_if_scarce(heard, rank).is_none_or(|holders| era.secured.has(bucket, rank, holders))
+}
+
+/// The replicas that were heard without the state at `rank`, if that needs securing.
+fn laggards(step: &Step, rank: Rank) -> Option<ReplicaSet> {
+    step.judge(|heard| {
+        (!is_secure(step.era(), step.bucket, heard, rank)).then(|| heard.holding(|vote| vote.rank < rank))
+    })
+}
+
+/// Begins [`secure_read`], so that its first round trip is shared with the read of a record.
+#[inline]
+pub fn look_again(step: &Step, rank: Rank) {
+    laggards(step, rank).into_iter().for_each(|laggards| step.ask(laggards & step.willing()));
+}
+
+/// [`secure()`] for a call that answers from another's committed state. Its writer may have died before it got that far.
+/// It needs no room on any box.
+#[inline]
+pub async fn secure_read(step: &Step, rank: Rank) -> Result<(), Fault> {
+    match laggards(step, rank) {
+        None => Ok(()),
+        Some(laggards) => Box::pin(secure_unless_copied(step, rank, laggards)).await,
+    }
+}
+
+async fn secure_unless_copied(step: &Step, rank: Rank, laggards: ReplicaSet) -> Result<(), Fault> {
+    // With no fault, the last copy is on its way.
+    step.ask(laggards & step.willing());
+    step.hear(laggards).await;
+    match step.judge(|heard| holders_if_scarce(heard, rank)) {
+        None => Ok(()),
+        Some(holders) if holders.is_empty() => Err(Fault::Silent),
+        Some(holders) => notch_and_note(step, rank, holders).await,
     }
 }
 
 async fn notch_and_note(step: &Step, rank: Rank, holders: ReplicaSet) -> Result<(), Fault> {
-    step.insist_also_on(holders);
     let notch = async |replica| {
         let lease = &step.route(replica)?.lease;
-        raise(&step.node, lease, async |ticket| step.word(replica, ticket).await).await
+        let note = raise(&step.node, lease, async |ticket| step.word(replica, ticket).await).await?;
+        // Without a commit note no loss would be reported. So those who lack the state must be able to prevent one.
+        let has_primary = step.summary(step.group().primary(rank.view)).is_some();
+        for other in step.judge(Heard::sound).minus(holders).iter().filter(|_| !has_primary) {
+            let (link, wait) =
+                (&step.route(other)?.lease.link, async |ticket| step.word(other, ticket).await);
+            notch::leave_note(link, note, wait).await?.then_some(()).ok_or(Fault::Raced)?;
+        }
+        Ok(())
     };
-    futures::try_join!(try_join_all(holders.iter().map(notch)), commit::await_note(step, rank)).map(drop)
+    futures::try_join!(try_join_all(holders.iter().map(notch)), commit::await_note(step, rank))?;
+    step.era().secured.note(step.bucket, rank, holders);
+    Ok(())
 }

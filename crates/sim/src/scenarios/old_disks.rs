@@ -436,7 +436,6 @@ fn what_a_server_has_read_outlives_it() {
 }
 
 #[test]
-#[should_panic(expected = "StaleRead")]
 fn what_a_server_has_read_in_the_last_moment_of_a_box_outlives_it() {
     read_and_die(ms(0));
 }
@@ -1154,7 +1153,6 @@ fn the_third_box_is_kept_when_it_was_the_primary_and_has_no_commit_note() {
 
 /// The writer falls asleep as its copy lands, so only a get tells of the write.
 #[test]
-#[should_panic(expected = "status says nothing")]
 fn the_third_box_is_kept_when_it_was_the_primary_of_a_write_that_was_only_read() {
     play_on(without_patrols, async |pool, caller| {
         let reader = new_server(pool).await?.server;
