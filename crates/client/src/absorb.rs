@@ -10,10 +10,10 @@ use std::rc::Rc;
 use layout::{Bucket, State, Summary};
 use protocol::{Heard, Rank, Read};
 use replica::commit::settle;
-use replica::secure::secure_read;
 use replica::{Fault, Step};
 
 use crate::call::{Batch, Call};
+use crate::shared::Shared;
 use crate::update::Needs;
 
 /// From this score on, each point halves the share of puts that try to swap without watching first.
@@ -86,19 +86,19 @@ pub fn offer(batch: &Batch, state: &mut State) {
 
 /// Hears a quorum, and then one replica again and again: about four exchanges, where a lost race takes ten.
 /// Unless every call has been overtaken, the step has begun to hear the bucket anew.
-pub async fn watch(overtaking: &Overtaking, step: &Step, batch: &mut Batch) -> Result<(), Fault> {
+pub async fn watch(shared: &Shared, step: &Step, batch: &mut Batch) -> Result<(), Fault> {
     step.hear_quorum().await?;
     note_ceiling(step, batch);
     for _ in 0..WATCH_ROUNDS {
         let (holder, _) = step.holder(step.heard().latest()?)?;
         step.ask(holder.into());
         step.hear(holder.into()).await;
-        absorb(overtaking, step, batch).await?;
+        absorb(shared, step, batch).await?;
         if batch.is_empty() {
             return Ok(());
         }
     }
-    overtaking.note_not_absorbed(step.bucket);
+    shared.overtaking.note_not_absorbed(step.bucket);
     step.hear_all().await;
     Ok(())
 }
@@ -116,7 +116,7 @@ fn absorbs(other: &Summary, call: &Call) -> bool {
 }
 
 /// Ends the puts without a condition that another such put of their key has overtaken, and drops them.
-pub async fn absorb(overtaking: &Overtaking, step: &Step, batch: &mut Batch) -> Result<(), Fault> {
+pub async fn absorb(shared: &Shared, step: &Step, batch: &mut Batch) -> Result<(), Fault> {
     note_ceiling(step, batch);
     // Most batches have no put that could have been overtaken.
     let top = step.judge(Heard::top);
@@ -124,32 +124,29 @@ pub async fn absorb(overtaking: &Overtaking, step: &Step, batch: &mut Batch) -> 
         return Ok(());
     }
     let heard = step.heard();
-    let absorb_into = async |batch: &mut Batch, other: &Summary| {
-        secure_read(step, other.rank()).await?;
-        for call in batch.iter().filter(|call| absorbs(other, call)) {
-            step.context().stats().absorbed += 1;
-            call.succeed();
-        }
-        batch.retain(|call| call.is_open());
-        Ok::<_, Fault>(())
+    let absorb_into = |batch: &mut Batch, other: &Summary| {
+        let absorbed: Batch = batch.iter().filter(|call| absorbs(other, call)).cloned().collect();
+        batch.retain(|call| call.is_open() && !absorbs(other, call));
+        step.context().stats().absorbed += absorbed.len() as u64;
+        shared.succeed_when_secure(step, other.rank(), absorbed);
     };
     // What the primary has may be a twin of what is committed.
     let followed =
         |replica| step.summary(replica).filter(|it| replica != heard.group.primary(it.rank().view));
     for other in heard.sound().iter().filter_map(followed) {
         if batch.iter().any(|call| absorbs(&other, call)) && heard.is_committed(other.rank()) {
-            Box::pin(absorb_into(batch, &other)).await?;
+            absorb_into(batch, &other);
         }
     }
-    if let Read::Copy(rank) = step.judge(Heard::read)? {
+    if let Read::Copy(rank) = heard.read()? {
         let (_, latest) = step.holder(rank)?;
         if !batch.is_empty() && batch.iter().all(|call| absorbs(&latest, call)) {
             let committed = Box::pin(settle(step, rank)).await?;
-            Box::pin(absorb_into(batch, &step.holder(committed)?.1)).await?;
+            absorb_into(batch, &step.holder(committed)?.1);
         }
     }
     if batch.is_empty() {
-        overtaking.note_absorbed(step.bucket);
+        shared.overtaking.note_absorbed(step.bucket);
     }
     Ok(())
 }

@@ -1,7 +1,6 @@
 //! What an answer waits for if only two boxes have its state: their [notches](crate::notch), and a commit note.
 
-use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::cell::Cell;
 
 use futures::future::try_join_all;
 use layout::{Bucket, State};
@@ -13,26 +12,31 @@ use crate::notch::{self, raise};
 use crate::signal::Signal;
 use crate::step::{Fault, Step};
 
-const SECURED_MAX: usize = 1024;
+const SECURED_KEPT: usize = 256;
 
-/// The states that a node has lately secured, with their holders. It is good for one map and one set of leases.
-#[derive(Default)]
-pub(crate) struct Secured(RefCell<BTreeMap<Bucket, (Rank, ReplicaSet)>>);
+/// States that a node has lately secured, or seen on all replicas, with their holders. It is good for one map and one set of leases.
+pub(crate) struct Secured([Cell<(Bucket, Rank, ReplicaSet)>; SECURED_KEPT]);
+
+impl Default for Secured {
+    fn default() -> Secured {
+        Secured(std::array::from_fn(|_| Cell::default()))
+    }
+}
 
 impl Secured {
-    fn has(&self, bucket: Bucket, rank: Rank, holders: ReplicaSet) -> bool {
-        self.0
-            .borrow()
-            .get(&bucket)
-            .is_some_and(|&(known, notched)| known == rank && notched.includes(holders))
+    #[inline]
+    fn place(&self, bucket: Bucket) -> &Cell<(Bucket, Rank, ReplicaSet)> {
+        &self.0[(bucket.index as usize + bucket.partition.0 as usize * 7) % SECURED_KEPT]
     }
 
+    fn has(&self, bucket: Bucket, rank: Rank, holders: ReplicaSet) -> bool {
+        let (known_bucket, known_rank, known_holders) = self.place(bucket).get();
+        (known_bucket, known_rank) == (bucket, rank) && known_holders.includes(holders)
+    }
+
+    #[inline]
     fn note(&self, bucket: Bucket, rank: Rank, holders: ReplicaSet) {
-        let mut secured = self.0.borrow_mut();
-        if secured.len() >= SECURED_MAX {
-            secured.clear();
-        }
-        secured.insert(bucket, (rank, holders));
+        self.place(bucket).set((bucket, rank, holders));
     }
 }
 
@@ -47,6 +51,7 @@ pub async fn commit_securely(
     let (rank, turn) = (state.rank, goes_on.next());
     let committed = || {
         if step.judge(|heard| holders_if_scarce(heard, rank)).is_none() {
+            step.era().secured.note(step.bucket, rank, ReplicaSet::ALL);
             return acknowledge();
         }
         step.secures.set(true);
@@ -88,8 +93,11 @@ pub async fn secure(step: &Step, rank: Rank) -> Result<(), Fault> {
 /// Whether a call may answer from the committed state at `rank` with no more ado.
 #[inline]
 pub fn is_secure(era: &Era, bucket: Bucket, heard: &Heard, rank: Rank) -> bool {
-    rank == Rank::default()
-        || holders_if_scarce(heard, rank).is_none_or(|holders| era.secured.has(bucket, rank, holders))
+    let Some(holders) = holders_if_scarce(heard, rank) else {
+        era.secured.note(bucket, rank, ReplicaSet::ALL);
+        return true;
+    };
+    rank == Rank::default() || era.secured.has(bucket, rank, holders)
 }
 
 /// The replicas that were heard without the state at `rank`, if that needs securing.

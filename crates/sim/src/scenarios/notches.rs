@@ -157,3 +157,26 @@ fn noise_in_the_notes_on_one_box_keeps_no_other_out() {
         }
     });
 }
+
+#[test]
+fn gets_of_one_state_share_its_notches_while_a_box_is_out() {
+    play_on(patient, async |pool, caller| {
+        let (bucket, _, [_, second]) = lone_key(pool, &caller).await;
+        box_of(pool, bucket, second).lose_power(&pool.world);
+        done(put(pool, &caller, 0).await)?;
+        let (reader, name) = (servers(pool, 1).await?.remove(0).server, pool.workload.name(0));
+        let notches = || {
+            let notch = |model: &Rc<ModelBox>| {
+                Notch::from_word(model.word(Notch::ADDRESS), pool.plan.geometry.pool())
+            };
+            pool.network.boxes.iter().map(|model| notch(model).0).sum::<u64>()
+        };
+        let before = notches();
+        for _ in 0..20 {
+            futures::future::try_join_all((0..20).map(|_| reader.get(&name)))
+                .await
+                .map_err(|it| it.to_string())?;
+        }
+        require(notches() - before <= 20, "each get raises a notch")
+    });
+}

@@ -411,33 +411,122 @@ fn what_a_server_knew_outlasts_a_power_loss() {
     });
 }
 
-/// The writer dies before it has told anybody. The two boxes go `lead` after a get, and its server some seconds later.
-fn read_and_die(lead: Duration) {
+/// The writer dies before it has told anybody. The two boxes go `lead` after a `read`, and its server some seconds later.
+fn read_and_die(lead: Duration, read: impl AsyncFn(&Pool, &Caller) -> Result<(), String> + Copy + 'static) {
     play_on(believing, async move |pool, caller| {
         let reader = new_server(pool).await?;
         kill_all(pool, Role::Mender);
         let scene = miss_a_write(pool, &caller, 0).await?;
         pool.kill(&pool.with_role(Role::Server)[0]);
-        done(get(pool, &reader, 0).await)?;
+        read(pool, &reader).await?;
         pool.world.sleep(lead).await;
-        [&scene.old, &scene.third].iter().for_each(|model| model.lose_power(&pool.world));
-        pool.world.sleep(ms(4000)).await;
-        kill_all(pool, Role::Server);
-        scene.restart_on_the_image(pool);
-        restart(pool, [&scene.lagging]);
-        pool.start(Role::Mender);
-        read_and_recover(pool, &scene).await
+        outlive_the_two_boxes(pool, &scene).await
     });
+}
+
+async fn outlive_the_two_boxes(pool: &Rc<Pool>, scene: &Scene) -> Result<(), String> {
+    [&scene.old, &scene.third].iter().for_each(|model| model.lose_power(&pool.world));
+    pool.world.sleep(ms(4000)).await;
+    kill_all(pool, Role::Server);
+    scene.restart_on_the_image(pool);
+    restart(pool, [&scene.lagging]);
+    pool.start(Role::Mender);
+    read_and_recover(pool, scene).await
 }
 
 #[test]
 fn what_a_server_has_read_outlives_it() {
-    read_and_die(ms(150));
+    read_and_die(ms(150), async |pool, reader| done(get(pool, reader, 0).await));
 }
 
 #[test]
 fn what_a_server_has_read_in_the_last_moment_of_a_box_outlives_it() {
-    read_and_die(ms(0));
+    read_and_die(ms(0), async |pool, reader| done(get(pool, reader, 0).await));
+}
+
+#[test]
+fn what_a_false_condition_has_seen_outlives_its_server() {
+    read_and_die(ms(0), async |pool, reader| {
+        let put = reader.server.put_if(
+            pool.workload.name(0),
+            "late",
+            client::Expiry::Never,
+            client::Condition::Absent,
+        );
+        put.await.map(drop).map_err(|it| it.to_string())
+    });
+}
+
+#[test]
+fn what_a_scan_has_seen_outlives_its_server() {
+    read_and_die(ms(0), async |_, reader| {
+        reader.server.scan(0, 10).await.map(drop).map_err(|it| it.to_string())
+    });
+}
+
+#[test]
+fn a_scan_that_has_seen_a_bucket_emptied_is_a_witness_too() {
+    play_on(believing, async |pool, caller| {
+        let reader = new_server(pool).await?;
+        kill_all(pool, Role::Mender);
+        let scene = miss_a_write(pool, &caller, 0).await?;
+        done(
+            pool.workload
+                .call(&caller, Request::Delete { key: 0, condition: history::Condition::Present })
+                .await,
+        )?;
+        pool.kill(&pool.with_role(Role::Server)[0]);
+        reader.server.scan(0, 10).await.map_err(|it| it.to_string())?;
+        outlive_the_two_boxes(pool, &scene).await
+    });
+}
+
+#[test]
+fn the_write_that_stood_in_for_a_put_outlives_both_servers() {
+    play_on(believing, async |pool, caller| {
+        let rival = new_server(pool).await?;
+        kill_all(pool, Role::Mender);
+        let mut scene = miss_a_write(pool, &caller, 0).await?;
+        // The rival has seen the state that it is about to find, and notched it.
+        done(get(pool, &rival, 0).await)?;
+        pool.world.sleep(ms(150)).await;
+        let looks = upon(pool, |pool, access, place| {
+            let strikes = matches!(place, Place::Head { .. }) && is_from(access, Role::Server);
+            strikes.then(|| access.sender.pause_until(pool.world.now() + ms(40))).is_some()
+        });
+        let overtake = async {
+            looks.await?;
+            pool.world.sleep(ms(5)).await;
+            done(put(pool, &caller, 0).await)?;
+            pool.kill(&pool.with_role(Role::Server)[0]);
+            Ok::<_, String>(())
+        };
+        // Its notch in the background is as late as can be.
+        let (name, image) = (pool.workload.name(0), &mut scene.image);
+        *image = image_of(&scene.old);
+        let (absorbed, overtaken) = futures::join!(rival.server.put(name, "absorbed"), overtake);
+        overtaken.and(absorbed.map_err(|it| it.to_string()))?;
+        require(rival.server.stats().absorbed == 1, "the put was not absorbed")?;
+        outlive_the_two_boxes(pool, &scene).await
+    });
+}
+
+/// No commit note can be left, so the box that lags is told before the get is answered.
+#[test]
+fn a_write_that_is_read_while_its_primary_is_out_is_not_lost_to_an_image() {
+    play_on(believing, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        let scene = miss_a_write_among(pool, &caller, 0, [Replica::B, Replica::C, Replica::A]).await?;
+        kill_all(pool, Role::Server);
+        scene.third.lose_power(&pool.world);
+        pool.world.sleep(ms(2000)).await;
+        done(get(pool, &new_server(pool).await?, 0).await)?;
+        kill_all(pool, Role::Server);
+        scene.wake_on_the_image(pool);
+        get(pool, &new_server(pool).await?, 0).await;
+        pool.start(Role::Mender);
+        read_and_recover(pool, &scene).await
+    });
 }
 
 #[test]
