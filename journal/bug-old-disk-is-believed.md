@@ -68,11 +68,46 @@ A notch that is damaged worse counts as none, so its box is accused, and catches
 `notches.rs` also has the plain cases under load, in which no right disk may be blamed.
 
 A node used to compare a new lease only with boxes that were prompt. If the one with the note was late just then, it was never asked, though the next get was answered by those two, with the old value.
-Now a node takes no further lease while all that it has are late, for the new box would make no quorum anyway. Test: `a_box_that_wakes_on_an_old_image_is_exposed_by_a_partner_that_was_late`.
+The cure is [below](#boxes-that-were-never-compared). Test: `a_box_that_wakes_on_an_old_image_is_exposed_by_a_partner_that_was_late`.
 
 **What it cost.** No call waits longer while all three replicas keep up, though a read that falls between the two copies of a write is followed by a notch. While one is out or slow, a write takes one or two more round trips and a flush, and may end unknown if a second box goes in that time.
 Each node that reads then makes up to four flushed CASes for each box, ten times a second. A lease takes up to half a second longer to claim, and two more reads for each other box.
 In the simulator's storms on gateways, a fifth fewer commands got done. Nothing was measured on real boxes. The region has the notch and the notes in bytes that were spare, and the map has one more state of a box.
+
+## Boxes that were never compared
+
+**How it showed.** A box woke on an image with its memory. The box with the note was late as a server connected, while another was prompt, or it stalled amid the comparison. The two then answered that server's gets with the old value.
+
+**Cause.** The comparison left out late boxes, had a time limit, and was never made again.
+
+**Fix.** A new lease is compared with every other, each pair in a task that ends only with its result or with one of the links. Until then a step leaves out the later box of the two, and the quick get gives up.
+So a stalled box keeps no other pair from serving. Partners always compare stamps too. The rule that a node takes no lease while all its others are late is gone.
+Tests: `…by_a_late_partner_beside_a_prompt_box`, `…by_a_partner_that_stalls_amid_the_comparison`, and `a_woken_box_and_a_stalled_one_answer_no_get_before_they_are_compared`.
+
+**What it cost.** Beside a late box a claim waits for up to 16 times the span after which a box is suspect. A pair that was held up serves a few round trips after its late box is back.
+
+## Answers that left no trace
+
+**How it showed.** A writer died before it had told anybody of its notch. A server read the write, and both boxes went before its next notch, up to 100 ms later. It then had seconds to tell the box that lagged, and nothing to tell it.
+And if the third box was the primary of a write that was only read, it had no commit note, so the loss was not reported.
+
+**Cause.** Only a call that had written waited for the notches and the commit note. But any answer makes a state one that must not be lost.
+
+**Fix.** A get, an absorbed put, a call that changes nothing, a scan and an export wait for both, if a replica may lack their state (`secure_read`). Neither needs room, meta or a mender.
+If the primary is out, no commit note can be left. The call then waits until the box that lags has a note of the holder's notch, so that the holder's image is never believed beside it.
+Tests: `what_a_server_has_read_in_the_last_moment…` and the four after it, and `…of_a_write_that_was_only_read`.
+
+These are spared:
+- A state that both followers have. Its primary had it first.
+- A state whose last copy is on its way. The call looks once more at the replica that lags, along with its read of the record.
+- A state that this server has lately secured, or seen on all three. It remembers 256 buckets. Calls that ask at the same time share one CAS (`gets_of_one_state_share_its_notches…`).
+
+**What it cost.** With no fault, a call that falls between the two copies of a write takes up to one more round trip. While a box is out, late or catching up, the first get of a state takes one or two more, and a flush on two boxes.
+That is two thirds of all cold gets, for one that does not hear a follower cannot know that it has the state. On disks such a get waits for a sync, behind that server's swaps. A scan then reads each emptied bucket by itself.
+Nothing was measured on real boxes.
+
+**What failed.** An absorbed put first waited within its batch's turn. That held up the calls behind it: the slowest 1% of a crowd's puts took 19 round trips, where a test allows 18, and in another an update starved. It now waits in a task of its own.
+To remember only what had been notched made a get of a key that its own server had just written wait for a hanging disk.
 
 ## What is left
 
@@ -84,12 +119,6 @@ The corner is wider than the time between two stamps. In these runs nobody in re
 A witness that stays silent for longer than the wait counts as out. For a box that wakes with its memory that wait is half a second.
 
 These lie outside the proof, and each has a test that is expected to fail.
-- A box wakes on an image with its memory. The one with the note is late as a server connects, while another is prompt, or it stalls amid the comparison. The two are not compared later, and answer that server's get with the old value.
-  A pair of leases would have to make no quorum until they have been compared. That was not built. Tests: `…by_a_late_partner_beside_a_prompt_box`, `…by_a_partner_that_stalls_amid_the_comparison`.
-- A server reads a write, loses the box before its next notch, which is up to 100 ms, and dies before the box is back. The writer has died too before it told another box. To close that, each get would have to wait for a notch while a box is out:
-  a flushed CAS on one word of each box, for 85% of the calls. That was not built. A put that is absorbed counts as a read here.
-- Neither a get nor an absorbed put leaves a commit note. If the writer has left none either, and the third box was the primary, its state looks like one that was never committed. So the loss is not reported.
-  Each such call would have to wait for a flushed CAS while a box is out. That was not built. Test, of the get alone: `…of_a_write_that_was_only_read`.
 - One of the two believed boxes goes out before they have been levelled, and a lost write is in a bucket that has not been written since. To keep the third box whenever the one that is left is behind was built, and failed (below).
   To level before the belief would close it, but keys would wait for a reading of all slots in the plainest case of two outages. That was not built.
 - A box that is set aside needs a mender to compare it, as a restarted one needs a mender to let it in. A server could compare each bucket as it goes, but could not record in the map what it has found. That was not built.

@@ -653,6 +653,32 @@ fn a_box_that_wakes_on_an_old_image_is_exposed_by_a_partner_that_stalls_amid_the
     });
 }
 
+/// Gets keep coming, so some are waiting when the box with the note goes on.
+#[test]
+fn a_woken_box_and_a_stalled_one_answer_no_get_before_they_are_compared() {
+    let adjust = |recipe: &mut Recipe| {
+        believing(recipe);
+        recipe.client.timing.hang_up_after = ms(3000);
+    };
+    play_on(adjust, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        let scene = miss_a_write(pool, &caller, 0).await?;
+        scene.third.lose_power(&pool.world);
+        pool.world.sleep(ms(4000)).await;
+        kill_all(pool, Role::Server);
+        let reader = new_server(pool).await?;
+        pool.world.sleep(ms(1000)).await;
+        scene.lagging.process().pause_until(pool.world.now() + ms(1500));
+        scene.wake_on_the_image(pool);
+        let read_after = async |wait| {
+            pool.world.sleep(ms(wait)).await;
+            get(pool, &reader, 0).await;
+        };
+        futures::future::join_all((1300..1600).step_by(10).map(read_after)).await;
+        Ok(())
+    });
+}
+
 /// Nothing here is an old disk, and no operator helps.
 #[test]
 fn plain_restarts_leave_no_doubt() {
