@@ -99,14 +99,14 @@ Tests: `what_a_server_has_read_in_the_last_moment…` and the four after it, and
 
 These are spared:
 - A state that both followers have. Its primary had it first.
-- A state whose last copy is on its way. The call looks once more at the replica that lags, along with its read of the record.
 - A state that this server has lately secured, or seen on all three. It remembers 256 buckets. Calls that ask at the same time share one CAS (`gets_of_one_state_share_its_notches…`).
 
-**What it cost.** With no fault, a call that falls between the two copies of a write takes up to one more round trip. While a box is out, late or catching up, the first get of a state takes one or two more, and a flush on two boxes.
-That is two thirds of all cold gets, for one that does not hear a follower cannot know that it has the state. On disks such a get waits for a sync, behind that server's swaps. A scan then reads each emptied bucket by itself.
+**What it cost.** The first get of such a state takes one or two more round trips, and a flush on two boxes. With no fault that is a call that falls between the two copies of a write, as on a hot key:
+in a simulated crowd the median put, which is absorbed, went from 6.2 to 7.7 round trips. While a box is out or late it is two thirds of all cold gets, for one that does not hear a follower cannot know that it has the state. On disks such a get waits for a sync, behind that server's swaps. A scan then reads each emptied bucket by itself.
 Nothing was measured on real boxes.
 
 **What failed.** An absorbed put first waited within its batch's turn. That held up the calls behind it: the slowest 1% of a crowd's puts took 19 round trips, where a test allows 18, and in another an update starved. It now waits in a task of its own.
+To look again for the last copy before notching was slower: in that crowd it had not come after three looks in nearly half the cases.
 To remember only what had been notched made a get of a key that its own server had just written wait for a hanging disk.
 
 ## What is left

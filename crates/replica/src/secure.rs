@@ -100,38 +100,15 @@ pub fn is_secure(era: &Era, bucket: Bucket, heard: &Heard, rank: Rank) -> bool {
     rank == Rank::default() || era.secured.has(bucket, rank, holders)
 }
 
-/// The replicas that were heard without the state at `rank`, if that needs securing.
-fn laggards(step: &Step, rank: Rank) -> Option<ReplicaSet> {
-    step.judge(|heard| {
-        (!is_secure(step.era(), step.bucket, heard, rank)).then(|| heard.holding(|vote| vote.rank < rank))
-    })
-}
-
-/// Begins [`secure_read`], so that its first round trip is shared with the read of a record.
-#[inline]
-pub fn look_again(step: &Step, rank: Rank) {
-    laggards(step, rank).into_iter().for_each(|laggards| step.ask(laggards & step.willing()));
-}
-
 /// [`secure()`] for a call that answers from another's committed state. Its writer may have died before it got that far.
 /// It needs no room on any box.
 #[inline]
 pub async fn secure_read(step: &Step, rank: Rank) -> Result<(), Fault> {
-    match laggards(step, rank) {
-        None => Ok(()),
-        Some(laggards) => Box::pin(secure_unless_copied(step, rank, laggards)).await,
+    if step.judge(|heard| is_secure(step.era(), step.bucket, heard, rank)) {
+        return Ok(());
     }
-}
-
-async fn secure_unless_copied(step: &Step, rank: Rank, laggards: ReplicaSet) -> Result<(), Fault> {
-    // With no fault, the last copy is on its way.
-    step.ask(laggards & step.willing());
-    step.hear(laggards).await;
-    match step.judge(|heard| holders_if_scarce(heard, rank)) {
-        None => Ok(()),
-        Some(holders) if holders.is_empty() => Err(Fault::Silent),
-        Some(holders) => notch_and_note(step, rank, holders).await,
-    }
+    let holders = step.judge(|heard| holders_if_scarce(heard, rank)).filter(|it| !it.is_empty());
+    Box::pin(notch_and_note(step, rank, holders.ok_or(Fault::Silent)?)).await
 }
 
 async fn notch_and_note(step: &Step, rank: Rank, holders: ReplicaSet) -> Result<(), Fault> {
