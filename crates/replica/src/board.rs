@@ -217,9 +217,17 @@ pub async fn raise_epoch(link: &Link) -> Result<Epoch, Broken> {
 pub async fn grace(host: &(dyn Host + 'static), link: &Link, patience: Duration) -> Result<(), Broken> {
     let epoch = raise_epoch(link).await?;
     let began = host.now();
+    let mut awaited: Option<Vec<Pass>> = None;
     loop {
         let mut late = holders(link).await?.split_off(SERVER_SLOTS_START as usize);
         late.retain(|holder| holder.pass.key != 0 && holder.acknowledged < epoch);
+        // Whoever claims a slot later begins with this epoch, though it takes a moment to say so.
+        let awaited = awaited.get_or_insert_with(|| late.iter().map(|it| it.pass).collect());
+        late.retain(|holder| {
+            awaited
+                .binary_search_by_key(&holder.pass.slot, |it| it.slot)
+                .is_ok_and(|nth| awaited[nth] == holder.pass)
+        });
         let waited = host.now() - began;
         if late.is_empty() || waited >= patience {
             if !late.is_empty() {

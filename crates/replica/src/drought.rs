@@ -93,7 +93,7 @@ impl Lease {
         let tick = self.context.timing.tick;
         self.drought(demand).is_some_and(|it| {
             // A segment that is passed on must not lie idle while all who wait for it rest.
-            let ticks_max = if self.awaits_turn(demand) { 8 } else { REST_TICKS_MAX };
+            let ticks_max = if self.awaits_turn(demand) { 4 } else { REST_TICKS_MAX };
             let rest = ((it.searched_at - it.since) / 8).clamp(tick * 4, tick * ticks_max);
             self.context.host.now() < it.searched_at + rest
         })

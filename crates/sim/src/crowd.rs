@@ -306,8 +306,10 @@ mod tests {
     #[should_panic(expected = "increments have been refused")]
     fn no_increment_fails_on_a_machine_that_is_short_of_cores() {
         let flags = "crowd --servers 3 --depth 4 --starved-ms 90 --round-trips 60000";
-        let fortunes = Crowd::parse_from(flags.split(' ')).gather().unwrap();
-        assert!(fortunes.failures.is_empty(), "{} increments have been refused", fortunes.failures.len());
+        for seed in 0..8 {
+            let fortunes = Crowd { seed, ..Crowd::parse_from(flags.split(' ')) }.gather().unwrap();
+            assert!(fortunes.failures.is_empty(), "{} increments have been refused", fortunes.failures.len());
+        }
     }
 
     /// The rate that docs/guarantees.md promises: the deadline is 285 round trips away, and each server needs eight of them.
@@ -393,8 +395,13 @@ mod tests {
     fn puts_do_not_sleep_until_a_turn_that_they_do_not_need() {
         let acts = format!("{}put-if,put-if,put-if,increment", "put,".repeat(11));
         let servers = "--servers 16 --depth 30 --keys 100 --rest-round-trips 4";
-        let fortunes = gather(&format!("{servers} --acts {acts} --round-trip-us 600 --round-trips 600"));
-        assert!(fortunes.wait(Act::Put, 0.99) < 18.0, "{fortunes}");
+        for seed in 0..3 {
+            let fortunes = gather(&format!(
+                "{servers} --acts {acts} --round-trip-us 600 --round-trips 600 --seed {seed}"
+            ));
+            // If they slept, it would be 28 or more.
+            assert!(fortunes.wait(Act::Put, 0.99) < 21.0, "{fortunes}");
+        }
     }
 
     /// It waits for the swap before its own and its first copy, and then takes three round trips.

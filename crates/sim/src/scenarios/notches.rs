@@ -180,3 +180,22 @@ fn gets_of_one_state_share_its_notches_while_a_box_is_out() {
         require(notches() - before <= 20, "each get raises a notch")
     });
 }
+
+/// A lease acknowledges no epoch while its box is being compared with the others.
+#[test]
+fn grace_spares_a_lease_that_was_claimed_after_it_began() {
+    play_on(patient, async |pool, _| {
+        [Role::Server, Role::Mender, Role::Meta].into_iter().for_each(|role| kill_all(pool, role));
+        let host = pool.operator();
+        let connect = async || host.connect(&pool.addresses()[0]).await.map_err(|it| it.to_string());
+        let (link, newcomer) = (connect().await?, connect().await?);
+        let claim = async {
+            pool.world.sleep(ms(50)).await;
+            replica::board::claim(&*host, &newcomer).await
+        };
+        let (graced, pass) = futures::join!(replica::board::grace(&*host, &link, ms(100)), claim);
+        let pass = graced.and(pass).map_err(|it| it.to_string())?;
+        let holders = replica::board::holders(&link).await.map_err(|it| it.to_string())?;
+        require(holders.iter().any(|it| Some(it.pass) == pass), "the new lease has been revoked")
+    });
+}
