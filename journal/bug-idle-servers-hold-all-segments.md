@@ -23,7 +23,9 @@ Their puts still ran out of time, for two reasons.
 Alone, the second had been tried in vain. The first alone passes its test, but a quarter of the 160 servers' puts still failed. The second has no test of its own; the runs below show what it adds.
 
 **Cost.** If most segments are held on all three boxes, and those of one never come back, a put waits 1.2 s and not 150 ms before it does without that box
-(`a_put_in_a_crowd_does_without_a_box_whose_segments_stay_held`). A server that waits for its turn reads the segment table every 4 ms or so. With 8, the last of the test's puts came too late in 2 to 4 of 48 seeds.
+(`a_put_in_a_crowd_does_without_a_box_whose_segments_stay_held`). A server that waits for its turn reads the segment table every 4 ms or so.
+
+That test still failed on 2 to 4 of 48 seeds. A refill on a later box was under way as its write came to wait, so what it took was held idle for 150 ms. That is now given back too (`release_until_turn`).
 
 ## What is still open
 

@@ -78,6 +78,8 @@ pub struct Heap {
     pub refills: u64,
     pub refilled_at: Time,
     pub refilling: bool,
+    /// The write that this refill is for has come to wait for its turn on another box.
+    pub is_refill_early: bool,
     pub used_at: Time,
     /// The CASes that give segments back, until a tick has seen their answers.
     pub returns: Vec<Ticket>,

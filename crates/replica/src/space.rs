@@ -80,6 +80,9 @@ impl Lease {
             // A broken link has ended the lease, and its segments with it.
             let _ = lease.refill(demand).await;
             lease.heap.borrow_mut().refilling = false;
+            if std::mem::take(&mut lease.heap.borrow_mut().is_refill_early) {
+                lease.release_if_crowded();
+            }
             lease.refilled.raise();
         }));
     }
@@ -309,6 +312,13 @@ impl Lease {
             drop(heap);
             self.release();
         }
+    }
+
+    /// The same for a write that waits for its turn on another box. It includes what a refill is about to take.
+    pub(crate) fn release_until_turn(&self) {
+        let is_refilling = self.heap.borrow().refilling;
+        self.heap.borrow_mut().is_refill_early = is_refilling;
+        self.release_if_crowded();
     }
 
     /// Servers that hardly write could hold every segment of a small box. So while somebody is dry, none is held for long.
