@@ -12,8 +12,7 @@ use protocol::{Heard, Rank, Read};
 use replica::commit::settle;
 use replica::{Fault, Step};
 
-use crate::call::{Batch, Call};
-use crate::shared::Shared;
+use crate::call::{Batch, Call, succeed_when_secure};
 use crate::update::Needs;
 
 /// From this score on, each point halves the share of puts that try to swap without watching first.
@@ -86,19 +85,19 @@ pub fn offer(batch: &Batch, state: &mut State) {
 
 /// Hears a quorum, and then one replica again and again: about four exchanges, where a lost race takes ten.
 /// Unless every call has been overtaken, the step has begun to hear the bucket anew.
-pub async fn watch(shared: &Shared, step: &Step, batch: &mut Batch) -> Result<(), Fault> {
+pub async fn watch(overtaking: &Overtaking, step: &Step, batch: &mut Batch) -> Result<(), Fault> {
     step.hear_quorum().await?;
     note_ceiling(step, batch);
     for _ in 0..WATCH_ROUNDS {
         let (holder, _) = step.holder(step.heard().latest()?)?;
         step.ask(holder.into());
         step.hear(holder.into()).await;
-        absorb(shared, step, batch).await?;
+        absorb(overtaking, step, batch).await?;
         if batch.is_empty() {
             return Ok(());
         }
     }
-    shared.overtaking.note_not_absorbed(step.bucket);
+    overtaking.note_not_absorbed(step.bucket);
     step.hear_all().await;
     Ok(())
 }
@@ -116,7 +115,7 @@ fn absorbs(other: &Summary, call: &Call) -> bool {
 }
 
 /// Ends the puts without a condition that another such put of their key has overtaken, and drops them.
-pub async fn absorb(shared: &Shared, step: &Step, batch: &mut Batch) -> Result<(), Fault> {
+pub async fn absorb(overtaking: &Overtaking, step: &Step, batch: &mut Batch) -> Result<(), Fault> {
     note_ceiling(step, batch);
     // Most batches have no put that could have been overtaken.
     let top = step.judge(Heard::top);
@@ -128,7 +127,7 @@ pub async fn absorb(shared: &Shared, step: &Step, batch: &mut Batch) -> Result<(
         let absorbed: Batch = batch.iter().filter(|call| absorbs(other, call)).cloned().collect();
         batch.retain(|call| call.is_open() && !absorbs(other, call));
         step.context().stats().absorbed += absorbed.len() as u64;
-        shared.succeed_when_secure(step, other.rank(), absorbed);
+        succeed_when_secure(step, other.rank(), absorbed);
     };
     // What the primary has may be a twin of what is committed.
     let followed =
@@ -146,7 +145,7 @@ pub async fn absorb(shared: &Shared, step: &Step, batch: &mut Batch) -> Result<(
         }
     }
     if batch.is_empty() {
-        shared.overtaking.note_absorbed(step.bucket);
+        overtaking.note_absorbed(step.bucket);
     }
     Ok(())
 }

@@ -195,6 +195,10 @@ impl Step {
         now + (now - self.began) * count <= self.last_deadline
     }
 
+    pub fn node(&self) -> &Rc<Node> {
+        &self.node
+    }
+
     pub fn era(&self) -> &Rc<Era> {
         &self.era
     }
