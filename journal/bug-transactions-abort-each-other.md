@@ -28,11 +28,16 @@ On real processes they now make 1.5 times as many calls, and none was refused in
 [Receipts](bug-salvage-loses-more-than-it-must.md#a-decision-that-is-gone) have meanwhile made each a third dearer, so the row is longer too. With a fixed deadline of 4.5 s on one busy machine, 17 of 360 were refused
 where it was 49. Those were runs in which the row alone took half of the deadline.
 
-**Test.** `large_transactions_of_six_servers_waste_few_calls`. It counts calls, which is the cause. No test in the simulator shows the refusal itself.
+**Test.** `large_transactions_of_six_servers_waste_few_calls`. It counts calls, which is the cause.
+
+**Still open.** `large_transactions_that_fit_the_timeout_in_a_row_are_served_together` is expected to fail. There six servers share one core, and together they take 1.5 to 2 times as long as in a row.
+All of that is work which waits and aborts undo. Only a line across servers would save it, and that has not been built.
 
 **Cost.** A transaction on 500 tags writes its intents in five rounds, where it took two. In the simulator one on 100 takes half as long again. A write waits for a large one that is alive for up to two thirds of its timeout, where it was a quarter.
 
-So a write with a short timeout has less left for itself: beside such transactions and slow updates, one put in 400 with a timeout of 100 ms was refused in the simulator, and none before. None with 2 s was.
+So a write with a short timeout had too little left for itself. It waited two thirds of its time for one rival, two thirds of the rest for the next, and so on. Beside such transactions and slow updates, 8 of 2,000 puts with a timeout of 100 ms were refused.
+A call that is no transaction now gives a rival more than a quarter of its time only while it keeps 64 round trips, and none of 2,000 is. It aborts living transactions that much sooner.
+Test: `a_put_with_a_short_timeout_is_served_beside_large_transactions_and_slow_updates`.
 
 **Attacked** by `large_transactions_are_whole_while_their_servers_stall_and_die`. None was torn on 40 seeds.
 
@@ -54,6 +59,8 @@ That costs the rival what it would nearly always have lost a moment later.
 
 **Cost.** Slow updates that began after the snapshot are aborted, and run again. One that takes over half of the timeout may have no time left for that.
 Beside two servers' snapshots, a third of the updates of 1.2 s on one key were refused, and a tenth before. Of those of 1 s, the longest that a script may compute, none was, and one in twenty before.
+That is open, and `a_snapshot_and_updates_that_take_over_half_of_the_timeout_are_all_served` is expected to fail. A snapshot must hold all its keys at once. It cannot wait for a second update of 1.2 s, and an update cannot be run twice.
+A cure would keep the values that slow updates replace, for snapshots that began before them. That has not been built.
 
 **Not kept.** To abort the first rival at the anchor too. Updates of 700 ms were then refused.
 

@@ -25,6 +25,8 @@ use crate::update::{BLOCKED, CROWDED, Needs, Noted, Update};
 
 /// The least that a transaction that has intents of its own waits for a younger one. Each may be waiting for the other.
 const YOUNGER_ROUND_TRIPS: u32 = 16;
+/// What a plain call keeps of its time, however alive its rival is. It may have to abort several, one after another.
+const KEPT_ROUND_TRIPS: u32 = 64;
 /// However long a blocked call pauses, it has time for this many more pauses.
 const PAUSES_MIN: u32 = 48;
 /// One transaction has at most this many calls in flight.
@@ -343,6 +345,9 @@ impl<'a> Errand<'a> {
         // Its coordinator may be dead, and no call may fail for that. One that shows that it is alive gets longer.
         let mut patience = intent.note.patience.min(self.time_left()? / 4);
         let mut limit = self.time_left()? * 2 / 3;
+        if self.progress.is_none() {
+            limit = limit.min(self.time_left()?.saturating_sub(round_trip * KEPT_ROUND_TRIPS)).max(patience);
+        }
         if self.is_slow {
             // With its last time it could only spoil a living rival's work, and not do its own.
             patience = patience.max(intent.note.patience.min(SLOW_PATIENCE));

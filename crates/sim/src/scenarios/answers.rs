@@ -383,6 +383,100 @@ fn a_snapshot_and_updates_that_take_a_third_of_the_timeout_are_all_served() {
     snapshots_beside_slow_updates(ms(700));
 }
 
+/// An open bug. An update that a snapshot aborts late has no time left to run again.
+#[test]
+#[should_panic(expected = "a slow update ends as Unavailable")]
+fn a_snapshot_and_updates_that_take_over_half_of_the_timeout_are_all_served() {
+    snapshots_beside_slow_updates(ms(1200));
+}
+
+/// Runs `script` with six servers that can each make transactions on a hundred tags.
+fn play_with_large_transactions(
+    seeds: u64,
+    script: impl AsyncFnOnce(&Rc<Pool>, Vec<Rc<Node>>, Vec<Server>) -> Result<(), String> + Clone + 'static,
+) {
+    let adjust = |recipe: &mut Recipe| {
+        be_patient(recipe);
+        (recipe.client.calls_max, recipe.client.timeout) = (16 << 10, ms(600_000));
+        (recipe.geometry.segment_bytes, recipe.region_bytes) = (32 << 10, 8 << 20);
+        recipe.geometry.buckets_per_partition = 1024;
+    };
+    play_on_seeds(seeds, adjust, async |pool, _| {
+        kill_all(pool, Role::Mender);
+        let nodes = Vec::from_iter((0..6).map(|_| pool.start(Role::Server)));
+        pool.world.sleep(ms(500)).await;
+        let servers = nodes.iter().filter_map(|it| Some(it.caller()?.server)).collect();
+        script(pool, nodes, servers).await
+    });
+}
+
+async fn set_half_of(count: usize, pool: &Pool, server: &Server) -> Result<(), Error> {
+    let keys = Vec::from_iter((0..count).filter(|_| pool.world.dice.one_in(2)).map(|it| format!("k{it}")));
+    server.update(keys.clone(), move |update| keys.iter().for_each(|key| update.put(key, "1"))).await
+}
+
+/// An open bug. The servers share one core, and rivals make more calls together than in a row.
+#[test]
+#[should_panic(expected = "large transactions were refused")]
+fn large_transactions_that_fit_the_timeout_in_a_row_are_served_together() {
+    play_with_large_transactions(4, async |pool, nodes, servers| {
+        let (world, is_over) = (&pool.world, Cell::new(false));
+        let toil = async {
+            let mut paid = 0;
+            while !is_over.get() {
+                let calls = servers.iter().map(|server| server.stats().writes).sum::<u64>();
+                let work = ms(1) * (calls - std::mem::replace(&mut paid, calls)) as u32;
+                nodes.iter().for_each(|node| node.process.pause_until(world.now() + work));
+                world.sleep(work + ms(1)).await;
+            }
+        };
+        let race = async {
+            let (began, all) = (world.now(), || servers.iter().cycle().take(12));
+            for server in all() {
+                _ = set_half_of(200, pool, server).await;
+            }
+            let timeout = (world.now() - began) * 4 / 3;
+            world.sleep(ms(1000)).await;
+            let set = async |server: &Server| set_half_of(200, pool, &server.with_timeout(timeout)).await;
+            let outcomes = futures::future::join_all(all().map(set)).await;
+            is_over.set(true);
+            outcomes.iter().filter(|&&outcome| outcome == Err(Error::Unavailable)).count()
+        };
+        let ((), refused) = futures::join!(toil, race);
+        require(refused == 0, &format!("{refused} large transactions were refused"))
+    });
+}
+
+/// Each rival is alive, and another is there as soon as it has gone.
+#[test]
+fn a_put_with_a_short_timeout_is_served_beside_large_transactions_and_slow_updates() {
+    play_with_large_transactions(2, async |pool, _, servers| {
+        let (world, is_over) = (&pool.world, Cell::new(false));
+        let keep_setting = async |server: &Server| {
+            while !is_over.get() {
+                _ = set_half_of(40, pool, &server.with_timeout(ms(2000))).await;
+            }
+        };
+        let keep_adding = async |(server, key): (&Server, &'static str)| {
+            while !is_over.get() {
+                _ = add_slowly_to(key, server.with_timeout(ms(2000)), ms(300), Duration::ZERO).await;
+            }
+        };
+        let keep_putting = async {
+            let (server, mut refused) = (servers[5].with_timeout(ms(100)), 0);
+            for _ in 0..200 {
+                world.sleep(world.dice.up_to(ms(40))).await;
+                refused += usize::from(server.put(format!("k{}", world.dice.below(4)), "1").await.is_err());
+            }
+            is_over.set(true);
+            require(refused == 0, &format!("{refused} puts were refused"))
+        };
+        let setters = futures::future::join_all(servers[..3].iter().map(keep_setting));
+        let adders = futures::future::join_all(servers[3..].iter().zip(["k0", "k1"]).map(keep_adding));
+        futures::join!(setters, adders, keep_putting).2
+    });
+}
+
 /// Several waves of intents, second runs that stage only a part, and snapshots that have given up waiting for gaps.
 #[test]
 fn large_transactions_are_whole_while_their_servers_stall_and_die() {
