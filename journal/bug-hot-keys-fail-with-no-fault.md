@@ -28,40 +28,83 @@ The rate up to which no update of one key fails is in [the guarantees](../docs/g
 **What failed.** Waiting only briefly for a lane and then racing: the racers starve the combiner, and the second crowd had 2,700 refusals. Scaling a combiner's margin by
 the time that it was given: posts with little time left then ended unknown.
 
-**Still open.** The last row. A swap that has left cannot be called back, so if its answer and a view change take longer than the margin, the outcome is unknown. Margins of 12, 16 and 24
-round trips gave 31, 15 and 11 of 14,500 with the old lanes, and a longer one refuses more calls that would have been done. No margin ends it on a network whose delays have no bound.
-`no_write_ends_unknown_under_overload_on_a_very_uneven_network` is expected to fail.
+## Late frames deposed primaries
 
-We traced its unknown calls. They are writes in doubt, each of whose attempts at a committed state takes 100 to 600 ms on that network, and often loses to another view change. These were built, and none was kept:
+**How it showed.** In the last row, and more often once a write took four round trips: 1 call in 160 ended unknown. The second crowd had refusals on 4 of 36 seeds.
 
-| in that test, of 20,000 to 23,000 calls | unknown | refused | seeds |
+**Cause.** The unknown calls were writes in doubt, each of whose attempts at a committed state took 100 to 600 ms, and often lost to another view change. There were 1,700 view changes in a run, and none was needed.
+A box was suspect after four round trips, on a network where every box is often later than that.
+
+**Fix.** A node notes the longest silence of each box that has ended in an answer, and forgets it over 10 s. It suspects a box only after three times the median of those (`Context::patience`), but at most 18 round trips or half a step's limit.
+One slow box cannot move that median. The time that is kept for a commit and for a receipt grows with it. Tests: `late_frames_depose_few_primaries`, `a_server_that_has_met_late_frames_still_does_without_a_frozen_box`.
+
+Two more causes showed behind it:
+
+| cause | fix | test, which failed before |
+|---|---|---|
+| A sum of increments was given up at the earliest deadline of its parts, and the others ended unknown with time to spare. | Each part waits until its own. | `an_increment_is_not_unknown_for_the_deadline_of_another_in_its_post` |
+| The time for the commit was set when the call began, by round trips that might since have grown. | It is worked out again before the swap. On a machine that suddenly starves, 24 of 13,000 calls end unknown and 533 are refused, where it was 88 and 237. | `few_writes_end_unknown_when_a_machine_suddenly_runs_short_of_cores` |
+
+| 12 servers on 100 counters, one frame in 10 up to 100 ms late | unknown | refused | view changes in a run |
 |---|---|---|---|
-| as it is | 25 to 58 | 6,600 to 7,800 | 5 |
+| before, 2 seeds | 239 of 38,171 | 53% | 1,700 |
+| after, 20 seeds | 7 of 410,241 | 40% | 40 |
+
+**Cost.** On such a network a call waits for a box that is really gone for up to 18 round trips, where it was four, and it waits for late frames that it used to go around. Where round trips are under a third of a millisecond nothing changes.
+
+**Built before, and not kept.** They treated the doubt, and not the view change that made it.
+
+| in that crowd, of 20,000 to 23,000 calls | unknown | refused | seeds |
+|---|---|---|---|
+| as it was, with three round trips for a write | 25 to 58 | 6,600 to 7,800 | 5 |
 | a writer in doubt backs off | 52 | 7,200 | 1 |
 | it claims the bucket, ahead of all others | 31 to 45 | 7,000 to 7,800 | 5 |
 | the same, and half of the timeout is kept for the commit | 0 to 5 | 15,100 to 15,700 | 5 |
 
-No design ends it for every network. Once a swap has left, its caller can be told neither "done" nor "not applied" until some box answers, and any margin can be outlasted. Passing a contended key's writes to one gateway would only make it rarer.
+**Still open.** In the few that we traced, the swap and its copies simply outlast a quarter of the timeout. Keeping three eighths left 2 of 430,000 unknown, and refused a quarter more.
+With frames up to 200 ms late it is 1 call in 100, and `no_write_ends_unknown_under_overload_on_a_very_uneven_network` is expected to fail there.
+
+No design ends it for every network. Take the last swap that a design sends for a call, and let its frame be late until the deadline. In one run the box has carried it out, and a reader has seen the write. In another a rival's swap came first.
+The server has heard the same in both, so it can say neither "done" nor "not applied". It could learn more from the other boxes only if their frames are not late as well. So it must answer late, or unknown, or never write.
+
+## Two hot buckets shared one claim
+
+**How it showed.** `no_write_starves_among_busy_servers_whose_puts_are_absorbed` passed on its one seed, and had updates refused on 4 of the first 8.
+
+**Cause.** A box has 32 words for claims, and a bucket had one of them. Two hot buckets with the same word overwrote each other's claims, so that puts never stood back for the oldest update.
+Besides, a batch of puts kept its age for as long as new puts replaced those that were absorbed, and so went ahead of updates that had waited far longer than any of its calls.
+
+**Fix.** A bucket has two of the words, and takes the one where another has less to lose. A batch is no older than its oldest call. None of 20 seeds has a refusal, and the longest wait is 73 round trips on average, where it was 104. The test now runs eight.
+
+**Cost.** A look at the claims reads 256 bytes and not 8. Three or more hot buckets can still crowd each other out, more rarely.
+
+**Not kept.** To look for claims at every write, or to count a wait from the start of the call. Neither ended the refusals while the word was shared.
 
 ## On a machine that is short of cores
 
 Threads that wait for a core make round trips of tens of milliseconds, so a deadline has only some fifty of them. `cargo xtask sim crowd --starved-ms` shows that, and increments are refused there as in the fault runs.
 
-**Cause.** A post keeps 20 slow round trips back from its combiner, for the wait to be claimed and for the receipt. The combiner keeps a quarter of the timeout for its commit. So it gives most posts back untried, and their posters begin to race with their time nearly up.
+**Cause.** A post kept 20 slow round trips back from its combiner, for the wait to be claimed and for the receipt. The combiner keeps a quarter of the timeout for its commit. So it gave most posts back untried, and their posters began to race with their time nearly up.
 
-**Built, and not yet kept.** A post waits to be claimed for at most a sixteenth of the timeout, or four round trips if that is more. An increment that no combiner could serve in time is not posted, and races like any update.
-The figures are from when a write took three round trips. With four, this change had one update refused in `no_write_starves_among_busy_servers_whose_puts_are_absorbed`. That was not traced.
+**Fix.** A post waits to be claimed for at most a sixteenth of the timeout, or four round trips if that is more. An increment that no combiner could serve in time is not posted, and races like any update.
+Test: `a_post_leaves_its_combiner_time_when_round_trips_are_long`.
 
-| increments refused, over four seeds | without it | with it |
+| increments refused, over 24 seeds | without it | with it |
 |---|---|---|
-| 3 servers, round trip 35 ms | 49 of 1,011 | 0 of 1,015 |
-| 6 servers that wait up to 45 ms for a core | 84 of 1,632 | 0 of 1,647 |
-| 12 servers, round trip 40 ms | 1,395 of 2,459 | 183 of 2,976 |
-| 12 servers that wait up to 60 ms | 918 of 1,905 | 302 of 2,278 |
+| 3 servers, round trip 35 ms | 237 of 5,178 | 13 of 5,518 |
+| 6 servers, round trip 35 ms | 1,982 of 7,777 | 40 of 9,184 |
+| 6 servers that wait up to 45 ms for a core | 615 of 8,941 | 34 of 9,389 |
+| 12 servers that wait up to 40 ms | 883 of 19,389 | 58 of 20,436 |
+| 3 servers that wait up to 90 ms | 242 of 3,694 | 222 of 3,703 |
 
-**A second cause.** The last three rows are overload by [the documented rate](../docs/guarantees.md#limits). But that rate is too hopeful for a deadline of under about 45 round trips: with three servers at 60 ms, up to 5% of plain updates are refused.
+**Still open.** [The documented rate](../docs/guarantees.md#limits) is too hopeful for a deadline of under about 60 round trips: with three servers at 60 ms, 1% of plain updates are refused.
 `no_update_fails_among_three_servers_when_the_deadline_has_few_round_trips` is expected to fail, and so is `no_increment_fails_on_a_machine_that_is_short_of_cores`, with waits of up to 90 ms.
-Keeping less time for the commit would trade those refusals for unknown outcomes.
+Keeping less time for the commit would trade those refusals for unknown outcomes. These were built, in several combinations, and each left refusals on a quarter of the seeds or more, in both crowds:
+a call that is short of time claims at once, always looks for claims, or never sleeps until its turn; its wait counts from its start; it gives a claim eight round trips however little time is left.
+
+## A third copy that is left behind
+
+After a load with late frames, `status` may say `BEHIND` for one bucket, for a second or so. A write does without a box that is suspect, and nobody can tell a late box from a dead one. The next write or the scrub makes the copy.
 
 ## A sibling
 

@@ -43,7 +43,7 @@ It finds a lost write or a stale read without any one of the six rules, and pass
 
 **Cost.** A write takes four round trips and not three, and an overwrite nine frames and not eight. It reads both followers' headers. One server writes a hot bucket at every second round trip, in larger batches:
 the median wait of 50 callers is 4.2 round trips, and was under 3.5. A writer that meets another's write waits for its first copy. A slow first follower holds up the second until it is suspect.
-Servers that take turns at one key get a tenth fewer updates through. The crowd of `no_increment_fails_on_a_slow_and_uneven_network` is nearer its limit: it has refusals on 4 of 36 seeds, and had them on 2 of 48.
+Servers that take turns at one key get a tenth fewer updates through. The crowd of `no_increment_fails_on_a_slow_and_uneven_network` came nearer its limit: it had refusals on 4 of 36 seeds, and on 2 of 48 before. That has [since been fixed](bug-hot-keys-fail-with-no-fault.md#late-frames-deposed-primaries).
 Gets read a bucket's records on one follower, and no longer on both in turn.
 
 A writer that was overtaken ends unknown if all its vouchers have been overwritten before it looks. There are three on each follower, among 262,144 places. If each box has taken 1,000 copies meanwhile, that is 1 in 10^11 such writers;

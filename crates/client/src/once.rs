@@ -65,8 +65,8 @@ pub async fn once(
     let _admission = shared.admit()?;
     shared.context().stats().writes += 1;
     let mut call = Call::new(named, terms.needs, terms.origin, change, terms.deadline);
-    call.trail = trail;
-    call.swap_by = shared.swap_by(terms.deadline, terms.origin);
+    (call.trail, call.began) = (trail, shared.host().now());
+    call.swap_by = shared.swap_by(&call);
     let call = Rc::new(call);
     shared.enforce_deadline(call.clone());
     let bucket = bucket.expect("a call has a key");

@@ -87,7 +87,10 @@ impl Rivals {
         let posted = batch.iter().filter(|call| call.origin.has_been_posted());
         let left = posted.map(|call| call.deadline.saturating_sub(now) + shared.post_margin());
         let ages = left.map(|left| shared.timeout.saturating_sub(left));
-        let waited = ages.fold(now - self.losing_since.unwrap_or(now), Duration::max);
+        // A batch lasts for as long as new calls replace those that are absorbed. They have not waited with it.
+        let oldest = batch.iter().filter(|call| call.is_open()).map(|call| call.began).min();
+        let since = self.losing_since.zip(oldest).map_or(now, |(losing, oldest)| losing.max(oldest));
+        let waited = ages.fold(now - since, Duration::max);
         // Plain puts may yet be absorbed and need no turn, so the others go first.
         let waited = if batch.iter().all(|call| call.needs == Needs::Nothing) { waited / 2 } else { waited };
         waited - waited * u32::from(self.discount) / 1024 + head_start

@@ -15,10 +15,9 @@ use crate::step::Step;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ClaimWord(u64);
 
-/// The place for a bucket's claims, and the answer to one read of it. Other buckets share the place.
+/// One read of a box's claims. A bucket has two places among them, each of which other buckets share.
 pub struct Claims {
     lease: Rc<Lease>,
-    address: u64,
     hash: u32,
     answer: Ticket,
 }
@@ -51,16 +50,42 @@ impl Step {
         let lease =
             self.route(replicas.into_iter().find(|&replica| willing.contains(replica))?).ok()?.lease.clone();
         let hash = ((self.bucket.to_word() + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32;
-        let address = Scratch::of(lease.link.greeting()).claim(hash);
-        Some(Claims { answer: lease.link.read(address, 8, Flush::No), lease, address, hash })
+        let answer =
+            lease.link.read(Scratch::of(lease.link.greeting()).claims, Scratch::CLAIM_WORDS * 8, Flush::No);
+        Some(Claims { answer, lease, hash })
     }
 }
 
 impl Claims {
     /// The claim on this bucket, if there is one and the answer has come.
     pub fn found(&self) -> Option<ClaimWord> {
-        let word = layout::words(self.answer.peek()?.ok()?).next()?;
-        (word != 0 && word >> 32 == u64::from(self.hash)).then_some(ClaimWord(word))
+        self.places()
+            .map(|place| self.word(place))
+            .into_iter()
+            .filter(|&it| self.is_own(it))
+            .max_by_key(|it| it.waited())
+    }
+
+    fn places(&self) -> [usize; 2] {
+        let (first, offset) = (self.hash as usize >> 27, 1 + self.hash as usize % (Scratch::CLAIM_WORDS - 1));
+        [first, (first + offset) % Scratch::CLAIM_WORDS]
+    }
+
+    fn word(&self, place: usize) -> ClaimWord {
+        let words = self.answer.peek().and_then(Result::ok);
+        ClaimWord(words.and_then(|words| layout::words(words).nth(place)).unwrap_or_default())
+    }
+
+    fn is_own(&self, word: ClaimWord) -> bool {
+        word.0 != 0 && word.0 >> 32 == u64::from(self.hash)
+    }
+
+    /// Where the bucket's claim is, or else where another bucket has less to lose.
+    fn address(&self) -> u64 {
+        let found = self.found();
+        let loss = |&place: &usize| (Some(self.word(place)) != found).then(|| self.word(place).waited());
+        let place = self.places().into_iter().min_by_key(loss).expect("there are two");
+        Scratch::of(self.lease.link.greeting()).claims + place as u64 * 8
     }
 
     /// Replaces whatever claim there is. Once the claim ends, only those who have waited for `next` may go on at once.
@@ -69,8 +94,8 @@ impl Claims {
             0 => 0,
             waited_us => u64::from(self.hash) << 32 | waited_us,
         };
-        let (word, next) = (word_for(waited), word_for(next));
-        self.lease.link.write(self.address, &word.to_le_bytes(), Flush::No);
-        Claim { lease: self.lease, address: self.address, word, next }
+        let (word, next, address) = (word_for(waited), word_for(next), self.address());
+        self.lease.link.write(address, &word.to_le_bytes(), Flush::No);
+        Claim { lease: self.lease, address, word, next }
     }
 }

@@ -122,6 +122,7 @@ fn tick(node: &Rc<Node>, poll_every: Duration) -> bool {
     let was_listening = now - context.tick_at.replace(now) < context.suspect_after() / 2;
     let mut waiting = false;
     let mut round_trips = SmallVec::<[Duration; 32]>::new();
+    let mut lags = SmallVec::<[Duration; 32]>::new();
     for (lease, epoch) in node.era().leases.iter().flatten() {
         let watched = Epoch(lease.link.watched().max(lease.reader().watched()));
         if watched > *epoch && !lease.following.replace(true) {
@@ -134,11 +135,13 @@ fn tick(node: &Rc<Node>, poll_every: Duration) -> bool {
         }
         tend(lease, now, poll_every);
         round_trips.push(lease.slow_round_trip());
+        lags.push(lease.lag(now));
         waiting |= lease.links().any(|link| link.waiting_since().is_some()) || lease.following.get();
     }
     if !round_trips.is_empty() {
         let middle = (round_trips.len() - 1) / 2;
         context.round_trip.set(*round_trips.select_nth_unstable(middle).1);
+        context.lag.set(*lags.select_nth_unstable(middle).1);
     }
     if node.map_is_old.get() && !node.fetching_map.replace(true) {
         context.host.spawn(Box::pin(seek_map(node.clone())));

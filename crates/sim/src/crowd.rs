@@ -290,6 +290,27 @@ mod tests {
         gather("--servers 200 --depth 8 --keys 30 --round-trip-us 7000 --late-one-in 20 --round-trips 600");
     }
 
+    /// The deadline is 57 round trips away. If a post kept back all but a few, a quarter would be refused.
+    #[test]
+    fn a_post_leaves_its_combiner_time_when_round_trips_are_long() {
+        let flags = "crowd --servers 6 --depth 4 --round-trip-us 35000 --round-trips 400";
+        let run = |seed| Crowd { seed, ..Crowd::parse_from(flags.split(' ')) }.gather().unwrap();
+        let runs = Vec::from_iter((0..8).map(run));
+        let calls: usize = runs.iter().map(|it| it.waits[&Act::Increment].len()).sum();
+        let failures: usize = runs.iter().map(|it| it.failures.len()).sum();
+        assert!(failures * 40 < calls, "{failures} of {calls} increments have failed");
+    }
+
+    /// The first calls begin while round trips still seem short, and so would keep too little time for their commits.
+    /// Of 13,000 calls, 88 then ended unknown.
+    #[test]
+    fn few_writes_end_unknown_when_a_machine_suddenly_runs_short_of_cores() {
+        let flags = "crowd --servers 3 --depth 4 --starved-ms 90 --round-trips 10000";
+        let run = |seed| Crowd { seed, ..Crowd::parse_from(flags.split(' ')) }.gather().unwrap().failures;
+        let unknown = (0..400).flat_map(run).filter(|&(_, error)| error == Error::Unknown).count();
+        assert!(unknown < 60, "{unknown} writes have ended unknown");
+    }
+
     /// An open bug. The deadline has eleven round trips for each server, but a quarter of it is kept for the commit.
     #[test]
     #[should_panic(expected = "updates have been refused")]
@@ -360,12 +381,22 @@ mod tests {
         }
     }
 
-    /// An open bug. One frame in ten is up to 100 ms late, and some commits outlast the time that is kept for them.
+    /// One frame in ten is up to 100 ms late. If each such frame deposed a primary, one call in 200 would end unknown.
+    #[test]
+    fn late_frames_depose_few_primaries() {
+        let flags = "crowd --servers 12 --depth 300 --keys 100 --even --rest-round-trips 60 --round-trip-us 10000 \
+                     --late-one-in 10 --round-trips 1000";
+        let fortunes = Crowd::parse_from(flags.split(' ')).gather().unwrap();
+        let unknown = fortunes.failures.iter().filter(|&&(_, error)| error == Error::Unknown).count();
+        assert!(fortunes.stats.view_changes < 200 && unknown < 10, "{fortunes}");
+    }
+
+    /// An open bug. One frame in ten is up to 200 ms late, and some commits outlast the time that is kept for them.
     #[test]
     #[should_panic(expected = "writes have ended unknown")]
     fn no_write_ends_unknown_under_overload_on_a_very_uneven_network() {
-        let flags = "crowd --servers 12 --depth 300 --keys 100 --even --rest-round-trips 60 --round-trip-us 10000 \
-                     --late-one-in 10 --round-trips 1000";
+        let flags = "crowd --servers 12 --depth 300 --keys 100 --even --rest-round-trips 60 --round-trip-us 20000 \
+                     --late-one-in 10 --round-trips 500";
         let fortunes = Crowd::parse_from(flags.split(' ')).gather().unwrap();
         let unknown = fortunes.failures.iter().filter(|&&(_, error)| error == Error::Unknown).count();
         assert!(unknown == 0, "{unknown} writes have ended unknown");
@@ -422,7 +453,10 @@ mod tests {
     fn no_write_starves_among_busy_servers_whose_puts_are_absorbed() {
         let acts = format!("{}put-if,put-if,put-if,increment,update-beside-value", "put,".repeat(150));
         let servers = "--servers 24 --depth 32 --keys 20 --rest-round-trips 5";
-        gather(&format!("{servers} --acts {acts} --round-trip-us 15000 --round-trips 600"));
+        // In some of these, two hot buckets have the same first place for their claims.
+        for seed in 0..8 {
+            gather(&format!("{servers} --acts {acts} --round-trip-us 15000 --round-trips 600 --seed {seed}"));
+        }
     }
 
     #[test]

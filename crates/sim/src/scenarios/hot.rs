@@ -1,5 +1,6 @@
 //! Hot keys, with the default settings: calls that must not fail, for nothing that they need has failed.
 
+use std::cell::RefCell;
 use std::task::Waker;
 use std::time::Duration;
 
@@ -47,12 +48,14 @@ fn an_overloaded_key_refuses_calls_and_leaves_none_unknown() {
     assert!(fortunes.failures.iter().all(|&(_, error)| error != Error::Unknown), "{fortunes}");
 }
 
-/// The writer's thread loses its core for 600 ms. Meanwhile another server finds each primary in turn 25 ms late.
+/// The writer's thread loses its core for 600 ms. Meanwhile other servers find each primary in turn 25 ms late.
+/// Each does so once, for one server would learn to wait.
 #[test]
 fn a_write_is_not_unknown_for_seven_view_changes() {
-    play_with_servers(2, ms(1), async |pool, nodes| {
-        let (slow, other) = (nodes[0].clone(), nodes[1].clone());
-        let (writer, rival) = (server_of(&slow), other.caller().expect("it has connected"));
+    play_with_servers(9, ms(1), async |pool, nodes| {
+        let (slow, others) = (nodes[0].clone(), &nodes[1..]);
+        let writer = server_of(&slow);
+        let view_changes = || others.iter().map(|other| server_of(other).stats().view_changes).sum::<u64>();
         let (bucket, _) = pool.plan.geometry.locate(b"seat");
         require(writer.put("seat", "warm").await.is_ok(), "the first put has failed")?;
         pool.world.sleep(ms(20)).await;
@@ -63,13 +66,14 @@ fn a_write_is_not_unknown_for_seven_view_changes() {
         let meanwhile = async {
             paused.await?;
             // The first put is absorbed, and changes no view, if the scrub happens to commit the sleeper's meanwhile.
-            for _ in (0..8).take_while(|_| rival.server.stats().view_changes < 7) {
+            for other in others.iter().take_while(|_| view_changes() < 7) {
+                let rival = other.caller().expect("it has connected");
                 let primary = box_of(pool, bucket, roles(&rival, bucket).await.0).process();
                 pool.network.cut(Some(primary), Some(other.process.clone()), pool.world.now() + ms(25));
                 require(rival.server.put("seat", "rival").await.is_ok(), "the rival has failed")?;
                 pool.world.sleep(ms(45)).await;
             }
-            require(rival.server.stats().view_changes >= 7, "too few view changes")
+            require(view_changes() >= 7, "too few view changes")
         };
         let (outcome, staged) = futures::join!(writer.put("seat", "first"), meanwhile);
         staged.and(require(outcome.is_ok(), &format!("the put ended as {outcome:?}")))
@@ -108,6 +112,102 @@ fn a_frozen_combiner_fails_no_increment_that_it_never_had() {
         };
         let (counted, ()) = futures::join!(join_all(nodes.iter().enumerate().map(count)), faults);
         counted.into_iter().try_for_each(|it| it.map(drop))
+    });
+}
+
+/// Each box in turn is frozen together with each server, which may be the combiner. Only what that had claimed may fail.
+#[test]
+fn no_increment_is_refused_as_a_box_and_another_server_freeze() {
+    for round_trip in [ms(1), ms(8)] {
+        play_with_servers(4, round_trip, async |pool, nodes| {
+            let (world, is_over) = (&pool.world, Cell::new(false));
+            let frozen_until = RefCell::new(vec![Time::default(); nodes.len()]);
+            let count = async |(index, node): (usize, &Rc<crate::pool::Node>)| {
+                let server = server_of(node);
+                let caller = async |_| {
+                    while !is_over.get() {
+                        world.sleep(world.dice.up_to(ms(30))).await;
+                        let began = world.now();
+                        let outcome = server.increment("sold", 1, 0..=i64::MAX).await;
+                        let has_failed = outcome.is_err_and(|error| error != Error::Unknown);
+                        require(
+                            !has_failed || began <= frozen_until.borrow()[index],
+                            "an increment was refused",
+                        )?;
+                    }
+                    Ok::<_, String>(())
+                };
+                try_join_all((0..4).map(caller)).await
+            };
+            let faults = async {
+                for round in 0..nodes.len() * 3 {
+                    world.sleep(ms(1500)).await;
+                    let (index, until) = (round % nodes.len(), world.now() + ms(2500));
+                    frozen_until.borrow_mut()[index] = until;
+                    nodes[index].process.pause_until(until);
+                    pool.network.boxes[round % 3].process().pause_until(until);
+                    world.sleep(ms(2500)).await;
+                }
+                is_over.set(true);
+            };
+            let (counted, ()) = futures::join!(join_all(nodes.iter().enumerate().map(count)), faults);
+            counted.into_iter().try_for_each(|it| it.map(drop))
+        });
+    }
+}
+
+/// Two increments are posted as one sum, and their thread then loses its core until the first one's time is up.
+#[test]
+fn an_increment_is_not_unknown_for_the_deadline_of_another_in_its_post() {
+    play_with_servers(5, ms(2), async |pool, nodes| {
+        let (world, is_over) = (&pool.world, Cell::new(false));
+        let add = async |server: &Server| server.increment("sold", 1, 0..=i64::MAX).await;
+        let rival = async |node: &Rc<crate::pool::Node>| {
+            while !is_over.get() {
+                _ = add(&server_of(node)).await;
+            }
+        };
+        let poster = async {
+            let server = server_of(&nodes[0]);
+            for _ in 0..4 {
+                for _ in 0..20 {
+                    _ = add(&server).await;
+                }
+                let hasty = server.with_timeout(ms(700));
+                let stall = async {
+                    world.sleep(ms(1)).await;
+                    nodes[0].process.pause_until(world.now() + ms(800));
+                };
+                let (_, outcome, ()) = futures::join!(add(&hasty), add(&server), stall);
+                is_over.set(outcome.is_err());
+                require(outcome.is_ok(), &format!("the patient increment ended as {outcome:?}"))?;
+            }
+            is_over.set(true);
+            Ok(())
+        };
+        futures::join!(join_all(nodes[1..].iter().map(rival)), poster).1
+    });
+}
+
+/// All boxes have just been very late, and then one stops. What the server has learnt must not cost a call.
+#[test]
+fn a_server_that_has_met_late_frames_still_does_without_a_frozen_box() {
+    play_with_servers(1, ms(10), async |pool, nodes| {
+        let (world, server) = (&pool.world, server_of(&nodes[0]));
+        let context = &server.node().context;
+        for model in &pool.network.boxes {
+            pool.network.cut(None, Some(nodes[0].process.clone()), world.now() + ms(1000));
+            _ = join_all((0..8).map(|key| server.put(format!("seat{key}"), "warm"))).await;
+            require(context.patience() > context.suspect_after(), "it has learnt nothing")?;
+            model.process().pause_until(world.now() + ms(2500));
+            let began = world.now();
+            let outcomes = join_all((0..8).map(|key| server.put(format!("seat{key}"), "sold"))).await;
+            require(outcomes.iter().all(Result::is_ok), &format!("the puts ended as {outcomes:?}"))?;
+            require(world.now() - began < ms(600), "the puts have waited for the frozen box")?;
+            world.sleep(ms(4000)).await;
+        }
+        world.sleep(ms(10_000)).await;
+        require(context.patience() == context.suspect_after(), "it does not forget")
     });
 }
 
