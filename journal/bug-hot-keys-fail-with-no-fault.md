@@ -36,19 +36,21 @@ the time that it was given: posts with little time left then ended unknown.
 A box was suspect after four round trips, on a network where every box is often later than that.
 
 **Fix.** A node notes the longest silence of each box that has ended in an answer, and forgets it over 10 s. It suspects a box only after three times the median of those (`Context::patience`), but at most 18 round trips or half a step's limit.
-One slow box cannot move that median. The time that is kept for a commit and for a receipt grows with it. Tests: `late_frames_depose_few_primaries`, `a_server_that_has_met_late_frames_still_does_without_a_frozen_box`.
+One slow box cannot move that median. The time that is kept for a receipt grows with it. Tests: `late_frames_depose_few_primaries`, `a_server_that_has_met_late_frames_still_does_without_a_frozen_box`.
 
 Two more causes showed behind it:
 
 | cause | fix | test, which failed before |
 |---|---|---|
 | A sum of increments was given up at the earliest deadline of its parts, and the others ended unknown with time to spare. | Each part waits until its own. | `an_increment_is_not_unknown_for_the_deadline_of_another_in_its_post` |
-| The time for the commit was set when the call began, by round trips that might since have grown. | It is worked out again before the swap. On a machine that suddenly starves, 24 of 13,000 calls end unknown and 533 are refused, where it was 88 and 237. | `few_writes_end_unknown_when_a_machine_suddenly_runs_short_of_cores` |
+| The time for the commit was set when the call began, by round trips that might since have grown. | It is worked out again before the swap. On a machine that suddenly starves, 28 of 13,000 calls end unknown and 543 are refused, where it was 88 and 237. | `few_writes_end_unknown_when_a_machine_suddenly_runs_short_of_cores` |
 
 | 12 servers on 100 counters, one frame in 10 up to 100 ms late | unknown | refused | view changes in a run |
 |---|---|---|---|
 | before, 2 seeds | 239 of 38,171 | 53% | 1,700 |
-| after, 20 seeds | 7 of 410,241 | 40% | 40 |
+| after, 20 seeds | 11 of 403,664 | 42% | 40 |
+
+The second crowd has no refusal on any of 36 seeds.
 
 **Cost.** On such a network a call waits for a box that is really gone for up to 18 round trips, where it was four, and it waits for late frames that it used to go around. Where round trips are under a third of a millisecond nothing changes.
 
@@ -61,7 +63,8 @@ Two more causes showed behind it:
 | it claims the bucket, ahead of all others | 31 to 45 | 7,000 to 7,800 | 5 |
 | the same, and half of the timeout is kept for the commit | 0 to 5 | 15,100 to 15,700 | 5 |
 
-**Still open.** In the few that we traced, the swap and its copies simply outlast a quarter of the timeout. Keeping three eighths left 2 of 430,000 unknown, and refused a quarter more.
+**Still open.** In the few that we traced, the swap and its copies simply outlast the time that is kept for them. Keeping three eighths of the timeout left 2 of 430,000 unknown, and refused a quarter more.
+Even to let that time grow with the lateness, up to a quarter, cost the second crowd hundreds of refusals on 7 of 24 seeds: posts that are given back race the combiner, until it serves none.
 With frames up to 200 ms late it is 1 call in 100, and `no_write_ends_unknown_under_overload_on_a_very_uneven_network` is expected to fail there.
 
 No design ends it for every network. Take the last swap that a design sends for a call, and let its frame be late until the deadline. In one run the box has carried it out, and a reader has seen the write. In another a rival's swap came first.
@@ -86,21 +89,30 @@ Threads that wait for a core make round trips of tens of milliseconds, so a dead
 
 **Cause.** A post kept 20 slow round trips back from its combiner, for the wait to be claimed and for the receipt. The combiner keeps a quarter of the timeout for its commit. So it gave most posts back untried, and their posters began to race with their time nearly up.
 
-**Fix.** A post waits to be claimed for at most a sixteenth of the timeout, or four round trips if that is more. An increment that no combiner could serve in time is not posted, and races like any update.
+**Fix.** If the timeout has fewer than 64 slow round trips, a post waits for four of them to be claimed, and not 16. An increment that no combiner could serve in time is then not posted, and races like any update.
+To cut that wait on every network was built too. The second crowd then had up to 1,300 refusals in a run, for a post that is withdrawn races the combiner.
 Test: `a_post_leaves_its_combiner_time_when_round_trips_are_long`.
 
 | increments refused, over 24 seeds | without it | with it |
 |---|---|---|
-| 3 servers, round trip 35 ms | 237 of 5,178 | 13 of 5,518 |
-| 6 servers, round trip 35 ms | 1,982 of 7,777 | 40 of 9,184 |
-| 6 servers that wait up to 45 ms for a core | 615 of 8,941 | 34 of 9,389 |
-| 12 servers that wait up to 40 ms | 883 of 19,389 | 58 of 20,436 |
-| 3 servers that wait up to 90 ms | 242 of 3,694 | 222 of 3,703 |
+| 3 servers, round trip 35 ms | 237 of 5,178 | 13 of 5,509 |
+| 6 servers, round trip 35 ms | 1,982 of 7,777 | 41 of 9,188 |
+| 6 servers that wait up to 45 ms for a core | 615 of 8,941 | 32 of 9,420 |
+| 12 servers that wait up to 40 ms | 883 of 19,389 | 127 of 20,162 |
+| 3 servers that wait up to 90 ms | 242 of 3,694 | 361 of 3,608 |
+
+**Cost.** The last row, where nearly every increment now races.
 
 **Still open.** [The documented rate](../docs/guarantees.md#limits) is too hopeful for a deadline of under about 60 round trips: with three servers at 60 ms, 1% of plain updates are refused.
 `no_update_fails_among_three_servers_when_the_deadline_has_few_round_trips` is expected to fail, and so is `no_increment_fails_on_a_machine_that_is_short_of_cores`, with waits of up to 90 ms.
 Keeping less time for the commit would trade those refusals for unknown outcomes. These were built, in several combinations, and each left refusals on a quarter of the seeds or more, in both crowds:
 a call that is short of time claims at once, always looks for claims, or never sleeps until its turn; its wait counts from its start; it gives a claim eight round trips however little time is left.
+
+The refusals of increments in test runs on a busy machine are taken for this issue, though those runs were not traced. The case of 100 counters and 12 gateways on real processes follows the machine's load:
+4 of 90,000 were refused on four shared cores, and 9,421 with three times more work than cores.
+
+One increment was once refused as a box and another server froze, in `chaos --homes --rounds 28 --seed 823`. That was before an increment stopped waiting behind a frozen combiner's post (the fourth cause above), which fits it.
+`no_increment_is_refused_as_a_box_and_another_server_freeze` stages that for every box and server, and passes.
 
 ## A third copy that is left behind
 
