@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::deed::Deed;
 use crate::geometry::{Array, Bucket, Fingerprint, Geometry, Owner, PartitionId, PoolId};
+use crate::notch::{Notch, NotchNote, Notched};
 
 /// One more than that of the map before. The first is 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,6 +32,13 @@ pub struct Map {
     pub voters: Voters,
     pub mending: Mending,
     pub partitions: Vec<Partition>,
+    /// It comes last, and takes no bytes while it is empty.
+    #[serde(default, skip_serializing_if = "Vec::is_empty", deserialize_with = "empty_at_the_end")]
+    pub believed: Vec<Believed>,
+}
+
+fn empty_at_the_end<'a, D: serde::Deserializer<'a>>(rest: D) -> Result<Vec<Believed>, D::Error> {
+    Ok(Vec::deserialize(rest).unwrap_or_default())
 }
 
 /// What all workers go by, whichever mender they belong to.
@@ -83,6 +91,26 @@ pub struct Unheard {
     pub site: Site,
     /// That of the belief. Until the comparison, each bucket remembers the last state that it had before this.
     pub generation: Generation,
+}
+
+/// A box that was believed by its stamp, and the notch with which its disk had come back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Believed {
+    pub box_id: BoxId,
+    /// The box that was [not heard](Unheard).
+    pub without: BoxId,
+    pub notch: Notch,
+    /// These two are those of its [`Member`] at the time.
+    pub boot: u64,
+    pub cleared: MapVersion,
+}
+
+impl Believed {
+    /// Whether the disk was old, given the `word` in which another box has its note of this one.
+    pub fn is_refuted_by(self, word: u64, pool: PoolId) -> bool {
+        let note = NotchNote::from_word(word, Notched { pool, box_id: self.box_id, cleared: self.cleared });
+        note.is_some_and(|note| note.notch > self.notch && !note.may_be_from(BootId(self.boot)))
+    }
 }
 
 impl Member {
@@ -315,8 +343,19 @@ impl Map {
         aside.get_or_insert(Aside::Uncompared);
     }
 
+    /// Remembers that a box which has come back with `notch` is believed `without` one that has been set aside.
+    pub fn note_belief(&mut self, box_id: BoxId, notch: Notch, without: BoxId) {
+        let is_due = self.member(without).is_some_and(|it| it.aside != Some(Aside::Dropped));
+        // A box that is set aside gets no further notes, so the first belief stands for all.
+        let is_first = self.believed.iter().all(|it| (it.box_id, it.without) != (box_id, without));
+        if let Some(&Member { boot, cleared, .. }) = self.member(box_id).filter(|_| is_due && is_first) {
+            self.believed.push(Believed { box_id, without, notch, boot, cleared });
+        }
+    }
+
     /// Nothing on the box is to be compared any more.
     pub fn forget_unheard(&mut self, box_id: BoxId) {
+        self.believed.retain(|it| it.without != box_id);
         self.partitions.iter_mut().for_each(|it| it.unheard.retain(|unheard| unheard.site.box_id != box_id));
     }
 

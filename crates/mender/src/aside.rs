@@ -3,13 +3,20 @@
 //! What a follower holds was committed, and so was what a primary has a commit note for. If the box holds such a state
 //! from before the belief, above the one that the others went on from, then one of them had an old disk. Clients may have acted on both histories, and only an operator can choose.
 //! Until then the box is kept as it is.
+//!
+//! Its note of a believed box's notch may show by itself that the disk was old. Then it is also kept for what only *may*
+//! be lost: a slot that cannot be read, or a state that the one other box in reach lacks.
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::{Broken, Flush, Link};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use layout::{Aside, BoxId, Bucket, CommitNote, Head, Map, Member, PartitionId, SLOT_BYTES, Slot, Unheard};
+use layout::{
+    Aside, Believed, BoxId, Bucket, CommitNote, Map, Member, NotchNote, PartitionId, SLOT_BYTES, Slot,
+    Unheard,
+};
 use protocol::Rank;
 use replica::{Error, Fault, Node, Retry, Step, witness};
 
@@ -26,8 +33,8 @@ const BUCKETS_IN_FLIGHT_MAX: usize = 32;
 pub struct Surplus {
     pub bucket: Bucket,
     pub slot: Slot,
-    /// Otherwise it is damaged, or it was the primary and has no commit note, so the write may never have been acknowledged.
-    pub was_committed: bool,
+    /// Otherwise nothing shows that a disk was old: the slot is damaged, or it was the primary's and has no commit note.
+    pub is_loss: bool,
 }
 
 /// The boxes that hold writes which the pool has lost.
@@ -86,7 +93,7 @@ async fn judge(
     let limit = leader.config.timeout.max(leader.config.patience * 2);
     let surpluses = stream::iter(&due).map(|&(id, it)| compare(&leader.node, &session.link, id, it, limit));
     let count =
-        async |sum, found: Vec<Surplus>| Ok(sum + found.iter().filter(|it| it.was_committed).count() as u64);
+        async |sum, found: Vec<Surplus>| Ok(sum + found.iter().filter(|it| it.is_loss).count() as u64);
     let lost_buckets = surpluses.buffer_unordered(PARTITIONS_IN_FLIGHT_MAX).try_fold(0, count).await;
     let lost_buckets = lost_buckets.map_err(|_| Setback::Changed("a box does not answer"))?;
     let conclude = |map: &mut Map| {
@@ -132,12 +139,14 @@ pub async fn compare(
     unheard: Unheard,
     limit: Duration,
 ) -> Result<Vec<Surplus>, Error> {
+    let is_refuted = node.context.host.timeout(limit, refutes(&node.map(), link, unheard)).await;
+    let is_refuted = is_refuted.and_then(Result::ok).ok_or(Error::Unavailable)?;
     let mut found = Vec::new();
     for run in node.geometry.runs(0..node.map().buckets(partition), SLOTS_PER_READ) {
         let (first, count) = (Bucket { partition, index: run.start }, run.len() as u32);
         let held = node.context.host.timeout(limit, held_in(node, link, unheard, first, count)).await;
         let (held, damaged) = held.and_then(Result::ok).ok_or(Error::Unavailable)?;
-        found.extend(damaged);
+        found.extend(damaged.into_iter().map(|(bucket, slot)| Surplus { bucket, slot, is_loss: is_refuted }));
         if held.is_empty() {
             continue;
         }
@@ -150,15 +159,16 @@ pub async fn compare(
             ranks.map(|it| it.rank()).any(|other| other >= rank && other.view.generation < unheard.generation)
         };
         let judge = async |(bucket, slot, rank): (Bucket, Slot, Rank)| {
-            let find_base = async |step: &Step| base_below(step, unheard, rank).await;
+            let find_base = async |step: &Step| base_below(step, unheard, rank, is_refuted).await;
             let Some(base) = Retry::mending(node, bucket, limit).run(find_base).await? else {
                 return Ok(None);
             };
-            let was_committed = node.map().group(bucket).primary(rank.view) != unheard.replica
+            let is_loss = is_refuted
+                || node.map().group(bucket).primary(rank.view) != unheard.replica
                 || has_note(node, link, unheard, bucket, [base, rank], limit)
                     .await
                     .ok_or(Error::Unavailable)?;
-            Ok::<_, Error>(Some(Surplus { bucket, slot, was_committed }))
+            Ok::<_, Error>(Some(Surplus { bucket, slot, is_loss }))
         };
         let verdicts = stream::iter(held.into_iter().filter(|it| !is_matched(it))).map(judge);
         found.extend(
@@ -166,6 +176,16 @@ pub async fn compare(
         );
     }
     Ok(found)
+}
+
+/// Whether the box has noted a notch that another lacked when it was believed.
+async fn refutes(map: &Map, link: &Link, unheard: Unheard) -> Result<bool, Broken> {
+    let refutes = async |believed: &Believed| {
+        let word = link.read(NotchNote::address(believed.box_id), 8, Flush::Yes).word().await?;
+        Ok::<_, Broken>(believed.is_refuted_by(word, map.pool()))
+    };
+    let beliefs = map.believed.iter().filter(|it| it.without == unheard.site.box_id);
+    Ok(try_join_all(beliefs.map(refutes)).await?.contains(&true))
 }
 
 /// Whether the replica, which holds `rank`, has the [`CommitNote`] of any state above `base`. `None` if its box does not
@@ -193,7 +213,7 @@ async fn held_in(
     unheard: Unheard,
     first: Bucket,
     count: u32,
-) -> Result<(Vec<(Bucket, Slot, Rank)>, Vec<Surplus>), Broken> {
+) -> Result<(Vec<(Bucket, Slot, Rank)>, Vec<(Bucket, Slot)>), Broken> {
     let (mut held, mut damaged) = (Vec::new(), Vec::new());
     let Some(plan) = node.geometry.plan(link.greeting().region_bytes) else { return Ok((held, damaged)) };
     let word = |address| link.read(address, 8, Flush::No).word();
@@ -214,13 +234,13 @@ async fn held_in(
         .await?;
     for (index, slot) in (first.index..).zip(bytes.chunks(SLOT_BYTES).map(Slot::from_bytes)) {
         let bucket = Bucket { index, ..first };
+        let slot = Slot { head: slot.readable_head(&node.geometry, bucket).unwrap_or(slot.head), ..slot };
         let rank = witness::rank_in(link, &plan, bucket, slot).await?;
-        let trace =
-            || slot.remains(&node.geometry, bucket).shown_rank().filter(|_| !Head::is_folded(slot.head));
+        let trace = || slot.remains(&node.geometry, bucket).shown_rank();
         let is_earlier = |rank: &Rank| *rank > Rank::default() && rank.view.generation < unheard.generation;
         let earlier = rank.or_else(trace).filter(is_earlier);
         if rank.or(earlier).is_none() || (earlier.is_some() && is_anothers) {
-            damaged.push(Surplus { bucket, slot, was_committed: false });
+            damaged.push((bucket, slot));
         } else {
             held.extend(earlier.map(|rank| (bucket, slot, rank)));
         }
@@ -229,8 +249,13 @@ async fn held_in(
 }
 
 /// What the other replicas went on from, unless that may be `rank` or more. A state that was made since the belief tells
-/// that alone. Otherwise each of the two must, unless they have been [levelled](crate::level).
-async fn base_below(step: &Step, unheard: Unheard, rank: Rank) -> Result<Option<Rank>, Fault> {
+/// that alone. Otherwise each of the two must, unless they have been [levelled](crate::level), or the belief `is_refuted`.
+async fn base_below(
+    step: &Step,
+    unheard: Unheard,
+    rank: Rank,
+    is_refuted: bool,
+) -> Result<Option<Rank>, Fault> {
     let members = step.group().members() & positions().without(unheard.replica);
     let others = step.reachable() & members;
     if others.is_empty() && !members.is_empty() {
@@ -239,7 +264,7 @@ async fn base_below(step: &Step, unheard: Unheard, rank: Rank) -> Result<Option<
     step.insist_on(others);
     step.ask(others);
     step.hear(others).await;
-    let mut behind = Vec::new();
+    let mut ranks = Vec::new();
     for replica in others.minus(step.heard().damaged()).iter() {
         step.summary(replica).ok_or(Fault::Silent)?;
         let record = match step.record(replica, false).await {
@@ -251,10 +276,10 @@ async fn base_below(step: &Step, unheard: Unheard, rank: Rank) -> Result<Option<
             let base = state.history.marks[made + 1].rank;
             return Ok((base < rank).then_some(base));
         }
-        behind.extend(Some(state.rank).filter(|&it| it < rank));
+        ranks.push(state.rank);
     }
     let aside = step.map().member(unheard.site.box_id).and_then(|member| member.aside);
     let is_levelled = matches!(aside, Some(Aside::Levelled | Aside::Kept));
-    let is_certain = behind.len() == 2 || (is_levelled && others.len() == 1);
-    Ok(behind.into_iter().max().filter(|_| is_certain))
+    let are_enough = ranks.len() == 2 || is_levelled || is_refuted;
+    Ok(ranks.into_iter().max().filter(|&base| base < rank && are_enough))
 }

@@ -130,6 +130,13 @@ pub(crate) async fn record_first(link: &Link, pool: PoolId) -> Result<(), Broken
     link.cas(Scratch::of(link.greeting()).first_notch, 0, notch.to_word(pool), Flush::No).await.map(drop)
 }
 
+/// The notch with which a box has begun its present boot.
+pub async fn at_boot(link: &Link, pool: PoolId) -> Result<Notch, Broken> {
+    record_first(link, pool).await?;
+    let first = link.read(Scratch::of(link.greeting()).first_notch, 8, Flush::No).word().await?;
+    Ok(Notch::from_word(first, pool))
+}
+
 /// Accuses the box if it lacks the notch. Returns whether it has done so.
 pub(crate) async fn look_for(link: &Link, note: NotchNote) -> Result<bool, Broken> {
     let word = |address| link.read(address, 8, Flush::No).word();

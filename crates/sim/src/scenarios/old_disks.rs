@@ -1114,7 +1114,6 @@ fn the_third_box_is_kept_though_its_head_is_damaged() {
 }
 
 #[test]
-#[should_panic(expected = "status says nothing")]
 fn the_third_box_is_kept_though_its_slot_is_wiped() {
     is_kept_with_damage(|pool, third| {
         let slot = slot_on(pool, third, Bucket::default());
@@ -1124,7 +1123,6 @@ fn the_third_box_is_kept_though_its_slot_is_wiped() {
 
 /// The head then looks folded.
 #[test]
-#[should_panic(expected = "status says nothing")]
 fn the_third_box_is_kept_though_the_top_bit_of_its_head_has_flipped() {
     is_kept_with_damage(|pool, third| {
         let slot = slot_on(pool, third, Bucket::default());
@@ -1152,7 +1150,6 @@ fn the_third_box_is_kept_for_a_delete_that_has_emptied_its_bucket() {
 }
 
 #[test]
-#[should_panic(expected = "status says nothing")]
 fn the_third_box_is_kept_though_a_bit_has_flipped_in_an_emptied_bucket() {
     is_kept_for_a_delete(1 << 20);
 }
@@ -1224,7 +1221,6 @@ fn the_third_box_is_not_kept_for_a_write_that_one_other_had_only_missed() {
 
 /// The old disk goes as soon as it has been believed and read.
 #[test]
-#[should_panic(expected = "status says nothing")]
 fn the_third_box_is_kept_when_one_other_has_gone_before_the_two_were_levelled() {
     play_on(believing, async |pool, caller| {
         let scene = miss_a_write(pool, &caller, 0).await?;
