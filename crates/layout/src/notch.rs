@@ -17,7 +17,9 @@ use crate::label::StampTable;
 use crate::map::MapVersion;
 
 /// How often a box has been notched.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
 pub struct Notch(pub u64);
 
 impl Notch {

@@ -77,8 +77,8 @@ impl Evidence {
         self.note.get()
     }
 
-    pub fn has_told(&self, other: BoxId, boot: BootId, note: NotchNote) -> bool {
-        self.told.borrow().get(&other) == Some(&(boot, note))
+    pub fn told(&self, other: BoxId, boot: BootId) -> Option<NotchNote> {
+        self.told.borrow().get(&other).filter(|it| it.0 == boot).map(|it| it.1)
     }
 
     pub fn note_told(&self, other: BoxId, boot: BootId, note: NotchNote) {

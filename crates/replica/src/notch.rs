@@ -91,7 +91,7 @@ pub(crate) async fn hand_over(node: &Node) -> bool {
         others.sort_by_key(|it| (!it.is_prompt(), it.box_id.0.wrapping_sub(note.of.box_id.0)));
         let tell = async |other: &&Rc<Lease>| {
             let boot = other.link.greeting().boot;
-            let is_told = evidence.has_told(other.box_id, boot, note)
+            let is_told = evidence.told(other.box_id, boot) == Some(note)
                 || (other.is_prompt() && leave_note(&other.link, note, Ticket::word).await == Ok(true));
             is_told.then(|| evidence.note_told(other.box_id, boot, note)).is_some()
         };
@@ -118,6 +118,26 @@ pub(crate) async fn leave_note<E>(
         }
     }
     Ok(false)
+}
+
+/// As [`leave_note`], for a call that waits. It guesses the word, and goes on for as long as `wait` does.
+pub(crate) async fn tell_partner<E>(
+    lease: &Lease,
+    other: &Lease,
+    note: NotchNote,
+    wait: impl AsyncFn(Ticket) -> Result<u64, E>,
+) -> Result<(), E> {
+    let boot = other.link.greeting().boot;
+    let mut word = lease.evidence.told(other.box_id, boot).map_or(0, NotchNote::to_word);
+    loop {
+        if let Some(found) = NotchNote::from_word(word, note.of).filter(|found| found.notch >= note.notch) {
+            lease.evidence.note_told(other.box_id, boot, found);
+            return Ok(());
+        }
+        let address = NotchNote::address(note.of.box_id);
+        let found = wait(other.link.cas(address, word, note.to_word(), Flush::Yes)).await?;
+        word = if found == word { note.to_word() } else { found };
+    }
 }
 
 pub(crate) fn notched(map: &Map, box_id: BoxId) -> Option<Notched> {

@@ -87,6 +87,11 @@ async fn notch_and_note(step: &Step, rank: Rank, holders: ReplicaSet) -> Result<
     let notch = async |replica| {
         let lease = &step.route(replica)?.lease;
         let note = raise(&step.node, lease, async |ticket| step.word(replica, ticket).await).await?;
+        // Should this disk go back and be believed, the other's note shows that, whatever becomes of its slot.
+        for other in holders.without(replica).iter() {
+            let wait = async |ticket| step.word(other, ticket).await;
+            notch::tell_partner(lease, &step.route(other)?.lease, note, wait).await?;
+        }
         // Without a commit note no loss would be reported. So those who lack the state must be able to prevent one.
         let has_primary = step.summary(step.group().primary(rank.view)).is_some();
         for other in step.judge(Heard::sound).minus(holders).iter().filter(|_| !has_primary) {

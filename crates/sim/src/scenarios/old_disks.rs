@@ -73,6 +73,21 @@ impl Scene {
         self.old.boot(&pool.world);
     }
 
+    /// The old disk has just started. It starts again until its boot id `is_alike` the one before in the bits that a note has, or is not.
+    fn draw_a_boot(&self, pool: &Pool, is_alike: bool) {
+        let before = self.old.stops.borrow().last().expect("it has been down").0;
+        let of = layout::Notched {
+            pool: Default::default(),
+            box_id: layout::BoxId(0),
+            cleared: Default::default(),
+        };
+        let note = layout::NotchNote::new(of, Default::default(), before);
+        while note.may_be_from(self.old.greeting().boot) != is_alike {
+            self.old.lose_power(&pool.world);
+            self.old.boot(&pool.world);
+        }
+    }
+
     /// As a machine that is restored with its memory: it keeps its boot id, and loses its connections.
     fn wake_on_the_image(&self, pool: &Pool) {
         pool.network.reset(ms(0), |_, to| Rc::ptr_eq(to, &self.old.process()));
@@ -1113,11 +1128,55 @@ fn the_third_box_is_kept_though_its_head_is_damaged() {
     }
 }
 
+fn is_kept_with_a_wiped_slot(is_boot_alike: bool) {
+    play_on(believing, async move |pool, caller| {
+        let scene = miss_a_write(pool, &caller, 0).await?;
+        kill_all(pool, Role::Server);
+        scene.restart_on_the_image(pool);
+        scene.draw_a_boot(pool, is_boot_alike);
+        pool.world.sleep(ms(4000)).await;
+        let server = new_server(pool).await?.server;
+        server.put(pool.workload.name(0), "since").await.map_err(|error| error.to_string())?;
+        // It then no longer shows with which notch it had come back.
+        restart(pool, [&scene.old]);
+        pool.world.sleep(ms(4000)).await;
+        wipe_slot(pool, &scene.third, Bucket::default());
+        is_kept(pool, &scene.third).await
+    });
+}
+
 #[test]
 fn the_third_box_is_kept_though_its_slot_is_wiped() {
-    is_kept_with_damage(|pool, third| {
-        let slot = slot_on(pool, third, Bucket::default());
-        (slot..).step_by(8).take(layout::SLOT_BYTES / 8).map(|address| (address, 0)).collect()
+    is_kept_with_a_wiped_slot(false);
+}
+
+/// One restart in 64 gives such a boot id.
+#[test]
+#[should_panic(expected = "status says nothing")]
+fn the_third_box_is_kept_though_its_slot_is_wiped_and_its_note_seems_to_be_of_the_new_boot() {
+    is_kept_with_a_wiped_slot(true);
+}
+
+/// The restarted box has its right disk. Before the third goes, it takes notes of that boot too.
+#[test]
+fn the_third_box_is_not_kept_for_a_wiped_slot_alone() {
+    play_on(believing, async |pool, caller| {
+        let scene = miss_a_write(pool, &caller, 0).await?;
+        let mender = pool.with_role(Role::Mender)[0].process.clone();
+        pool.world.sleep(ms(2000)).await;
+        pool.network.cut(Some(mender), Some(scene.third.process()), pool.world.now() + ms(8000));
+        restart(pool, [&scene.old]);
+        let until = pool.world.now() + ms(5000);
+        while pool.world.now() < until {
+            put(pool, &caller, 0).await;
+            pool.world.sleep(ms(20)).await;
+        }
+        require(pool.map().is_some_and(|map| !map.believed.is_empty()), "no box is believed")?;
+        wipe_slot(pool, &scene.third, Bucket::default());
+        pool.world.sleep(ms(8000)).await;
+        all_active(pool).await?;
+        let status = admin::status(pool.operator(), &pool.addresses()).await.map_err(|it| it.to_string())?;
+        require(status.kept_boxes.is_empty(), "a box is kept for nothing")
     });
 }
 
@@ -1133,6 +1192,8 @@ fn the_third_box_is_kept_though_the_top_bit_of_its_head_has_flipped() {
 fn is_kept_for_a_delete(flips: u64) {
     play_on_seeds(1, believing, async move |pool, caller| {
         let scene = miss_a_write(pool, &caller, 0).await?;
+        // A stamp during the delete would expose the image.
+        pool.with_role(Role::Mender)[0].process.pause_until(pool.world.now() + ms(100));
         caller.server.delete(&pool.workload.name(0)).await.map_err(|error| error.to_string())?;
         pool.world.sleep(ms(10)).await;
         believe_wrongly(pool, &scene, true).await?;
@@ -1226,6 +1287,7 @@ fn the_third_box_is_kept_when_one_other_has_gone_before_the_two_were_levelled() 
         let scene = miss_a_write(pool, &caller, 0).await?;
         kill_all(pool, Role::Server);
         scene.restart_on_the_image(pool);
+        scene.draw_a_boot(pool, false);
         let is_believed = |map: Map| map.members().any(|(_, member)| member.aside.is_some());
         while !pool.map().is_some_and(is_believed) {
             pool.world.sleep(Duration::from_micros(100)).await;
