@@ -1481,11 +1481,10 @@ fn a_pool_heals_after_a_lost_disk_beside_a_box_that_went_while_the_mender_was_pa
     });
 }
 
-/// Two boxes are killed one after the other, which leaves the mender no majority. Then the last loses its disk.
-#[test]
-#[should_panic(expected = "the pool waits for an operator")]
-fn a_pool_heals_after_a_lost_disk_on_the_last_of_three_boxes_to_go() {
-    play_on(believing, async |pool, caller| {
+/// Two boxes are killed one after the other, which leaves the mender no majority. Then the last goes, and the box that
+/// has `lost` its disk comes back. The two others are back `early`, or some seconds later.
+fn lose_a_disk_among_three_that_go(lost: usize, early: [bool; 3], is_mender_new: bool) {
+    play_on(believing, async move |pool, caller| {
         let (world, boxes) = (&pool.world, &pool.network.boxes);
         done(put(pool, &caller, 0).await)?;
         world.sleep(ms(1000)).await;
@@ -1493,18 +1492,70 @@ fn a_pool_heals_after_a_lost_disk_on_the_last_of_three_boxes_to_go() {
         world.sleep(ms(1030)).await;
         boxes[2].lose_power(world);
         world.sleep(ms(1800)).await;
-        roll_back(pool, &boxes[0], empty_disk(pool));
-        boxes[0].boot(world);
-        boxes[1].boot(world);
-        world.sleep(ms(5500)).await;
-        boxes[2].boot(world);
-        world.sleep(ms(8000)).await;
-        if all_active(pool).await.is_ok() {
-            return Ok(());
+        boxes[0].lose_power(world);
+        roll_back(pool, &boxes[lost], empty_disk(pool));
+        if is_mender_new {
+            kill_all(pool, Role::Mender);
+            pool.start(Role::Mender);
         }
-        status_names(pool, &boxes[1], "no mender was watching").await?;
-        Err("the pool waits for an operator".into())
+        boxes.iter().zip(early).filter(|it| it.1).for_each(|(model, _)| model.boot(world));
+        world.sleep(ms(5500)).await;
+        boxes.iter().zip(early).filter(|it| !it.1).for_each(|(model, _)| model.boot(world));
+        world.sleep(ms(8000)).await;
+        all_active(pool).await.map_err(|_| "the pool waits for an operator")?;
+        done(get(pool, &caller, 0).await)
     });
+}
+
+#[test]
+fn a_pool_heals_after_a_lost_disk_on_the_last_of_three_boxes_to_go() {
+    lose_a_disk_among_three_that_go(0, [true, true, false], false);
+}
+
+#[test]
+fn a_pool_heals_after_a_lost_disk_on_any_of_three_boxes_that_go_in_turn() {
+    for lost in 0..3 {
+        for late in 0..3 {
+            lose_a_disk_among_three_that_go(lost, [0, 1, 2].map(|it| it != late), (lost + late) % 2 == 1);
+        }
+    }
+}
+
+/// The third box only starts without its disk. The lagging box `has_gone` before the mender, or only seems to lag.
+fn start_the_third_box_without_its_disk(has_gone: bool) {
+    play_on(believing, async move |pool, caller| {
+        if has_gone {
+            box_of(pool, Bucket::default(), Replica::B).lose_power(&pool.world);
+            pool.world.sleep(ms(1100)).await;
+        }
+        kill_all(pool, Role::Mender);
+        let scene = miss_a_write(pool, &caller, 300).await?;
+        kill_all(pool, Role::Server);
+        scene.restart_on_the_image(pool);
+        let right_disk = image_of(&scene.third);
+        roll_back(pool, &scene.third, empty_disk(pool));
+        scene.third.boot(&pool.world);
+        if has_gone {
+            scene.lagging.boot(&pool.world);
+        }
+        pool.start(Role::Mender);
+        pool.world.sleep(ms(4000)).await;
+        get(pool, &new_server(pool).await?, 0).await;
+        roll_back(pool, &scene.third, right_disk);
+        scene.third.boot(&pool.world);
+        pool.world.sleep(ms(4000)).await;
+        is_served(pool).await
+    });
+}
+
+#[test]
+fn an_unwatched_disk_is_not_believed_beside_a_box_that_has_come_back_empty() {
+    start_the_third_box_without_its_disk(false);
+}
+
+#[test]
+fn two_boxes_that_went_unseen_are_not_believed_though_one_has_come_back_empty() {
+    start_the_third_box_without_its_disk(true);
 }
 
 /// All of the mender's connections are reset at once, and it stays cut off while a box takes a write and goes back.
