@@ -47,6 +47,16 @@ fn a_torn_copy_is_the_old_value_or_the_new_or_none() {
     }
 }
 
+/// A map without beliefs ends before them, as it did when there were none.
+#[test]
+fn beliefs_follow_the_rest_of_a_map() {
+    let (plain, mut label) = (seal(&samples::label()), samples::label());
+    label.map.note_belief(layout::BoxId(0), layout::Notch(5), layout::BoxId(2));
+    let sealed = seal(&label);
+    assert!(sealed.len() > plain.len() && sealed[16..].starts_with(&plain[16..]));
+    assert_eq!(unseal(&in_room(sealed)), Some(label));
+}
+
 /// A hundred years have 2^42 milliseconds.
 #[test]
 fn the_stamps_of_the_largest_pool_fit_with_a_term_and_a_round_in_every_millisecond() {

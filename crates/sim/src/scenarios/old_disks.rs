@@ -966,10 +966,11 @@ fn the_third_box_is_kept_when_it_shows_that_a_belief_was_wrong() {
     }
 }
 
-/// Plays the corner, and has the key written again if it `is_rewritten`. The third box stays out.
+/// Plays the corner, and has the key written again if it `is_rewritten`. The third box stays out, and its notes will be of no help.
 async fn believe_wrongly(pool: &Rc<Pool>, scene: &Scene, is_rewritten: bool) -> Result<(), String> {
     kill_all(pool, Role::Server);
     scene.restart_on_the_image(pool);
+    scene.draw_a_boot(pool, true);
     pool.world.sleep(ms(4000)).await;
     let server = new_server(pool).await?.server;
     let name = pool.workload.name(0);
@@ -1150,6 +1151,25 @@ fn the_third_box_is_kept_though_its_slot_is_wiped() {
     is_kept_with_a_wiped_slot(false);
 }
 
+#[test]
+fn the_two_holders_of_a_write_have_notes_of_each_other_when_it_is_acknowledged() {
+    play_on(believing, async |pool, caller| {
+        lose_the_second_box(pool, &caller).await?;
+        let [one, other] = [Replica::A, Replica::C].map(|it| box_of(pool, Bucket::default(), it));
+        let map = pool.map().ok_or("there is no map")?;
+        let notch =
+            |model: &ModelBox| layout::Notch::from_word(model.word(layout::Notch::ADDRESS), map.pool());
+        for (noted, noter) in [(&one, &other), (&other, &one)].repeat(4) {
+            let (before, box_id) = (notch(noted), map.find(&noted.address).ok_or("the box is no member")?);
+            done(put(pool, &caller, 0).await)?;
+            let of = layout::Notched { pool: map.pool(), box_id, cleared: Default::default() };
+            let note = layout::NotchNote::from_word(noter.word(layout::NotchNote::address(box_id)), of);
+            require(note.is_some_and(|it| it.notch > before), "a holder has no note of the other")?;
+        }
+        Ok(())
+    });
+}
+
 /// One restart in 64 gives such a boot id.
 #[test]
 #[should_panic(expected = "status says nothing")]
@@ -1261,6 +1281,16 @@ fn the_third_box_is_kept_when_only_one_other_is_left_and_the_bucket_is_unwritten
     });
 }
 
+#[test]
+fn the_third_box_is_kept_when_one_other_is_damaged_and_the_bucket_is_unwritten() {
+    play_on(believing, async |pool, caller| {
+        let scene = miss_a_write(pool, &caller, 0).await?;
+        believe_wrongly(pool, &scene, false).await?;
+        wipe_slot(pool, &scene.old, Bucket::default());
+        is_kept(pool, &scene.third).await
+    });
+}
+
 fn without_patrols(recipe: &mut Recipe) {
     believing(recipe);
     (recipe.mender.scrub_rest, recipe.mender.quiet_rest) = (ms(8000), ms(8000));
@@ -1331,6 +1361,8 @@ fn the_third_box_is_kept_when_it_was_the_primary_of_a_write_that_was_only_read()
         let reader = new_server(pool).await?.server;
         let mut scene = miss_a_write_among(pool, &caller, 0, [Replica::B, Replica::C, Replica::A]).await?;
         scene.image = image_of(&scene.old);
+        // A stamp during the get would expose the image.
+        pool.with_role(Role::Mender)[0].process.pause_until(pool.world.now() + ms(100));
         let follower = scene.old.clone();
         let copied = upon(pool, move |pool, access, place| {
             let strikes = swaps_head(access, place) && Rc::ptr_eq(access.target, &follower);
