@@ -27,9 +27,9 @@ Tests: `the_third_box_is_kept_though_its_owner_word_is_damaged`, `…_its_level_
 
 **Cost.** That summary may be of a swap that lost, and a word that is zero may be of an array that an old disk had freed. Such a box may be kept needlessly, until `drop-copy`.
 
-**Open.** A slot that shows no rank at all is the same whether the box had a lost write or not. To keep the box would report a loss, and leave all its keys on two copies,
-for any bad sector on a box that was out during a restart. That was not built. Test: `the_third_box_is_kept_though_its_slot_is_wiped`.
+**A flipped bit** in a head that looks folded hid the rank too: any flip in an emptied bucket, and the top bit in any other. The head is now judged with its bit flipped back, and `check` lists what it names.
+Noise passes for a folded head with one flipped bit about once in a million slots, and must then show a generation from before the belief.
+Tests: `…_though_a_bit_has_flipped_in_an_emptied_bucket`, `…_though_the_top_bit_of_its_head_has_flipped`.
 
-A damaged head that looks folded shows no rank either, because noise passes for one too often. That hides a lost delete which emptied its bucket behind any flipped bit, and any lost write behind a flip of the top bit.
-No other single flip of a record's head hides it. Tests: `…_though_a_bit_has_flipped_in_an_emptied_bucket`, `…_though_the_top_bit_of_its_head_has_flipped`.
-Not yet tried: to judge by the head with its bit flipped back, as `Slot::readable_head` gives it. For a record's head the summary would confirm that. For a folded one, noise would now and then keep a box needlessly.
+**A wiped slot** is the same whether the box had a lost write or not. So it keeps the box only if the box [refutes the belief](bug-old-disk-is-believed.md#a-third-box-that-refutes-a-belief) by its notes.
+Test: `the_third_box_is_kept_though_its_slot_is_wiped`.

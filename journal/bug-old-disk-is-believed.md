@@ -113,6 +113,29 @@ Nothing was measured on real boxes.
 To look again for the last copy before notching was slower: in that crowd it had not come after three looks in nearly half the cases.
 To remember only what had been notched made a get of a key that its own server had just written wait for a hanging disk.
 
+## A third box that refutes a belief
+
+**How it showed.** The third box came back with a lost write, and was let in unreported. Either its slot was wiped, or one of the two believed boxes had gone before they were levelled.
+
+**Cause.** Only ranks were compared. A wiped slot has none, and one box that is behind may only have lagged. To keep the box for either would punish plain faults (see "What failed").
+
+**Fix.** The notches tell whether a disk was old at all. Before a call is answered from a state on two boxes, each of them has a note of the other's notch. A belief records in the map with which notch the box had come back.
+A higher note on the third box, from an earlier boot, **refutes** the belief. The box is then kept for all that may be lost: a slot that cannot be read, a state that the one box in reach lacks, a primary's state without a commit note.
+No right disk is refuted, so nothing is kept that was not before unless a disk or its notch really went back.
+Tests: `the_third_box_is_kept_though_its_slot_is_wiped`, `…_when_one_other_has_gone_before…`, `the_third_box_is_not_kept_for_a_wiped_slot_alone`, `the_two_holders_of_a_write_have_notes…`.
+The older tests of the third box now draw a boot id that makes the notes useless, so that they still test the ranks.
+
+Of two levelled replicas, one was not enough to judge by if the other was in reach and damaged. Now it is. Test: `…_when_one_other_is_damaged_and_the_bucket_is_unwritten`.
+
+**What it cost.** A call that waits for notches takes one more round trip with a flush, or more if servers race for the note. That is while a box is out or late. A belief takes two more round trips, beside those that it had.
+The map ends with a list of beliefs, which takes no bytes while it is empty. An earlier build ignores the list, and drops it. Nothing was measured on real boxes.
+
+**What failed.** At first nothing waited for the notes. A node leaves them only ten times a second, and both tests failed on the seeds in which the writer died in between.
+
+**What is left.** A note names its boot by six bits. After one restart in 64 the old boot has the same as the new, whose notes a server may yet leave while the belief is made. Such a note counts for nothing, or a right disk would be refuted.
+`…_its_note_seems_to_be_of_the_new_boot` is expected to fail. Boots that the map numbers would close this, but every note and accusation would change its meaning. That was not built.
+A note may also be wiped along with the slot, or be overwritten by that of a box whose id is 32 apart. Then no byte in reach differs from a run in which the disk was right. `recover-map` forgets the list.
+
 ## What is left
 
 The corner is wider than the time between two stamps. In these runs nobody in reach is a witness either:
@@ -123,9 +146,9 @@ The corner is wider than the time between two stamps. In these runs nobody in re
 A witness that stays silent for longer than the wait counts as out. For a box that wakes with its memory that wait is half a second.
 
 These lie outside the proof, and each has a test that is expected to fail.
-- One of the two believed boxes goes out before they have been levelled, and a lost write is in a bucket that has not been written since. To keep the third box whenever the one that is left is behind was built, and failed (below).
-  To level before the belief would close it, but keys would wait for a reading of all slots in the plainest case of two outages. That was not built.
-- A box that is set aside needs a mender to compare it, as a restarted one needs a mender to let it in. A server could compare each bucket as it goes, but could not record in the map what it has found. That was not built.
+- A box that is set aside needs a mender to compare it, as a restarted one needs a mender to let it in. It is not shown that no design avoids this, and none was built. Servers could make the comparison, but cannot change the map.
+  So the map would go on saying that nothing reaches the box while they write to it. A second belief rests on just that: it keeps the generation and the notch of the first, and would overlook what the box had taken since.
+  Servers would have to agree with the next mender on whether the box is aside, as they do on the end of a move, by a veto on two boxes.
 
 An election goes by stamps alone, so a doubted disk still votes on the map.
 
@@ -152,11 +175,31 @@ the killed box go. That box then waits for its third, which is empty. Without th
 A firewall that resets all of its connections at once does not pass. The catalog keeps these sightings too.
 Tests: `a_pool_heals_after_a_lost_disk_though_all_boxes_seemed_to_go_at_once`, `a_mender_whose_connections_were_all_reset_has_seen_no_box_go`.
 
-A box that goes while the mender is paused is still doubted, also if its third comes back empty. Nobody saw it go, and the third's right disk may yet turn up.
-That breaks the promise that a pool heals by itself, and no cure was built. `a_pool_heals_after_a_lost_disk_beside_a_box_that_went_while_the_mender_was_paused` is expected to fail.
+## Three boxes that go in turn
 
-So is `a_pool_heals_after_a_lost_disk_on_the_last_of_three_boxes_to_go`, after the check's `empty-disk` with seed 2902. The mender runs throughout, and sees two boxes go. The last comes back empty, and the first is doubted
-if it went three rounds or more before the second. By reading, the last box goes unseen because the mender has no majority by then, which `Watch::review` takes for a power loss after the first had gone. No cure has been tried.
+**How it showed.** The check's `empty-disk` did not heal with seed 2902. The mender saw two boxes go. The last came back empty, and the first was doubted, if it had gone three rounds or more before the second.
+
+**Cause.** Without a majority there are no stamps, so the last box went unseen, in what `Watch::review` takes for a power loss. A box that went before a power loss is doubted, since the others may have taken writes together.
+But that takes two boxes that went unseen, and here was only one.
+
+**Fix.** The mender and its catalog remember which ends were seen, and which only presumed. If a partition's third box is back empty and at most one of the three went unseen, a box that was seen to go is believed.
+To forget this costs only the wait. Tests: `a_pool_heals_after_a_lost_disk_on_the_last…`, `…_on_any_of_three_boxes_that_go_in_turn`, `two_boxes_that_went_unseen_are_not_believed…`.
+
+**What it cost.** The corner is a little wider. A mender that loses its majority to a cut thinks that it has seen that box go, and the proof above applies: to it, the two runs are the same. If the two boxes then take a write,
+one goes back to an image and the other comes back empty, the image is now believed. That takes two bad disks of one key at once. `an_image_from_behind_a_cut…` is expected to fail.
+While the third box is merely out, the doubt stands as before. The catalog's memo has a third part, which an earlier build ignores.
+
+## An unwatched disk beside an empty one
+
+A box that goes while no mender watches is still doubted if its third comes back empty. The pool then does not heal by itself, and `a_pool_heals_after_a_lost_disk_beside_a_box_that_went_while…` is expected to fail.
+
+**What failed.** To believe an unwatched disk once the third is back empty was built: there seems to be nothing left to wait for. That test then passed, and `an_unwatched_disk_is_not_believed_beside_a_box_that_has_come_back_empty` read an old value.
+The rule is kept as the planted bug `empty-third-box-ends-any-doubt`.
+
+**No variant is left.** Take the run of the first test, and add a server that reaches only the two boxes that go. While the mender is paused it writes, and dies. One of the two loses its disk, and the other restarts on an image from before the write.
+No witness is left, so every node that takes part sees what it sees in the test. Whatever heals the one run answers with an old value in the other, and the image may be of any age. To wait until the box is empty for good changes nothing:
+the write is then lost in any case, but a refusal says so and an old value does not. Nor can anybody but an operator know that a disk will not turn up.
+So this is the choice of the corner again, and for a stamp that nobody watched it is made for the right answer.
 
 ## A power loss that had not happened
 

@@ -1177,7 +1177,7 @@ fn the_third_box_is_kept_though_its_slot_is_wiped_and_its_note_seems_to_be_of_th
     is_kept_with_a_wiped_slot(true);
 }
 
-/// The restarted box has its right disk. Before the third goes, it takes notes of that boot too.
+/// The restarted box has its right disk. The third has a note of its new boot, as from a server that learns late of the belief.
 #[test]
 fn the_third_box_is_not_kept_for_a_wiped_slot_alone() {
     play_on(believing, async |pool, caller| {
@@ -1191,7 +1191,10 @@ fn the_third_box_is_not_kept_for_a_wiped_slot_alone() {
             put(pool, &caller, 0).await;
             pool.world.sleep(ms(20)).await;
         }
-        require(pool.map().is_some_and(|map| !map.believed.is_empty()), "no box is believed")?;
+        let believed =
+            pool.map().and_then(|map| map.believed.first().copied()).ok_or("no box is believed")?;
+        let place = layout::NotchNote::address(believed.box_id);
+        scene.third.store(place, &scene.lagging.word(place).to_le_bytes());
         wipe_slot(pool, &scene.third, Bucket::default());
         pool.world.sleep(ms(8000)).await;
         all_active(pool).await?;
@@ -1588,6 +1591,28 @@ fn an_unwatched_disk_is_not_believed_beside_a_box_that_has_come_back_empty() {
 #[test]
 fn two_boxes_that_went_unseen_are_not_believed_though_one_has_come_back_empty() {
     start_the_third_box_without_its_disk(true);
+}
+
+/// The mender loses its majority to a cut, and takes that for the end of a box. To it this is a run in which three boxes go in turn.
+#[test]
+#[should_panic(expected = "StaleRead")]
+fn an_image_from_behind_a_cut_is_not_believed_beside_a_box_that_has_come_back_empty() {
+    play_on(believing, async |pool, caller| {
+        let (world, mender) = (&pool.world, pool.with_role(Role::Mender)[0].process.clone());
+        let [old, lagging, _] = Replica::POSITIONS.map(|it| box_of(pool, Bucket::default(), it));
+        done(put(pool, &caller, 0).await)?;
+        world.sleep(ms(1000)).await;
+        lagging.lose_power(world);
+        world.sleep(ms(2000)).await;
+        pool.network.cut(Some(mender), Some(old.process()), world.now() + ms(4000));
+        world.sleep(ms(3000)).await;
+        let scene = go_back_on_a_write(pool, &caller).await?;
+        roll_back(pool, &scene.third, empty_disk(pool));
+        [&scene.lagging, &scene.third].iter().for_each(|model| model.boot(world));
+        world.sleep(ms(8000)).await;
+        get(pool, &new_server(pool).await?, 0).await;
+        Ok(())
+    });
 }
 
 /// All of the mender's connections are reset at once, and it stays cut off while a box takes a write and goes back.
