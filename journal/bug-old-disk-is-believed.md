@@ -119,7 +119,7 @@ To remember only what had been notched made a get of a key that its own server h
 
 **Cause.** Only ranks were compared. A wiped slot has none, and one box that is behind may only have lagged. To keep the box for either would punish plain faults (see "What failed").
 
-**Fix.** The notches tell whether a disk was old at all. Before a call is answered from a state on two boxes, each of them has a note of the other's notch. A belief records in the map with which notch the box had come back.
+**Fix.** The notches tell whether a disk was old at all. Before a write on two boxes is acknowledged, or is read while the third is out, each of them has a note of the other's notch. A belief records in the map with which notch the box had come back.
 A higher note on the third box, from an earlier boot, **refutes** the belief. The box is then kept for all that may be lost: a slot that cannot be read, a state that the one box in reach lacks, a primary's state without a commit note.
 No right disk is refuted, so nothing is kept that was not before unless a disk or its notch really went back.
 Tests: `the_third_box_is_kept_though_its_slot_is_wiped`, `…_when_one_other_has_gone_before…`, `the_third_box_is_not_kept_for_a_wiped_slot_alone`, `the_two_holders_of_a_write_have_notes…`.
@@ -131,10 +131,11 @@ Of two levelled replicas, one was not enough to judge by if the other was in rea
 The map ends with a list of beliefs, which takes no bytes while it is empty. An earlier build ignores the list, and drops it. Nothing was measured on real boxes.
 
 **What failed.** At first nothing waited for the notes. A node leaves them only ten times a second, and both tests failed on the seeds in which the writer died in between.
+Then every read waited for them. With no fault, the slowest 1% of a crowd's puts took 21.1 round trips, where a test allows 21. Now a read that has heard all three replicas leaves the notes to its node.
 
 **What is left.** A note names its boot by six bits. After one restart in 64 the old boot has the same as the new, whose notes a server may yet leave while the belief is made. Such a note counts for nothing, or a right disk would be refuted.
 `…_its_note_seems_to_be_of_the_new_boot` is expected to fail. Boots that the map numbers would close this, but every note and accusation would change its meaning. That was not built.
-A note may also be wiped along with the slot, or be overwritten by that of a box whose id is 32 apart. Then no byte in reach differs from a run in which the disk was right. `recover-map` forgets the list.
+There is no note if the write was only read, beside a replica that lagged, and the reader died within a tenth of a second. A note may also be wiped along with the slot, or be overwritten by that of a box whose id is 32 apart. Nothing then shows that the disk was old. `recover-map` forgets the list.
 
 ## What is left
 
