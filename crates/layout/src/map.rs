@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::deed::Deed;
 use crate::geometry::{Array, Bucket, Fingerprint, Geometry, Owner, PartitionId, PoolId};
-use crate::notch::{Notch, NotchNote, Notched};
 
 /// One more than that of the map before. The first is 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -99,18 +98,10 @@ pub struct Believed {
     pub box_id: BoxId,
     /// The box that was [not heard](Unheard).
     pub without: BoxId,
-    pub notch: Notch,
+    pub notch: u64,
     /// These two are those of its [`Member`] at the time.
     pub boot: u64,
     pub cleared: MapVersion,
-}
-
-impl Believed {
-    /// Whether the disk was old, given the `word` in which another box has its note of this one.
-    pub fn is_refuted_by(self, word: u64, pool: PoolId) -> bool {
-        let note = NotchNote::from_word(word, Notched { pool, box_id: self.box_id, cleared: self.cleared });
-        note.is_some_and(|note| note.notch > self.notch && !note.may_be_from(BootId(self.boot)))
-    }
 }
 
 impl Member {
@@ -344,7 +335,7 @@ impl Map {
     }
 
     /// Remembers that a box which has come back with `notch` is believed `without` one that has been set aside.
-    pub fn note_belief(&mut self, box_id: BoxId, notch: Notch, without: BoxId) {
+    pub fn note_belief(&mut self, box_id: BoxId, notch: u64, without: BoxId) {
         let is_due = self.member(without).is_some_and(|it| it.aside != Some(Aside::Dropped));
         // A box that is set aside gets no further notes, so the first belief stands for all.
         let is_first = self.believed.iter().all(|it| (it.box_id, it.without) != (box_id, without));

@@ -14,12 +14,10 @@ use protocol::BoxId;
 use crate::bits::{bits, checksum_words};
 use crate::geometry::PoolId;
 use crate::label::StampTable;
-use crate::map::MapVersion;
+use crate::map::{Believed, MapVersion};
 
 /// How often a box has been notched.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Notch(pub u64);
 
 impl Notch {
@@ -91,5 +89,13 @@ impl NotchNote {
     pub fn from_word(word: u64, of: Notched) -> Option<NotchNote> {
         let note = NotchNote { of, notch: Notch(word >> 22), boot: bits(word, 16, 6) };
         (word != 0 && note.to_word() == word).then_some(note)
+    }
+}
+
+impl Believed {
+    /// Whether the disk was old, given the `word` in which another box has its note of this one.
+    pub fn is_refuted_by(self, word: u64, pool: PoolId) -> bool {
+        let note = NotchNote::from_word(word, Notched { pool, box_id: self.box_id, cleared: self.cleared });
+        note.is_some_and(|note| note.notch > Notch(self.notch) && !note.may_be_from(BootId(self.boot)))
     }
 }

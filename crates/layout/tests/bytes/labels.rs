@@ -51,7 +51,7 @@ fn a_torn_copy_is_the_old_value_or_the_new_or_none() {
 #[test]
 fn beliefs_follow_the_rest_of_a_map() {
     let (plain, mut label) = (seal(&samples::label()), samples::label());
-    label.map.note_belief(layout::BoxId(0), layout::Notch(5), layout::BoxId(2));
+    label.map.note_belief(layout::BoxId(0), 5, layout::BoxId(2));
     let sealed = seal(&label);
     assert!(sealed.len() > plain.len() && sealed[16..].starts_with(&plain[16..]));
     assert_eq!(unseal(&in_room(sealed)), Some(label));
