@@ -19,7 +19,7 @@
 use protocol::{Answer, Rank, Remains, Replica, Vote};
 
 use crate::bits::{RankPacking, bits, checksum_words, class_bytes};
-use crate::geometry::{Bucket, Extent, Fingerprint, Geometry, SLOT_BYTES};
+use crate::geometry::{Array, Bucket, Extent, Fingerprint, Geometry, SLOT_BYTES};
 use crate::head::{CHECK_BITS, Head};
 use crate::record::{Entry, Header, Role, Version};
 
@@ -121,6 +121,11 @@ impl Slot {
     pub fn initial(geometry: &Geometry, bucket: Bucket) -> Slot {
         let head = Slot::initial_head(geometry, bucket.index);
         Slot { head, summary: folded_words(geometry, bucket, head) }
+    }
+
+    /// What the first slot of an array is given when that is freed. Its head is not sound.
+    pub fn freed(geometry: &Geometry, array: Array) -> Slot {
+        Slot { head: 0, summary: [checksum_words(geometry.seed, [array.0.into()]); 3] }
     }
 
     /// The head of a bucket that has never been written. It is the same in every partition.

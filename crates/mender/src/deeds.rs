@@ -4,21 +4,20 @@
 //! Once a move has ended, the new array gets a [`Deed`]. An array whose deed is from a forgotten map is an **heir**, and
 //! takes its position back, as a replica that has restarted. It can do so while its partition is being searched, for
 //! nothing has been served until then, and later in place of a replica that has not been heard of since.
+//!
+//! A word that is wiped looks like that of a free array. So an array counts as free only if its slots say so too:
+//! they are blank, or the first has the [mark](Slot::freed) of one that was freed.
 
-use std::ops::Range;
-use std::time::Duration;
-
-use fabric::{Broken, Flush, Host, Link};
+use fabric::{Broken, Flush, Link};
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
-use layout::{Array, BoxId, Deed, Map, Owner, PartitionId, Plan, SLOT_BYTES, Site, Slot};
+use layout::{Array, BoxId, Deed, Map, Owner, PartitionId, Plan, Site, Slot};
 use meta::sweep::{array_table, level};
 use protocol::{Generation, Replica};
 
-use crate::forgotten::{GENERATIONS_LEAP, SLOTS_PER_READ, within};
+use crate::forgotten::GENERATIONS_LEAP;
+use crate::search::{ARRAYS_IN_FLIGHT_MAX, Part, Searcher, Sign};
 use crate::setback::Setback;
-
-const READS_IN_FLIGHT_MAX: usize = 16;
 
 #[derive(Clone, Copy)]
 pub struct Heir {
@@ -80,14 +79,13 @@ pub async fn heirs(link: &Link, plan: &Plan, map: &Map, box_id: BoxId) -> Result
 pub struct Strays {
     /// The partitions of those whose deeds are missing or damaged, have no owner, or could not be followed.
     pub known: Vec<PartitionId>,
-    /// Its table of arrays may be damaged.
+    /// One has been in use, and nothing says for which partition.
     pub may_have_any: bool,
 }
 
-/// `box_id` is the box's place in the map, and `patience` is for each read.
+/// `box_id` is the box's place in the map.
 pub async fn strays(
-    host: &(dyn Host + 'static),
-    patience: Duration,
+    searcher: &Searcher<'_>,
     link: &Link,
     plan: &Plan,
     map: &Map,
@@ -95,60 +93,61 @@ pub async fn strays(
 ) -> Result<Strays, Setback> {
     let geometry = &plan.geometry;
     let table = link.read(plan.array_table, geometry.arrays as usize * 8, Flush::Yes);
-    let (table, deeds) = within(host, patience, try_join(table, read(link, plan))).await?;
-    let table = Vec::from_iter(layout::words(&table));
+    let (table, deeds) = searcher.patiently(try_join(table, read(link, plan))).await?;
     let named = Vec::from_iter(box_id.into_iter().flat_map(|box_id| map.replicas_on(box_id)));
-    let (mut strays, mut is_damaged) = (Vec::new(), false);
-    for ((array, &word), deed) in (0..).map(Array).zip(&table).zip(deeds) {
+    // A move that the map has under way may have ended in the generation before the first forgotten one.
+    let may_be_due = |id, deed: Deed| {
+        map.partition(id).has_forgotten(Deed { generation: Generation(deed.generation.0 + 1), ..deed })
+    };
+    let (mut strays, mut ownerless) = (Vec::new(), Vec::new());
+    for ((array, word), deed) in (0..).map(Array).zip(layout::words(&table)).zip(deeds) {
         let owner = layout::array_owner(word).filter(|it| it.partition.0 < geometry.partitions);
-        let named = named.iter().find(|(.., site)| site.array == array);
-        let is_sound = word == layout::array_word(owner);
-        is_damaged |= !is_sound || named.is_some_and(|&(id, _, site)| owner != Some(site.owner(id)));
-        let placed = named.filter(|it| it.1 != Replica::Incoming).map(|&(id, _, site)| site.owner(id));
-        // A word that is wiped looks like that of a free array, but a deed fits only its own replica.
-        if !is_sound || owner.is_none() {
-            let is_heir_of = |&partition: &PartitionId| {
-                let owners = (1..=u8::MAX).map(|birth| Owner { partition, birth });
-                let mut deeds = owners
-                    .filter(|&it| Some(it) != placed)
-                    .filter_map(|it| Deed::from_word(deed, geometry, array, it));
-                deed != 0 && deeds.any(|deed| map.partition(partition).has_forgotten(deed))
-            };
-            strays.extend(map.each_partition().map(|it| it.0).filter(is_heir_of));
+        let placed =
+            named.iter().find(|(_, replica, site)| site.array == array && *replica != Replica::Incoming);
+        let placed = placed.map(|&(id, _, site)| site.owner(id));
+        if owner.is_some() && owner == placed {
             continue;
         }
-        // A replica of birth 0 has never moved.
-        let Some(owner) = owner.filter(|it| it.birth != 0 && Some(*it) != placed) else { continue };
-        let deed = Deed::from_word(deed, geometry, array, owner);
-        if deed.is_none_or(|deed| map.partition(owner.partition).has_forgotten(deed)) {
-            strays.push(owner.partition);
+        if let Some(owner) = owner.filter(|_| word == layout::array_word(owner)) {
+            // A replica of birth 0 has never moved.
+            let deed = Deed::from_word(deed, geometry, array, owner);
+            if owner.birth != 0 && deed.is_none_or(|deed| may_be_due(owner.partition, deed)) {
+                strays.push(owner.partition);
+            }
+            continue;
         }
+        // A deed fits only its own replica.
+        for owner in searcher.owners_of(geometry, array, deed).into_iter().filter(|&it| Some(it) != placed) {
+            let deed = Deed::from_word(deed, geometry, array, owner);
+            strays.extend(
+                deed.is_some_and(|deed| may_be_due(owner.partition, deed)).then_some(owner.partition),
+            );
+        }
+        ownerless.push(array);
     }
-    // A table that has been wiped looks like that of a box which never had a replica. Its slots do not.
-    let is_wiped =
-        table.iter().all(|&word| word == 0) && has_been_written(host, patience, link, plan).await?;
-    Ok(Strays { known: strays, may_have_any: is_damaged || is_wiped })
+    let looks = stream::iter(ownerless).map(|array| is_in_use(searcher, link, plan, array));
+    let may_have_any = looks.buffer_unordered(ARRAYS_IN_FLIGHT_MAX).try_any(async |it| it).await?;
+    Ok(Strays { known: strays, may_have_any })
 }
 
-async fn has_been_written(
-    host: &(dyn Host + 'static),
-    patience: Duration,
-    link: &Link,
-    plan: &Plan,
-) -> Result<bool, Setback> {
-    let geometry = &plan.geometry;
-    let is_written = |(index, slot): (u32, &[u8])| {
-        ![0, Slot::initial_head(geometry, index)].contains(&Slot::from_bytes(slot).head)
+/// Whether an array has been given slots, and has not been freed since.
+async fn is_in_use(searcher: &Searcher<'_>, link: &Link, plan: &Plan, array: Array) -> Result<bool, Setback> {
+    let judge = |index, slot| match slot {
+        _ if slot == Slot::default() => Sign::Nothing,
+        _ if index == 0 && slot == Slot::freed(&plan.geometry, array) => Sign::Freed,
+        _ => Sign::Found,
     };
-    let look_at = async |(array, run): (Array, Range<u32>)| {
-        let slots = link.read(plan.slot(array, run.start), run.len() * SLOT_BYTES, Flush::Yes);
-        let slots = within(host, patience, slots).await?;
-        Ok(run.zip(slots.chunks(SLOT_BYTES)).any(is_written))
-    };
-    let runs_of =
-        |array| geometry.runs(0..geometry.buckets_at(0), SLOTS_PER_READ).map(move |run| (Array(array), run));
-    let looks = stream::iter((0..geometry.arrays).flat_map(runs_of)).map(look_at);
-    looks.buffered(READS_IN_FLIGHT_MAX).try_any(async |is_written| is_written).await
+    let part = Part { array, level: 0, partition: None };
+    let glance = |index, slot| Some(judge(index, slot));
+    let sign = searcher.search(link, plan, part, glance, async |index, slot| Ok(judge(index, slot))).await?;
+    Ok(sign == Sign::Found)
+}
+
+/// Marks an array that is free.
+pub async fn mark_freed(link: &Link, plan: &Plan, array: Array) -> Result<(), Broken> {
+    link.write(plan.slot(array, 0), &Slot::freed(&plan.geometry, array).to_bytes(), Flush::Yes)
+        .await
+        .map(drop)
 }
 
 /// Whether an array that the map does not name is an heir that was found only after its partition had served again.

@@ -7,26 +7,26 @@
 //!
 //! A damaged slot may hide a child. Its box is then [distrusted](distrust): its replicas serve only with both others,
 //! and the search goes on to the third, unless an operator trusts that disk.
+//!
+//! A level word that is wiped, or has gone back, looks sound. So the places of all higher levels are searched too.
 
 use std::cell::Cell;
-use std::time::Duration;
 
-use fabric::{Broken, Flush, Host, Link, Ticket};
+use fabric::{Broken, Flush, Link, Ticket};
 use futures::future::try_join3;
 use futures::{StreamExt, TryStreamExt, stream};
+use layout::Slot;
 use layout::{Array, BoxId, Bucket, Head, Header, Map, Parsed, Partition, PartitionId, PieceList, Plan};
-use layout::{SLOT_BYTES, Slot};
 use meta::sweep;
 use protocol::{Doubt, Generation, Rank, Replica, ReplicaSet};
 use replica::PieceReader;
 
+use crate::search::{ARRAYS_IN_FLIGHT_MAX, Part, Searcher, Sign};
 use crate::session::Session;
 use crate::setback::Setback;
 
 /// `recover-map` skips this many of a partition's generations. A larger leap would make each rank take more room.
 pub const GENERATIONS_LEAP: u64 = 1 << 12;
-pub const SLOTS_PER_READ: u32 = 8192;
-const REPLICAS_IN_FLIGHT_MAX: usize = 16;
 
 /// What one box has shown.
 pub struct Traces {
@@ -69,12 +69,9 @@ enum Shown {
     Damaged(Option<Rank>),
 }
 
-/// Noise passes a head's own check too often, so that alone shows nothing.
+/// For a slot without a summary. Noise passes a head's own check too often, so that alone shows nothing.
 async fn rank_in(link: &Link, plan: &Plan, bucket: Bucket, slot: Slot) -> Result<Shown, Broken> {
     let geometry = &plan.geometry;
-    if let Some(summary) = slot.summary(geometry, bucket) {
-        return Ok(Shown::Sound(summary.rank()));
-    }
     if let Some(Head::Record { extent, .. }) = Head::from_word(slot.head, geometry, bucket)
         && plan.segment_of(extent).is_some()
     {
@@ -92,18 +89,9 @@ async fn rank_in(link: &Link, plan: &Plan, bucket: Bucket, slot: Slot) -> Result
     Ok(Shown::Damaged(slot.remains(geometry, bucket).shown_rank().filter(|_| !Head::is_folded(slot.head))))
 }
 
-pub async fn within<T>(
-    host: &(dyn Host + 'static),
-    patience: Duration,
-    read: impl Future<Output = Result<T, Broken>>,
-) -> Result<T, Setback> {
-    Ok(host.timeout(patience, read).await.ok_or(Setback::Changed("a box hangs"))??)
-}
-
-/// Searches those of a box's replicas whose level is in doubt. `patience` is for each read.
+/// Searches those of a box's replicas whose level is in doubt.
 pub async fn search(
-    host: &(dyn Host + 'static),
-    patience: Duration,
+    searcher: &Searcher<'_>,
     map: &Map,
     box_id: BoxId,
     session: &Session,
@@ -116,61 +104,42 @@ pub async fn search(
         return Ok(traces);
     }
     let (link, plan) = (&session.link, &session.plan(map)?);
+    let word = link.read(plan.level_word(), 8, Flush::Yes).word();
+    let reads = try_join3(sweep::level(link, plan), sweep::array_table(link, plan), word);
+    let (box_level, table, word) = searcher.patiently(reads).await?;
     // At a level that has shown no child.
     let has_damage = Cell::new(false);
     let has_children = async |partition: PartitionId, array: Array, level: u8| {
-        let mut is_damaged = false;
-        for run in map.geometry.runs(map.geometry.added_at(level), SLOTS_PER_READ) {
-            let read = link.read(plan.slot(array, run.start), run.len() * SLOT_BYTES, Flush::Yes);
-            let slots = within(host, patience, read).await?;
-            let forgotten_from = map.partition(partition).forgotten_from;
-            for (index, slot) in run.zip(slots.chunks(SLOT_BYTES)) {
-                let rank = rank_in(link, plan, Bucket { partition, index }, Slot::from_bytes(slot));
-                match within(host, patience, rank).await? {
-                    Shown::Sound(rank) | Shown::Damaged(Some(rank))
-                        if rank.view.generation >= forgotten_from =>
-                    {
-                        return Ok::<_, Setback>(true);
-                    }
-                    Shown::Sound(_) => {}
-                    Shown::Damaged(_) => is_damaged = true,
-                }
+        // Above the box's level these bytes may be anything else, so only a sound state counts.
+        let are_slots = level <= box_level;
+        let is_forgotten = |rank: Rank| rank.view.generation >= map.partition(partition).forgotten_from;
+        let judge = |shown| match shown {
+            Shown::Sound(rank) if is_forgotten(rank) => Sign::Found,
+            Shown::Damaged(Some(rank)) if are_slots && is_forgotten(rank) => Sign::Found,
+            Shown::Damaged(_) if are_slots => Sign::Damage,
+            Shown::Sound(_) | Shown::Damaged(_) => Sign::Nothing,
+        };
+        let glance = |index, slot: Slot| {
+            let bucket = Bucket { partition, index };
+            if !are_slots && slot.sound_head(&map.geometry, bucket).is_none() {
+                return Some(Sign::Nothing);
             }
-        }
-        has_damage.set(has_damage.get() || is_damaged);
-        Ok(false)
+            Some(judge(Shown::Sound(slot.summary(&map.geometry, bucket)?.rank())))
+        };
+        let examine =
+            async |index, slot| rank_in(link, plan, Bucket { partition, index }, slot).await.map(judge);
+        let part = Part { array, level, partition: Some(partition) };
+        let sign = searcher.search(link, plan, part, glance, examine).await?;
+        has_damage.set(has_damage.get() || sign == Sign::Damage);
+        Ok::<_, Setback>(sign == Sign::Found)
     };
-    // A level word that is wiped says 0. These bytes may be anything else, so only a sound state counts.
-    let has_hidden_children = async |partition: PartitionId, array: Array| {
-        for run in map.geometry.runs(map.geometry.added_at(1), SLOTS_PER_READ) {
-            let read = link.read(plan.slot(array, run.start), run.len() * SLOT_BYTES, Flush::Yes);
-            let slots = within(host, patience, read).await?;
-            for (index, slot) in
-                run.zip(slots.chunks(SLOT_BYTES)).filter(|(_, slot)| *slot != [0; SLOT_BYTES])
-            {
-                let rank = rank_in(link, plan, Bucket { partition, index }, Slot::from_bytes(slot));
-                if let Shown::Sound(rank) = within(host, patience, rank).await?
-                    && rank.view.generation >= map.partition(partition).forgotten_from
-                {
-                    return Ok::<_, Setback>(true);
-                }
-            }
-        }
-        Ok(false)
-    };
-    let word = link.read(plan.level_word(), 8, Flush::Yes).word();
-    let reads = try_join3(sweep::level(link, plan), sweep::array_table(link, plan), word);
-    let (box_level, table, word) = within(host, patience, reads).await?;
+    let owned = in_doubt.iter().filter(|(id, _, site)| table[site.array.0 as usize] == Some(site.owner(*id)));
+    let higher = (box_level + 1..).take_while(|&level| plan.allows(level));
+    let parts = higher.flat_map(|level| owned.clone().map(move |&(id, _, site)| (id, site.array, level)));
+    let hidden = stream::iter(parts).map(|(id, array, level)| has_children(id, array, level));
     traces.box_level = box_level;
-    traces.has_lost_level = layout::is_level_lost(word);
-    if box_level == 0 && plan.allows(1) && !traces.has_lost_level {
-        // Several at once, for a mender that runs soon takes the box back from `recover-map`.
-        let owned =
-            in_doubt.iter().filter(|(id, _, site)| table[site.array.0 as usize] == Some(site.owner(*id)));
-        let searches = stream::iter(owned).map(|&(id, _, site)| has_hidden_children(id, site.array));
-        traces.has_lost_level =
-            searches.buffer_unordered(REPLICAS_IN_FLIGHT_MAX).try_any(async |it| it).await?;
-    }
+    traces.has_lost_level = layout::is_level_lost(word)
+        || hidden.buffer_unordered(ARRAYS_IN_FLIGHT_MAX).try_any(async |it| it).await?;
     for (id, replica, site) in in_doubt {
         if table[site.array.0 as usize] != Some(site.owner(id)) {
             traces.is_illegible = true;

@@ -54,6 +54,7 @@ mod relocate;
 mod requests;
 mod salvage;
 mod scrub;
+mod search;
 mod session;
 mod setback;
 mod slow;

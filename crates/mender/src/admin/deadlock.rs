@@ -17,9 +17,10 @@ use super::request::request;
 use crate::canvass::{self, Answer, Canvass};
 use crate::forgotten::{self, GENERATIONS_LEAP};
 use crate::requests::Request;
+use crate::search::Searcher;
 use crate::session::{Identity, Session};
 
-/// A mender that runs keeps opening sessions of its own, which ends ours.
+/// A mender that runs keeps opening sessions of its own, which ends ours. So many attempts in a row may get no search further.
 const ATTEMPTS_MAX: u32 = 20;
 
 /// A box that has been looked at without a session, which would depose a leader.
@@ -153,7 +154,9 @@ pub async fn recover_map(
         return vouch(host, addresses, stranded(&canvass)).await;
     }
     let mut begun_from = None;
-    for _ in 0..ATTEMPTS_MAX {
+    let searcher = Searcher::new(&*host, PATIENCE);
+    let mut fruitless = 0;
+    while fruitless < ATTEMPTS_MAX {
         // No box that runs may be left out, or it would be given up for no reason.
         let opened = try_join_all(running.iter().map(|address| Session::open(&*host, address)));
         if let Some(Ok(sessions)) = host.timeout(PATIENCE, opened).await {
@@ -162,6 +165,7 @@ pub async fn recover_map(
                 let believed = vouched_for(&canvass).map(|it| it.0).collect();
                 let evidence = Evidence {
                     host: &*host,
+                    searcher: &searcher,
                     canvass: &canvass,
                     believed,
                     outsiders,
@@ -173,7 +177,12 @@ pub async fn recover_map(
                 }
             }
         }
-        host.sleep(host.jitter(PATIENCE / 20)).await;
+        if searcher.has_advanced.take() {
+            fruitless = 0;
+        } else {
+            fruitless += 1;
+            host.sleep(host.jitter(PATIENCE / 20)).await;
+        }
     }
     Err(Error::Refused(
         "a mender keeps taking the boxes over, or a box hangs; stop those, and try again".into(),
@@ -208,7 +217,7 @@ async fn rewrite_labels(
     evidence: &Evidence<'_>,
     begun_from: &mut Option<MapVersion>,
 ) -> Result<Option<MapVersion>, Error> {
-    let Evidence { host, canvass, .. } = *evidence;
+    let Evidence { host, searcher, canvass, .. } = *evidence;
     let believed = || vouched_for(canvass);
     // A box that has not restarted may show a later map than any label that is left.
     let staged = try_join_all(believed().map(|(.., session)| board::fetch_staged_map(&session.link)));
@@ -239,8 +248,7 @@ async fn rewrite_labels(
     let Some(()) = evidence.follow_heirs(&mut map).await? else { return Ok(None) };
     // Only now, for a box that an heir has replaced may have been given another position.
     evidence.require_every_box(&map)?;
-    let searches =
-        believed().map(|(box_id, _, session)| forgotten::search(host, PATIENCE, &map, *box_id, session));
+    let searches = believed().map(|(box_id, _, session)| forgotten::search(searcher, &map, *box_id, session));
     // All at once, for a mender that runs soon takes the boxes back.
     let (unsure, traces) = futures::join!(evidence.find_strays(&map), try_join_all(searches));
     let (Some(unsure), Ok(mut traces)) = (unsure?, traces) else { return Ok(None) };

@@ -17,10 +17,12 @@ use protocol::{BoxSet, Replica};
 use super::common::{Error, PATIENCE};
 use crate::canvass::Canvass;
 use crate::deeds;
+use crate::search::Searcher;
 use crate::session::Session;
 
 pub struct Evidence<'a> {
     pub host: &'a (dyn Host + 'static),
+    pub searcher: &'a Searcher<'a>,
     pub canvass: &'a Canvass<Session>,
     /// The members whose disks count.
     pub believed: BoxSet,
@@ -118,31 +120,30 @@ impl Evidence<'_> {
     pub async fn find_strays(&self, map: &Map) -> Result<Option<BTreeSet<PartitionId>>, Error> {
         let asked = || self.sessions().filter(|(_, session)| !self.is_given_up(&session.address));
         let strays_on = async |box_id, session: &Session| match session.plan(map) {
-            Ok(plan) => deeds::strays(self.host, PATIENCE, &session.link, &plan, map, box_id).await,
+            Ok(plan) => deeds::strays(self.searcher, &session.link, &plan, map, box_id).await,
             Err(_) => Ok(deeds::Strays::default()),
         };
         let all = try_join_all(asked().map(|(box_id, session)| strays_on(box_id, session)));
         let Ok(all) = all.await else { return Ok(None) };
-        let mut unsure = BTreeSet::new();
         let mut strays: Vec<(PartitionId, &str)> = Vec::new();
         for ((box_id, session), found) in asked().zip(all) {
-            strays.extend(found.known.into_iter().map(|id| (id, &*session.address)));
-            if found.may_have_any {
-                let may_have_come = |id| map.partition(id).on(|it| Some(it) == box_id).is_empty();
-                unsure.extend(map.each_partition().map(|it| it.0).filter(|&id| may_have_come(id)));
-            }
+            let may_have_come = |id: &PartitionId| {
+                let placed = map.partition(*id).on(|it| Some(it) == box_id).without(Replica::Incoming);
+                found.may_have_any && placed.is_empty() && !found.known.contains(id)
+            };
+            let unknown = map.each_partition().map(|it| it.0).filter(may_have_come);
+            strays.extend(unknown.chain(found.known.iter().copied()).map(|id| (id, &*session.address)));
         }
         let has_another = |id| strays.iter().filter(|stray| stray.0 == id).count() > 1;
         let undecided = BTreeSet::from_iter(strays.iter().filter(|it| has_another(it.0)).map(|it| it.1));
         if !undecided.is_empty() {
             return Err(Error::Refused(format!(
-                "lost maps have begun to move several replicas of one partition, and nothing says whether those moves \
-                 had ended; start a box that has a later map, or give up the writes that only those replicas have with{}",
+                "lost maps may have moved several replicas of one partition, and nothing says whether those moves \
+                 were made; start a box that has a later map, or give up the writes that only those replicas have with{}",
                 flags(undecided)
             )));
         }
-        unsure.extend(strays.iter().map(|stray| stray.0));
-        Ok(Some(unsure))
+        Ok(Some(strays.iter().map(|stray| stray.0).collect()))
     }
 }
 

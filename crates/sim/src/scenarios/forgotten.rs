@@ -273,8 +273,8 @@ fn a_forgotten_doubling_is_found_though_a_level_word_is_wiped() {
 }
 
 /// One replica misses the first split of the second doubling, and another is down when the map is recovered. The level word
-/// of the third is wiped. Of the two that are searched, those in `lack_first_child` show nothing of the first doubling.
-fn recovers_a_map_from_before_two_doublings(lack_first_child: &'static [usize]) {
+/// of the third has gone back to `level`. Of the two that are searched, those in `lack_first_child` show nothing of the first doubling.
+fn recovers_a_map_from_before_two_doublings(level: u8, lack_first_child: &'static [usize]) {
     play_on(with_two_idle_boxes, async move |pool, caller| {
         let geometry = pool.plan.geometry;
         let moves_last = |&key: &Key| geometry.index_at(2, geometry.tag_hash(&pool.workload.name(key))) == 2;
@@ -300,7 +300,7 @@ fn recovers_a_map_from_before_two_doublings(lack_first_child: &'static [usize]) 
         if lack_first_child.contains(&2) {
             wipe_slot(pool, &holders[2], CHILD);
         }
-        holders[2].damage(pool.plan.level_word(), 0);
+        holders[2].damage(pool.plan.level_word(), layout::level_word(level));
         [&holders[0], &holders[2]].into_iter().for_each(|model| restart_without_label(pool, model));
         if let Err(refusal) = recover_map(pool, &idle).await {
             require(refusal.starts_with(&holders[2].address) && refusal.contains("stop it"), &refusal)?;
@@ -318,15 +318,18 @@ fn recovers_a_map_from_before_two_doublings(lack_first_child: &'static [usize]) 
 #[test]
 fn a_second_doubling_is_found_behind_a_wiped_level_word() {
     for lack_first_child in [&[][..], &[0], &[2]] {
-        recovers_a_map_from_before_two_doublings(lack_first_child);
+        recovers_a_map_from_before_two_doublings(0, lack_first_child);
     }
 }
 
-/// Behind a level word of zero, only the first level is searched.
 #[test]
-#[should_panic(expected = "a key is lost")]
 fn a_second_doubling_is_found_behind_a_wiped_level_word_though_the_first_has_left_no_trace() {
-    recovers_a_map_from_before_two_doublings(&[0, 2]);
+    recovers_a_map_from_before_two_doublings(0, &[0, 2]);
+}
+
+#[test]
+fn a_second_doubling_is_found_behind_a_level_word_that_has_gone_back() {
+    recovers_a_map_from_before_two_doublings(1, &[]);
 }
 
 /// A state of a child gets to one replica only, and the map is recovered while all three are off. Returns the idle boxes, the two
@@ -607,6 +610,8 @@ enum DeedIs {
     Ownerless,
     /// So is the deed.
     Blank,
+    /// So is the array's first slot.
+    BlankWithFirstSlot,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -617,10 +622,12 @@ enum Second {
 
 /// One replica moves, and takes a write together with a second. That one is down when the map is recovered.
 fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
-    let is_ownerless = matches!(deed, DeedIs::Ownerless | DeedIs::Blank);
+    let is_blank = matches!(deed, DeedIs::Blank | DeedIs::BlankWithFirstSlot);
+    let is_ownerless = is_blank || deed == DeedIs::Ownerless;
     let adjust = |recipe: &mut Recipe| {
         with_five_idle_boxes(recipe);
         recipe.geometry.arrays += u32::from(is_ownerless);
+        recipe.geometry.buckets_per_partition += u32::from(deed == DeedIs::BlankWithFirstSlot);
     };
     play_on(adjust, async move |pool, caller| {
         done(put(pool, &caller, 0).await)?;
@@ -661,8 +668,11 @@ fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
             let unmoved = layout::Owner { partition, birth: 0 };
             heir.damage(pool.plan.array_word(other), layout::array_word(Some(unmoved)));
             heir.damage(pool.plan.array_word(site.array), 0);
-            if deed == DeedIs::Blank {
+            if is_blank {
                 heir.damage(pool.plan.deed_word(site.array), 0);
+            }
+            if deed == DeedIs::BlankWithFirstSlot {
+                heir.overwrite(pool.plan.slot(site.array, 0), &[0; layout::SLOT_BYTES]);
             }
         }
         if deed == DeedIs::Wiped {
@@ -713,11 +723,10 @@ fn a_recovered_map_loses_no_write_to_one_word_of_a_table_of_arrays_that_is_wiped
     recovers_a_map_from_before_one_move(DeedIs::Ownerless, Second::ComesBack);
 }
 
-/// The array then passes for a free one.
 #[test]
-#[should_panic(expected = "a get answers without the last write")]
 fn a_recovered_map_loses_no_write_to_an_owner_word_and_a_deed_that_are_both_wiped() {
     recovers_a_map_from_before_one_move(DeedIs::Blank, Second::ComesBack);
+    recovers_a_map_from_before_one_move(DeedIs::BlankWithFirstSlot, Second::ComesBack);
 }
 
 #[test]
@@ -833,6 +842,108 @@ fn a_map_is_not_recovered_if_several_moves_of_a_partition_have_lost_their_owner_
         holders.iter().chain(&heirs).for_each(|model| restart_without_label(pool, model));
         let refusal = recover_map(pool, &out).await.err().ok_or("stale replicas are about to serve")?;
         require(named_in(&refusal).len() == heirs.len(), &refusal)
+    });
+}
+
+#[test]
+fn a_map_is_not_recovered_if_several_moves_of_a_partition_have_lost_their_whole_tables() {
+    play_on(with_five_idle_boxes, async |pool, caller| {
+        let (holders, heirs, out) = leave_replicas_behind(pool, &caller).await?;
+        let end = pool.plan.deed_word(layout::Array(pool.plan.geometry.arrays));
+        for model in &heirs {
+            (pool.plan.array_table..end).step_by(8).for_each(|address| model.damage(address, 0));
+        }
+        holders.iter().chain(&heirs).for_each(|model| restart_without_label(pool, model));
+        let refusal = recover_map(pool, &out).await.err().ok_or("stale replicas are about to serve")?;
+        require(named_in(&refusal).len() == heirs.len(), &refusal)?;
+        recover_without(pool, &named_in(&refusal)).await
+    });
+}
+
+/// The boxes that the replicas have left are up, and their freed arrays still have written slots.
+#[test]
+fn arrays_that_were_freed_do_not_pass_for_strays() {
+    play_on(with_five_idle_boxes, async |pool, caller| {
+        let (holders, heirs, out) = move_all_replicas(pool, &caller).await?;
+        holders.iter().chain(&heirs).for_each(|model| restart_without_label(pool, model));
+        recover_map(pool, &out).await?;
+        stop(pool, &heirs[0]);
+        start_dogged_mender(pool, |config| config.wait_for_third = Some(ms(10)));
+        is_served(pool, &caller).await
+    });
+}
+
+/// The map that is left has a move under way. It has ended since, and the new replica has taken a write together with a
+/// second, which is down when the map is recovered. One word of the new replica's box is wiped.
+#[test]
+fn a_recovered_map_loses_no_write_to_a_move_under_way_whose_owner_word_is_wiped() {
+    play_on(with_five_idle_boxes, async |pool, caller| {
+        done(put(pool, &caller, 0).await)?;
+        let map = caller.server.node().map();
+        let (holders, idle): (Boxes, Boxes) =
+            pool.network.boxes.iter().cloned().partition(|it| has_replica(&map, it));
+        leave_request(&holders[0], &Wish::Drain { address: holders[0].address.clone() });
+        let incoming = |map: Map| map.partitions[0].site(Replica::Incoming);
+        let watched = idle.clone();
+        mender_dies_once(pool, move |pool, _| {
+            watched.iter().all(|it| pool.map_on(it).and_then(incoming).is_some())
+        })
+        .await?;
+        let site = pool.map().and_then(incoming).ok_or("the move has ended")?;
+        let heir = pool.network.boxes[site.box_id.index()].clone();
+        let (mut out, mut others) = (Boxes::new(), vec![heir.clone()]);
+        for model in idle.iter().filter(|it| !Rc::ptr_eq(it, &heir)) {
+            if out.len() < 2 { &mut out } else { &mut others }.push(model.clone());
+        }
+        out.iter().for_each(|model| model.lose_power(&pool.world));
+        // The mender dies before it frees the array that is left.
+        let has_moved = upon(pool, move |pool, access, place| {
+            let strikes = matches!(place, Place::Deed) && matches!(access.verb, Verb::Write { .. });
+            strikes.then(|| access.sender.pause_until(pool.world.now() + ms(60_000))).is_some()
+        });
+        start_dogged_mender(pool, |_| ());
+        has_moved.await?;
+        pool.world.sleep(ms(100)).await;
+        kill_all(pool, Role::Mender);
+        pool.eventually(ms(5000), async || done(put(pool, &caller, 0).await)).await?;
+        stop(pool, &holders[1]);
+        pool.eventually(ms(5000), async || done(put(pool, &caller, 0).await)).await?;
+        let written = value_of(pool, &caller, 0).await?;
+
+        heir.damage(pool.plan.array_word(site.array), 0);
+        stop(pool, &holders[2]);
+        holders[..2].iter().chain(&others).for_each(|model| restart_without_label(pool, model));
+        recover_map(pool, &out).await?;
+        start_dogged_mender(pool, |config| config.wait_for_third = Some(ms(10)));
+        pool.world.sleep(ms(2000)).await;
+        let found = caller.server.get(&pool.workload.name(0)).await.map(|it| it.map(|it| it.value));
+        require(!found.is_ok_and(|it| it != written), "a get answers without the last write")?;
+        holders[2].boot(&pool.world);
+        require(value_of(pool, &caller, 0).await? == written, "a write is lost")
+    });
+}
+
+/// The disks are slow, so the search takes longer than the time between two elections, each of which ends the command's sessions.
+#[test]
+fn a_map_is_recovered_beside_a_mender_that_keeps_trying_to_be_elected() {
+    let adjust = |recipe: &mut Recipe| {
+        make_roomy(recipe, 3, 128);
+        // Only a card can be made late.
+        super::cards::behind_cards(recipe);
+        (recipe.geometry.buckets_per_partition, recipe.mender.round_every) = (1, ms(100));
+    };
+    play_on(adjust, async |pool, caller| {
+        put_all(pool, &caller).await?;
+        kill_all(pool, Role::Mender);
+        restart(pool, &pool.network.boxes[..1]);
+        pool.network.boxes[1..].iter().for_each(|model| restart_without_label(pool, model));
+        pool.start(Role::Mender);
+        pool.world.sleep(ms(500)).await;
+        let (world, heap) = (pool.world.clone(), pool.plan.segment_start(0)..pool.recipe.region_bytes);
+        pool.network.delay(move |access| heap.contains(&access.verb.span().0).then(|| world.now() + ms(25)));
+        recover_without(pool, &[]).await?;
+        pool.network.delay(|_| None);
+        is_served(pool, &caller).await
     });
 }
 

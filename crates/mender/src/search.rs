@@ -1,0 +1,112 @@
+//! Reading through the slots of an array, for what forgotten maps have left there.
+//!
+//! That can take minutes, and a mender that cannot be elected ends the sessions of `recover-map` several times a second.
+//! So a search goes on where it had got to, on any later session with the same boot of the box.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use fabric::{Broken, Flush, Host, Link};
+use layout::{Array, Deed, Geometry, Owner, PartitionId, Plan, SLOT_BYTES, Slot};
+
+use crate::setback::Setback;
+
+const SLOTS_PER_READ: u32 = 8192;
+/// How many arrays of one box are searched at once.
+pub const ARRAYS_IN_FLIGHT_MAX: usize = 16;
+
+/// The slots that one level adds to an array.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Part {
+    pub array: Array,
+    pub level: u8,
+    /// The partition whose slots they are taken for.
+    pub partition: Option<PartitionId>,
+}
+
+/// What a slot shows. A part shows the most that any of its slots does.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Sign {
+    #[default]
+    Nothing,
+    Damage,
+    /// This and the next end the search.
+    Freed,
+    Found,
+}
+
+pub struct Searcher<'a> {
+    host: &'a (dyn Host + 'static),
+    /// For each read.
+    patience: Duration,
+    /// By boot and part: the first slot that is yet to be judged, and what those before it have shown.
+    progress: RefCell<BTreeMap<(u64, Part), (u32, Sign)>>,
+    /// See [`Searcher::owners_of`].
+    owners: RefCell<BTreeMap<(Array, u64), Vec<Owner>>>,
+    /// Set whenever a search gets further.
+    pub has_advanced: Cell<bool>,
+}
+
+impl<'a> Searcher<'a> {
+    pub fn new(host: &'a (dyn Host + 'static), patience: Duration) -> Searcher<'a> {
+        Searcher {
+            host,
+            patience,
+            progress: RefCell::default(),
+            owners: RefCell::default(),
+            has_advanced: Cell::new(false),
+        }
+    }
+
+    pub async fn patiently<T>(&self, read: impl Future<Output = Result<T, Broken>>) -> Result<T, Setback> {
+        Ok(self.host.timeout(self.patience, read).await.ok_or(Setback::Changed("a box hangs"))??)
+    }
+
+    /// The replicas that an array's deed fits. Trying all takes too long to do it in each session.
+    pub fn owners_of(&self, geometry: &Geometry, array: Array, deed: u64) -> Vec<Owner> {
+        let try_all = || {
+            let partitions = (0..geometry.partitions).map(PartitionId).take_while(|_| deed != 0);
+            let owners =
+                partitions.flat_map(|partition| (1..=u8::MAX).map(move |birth| Owner { partition, birth }));
+            owners.filter(|&owner| Deed::from_word(deed, geometry, array, owner).is_some()).collect()
+        };
+        self.owners.borrow_mut().entry((array, deed)).or_insert_with(try_all).clone()
+    }
+
+    /// What a part shows. A slot that `glance` cannot judge goes to `examine`, which may read more.
+    pub async fn search(
+        &self,
+        link: &Link,
+        plan: &Plan,
+        part: Part,
+        glance: impl Fn(u32, Slot) -> Option<Sign>,
+        examine: impl AsyncFn(u32, Slot) -> Result<Sign, Broken>,
+    ) -> Result<Sign, Setback> {
+        let (key, indexes) = ((link.greeting().boot.0, part), plan.geometry.added_at(part.level));
+        let (next, mut sign) =
+            self.progress.borrow().get(&key).copied().unwrap_or((indexes.start, Sign::Nothing));
+        let note = |next, sign| {
+            self.progress.borrow_mut().insert(key, (next, sign));
+            self.has_advanced.set(true);
+        };
+        for run in plan.geometry.runs(next..indexes.end, SLOTS_PER_READ) {
+            let read = link.read(plan.slot(part.array, run.start), run.len() * SLOT_BYTES, Flush::Yes);
+            let slots = self.patiently(read).await?;
+            for (index, slot) in run.clone().zip(slots.chunks(SLOT_BYTES).map(Slot::from_bytes)) {
+                if let Some(shown) = glance(index, slot) {
+                    sign = sign.max(shown);
+                } else {
+                    sign = sign.max(self.patiently(examine(index, slot)).await?);
+                    note(index + 1, sign);
+                }
+                if sign >= Sign::Freed {
+                    note(indexes.end, sign);
+                    return Ok(sign);
+                }
+            }
+            note(run.end, sign);
+        }
+        Ok(sign)
+    }
+}
