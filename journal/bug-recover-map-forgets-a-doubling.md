@@ -77,28 +77,54 @@ Or the only child that a searched replica had was damaged.
 | An array has moved, and has no deed that can be followed: a *stray*. | The partition's boxes get the doubt `Superseded`. So all three are heard, of which at most one is stale. The stray is kept until then. | `trust-disk` | `…_to_a_move_whose_mender_died_as_it_ended`, `…_whose_deed_is_damaged`, `an_operator_ends_the_wait…` |
 | An array's word is wiped or damaged, and its deed, of a forgotten map, fits some replica. | It is a stray. A wiped word used to pass for a free array. | `trust-disk` | `…_to_one_word_of_a_table_of_arrays_that_is_wiped`, `…_have_lost_their_owner_words` |
 | A partition has two strays. | It refuses. | `--lost` | `a_map_is_not_recovered_if_several_moves…` |
-| A table of arrays is damaged, lacks an array of the map, or is empty beside slots that were written. | As if the box had a stray of each partition that it lacks. | `trust-disk` | `…_to_a_table_of_arrays_that_is_wiped` |
+| An array has no sound word, and its slots are neither blank nor marked as freed. | As if the box had a stray of each partition that it lacks. | `trust-disk` | `…_to_a_table_of_arrays_that_is_wiped` |
 | A slot is damaged, at a level above any child that was found. | That box gets the doubt, and the search goes on to the third replica. | `trust-disk` | `…_its_only_child_is_damaged…`, `…_comes_back_later_with_a_damaged_child` |
 | A level word is damaged beyond its three copies. | The box counts as an old disk. | `trust-disk` | `…_though_a_box_has_lost_its_level` |
-| A level word is wiped, and so says 0. Where the slots of level 1 would be, there is a sound state of a forgotten generation. | The same. So the search reads that place on each box of level 0. | `trust-disk` | `…_though_a_level_word_is_wiped` |
+| A level word is wiped, or has gone back. Where the slots of a higher level would be, there is a sound state of a forgotten generation. | The same. So the search reads those places on each box. | `trust-disk` | `…_though_a_level_word_is_wiped` |
 
 **Cost.** Format: a fourth kind of doubt, which only a recovered map has. With more than three boxes, the operator must name each that is gone. A doubt is about a whole box, so its other partitions wait for
-their third boxes too. A move that was under way when the maps were lost is a stray. The command reads all slots of a box that has no replica.
+their third boxes too. A move that was under way when the maps were lost is a stray.
 An array that was freed keeps its deed, so it is a stray too, unless a later deed for its position has been followed.
 
 **What failed.** A box without its level was first only doubted. It then counted as searched and too narrow, which kept out the box that had the child.
 The search behind a level word of zero first took one replica and one slot at a time. A mender that cannot be elected tries again within 100 ms, and so ended the command's sessions in each of its attempts:
-`status_names_damaged_labels_and_the_command_that_makes_a_new_map` failed 11 times in 12. It now skips blank slots, and reads several replicas at once. For a large index the menders must still be stopped, as the error says.
+`status_names_damaged_labels_and_the_command_that_makes_a_new_map` failed 11 times in 12. It now skips blank slots, and reads several replicas at once.
 
 **Not taken.** Writing the deed before any box shows the map closes one case of the seven. A stray cannot simply take its position, for it may be half filled. So a write that only a stray and a box which never
 returns have is given up by `trust-disk`.
 
-## What is left
+## Words that look sound when they are wiped
 
-Each of these has a test that is expected to fail. In both, the only other box that has the write is down while the map is recovered. No cure was built.
+**How it showed.** Gets answered with older values, or found nothing, in five cases. Each test failed before.
 
-- An heir's owner word and its deed are both wiped, on a box that has other arrays. Its array passes for free, and the replica that it had replaced serves an older value.
-  The slots of each free array would have to be read. Test: `…_an_owner_word_and_a_deed_that_are_both_wiped`.
-- Behind a wiped level word only level 1 is searched, so children at level 2 are missed, and their keys are lost. It takes two searched replicas that both show nothing of the first doubling.
-  If the other shows it, the command refuses and names the box that seems too narrow (`a_second_doubling_is_found_behind_a_wiped_level_word`).
-  Each level that the box has room for would have to be read. Test: `…_though_the_first_has_left_no_trace`.
+| case | test |
+|---|---|
+| An heir's owner word and its deed are both wiped, on a box that has other arrays. | `…_an_owner_word_and_a_deed_that_are_both_wiped` |
+| The map that is left has the move under way, and only the owner word is wiped. | `…_to_a_move_under_way_whose_owner_word_is_wiped` |
+| Several heirs of one partition have lost their whole tables. The replicas that were left behind then agreed with each other. | `…_have_lost_their_whole_tables` |
+| A level word is wiped, and the only children are at level 2. | `…_though_the_first_has_left_no_trace` |
+| A level word has gone back from 2 to 1. | `…_behind_a_level_word_that_has_gone_back` |
+
+**Cause.** Zero is a sound value of an owner word, a deed and a level word. Each was believed unless some special sign spoke against it.
+
+**Fix.** None of them is believed when it says that nothing is there. The slots must say so too.
+
+- An array without an owner is free only if its slots are blank, or the first has the mark that the mender now leaves when it frees an array or formats a box. Otherwise it is a stray of every partition
+  that may have come there, and counts towards the two that make the command refuse.
+- Each replica is searched at every level that its box has room for.
+
+The mark also ends a needless doubt: a box whose last replica had left passed for one whose table was wiped (`arrays_that_were_freed_do_not_pass_for_strays`).
+
+**Cost.** Format: the mark, in a slot that nobody else reads. Without it an array is doubted, so an earlier pool loses nothing. One more write when an array is freed.
+The search reads the arrays that were never used, and each replica's share of up to a third of its box. That takes time in proportion to the box, also when a mender lets one in that has come back later.
+An array whose mender died while filling or freeing it is doubted until it is used again. If two boxes have one, the command asks for `--lost`, which for a box that runs only means that its strays are ignored.
+
+**Not taken.** A level word that is not zero at level 0 would spare most of the search, but does nothing for one that has gone back. Going by the generations in a free array's slots cannot tell an heir from a move that was abandoned.
+
+## A search that never ended
+
+**How it showed.** A mender that cannot be elected tries several times a second, and each time ends the command's sessions. A search that took longer began again, until the command gave up.
+
+**Fix.** The search keeps its place in each array, for as long as the box has not restarted. Only attempts in a row that get no further count towards giving up.
+What it has judged stays true: no doubling begins without a mender, and one that was elected meanwhile has left a later map.
+Test: `a_map_is_recovered_beside_a_mender_that_keeps_trying_to_be_elected`.
