@@ -44,3 +44,26 @@ Three cheaper ways were looked at, and each gives a wrong answer.
 | Copy the decision beside each key before the answer. | The boxes can go between the commit and the copy. That is the very case that is open. |
 
 So with five or more boxes, as in the test, the refusal is not shown to be unavoidable. Agreement on five boxes would avoid it, and has not been built.
+
+## A second attack
+
+**Verdict: the promise as it is worded cannot be kept, in a pool of four or more boxes. The test's own case can be cured, but only by breaking that promise in another.**
+
+These ways round the proof were looked for, and none works.
+
+| way round | why it fails |
+|---|---|
+| A side tosses a coin, or writes before it answers. | The two sides run apart, so every outcome that one can reach must be the only one that the other can. The proof then goes through as it is. |
+| A deadline after which both sides abort, with perfect clocks. | A commit before the deadline must reach both sides, and the last write of it reaches one. |
+| A mender or another server as a witness. | It is on one side of the cut, or dead. |
+| First move both keys onto one triple. | The end of that move has the [same gap](bug-a-move-costs-a-vote.md#the-last-moment-cannot-be-closed). |
+| Serve only gets of the other key. | A get must say which of the two values it has. |
+
+Two claims above go too far.
+
+- The one about four boxes needs the coordinator's death too. While that lives, the second design serves it.
+- "A design thus either refuses … or refuses …" does not hold for agreement on five boxes, which does neither while only two boxes are out. That design drops the supposition that the first key is served by two of its own boxes alone.
+
+What does hold is this. In the test, the two boxes that are out may only be cut off, with a server beside them. If they serve the anchor by themselves, they say "done" if the copy of the commit has arrived, and otherwise "not done".
+Nobody on the other side knows which. So **any design that passes the test refuses the anchor, in some state, beside two of its own sound boxes.** Today that never happens. Five boxes would refuse it when
+one of its own and the two others are out. That is rarer, three boxes for two, but it is a trade and no cure.
