@@ -2,20 +2,29 @@
 //! read back first, and the old array is freed only once nothing depends on it. A server may also have done without the new
 //! replica, so the boxes are asked for their consent.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
 use fabric::Flush;
 use futures::{StreamExt, TryStreamExt, stream};
-use layout::{Array, Bucket, Geometry, Map, Owner, Partition, PartitionId, Plan, SLOT_BYTES, Slot};
-use protocol::{Rank, Replica, Ruling};
+use layout::{Array, Bucket, Geometry, Map, Owner, Partition, PartitionId, Plan, SLOT_BYTES, Site, Slot};
+use protocol::{CaughtUp, Generation, Rank, Replica, Ruling};
 use replica::{Error, Step, veto};
 
 use crate::jobs::Jobs;
-use crate::leader::{Leader, Ready};
+use crate::leader::{Handover, Leader};
 use crate::scrub::{Row, SLOTS_PER_READ, read_run};
 use crate::session::Session;
 use crate::setback::Setback;
 use crate::vet::is_whole;
 
 const BUCKETS_IN_FLIGHT_MAX: usize = 32;
+/// A server that reaches too few boxes would veto every pass. So after this many, the consent comes before the pass.
+/// That server is then refused, as it will be once the move has ended.
+const VETOED_PASSES_MAX: u32 = 3;
+
+/// For each partition: its latest incoming replica that has met a veto, and how many of its passes have.
+type Vetoed = RefCell<BTreeMap<PartitionId, (Site, u32)>>;
 
 /// An old replica that is out helps nobody, and the partition is short of one until the move ends.
 fn old_one_if_present(leader: &Leader, partition: &Partition) -> Option<Replica> {
@@ -23,30 +32,34 @@ fn old_one_if_present(leader: &Leader, partition: &Partition) -> Option<Replica>
 }
 
 /// Whether an incoming replica that has caught up may take over. If not, this asks to make it ready.
-pub fn is_ready(leader: &Leader, id: PartitionId, partition: &Partition) -> bool {
+pub fn is_ready(leader: &Leader, id: PartitionId, partition: &Partition, proof: &CaughtUp) -> bool {
+    // The proof may be of an earlier pass, and then the consent and the reading back would come before this one.
+    let holds = proof.clone().activate(&mut { partition.membership });
+    let Some(pass) = partition.membership.pass().filter(|_| holds) else { return false };
     let before = leader.handovers.borrow_mut().remove(&id);
-    let is_new = !matches!(before, Some(None));
-    let is_ready = before.flatten().is_some_and(|ready| {
-        ready.generation == partition.membership.generation()
-            && (ready.is_read_back || old_one_if_present(leader, partition).is_none())
-    });
-    if !is_ready {
-        leader.handovers.borrow_mut().insert(id, None);
-        if is_new {
-            leader.changed.raise();
-        }
+    if let Some(Handover::Ready { generation, is_read_back }) = before
+        && generation == partition.membership.generation()
+        && (is_read_back || old_one_if_present(leader, partition).is_none())
+    {
+        return true;
     }
-    is_ready
+    leader.handovers.borrow_mut().insert(id, Handover::Due { pass });
+    if before != Some(Handover::Due { pass }) {
+        leader.changed.raise();
+    }
+    false
 }
 
 pub async fn run(leader: &Leader<'_>) -> Setback {
+    let vetoed = Vetoed::default();
     let mut jobs = Jobs::new();
     loop {
-        let asked =
-            Vec::from_iter(leader.handovers.borrow().iter().filter(|it| it.1.is_none()).map(|it| *it.0));
-        for id in asked {
-            if !jobs.has(id) {
-                jobs.start(id, make_ready(leader, id));
+        let handovers = leader.handovers.borrow().clone();
+        for (id, handover) in handovers {
+            if let Handover::Due { pass } = handover
+                && !jobs.has(id)
+            {
+                jobs.start(id, make_ready(leader, &vetoed, id, pass));
             }
         }
         jobs.run_until(leader.next_round()).await;
@@ -54,10 +67,11 @@ pub async fn run(leader: &Leader<'_>) -> Setback {
 }
 
 /// Damage that it finds is reported like any other, and the move waits until the scrub has mended it.
-async fn make_ready(leader: &Leader<'_>, id: PartitionId) {
+async fn make_ready(leader: &Leader<'_>, vetoed: &Vetoed, id: PartitionId, pass: Generation) {
     let map = leader.node.map();
     let partition = map.partition(id);
-    let (Some(pass), Some(site)) = (partition.membership.pass(), partition.site(Replica::Incoming)) else {
+    let Some(site) = partition.site(Replica::Incoming).filter(|_| partition.membership.pass() == Some(pass))
+    else {
         leader.handovers.borrow_mut().remove(&id);
         return;
     };
@@ -75,13 +89,26 @@ async fn make_ready(leader: &Leader<'_>, id: PartitionId) {
     };
     match has_consent.await {
         Ok(true) => {
-            let ready = Ready { generation: partition.membership.generation(), is_read_back: old.is_some() };
-            leader.handovers.borrow_mut().insert(id, Some(ready));
+            let ready = Handover::Ready {
+                generation: partition.membership.generation(),
+                is_read_back: old.is_some(),
+            };
+            leader.handovers.borrow_mut().insert(id, ready);
             leader.waiting.borrow_mut().remove(&(id, Replica::Incoming));
             leader.changed.raise();
             return;
         }
         Ok(false) => {
+            let passes = vetoed.borrow().get(&id).filter(|it| it.0 == site).map_or(0, |it| it.1) + 1;
+            vetoed.borrow_mut().insert(id, (site, passes));
+            if passes >= VETOED_PASSES_MAX {
+                let forestall = async |step: &Step| match step.partition().membership.pass() == Some(pass) {
+                    true => veto::forestall(step).await,
+                    false => Ok(()),
+                };
+                // If this fails, the next pass may be vetoed too.
+                let _ = leader.retry(Bucket { partition: id, index: 0 }).run(forestall).await;
+            }
             let repeat = |map: &mut Map| {
                 let membership = &mut map.partition_mut(id).membership;
                 (membership.pass() == Some(pass)).then(|| membership.repeat_pass()).is_some()

@@ -23,10 +23,13 @@ pub const SCRUB_EVERY_ROUNDS: u32 = 32;
 /// A pool is quiet once nothing has changed for this long.
 const QUIET_AFTER_ROUNDS: u32 = 20;
 
-/// The boxes have [consented](protocol::Ruling::Consent) to the end of a move.
-pub struct Ready {
-    pub generation: Generation,
-    pub is_read_back: bool,
+/// How far the end of a move has got.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Handover {
+    /// This pass is finished.
+    Due { pass: Generation },
+    /// The boxes have [consented](protocol::Ruling::Consent).
+    Ready { generation: Generation, is_read_back: bool },
 }
 
 pub struct Leader<'a> {
@@ -46,8 +49,8 @@ pub struct Leader<'a> {
     pub waiting: RefCell<BTreeSet<Target>>,
     /// Replicas whose ranges have all been finished.
     pub caught_up: RefCell<BTreeMap<Target, CaughtUp>>,
-    /// The incoming replicas that are [ready](crate::handover) to take over. `None` asks to make one so.
-    pub handovers: RefCell<BTreeMap<PartitionId, Option<Ready>>>,
+    /// The incoming replicas that are about to [take over](crate::handover).
+    pub handovers: RefCell<BTreeMap<PartitionId, Handover>>,
     /// Raised when some duty may have new work.
     pub changed: Signal,
     /// When something was last seen to be written, changed in the map, or out of order.

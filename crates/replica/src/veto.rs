@@ -14,8 +14,20 @@ use crate::step::{Fault, Step};
 /// box has ruled otherwise first.
 pub async fn obtain(step: &Step, wanted: Ruling) -> Result<Option<Generation>, Fault> {
     let Some(pass) = step.partition().membership.pass() else { return Ok(None) };
+    obtain_word(step, RulingWord { pass, ruling: wanted }).await
+}
+
+/// Asks for consent to the pass that the next generation would begin, so that no server can veto it. That proves
+/// nothing, and the end of that pass asks again.
+pub async fn forestall(step: &Step) -> Result<(), Fault> {
+    let mut membership = step.partition().membership;
+    membership.repeat_pass();
+    let Some(pass) = membership.pass() else { return Ok(()) };
+    obtain_word(step, RulingWord { pass, ruling: Ruling::Consent }).await.map(drop)
+}
+
+async fn obtain_word(step: &Step, word: RulingWord) -> Result<Option<Generation>, Fault> {
     step.insist_on(ReplicaSet::ALL);
-    let word = RulingWord { pass, ruling: wanted };
     let asks = Replica::POSITIONS.map(async |position| (position, ask(step, position, word).await));
     let mut asks = FuturesUnordered::from_iter(asks);
     let (mut granted, mut failure) = (ReplicaSet::EMPTY, Err(Fault::Silent));
@@ -26,7 +38,7 @@ pub async fn obtain(step: &Step, wanted: Ruling) -> Result<Option<Generation>, F
             Err(_) => {}
         }
         if Ruling::stands_on(granted) {
-            return Ok(Some(pass));
+            return Ok(Some(word.pass));
         }
     }
     failure

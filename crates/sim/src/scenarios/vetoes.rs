@@ -1,5 +1,6 @@
 //! A move must not cost the old replica its vote, also while no mender runs.
 
+use fabric::Time;
 use layout::{Array, RulingWord, TaskState, WorkBoard};
 use protocol::Ruling;
 
@@ -210,9 +211,7 @@ fn a_server_that_has_vetoed_shares_its_keys_with_one_that_has_not() {
     }
 }
 
-/// See "Known issues" in the README.
 #[test]
-#[should_panic(expected = "one server holds up a move for ever")]
 fn a_move_ends_beside_a_server_that_keeps_vetoing() {
     play_on_seeds(1, adjust, async move |pool, caller| {
         let scene = stall_move(pool, &caller, ms(4000), |_, it, _| raises_epoch(it)).await?;
@@ -261,5 +260,129 @@ fn no_put_is_absorbed_by_one_that_half_of_a_move_has() {
         let rank_on = |model: &ModelBox| header_on(pool, model, bucket).map(|header| header.state.rank);
         let others = rank_on(&scene.incoming).max(rank_on(&box_of(pool, bucket, second)));
         require(others >= rank_on(&scene.leaving), "a put was absorbed by one that is not committed")
+    });
+}
+
+/// Lets a put run until `landed` holds, and then kills its server.
+async fn dies_amid_put(
+    pool: &Rc<Pool>,
+    (node, writer): (Rc<crate::pool::Node>, Caller),
+    key: &str,
+    landed: impl Fn() -> bool,
+) -> Result<(), String> {
+    let put = async { while writer.server.put(key.to_string(), "new").await.is_err() {} };
+    let has_landed = pool.eventually(ms(2000), async || require(landed(), "a put is not where it was to be"));
+    let outcome = match futures::future::select(std::pin::pin!(put), std::pin::pin!(has_landed)).await {
+        futures::future::Either::Left(_) => Err("a put was not to be committed".into()),
+        futures::future::Either::Right((outcome, _)) => outcome,
+    };
+    pool.kill(&node);
+    outcome
+}
+
+/// Returns soon after the mender has finished its next pass, and has fallen asleep for four seconds.
+async fn stall_next_pass(pool: &Rc<Pool>, scene: &Rc<Scene>) -> Result<(), String> {
+    let (scene, is_asleep) = (scene.clone(), Rc::new(Cell::new(false)));
+    let sleeps = is_asleep.clone();
+    drop(upon(pool, move |pool, access, _| {
+        sleeps.set(ends_pass(pool, access, &scene));
+        sleeps.get().then(|| access.sender.pause_until(pool.world.now() + ms(4000))).is_some()
+    }));
+    pool.eventually(ms(6000), async || require(is_asleep.get(), "there is no further pass")).await?;
+    pool.world.sleep(ms(300)).await;
+    Ok(())
+}
+
+fn pass_in(map: Map) -> Option<protocol::Generation> {
+    map.partitions[0].membership.pass()
+}
+
+/// The mender falls asleep before it has seen that the second pass is finished, so it must have asked for no consent yet.
+#[test]
+fn a_pass_that_follows_a_veto_can_be_vetoed() {
+    let adjust = |recipe: &mut Recipe| {
+        adjust(recipe);
+        recipe.mender.range_buckets = 128;
+    };
+    play_on_seeds(12, adjust, async |pool, caller| {
+        let scene = stall_move(pool, &caller, ms(4000), ends_pass).await?;
+        let (node, vetoer) = super::transactions::another_server(pool).await?;
+        cut_off(pool, &node, [&scene.incoming, &scene.staying[0]], ms(60_000));
+        pool.eventually(ms(2000), async || holds(&vetoer, "old").await).await?;
+        stall_next_pass(pool, &scene).await?;
+        [&scene.incoming, &scene.staying[0]].iter().for_each(|model| model.lose_power(&pool.world));
+        holds(&caller, "old").await
+    });
+}
+
+/// One put gets to its primary and the new replica alone. In the second pass, a server with a veto leaves a put of another
+/// key on another primary alone. That box is not heard in the third pass, nor when the first key is read.
+///
+/// The end of a move also commits each bucket that it reads back. So the old replica must show no promise, for which the
+/// fences stand in, and all three boxes must then be heard.
+#[test]
+fn a_write_that_was_read_after_a_vetoed_move_does_not_vanish() {
+    let adjust = |recipe: &mut Recipe| {
+        adjust(recipe);
+        (recipe.mender.scrub_rest, recipe.mender.range_buckets) = (ms(60_000), 128);
+    };
+    play_on(adjust, async |pool, caller| {
+        let locate = |tag: &str| pool.plan.geometry.locate(tag.as_bytes()).0;
+        let fits =
+            |tag: &String| first_primary(pool, locate(tag)) == Replica::C && locate(tag) != locate("key");
+        let tag = (0..100).map(|number| format!("{{{number}}}")).find(fits).ok_or("no tag fits")?;
+        let (bucket, first, second) = (locate(&tag), format!("{tag}first"), format!("{tag}second"));
+        let scene = stall_move(pool, &caller, ms(4000), ends_pass).await?;
+        let [primary, next] = &scene.staying;
+        let rank_on = |model: &ModelBox| header_on(pool, model, bucket).map(|it| it.state.rank);
+        let is_ahead = |model: &ModelBox| rank_on(model) > rank_on(&scene.leaving);
+        let cut_from_next = |node: &crate::pool::Node, time| cut_off(pool, node, [next, next], time);
+        // From its swap on `last` on, a server does not reach the old replica.
+        let loses_old_one = |node: &crate::pool::Node, last: &Rc<ModelBox>| {
+            let (process, last, leaving) = (node.process.clone(), last.clone(), scene.leaving.clone());
+            drop(upon(pool, move |pool, access, place| {
+                let strikes = Rc::ptr_eq(access.sender, &process) && Rc::ptr_eq(access.target, &last);
+                let cut = || pool.network.cut(Some(process.clone()), Some(leaving.process()), Time::MAX);
+                (strikes && swaps_head(access, place)).then(cut).is_some()
+            }));
+        };
+
+        let writer = super::transactions::another_server(pool).await?;
+        cut_from_next(&writer.0, ms(60_000));
+        // The first of these changes the view, and the second gets to all replicas.
+        for Caller { server, .. } in [&writer.1, &caller] {
+            let put = async || server.put(second.clone(), "old").await.map_err(|it| it.to_string());
+            pool.eventually(ms(2000), put).await?;
+            pool.world.sleep(ms(50)).await;
+        }
+        loses_old_one(&writer.0, primary);
+        dies_amid_put(pool, writer, &first, || is_ahead(&scene.incoming)).await?;
+
+        let vetoer = super::transactions::another_server(pool).await?;
+        cut_off(pool, &vetoer.0, [primary, &scene.incoming], ms(60_000));
+        pool.eventually(ms(2000), async || holds(&vetoer.1, "old").await).await?;
+        stall_next_pass(pool, &scene).await?;
+        loses_old_one(&vetoer.0, next);
+        let was = rank_on(next);
+        dies_amid_put(pool, vetoer, &second, || rank_on(next) > was).await?;
+
+        let (second_pass, unheard) = (pool.map().and_then(pass_in), next.clone());
+        drop(upon(pool, move |pool, access, _| {
+            let until = pool.world.now() + ms(2000);
+            let cut = || pool.network.cut(Some(access.sender.clone()), Some(unheard.process()), until);
+            (map_staged(access).and_then(pass_in) > second_pass).then(cut).is_some()
+        }));
+        stall_next_pass(pool, &scene).await?;
+        let has_ended = async || require(!is_moving(pool, &scene.incoming), "the move does not end");
+        pool.eventually(ms(9000), has_ended).await?;
+        pool.world.sleep(ms(100)).await;
+        kill_all(pool, Role::Mender);
+        let read = async |misses_next: bool| {
+            let (node, reader) = super::transactions::another_server(pool).await?;
+            misses_next.then(|| cut_from_next(&node, ms(60_000)));
+            let get = async || reader.server.get(&first).await.map_err(|it| it.to_string());
+            pool.eventually(ms(3000), get).await.map(|item| item.map(|it| it.value))
+        };
+        require(read(true).await? == read(false).await?, "a write that has been read is gone")
     });
 }
