@@ -125,6 +125,9 @@ An array whose mender died while filling or freeing it is doubted until it is us
 
 **How it showed.** A mender that cannot be elected tries several times a second, and each time ends the command's sessions. A search that took longer began again, until the command gave up.
 
-**Fix.** The search keeps its place in each array, for as long as the box has not restarted. Only attempts in a row that get no further count towards giving up.
+**Fix.** The search reads under leases of its own, which no election ends. Grace can, so it also keeps its place in each array, for as long as the box has not restarted. Only attempts in a row that get no further count towards giving up.
 What it has judged stays true: no doubling begins without a mender, and one that was elected meanwhile has left a later map.
-Test: `a_map_is_recovered_beside_a_mender_that_keeps_trying_to_be_elected`.
+Only the few round trips from opening the sessions to writing the labels must still fit between two elections.
+Tests: `a_map_is_recovered_beside_a_mender_that_keeps_trying_to_be_elected`, `…_though_its_search_is_cut_short_again_and_again`.
+
+**What failed.** Keeping the place alone. One read must then fit between two elections, and with reads of 25 ms the command gave up on seed 9.

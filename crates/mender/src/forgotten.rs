@@ -103,7 +103,8 @@ pub async fn search(
     if in_doubt.is_empty() {
         return Ok(traces);
     }
-    let (link, plan) = (&session.link, &session.plan(map)?);
+    let reader = searcher.reader(session);
+    let (link, plan) = (reader.as_deref().unwrap_or(&session.link), &session.plan(map)?);
     let word = link.read(plan.level_word(), 8, Flush::Yes).word();
     let reads = try_join3(sweep::level(link, plan), sweep::array_table(link, plan), word);
     let (box_level, table, word) = searcher.patiently(reads).await?;

@@ -1,15 +1,19 @@
 //! Reading through the slots of an array, for what forgotten maps have left there.
 //!
 //! That can take minutes, and a mender that cannot be elected ends the sessions of `recover-map` several times a second.
-//! So a search goes on where it had got to, on any later session with the same boot of the box.
+//! So the command reads under leases of its own. Grace ends those too, so a search also goes on where it had got to,
+//! for as long as the box has not restarted.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::{Broken, Flush, Host, Link};
 use layout::{Array, Deed, Geometry, Owner, PartitionId, Plan, SLOT_BYTES, Slot};
+use replica::board;
 
+use crate::session::Session;
 use crate::setback::Setback;
 
 const SLOTS_PER_READ: u32 = 8192;
@@ -40,6 +44,8 @@ pub struct Searcher<'a> {
     host: &'a (dyn Host + 'static),
     /// For each read.
     patience: Duration,
+    /// By address: see [`Searcher::enlist`].
+    readers: RefCell<BTreeMap<String, Rc<Link>>>,
     /// By boot and part: the first slot that is yet to be judged, and what those before it have shown.
     progress: RefCell<BTreeMap<(u64, Part), (u32, Sign)>>,
     /// See [`Searcher::owners_of`].
@@ -53,10 +59,31 @@ impl<'a> Searcher<'a> {
         Searcher {
             host,
             patience,
+            readers: RefCell::default(),
             progress: RefCell::default(),
             owners: RefCell::default(),
             has_advanced: Cell::new(false),
         }
+    }
+
+    /// Tries to get a lease on a box that no mender's session ends. The next grace frees its slot.
+    pub async fn enlist(&self, address: &str) {
+        if self.readers.borrow().get(address).is_some_and(|link| link.broken().is_none()) {
+            return;
+        }
+        let claim = async {
+            let link = self.host.connect(address).await.ok()?;
+            board::claim(self.host, &link).await.ok()?.map(|_| link)
+        };
+        if let Some(link) = self.host.timeout(self.patience, claim).await.flatten() {
+            self.readers.borrow_mut().insert(address.into(), Rc::new(link));
+        }
+    }
+
+    /// The link on which to search a session's box, if not the session's own.
+    pub fn reader(&self, session: &Session) -> Option<Rc<Link>> {
+        let reader = self.readers.borrow().get(&session.address).cloned();
+        reader.filter(|link| link.broken().is_none() && link.greeting().boot == session.boot())
     }
 
     pub async fn patiently<T>(&self, read: impl Future<Output = Result<T, Broken>>) -> Result<T, Setback> {

@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use fabric::Host;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use layout::MAPS_LEAP;
 use layout::{BoxId, Map, MapVersion, Member, Stamp, StampTable, Term};
 use protocol::{Deadlock, Disk, Doubt, Replica, Voters, Wait};
@@ -157,6 +157,7 @@ pub async fn recover_map(
     let searcher = Searcher::new(&*host, PATIENCE);
     let mut fruitless = 0;
     while fruitless < ATTEMPTS_MAX {
+        join_all(running.iter().map(|address| searcher.enlist(address))).await;
         // No box that runs may be left out, or it would be given up for no reason.
         let opened = try_join_all(running.iter().map(|address| Session::open(&*host, address)));
         if let Some(Ok(sessions)) = host.timeout(PATIENCE, opened).await {

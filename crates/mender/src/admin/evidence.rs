@@ -120,7 +120,11 @@ impl Evidence<'_> {
     pub async fn find_strays(&self, map: &Map) -> Result<Option<BTreeSet<PartitionId>>, Error> {
         let asked = || self.sessions().filter(|(_, session)| !self.is_given_up(&session.address));
         let strays_on = async |box_id, session: &Session| match session.plan(map) {
-            Ok(plan) => deeds::strays(self.searcher, &session.link, &plan, map, box_id).await,
+            Ok(plan) => {
+                let reader = self.searcher.reader(session);
+                deeds::strays(self.searcher, reader.as_deref().unwrap_or(&session.link), &plan, map, box_id)
+                    .await
+            }
             Err(_) => Ok(deeds::Strays::default()),
         };
         let all = try_join_all(asked().map(|(box_id, session)| strays_on(box_id, session)));

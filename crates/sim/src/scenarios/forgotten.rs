@@ -924,15 +924,15 @@ fn a_recovered_map_loses_no_write_to_a_move_under_way_whose_owner_word_is_wiped(
 }
 
 /// The disks are slow, so the search takes longer than the time between two elections, each of which ends the command's sessions.
-#[test]
-fn a_map_is_recovered_beside_a_mender_that_keeps_trying_to_be_elected() {
+/// If `revokes`, all leases keep being ended too, as by grace.
+fn recovers_a_map_beside_a_mender(read_ms: usize, revokes: bool) {
     let adjust = |recipe: &mut Recipe| {
         make_roomy(recipe, 3, 128);
         // Only a card can be made late.
         super::cards::behind_cards(recipe);
         (recipe.geometry.buckets_per_partition, recipe.mender.round_every) = (1, ms(100));
     };
-    play_on(adjust, async |pool, caller| {
+    play_on(adjust, async move |pool, caller| {
         put_all(pool, &caller).await?;
         kill_all(pool, Role::Mender);
         restart(pool, &pool.network.boxes[..1]);
@@ -940,11 +940,32 @@ fn a_map_is_recovered_beside_a_mender_that_keeps_trying_to_be_elected() {
         pool.start(Role::Mender);
         pool.world.sleep(ms(500)).await;
         let (world, heap) = (pool.world.clone(), pool.plan.segment_start(0)..pool.recipe.region_bytes);
-        pool.network.delay(move |access| heap.contains(&access.verb.span().0).then(|| world.now() + ms(25)));
-        recover_without(pool, &[]).await?;
+        pool.network
+            .delay(move |access| heap.contains(&access.verb.span().0).then(|| world.now() + ms(read_ms)));
+        let keep_revoking = async {
+            loop {
+                pool.world.sleep(ms(150)).await;
+                for model in pool.network.boxes.iter().filter(|_| revokes) {
+                    let slots = layout::SERVER_SLOTS_START..model.greeting().lease_slots;
+                    slots.for_each(|slot| model.store(fabric::wire::lease_address(slot), &[0; 8]));
+                }
+            }
+        };
+        let recover = std::pin::pin!(recover_without(pool, &[]));
+        futures::future::select(recover, std::pin::pin!(keep_revoking)).await.factor_first().0?;
         pool.network.delay(|_| None);
         is_served(pool, &caller).await
     });
+}
+
+#[test]
+fn a_map_is_recovered_beside_a_mender_that_keeps_trying_to_be_elected() {
+    recovers_a_map_beside_a_mender(200, false);
+}
+
+#[test]
+fn a_map_is_recovered_though_its_search_is_cut_short_again_and_again() {
+    recovers_a_map_beside_a_mender(25, true);
 }
 
 /// No map that is left says which rack it is in, or that its place in the map is free.
