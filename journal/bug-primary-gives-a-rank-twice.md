@@ -89,11 +89,25 @@ The crowd of `no_update_that_reads_the_time_fails_at_that_rate_either` has no re
 
 **A racing server also does without a sound box** (`twins_whose_authors_each_miss_another_follower…`). No design that serves from two boxes of three avoids this. Let X reach only the primary and one follower, and Y only the primary and the other.
 X must be served, and is. The primary then goes back. All that Y can reach is now as if X had never called, so Y must be served from the state before X's write.
-The same entry of the README covers the milder case that only one of them misses a box. The usual form of that is closed (`a_twin_that_comes_late…`), but not all:
-a get may answer from the first follower just before the twin of a server that cannot reach it lands on the second.
+Y needs no race for that, and a lease that has just been revoked is enough to miss a box (seed 1000000020675 at 273a863). *Not tried:* to wait briefly for such a lease, which would make it rarer.
+
+**Only one server misses a box.** Nothing shows that this cannot be cured. The model's search that `misses` lets all steps miss one sound replica. With one view change it passes with five more rules, and fails without any one of them. With two it still fails. The code has none of them:
+
+| case | what was built | what it broke |
+|---|---|---|
+| A read answers from what only the first follower has, and a twin then lands on the second (`no_get_answers_from_a_twin…`, `no_condition_fails_for_a_twin…`). | Reads wait for the second follower, and copy the state there. Both tests pass. | `no_increment_fails_on_a_slow_and_uneven_network` failed: its crowd has refusals on 4 of 12 seeds, up to 1,529, against none. **Left to try:** gets alone, for that crowd has none. |
+| The twin on the first follower gets a voucher, or absorbs a put though the second was heard with the other (seed 1000000013672). Neither has a test here. | Both go by the second follower. | Nothing that is known. They were tested only with the row above. **Left to land.** |
+| A write builds on what only the first follower has, and is copied over the twin (`no_write_builds_on_a_twin…`). | Bases wait for the second follower too. The test passes. | A turn is a round trip longer. With no fault, the crowd of `no_increment_fails_on_a_slow_and_uneven_network` has refusals on 10 of 16 seeds, up to 1,554, against one refusal in all 16. |
+| The same. | A step that misses the first follower changes the view, so that it misses the second. The test passes. | That crowd has refusals on 4 of 16 seeds, up to 960. It does not cover a first follower that is full, or a second that is moving. |
+| An author acknowledges, or a read answers, though the second follower has promised a later view, and the first forgets (`no_write_is_acknowledged_that…`). | The author goes into doubt. The test passes. | That crowd has refusals on 4 of 16 seeds, up to 1,025. |
+| The same. | The author gives the second follower its committed state, which keeps its promise, and no view's first state is copied over a commit that it leaves out. The model passes, with one view change. | The audit lets no server override a promise, so it stopped the scripts. That crowd failed on its seed. **Left to try,** with an audit that leaves this to the ledger. |
+| A put is absorbed by what only the first follower has. It has no test of its own. | It waits for the second. | The 99th percentile of `puts_do_not_sleep_until_a_turn…` rose to 21.7 round trips, with a limit of 18. |
+
+That crowd collapses in each case once it falls behind. If [that](bug-hot-keys-fail-with-no-fault.md) is cured, these are worth another try.
 
 **A writer whose vouchers are gone ends unknown,** though no box has failed (`a_writer_that_is_overtaken_gets_its_answer…`; the figures are under *Cost*). To acknowledge without proof is way 1 above, which loses a write.
-With a table of any fixed size, a stall can be long enough. A larger roll would make it rarer, and has not been tried.
+With a table of any fixed size, a stall can be long enough. A part of the roll only for states that others had to commit was built with the reads above, and is not landed. It outlasts all writers that are on time, but not thousands that are late.
+**Left to try:** a place for each write in flight, in a table by lease, which its author marks before it proposes.
 
 Two smaller things. A segment whose word goes back to a lease that has given it up is free again only when that lease ends. And the word after a folded head equals that head, so a CAS of it that
 lands exactly 8 bytes early would pass for the swap. The simulator misdirects writes by whole slots.

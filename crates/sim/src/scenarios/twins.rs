@@ -403,6 +403,75 @@ fn twins_whose_authors_each_miss_another_follower_are_not_both_acknowledged() {
     play_twin_without_a_follower(1, 1, Some(2));
 }
 
+/// The sleeper's state is on the primary and the first follower when a third server makes `request`. The primary forgets
+/// all that, and the rival, which alone misses a box, gives the second follower a twin.
+fn play_twin_past_the_first_follower(request: Request, stalls: bool) {
+    Race::play(async move |race| {
+        let (pool, [third]) = (&race.pool, race.others().await?);
+        let (go_back, sleeper) = (race.remember_slot().await, race.sleeper.process.clone());
+        let meet = async {
+            race.at_swap(&race.sleeper, 1, move |pool| sleeper.pause_until(pool.world.now() + ms(350)))
+                .await?;
+            let stall =
+                async { if stalls { race.sleeps_after_proposing(&third, 200).await } else { Ok(()) } };
+            futures::join!(stall, pool.workload.call(&third, request.clone())).0
+        };
+        let overtake = async {
+            pool.world.sleep(ms(40)).await;
+            go_back();
+            race.cut(&race.rival, 1);
+            race.add(&race.rival, 10).await
+        };
+        futures::join!(meet, overtake, race.add(&race.sleeper, 20)).0?;
+        race.reads_and_counts_on(&third).await
+    });
+}
+
+/// README.md, Known issues.
+#[test]
+#[should_panic(expected = "StaleRead")]
+fn no_get_answers_from_a_twin_that_only_the_first_follower_has() {
+    play_twin_past_the_first_follower(Request::Get { key: 1 }, false);
+}
+
+/// README.md, Known issues.
+#[test]
+#[should_panic(expected = "StaleRead")]
+fn no_condition_fails_for_a_twin_that_only_the_first_follower_has() {
+    play_twin_past_the_first_follower(Request::Increment { key: 1, by: 80, min: 0, max: 100 }, false);
+}
+
+/// README.md, Known issues.
+#[test]
+#[should_panic(expected = "NotLinearizable")]
+fn no_write_builds_on_a_twin_that_only_the_first_follower_has() {
+    play_twin_past_the_first_follower(Request::Increment { key: 1, by: 40, min: 0, max: 100 }, true);
+}
+
+/// The rival misses the primary, and has the second follower's promise when the first takes the sleeper's copy. The first forgets that.
+/// README.md, Known issues.
+#[test]
+#[should_panic(expected = "StaleRead")]
+fn no_write_is_acknowledged_that_the_second_follower_has_refused() {
+    Race::play(async |race| {
+        let [reader] = race.others().await?;
+        let (go_back, rival) = (race.remember_slot_on(&race.boxes[1]).await, race.rival.process.clone());
+        let overtake = async {
+            race.falls_asleep(true).await?;
+            race.cut(&race.rival, 0);
+            let stall =
+                race.at_swap(&race.rival, 2, move |pool| rival.pause_until(pool.world.now() + ms(400)));
+            futures::join!(stall, race.add(&race.rival, 10)).0
+        };
+        let forget = async {
+            race.add(&race.sleeper, 20).await;
+            go_back();
+        };
+        futures::join!(overtake, forget).0?;
+        race.reads_and_counts_on(&reader).await
+    });
+}
+
 /// Three writers each build on the one before, and stall. The primary forgets all three, and the last wakes first.
 #[test]
 fn no_descendant_of_a_twin_is_copied_over_the_other() {
