@@ -11,7 +11,7 @@ use protocol::Wait;
 
 use crate::absence::{Absence, Attempt};
 use crate::config::Report;
-use crate::watch::{Sights, Watch};
+use crate::watch::Watch;
 
 /// The part that the catalog keeps too.
 #[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
@@ -80,20 +80,15 @@ impl Memory {
             last_stamps,
             power_loss: self.watch.power_loss.get(),
         });
-        // The later parts may be absent, and are not missed by a mender that does not know them.
-        let sights = layout::seal(&*self.watch.sights.borrow());
-        [layout::seal(&*self.memo.borrow()), layout::seal(&self.watch.outlasted()), sights].concat()
+        // The second part may be absent, and is not missed by a mender that does not know it.
+        [layout::seal(&*self.memo.borrow()), layout::seal(&self.watch.outlasted())].concat()
     }
 
     /// Takes in what the catalog has kept, which may be older than what this mender knows.
     pub fn recall(&self, sealed: &[u8]) {
         let Some(mut memo) = layout::unseal::<Memo>(sealed) else { return };
         let rest = sealed.get(layout::seal(&memo).len()..);
-        let outlasted = rest.and_then(layout::unseal).unwrap_or_default();
-        let sights = rest.and_then(|rest| layout::unseal(rest.get(layout::seal(&outlasted).len()..)?));
-        self.watch.recall_outlasted(outlasted);
-        let unknown = || Sights { presumed: memo.last_stamps.clone(), ..Sights::default() };
-        self.watch.recall_sights(sights.unwrap_or_else(unknown));
+        self.watch.recall_outlasted(rest.and_then(layout::unseal).unwrap_or_default());
         for (stamp, known) in memo.stamps.iter_mut().zip(self.stamps(memo.pool)) {
             *stamp = known.max(*stamp);
         }

@@ -8,7 +8,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use fabric::{BootId, Time};
+use fabric::Time;
 use layout::{BoxId, Map, Stamp};
 use protocol::BoxSet;
 
@@ -32,16 +32,6 @@ pub struct Watch {
     /// The stamp at which boxes last went down unseen, in what looked like a power loss. To a box that had gone before,
     /// it looks no different if only the mender stopped, and the others took writes without both.
     pub power_loss: Cell<Stamp>,
-    pub sights: RefCell<Sights>,
-}
-
-/// What tells the ends that a mender has seen from those that only looked like a power loss.
-#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
-pub struct Sights {
-    /// The last stamp with which each box went down unseen.
-    pub presumed: BTreeMap<BoxId, Stamp>,
-    /// For each box, a boot before which every end was seen, since it had last caught up.
-    pub boots: BTreeMap<BoxId, u64>,
 }
 
 /// Whether two stamps were given at about the same time. A round gives one to each box.
@@ -127,7 +117,6 @@ impl Watch {
         for (box_id, stamp) in BoxId::all().zip(noted).filter(has_ended) {
             if last.insert(box_id, stamp).is_none_or(|seen| !are_close(seen, stamp, map)) {
                 self.power_loss.update(|earlier| earlier.max(end));
-                self.sights.borrow_mut().presumed.insert(box_id, stamp);
             }
         }
     }
@@ -136,39 +125,7 @@ impl Watch {
     pub fn saw_end(&self, box_id: BoxId, stamp: Stamp, map: &Map) -> bool {
         let power_loss = self.power_loss.get();
         let stayed = stamp >= power_loss || are_within(ROUNDS_OF_A_POWER_LOSS, stamp, power_loss, map);
-        stayed && self.has_ended_at(box_id, stamp, map)
-    }
-
-    fn has_ended_at(&self, box_id: BoxId, stamp: Stamp, map: &Map) -> bool {
-        self.last.borrow().get(&box_id).is_some_and(|&last| are_close(last, stamp, map))
-    }
-
-    /// Whether a mender saw a box go when it had this stamp, whatever others have done since.
-    pub fn saw_go(&self, box_id: BoxId, stamp: Stamp, map: &Map) -> bool {
-        let is_presumed = self.sights.borrow().presumed.get(&box_id).is_some_and(|it| it.term >= stamp.term);
-        !is_presumed && self.has_ended_at(box_id, stamp, map)
-    }
-
-    /// A box has come back with this stamp, under a `boot` that `map` has yet to let in.
-    pub fn note_arrival(&self, box_id: BoxId, stamp: Stamp, boot: BootId, map: &Map) {
-        let is_active = |(id, replica, _)| map.partition(id).membership.active().contains(replica);
-        let was_sure = map.replicas_on(box_id).all(is_active) || self.saw_each_end(box_id, map);
-        if was_sure && self.saw_go(box_id, stamp, map) {
-            self.sights.borrow_mut().boots.insert(box_id, boot.0);
-        }
-    }
-
-    /// Whether a mender saw the box go each time between its last catching up and the boot that `map` has let in.
-    pub fn saw_each_end(&self, box_id: BoxId, map: &Map) -> bool {
-        map.member(box_id).is_some_and(|it| self.sights.borrow().boots.get(&box_id) == Some(&it.boot))
-    }
-
-    pub fn recall_sights(&self, kept: Sights) {
-        let mut sights = self.sights.borrow_mut();
-        sights.boots.extend(kept.boots);
-        for (box_id, stamp) in kept.presumed {
-            sights.presumed.entry(box_id).and_modify(|it| *it = stamp.max(*it)).or_insert(stamp);
-        }
+        stayed && self.last.borrow().get(&box_id).is_some_and(|&last| are_close(last, stamp, map))
     }
 
     /// For the catalog to keep.
