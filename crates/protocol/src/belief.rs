@@ -57,9 +57,11 @@ impl Belief {
             positions.minus(pair).iter().next().filter(|_| pair.len() == 2 && !restarted.is_empty())?;
         let doubt = restarted.iter().filter_map(doubt).max();
         let is_believed = match membership.members().contains(missing).then(|| third(missing)) {
-            // The third has been given up, or is back and is the one that has forgotten. No wait can add anything.
-            None | Some((Third::KeptOut(Disk::Old), _)) => doubt <= Some(Doubt::Unwatched),
+            // The third has been given up, so each write since is on both.
+            None => doubt <= Some(Doubt::Unwatched),
             _ if doubt.is_some() => false,
+            // It is the one that has forgotten.
+            Some((Third::KeptOut(Disk::Old), _)) => true,
             Some((Third::Arriving, _)) => false,
             Some((Third::Absent, wait)) => wait == Wait::IsOver,
             // Its right disk may have the last write, and may yet come back.

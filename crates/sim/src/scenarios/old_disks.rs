@@ -1542,9 +1542,13 @@ fn a_pool_heals_after_a_lost_disk_on_the_last_of_three_boxes_to_go() {
     });
 }
 
-/// The third box only starts without its disk. The lagging box `has_gone` before the mender, or only seems to lag.
-fn start_the_third_box_without_its_disk(has_gone: bool) {
+/// The third box only starts without its disk, on one that `is_old` or empty. The lagging box `has_gone` before the
+/// mender, or only seems to lag.
+fn start_the_third_box_without_its_disk(is_old: bool, has_gone: bool) {
     play_on(believing, async move |pool, caller| {
+        let wrong_disk =
+            if is_old { image_of(&box_of(pool, Bucket::default(), Replica::C)) } else { empty_disk(pool) };
+        pool.world.sleep(ms(1000 * usize::from(is_old))).await;
         if has_gone {
             box_of(pool, Bucket::default(), Replica::B).lose_power(&pool.world);
             pool.world.sleep(ms(1100)).await;
@@ -1554,7 +1558,7 @@ fn start_the_third_box_without_its_disk(has_gone: bool) {
         kill_all(pool, Role::Server);
         scene.restart_on_the_image(pool);
         let right_disk = image_of(&scene.third);
-        roll_back(pool, &scene.third, empty_disk(pool));
+        roll_back(pool, &scene.third, wrong_disk);
         scene.third.boot(&pool.world);
         if has_gone {
             scene.lagging.boot(&pool.world);
@@ -1571,12 +1575,17 @@ fn start_the_third_box_without_its_disk(has_gone: bool) {
 
 #[test]
 fn an_unwatched_disk_is_not_believed_beside_a_box_that_has_come_back_empty() {
-    start_the_third_box_without_its_disk(false);
+    start_the_third_box_without_its_disk(false, false);
+}
+
+#[test]
+fn an_unwatched_disk_is_not_believed_beside_a_box_that_is_known_to_be_old() {
+    start_the_third_box_without_its_disk(true, false);
 }
 
 #[test]
 fn two_boxes_that_went_unseen_are_not_believed_though_one_has_come_back_empty() {
-    start_the_third_box_without_its_disk(true);
+    start_the_third_box_without_its_disk(false, true);
 }
 
 /// The mender loses its majority to a cut, and takes that for the end of a box. To it this is a run in which three boxes go in turn.
