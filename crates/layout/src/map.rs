@@ -1,5 +1,6 @@
 //! The map: which boxes there are, and where each partition's replicas live.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use fabric::BootId;
@@ -32,12 +33,36 @@ pub struct Map {
     pub mending: Mending,
     pub partitions: Vec<Partition>,
     /// It comes last, and takes no bytes while it is empty.
-    #[serde(default, skip_serializing_if = "Vec::is_empty", deserialize_with = "empty_at_the_end")]
-    pub believed: Vec<Believed>,
+    #[serde(default, skip_serializing_if = "Beliefs::is_empty", deserialize_with = "empty_at_the_end")]
+    pub beliefs: Beliefs,
 }
 
-fn empty_at_the_end<'a, D: serde::Deserializer<'a>>(rest: D) -> Result<Vec<Believed>, D::Error> {
-    Ok(Vec::deserialize(rest).unwrap_or_default())
+/// What it takes to tell from a third box's notes that a believed disk was old.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Beliefs {
+    pub made: Vec<Believed>,
+    /// The [marks](BootMark) of the boots that each box has ended since it had last caught up.
+    pub former_boots: BTreeSet<(BoxId, BootMark)>,
+}
+
+impl Beliefs {
+    fn is_empty(&self) -> bool {
+        self.made.is_empty() && self.former_boots.is_empty()
+    }
+}
+
+/// The few bits of a boot id that a [note](crate::NotchNote) has room for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BootMark(pub(crate) u64);
+
+impl BootMark {
+    pub fn of(boot: BootId) -> BootMark {
+        BootMark(boot.0 >> 58)
+    }
+}
+
+fn empty_at_the_end<'a, D: serde::Deserializer<'a>>(rest: D) -> Result<Beliefs, D::Error> {
+    Ok(Beliefs::deserialize(rest).unwrap_or_default())
 }
 
 /// What all workers go by, whichever mender they belong to.
@@ -99,8 +124,9 @@ pub struct Believed {
     /// The box that was [not heard](Unheard).
     pub without: BoxId,
     pub notch: u64,
-    /// These two are those of its [`Member`] at the time.
-    pub boot: u64,
+    /// That of the boot that was believed, unless a former boot has it too.
+    pub boot: Option<BootMark>,
+    /// That of its [`Member`] at the time.
     pub cleared: MapVersion,
 }
 
@@ -334,19 +360,29 @@ impl Map {
         aside.get_or_insert(Aside::Uncompared);
     }
 
+    /// A box is about to be let in under `boot`.
+    pub fn note_restart(&mut self, box_id: BoxId, boot: BootId) {
+        // It may only have been [forgotten](Member::forget_boot), and run as before.
+        if let Some(member) = self.member(box_id).filter(|it| it.boot.wrapping_sub(boot.0) >> 40 != 0) {
+            self.beliefs.former_boots.insert((box_id, BootMark::of(BootId(member.boot))));
+        }
+    }
+
     /// Remembers that a box which has come back with `notch` is believed `without` one that has been set aside.
     pub fn note_belief(&mut self, box_id: BoxId, notch: u64, without: BoxId) {
         let is_due = self.member(without).is_some_and(|it| it.aside != Some(Aside::Dropped));
         // A box that is set aside gets no further notes, so the first belief stands for all.
-        let is_first = self.believed.iter().all(|it| (it.box_id, it.without) != (box_id, without));
+        let is_first = self.beliefs.made.iter().all(|it| (it.box_id, it.without) != (box_id, without));
         if let Some(&Member { boot, cleared, .. }) = self.member(box_id).filter(|_| is_due && is_first) {
-            self.believed.push(Believed { box_id, without, notch, boot, cleared });
+            let is_its_own = |mark: &BootMark| !self.beliefs.former_boots.contains(&(box_id, *mark));
+            let boot = Some(BootMark::of(BootId(boot))).filter(is_its_own);
+            self.beliefs.made.push(Believed { box_id, without, notch, boot, cleared });
         }
     }
 
     /// Nothing on the box is to be compared any more.
     pub fn forget_unheard(&mut self, box_id: BoxId) {
-        self.believed.retain(|it| it.without != box_id);
+        self.beliefs.made.retain(|it| it.without != box_id);
         self.partitions.iter_mut().for_each(|it| it.unheard.retain(|unheard| unheard.site.box_id != box_id));
     }
 

@@ -14,7 +14,7 @@ use protocol::BoxId;
 use crate::bits::{bits, checksum_words};
 use crate::geometry::PoolId;
 use crate::label::StampTable;
-use crate::map::{Believed, MapVersion};
+use crate::map::{Believed, BootMark, MapVersion};
 
 /// How often a box has been notched.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,13 +54,13 @@ pub struct Notched {
 pub struct NotchNote {
     pub of: Notched,
     pub notch: Notch,
-    /// A few bits of the boot in which it had.
-    boot: u64,
+    /// The boot in which it had.
+    boot: BootMark,
 }
 
 impl NotchNote {
     pub fn new(of: Notched, notch: Notch, boot: BootId) -> NotchNote {
-        NotchNote { of, notch, boot: boot.0 >> 58 }
+        NotchNote { of, notch, boot: BootMark::of(boot) }
     }
 
     pub fn may_be_from(self, boot: BootId) -> bool {
@@ -81,13 +81,13 @@ impl NotchNote {
 
     pub fn to_word(self) -> u64 {
         let Notched { pool, box_id, cleared } = self.of;
-        let fields = self.notch.0 << 6 | self.boot;
+        let fields = self.notch.0 << 6 | self.boot.0;
         fields << 16 | bits(checksum_words(pool.0, [fields, box_id.0.into(), cleared.0]), 0, 16)
     }
 
     /// `None` if there is none, or it is damaged, void or of another box.
     pub fn from_word(word: u64, of: Notched) -> Option<NotchNote> {
-        let note = NotchNote { of, notch: Notch(word >> 22), boot: bits(word, 16, 6) };
+        let note = NotchNote { of, notch: Notch(word >> 22), boot: BootMark(bits(word, 16, 6)) };
         (word != 0 && note.to_word() == word).then_some(note)
     }
 }
@@ -96,6 +96,6 @@ impl Believed {
     /// Whether the disk was old, given the `word` in which another box has its note of this one.
     pub fn is_refuted_by(self, word: u64, pool: PoolId) -> bool {
         let note = NotchNote::from_word(word, Notched { pool, box_id: self.box_id, cleared: self.cleared });
-        note.is_some_and(|note| note.notch > Notch(self.notch) && !note.may_be_from(BootId(self.boot)))
+        note.is_some_and(|note| note.notch > Notch(self.notch) && Some(note.boot) != self.boot)
     }
 }

@@ -184,7 +184,7 @@ async fn refutes(map: &Map, link: &Link, unheard: Unheard) -> Result<bool, Broke
         let word = link.read(NotchNote::address(believed.box_id), 8, Flush::Yes).word().await?;
         Ok::<_, Broken>(believed.is_refuted_by(word, map.pool()))
     };
-    let beliefs = map.believed.iter().filter(|it| it.without == unheard.site.box_id);
+    let beliefs = map.beliefs.made.iter().filter(|it| it.without == unheard.site.box_id);
     Ok(try_join_all(beliefs.map(refutes)).await?.contains(&true))
 }
 

@@ -192,7 +192,7 @@ pub fn label() -> Label {
         mending: layout::Mending { bytes_per_s: Some(9), ..Default::default() },
         voters: protocol::Voters::first([0, 2, 3].map(BoxId).into_iter().collect()),
         partitions,
-        believed: Vec::new(),
+        beliefs: Default::default(),
     };
     Label { box_id: BoxId(2), boot: 2, promised: Term(9), map }
 }

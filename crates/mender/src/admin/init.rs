@@ -72,7 +72,7 @@ pub async fn init_with(host: Rc<dyn Host>, boxes: &[BoxEntry], geometry: Geometr
         voters,
         mending: Default::default(),
         partitions: Vec::new(),
-        believed: Vec::new(),
+        beliefs: Default::default(),
     };
     let racks = placement::racks(&map);
     map.voters = map.voters.spread_over(&racks);

@@ -73,19 +73,21 @@ impl Scene {
         self.old.boot(&pool.world);
     }
 
-    /// The old disk has just started. It starts again until its boot id `is_alike` the one before in the bits that a note has, or is not.
-    fn draw_a_boot(&self, pool: &Pool, is_alike: bool) {
-        let before = self.old.stops.borrow().last().expect("it has been down").0;
-        let of = layout::Notched {
-            pool: Default::default(),
-            box_id: layout::BoxId(0),
-            cleared: Default::default(),
-        };
-        let note = layout::NotchNote::new(of, Default::default(), before);
-        while note.may_be_from(self.old.greeting().boot) != is_alike {
-            self.old.lose_power(&pool.world);
-            self.old.boot(&pool.world);
+    /// Starts the old disk again until its boot has the same mark as `former`.
+    fn draw_a_boot_like(&self, pool: &Pool, former: fabric::BootId) {
+        loop {
+            restart(pool, [&self.old]);
+            if layout::BootMark::of(self.old.greeting().boot) == layout::BootMark::of(former) {
+                return;
+            }
         }
+    }
+
+    /// Replaces the third box's note of the old disk's notch.
+    fn spoil_the_note(&self, pool: &Pool, word: impl Fn(&Map, layout::BoxId) -> u64) {
+        let map = pool.map().expect("a box is open");
+        let box_id = map.find(&self.old.address).expect("it is a member");
+        self.third.damage(layout::NotchNote::address(box_id), word(&map, box_id));
     }
 
     /// As a machine that is restored with its memory: it keeps its boot id, and loses its connections.
@@ -970,8 +972,8 @@ fn the_third_box_is_kept_when_it_shows_that_a_belief_was_wrong() {
 async fn believe_wrongly(pool: &Rc<Pool>, scene: &Scene, is_rewritten: bool) -> Result<(), String> {
     kill_all(pool, Role::Server);
     scene.restart_on_the_image(pool);
-    scene.draw_a_boot(pool, true);
     pool.world.sleep(ms(4000)).await;
+    scene.spoil_the_note(pool, |_, _| 0);
     let server = new_server(pool).await?.server;
     let name = pool.workload.name(0);
     let outcome =
@@ -1129,26 +1131,33 @@ fn the_third_box_is_kept_though_its_head_is_damaged() {
     }
 }
 
-fn is_kept_with_a_wiped_slot(is_boot_alike: bool) {
+/// The old disk has started, and is believed. The third box comes back with its slot wiped.
+async fn is_kept_with_a_wiped_slot(pool: &Rc<Pool>, scene: &Scene) -> Result<(), String> {
+    pool.world.sleep(ms(4000)).await;
+    let server = new_server(pool).await?.server;
+    server.put(pool.workload.name(0), "since").await.map_err(|error| error.to_string())?;
+    // It then no longer shows with which notch it had come back.
+    restart(pool, [&scene.old]);
+    pool.world.sleep(ms(4000)).await;
+    wipe_slot(pool, &scene.third, Bucket::default());
+    is_kept(pool, &scene.third).await
+}
+
+/// `meanwhile` runs once the old disk has started, and is given the boot of the lost write.
+fn lose_a_write_and_its_slot(meanwhile: impl AsyncFn(&Rc<Pool>, &Scene, fabric::BootId) + Clone + 'static) {
     play_on(believing, async move |pool, caller| {
         let scene = miss_a_write(pool, &caller, 0).await?;
+        let former = scene.old.greeting().boot;
         kill_all(pool, Role::Server);
         scene.restart_on_the_image(pool);
-        scene.draw_a_boot(pool, is_boot_alike);
-        pool.world.sleep(ms(4000)).await;
-        let server = new_server(pool).await?.server;
-        server.put(pool.workload.name(0), "since").await.map_err(|error| error.to_string())?;
-        // It then no longer shows with which notch it had come back.
-        restart(pool, [&scene.old]);
-        pool.world.sleep(ms(4000)).await;
-        wipe_slot(pool, &scene.third, Bucket::default());
-        is_kept(pool, &scene.third).await
+        meanwhile(pool, &scene, former).await;
+        is_kept_with_a_wiped_slot(pool, &scene).await
     });
 }
 
 #[test]
 fn the_third_box_is_kept_though_its_slot_is_wiped() {
-    is_kept_with_a_wiped_slot(false);
+    lose_a_write_and_its_slot(async |_, _, _| ());
 }
 
 #[test]
@@ -1172,9 +1181,73 @@ fn the_two_holders_of_a_write_have_notes_of_each_other_when_it_is_acknowledged()
 
 /// One restart in 64 gives such a boot id.
 #[test]
-#[should_panic(expected = "status says nothing")]
 fn the_third_box_is_kept_though_its_slot_is_wiped_and_its_note_seems_to_be_of_the_new_boot() {
-    is_kept_with_a_wiped_slot(true);
+    lose_a_write_and_its_slot(async |pool, scene, former| scene.draw_a_boot_like(pool, former));
+}
+
+/// Another boot is let in between the two that are alike.
+#[test]
+fn the_third_box_is_kept_though_its_slot_is_wiped_and_its_note_seems_to_be_of_the_next_boot_but_one() {
+    lose_a_write_and_its_slot(async |pool, scene, former| {
+        while pool.map_on(&scene.old).is_none() {
+            pool.world.sleep(ms(1)).await;
+        }
+        pool.world.sleep(ms(450)).await;
+        assert!(pool.map().is_some_and(|map| map.beliefs.made.is_empty()), "it is believed too soon");
+        scene.draw_a_boot_like(pool, former);
+    });
+}
+
+#[test]
+#[should_panic(expected = "status says nothing")]
+fn the_third_box_is_kept_though_its_slot_and_its_note_are_wiped() {
+    lose_a_write_and_its_slot(async |pool, scene, _| scene.spoil_the_note(pool, |_, _| 0));
+}
+
+/// The script leaves the note as a server would in a pool that had such a box.
+#[test]
+#[should_panic(expected = "status says nothing")]
+fn the_third_box_is_kept_though_its_slot_is_wiped_and_its_note_has_made_way_for_another() {
+    lose_a_write_and_its_slot(async |pool, scene, former| {
+        scene.spoil_the_note(pool, |map, box_id| {
+            let other = layout::BoxId(box_id.0 + 32);
+            assert_eq!(layout::NotchNote::address(other), layout::NotchNote::address(box_id));
+            let of = layout::Notched { pool: map.pool(), box_id: other, cleared: Default::default() };
+            layout::NotchNote::new(of, layout::Notch(1), former).to_word()
+        })
+    });
+}
+
+/// The writer falls asleep between its two copies. The reader hears all three replicas, and dies with its answer.
+#[test]
+#[should_panic(expected = "status says nothing")]
+fn the_third_box_is_kept_though_its_slot_is_wiped_and_the_write_was_only_read() {
+    play_on(without_patrols, async |pool, caller| {
+        let reader = new_server(pool).await?;
+        let [third, old, lagging] = Replica::POSITIONS.map(|it| box_of(pool, Bucket::default(), it));
+        done(put(pool, &caller, 0).await)?;
+        done(get(pool, &reader, 0).await)?;
+        pool.world.sleep(ms(2000)).await;
+        // A stamp during the get would expose the image.
+        pool.with_role(Role::Mender)[0].process.pause_until(pool.world.now() + ms(100));
+        pool.world.sleep(ms(10)).await;
+        let scene = Scene { image: image_of(&old), old: old.clone(), lagging, third };
+        let until = pool.world.now() + ms(60_000);
+        pool.network.cut(Some(caller.process.clone()), Some(scene.lagging.process()), until);
+        let copied = upon(pool, move |_, access, place| {
+            let strikes = swaps_head(access, place) && Rc::ptr_eq(access.target, &old);
+            strikes.then(|| access.sender.pause_until(until)).is_some()
+        });
+        let (server, name) = (caller.server.clone(), pool.workload.name(0));
+        pool.world.spawn(&caller.process, Box::pin(async move { _ = server.put(name, "only read").await }));
+        copied.await?;
+        pool.world.sleep(ms(5)).await;
+        let found = reader.server.get(pool.workload.name(0)).await.map_err(|it| it.to_string())?;
+        require(found.is_some_and(|item| item.value == "only read"), "the write was not read")?;
+        kill_all(pool, Role::Server);
+        scene.restart_on_the_image(pool);
+        is_kept_with_a_wiped_slot(pool, &scene).await
+    });
 }
 
 /// The restarted box has its right disk. The third has a note of its new boot, as from a server that learns late of the belief.
@@ -1192,7 +1265,7 @@ fn the_third_box_is_not_kept_for_a_wiped_slot_alone() {
             pool.world.sleep(ms(20)).await;
         }
         let believed =
-            pool.map().and_then(|map| map.believed.first().copied()).ok_or("no box is believed")?;
+            pool.map().and_then(|map| map.beliefs.made.first().copied()).ok_or("no box is believed")?;
         let place = layout::NotchNote::address(believed.box_id);
         scene.third.store(place, &scene.lagging.word(place).to_le_bytes());
         wipe_slot(pool, &scene.third, Bucket::default());
@@ -1320,7 +1393,6 @@ fn the_third_box_is_kept_when_one_other_has_gone_before_the_two_were_levelled() 
         let scene = miss_a_write(pool, &caller, 0).await?;
         kill_all(pool, Role::Server);
         scene.restart_on_the_image(pool);
-        scene.draw_a_boot(pool, false);
         let is_believed = |map: Map| map.members().any(|(_, member)| member.aside.is_some());
         while !pool.map().is_some_and(is_believed) {
             pool.world.sleep(Duration::from_micros(100)).await;
