@@ -185,9 +185,9 @@ pub async fn answer(pool: &Pool, vigil: &Vigil, besieged: Option<&str>) -> Strin
         for (box_id, member) in map.members().filter(|(_, member)| is_let_in(pool, member)) {
             let Some(doubt) = member.doubt else { continue };
             let model = model_of(pool, member);
-            let waits = map.mending.stamps == Stamps::Believed
-                && Some(&*member.address) != besieged
-                && lacks_a_third(pool, &map, box_id, besieged);
+            // Under `--require-third` no word of an operator's stands in for a box that is only out.
+            let out = besieged.filter(|_| map.mending.stamps == Stamps::Believed);
+            let waits = Some(&*member.address) != besieged && lacks_a_third(pool, &map, box_id, out);
             let has_cause = match doubt {
                 // A mender that has missed a box's end costs nothing while the third box is there.
                 Doubt::Unwatched => !waits || vigil.has_missed(pool, model),

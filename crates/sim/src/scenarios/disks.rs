@@ -328,6 +328,7 @@ fn the_catalog_exposes_an_old_disk_beside_a_box_that_was_long_away() {
         world.sleep(ms(15_000)).await;
         get(pool, &caller, 0).await;
         witness.boot(world);
+        trust_if_unwatched(pool, &[&witness, &away]).await?;
         recovers(pool).await
     });
 }

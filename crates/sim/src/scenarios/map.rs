@@ -85,6 +85,7 @@ fn rolled_back_a_term(witness: Witness) {
         }
         pool.start(Role::Mender);
         read_across_return(pool, &caller, away).await;
+        trust_if_unwatched(pool, &[away]).await?;
         recovers(pool).await
     });
 }

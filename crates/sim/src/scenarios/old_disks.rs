@@ -818,16 +818,32 @@ fn an_operator_ends_the_wait_for_a_disk_that_is_known_to_be_old() {
     });
 }
 
-/// Only the catalog and the mender know of later stamps.
-#[test]
-fn a_mender_exposes_a_box_that_wakes_on_an_old_image() {
-    play_on(believing, async |pool, caller| {
+/// Only the catalog and the mender know of later stamps. The mender loses all three boxes, and so does not see the third go.
+fn wake_as_the_third_box_goes(has_operator: bool) {
+    play_on(believing, async move |pool, caller| {
         let scene = miss_a_write(pool, &caller, 1000).await?;
         kill_all(pool, Role::Server);
         scene.third.lose_power(&pool.world);
         scene.wake_on_the_image(pool);
-        read_and_recover(pool, &scene).await
+        pool.world.sleep(ms(4000)).await;
+        get(pool, &new_server(pool).await?, 0).await;
+        scene.third.boot(&pool.world);
+        if has_operator {
+            trust_if_unwatched(pool, &[&scene.third]).await?;
+        }
+        recovers(pool).await
     });
+}
+
+#[test]
+fn a_mender_exposes_a_box_that_wakes_on_an_old_image() {
+    wake_as_the_third_box_goes(true);
+}
+
+#[test]
+#[should_panic(expected = "the pool does not heal")]
+fn a_pool_heals_after_an_old_disk_beside_a_box_that_went_unseen() {
+    wake_as_the_third_box_goes(false);
 }
 
 /// There is no mender, and the server that reads is new. But the third box is up when it starts.
@@ -1188,13 +1204,22 @@ fn the_third_box_is_kept_though_its_slot_is_wiped_and_its_note_seems_to_be_of_th
 /// Another boot is let in between the two that are alike.
 #[test]
 fn the_third_box_is_kept_though_its_slot_is_wiped_and_its_note_seems_to_be_of_the_next_boot_but_one() {
-    lose_a_write_and_its_slot(async |pool, scene, former| {
+    let adjust = |recipe: &mut Recipe| {
+        believing(recipe);
+        recipe.mender.wait_for_third = Some(ms(3000));
+    };
+    play_on(adjust, async |pool, caller| {
+        let scene = miss_a_write(pool, &caller, 0).await?;
+        let former = scene.old.greeting().boot;
+        kill_all(pool, Role::Server);
+        scene.restart_on_the_image(pool);
         while pool.map_on(&scene.old).is_none() {
             pool.world.sleep(ms(1)).await;
         }
         pool.world.sleep(ms(450)).await;
-        assert!(pool.map().is_some_and(|map| map.beliefs.made.is_empty()), "it is believed too soon");
+        require(pool.map().is_some_and(|map| map.beliefs.made.is_empty()), "it is believed too soon")?;
         scene.draw_a_boot_like(pool, former);
+        is_kept_with_a_wiped_slot(pool, &scene).await
     });
 }
 
@@ -1218,25 +1243,35 @@ fn the_third_box_is_kept_though_its_slot_is_wiped_and_its_note_has_made_way_for_
     });
 }
 
-/// The writer falls asleep between its two copies. The reader hears all three replicas, and dies with its answer.
+/// The writer falls asleep between its two copies. The reader hears all three replicas, and dies with its answer, too soon
+/// after its last notes to leave more.
 #[test]
 #[should_panic(expected = "status says nothing")]
 fn the_third_box_is_kept_though_its_slot_is_wiped_and_the_write_was_only_read() {
-    play_on(without_patrols, async |pool, caller| {
+    let adjust = |recipe: &mut Recipe| {
+        without_patrols(recipe);
+        recipe.client.timing.reconnect_every = ms(100);
+    };
+    play_on(adjust, async |pool, caller| {
         let reader = new_server(pool).await?;
         let [third, old, lagging] = Replica::POSITIONS.map(|it| box_of(pool, Bucket::default(), it));
-        done(put(pool, &caller, 0).await)?;
-        done(get(pool, &reader, 0).await)?;
-        pool.world.sleep(ms(2000)).await;
-        // A stamp during the get would expose the image.
-        pool.with_role(Role::Mender)[0].process.pause_until(pool.world.now() + ms(100));
-        pool.world.sleep(ms(10)).await;
-        let scene = Scene { image: image_of(&old), old: old.clone(), lagging, third };
         let until = pool.world.now() + ms(60_000);
-        pool.network.cut(Some(caller.process.clone()), Some(scene.lagging.process()), until);
+        pool.network.cut(Some(caller.process.clone()), Some(lagging.process()), until);
+        pool.world.sleep(ms(2000)).await;
+        done(put(pool, &caller, 0).await)?;
+        // A stamp after the image would expose it.
+        pool.with_role(Role::Mender)[0].process.pause_until(pool.world.now() + ms(150));
+        done(get(pool, &reader, 0).await)?;
+        pool.world.sleep(ms(20)).await;
+        let image = Rc::new(Cell::new(Vec::new()));
+        let (follower, taken) = (old.clone(), image.clone());
         let copied = upon(pool, move |_, access, place| {
-            let strikes = swaps_head(access, place) && Rc::ptr_eq(access.target, &old);
-            strikes.then(|| access.sender.pause_until(until)).is_some()
+            let strikes = swaps_head(access, place) && Rc::ptr_eq(access.target, &follower);
+            if strikes {
+                taken.set(image_of(&follower));
+                access.sender.pause_until(until);
+            }
+            strikes
         });
         let (server, name) = (caller.server.clone(), pool.workload.name(0));
         pool.world.spawn(&caller.process, Box::pin(async move { _ = server.put(name, "only read").await }));
@@ -1245,6 +1280,7 @@ fn the_third_box_is_kept_though_its_slot_is_wiped_and_the_write_was_only_read() 
         let found = reader.server.get(pool.workload.name(0)).await.map_err(|it| it.to_string())?;
         require(found.is_some_and(|item| item.value == "only read"), "the write was not read")?;
         kill_all(pool, Role::Server);
+        let scene = Scene { old, lagging, third, image: image.take() };
         scene.restart_on_the_image(pool);
         is_kept_with_a_wiped_slot(pool, &scene).await
     });
