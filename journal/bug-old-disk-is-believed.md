@@ -33,7 +33,7 @@ A disk is not believed while the map has a doubt about it. The doubt outlasts re
 A doubted disk does not count beside a damaged bucket either. It is quarantined there, as under `--require-third`.
 A leader that loses its majority tells the catalog which boxes it saw go. Otherwise its standby would refuse the plainest case, in which two boxes are killed and one is started again.
 
-An unwatched disk is still believed if the third replica has been given up, or is back and known to be old: no wait could add anything.
+An unwatched disk is still believed if the third replica has been given up: no wait could add anything. Beside one that is known to be old it [is not](#an-unwatched-disk-beside-an-old-one).
 
 A belief sets the third box aside in the map, so that no step reaches it. Until it has been compared, a bucket keeps in its view history the last state from before the belief. If the third box holds a higher one as a follower,
 or as a primary with a commit note, that was committed and is lost. The box is then kept until `drop-copy`. Test: `the_third_box_is_kept_when_it_shows_that_a_belief_was_wrong`.
@@ -123,7 +123,7 @@ To remember only what had been notched made a get of a key that its own server h
 A higher note on the third box, from an earlier boot, **refutes** the belief. The box is then kept for all that may be lost: a slot that cannot be read, a state that the one box in reach lacks, a primary's state without a commit note.
 No right disk is refuted, so nothing is kept that was not before unless a disk or its notch really went back.
 Tests: `the_third_box_is_kept_though_its_slot_is_wiped`, `…_when_one_other_has_gone_before…`, `the_third_box_is_not_kept_for_a_wiped_slot_alone`, `the_two_holders_of_a_write_have_notes…`.
-The older tests of the third box now draw a boot id that makes the notes useless, so that they still test the ranks.
+The older tests of the third box now wipe its note, so that they still test the ranks.
 
 Of two levelled replicas, one was not enough to judge by if the other was in reach and damaged. Now it is. Test: `…_when_one_other_is_damaged_and_the_bucket_is_unwritten`.
 
@@ -133,9 +133,19 @@ The map ends with a list of beliefs, which takes no bytes while it is empty. An 
 **What failed.** At first nothing waited for the notes. A node leaves them only ten times a second, and both tests failed on the seeds in which the writer died in between.
 Then every read waited for them. With no fault, the slowest 1% of a crowd's puts took 21.1 round trips, where a test allows 21. Now a read that has heard all three replicas leaves the notes to its node.
 
-**What is left.** A note names its boot by six bits. After one restart in 64 the old boot has the same as the new, whose notes a server may yet leave while the belief is made. Such a note counts for nothing, or a right disk would be refuted.
-`…_its_note_seems_to_be_of_the_new_boot` is expected to fail. Boots that the map numbers would close this, but every note and accusation would change its meaning. That was not built.
-There is no note if the write was only read, beside a replica that lagged, and the reader died within a tenth of a second. A note may also be wiped along with the slot, or be overwritten by that of a box whose id is 32 apart. Nothing then shows that the disk was old. `recover-map` forgets the list.
+**Boots that look alike.** A note names its boot by six bits, its *mark*. A note of the believed boot must count for nothing: a server may yet leave one while the belief is made, and a right disk would be refuted.
+After one restart in 64 the old boot had the same mark, and its note was not understood. Now the map lists the marks of the boots that a box has ended since it last caught up. If the believed boot has one of them, every higher note refutes.
+Tests: `…_its_note_seems_to_be_of_the_new_boot`, `…_of_the_next_boot_but_one`. That costs two bytes of the map for each restart, until the box has caught up.
+And after such a restart a sound third box may be kept, if it took a note of the new boot before it was set aside, and also has a damaged slot, an unfinished write as a primary, or a write that the one other box in reach lacks. Its keys then need the other two until `drop-copy`.
+
+**What is left.** The note may be missing. Each way has a test that is expected to fail, and takes a further fault: a wiped slot, or the loss of a second box before the two were levelled.
+- It is wiped (`…_its_slot_and_its_note_are_wiped`). Every disk and the map are then as in a run with a right disk. A rule that reports the loss would keep a sound box for every wiped slot after a belief, and for every write that the box in reach had only missed.
+  The second was built, and kept two right disks from serving (see "What failed"). The first was not: it would tell an operator of lost writes on no evidence.
+- A box whose id is 32 apart has taken its place (`…_its_note_has_made_way_for_another`). A place for each box would cure that, but needs bytes that the region does not have there. It was not built.
+- The write was only read, by a server that heard all three replicas and died within a tenth of a second (`…_the_write_was_only_read`). To wait for the notes cures that, and was built twice. Both times it broke `puts_do_not_sleep_until_a_turn…`, with no fault.
+  The second time the median put took 9.4 round trips instead of 7.7. So this is dear, and not impossible.
+
+`recover-map` forgets the beliefs.
 
 ## What is left
 
@@ -183,12 +193,13 @@ Tests: `a_pool_heals_after_a_lost_disk_though_all_boxes_seemed_to_go_at_once`, `
 **Cause.** Without a majority there are no stamps, so the last box went unseen, in what `Watch::review` takes for a power loss. A box that went before a power loss is doubted, since the others may have taken writes together.
 But that takes two boxes that went unseen, and here was only one.
 
-**Fix.** The mender and its catalog remember which ends were seen, and which only presumed. If a partition's third box is back empty and at most one of the three went unseen, a box that was seen to go is believed.
-To forget this costs only the wait. Tests: `a_pool_heals_after_a_lost_disk_on_the_last…`, `…_on_any_of_three_boxes_that_go_in_turn`, `two_boxes_that_went_unseen_are_not_believed…`.
+**What failed.** This was built, and taken out again. The mender and its catalog remembered which ends were seen, and which only presumed. If a partition's third box was back empty and at most one of the three had gone unseen,
+a box that was seen to go was believed. The pool then healed, whichever of the three came back empty. But `an_image_from_behind_a_cut…` read an old value, where it had been refused before.
 
-**What it cost.** The corner is a little wider. A mender that loses its majority to a cut thinks that it has seen that box go, and the proof above applies: to it, the two runs are the same. If the two boxes then take a write,
-one goes back to an image and the other comes back empty, the image is now believed. That takes two bad disks of one key at once. `an_image_from_behind_a_cut…` is expected to fail.
-While the third box is merely out, the doubt stands as before. The catalog's memo has a third part, which an earlier build ignores.
+**No variant is left.** In that test one box goes, and the mender is then cut off from a second, which costs it its majority. The second and the third take a write, and their server dies. The second goes back to an image from after its last stamp, and the third comes back empty.
+Now let the second lose power at the moment of the cut instead: three boxes go in turn. A box that loses power says no goodbye, so the mender sees the same in both runs, and the boxes come back with the same disks.
+Only the third box could have told of the write, and it is empty. Whatever heals the one run answers with an old value in the other, and the image may be of any age.
+So the keys wait for `trust-disk`, and `a_pool_heals_after_a_lost_disk_on_the_last…` is expected to fail.
 
 ## An unwatched disk beside an empty one
 
@@ -201,6 +212,19 @@ The rule is kept as the planted bug `empty-third-box-ends-any-doubt`.
 No witness is left, so every node that takes part sees what it sees in the test. Whatever heals the one run answers with an old value in the other, and the image may be of any age. To wait until the box is empty for good changes nothing:
 the write is then lost in any case, but a refusal says so and an old value does not. Nor can anybody but an operator know that a disk will not turn up.
 So this is the choice of the corner again, and for a stamp that nobody watched it is made for the right answer.
+
+## An unwatched disk beside an old one
+
+**How it showed.** No mender runs, and a write is acknowledged on two boxes. One restarts on an image from just before it. The other restarts on a much older one, which its stamp exposes. A get then answered with the old value,
+though the second box's right disk was yet to come back.
+
+**Cause.** An unwatched disk was believed beside a box that was known to be old, since that one seemed to be the one that had forgotten. Both may have.
+
+**Fix.** The doubt stands, as it does beside an empty box. Test: `an_unwatched_disk_is_not_believed_beside_a_box_that_is_known_to_be_old`.
+
+**What it cost.** With one old disk, and a right one that went down unseen, the keys now wait for `trust-disk`. The proof above applies, with an old disk for the empty one.
+Five scripts ended so, and healed by themselves. They make the same reads as before, and then `status` must name the right disk, and an operator trusts it (`trust_if_unwatched`).
+The search's operator now answers such a doubt under `--require-third` too. `a_pool_heals_after_an_old_disk_beside_a_box_that_went_unseen` is expected to fail.
 
 ## A power loss that had not happened
 
