@@ -1204,22 +1204,12 @@ fn the_third_box_is_kept_though_its_slot_is_wiped_and_its_note_seems_to_be_of_th
 /// Another boot is let in between the two that are alike.
 #[test]
 fn the_third_box_is_kept_though_its_slot_is_wiped_and_its_note_seems_to_be_of_the_next_boot_but_one() {
-    let adjust = |recipe: &mut Recipe| {
-        believing(recipe);
-        recipe.mender.wait_for_third = Some(ms(3000));
-    };
-    play_on(adjust, async |pool, caller| {
-        let scene = miss_a_write(pool, &caller, 0).await?;
-        let former = scene.old.greeting().boot;
-        kill_all(pool, Role::Server);
-        scene.restart_on_the_image(pool);
+    lose_a_write_and_its_slot(async |pool, scene, former| {
         while pool.map_on(&scene.old).is_none() {
-            pool.world.sleep(ms(1)).await;
+            pool.world.sleep(Duration::from_micros(100)).await;
         }
-        pool.world.sleep(ms(450)).await;
-        require(pool.map().is_some_and(|map| map.beliefs.made.is_empty()), "it is believed too soon")?;
+        assert!(pool.map().is_some_and(|map| map.beliefs.made.is_empty()), "it is believed too soon");
         scene.draw_a_boot_like(pool, former);
-        is_kept_with_a_wiped_slot(pool, &scene).await
     });
 }
 
