@@ -7,13 +7,19 @@ Or the time goes in waiting behind rivals that wait for room. Its own write then
 A plain put can end as `Reclaiming` too: a small hole ends its drought, and the next one is too young to show that meta is silent.
 
 **Fix.** Both rules only choose among errors that say "not applied".
-- A transaction that may write, and that has been held up by a rival or by a lack of room, is told `Full` if some call of its server has found a box full meanwhile. One that only waits for boxes that are out is still told `Unavailable`.
+- A transaction that puts some value, and that has been held up by a rival or by a lack of room, is told `Full` if some call of its server has found a box full meanwhile. One that only waits for boxes that are out is still told `Unavailable`.
 - A lease remembers since when meta's beat has stood still, also from before the present drought.
 
 **Tests.** `a_transaction_that_waits_for_space_until_its_deadline_is_told_that_there_is_none`, and `transactions_that_race_while_the_space_runs_out_are_done_or_told_so`.
 
 **What failed.** We first counted only the transaction's own refusals. The second test then still failed on 22 seeds of 120. With the refusals of all the server's calls, it failed on 7 of 520. It now fails on none of those.
 
-**Cost.** In a pool that is full just then, a transaction that loses its time to rivals is told `OOM`, even if it only deletes.
+**A bug of the first fix.** It took any transaction that *may* write, so one that only deletes was told `OOM` when rivals or stalled boxes had used up its time. Whoever hears that would not try again, though nothing else makes room.
+Now the last run of its change must have put a value. Test: `a_transaction_that_only_deletes_is_not_told_that_the_pool_is_full`.
+We also tried to demand that the values grow. The test of the race then failed on 7 seeds of 80, for it shrinks values too.
 
-**What this does not cover.** If no call of a server has met the lack of room, it knows nothing of it. A call that spends all its time behind others is then refused as on any hot key, and so is a plain write.
+**Cost.** A transaction that puts a value and loses its time to rivals is told `OOM` if any box was full for its server meanwhile. It may only have shrunk that value, or the other two boxes may have had room.
+
+**What this does not cover.** If no call of a server has met the lack of room, it knows nothing of it. A call that spends all its time behind others is then refused as on any hot key, and so is a plain write:
+`a_put_that_has_waited_for_a_rival_is_told_that_the_pool_is_full`. In a race like the test's, that was 1 refusal of a put in 1,200. The rule for transactions does not carry over, for a write that an intent blocks
+has not run, and may be a delete.

@@ -123,6 +123,8 @@ struct Coordinator {
     is_slow: bool,
     /// It has given up reading in the gaps between other transactions, and would not find one for its anchor either.
     is_starved: Cell<bool>,
+    /// The last run of its change has put a value. Nothing else needs the room that a full pool lacks.
+    puts: Cell<bool>,
 }
 
 /// Sorts distinct keys into tags, and checks the limits.
@@ -202,6 +204,7 @@ impl Coordinator {
             progress: Progress::default(),
             is_slow: false,
             is_starved: Cell::new(false),
+            puts: Cell::new(false),
         }
     }
 
@@ -215,7 +218,7 @@ impl Coordinator {
         let is_late =
             matches!(error, Error::Unavailable | Error::Reclaiming) && self.progress.was_held_up.get();
         let is_full = self.shared.was_full_at.get().is_some_and(|at| at >= self.began);
-        if is_late && is_full && self.meter.reading.may_write { Error::Full } else { error }
+        if is_late && is_full && self.puts.get() { Error::Full } else { error }
     }
 
     async fn run<T>(&self, change: &mut impl FnMut(&mut Update) -> T) -> Result<T, Error> {
@@ -427,7 +430,11 @@ impl Coordinator {
             |change: &KeyChange| if let KeyChange::Put { value, .. } = change { value.len() } else { 0 };
         let written_bytes =
             |changes: &Changes| changes.iter().flat_map(|tag| tag.iter()).map(bytes).sum::<usize>();
-        match Update::run_across(excerpts.iter(), &self.directory, now, change) {
+        let outcome = Update::run_across(excerpts.iter(), &self.directory, now, change);
+        let is_put = |change: &KeyChange| matches!(change, KeyChange::Put { .. });
+        let puts = |changes: &Changes| changes.iter().any(|tag| tag.iter().any(is_put));
+        self.puts.set(matches!(&outcome, Ok((_, Some(changes))) if puts(changes)));
+        match outcome {
             Ok((_, Some(changes))) if written_bytes(&changes) > UPDATE_BYTES_MAX => {
                 Run::failed(TOO_MANY_BYTES)
             }

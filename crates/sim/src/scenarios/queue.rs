@@ -3,10 +3,12 @@
 use std::task::Waker;
 use std::time::Duration;
 
+use client::internal::Reading;
 use client::{Error, Increment, Server, Update};
 use fabric::{ConnectError, Host, Link, LocalFuture, Time};
 use futures::future::{Either, join_all};
 
+use super::transactions::another_server;
 use super::*;
 
 /// Runs `script` with `{7}cart` and `{7}hold` present, once only the reserves are left and there is no meta.
@@ -64,6 +66,55 @@ fn a_transaction_that_waits_for_space_until_its_deadline_is_told_that_there_is_n
         let put_all = move |update: &mut Update| keys.into_iter().for_each(|key| update.put(key, "2"));
         let outcome = caller.server.update(keys, put_all).await;
         require(outcome == Err(Error::Full), &format!("the transaction ends as {outcome:?}"))
+    });
+}
+
+/// Keeps others off `{7}cart` for most of a timeout, and needs no room for that.
+async fn hold_cart(pool: &Pool, server: &Server) {
+    let reading = Reading { values: true, may_write: true, may_keep: Box::new(|_| true) };
+    let think = async |()| pool.world.sleep(ms(1700)).await;
+    _ = server
+        .update_slowly(vec!["{7}cart".into()], reading, Duration::ZERO, |_| (), think, |_, ()| ())
+        .await;
+}
+
+/// It waits for a rival while puts find no room. But it needs none itself, and it is the boxes that stop it.
+#[test]
+fn a_transaction_that_only_deletes_is_not_told_that_the_pool_is_full() {
+    play_in_drought(async |pool, caller| {
+        assert_eq!(caller.server.put("new", "1").await, Err(Error::Full));
+        let puts = join_all((0..5).map(async |index| {
+            pool.world.sleep(ms(100 * index)).await;
+            caller.server.put(format!("new{index}"), "1").await
+        }));
+        let keys = ["{7}cart", "other"];
+        let delete_all = move |update: &mut Update| keys.into_iter().for_each(|key| _ = update.delete(key));
+        let delete = async {
+            pool.world.sleep(ms(150)).await;
+            caller.server.update(keys, delete_all).await
+        };
+        let stall = async {
+            pool.world.sleep(ms(900)).await;
+            pool.network.boxes.iter().for_each(|it| it.process().pause_until(pool.world.now() + ms(3000)));
+        };
+        let outcome = futures::join!(delete, puts, hold_cart(pool, &caller.server), stall).0;
+        require(outcome == Err(Error::Unavailable), &format!("the delete ends as {outcome:?}"))
+    });
+}
+
+/// See "Known issues" in the README. It has too little time left to see that meta is silent.
+#[test]
+#[should_panic(expected = "the put that has waited ends as Err(Reclaiming)")]
+fn a_put_that_has_waited_for_a_rival_is_told_that_the_pool_is_full() {
+    play_in_drought(async |pool, caller| {
+        assert_eq!(another_server(pool).await?.1.server.put("{7}cart", "2").await, Err(Error::Full));
+        let (_, other) = another_server(pool).await?;
+        let put = async {
+            pool.world.sleep(ms(150)).await;
+            other.server.put("{7}cart", "2").await
+        };
+        let outcome = futures::join!(put, hold_cart(pool, &caller.server)).0;
+        require(outcome == Err(Error::Full), &format!("the put that has waited ends as {outcome:?}"))
     });
 }
 
