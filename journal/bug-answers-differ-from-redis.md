@@ -21,5 +21,14 @@ covers the usual errors. Any other stack sends the script to the slow lane.
 **A test that changed.** `random_commands_get_the_same_replies_as_from_valkey` demanded Valkey's order for `GETEX`. It sends the gateway the same commands as before, and still compares every byte.
 But Valkey now gets such a `GETEX` as a script, which puts its answers in Redis's order.
 
-**What still differs.** A `SETRANGE` beyond 512 MiB fails a whole transaction, as any beyond 1 MiB does, where Redis fails that command alone. Within a few arguments of 4,000, Redis may
-lack the room to pack a nested table.
+**A second reader** compared thousands of random nests of `pcall`, `xpcall`, metamethods, tail calls and levels of `error` with Redis 7.0, in both lanes. None differed, but for the levels below. Two other things did:
+
+- A `SETRANGE` beyond 512 MiB failed a whole transaction, where Redis fails that command alone. It had the same text as our own limit, which now ends in "of 1 MiB".
+  Test: `a_string_that_is_too_long_for_valkey_too_fails_only_its_own_command`.
+- `pcall()` with no argument complained of a nil value, and Redis of a boolean. Test: the end of `same_as_redis.txt`.
+
+The words of `redis.set_repl` are those of Redis 7.2, as its source shows. Only 7.0 has others.
+
+**What still differs.** Within a few arguments of 4,000, Redis may lack the room to pack a nested table.
+A level of `error` that reaches out of a handler of `xpcall` ends the script (`a_level_of_an_error_may_reach_out_of_a_handler`). Redis runs the handler on top of the frames that have failed.
+We run it after those are gone, for Lua would otherwise run it with the clock switched off. The slow lane could note their lines beforehand, but each framed library function has unwound its own part by then. We have not built that.

@@ -12,6 +12,10 @@ use crate::words::{lowercase, option_name};
 
 pub const OVERFLOW: Reply = Reply::fixed_error("ERR increment or decrement would overflow");
 pub const TOO_LONG: Reply =
+    Reply::fixed_error("ERR string exceeds maximum allowed size (proto-max-bulk-len) of 1 MiB");
+/// Redis refuses a longer string too. So that fails only its own command, and a script may catch it.
+const BYTES_MAX_IN_REDIS: usize = 512 << 20;
+const TOO_LONG_FOR_REDIS: Reply =
     Reply::fixed_error("ERR string exceeds maximum allowed size (proto-max-bulk-len)");
 
 #[derive(Clone, Copy, PartialEq)]
@@ -212,7 +216,10 @@ pub fn set_range(draft: &mut Draft, words: &[Bytes]) -> Answer {
 
 fn overwrite(draft: &mut Draft, key: &[u8], offset: usize, patch: &[u8]) -> Answer {
     draft.require_kind(key, ValueKind::STRING)?;
-    offset.checked_add(patch.len()).filter(|&end| end <= VALUE_BYTES_MAX).ok_or(TOO_LONG)?;
+    let end = offset.saturating_add(patch.len());
+    if end > VALUE_BYTES_MAX {
+        return Err(if end > BYTES_MAX_IN_REDIS { TOO_LONG_FOR_REDIS } else { TOO_LONG });
+    }
     draft.overwrite(key, offset, patch);
     Ok(Reply::Integer(draft.value_bytes(key) as i64))
 }

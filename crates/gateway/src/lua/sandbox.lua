@@ -318,7 +318,11 @@ local function as_text(succeeded, ...)
   return false, problem, text
 end
 
-function globals.pcall(body, ...) return as_text(try(body, ...)) end
+function globals.pcall(...)
+  -- With nothing to call, Redis calls a `true` that is left on its stack.
+  if select("#", ...) == 0 then return try(true) end
+  return as_text(try(...))
+end
 function globals.xpcall(...)
   local body, handler = ...
   if select("#", ...) < 2 then host.blame(2, "value expected") end

@@ -264,6 +264,16 @@ fn an_exec_that_is_refused_ends_its_transaction_as_in_valkey() {
 }
 
 #[test]
+fn a_string_that_is_too_long_for_valkey_too_fails_only_its_own_command() {
+    let Some((mut pool, reference)) = start() else { return };
+    let gateway = spawn_gateway(&mut pool, &[]);
+    let commands =
+        ["MULTI", "INCR n", "SETRANGE k 536870912 x", "SETRANGE k 9223372036854775807 x", "EXEC", "GET n"];
+    let [ours, theirs] = [&gateway, &reference].map(|address| Wire::connect(address).pipeline(&commands));
+    assert_eq!(ours, theirs);
+}
+
+#[test]
 fn odd_options_are_taken_or_refused_as_in_valkey() {
     let Some((mut pool, reference)) = start() else { return };
     let gateway = spawn_gateway(&mut pool, &[]);

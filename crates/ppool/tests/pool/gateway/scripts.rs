@@ -90,6 +90,14 @@ fn a_script_cannot_catch_an_error_that_redis_would_not_raise() {
     assert_eq!(scene.eval("return redis.call('EXISTS', KEYS[1])", &["k"]), Reply::Integer(0));
 }
 
+/// See "Known issues" in the README.
+#[test]
+#[should_panic(expected = "the level of an error reaches beyond the handler of an xpcall")]
+fn a_level_of_an_error_may_reach_out_of_a_handler() {
+    let script = "return select(2, xpcall(error, function() return select(2, pcall(error, 'x', 3)) end))";
+    assert_eq!(Scene::start().eval(script, &[]), Reply::text("x"));
+}
+
 #[test]
 fn an_error_of_a_library_is_stored_in_the_words_of_redis() {
     let mut scene = Scene::start();
