@@ -63,9 +63,7 @@ fn hoarders_are_closed_and_others_served() {
 #[test]
 fn folds_of_large_values_are_charged_as_they_go() {
     let (mut pool, metrics) = (Pool::start(&["--gateways", "0"]), free_address());
-    // A command that ran out of time on a busy machine would get a short error, and leave nothing to hoard.
-    let address =
-        spawn_gateway(&mut pool, &["--memory-mib", "16", "--metrics", &metrics, "--timeout-ms", "60000"]);
+    let address = spawn_gateway(&mut pool, &["--memory-mib", "16", "--metrics", &metrics]);
     let (mut modest, length) = (Wire::connect(&address), 500_000);
     modest.expect(&format!("SETRANGE big {} v => :{length}", length - 1));
     let lengths = Vec::from_iter((1..=9).map(|count| format!(":{}", length + count)));
