@@ -26,7 +26,7 @@ All but the third of these fail at `213492d` too.
 | 1,000,000,001,065 | The faulty box lost the swap of its level, so the ledger took its new slots for heap, and missed a commit. | A false alarm. The ledger now goes by the map. |
 | 1,000,000,008,273 | A lost swap of a segment's word gave it to two writers. A head came back with another record, and a stale swap won. | The first narrower rule was too narrow. |
 | 1,000,000,013,672 | Twins. The first follower had just revoked one author's lease, so that one copied to the second alone. A put was absorbed by the other twin, and lost. | **A wrong answer,** of [this kind](bug-primary-gives-a-rank-twice.md#what-is-left). |
-| 1,000,000,020,675 | A write was on two boxes, for the third lacked room. One's slot went back, and the other revoked a writer's lease, who changed the view without it. | **A lost write,** which needs no race. |
+| 1,000,000,020,675 | A write was on two boxes, for the third lacked room. One's slot went back, and the other revoked a writer's lease, who changed the view without it. | **A lost write,** [fixed](bug-a-revoked-lease-hides-a-write.md). |
 | 95,008,512 | Two boxes went down at once, while the mender's first session with the third was late. One came back empty, and the other was doubted. | A [needless doubt](bug-old-disk-is-believed.md#a-needless-doubt). It is not excused. |
 
 The ledger also counted a copy as a commit that the faulty box had taken against a promise which it had forgotten. It no longer does.

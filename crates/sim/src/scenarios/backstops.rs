@@ -105,3 +105,36 @@ fn an_acknowledgement_passes_no_read_on_the_second_connection() {
         require(pool.world.now() >= lands_at, "grace has ended before a read of an earlier step")
     });
 }
+
+/// A put is on two boxes. One's slot goes back, and the other revokes its leases. Calls begin at each moment until the
+/// server has a new one, and the history fails if any of them misses the put.
+#[test]
+fn a_box_that_has_only_revoked_a_lease_is_heard() {
+    for call in [Request::Get { key: 0 }, INCREMENT] {
+        let adjust = |recipe: &mut Recipe| recipe.client.timing.suspect_after = ms(20);
+        play_on(adjust, async move |pool, writer| {
+            let (bucket, primary, followers) = lone_key(pool, &writer).await;
+            let (_, other) = another_server(pool).await?;
+            let [primary, forgetful, lagging] =
+                [primary, followers[0], followers[1]].map(|it| box_of(pool, bucket, it));
+            super::cards::stop_meta_once_grace_is_quick(pool).await;
+            let slot = slot_on(pool, &forgetful, bucket);
+            let old = super::sectors::bytes_at(&forgetful, slot, layout::SLOT_BYTES);
+            pool.network.cut(
+                Some(writer.process.clone()),
+                Some(lagging.process()),
+                pool.world.now() + ms(60_000),
+            );
+            done(put(pool, &writer, 0).await)?;
+            pool.world.sleep(ms(1)).await;
+            super::sectors::overwrite(pool, &forgetful, slot, &old);
+            pool.anatomy(&primary).revoke_servers();
+            let call_after = async |delay| {
+                pool.world.sleep(ms(delay)).await;
+                done(pool.workload.call(&other, call.clone()).await)
+            };
+            futures::future::try_join_all((0..12).map(call_after)).await?;
+            done(get(pool, &other, 0).await)
+        });
+    }
+}
