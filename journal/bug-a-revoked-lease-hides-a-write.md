@@ -4,11 +4,13 @@
 
 **Cause.** Every step hears the third replica because a slot may have gone back. But a box on which the server had no lease counted as out, though it was up and gave a new one 7 ms later.
 
-**Fix.** A step that has a quorum, but lacks a box which has just revoked its lease, waits for the new lease and starts again. The quick get leaves such a case to a step.
-The wait ends when a claim fails, and after 24 round trips or the time to suspect a box, whichever is longer.
+**Fix.** A step that has a quorum, but lacks a box which has just revoked its lease, fails, and is tried again until the new lease is there. The quick get leaves such a case to a step.
+The wait ends when a claim fails, and after 24 round trips or the time to suspect a box, whichever is longer, but within half a step.
 
 **Test.** `a_box_that_has_only_revoked_a_lease_is_heard` gives a stale read without the fix. The seed itself runs otherwise since other changes.
 
-**Cost.** Calls on a box's keys wait about ten round trips after it has revoked a lease. The step keeps its era meanwhile, so grace waits too.
+**Cost.** Calls on a box's keys wait about ten round trips after it has revoked a lease.
+
+**Tried first.** Waiting within the step. Seed 5 of `a_large_bucket_is_rebuilt_over_a_link_that_crawls` then never ended, probably because the era that was kept made grace revoke further leases.
 
 **What is left.** A box that is really out of reach, or whose connection has merely broken, is done without at once. A lease that is revoked after a step has heard the box does not hold up that step's copies.

@@ -86,7 +86,7 @@ pub struct Step {
     pub(crate) haul: RefCell<Haul>,
     pub(crate) node: Rc<Node>,
     era: Rc<Era>,
-    pub(crate) deadline: Time,
+    deadline: Time,
     began: Time,
     /// That of the operation, which may take more steps.
     last_deadline: Time,
