@@ -11,6 +11,6 @@ The wait ends when a claim fails, and after 24 round trips or the time to suspec
 
 **Cost.** Calls on a box's keys wait about ten round trips after it has revoked a lease.
 
-**Tried first.** Waiting within the step. Seed 5 of `a_large_bucket_is_rebuilt_over_a_link_that_crawls` then never ended, probably because the era that was kept made grace revoke further leases.
+**Not chosen.** Waiting within the step also cures it, but keeps the era, and so holds up grace.
 
 **What is left.** A box that is really out of reach, or whose connection has merely broken, is done without at once. A lease that is revoked after a step has heard the box does not hold up that step's copies.
