@@ -9,7 +9,7 @@ Each box of the simulator now remembers which of its bytes were damaged or misse
 | An unwatched disk that has never gone down | Always, by a slip in a comparison. | Nothing. |
 | A write over the only sound copy of a label or of stamps | Any damage on the box. | Harm to that label, or those stamps. |
 | A format of a disk that has a stamp | Any mishandled sector. | One with the stamps. |
-| A rank that is given twice | Any mishandled sector. | One with that head, or with the free list, which can give one record's place to two writers. |
+| A rank that is given twice | Any mishandled sector. | One with that head, or with the word or the holes of its record's segment, which can give that place to two writers. On a sound box, only a rank that had been given when the faulty one took a head without a record. |
 | A state whose parent the ledger has not seen | Any unreadable slot on the faulty box. | A head that was swapped in there after its record was lost. |
 | Live bytes inside the index | Any mishandled sector. | One with that segment's word. |
 
@@ -29,7 +29,7 @@ All but the third of these fail at `213492d` too.
 | 1,000,000,020,675 | A write was on two boxes, for the third lacked room. One's slot went back, and the other revoked a writer's lease, who changed the view without it. | **A lost write,** [fixed](bug-a-revoked-lease-hides-a-write.md). |
 | 95,008,512 | Two boxes went down at once, while the mender's first session with the third was late. One came back empty, and the other was doubted. | A [needless doubt](bug-old-disk-is-believed.md#a-needless-doubt). It is not excused. |
 
-The ledger also counted a copy as a commit that the faulty box had taken against a promise which it had forgotten. It no longer does.
+The ledger also counted a copy as a commit that the faulty box had taken against a promise which it had forgotten. It no longer does, if that head can have come back.
 
 ## A power cut within a verb
 

@@ -62,7 +62,8 @@ pub struct Ledger {
     /// The heads that such a box has taken after it had lost their records, each with its slot.
     hollow_heads: RefCell<BTreeSet<(u64, u64)>>,
     /// The buckets in which that was while it could give a rank twice. Such a twin first shows on a sound box.
-    hollow_twins: RefCell<BTreeSet<Bucket>>,
+    /// Each with the highest rank that had been given by then.
+    hollow_twins: RefCell<BTreeMap<Bucket, Rank>>,
     /// The highest view that such a box has ever promised in each bucket.
     promises: RefCell<BTreeMap<Bucket, View>>,
     /// An operator has given these boxes up, with whatever evidence they hold.
@@ -203,11 +204,19 @@ impl Ledger {
         let slot = anatomy.plan.slot(array, bucket.index);
         let is_sound = !target.mishandles_sectors.get();
         // A head comes back with its sector, or because two writers have been given the place of its record.
-        let free_list = anatomy.plan.segment_table..anatomy.plan.segment_start(0);
-        let may_give_twice =
-            !is_sound && (target.was_harmed_in(slot..slot + 8) || target.was_harmed_in(free_list));
+        let was_given_twice = |record| {
+            anatomy.plan.segment_of(record).is_some_and(|(segment, _)| {
+                let plan = anatomy.plan;
+                target.was_harmed_in(plan.segment_word(segment)..plan.segment_word(segment + 1))
+                    || target.was_harmed_in(plan.holes(segment)..plan.holes(segment + 1))
+            })
+        };
+        let may_give_twice = !is_sound
+            && (target.was_harmed_in(slot..slot + 8)
+                || anatomy.reach(bucket, target.word(slot)).next().is_some_and(was_given_twice));
         let Some(facts) = anatomy.state(bucket, head) else {
-            self.hollow_twins.borrow_mut().extend(may_give_twice.then_some(bucket));
+            let top = self.lineages.borrow().get(&bucket).and_then(Lineage::top_rank);
+            self.hollow_twins.borrow_mut().extend(top.filter(|_| may_give_twice).map(|top| (bucket, top)));
             self.hollow_heads.borrow_mut().extend((!is_sound).then_some((slot, head)));
             return Ok(());
         };
@@ -218,7 +227,8 @@ impl Ledger {
         // The writer knows a state whose record the box has lost, and may build on it. The ledger does not.
         let is_orphan = state.is_some_and(|state| lineage.would_undo_commit(state))
             && self.hollow_heads.borrow().contains(&(slot, target.word(slot)));
-        let is_twin = state.is_none() && (may_give_twice || self.hollow_twins.borrow().contains(&bucket));
+        let may_be_hollow = self.hollow_twins.borrow().get(&bucket).is_some_and(|&top| rank <= top);
+        let is_twin = state.is_none() && (may_give_twice || may_be_hollow);
         if is_twin || (is_orphan && !is_sound) {
             drop(lineages);
             self.excuse_twins_of(bucket);
@@ -239,7 +249,7 @@ impl Ledger {
             let mut promises = self.promises.borrow_mut();
             let promised = promises.entry(bucket).or_default();
             *promised = header.promised.max(*promised);
-            if rank.view < *promised {
+            if may_give_twice && rank.view < *promised {
                 // It may have forgotten that promise, and then this copy commits nothing.
                 return Ok(());
             }

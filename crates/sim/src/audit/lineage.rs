@@ -83,6 +83,10 @@ impl Lineage {
         self.committed().map(|state| self.rank(state))
     }
 
+    pub fn top_rank(&self) -> Option<Rank> {
+        self.by_rank.keys().last().copied()
+    }
+
     fn rank(&self, state: StateId) -> Rank {
         self.states[state].facts.rank
     }
