@@ -28,6 +28,8 @@ use crate::stake::Title;
 pub enum Fault {
     /// A replica that was needed is gone, suspect, or did not answer by the deadline.
     Silent,
+    /// A quorum has answered, but another box has just revoked its lease, and will soon give a new one.
+    Revoked,
     Damaged,
     /// Somebody else changed the bucket first.
     Raced,
@@ -97,6 +99,8 @@ pub struct Step {
     insisted_on: Cell<ReplicaSet>,
     given_up: Cell<ReplicaSet>,
     pub(crate) has_inherited: Cell<bool>,
+    /// It may end as [`Fault::Revoked`], for its operation has the time for another step.
+    pub(crate) awaits_leases: bool,
     /// It has seen that a primary gave one rank twice.
     pub has_met_twin: Cell<bool>,
     /// Set if it is the author of a state that empties the bucket.
@@ -170,6 +174,7 @@ impl Step {
             insisted_on: Cell::default(),
             given_up: Cell::default(),
             has_inherited: Cell::new(false),
+            awaits_leases: false,
             has_met_twin: Cell::new(false),
             title: RefCell::default(),
             secures: Cell::new(false),

@@ -3,12 +3,14 @@
 use client::Expiry;
 use fabric::Flush;
 use history::Condition;
-use layout::LocationHint;
+use layout::{LocationHint, Scratch};
 use replica::board;
 
 use super::answers::said;
 use super::transactions::another_server;
+use super::verbs::upon;
 use super::*;
+use crate::anatomy::Place;
 
 /// The first run only sets a guard. Nothing but its own length lies between the second and its swap.
 #[test]
@@ -135,6 +137,76 @@ fn a_box_that_has_only_revoked_a_lease_is_heard() {
             };
             futures::future::try_join_all((0..12).map(call_after)).await?;
             done(get(pool, &other, 0).await)
+        });
+    }
+}
+
+async fn calls_of_each_kind_succeed(pool: &Pool, caller: &Caller) -> Result<(), String> {
+    for _ in 0..10 {
+        done(get(pool, caller, 0).await)?;
+        done(put(pool, caller, 0).await)?;
+        done(pool.workload.call(caller, INCREMENT).await)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_box_that_revokes_every_lease_at_once_costs_no_call() {
+    for victim in 0..3 {
+        play(async move |pool, caller| {
+            done(put(pool, &caller, 0).await)?;
+            super::cards::stop_meta_once_grace_is_quick(pool).await;
+            let model = pool.network.boxes[victim].clone();
+            pool.anatomy(&model).revoke_servers();
+            let _never = upon(pool, move |pool, access, _| {
+                // A claim ends with this read.
+                if Rc::ptr_eq(access.target, &model)
+                    && access.verb.span().0 == Scratch::of(model.greeting()).trusted
+                {
+                    let (later, model) = (pool.clone(), model.clone());
+                    pool.world.spawn(
+                        &model.process(),
+                        Box::pin(async move {
+                            later.world.sleep(ms(1) / 10).await;
+                            later.anatomy(&model).revoke_servers();
+                        }),
+                    );
+                }
+                false
+            });
+            calls_of_each_kind_succeed(pool, &caller).await
+        });
+    }
+}
+
+#[test]
+fn a_box_that_revokes_a_lease_and_gives_no_other_costs_no_short_call() {
+    for (victim, dies) in (0..3).flat_map(|victim| [(victim, false), (victim, true)]) {
+        let adjust = |recipe: &mut Recipe| {
+            (recipe.client.timeout, recipe.client.timing.suspect_after) = (ms(80), ms(100));
+        };
+        play_on(adjust, async move |pool, caller| {
+            done(put(pool, &caller, 0).await)?;
+            super::cards::stop_meta_once_grace_is_quick(pool).await;
+            let (model, server) = (pool.network.boxes[victim].clone(), caller.process.clone());
+            pool.anatomy(&model).revoke_servers();
+            let has_gone = upon(pool, move |pool, access, place| {
+                let claims = Rc::ptr_eq(access.target, &model)
+                    && Rc::ptr_eq(access.sender, &server)
+                    && matches!(place, Place::LeaseKey { .. });
+                if claims && dies {
+                    model.lose_power(&pool.world);
+                } else if claims {
+                    pool.network.cut(
+                        Some(server.clone()),
+                        Some(model.process()),
+                        pool.world.now() + ms(60_000),
+                    );
+                }
+                claims
+            });
+            calls_of_each_kind_succeed(pool, &caller).await?;
+            has_gone.await
         });
     }
 }
