@@ -12,6 +12,31 @@
 
 **Cost.** Up to 12 MiB of each box below 1.5 GiB is no longer there for puts. While meta is down, values that shrink use up the reserve for deletes too.
 
-**What is left.** On a full box of less than about 200 MiB, the very largest `DEL` may still not fit. It is refused whole, and smaller ones pass.
-
 **Not chosen.** Letting every delete use the last reserve at once. With no meta and no mender, deletes would then take what gets need.
+
+## The largest delete on a small box
+
+**How it showed.** On a full box of less than about 200 MiB, a `DEL` of thousands of long keys was still refused.
+
+**Cause.** Each intent had its key and the anchor's name, and the decision a key of each tag. That is up to 10 MiB, even if the keys are absent.
+
+**Fix.** Once those names take more than 32 KiB together, each long one is replaced by an [alias](../crates/layout/src/alias.rs) of 26 bytes, which has the key's hashes. Whatever hashes a key opens an alias instead, so a call
+may name one, and all tidying up stays as it was. A key then takes at most 156 bytes, and the largest delete 624 KiB and its headers. A box of 16 MiB keeps that back already.
+
+**Tests.** `a_full_pool_with_boxes_of_16_mib_takes_the_largest_delete` and the others in [`aliases.rs`](../crates/sim/src/scenarios/aliases.rs), `only_an_alias_of_this_pool_passes_for_its_key`,
+and with real processes `a_small_pool_that_is_full_takes_a_delete_of_the_most_and_longest_keys`.
+
+**Cost.** Format: an older build takes an intent with an alias for damage. If a salvage loses such an intent on a key that has no value, it lists the key as `?`.
+
+**Time.** In the simulator, with round trips of up to 0.2 ms, a delete of 4,096 tags takes 0.5 s on an empty pool and up to 1.7 s on a full one. At 1.6 ms it takes 4 s and 12 s, and so needs more than the default timeout.
+
+### What is left
+
+A box under 16 MiB may still keep back too little. `init` takes boxes from about 2.4 MiB, but `up` makes none that small. And under about 5 MiB the eight segments that every box keeps back are more than a fifth of it,
+so it is full before 80%. Tests, expected to fail: `a_small_pool_that_is_full_takes_the_largest_delete`, `a_full_pool_with_the_smallest_boxes_takes_the_largest_delete`, `the_smallest_boxes_take_puts_until_they_are_four_fifths_full`.
+
+**Built, and not kept.** A reserve of at least 768 KiB on every box. The smallest then took the largest delete, but by computation boxes from 5 to about 8 MiB were full before 80%, which is the plainer case.
+No reserve keeps both promises on the smallest box: a fifth of it is less than the largest delete takes.
+
+A reserve that fits the boxes of the first of those tests, which with the others takes a sixth of them. That test passed, but four others failed, among them
+`a_box_that_meta_cannot_reach_stops_no_put_in_a_pool_that_is_nearly_full`. Nor would it have helped with long names.

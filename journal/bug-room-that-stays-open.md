@@ -1,4 +1,4 @@
-# Three refusals that stay open
+# Two refusals that stay open
 
 None gives a wrong answer. Each has a test in [`open_room.rs`](../crates/sim/src/scenarios/open_room.rs) that is expected to fail.
 
@@ -21,15 +21,9 @@ entries on, and reads took the values from the other box. That was built for ser
 **No design cures both for every size.** While one box is out, a delete must be flushed on the full one, or the loss of the third would undo it. So the full box needs a bit for each key that may be deleted. If puts do without it for ever, there
 are more such keys than it has bits. So either the puts or the deletes must be refused at some point. Today that point comes far earlier than it must.
 
+**Nor can the deleting server cure it alone, if the lost box is the primary.** That box may hold an uncommitted delete of any key of the bucket, and the two others look the same whichever it is. A delete that goes on without the primary
+abandons that write. The key that it spares is then on the sound box alone, unless the full one has its value. So two copies of every key take room on the full box for all the values that stay, which it does not have.
+`a_value_keeps_two_copies_beside_a_full_box_when_its_delete_is_abandoned` is that case. A cure must change what every writer leaves on a primary.
+
 **Not built.** Hollow copies within one view are sound, but help only where the lost box was a follower. For the others, a primary must keep what it replaces until that write is committed, whenever a follower lags or is out.
 Its record would have to name the one before, no such delete could fold its bucket, and the sweep would have to read commit notes. A larger reserve only moves the limit, for the neighbours that a delete brings stay in it.
-
-## The largest delete on a small box
-
-Each intent has its key and the anchor's name, so the largest delete takes about 10 MiB, and a box keeps back at most a sixteenth of itself. To delete such keys in several steps would not be atomic.
-**Worked out, and not built:** intents that name both by their hashes. An intent would then take its entry of 56 bytes, and 8 in the decision. The largest delete would take 256 KiB, which a box of a few MiB keeps back.
-But the test would still fail: its 465 keys would take 29,760 bytes, and its boxes have 15,360 for deletes, and as much again that gets need. And every call finds its bucket by its key's name, so all tidying up would need calls by hash.
-
-To keep back more does not remove it either. An intent can take more room than its key does, and a delete may name keys that are absent.
-
-**Left to try:** one such delete at a time in a pool, which marks its keys by a bit in their own entries, and keeps its decision in a fixed place. That takes no room but for headers. It is a second protocol of transactions, and an entry has no spare bit.

@@ -93,10 +93,27 @@ such a key was told that the pool is full. Now a server sweeps for those too. Te
 **A full pool told some puts with a time to live that boxes did not answer.** A guard fits into a small hole. That ends the drought, and a put whose time ran out before the next search had no verdict on room.
 Now it keeps the one that it had. Test: `a_full_pool_refuses_puts_with_a_time_to_live_as_full_and_lists_its_keys`.
 
+**Scans and exports did not look at commit notes.** After the loss of a follower they copied each bucket that a full box had missed, guarded or not, and were refused. Now they believe a note, as a get does.
+Test: `a_scan_lists_what_a_full_box_has_missed_after_the_loss_of_a_follower`.
+
 ## Open
 
-Those readers are still refused if the writer dies while its guard stands, or the box is lost just then. Test, expected to fail: `a_key_that_a_dead_writer_has_guarded_is_read_beside_a_full_box_and_a_lost_one`.
+Readers are still refused if the writer dies while its guard stands, or the box is lost just then. Test, expected to fail: `a_key_that_a_dead_writer_has_guarded_is_read_beside_a_full_box_and_a_lost_one`.
 
-If the lost box is the primary, the late swap may lie there, and the two others look the same either way. It takes effect if that box comes back while the sound one is out, unless the full box holds a higher rank by then.
-A promise does not stop that. So the reader must put a state on the full box, and there is no room for its values. That needs copies without values, which the protocol does not have.
-Not built: where the primary is in reach, a reader could change only the heads. That would serve two buckets of three.
+**Built, and not kept, for a primary that is in reach.** The reader swapped the same state onto the primary again, which takes only a header, and the late swap lost. A write that depends on the time then had to stay in the view of its guard.
+No script found a wrong answer. But the guard stayed, so every read waited for it and wrote, and readers raced each other. That was so even where the last reserve had room to lift the guard once and for all:
+in `a_crowd_reads_a_key_that_a_dead_writer_has_guarded_beside_a_full_box_that_has_missed_little`, eight servers got 561 answers in place of 3,550. A loop that waits for a bucket at rest never ended.
+The model of guards did not confirm it either. It failed on a reader that had heard only followers, which the code did not let swap, and it does not keep the heads of deposed primaries.
+To try a lift first is no way out, for one that fails leaves a state that only the primary shows. Not built: to choose by the size of the copy.
+
+**Built, and not kept, for a primary that is lost.** The reader changed the view with headers alone: a promise on the full box, and a new state on the sound one. That gave a wrong answer in
+`a_get_does_not_miss_a_bid_that_lies_on_a_primary_out_of_reach`. The late swap lay on the primary. That came back while the sound box was out, and the bid took effect after a get had missed it.
+
+**No rule for readers can cure that case.** The two boxes in reach look the same whether or not the late swap lies on the primary. Suppose that it does, that it overwrites the key, and that a get answers with the old value.
+The primary has dropped that value, and the full box has no room for it, so it is on one box. Let the primary come back, and the sound box lose its disk. To serve the late write is then a wrong answer, and to refuse it loses an acknowledged one.
+
+So a cure must change what writers leave: a primary that keeps what it replaces until that write is committed, and states without values on the full box. The second half [was built](bug-room-that-stays-open.md), and loses a copy
+without the first. Both together have not been built.
+
+A state that only the primary shows, with no commit note, is refused too. The lost follower may have it, and a get may have answered from it. So a reader must do the same. But that follower may also lack it, and a value that was read would then be on one box.
+Test, expected to fail: `a_bucket_is_read_beside_a_full_box_though_only_its_primary_shows_a_write`.

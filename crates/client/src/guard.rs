@@ -17,7 +17,8 @@ use std::rc::Rc;
 
 use fabric::Time;
 use layout::{Patience, State, Tier};
-use protocol::{Heard, Rank, View};
+use protocol::{Heard, Rank, Read, View};
+use replica::commit::is_noted;
 use replica::{Fault, Retry, Step, write};
 
 use crate::shared::Shared;
@@ -84,7 +85,14 @@ impl Listing {
 
     /// A committed state that it may answer from. If a guard stays in its way, it lifts that.
     pub async fn reach(&self, step: &Step) -> Result<State, Fault> {
-        let state = write::reach(step, Rank::default()).await?;
+        write::look(step).await?;
+        let state = match step.heard().read()? {
+            // The follower that is left may have no room for a copy.
+            Read::Copy(rank) | Read::ProposeAgain(rank) if Box::pin(is_noted(step, rank)).await => {
+                step.record_at(rank, false).await?.1.header.state.clone()
+            }
+            _ => write::reach(step, Rank::default()).await?,
+        };
         if step.is_unborn(state.rank, state.unborn) {
             return Err(Fault::Unborn);
         }

@@ -265,7 +265,8 @@ impl<'a> Errand<'a> {
     async fn settle(self, intent: &Noted, aborts: bool) -> Result<(Verdict, Pulse), Error> {
         let anchor = intent.note.keys.first().ok_or(Error::Corrupt)?;
         let decision = self.decision(intent.id, anchor, aborts);
-        if layout::tag(anchor) == layout::tag(&intent.key) {
+        let geometry = &self.shared.node.geometry;
+        if geometry.tag_hash(anchor) == geometry.tag_hash(&intent.key) {
             return decision.await.map(|(decision, pulse)| (decision.verdict(), pulse));
         }
         // Its coordinator may remove the intent while the anchor's boxes are out. That takes it up to a timeout.

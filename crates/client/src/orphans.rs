@@ -56,11 +56,11 @@ impl Janitor {
                 traces.has_receipt |= found.has_receipt;
                 traces.lacks_intent |= found.lacks_intent;
             }
-            let tags = BTreeSet::from_iter(keys.iter().map(|key| layout::tag(key)));
+            let tag_of = |key: &Bytes| self.0.node.geometry.tag_hash(key).0;
+            let tags = BTreeSet::from_iter(keys.iter().map(tag_of));
             let decisions = remains.iter().filter(|noted| noted.id == id && !noted.is_receipt);
             let mut others = decisions.flat_map(|decision| &decision.note.keys);
-            traces.lacks_intent |=
-                others.any(|key| !tags.contains(layout::tag(key)) && !self.is_in(key, &lost));
+            traces.lacks_intent |= others.any(|key| !tags.contains(&tag_of(key)) && !self.is_in(key, &lost));
 
             let carry_out = move |update: &mut Update| update.carry_out_with_receipt(id, traces.verdict());
             for key in keys.chunks(1) {

@@ -12,7 +12,9 @@
 //! note       began 8 | patience 4 | for each key: length 2, key
 //! ```
 //!
-//! So to commit, to abort and to apply an intent all take only a new header. An intent has no deadline, and that field
+//! A large transaction has [aliases](Geometry::abbreviate) in place of the long keys in its intents and notes.
+//!
+//! To commit, to abort and to apply an intent all take only a new header. An intent has no deadline, and that field
 //! counts its stays.
 
 use std::time::Duration;

@@ -112,14 +112,21 @@ pub async fn survey(step: &Step) -> Result<Option<LostBucket>, Fault> {
         list.push(key_name(step, holder, entry).await?);
     }
     for entry in dropped.filter(|entry| kept.parts(entry.key_fingerprint()).next().is_none()) {
-        lost.unreadable_keys.push(key_name(step, holder, entry).await?);
+        // An intent may have only an alias for the name.
+        let has_name = |it: &&Entry| {
+            matches!(it.role, Role::Value | Role::Staged) && it.key_fingerprint() == entry.key_fingerprint()
+        };
+        let longer = highest.entries.iter().find(has_name).filter(|it| it.key_bytes > entry.key_bytes);
+        lost.unreadable_keys.push(key_name(step, holder, longer.unwrap_or(entry)).await?);
     }
     Ok(Some(lost))
 }
 
 /// The key of `entry`, in quotes. If the step lacks its blob, the key may still be sound in the copy on `holder`.
 async fn key_name(step: &Step, holder: Replica, entry: &Entry) -> Result<String, Fault> {
-    let quote = |key: &[u8]| format!("\"{}\"", key.escape_ascii());
+    let quote = |key: &[u8]| {
+        if step.geometry().is_alias(key) { "?".into() } else { format!("\"{}\"", key.escape_ascii()) }
+    };
     if let Some(blob) = step.blob(entry) {
         return Ok(quote(&blob.key));
     }

@@ -17,7 +17,7 @@ use crate::error::Error;
 use crate::meet::{Errand, Place, Seniority};
 use crate::notices;
 use crate::types::VALUE_BYTES_MAX;
-use crate::update::{BLOCKED, Changes, Excerpt, KeyChange, Needs, PARTED, Update};
+use crate::update::{BLOCKED, Changes, Excerpt, KeyChange, Needs, PARTED, Update, Wording};
 
 const NAMES_TOO_LONG: Error =
     Error::Invalid("the keys of an update across tags are too long together; split it into several");
@@ -32,7 +32,7 @@ pub(super) struct Attempt {
     pub id: TransactionId,
     /// Whether the intents that it writes from now on close their keys.
     pub closes: Cell<bool>,
-    intent_note: Bytes,
+    wording: Wording,
     decision_note: Bytes,
     patience: Duration,
     /// From then on, others may have lost patience and aborted it.
@@ -132,19 +132,25 @@ impl Coordinator {
         let patience =
             (self.shared.context().suspect_after() + (host.now() - self.began_work.get())) * PATIENCE_FACTOR;
         let patience = patience.max(patience_min).min(self.deadline.saturating_sub(self.began));
-        let note = |tags: &[Tag]| {
-            Note { began_ms, patience, keys: tags.iter().map(|tag| tag.keys[0].clone()).collect() }.encode()
+        let geometry = &self.shared.node.geometry;
+        let note = |tags: &[Tag], has_aliases| {
+            let name =
+                |tag: &Tag| if has_aliases { geometry.abbreviate(&tag.keys[0]) } else { tag.keys[0].clone() };
+            Note { began_ms, patience, keys: tags.iter().map(name).collect() }.encode()
         };
-        let (intent_note, decision_note) = (note(&self.tags[..1]), note(&self.tags[1..]));
-        if decision_note.len() > VALUE_BYTES_MAX.min(self.shared.node.geometry.value_bytes_max()) {
+        if note(&self.tags[1..], false).len() > VALUE_BYTES_MAX.min(geometry.value_bytes_max()) {
             return Err(NAMES_TOO_LONG);
         }
+        // Each intent names its key and the anchor, and all must fit in the reserve for deletes.
+        let keys = self.tags.iter().flat_map(|tag| &tag.keys);
+        let name_bytes: usize = keys.map(|key| key.len() + self.tags[0].keys[0].len()).sum();
+        let has_aliases = name_bytes > geometry.part_bytes();
         // The lowest bits tell the entries of a key apart.
         Ok(Attempt {
             id: TransactionId(host.random().max(4)),
             closes: Cell::new(false),
-            intent_note,
-            decision_note,
+            wording: Wording { note: note(&self.tags[..1], has_aliases), has_aliases },
+            decision_note: note(&self.tags[1..], has_aliases),
             patience,
             overdue_at: host.now() + patience,
             staged: vec![None; self.tags.len()].into(),
@@ -269,7 +275,7 @@ impl Coordinator {
         read: Option<&[Excerpt]>,
         changes: &Changes,
     ) -> Result<Vec<Newer>, Error> {
-        let (id, note, meter) = (attempt.id, attempt.intent_note.clone(), self.meter.clone());
+        let (id, wording, meter) = (attempt.id, attempt.wording.clone(), self.meter.clone());
         let closes = attempt.closes.get();
         let decision_note = (group[0] == 0 && read.is_some()).then(|| attempt.decision_note.clone());
         // Whoever has no intent yet is in nobody's way, and need not hurry anybody.
@@ -294,8 +300,10 @@ impl Coordinator {
             });
             let newer = newer.into_iter().collect::<Result<Vec<_>, Error>>()?;
             update.for_each_tag(|index, update| match (&newer[index], &parts[index].changes) {
-                (None, changes) => update.stage(id, &note, changes, closes),
-                (Some(_), changes) => update.stage(id, &note, &vec![KeyChange::Keep; changes.len()], closes),
+                (None, changes) => update.stage(id, &wording, changes, closes),
+                (Some(_), changes) => {
+                    update.stage(id, &wording, &vec![KeyChange::Keep; changes.len()], closes)
+                }
             });
             decision_note.iter().for_each(|note| update.begin_transaction(id, note.clone()));
             Ok(newer.into_iter().flatten().collect())

@@ -17,7 +17,8 @@ const RENEWED_BYTES_MAX: usize = 8 << 10;
 pub struct Noted {
     /// Its transaction.
     pub id: TransactionId,
-    /// The key of an intent or a receipt, or the anchor of a decision.
+    /// The key of an intent or a receipt, or the anchor of a decision. This and the note's keys may be
+    /// [aliases](layout::Geometry::abbreviate).
     pub key: Bytes,
     /// A decision's names the other tags. Any other names the anchor.
     pub note: Note,
@@ -25,6 +26,13 @@ pub struct Noted {
     pub closes: bool,
     /// See [`Entry::as_receipt`].
     pub is_receipt: bool,
+}
+
+/// What a transaction's intents say.
+#[derive(Clone)]
+pub(crate) struct Wording {
+    pub note: Bytes,
+    pub has_aliases: bool,
 }
 
 impl Noted {
@@ -174,7 +182,13 @@ impl Update {
     }
 
     /// Puts an intent beside each of the call's keys, in place of this transaction's earlier ones. They must have no other.
-    pub(crate) fn stage(&mut self, id: TransactionId, note: &Bytes, changes: &[KeyChange], closes: bool) {
+    pub(crate) fn stage(
+        &mut self,
+        id: TransactionId,
+        wording: &Wording,
+        changes: &[KeyChange],
+        closes: bool,
+    ) {
         self.staging = Some(id);
         // The coordinator reads the time next, so its clock must be checked as for any write that uses it.
         self.began_lifetime |= closes;
@@ -183,7 +197,9 @@ impl Update {
             self.remove_where(|entry| is_staged_for(entry, key));
             if intent_on(&self.entries, key).is_none() {
                 let intent = Entry { write: id.into(), ..Entry::default() };
-                self.insert_in_role(Role::Intent, named.clone(), intent, note.clone());
+                let name =
+                    if wording.has_aliases { self.geometry.abbreviate(&named.0) } else { named.0.clone() };
+                self.insert_in_role(Role::Intent, (name, key), intent, wording.note.clone());
             }
             let replaces = !matches!(change, KeyChange::Keep);
             self.entries

@@ -95,8 +95,16 @@ async fn keys_in(
         for part in parts {
             let blob = witness::blob_on(link, plan, part).await?;
             value = value.zip(blob.as_ref()).map(|(front, it)| front + &it.value.escape_ascii().to_string());
-            key = key.or(blob.map(|it| it.key.escape_ascii().to_string()));
+            key = key.or(blob.map(|it| it.key));
         }
+        if key.as_ref().is_some_and(|key| plan.geometry.is_alias(key)) {
+            // Only its value has the key's name. If there is none, the delete changes nothing.
+            let Some(held) = entries.iter().find(|it| it.fingerprint == parts[0].key_fingerprint()) else {
+                continue;
+            };
+            key = witness::blob_on(link, plan, held).await?.map(|it| it.key);
+        }
+        let key = key.map(|key| key.escape_ascii().to_string());
         let [key, value] = [key, value].map(|it| it.unwrap_or(DAMAGED.into()));
         keys.push((Some(key), has_value.then_some(value), parts[0].role != Role::Value));
     }

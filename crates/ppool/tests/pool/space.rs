@@ -184,6 +184,23 @@ fn buckets_that_grow_long_leave_holes_that_can_be_used() {
     }
 }
 
+/// The most keys with the longest names, on the smallest boxes that `up` makes. Most of them are absent, so they free nothing.
+#[test]
+fn a_small_pool_that_is_full_takes_a_delete_of_the_most_and_longest_keys() {
+    let pool = Pool::start(&["--box-size", "16M"]);
+    let mut redis = pool.redis();
+    let keys = Vec::from_iter((0..4096).map(|index| format!("{{{:03}}}{index:0>1019}", index % 1000)));
+    for key in &keys[..1000] {
+        assert!(redis.call(&["SET", key, "x"]).is_ok());
+    }
+    let is_refused = |index| redis.try_write(index..index + 1, 0, 4000).remove(0).is_error("OOM");
+    assert!((0..5000).any(is_refused), "20 MB fitted in 16 MiB");
+    let command = Vec::from_iter(["DEL"].into_iter().chain(keys.iter().map(String::as_str)));
+    // On a busy machine it may run out of time.
+    eventually("the keys are deleted", || matches!(redis.call(&command), Reply::Integer(_)));
+    assert_eq!(redis.call(&["GET", &keys[999]]), Reply::Nil);
+}
+
 /// Its intents take five times what is kept back for plain deletes.
 #[test]
 fn a_full_pool_deletes_a_thousand_long_keys_at_once() {
