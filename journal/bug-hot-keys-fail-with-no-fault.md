@@ -65,6 +65,7 @@ The second crowd has no refusal on any of 36 seeds.
 
 **Still open.** In the few that we traced, the swap and its copies simply outlast the time that is kept for them. Keeping three eighths of the timeout left 2 of 430,000 unknown, and refused a quarter more.
 Even to let that time grow with the lateness, up to a quarter, cost the second crowd hundreds of refusals on 7 of 24 seeds: posts that are given back race the combiner, until it serves none.
+On a later build, 32 of about 320,000 calls ended unknown, on 8 of 16 seeds. So `no_write_ends_unknown_under_overload_on_an_uneven_network`, which allows none in that crowd, is expected to fail.
 With frames up to 200 ms late it is 1 call in 100, and `no_write_ends_unknown_under_overload_on_a_very_uneven_network` is expected to fail there.
 
 No design ends it for every network. Take the last swap that a design sends for a call, and let its frame be late until the deadline. In one run the box has carried it out, and a reader has seen the write. In another a rival's swap came first.
@@ -113,6 +114,16 @@ The refusals of increments in test runs on a busy machine are taken for this iss
 
 One increment was once refused as a box and another server froze, in `chaos --homes --rounds 28 --seed 823`. That was before an increment stopped waiting behind a frozen combiner's post (the fourth cause above), which fits it.
 `no_increment_is_refused_as_a_box_and_another_server_freeze` stages that for every box and server, and passes.
+
+## A writer in doubt did not wait for its voucher
+
+**How it showed.** In `crowd --servers 3 --depth 4 --starved-ms 90 --round-trips 10000`, a write whose swap had won ended unknown with up to a second left, on 4 of 1,500 seeds.
+
+**Cause.** One step both found a committed state and looked for the proof. With round trips of 100 ms the first part used up the step's half second, and a voucher that was not awaited counted as missing.
+
+**Fix.** The proof has a step of its own. None of those 1,500 seeds then shows it. Test: `a_writer_in_doubt_waits_for_its_voucher`.
+
+**Cost.** A writer that finds no proof may wait for a frozen follower for one whole step, where it was the rest of one. A follower that takes longer than that still costs the answer.
 
 ## A third copy that is left behind
 

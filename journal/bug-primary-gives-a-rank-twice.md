@@ -73,6 +73,9 @@ More tests: `of_two_deletes_that_a_get_has_finished…`, `a_delete_that_stalls_k
 **Cost.** A write that empties its bucket takes one more round trip, and a dozen more verbs on each follower. It needs no room. If it stalls and somebody else copies its state, it ends unknown once all four words are overwritten:
 by computation 1 in 20 million after 1,000 copies, and 1 in 2,500 after 10,000.
 
+**A bug that it brought.** A delete whose swap was unanswered went for the title too, though it had lost its race. It could get it, and the winner, if it had stalled, ended unknown with no box at fault.
+Now only an author that knows that it has won does so. Test: `a_delete_that_has_lost_its_race_costs_the_winner_no_title`.
+
 **Not taken.** A delete could write a record with its author, to be folded later. But it would then need room, and something else on a full pool. The words beside the head cannot hold the author: the loser of a race may get them.
 
 ## The loss of the first follower cost an answer

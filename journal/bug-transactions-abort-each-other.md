@@ -36,7 +36,7 @@ All of that is work which waits and aborts undo. Only a line across servers woul
 **Cost.** A transaction on 500 tags writes its intents in five rounds, where it took two. In the simulator one on 100 takes half as long again. A write waits for a large one that is alive for up to two thirds of its timeout, where it was a quarter.
 
 So a write with a short timeout had too little left for itself. It waited two thirds of its time for one rival, two thirds of the rest for the next, and so on. Beside such transactions and slow updates, 8 of 2,000 puts with a timeout of 100 ms were refused.
-A call that is no transaction now gives a rival more than a quarter of its time only while it keeps 64 round trips. It aborts living transactions that much sooner.
+A call that is no transaction now gives a rival more than a quarter of its time only while it keeps 64 round trips. It aborts living transactions that much sooner. Test: `a_put_with_a_short_timeout_soon_aborts_a_slow_update_that_is_alive`.
 That is no cure: 1 of 2,400 was still refused, for a put has no claim on the gap that it has made. `a_put_with_a_short_timeout_is_served_beside_large_transactions_and_slow_updates` is expected to fail, with 40 ms.
 
 **Attacked** by `large_transactions_are_whole_while_their_servers_stall_and_die`. None was torn on 40 seeds.

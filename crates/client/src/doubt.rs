@@ -53,7 +53,7 @@ async fn find_out(
             &committed.history.marks,
         ),
     };
-    let (committed, is_proved) = loop {
+    let (committed, mut is_proved) = loop {
         if swap.won() == Some(false) {
             return Ok(Fate::Dropped);
         }
@@ -71,10 +71,9 @@ async fn find_out(
                     && (own.is_twin_of(&committed) || twin::is_contested(&step, state).await);
                 if !has_twin {
                     let is_open = fate(&committed, false) == Fate::Unknown;
-                    let mut is_proved = is_open && twin::is_in_line(&step, own, &committed).await;
-                    if let Some(title) = title.as_ref().filter(|_| is_proved && swap.won() != Some(false)) {
-                        is_proved = title.is_won(&step).await;
-                    }
+                    // The step may have used up its time, and a voucher that is not awaited counts as missing.
+                    drop(step);
+                    let is_proved = is_open && twin::is_in_line(&retry.step(), own, &committed).await;
                     break (committed, is_proved);
                 }
             }
@@ -84,6 +83,10 @@ async fn find_out(
     if fate(&committed, is_proved) == Fate::Unknown {
         // A box that was only slow will yet say whether the swap won.
         shared.host().timeout(shared.context().timing.step_limit, swap.answered()).await;
+    }
+    // An author that may have lost its race must not spoil the winner's title.
+    if let Some(title) = title.as_ref().filter(|_| is_proved && swap.won() == Some(true)) {
+        is_proved = title.is_won(&retry.step()).await;
     }
     Ok(fate(&committed, is_proved))
 }

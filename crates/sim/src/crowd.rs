@@ -391,6 +391,19 @@ mod tests {
         assert!(fortunes.stats.view_changes < 200 && unknown < 10, "{fortunes}");
     }
 
+    /// An open bug. Even then, a few commits outlast the time that is kept for them, on about half of the seeds.
+    #[test]
+    #[should_panic(expected = "writes have ended unknown")]
+    fn no_write_ends_unknown_under_overload_on_an_uneven_network() {
+        let flags = "crowd --servers 12 --depth 300 --keys 100 --even --rest-round-trips 60 --round-trip-us 10000 \
+                     --late-one-in 10 --round-trips 1000";
+        for seed in 0..32 {
+            let fortunes = Crowd { seed, ..Crowd::parse_from(flags.split(' ')) }.gather().unwrap();
+            let unknown = fortunes.failures.iter().filter(|&&(_, error)| error == Error::Unknown).count();
+            assert!(unknown == 0, "{unknown} writes have ended unknown");
+        }
+    }
+
     /// An open bug. One frame in ten is up to 200 ms late, and some commits outlast the time that is kept for them.
     #[test]
     #[should_panic(expected = "writes have ended unknown")]

@@ -7,6 +7,7 @@ use client::{Error, Increment, Server, Update};
 
 use super::transactions::{another_server, in_pairs};
 use super::*;
+use crate::machine::Weather;
 use crate::pool::Node;
 
 /// A transaction on two tags swaps at least this many heads, with its tidying up.
@@ -190,6 +191,23 @@ async fn add_slowly_to(
     let write = |update: &mut Update, sum: i64| update.put(key, sum.to_string());
     let look = |update: &mut Update| number(update, key);
     server.update_slowly(vec![key.into()], reading, waited, look, think, write).await
+}
+
+/// The timeout has about 70 round trips. If the put waited for two thirds of it, it could get past no second rival.
+#[test]
+fn a_put_with_a_short_timeout_soon_aborts_a_slow_update_that_is_alive() {
+    play_on_seeds(3, be_patient, async |pool, Caller { server, .. }| {
+        pool.network.set_weather(Weather { delay: ms(4), ..Weather::CALM });
+        for _ in 0..20 {
+            said(server.put("count", "0").await)?;
+        }
+        let add = async |server| add_slowly(server, ms(2500), Duration::ZERO).await;
+        let _slow = Sleeper::begin(pool, 3, ms(1), add).await?;
+        let (began, timeout) = (pool.world.now(), ms(480));
+        said(server.with_timeout(timeout).put("count", "1").await)?;
+        let waited = pool.world.now() - began;
+        require(waited > timeout / 8 && waited < timeout * 2 / 3, &format!("the put has taken {waited:?}"))
+    });
 }
 
 /// It takes far longer than the mender would leave a dead one alone, and than a writer would wait for that.

@@ -115,6 +115,35 @@ fn a_frozen_combiner_fails_no_increment_that_it_never_had() {
     });
 }
 
+/// The writer sleeps after its swap, and is overtaken. Then every box is so slow that its look takes most of a step.
+#[test]
+fn a_writer_in_doubt_waits_for_its_voucher() {
+    for delay_ms in (60..=200).step_by(20) {
+        play_with_servers(2, ms(1), async move |pool, nodes| {
+            let (world, writer, rival) = (pool.world.clone(), server_of(&nodes[0]), server_of(&nodes[1]));
+            let add = async |server: &Server| server.update(["seat"], |it| it.put("seat", "taken")).await;
+            require(add(&rival).await.and(add(&writer).await).is_ok(), "the first writes have failed")?;
+            world.sleep(ms(20)).await;
+            let paused = upon(pool, |pool, access, place| {
+                swaps_head(access, place)
+                    .then(|| access.sender.pause_until(pool.world.now() + ms(600)))
+                    .is_some()
+            });
+            let meanwhile = async {
+                paused.await?;
+                require(add(&rival).await.is_ok(), "the rival has failed")?;
+                let slow = Weather { delay: ms(delay_ms), ..Weather::CALM };
+                pool.network.set_weather(slow);
+                Ok(())
+            };
+            let patient = writer.with_timeout(ms(10_000));
+            let (outcome, staged): (_, Result<(), String>) = futures::join!(add(&patient), meanwhile);
+            pool.network.set_weather(Weather::CALM);
+            staged.and(require(outcome.is_ok(), &format!("the write ended as {outcome:?}")))
+        });
+    }
+}
+
 /// Each box in turn is frozen together with each server, which may be the combiner. Only what that had claimed may fail.
 #[test]
 fn no_increment_is_refused_as_a_box_and_another_server_freeze() {

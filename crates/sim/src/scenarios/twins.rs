@@ -261,6 +261,40 @@ fn a_delete_that_stalls_keeps_its_title() {
     }
 }
 
+/// No box forgets. Two deletes race. The winner stalls, a get finishes its delete, and the loser's answer is late.
+#[test]
+fn a_delete_that_has_lost_its_race_costs_the_winner_no_title() {
+    Race::play(async |race| {
+        let (pool, [reader]) = (&race.pool, race.others().await?);
+        let delete = async |caller, key| {
+            done(
+                pool.workload
+                    .call(caller, Request::Delete { key, condition: history::Condition::Present })
+                    .await,
+            )
+        };
+        delete(&reader, 1).await?;
+        pool.world.sleep(ms(20)).await;
+        let (primary, swaps) = (race.boxes[0].clone(), Cell::new(0));
+        let both_have_swapped = upon(pool, move |pool, access, place| {
+            if Rc::ptr_eq(access.target, &primary) && swaps_head(access, place) {
+                let (now, is_winner) = (pool.world.now(), swaps.replace(swaps.get() + 1) == 0);
+                access.sender.pause_until(now + ms(if is_winner { 300 } else { 50 }));
+                if !is_winner {
+                    pool.network.cut(Some(primary.process()), Some(access.sender.clone()), now + ms(150));
+                }
+            }
+            swaps.get() == 2
+        });
+        let finish = async {
+            both_have_swapped.await?;
+            done(get(pool, &reader, 0).await)
+        };
+        let (found, one, other) = futures::join!(finish, delete(&race.sleeper, 0), delete(&race.rival, 0));
+        found.and(one).and(other)
+    });
+}
+
 /// One follower has never had the rival's state, and would take the sleeper's.
 #[test]
 fn a_follower_that_lags_is_given_no_twin() {
