@@ -32,6 +32,7 @@ The model has vetoes under any map, also beside restarts, old disks and damage. 
 
 **Fix.** After three vetoed passes the mender asks for the consent to the next one before it begins. Nobody can veto that pass. Its end asks for the consent as any does, so nothing rests on the early one:
 it only takes vetoes away, and each run is one that the model has already. Test: `a_move_ends_beside_a_server_that_keeps_vetoing`, with the planted bug `vetoes-never-end`.
+`no_write_of_a_vetoing_server_is_missed_after_an_early_consent` reads that server's writes through the two boxes that it does not reach.
 
 **Cost.** That server's calls on the partition are refused from the start of the last pass, and not only from its end, after which it reaches one replica anyway. No design spares it that:
 it must stop writing without the new replica for as long as it takes to find what it has written. For such a move, the last moment below lasts for that whole pass.

@@ -121,6 +121,23 @@ An array whose mender died while filling or freeing it is doubted until it is us
 
 **Not taken.** A level word that is not zero at level 0 would spare most of the search, but does nothing for one that has gone back. Going by the generations in a free array's slots cannot tell an heir from a move that was abandoned.
 
+## An owner word that has gone back
+
+**How it showed.** Gets answered with older values. The word of an heir's array named the replica that had been there before, with or without that one's deed.
+Tests, which all failed before: `…_to_an_owner_word_that_has_gone_back`, `…_and_a_deed_that_have_gone_back`, `…_that_names_an_earlier_partition`.
+
+**Cause.** A sound word was believed, so the heir passed for a replica that had been left behind.
+
+**Fix.** The slots must bear the word out. An array that has no state of its owner's partition counts as one without an owner. One that has no position, and has a state of a forgotten generation, is a stray.
+
+**Cost.** A replica that a forgotten map has really left behind is a stray too, if it took a write under those maps and has not been freed. Its partition then waits for all three boxes, and with two such the command asks for `--lost`.
+The command reads those arrays through, and the first slots of all others.
+
+**Not taken.** Sparing an array whose states are no later than the deeds that were followed passes the same tests. But the old owner's heir may have moved again after the hidden one's last write.
+
+**What the slots cannot show.** If an array's first slot goes back to the mark, and its owner word and deed go back too, the box says in every place that is asked that the array is free.
+That is an old disk but for its stamp.
+
 ## A search that never ended
 
 **How it showed.** A mender that cannot be elected tries several times a second, and each time ends the command's sessions. A search that took longer began again, until the command gave up.
@@ -131,3 +148,7 @@ Only the few round trips from opening the sessions to writing the labels must st
 Tests: `a_map_is_recovered_beside_a_mender_that_keeps_trying_to_be_elected`, `…_though_its_search_is_cut_short_again_and_again`.
 
 **What failed.** Keeping the place alone. One read must then fit between two elections, and with reads of 25 ms the command gave up on seed 9.
+Counting attempts alone gave up by chance, when twenty in a row were cut short within two seconds. They must now also last for ten.
+
+**When a mender searches.** Only for a partition of which `recover-map` has searched too few replicas, so never after a plain restart. It lets no other box in meanwhile, and begins again if it loses its session.
+So start every box that you can before the command.

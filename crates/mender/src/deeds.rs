@@ -6,16 +6,17 @@
 //! nothing has been served until then, and later in place of a replica that has not been heard of since.
 //!
 //! A word that is wiped looks like that of a free array. So an array counts as free only if its slots say so too:
-//! they are blank, or the first has the [mark](Slot::freed) of one that was freed.
+//! they are blank, or the first has the [mark](Slot::freed) of one that was freed. A word that has gone back names an
+//! earlier owner. So the slots must be that owner's, and an array that was left behind must have no forgotten write.
 
 use fabric::{Broken, Flush, Link};
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
-use layout::{Array, BoxId, Deed, Map, Owner, PartitionId, Plan, Site, Slot};
+use layout::{Array, BoxId, Bucket, Deed, Map, Owner, PartitionId, Plan, Site, Slot};
 use meta::sweep::{array_table, level};
 use protocol::{Generation, Replica};
 
-use crate::forgotten::GENERATIONS_LEAP;
+use crate::forgotten::{GENERATIONS_LEAP, Shown, rank_in};
 use crate::search::{ARRAYS_IN_FLIGHT_MAX, Part, Searcher, Sign};
 use crate::setback::Setback;
 
@@ -99,21 +100,22 @@ pub async fn strays(
     let may_be_due = |id, deed: Deed| {
         map.partition(id).has_forgotten(Deed { generation: Generation(deed.generation.0 + 1), ..deed })
     };
-    let (mut strays, mut ownerless) = (Vec::new(), Vec::new());
+    let (mut strays, mut owned, mut ownerless) = (Vec::new(), Vec::new(), Vec::new());
     for ((array, word), deed) in (0..).map(Array).zip(layout::words(&table)).zip(deeds) {
         let owner = layout::array_owner(word).filter(|it| it.partition.0 < geometry.partitions);
         let placed =
             named.iter().find(|(_, replica, site)| site.array == array && *replica != Replica::Incoming);
         let placed = placed.map(|&(id, _, site)| site.owner(id));
-        if owner.is_some() && owner == placed {
+        if let Some(owner) = owner.filter(|_| owner == placed) {
+            owned.push((array, owner.partition, true));
             continue;
         }
         if let Some(owner) = owner.filter(|_| word == layout::array_word(owner)) {
             // A replica of birth 0 has never moved.
             let deed = Deed::from_word(deed, geometry, array, owner);
-            if owner.birth != 0 && deed.is_none_or(|deed| may_be_due(owner.partition, deed)) {
-                strays.push(owner.partition);
-            }
+            let is_stray = owner.birth != 0 && deed.is_none_or(|deed| may_be_due(owner.partition, deed));
+            strays.extend(is_stray.then_some(owner.partition));
+            owned.push((array, owner.partition, is_stray));
             continue;
         }
         // A deed fits only its own replica.
@@ -125,9 +127,52 @@ pub async fn strays(
         }
         ownerless.push(array);
     }
+    // Nothing tells a replica that was left behind from an heir whose words have gone back to those of that replica.
+    let look = async |(array, id, is_known): (Array, PartitionId, bool)| {
+        let from = if is_known { Generation::default() } else { map.partition(id).forgotten_from };
+        let sign = states_in(searcher, link, plan, array, id, from).await?;
+        Ok::<_, Setback>((array, id, is_known, sign))
+    };
+    let looks = stream::iter(owned).map(look).buffer_unordered(ARRAYS_IN_FLIGHT_MAX);
+    for (array, id, is_known, sign) in looks.try_collect::<Vec<_>>().await? {
+        match sign {
+            Sign::Nothing => ownerless.push(array),
+            Sign::Found if !is_known => strays.push(id),
+            _ => {}
+        }
+    }
     let looks = stream::iter(ownerless).map(|array| is_in_use(searcher, link, plan, array));
     let may_have_any = looks.buffer_unordered(ARRAYS_IN_FLIGHT_MAX).try_any(async |it| it).await?;
     Ok(Strays { known: strays, may_have_any })
+}
+
+/// Looks through an array for a state of `partition` whose generation is at least `from`.
+async fn states_in(
+    searcher: &Searcher<'_>,
+    link: &Link,
+    plan: &Plan,
+    array: Array,
+    partition: PartitionId,
+    from: Generation,
+) -> Result<Sign, Setback> {
+    let judge = |shown| match shown {
+        Shown::Sound(rank) if rank.view.generation >= from => Sign::Found,
+        Shown::Sound(_) => Sign::Owned,
+        Shown::Damaged(_) => Sign::Nothing,
+    };
+    let glance = |index, slot: Slot| match slot.summary(&plan.geometry, Bucket { partition, index }) {
+        Some(summary) => Some(judge(Shown::Sound(summary.rank()))),
+        None => (slot == Slot::freed(&plan.geometry, array)).then_some(Sign::Freed),
+    };
+    let examine = async |index, slot| rank_in(link, plan, Bucket { partition, index }, slot).await.map(judge);
+    let part = |level| Part { array, level, partition: Some(partition) };
+    let mut sign = searcher.search(link, plan, part(0), glance, examine).await?;
+    if sign == Sign::Owned {
+        for level in 1..=searcher.patiently(level(link, plan)).await? {
+            sign = sign.max(searcher.search(link, plan, part(level), glance, examine).await?);
+        }
+    }
+    Ok(sign)
 }
 
 /// Whether an array has been given slots, and has not been freed since.

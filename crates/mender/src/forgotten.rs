@@ -63,14 +63,14 @@ pub fn distrust(map: &mut Map, box_id: BoxId) {
 }
 
 /// What a slot shows of its state.
-enum Shown {
+pub enum Shown {
     Sound(Rank),
     /// With the rank of a state that it has or had.
     Damaged(Option<Rank>),
 }
 
 /// For a slot without a summary. Noise passes a head's own check too often, so that alone shows nothing.
-async fn rank_in(link: &Link, plan: &Plan, bucket: Bucket, slot: Slot) -> Result<Shown, Broken> {
+pub async fn rank_in(link: &Link, plan: &Plan, bucket: Bucket, slot: Slot) -> Result<Shown, Broken> {
     let geometry = &plan.geometry;
     if let Some(Head::Record { extent, .. }) = Head::from_word(slot.head, geometry, bucket)
         && plan.segment_of(extent).is_some()

@@ -34,6 +34,8 @@ pub struct Part {
 pub enum Sign {
     #[default]
     Nothing,
+    /// A state of the partition that the slots are taken for.
+    Owned,
     Damage,
     /// This and the next end the search.
     Freed,

@@ -3,6 +3,7 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use fabric::Host;
 use futures::future::{join_all, try_join_all};
@@ -22,6 +23,8 @@ use crate::session::{Identity, Session};
 
 /// A mender that runs keeps opening sessions of its own, which ends ours. So many attempts in a row may get no search further.
 const ATTEMPTS_MAX: u32 = 20;
+/// Attempts that are cut short take no time, and so many in a row may be by chance. So they must also last this long.
+const FRUITLESS_MIN: Duration = PATIENCE.saturating_mul(5);
 
 /// A box that has been looked at without a session, which would depose a leader.
 pub(super) struct Glance {
@@ -155,8 +158,8 @@ pub async fn recover_map(
     }
     let mut begun_from = None;
     let searcher = Searcher::new(&*host, PATIENCE);
-    let mut fruitless = 0;
-    while fruitless < ATTEMPTS_MAX {
+    let (mut fruitless, mut advanced_at) = (0, host.now());
+    while fruitless < ATTEMPTS_MAX || host.now() < advanced_at + FRUITLESS_MIN {
         join_all(running.iter().map(|address| searcher.enlist(address))).await;
         // No box that runs may be left out, or it would be given up for no reason.
         let opened = try_join_all(running.iter().map(|address| Session::open(&*host, address)));
@@ -179,7 +182,7 @@ pub async fn recover_map(
             }
         }
         if searcher.has_advanced.take() {
-            fruitless = 0;
+            (fruitless, advanced_at) = (0, host.now());
         } else {
             fruitless += 1;
             host.sleep(host.jitter(PATIENCE / 20)).await;

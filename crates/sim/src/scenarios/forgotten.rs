@@ -612,6 +612,12 @@ enum DeedIs {
     Blank,
     /// So is the array's first slot.
     BlankWithFirstSlot,
+    /// Its array's word names the replica that began the partition.
+    OfAnEarlierOwner,
+    /// And the deed has gone back with it.
+    GoneBack,
+    /// The same, but that replica was of another partition.
+    GoneBackToAnother,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -628,12 +634,22 @@ fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
         with_five_idle_boxes(recipe);
         recipe.geometry.arrays += u32::from(is_ownerless);
         recipe.geometry.buckets_per_partition += u32::from(deed == DeedIs::BlankWithFirstSlot);
+        if deed == DeedIs::GoneBackToAnother {
+            (recipe.geometry.partitions, recipe.boxes) = (2, 11);
+        }
     };
     play_on(adjust, async move |pool, caller| {
         done(put(pool, &caller, 0).await)?;
         let (holders, mut out) = stop_idle_boxes(pool, &caller);
-        let others = out.split_off(2);
+        let id = pool.plan.geometry.locate(pool.workload.name(0).as_ref()).0.partition;
+        let has_key = |map: &Map, model: &ModelBox| {
+            map.partition(id).replicas().any(|(_, site)| Some(site.box_id) == map.find(&model.address))
+        };
+        let (holders, rest): (Boxes, Boxes) =
+            holders.into_iter().partition(|it| has_key(&caller.server.node().map(), it));
+        let mut others = out.split_off(2);
         others.iter().for_each(|model| model.boot(&pool.world));
+        others.extend(rest);
         let left = holders[0].clone();
         pool.start(Role::Mender);
         // The mender dies before it frees the array that is left.
@@ -657,8 +673,19 @@ fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
         let written = value_of(pool, &caller, 0).await?;
 
         let map = pool.map().ok_or("no map")?;
-        let heir = others.iter().find(|it| has_replica(&map, it)).ok_or("no replica has moved")?;
+        let heir = others.iter().find(|it| has_key(&map, it)).ok_or("no replica has moved")?;
         let box_id = map.find(&heir.address).ok_or("no box")?;
+        let has_gone_back = matches!(deed, DeedIs::GoneBack | DeedIs::GoneBackToAnother);
+        for (.., site) in map.replicas_on(box_id).filter(|it| it.0 == id) {
+            if has_gone_back || deed == DeedIs::OfAnEarlierOwner {
+                let partition = layout::PartitionId((id.0 + 1) % pool.plan.geometry.partitions);
+                let earlier = layout::array_word(Some(layout::Owner { partition, birth: 0 }));
+                heir.damage(pool.plan.array_word(site.array), earlier);
+            }
+            if has_gone_back {
+                heir.damage(pool.plan.deed_word(site.array), 0);
+            }
+        }
         for (.., site) in map.replicas_on(box_id).filter(|_| deed == DeedIs::Damaged) {
             let address = pool.plan.deed_word(site.array);
             heir.damage(address, heir.word(address) ^ 1);
@@ -727,6 +754,21 @@ fn a_recovered_map_loses_no_write_to_one_word_of_a_table_of_arrays_that_is_wiped
 fn a_recovered_map_loses_no_write_to_an_owner_word_and_a_deed_that_are_both_wiped() {
     recovers_a_map_from_before_one_move(DeedIs::Blank, Second::ComesBack);
     recovers_a_map_from_before_one_move(DeedIs::BlankWithFirstSlot, Second::ComesBack);
+}
+
+#[test]
+fn a_recovered_map_loses_no_write_to_an_owner_word_that_has_gone_back() {
+    recovers_a_map_from_before_one_move(DeedIs::OfAnEarlierOwner, Second::ComesBack);
+}
+
+#[test]
+fn a_recovered_map_loses_no_write_to_an_owner_word_and_a_deed_that_have_gone_back() {
+    recovers_a_map_from_before_one_move(DeedIs::GoneBack, Second::ComesBack);
+}
+
+#[test]
+fn a_recovered_map_loses_no_write_to_an_owner_word_that_names_an_earlier_partition() {
+    recovers_a_map_from_before_one_move(DeedIs::GoneBackToAnother, Second::ComesBack);
 }
 
 #[test]

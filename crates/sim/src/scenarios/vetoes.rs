@@ -226,6 +226,35 @@ fn a_move_ends_beside_a_server_that_keeps_vetoing() {
     });
 }
 
+/// The reader reaches just the two boxes that the writer does not, and those are a quorum once the move has ended.
+#[test]
+fn no_write_of_a_vetoing_server_is_missed_after_an_early_consent() {
+    play_on_seeds(6, adjust, async move |pool, caller| {
+        let scene = stall_move(pool, &caller, ms(4000), |_, it, _| raises_epoch(it)).await?;
+        let (node, vetoer) = super::transactions::another_server(pool).await?;
+        cut_off(pool, &node, [&scene.incoming, &scene.staying[0]], ms(60_000));
+        let (node, reader) = super::transactions::another_server(pool).await?;
+        cut_off(pool, &node, [&scene.leaving, &scene.staying[1]], ms(60_000));
+        let end = pool.world.now() + ms(8000);
+        let keep_calling = async |writes: bool| {
+            for key in (0..KEYS).cycle().take_while(|_| pool.world.now() < end) {
+                if writes {
+                    put(pool, &vetoer, key).await
+                } else {
+                    get(pool, &reader, key).await
+                };
+                pool.world.sleep(ms(3)).await;
+            }
+        };
+        futures::join!(keep_calling(true), keep_calling(false));
+        require(!is_moving(pool, &scene.incoming), "the move has not ended")?;
+        for key in 0..KEYS {
+            pool.eventually(ms(3000), async || done(get(pool, &reader, key).await)).await?;
+        }
+        Ok(())
+    });
+}
+
 /// The first follower is being moved, and a writer falls asleep when only its old replica has the copy.
 #[test]
 fn no_put_is_absorbed_by_one_that_half_of_a_move_has() {
