@@ -26,6 +26,10 @@ Two more were suspected later, and were real:
   and a restart did not help. A new node now reads every box (`a_dead_machines_reading_on_a_far_box_costs_a_new_node_only_its_probation`). Nodes that were running when such a reading came still refuse until
   they are restarted or a second machine comes: they cannot tell it from a pause.
 
+The sale's seed 13 found one more. A new machine was on probation, alone, and its clock was set to where it matched the last reading on the boxes, which was half a second old. It took that time at once, and set a hold by it
+15 ms before the others came back and wrote their first reading. The seat then had two winners. For a clock that matches from the start, that [cannot be told](#what-no-design-can-do) from a right one. But a clock that has just been set can wait:
+it is now doubted for four more checks, which is 2 s (`a_clock_that_is_set_to_the_last_reading…`). If the others stay silent for longer, it is believed as before.
+
 **Tests.** `crates/sim/src/scenarios/clocks.rs` sells seats under each fault, and looks for two winners and for holds that last too long. The search now sets a wrong clock while calls run,
 follows each such seed with a sale under random jumps, creep, pauses, restarts and silence (`crates/sim/src/sale.rs`),
 and a lone server with a wrong clock makes calls unless the boxes remember no time.

@@ -196,8 +196,6 @@ async fn upset_clocks(pool: &Rc<Pool>) -> Result<(), String> {
     world.sleep(HOLD).await;
     // Whether it has started, or stood still, and may not have heard the others since.
     let (mut is_new, mut is_behind) = (false, false);
-    // The others have been silent, and are yet to get their leases back.
-    let mut are_waking = false;
     for _ in 0..4 {
         let (fault, is_silent) = (dice.below(6), dice.one_in(2));
         let ahead_ms = match fault {
@@ -207,8 +205,7 @@ async fn upset_clocks(pool: &Rc<Pool>) -> Result<(), String> {
         // Two of the README's known issues: a new machine is alone for longer than its clock is off, and one that has
         // stood still with all its clocks is held up until they have reached the silent others' last readings.
         let is_near = fault == 1 || (TOLERANCE..HOLD * 2).contains(&ms(ahead_ms.unsigned_abs() as usize));
-        let is_alone = is_silent || are_waking;
-        if is_alone && is_new && is_near && fault != 4 || is_silent && is_behind && fault == 5 {
+        if is_silent && (is_new && is_near && fault != 4 || is_behind && fault == 5) {
             world.sleep(odd[0].process.paused_until().saturating_sub(world.now()) + HEARING).await;
             (is_new, is_behind) = (false, false);
         }
@@ -232,7 +229,6 @@ async fn upset_clocks(pool: &Rc<Pool>) -> Result<(), String> {
         let calm = dice.any_scale(HOLD * 2);
         world.sleep(silent_until.saturating_sub(world.now()) + calm).await;
         let has_heard = calm >= HEARING && odd[0].process.paused_until() + HEARING <= world.now();
-        are_waking = is_silent && calm < ms(20);
         is_new = (is_new || fault == 4) && !has_heard;
         is_behind = (is_behind || fault == 3) && !has_heard;
     }

@@ -96,6 +96,8 @@ pub struct Belief {
     refuted: BTreeSet<ClockId>,
     /// For a new node: the clock that is on probation, and since when it has heard none that disagrees with it.
     unopposed: Option<(i64, i64)>,
+    /// How many checks in a row have found that clock set.
+    checks_since_set: usize,
     /// It has heard a node on another machine.
     pub has_heard_strangers: bool,
     /// The last majority that was not for the kept time, and how many checks in a row have found it.
@@ -124,6 +126,7 @@ impl Belief {
             ahead: BTreeMap::new(),
             refuted: BTreeSet::new(),
             unopposed: None,
+            checks_since_set: 0,
             has_heard_strangers: false,
             streak: None,
             calm_checks: 0,
@@ -156,6 +159,8 @@ impl Belief {
             Some(_) => self.doubts_wall(own).then_some(own.wall_ms),
             None => self.remembered_ms.filter(|&remembered_ms| !self.agree(remembered_ms, own.wall_ms)),
         };
+        let on_probation = self.unopposed.filter(|_| self.kept_ms.is_none()).map(|(clock_ms, _)| clock_ms);
+        let also_ms = also_ms.into_iter().chain(on_probation.filter(|&ms| !self.agree(ms, own.wall_ms)));
         let used = Span::at(self.kept_ms(own).unwrap_or(own.wall_ms)).and(also_ms).and(ends(self.doubts));
         // A wall clock that is known to be wrong may still have counted a pause.
         let moved_ms = self.kept_ms.zip(self.outvoted_ms).filter(|_| self.doubts_wall(own));
@@ -344,8 +349,16 @@ impl Belief {
     /// while, so no wait would be long enough. This one lets the other machines come back, or an operator look.
     fn keep_after_probation(&mut self, clock_ms: i64, own: Own) {
         let all = Span::at(clock_ms).and(self.remembered_ms).and(ends(self.doubts));
-        // A clock that has been set has served none of its probation.
-        self.unopposed = self.unopposed.filter(|&(before_ms, _)| self.agree(before_ms, clock_ms));
+        // A clock that has been set has served none of its probation. It may match an old reading by chance, so others who
+        // are just coming back get a few checks to be heard.
+        let is_set = self.unopposed.is_some_and(|(before_ms, _)| !self.agree(before_ms, clock_ms));
+        self.checks_since_set = if is_set { self.checks_since_set + 1 } else { 0 };
+        if is_set && self.checks_since_set < CHECKS_REMEMBERED {
+            return;
+        }
+        if is_set {
+            (self.unopposed, self.checks_since_set) = (None, 0);
+        }
         let waited_ms = own.steady_ms - self.unopposed.get_or_insert((clock_ms, own.steady_ms)).1;
         let gap_ms = all.most_ms - all.least_ms;
         if gap_ms <= self.tolerance_ms || waited_ms >= gap_ms.min(PROBATION_MS_MAX) {

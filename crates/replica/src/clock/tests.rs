@@ -244,6 +244,20 @@ fn a_clock_that_is_set_begins_its_probation_anew() {
 }
 
 #[test]
+fn a_clock_that_is_set_to_the_last_reading_amid_its_probation_is_not_believed_at_once() {
+    let mut node = Node::new();
+    node.belief.remember(ClockId { machine: 1, process: 1 }, WALL_MS - HOUR_MS, node.own);
+    node.hears(&[], 2);
+    node.belief.go_on_if_alone(node.own);
+    node.set_clock(-HOUR_MS);
+    for _ in 0..CHECKS_REMEMBERED {
+        assert!(node.time().is_vague());
+        node.hears(&[], 1);
+    }
+    assert_eq!(node.interval(), (-HOUR_MS, -HOUR_MS));
+}
+
+#[test]
 fn a_clock_that_shares_its_place_on_every_board_is_heard_all_the_same() {
     let (one, other) = (ClockId { machine: 7, process: 0 }, ClockId { machine: 7, process: 0xa5a5_a318 });
     let shares = |beats| {
