@@ -25,7 +25,8 @@ Alone, the second had been tried in vain. The first alone passes its test, but a
 **Cost.** If most segments are held on all three boxes, and those of one never come back, a put waits 1.2 s and not 150 ms before it does without that box
 (`a_put_in_a_crowd_does_without_a_box_whose_segments_stay_held`). A server that waits for its turn reads the segment table every 4 ms or so.
 
-That test still failed on 2 to 4 of 48 seeds. A refill on a later box was under way as its write came to wait, so what it took was held idle for 150 ms. That is now given back too (`release_until_turn`).
+That test still failed on 2 to 4 of 48 seeds. A refill on a later box was under way as its write came to wait, so what it took was held idle for 150 ms. That is now given back too (`a_write_that_waits_for_its_turn_keeps_no_segment…`).
+That test then showed that a box was left out if it was late at that moment. It no longer is.
 
 ## What is still open
 

@@ -598,6 +598,37 @@ fn more_servers_than_segments_all_put_at_once() {
     });
 }
 
+/// A later box is slow to answer the CAS that takes a segment, while the write comes to wait for one on the first.
+#[test]
+fn a_write_that_waits_for_its_turn_keeps_no_segment_from_a_refill_in_flight() {
+    for (nth, delay) in (1..=8).flat_map(|delay| [(1, delay), (2, delay)]) {
+        play_on_seeds(2, adjust, async move |pool, caller| {
+            kill_all(pool, Role::Mender);
+            let (server, later) = (another_server(pool).await?.1, pool.network.boxes[nth].clone());
+            for (model, segments) in pool.network.boxes.iter().zip([0, 2, 2]) {
+                let mut spared = 0..segments;
+                hog(pool, &caller, model, |tier| tier > Tier::Put || spared.next().is_some());
+            }
+            let held = || pool.anatomy(&later).segments().filter(|it| matches!(it, Segment::Held(_))).count();
+            let (before, target) = (held(), later.clone());
+            let taken = upon(pool, move |pool, access, place| {
+                let strikes = matches!(place, Place::SegmentWord { .. })
+                    && is_cas(access)
+                    && is_from(access, Role::Server)
+                    && Rc::ptr_eq(access.target, &target);
+                let (sender, until) = (access.sender.clone(), pool.world.now() + ms(delay));
+                strikes.then(|| pool.network.cut(Some(target.process()), Some(sender), until)).is_some()
+            });
+            let look = async {
+                taken.await?;
+                pool.world.sleep(ms(delay + 15)).await;
+                require(held() == before, "a segment lies idle")
+            };
+            futures::join!(server.server.put("cart", "x"), look).1
+        });
+    }
+}
+
 /// All boxes seem crowded, but on one of them no turn ever comes.
 #[test]
 fn a_put_in_a_crowd_does_without_a_box_whose_segments_stay_held() {
