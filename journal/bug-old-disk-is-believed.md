@@ -105,12 +105,13 @@ These are spared:
 - A state that this server has lately secured, or seen on all three. It remembers 256 buckets. Calls that ask at the same time share one CAS (`gets_of_one_state_share_its_notches…`).
 
 **What it cost.** The first get of such a state takes one or two more round trips, and a flush on two boxes. With no fault that is a call that falls between the two copies of a write, as on a hot key:
-in a simulated crowd the median put, which is absorbed, went from 6.2 to 7.7 round trips, and the slowest 1% from 17 to 19. The limit of `puts_do_not_sleep_until_a_turn…` has risen from 18 to 21 for that.
+in a simulated crowd the median put, which is absorbed, went from 6.3 to 7.8 round trips. The slowest 1% went from 14.9-18.5 to 16.3-22.5, over six seeds.
 While a box is out or late it is two thirds of all cold gets, for one that does not hear a follower cannot know that it has the state. On disks such a get waits for a sync, behind that server's swaps. A scan then reads each emptied bucket by itself.
 Nothing was measured on real boxes.
 
 **What failed.** An absorbed put first waited within its batch's turn. That held up the calls behind it, and in one crowd an update starved. It now waits in a task of its own.
 To look again for the last copy before notching was slower: in that crowd it had not come after three looks in nearly half the cases.
+To look and notch at once won back only 0.3 round trips of the median, and 0.3 to 3 of the slowest 1%, so it was left out.
 To remember only what had been notched made a get of a key that its own server had just written wait for a hanging disk.
 
 ## A third box that refutes a belief

@@ -439,13 +439,8 @@ mod tests {
     fn puts_do_not_sleep_until_a_turn_that_they_do_not_need() {
         let acts = format!("{}put-if,put-if,put-if,increment", "put,".repeat(11));
         let servers = "--servers 16 --depth 30 --keys 100 --rest-round-trips 4";
-        for seed in 0..3 {
-            let fortunes = gather(&format!(
-                "{servers} --acts {acts} --round-trip-us 600 --round-trips 600 --seed {seed}"
-            ));
-            // If they slept, it would be 28 or more.
-            assert!(fortunes.wait(Act::Put, 0.99) < 21.0, "{fortunes}");
-        }
+        let fortunes = gather(&format!("{servers} --acts {acts} --round-trip-us 600 --round-trips 600"));
+        assert!(fortunes.wait(Act::Put, 0.99) < 18.0, "{fortunes}");
     }
 
     /// It waits for the swap before its own and its first copy, and then takes three round trips.

@@ -3,6 +3,7 @@
 use layout::{Notch, NotchNote};
 
 use super::*;
+use crate::machine::Hang;
 
 /// The waits of a real pool.
 fn patient(recipe: &mut Recipe) {
@@ -197,5 +198,72 @@ fn grace_spares_a_lease_that_was_claimed_after_it_began() {
         let pass = graced.and(pass).map_err(|it| it.to_string())?;
         let holders = replica::board::holders(&link).await.map_err(|it| it.to_string())?;
         require(holders.iter().any(|it| Some(it.pass) == pass), "the new lease has been revoked")
+    });
+}
+
+/// A writer that is gone has left a state on two boxes. Then `strike` gets the primary, the holder and the box that lags.
+fn is_read_from_two_boxes(strike: impl Fn(&Pool, &Caller, [Rc<ModelBox>; 3]) + Copy + 'static) {
+    play_on(patient, async move |pool, caller| {
+        let (bucket, primary, [first, second]) = lone_key(pool, &caller).await;
+        let boxes = [primary, first, second].map(|replica| box_of(pool, bucket, replica));
+        let reader = servers(pool, 1).await?.remove(0);
+        pool.network.cut(
+            Some(caller.process.clone()),
+            Some(boxes[2].process()),
+            pool.world.now() + ms(60_000),
+        );
+        pool.network.reset(ms(0), |from, to| {
+            Rc::ptr_eq(from, &caller.process) && Rc::ptr_eq(to, &boxes[2].process())
+        });
+        done(put(pool, &caller, 0).await)?;
+        pool.kill(&pool.with_role(Role::Server)[0]);
+        strike(pool, &reader, boxes);
+        done(get(pool, &reader, 0).await)
+    });
+}
+
+#[test]
+fn a_state_on_two_boxes_is_read_while_any_one_disk_hangs() {
+    for (nth, spares_clean_bytes) in (0..3).flat_map(|nth| [(nth, false), (nth, true)]) {
+        is_read_from_two_boxes(move |pool, _, boxes| {
+            boxes[nth].hang.set(Hang { until: pool.world.now() + ms(10_000), spares_clean_bytes });
+        });
+    }
+}
+
+#[test]
+fn a_state_on_two_boxes_is_read_while_any_one_box_stalls() {
+    for nth in 0..3 {
+        is_read_from_two_boxes(move |pool, _, boxes| {
+            boxes[nth].process().pause_until(pool.world.now() + ms(10_000))
+        });
+    }
+}
+
+#[test]
+fn a_state_on_two_boxes_is_read_from_a_pool_without_any_room() {
+    for out in [None, Some(1), Some(2)] {
+        is_read_from_two_boxes(move |pool, reader, boxes| {
+            boxes.iter().for_each(|model| hog(pool, reader, model, |_| false));
+            out.into_iter().for_each(|nth: usize| boxes[nth].lose_power(&pool.world));
+        });
+    }
+}
+
+/// The writer falls asleep before its first copy, and the primary goes as soon as the key has been read.
+#[test]
+fn a_get_returns_nothing_that_only_the_primary_has() {
+    play_on(patient, async |pool, caller| {
+        let (bucket, primary, _) = lone_key(pool, &caller).await;
+        let reader = servers(pool, 1).await?.remove(0);
+        let swapped = pause_next_swapper(pool);
+        let read = async {
+            swapped.await?;
+            pool.world.sleep(ms(10)).await;
+            done(get(pool, &reader, 0).await)?;
+            box_of(pool, bucket, primary).lose_power(&pool.world);
+            done(get(pool, &reader, 0).await)
+        };
+        futures::join!(put(pool, &caller, 0), read).1
     });
 }

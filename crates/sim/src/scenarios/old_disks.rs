@@ -475,6 +475,16 @@ fn what_a_false_condition_has_seen_outlives_its_server() {
 }
 
 #[test]
+fn what_a_transaction_has_read_outlives_its_server() {
+    read_and_die(ms(0), async |pool, reader| {
+        let name = pool.workload.name(0);
+        let keys = [name.to_vec(), b"{another tag}".to_vec()];
+        let look = move |update: &mut client::Update| update.version(&name).is_some();
+        require(reader.server.update(keys, look).await == Ok(true), "the transaction has found nothing")
+    });
+}
+
+#[test]
 fn what_a_scan_has_seen_outlives_its_server() {
     read_and_die(ms(0), async |_, reader| {
         reader.server.scan(0, 10).await.map(drop).map_err(|it| it.to_string())
