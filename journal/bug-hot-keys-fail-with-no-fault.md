@@ -50,7 +50,7 @@ Two more causes showed behind it:
 | before, 2 seeds | 239 of 38,171 | 53% | 1,700 |
 | after, 20 seeds | 11 of 403,664 | 42% | 40 |
 
-The second crowd has no refusal on any of 36 seeds.
+The second crowd had no refusal on any of 36 seeds, until [writes waited for the second follower](bug-primary-gives-a-rank-twice.md#an-answer-rested-on-the-first-follower-alone).
 
 **Cost.** On such a network a call waits for a box that is really gone for up to 18 round trips, where it was four, and it waits for late frames that it used to go around. Where round trips are under a third of a millisecond nothing changes.
 

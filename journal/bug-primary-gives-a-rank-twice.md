@@ -41,13 +41,13 @@ It finds a lost write or a stale read without any one of the six rules, and pass
 | 4 | 1 | 1 | 198,413 |
 | 3 | 3 | 1 | 2,556,445 |
 
-**Cost.** A write takes four round trips and not three, and an overwrite nine frames and not eight. It reads both followers' headers. One server writes a hot bucket at every second round trip, in larger batches:
+**Cost.** A write takes four round trips and not three, and an overwrite nine frames and not eight. It reads both followers' headers. One server then wrote a hot bucket at every second round trip, in larger batches:
 the median wait of 50 callers is 4.2 round trips, and was under 3.5. A writer that meets another's write waits for its first copy. A slow first follower holds up the second until it is suspect.
-Servers that take turns at one key get a tenth fewer updates through. The crowd of `no_increment_fails_on_a_slow_and_uneven_network` came nearer its limit: it had refusals on 4 of 36 seeds, and on 2 of 48 before. That has [since been fixed](bug-hot-keys-fail-with-no-fault.md#late-frames-deposed-primaries).
+Servers that take turns at one key get a tenth fewer updates through. The crowd of `no_increment_fails_on_a_slow_and_uneven_network` came nearer its limit: it had refusals on 4 of 36 seeds, and on 2 of 48 before. That was [fixed](bug-hot-keys-fail-with-no-fault.md#late-frames-deposed-primaries), and [came back](#an-answer-rested-on-the-first-follower-alone).
 Gets read a bucket's records on one follower, and no longer on both in turn.
 
-A writer that was overtaken ends unknown if all its vouchers have been overwritten before it looks. There are three on each follower, among 262,144 places. If each box has taken 1,000 copies meanwhile, that is 1 in 10^11 such writers;
-after 10,000 copies 1 in 100,000, and after 100,000 one in four. The figures are computed, for a state that both followers have held. So it takes a server or a link that stalls.
+A writer that was overtaken ends unknown if all its vouchers have been overwritten before it looks. There are three on each follower, among 229,376 places. If each box has taken 1,000 copies meanwhile, that is 1 in 10^11 such writers;
+after 10,000 copies 1 in 100,000, and after 100,000 one in four. The figures are computed for a roll that is a seventh larger, and for a state that both followers have held. So it takes a server or a link that stalls.
 
 **What failed.** Making both promises again at each view change, one after the other, left that crowd with refusals on 3 seeds of 6. So a second promise is made only where it is missing, and both at once.
 Withholding the answer for a mere promise on the second follower made it 7 of 24.
@@ -88,29 +88,59 @@ In the simulator, with six servers on one key that wait up to 5 ms for a core, a
 At first the vouchers were queued ahead of the swap. That changed the order of the frames, and so the dice of every crowd, and two tests that are near their limits changed their verdicts. Behind the swap they join a frame that leaves anyway.
 The crowd of `no_update_that_reads_the_time_fails_at_that_rate_either` has no refusal on 64 seeds, with them or without.
 
+## An answer rested on the first follower alone
+
+**How it showed.** X is on the primary and the first follower, and a call answers from it. The primary goes back. A server that misses the first follower then commits a twin on the second. It is the only one that misses a box.
+
+| way | test, which failed |
+|---|---|
+| A get answers from X, or a condition fails for it. | `no_get_answers_from_a_twin…`, `no_condition_fails_for_a_twin…` |
+| X absorbs a put, before its twin is made or after (seed 1000000013672 at 273a863). | `no_put_is_absorbed_by_what_only_the_first_follower_has`, `no_put_is_absorbed_by_a_twin_on_the_first_follower` |
+| X gets a voucher when it is replaced, and its author acknowledges. | `a_twin_on_the_first_follower_gets_no_voucher` |
+| A write builds on X, and is copied over the twin. | `no_write_builds_on_a_twin…` |
+| X is acknowledged though the second follower has promised a later view, and it is the first that forgets. | `no_write_is_acknowledged_that…` |
+
+**Fix.** The model's search that `misses` lets all steps miss one sound replica. With one view change it passes with five more rules, and fails without any one of them. The code has all five.
+- **Answers wait for the second follower.** A get, a scan, a batch that changes nothing, an absorbed put and a writer in doubt give it a round trip, and then copy the state there themselves.
+  They do without it if it is out or full, or if a commit note says that somebody else has.
+- **So does the next write** of that view.
+- **If the second follower has promised a later view,** the author is in doubt, and whoever needs an answer sees that view change through.
+- **The first follower gets no voucher** for a state if the second is known to have its twin, or is past it.
+- **The first state of a view is not copied or built on** by a step that has heard of a commit which it leaves out. Only the model shows the need for this.
+
+**Cost.** A read that falls between the two copies of a write takes one or two more round trips. One of a bucket whose second follower lags takes two more, until the scrub has been there. One that meets a view change may have to write.
+
+| in the simulator, with no fault | before | after |
+|---|---|---|
+| One server writes a hot bucket at every | second round trip | third |
+| The median wait of its 50 callers, in round trips (`a_busy_server_swaps…`, whose limit went from 4.5 to 6) | 4.2 | 5.5 |
+| The 99th percentile of puts that may be absorbed (`puts_do_not_sleep…`, which keeps a limit of 21, on one seed) | 17 | 19, and 22.5 on one seed of four |
+| Seeds with refusals in `no_increment_fails_on_a_slow_and_uneven_network` | none of 36 | 3 of 8, with up to 1,256 of 20,617 |
+| Unknown writes of about 13,000 in `few_writes_end_unknown…` | 28 to 60 | 87 |
+
+The last two are known issues now. Nearly all of those refusals come from the wait of the next write: without it there is one in 8 seeds. A lost write is worse.
+
+**What failed.**
+
+| what was built | what it broke |
+|---|---|
+| The next write goes ahead, and only its first copy waits for the second follower to have the base. The scripts pass, and a hot bucket keeps its pace. | The model loses a write: a step that misses the first follower copies the successor over the twin, and cannot know its base. |
+| A step that misses the first follower changes the view, so that it misses the second. | It does not cover a first follower that is full, or a second that is moving. The uneven crowd had refusals on 4 of 16 seeds. |
+| An author gives its committed state to a second follower that has promised a later view, which keeps its promise. | The audit lets no server override a promise, and stopped the scripts. |
+
 ## What is left
 
 **A racing server also does without a sound box** (`twins_whose_authors_each_miss_another_follower…`). No design that serves from two boxes of three avoids this. Let X reach only the primary and one follower, and Y only the primary and the other.
 X must be served, and is. The primary then goes back. All that Y can reach is now as if X had never called, so Y must be served from the state before X's write.
-Y needs no race for that, and a lease that has just been revoked is enough to miss a box (seed 1000000020675 at 273a863). *Not tried:* to wait briefly for such a lease, which would make it rarer.
+Y needs no race for that, and a lease that has just been revoked is enough to miss a box (seed 1000000020675 at 273a863). A call now [waits once](bug-a-revoked-lease-hides-a-write.md) for such a lease, which makes it rarer.
 
-**Only one server misses a box.** Nothing shows that this cannot be cured. The model's search that `misses` lets all steps miss one sound replica. With one view change it passes with five more rules, and fails without any one of them. With two it still fails. The code has none of them:
-
-| case | what was built | what it broke |
-|---|---|---|
-| A read answers from what only the first follower has, and a twin then lands on the second (`no_get_answers_from_a_twin…`, `no_condition_fails_for_a_twin…`). | Reads wait for the second follower, and copy the state there. Both tests pass. | `no_increment_fails_on_a_slow_and_uneven_network` failed: its crowd has refusals on 4 of 12 seeds, up to 1,529, against none. **Left to try:** gets alone, for that crowd has none. |
-| The twin on the first follower gets a voucher, or absorbs a put though the second was heard with the other (seed 1000000013672). Neither has a test here. | Both go by the second follower. | Nothing that is known. They were tested only with the row above. **Left to land.** |
-| A write builds on what only the first follower has, and is copied over the twin (`no_write_builds_on_a_twin…`). | Bases wait for the second follower too. The test passes. | A turn is a round trip longer. With no fault, the crowd of `no_increment_fails_on_a_slow_and_uneven_network` has refusals on 10 of 16 seeds, up to 1,554, against one refusal in all 16. |
-| The same. | A step that misses the first follower changes the view, so that it misses the second. The test passes. | That crowd has refusals on 4 of 16 seeds, up to 960. It does not cover a first follower that is full, or a second that is moving. |
-| An author acknowledges, or a read answers, though the second follower has promised a later view, and the first forgets (`no_write_is_acknowledged_that…`). | The author goes into doubt. The test passes. | That crowd has refusals on 4 of 16 seeds, up to 1,025. |
-| The same. | The author gives the second follower its committed state, which keeps its promise, and no view's first state is copied over a commit that it leaves out. The model passes, with one view change. | The audit lets no server override a promise, so it stopped the scripts. That crowd failed on its seed. **Left to try,** with an audit that leaves this to the ledger. |
-| A put is absorbed by what only the first follower has. It has no test of its own. | It waits for the second. | The 99th percentile of `puts_do_not_sleep_until_a_turn…` rose to 21.7 round trips, with a limit of 18. |
-
-That crowd collapses in each case once it falls behind. If [that](bug-hot-keys-fail-with-no-fault.md) is cured, these are worth another try.
+**All servers miss the same box, and the view changes twice.** The model still finds a wrong answer then (`a_sound_replica_may_be_missed_through_two_view_changes`). No script shows it, and no rule against it has been built.
+Nothing shows that it cannot be cured.
 
 **A writer whose vouchers are gone ends unknown,** though no box has failed (`a_writer_that_is_overtaken_gets_its_answer…`; the figures are under *Cost*). To acknowledge without proof is way 1 above, which loses a write.
-With a table of any fixed size, a stall can be long enough. A part of the roll only for states that others had to commit was built with the reads above, and is not landed. It outlasts all writers that are on time, but not thousands that are late.
-**Left to try:** a place for each write in flight, in a table by lease, which its author marks before it proposes.
+An eighth of the roll is now kept for states that somebody else has had to commit, and that one vouches for them there too. Writes whose authors are on time never touch it (`a_writer_that_is_overtaken_outlasts_all_writers_that_are_not`).
+That narrows it, and does not close it: thousands of late writes overwrite that part as well. Nor does it serve an author that stalls between its own two copies, or one that empties its bucket.
+- **Left to try:** a place for each write in flight, in a table by lease. The author would name it and mark it before it proposes, and whoever replaces the state would CAS that mark. It needs a larger scratch space, and a limit on the writes in flight.
 
 Two smaller things. A segment whose word goes back to a lease that has given it up is free again only when that lease ends. And the word after a folded head equals that head, so a CAS of it that
 lands exactly 8 bytes early would pass for the swap. The simulator misdirects writes by whole slots.

@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 use layout::{Bucket, State, Summary};
 use protocol::{Heard, Rank, Read};
-use replica::commit::settle;
+use replica::commit::{await_second, is_disputed, settle, straggler};
 use replica::{Fault, Step};
 
 use crate::call::{Batch, Call, succeed_when_secure};
@@ -132,15 +132,30 @@ pub async fn absorb(overtaking: &Overtaking, step: &Step, batch: &mut Batch) -> 
     // What the primary has may be a twin of what is committed.
     let followed =
         |replica| step.summary(replica).filter(|it| replica != heard.group.primary(it.rank().view));
-    for other in heard.sound().iter().filter_map(followed) {
+    // So may what the first follower has, so it counts only if the second is out, and was not heard with more.
+    let is_believed = |&replica: &_| {
+        let Some(rank) = step.summary(replica).map(|it| it.rank()) else { return false };
+        let [_, second] = heard.group.followers(rank.view);
+        replica == second
+            || (heard.vote(second).is_none_or(|vote| vote.rank < rank) && straggler(step, rank).is_none())
+    };
+    for other in heard.sound().iter().filter(is_believed).filter_map(followed) {
         if batch.iter().any(|call| absorbs(&other, call)) && heard.is_committed(other.rank()) {
             absorb_into(batch, &other);
         }
     }
-    if let Read::Copy(rank) = heard.read()? {
+    let unsettled = match heard.read()? {
+        Read::Copy(rank) => Some(rank),
+        Read::Committed(rank) => {
+            (straggler(step, rank).is_some() && !is_disputed(step, rank)).then_some(rank)
+        }
+        Read::ProposeAgain(_) => None,
+    };
+    if let Some(rank) = unsettled {
         let (_, latest) = step.holder(rank)?;
         if !batch.is_empty() && batch.iter().all(|call| absorbs(&latest, call)) {
             let committed = Box::pin(settle(step, rank)).await?;
+            let committed = await_second(step, committed).await?;
             absorb_into(batch, &step.holder(committed)?.1);
         }
     }

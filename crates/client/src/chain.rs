@@ -1,13 +1,13 @@
 //! A speed-up: a batch that has waited for its bucket's turn builds on the state that the batch before it has just
-//! committed. It needs no look and no record, so a hot bucket takes a batch at every second round trip.
+//! committed. It needs no look and no record, so a hot bucket takes a batch at every third round trip.
 //!
 //! ```text
 //! batch 1    look    record    swap    copy    copy
-//! batch 2                                      swap    copy    copy
-//! batch 3                                                      swap    copy    copy
+//! batch 2                                              swap    copy    copy
+//! batch 3                                                                      swap    copy    copy
 //! ```
 //!
-//! A batch copies only once the batch before it has, so that the two do not race on the followers. Why all this is
+//! A batch swaps only once the batch before it has made its copies, for the sake of twins. Why all this is
 //! safe is in [`replica::Legacy`]'s file.
 //!
 //! A chain would never leave a rival the two round trips that it needs. So it stops once a rival claims the bucket.

@@ -113,6 +113,11 @@ impl Ledger {
         self.line(state).contains(ancestor)
     }
 
+    /// The rank of the state that this one was made from.
+    pub fn base_rank(&self, state: StateId) -> Rank {
+        self.line(state).iter().filter(|&it| it != state).map(|it| self.rank(it)).max().unwrap_or_default()
+    }
+
     pub fn has_rank(&self, rank: Rank) -> bool {
         self.entries.iter().any(|entry| entry.rank == rank)
     }

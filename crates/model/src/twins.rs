@@ -30,7 +30,17 @@ pub enum Lack {
     Proof,
     /// The first state of a view is not put over an earlier one of that view.
     OneStart,
-    /// Every step can reach the two sound replicas. This is no rule, but what the rules assume.
+    /// Answers wait for the second follower.
+    SecondsAnswer,
+    /// So does a state's successor in its view.
+    SecondsBase,
+    /// So does an author, if the second follower has promised a later view.
+    SecondsSay,
+    /// The first follower gets no voucher for a state if the second has its twin, or is past it.
+    SecondsVoucher,
+    /// The first state of a view undoes no commit.
+    WholeStart,
+    /// Some sound replica is in reach of every step. This is no rule, but what the rules assume.
     Reach,
 }
 
@@ -43,13 +53,21 @@ pub struct Search {
     pub views: u64,
     /// How often the slot goes back.
     pub lapses: u8,
+    /// Whether steps may also miss one of the sound replicas, which is the same for all.
+    pub misses: bool,
 }
 
-pub const SMALL: Search = Search { lack: Lack::Nothing, writes: 3, views: 1, lapses: 1 };
+pub const SMALL: Search = Search { lack: Lack::Nothing, writes: 3, views: 1, lapses: 1, misses: false };
+#[cfg(test)]
+const MISSING: Search = Search { misses: true, ..SMALL };
 const LARGE: [Search; 3] =
     [Search { views: 2, lapses: 2, ..SMALL }, Search { writes: 4, ..SMALL }, TWO_STARTS];
 /// One replica is the primary of two views, as it is after each new generation.
 const TWO_STARTS: Search = Search { views: 3, ..SMALL };
+
+/// Only a search that `misses` has these rules.
+const FOR_MISSES: [Lack; 5] =
+    [Lack::SecondsAnswer, Lack::SecondsBase, Lack::SecondsSay, Lack::WholeStart, Lack::SecondsVoucher];
 
 /// A state by its place in the ledger, and a promise. A CAS wins if both are as they were heard.
 type Slot = (StateId, View);
@@ -66,6 +84,8 @@ pub struct Writer {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct World {
     faulty: Replica,
+    /// One more that steps may miss, unless it is the same.
+    missed: Replica,
     lapses: u8,
     slots: [Slot; 3],
     /// All that each replica has held, which a step may have heard.
@@ -138,11 +158,16 @@ impl World {
 
 impl Search {
     fn has(&self, rule: Lack) -> bool {
-        self.lack != rule
+        self.lack != rule && (self.misses || !FOR_MISSES.contains(&rule))
     }
 
     fn may_miss(&self, world: &World, replica: Replica) -> bool {
-        replica == world.faulty || !self.has(Lack::Reach)
+        replica == world.faulty || replica == world.missed || !self.has(Lack::Reach)
+    }
+
+    /// Whether a step that has heard this must first bring the second follower to `rank`.
+    fn waits(&self, rule: Lack, heard: &Heard, rank: Rank) -> bool {
+        self.has(rule) && heard.straggler(rank).is_some()
     }
 
     fn hearings(&self, world: &World) -> Vec<Hearing> {
@@ -166,9 +191,10 @@ impl Search {
 
     fn is_second_start(&self, world: &World, heard: &Heard, state: StateId) -> bool {
         let Rank { view, seq } = world.ledger.rank(state);
-        self.has(Lack::OneStart)
-            && world.first_of_view.contains(state)
-            && !heard.holding(|vote| vote.rank.view == view && vote.rank.seq < seq).is_empty()
+        let is_again = !heard.holding(|vote| vote.rank.view == view && vote.rank.seq < seq).is_empty();
+        let leaves_out = || heard.would_undo_commit(world.ledger.base_rank(state), Rank { view, seq });
+        world.first_of_view.contains(state)
+            && ((self.has(Lack::OneStart) && is_again) || (self.has(Lack::WholeStart) && leaves_out()))
     }
 
     fn copies(&self, world: &World, offer: &mut impl FnMut(Action)) {
@@ -192,9 +218,19 @@ impl Search {
     fn acknowledges(&self, world: &World, hearing: &Hearing, state: StateId) -> bool {
         let rank = world.ledger.rank(state);
         let followers = group().followers(rank.view);
-        let has_voucher = followers.iter().any(|&it| world.has_held(it, state)) || !self.has(Lack::Proof);
+        let [first, second] = followers;
+        // The first gets no voucher for a state that the second is heard to have left out.
+        let first_counts = self.may_miss(world, second) || !self.has(Lack::SecondsVoucher);
+        let has_voucher = world.has_held(second, state)
+            || (world.has_held(first, state) && first_counts)
+            || !self.has(Lack::Proof);
+        let is_mere_promise = |follower| {
+            let is_refused = hearing.heard.copy(follower, rank) == Copying::Refused;
+            is_refused && follower == second && hearing.heard.vote(second).is_some_and(|it| it.rank < rank)
+        };
         let agrees = |follower: Replica| match hearing.slots[follower as usize] {
             None => true,
+            Some(_) if is_mere_promise(follower) => !self.has(Lack::SecondsSay),
             Some((held, _)) if world.ledger.rank(held) == rank => held == state,
             Some(_) => hearing.heard.copy(follower, rank) == Copying::Done && has_voucher,
         };
@@ -207,7 +243,9 @@ impl Search {
         acknowledged.for_each(|state| offer(Action::Answer(state)));
         if let Some(committed) = heard.watermark() {
             let state = self.state_at(hearing, committed);
-            offer(Action::Answer(state));
+            if !self.waits(Lack::SecondsAnswer, heard, committed) {
+                offer(Action::Answer(state));
+            }
             // The scrub never raises a primary.
             for lagging in group().followers(committed.view) {
                 let is_now = hearing.slots[lagging as usize] == Some(world.slots[lagging as usize]);
@@ -219,6 +257,7 @@ impl Search {
         let is_fresh =
             hearing.slots.iter().zip(world.slots).all(|(heard, now)| heard.is_none_or(|it| it == now));
         if let (true, Ok(Read::Committed(rank))) = (is_fresh, heard.read())
+            && !self.waits(Lack::SecondsAnswer, heard, rank)
             && !ledger.descends(self.state_at(hearing, rank), ledger.committed())
         {
             offer(Action::StaleRead);
@@ -232,9 +271,11 @@ impl Search {
             for write in [lowest, lowest.next()].into_iter().filter_map(|view| heard.write(usable, view).ok())
             {
                 let base = self.state_at(hearing, write.base);
-                let is_early = write.base.view == write.rank.view && !heard.is_committed(write.base);
+                let is_in_view = write.base.view == write.rank.view;
+                let is_early =
+                    !heard.is_committed(write.base) || self.waits(Lack::SecondsBase, heard, write.base);
                 if write.rank.view.number > self.views
-                    || (is_early && self.has(Lack::CommittedBase))
+                    || (is_in_view && is_early && self.has(Lack::CommittedBase))
                     || self.is_second_start(world, heard, base)
                 {
                     continue;
@@ -253,8 +294,9 @@ impl Model for Search {
 
     fn init_states(&self) -> Vec<World> {
         let slot = (StateId::INITIAL, View::default());
-        let world = |faulty| World {
+        let world = |faulty, missed| World {
             faulty,
+            missed,
             lapses: self.lapses,
             slots: [slot; 3],
             held: [(); 3].map(|()| [slot].into()),
@@ -263,7 +305,11 @@ impl Model for Search {
             writer: None,
             violation: None,
         };
-        Replica::POSITIONS.map(world).into()
+        let pairs = Replica::POSITIONS.into_iter().flat_map(|it| Replica::POSITIONS.map(|other| (it, other)));
+        pairs
+            .filter(|(faulty, missed)| (faulty != missed) == self.misses)
+            .map(|(faulty, missed)| world(faulty, missed))
+            .collect()
     }
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
@@ -323,7 +369,11 @@ pub fn report(search: Search, threads: usize) -> bool {
     print!("{:<28} {:>11} worlds  ", "twins", checker.unique_state_count());
     match checker.discovery(SAFE) {
         Some(path) => {
-            println!("FAILED, with {:?} faulty:", path.last_state().faulty);
+            println!(
+                "FAILED, with {:?} faulty and {:?} missed:",
+                path.last_state().faulty,
+                path.last_state().missed
+            );
             path.into_actions().iter().for_each(|action| println!("  {action:?}"));
         }
         None if checker.discovery(TWINS).is_none() => panic!("no rank is ever given twice"),
@@ -353,4 +403,19 @@ fn the_rules_for_twins_are_needed() {
 #[test]
 fn a_slot_that_goes_back_costs_an_answer_if_steps_also_miss_a_sound_replica() {
     assert!(!report(Search { lack: Lack::Reach, ..SMALL }, 2));
+}
+
+#[test]
+fn a_sound_replica_may_be_missed_if_all_wait_for_the_second_follower() {
+    assert!(report(MISSING, 2));
+    for lack in FOR_MISSES {
+        assert!(!report(Search { lack, ..MISSING }, 2), "{lack:?}");
+    }
+}
+
+/// README.md, Known issues.
+#[test]
+#[should_panic(expected = "an answer is wrong")]
+fn a_sound_replica_may_be_missed_through_two_view_changes() {
+    assert!(report(Search { views: 2, ..MISSING }, 2), "an answer is wrong");
 }

@@ -10,6 +10,9 @@
 //! 4. **An author needs proof** that a follower has held its very state: its own CAS, the record there, or a voucher
 //!    that was left by whoever replaced it or built on it. A higher rank on a follower is no proof.
 //! 5. **Both followers promise a new view** if both can, and a view is not begun twice.
+//! 6. **Answers and bases wait for the second follower,** unless that is out. A server that misses the first, or the
+//!    primary, could otherwise leave out what they rest on. If it has promised a later view, that view decides.
+//! 7. **The first state of a view undoes no commit** that its step has heard of.
 //!
 //! Whoever meets a twin takes the primary out.
 
@@ -94,12 +97,18 @@ pub async fn is_contested(step: &Step, state: &State) -> bool {
 }
 
 /// Fails if `state` is the first of its view, and a follower was last heard with an earlier one of that view. The
-/// primary has then begun the view twice, from different states.
+/// primary has then begun the view twice, from different states. It also fails if `state` would undo a commit.
 pub async fn rule_out_second_start(step: &Step, state: &State) -> Result<(), Fault> {
     let Rank { view, seq } = state.rank;
     let is_first = state.history.marks.first().is_some_and(|mark| mark.rank == state.rank);
     let earlier = step.judge(|heard| heard.holding(|vote| vote.rank.view == view && vote.rank.seq < seq));
-    if is_first && !earlier.is_empty() { Err(Box::pin(meet(step, state.rank)).await) } else { Ok(()) }
+    let base = state.history.marks.get(1).map(|mark| mark.rank);
+    let undoes = || base.is_some_and(|base| step.judge(|heard| heard.would_undo_commit(base, state.rank)));
+    if is_first && (!earlier.is_empty() || undoes()) {
+        Err(Box::pin(meet(step, state.rank)).await)
+    } else {
+        Ok(())
+    }
 }
 
 /// What a step does that has found twins at `rank`.

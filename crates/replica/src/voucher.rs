@@ -32,8 +32,9 @@ impl Identity {
         rank == other.rank && (has_other_author || self.is_empty != other.entries.is_empty())
     }
 
-    fn vouchers(self, step: &Step, lease: &Lease) -> impl Iterator<Item = (u64, u64)> {
-        Scratch::of(lease.link.greeting()).roll.vouchers(
+    fn vouchers(self, step: &Step, lease: &Lease, is_late: bool) -> impl Iterator<Item = (u64, u64)> {
+        let Scratch { roll, late_roll, .. } = Scratch::of(lease.link.greeting());
+        (if is_late { late_roll } else { roll }).vouchers(
             step.geometry(),
             lease.box_id,
             step.bucket,
@@ -41,8 +42,8 @@ impl Identity {
         )
     }
 
-    fn vouch(self, step: &Step, lease: &Lease) {
-        for (address, word) in self.vouchers(step, lease) {
+    fn vouch(self, step: &Step, lease: &Lease, is_late: bool) {
+        for (address, word) in self.vouchers(step, lease, is_late) {
             lease.link.write(address, &word.to_le_bytes(), Flush::No);
         }
     }
@@ -57,7 +58,25 @@ pub(crate) fn leave_vouchers(step: &Step, replica: Replica, lease: &Lease, rank:
             && step.group().following(held.rank.view).contains(replica)
             && !step.is_damaged(replica)
     };
-    held.filter(is_due).into_iter().for_each(|held| held.vouch(step, lease));
+    held.filter(|held| is_due(held) && !is_overruled(step, replica, *held))
+        .into_iter()
+        .for_each(|held| held.vouch(step, lease, false));
+}
+
+/// Whether the second follower is known to have a twin of what `replica` holds, or to be past it. It then has any voucher that is due.
+fn is_overruled(step: &Step, replica: Replica, held: Identity) -> bool {
+    let [_, second] = step.group().followers(held.mark.rank.view);
+    let has_twin =
+        step.sights.borrow()[second].record.as_ref().is_some_and(|it| held.is_twin_of(&it.header.state));
+    replica != second && (has_twin || step.summary(second).is_some_and(|it| it.rank() > held.mark.rank))
+}
+
+/// For a step that has committed `state` because its author is late.
+pub(crate) fn vouch_for_late(step: &Step, state: &State) {
+    let followers = step.group().following(state.rank.view) & step.willing();
+    for route in followers.iter().filter_map(|follower| step.route(follower).ok()) {
+        Identity::of(state).vouch(step, &route.lease, true);
+    }
 }
 
 /// The followers that were not heard with the state at `base`, and so may go past it without ever holding it.
@@ -73,7 +92,7 @@ pub(crate) fn vouch_for_base(step: &Step, base: Rank) {
     let held = step.sights.borrow()[holder].record.as_ref().map(|it| Identity::of(&it.header.state));
     let Some(held) = held.filter(|_| step.group().following(base.view).contains(holder)) else { return };
     for route in skipping(step, base).iter().filter_map(|follower| step.route(follower).ok()) {
-        held.vouch(step, &route.lease);
+        held.vouch(step, &route.lease, false);
     }
 }
 
@@ -83,7 +102,12 @@ pub(crate) async fn has_voucher(step: &Step, state: Identity) -> bool {
     for replica in (step.group().following(state.mark.rank.view) & step.willing()).iter() {
         let Ok(route) = step.route(replica) else { continue };
         let ask = |(address, word)| (replica, word, route.lease.link.read(address, 8, Flush::No));
-        asked.extend(state.vouchers(step, &route.lease).map(ask));
+        asked.extend(
+            [false, true]
+                .into_iter()
+                .flat_map(|is_late| state.vouchers(step, &route.lease, is_late))
+                .map(ask),
+        );
     }
     for (replica, word, ticket) in asked {
         if step.answer(replica, &ticket).await.is_ok_and(|found| found == word.to_le_bytes()) {

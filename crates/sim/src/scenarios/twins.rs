@@ -144,10 +144,15 @@ fn play_rank_given_twice(sleeps_after_swap: bool, increments: usize, meanwhile: 
     });
 }
 
-/// As enough writes of other buckets would.
+/// As enough writes of other buckets would, if many of their authors are late.
 fn overwrite_rolls(race: &Race) {
+    overwrite_roll(race, |scratch| scratch.roll);
+    overwrite_roll(race, |scratch| scratch.late_roll);
+}
+
+fn overwrite_roll(race: &Race, pick: fn(layout::Scratch) -> layout::Roll) {
     for model in &race.boxes {
-        let roll = layout::Scratch::of(model.greeting()).roll;
+        let roll = pick(layout::Scratch::of(model.greeting()));
         model.store(roll.start, &vec![1; roll.bytes() as usize]);
     }
 }
@@ -367,6 +372,48 @@ fn no_put_is_absorbed_by_a_twin_on_the_primary() {
     });
 }
 
+/// The sleeper's put is on the first follower, and the rival's twin on the second. A third server's put has lost its race.
+/// That server wakes after the twin has been made, or before.
+fn play_put_beside_the_first_follower(wakes_first: bool) {
+    Race::play(async move |race| {
+        let (pool, [third]) = (&race.pool, race.others().await?);
+        let (go_back, sleeper) = (race.remember_slot().await, race.sleeper.process.clone());
+        let overtake = async {
+            race.puts_to_sleep(&third, false).await?;
+            let stall = async {
+                race.at_swap(&race.sleeper, 1, move |pool| sleeper.pause_until(pool.world.now() + ms(350)))
+                    .await?;
+                if wakes_first {
+                    pool.world.sleep(ms(250)).await;
+                }
+                go_back();
+                race.cut(&race.rival, 1);
+                // If the second follower has the put by now, the rival is left with one sound box.
+                let outcome = race.add(&race.rival, 10).await;
+                if wakes_first { Ok(()) } else { done(outcome) }
+            };
+            futures::join!(stall, put(pool, &race.sleeper, 0)).0
+        };
+        let lose = async {
+            done(put(pool, &third, 0).await)?;
+            pool.world.sleep(ms(if wakes_first { 120 } else { 1 })).await;
+            done(get(pool, &third, 0).await)
+        };
+        let (overtaken, lost) = futures::join!(overtake, lose);
+        overtaken.and(lost)
+    });
+}
+
+#[test]
+fn no_put_is_absorbed_by_a_twin_on_the_first_follower() {
+    play_put_beside_the_first_follower(false);
+}
+
+#[test]
+fn no_put_is_absorbed_by_what_only_the_first_follower_has() {
+    play_put_beside_the_first_follower(true);
+}
+
 /// Both authors have won on the primary. The frames of each to one follower are late, and then both stall.
 #[test]
 fn copies_of_twins_that_cross_show_no_get_the_wrong_one() {
@@ -461,31 +508,23 @@ fn play_twin_past_the_first_follower(request: Request, stalls: bool) {
     });
 }
 
-/// README.md, Known issues.
 #[test]
-#[should_panic(expected = "StaleRead")]
 fn no_get_answers_from_a_twin_that_only_the_first_follower_has() {
     play_twin_past_the_first_follower(Request::Get { key: 1 }, false);
 }
 
-/// README.md, Known issues.
 #[test]
-#[should_panic(expected = "StaleRead")]
 fn no_condition_fails_for_a_twin_that_only_the_first_follower_has() {
     play_twin_past_the_first_follower(Request::Increment { key: 1, by: 80, min: 0, max: 100 }, false);
 }
 
-/// README.md, Known issues.
 #[test]
-#[should_panic(expected = "NotLinearizable")]
 fn no_write_builds_on_a_twin_that_only_the_first_follower_has() {
     play_twin_past_the_first_follower(Request::Increment { key: 1, by: 40, min: 0, max: 100 }, true);
 }
 
 /// The rival misses the primary, and has the second follower's promise when the first takes the sleeper's copy. The first forgets that.
-/// README.md, Known issues.
 #[test]
-#[should_panic(expected = "StaleRead")]
 fn no_write_is_acknowledged_that_the_second_follower_has_refused() {
     Race::play(async |race| {
         let [reader] = race.others().await?;
@@ -503,6 +542,29 @@ fn no_write_is_acknowledged_that_the_second_follower_has_refused() {
         };
         futures::join!(overtake, forget).0?;
         race.reads_and_counts_on(&reader).await
+    });
+}
+
+/// The rival misses the first follower, which takes the sleeper's twin. A third server replaces that.
+#[test]
+fn a_twin_on_the_first_follower_gets_no_voucher() {
+    Race::play(async |race| {
+        let [third] = race.others().await?;
+        let (go_back, sleeper) = (race.remember_slot().await, race.sleeper.process.clone());
+        let overtake = async {
+            race.at_swap(&race.sleeper, 1, move |pool| sleeper.pause_until(pool.world.now() + ms(200)))
+                .await?;
+            go_back();
+            race.cut(&race.rival, 1);
+            // The signatures must not show it.
+            for _ in 0..2 {
+                done(race.add(&race.rival, 10).await)?;
+            }
+            overwrite_rolls(&race);
+            done(race.add(&third, 1).await)
+        };
+        futures::join!(overtake, race.add(&race.sleeper, 20)).0?;
+        race.reads_and_counts_on(&third).await
     });
 }
 
@@ -609,12 +671,21 @@ fn a_writer_that_is_overtaken_needs_no_proof_from_a_box_that_is_lost() {
 #[test]
 #[should_panic(expected = "a call ended as Unknown")]
 fn a_writer_that_is_overtaken_gets_its_answer_however_much_is_written_meanwhile() {
-    Race::play(async |race| {
+    play_overtaken(overwrite_rolls);
+}
+
+#[test]
+fn a_writer_that_is_overtaken_outlasts_all_writers_that_are_not() {
+    play_overtaken(|race| overwrite_roll(race, |scratch| scratch.roll));
+}
+
+fn play_overtaken(meanwhile: fn(&Race)) {
+    Race::play(async move |race| {
         race.others::<0>().await?;
         let overtake = async {
             race.sleeps_after_proposing(&race.sleeper, 200).await?;
             done(race.add(&race.rival, 10).await)?;
-            overwrite_rolls(&race);
+            meanwhile(&race);
             Ok::<_, String>(())
         };
         let (overtaken, slept) = futures::join!(overtake, race.add(&race.sleeper, 1));
