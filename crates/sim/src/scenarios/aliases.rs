@@ -56,7 +56,7 @@ fn a_full_pool_with_boxes_of_16_mib_takes_the_largest_delete() {
 }
 
 #[test]
-#[should_panic(expected = "the intents of a delete do not fit: Err(Full)")]
+#[should_panic(expected = "the intents of a delete do not fit: Err(Unavailable)")]
 fn a_full_pool_with_the_smallest_boxes_takes_the_largest_delete() {
     take_the_largest_deletes(SMALLEST_BOX_BYTES);
 }
