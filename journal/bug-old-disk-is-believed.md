@@ -120,7 +120,7 @@ To remember only what had been notched made a get of a key that its own server h
 
 **Cause.** Only ranks were compared. A wiped slot has none, and one box that is behind may only have lagged. To keep the box for either would punish plain faults (see "What failed").
 
-**Fix.** The notches tell whether a disk was old at all. Before a write on two boxes is acknowledged, or is read while the third is out, each of them has a note of the other's notch. A belief records in the map with which notch the box had come back.
+**Fix.** The notches tell whether a disk was old at all. Before a write on two boxes is acknowledged or read, each of them has a note of the other's notch. A belief records in the map with which notch the box had come back.
 A higher note on the third box, from an earlier boot, **refutes** the belief. The box is then kept for all that may be lost: a slot that cannot be read, a state that the one box in reach lacks, a primary's state without a commit note.
 No right disk is refuted, so nothing is kept that was not before unless a disk or its notch really went back.
 Tests: `the_third_box_is_kept_though_its_slot_is_wiped`, `…_when_one_other_has_gone_before…`, `the_third_box_is_not_kept_for_a_wiped_slot_alone`, `the_two_holders_of_a_write_have_notes…`.
@@ -128,11 +128,17 @@ The older tests of the third box now wipe its note, so that they still test the 
 
 Of two levelled replicas, one was not enough to judge by if the other was in reach and damaged. Now it is. Test: `…_when_one_other_is_damaged_and_the_bucket_is_unwritten`.
 
-**What it cost.** A call that waits for notches takes one more round trip with a flush, or more if servers race for the note. That is while a box is out or late. A belief takes two more round trips, beside those that it had.
+**What it cost.** A call that waits for notches takes one more round trip with a flush, or more if servers race for the note. That is while a box is out, late or lags. A belief takes two more round trips, beside those that it had.
 The map ends with a list of beliefs, which takes no bytes while it is empty. An earlier build ignores the list, and drops it. Nothing was measured on real boxes.
 
 **What failed.** At first nothing waited for the notes. A node leaves them only ten times a second, and both tests failed on the seeds in which the writer died in between.
-Then every read waited for them. With no fault, the slowest 1% of a crowd's puts took 21.1 round trips, where a test allows 21. Now a read that has heard all three replicas leaves the notes to its node.
+Then every read waited for them. With no fault, the slowest 1% of a crowd's puts took 21.1 round trips, where a test allows 21. So a read that had heard all three replicas left the notes to its node.
+
+**A write that was only read.** If that node died within a tenth of a second, the loss went unreported. Now every read of a state on two boxes waits for the notes. That has become cheap:
+a read that falls between the two copies of a write [waits for the second follower](bug-primary-gives-a-rank-twice.md#an-answer-rested-on-the-first-follower-alone), and then needs no notch.
+The same change had emptied the test. Its reader brought the second follower along, so nothing was lost, and `status` rightly said nothing. That script now demands the value (`a_write_that_was_read_before_its_last_copy…`).
+In `…_the_write_was_only_read` it is now the first follower that lags, and it fails without the wait. `a_write_that_is_read_while_its_primary_is_out…` had been emptied too, and is recast likewise.
+The scripts of reads now check that a box still lags (`require_a_lag`).
 
 **Boots that look alike.** A note names its boot by six bits, its *mark*. A note of the believed boot must count for nothing: a server may yet leave one while the belief is made, and a right disk would be refuted.
 After one restart in 64 the old boot had the same mark, and its note was not understood. Now the map lists the marks of the boots that a box has ended since it last caught up. If the believed boot has one of them, every higher note refutes.
@@ -143,8 +149,6 @@ And after such a restart a sound third box may be kept, if it took a note of the
 - It is wiped (`…_its_slot_and_its_note_are_wiped`). Every disk and the map are then as in a run with a right disk. A rule that reports the loss would keep a sound box for every wiped slot after a belief, and for every write that the box in reach had only missed.
   The second was built, and kept two right disks from serving (see "What failed"). The first was not: it would tell an operator of lost writes on no evidence.
 - A box whose id is 32 apart has taken its place (`…_its_note_has_made_way_for_another`). A place for each box would cure that, but needs bytes that the region does not have there. It was not built.
-- The write was only read, by a server that heard all three replicas and died within a tenth of a second (`…_the_write_was_only_read`). To wait for the notes cures that, and was built twice. Both times it broke `puts_do_not_sleep_until_a_turn…`, with no fault.
-  The second time the median put took 9.4 round trips instead of 7.7. So this is dear, and not impossible.
 
 `recover-map` forgets the beliefs.
 

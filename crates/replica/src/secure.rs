@@ -57,7 +57,7 @@ pub async fn secure(step: &Step, rank: Rank) -> Result<(), Fault> {
         Some(holders) if step.group().positions_in(holders).len() < 2 => Err(Fault::Silent),
         Some(holders) => {
             step.insist_also_on(holders);
-            Box::pin(notch_and_note(step, rank, holders, holders)).await
+            Box::pin(notch_and_note(step, rank, holders)).await
         }
     }
 }
@@ -81,24 +81,16 @@ pub async fn secure_read(step: &Step, rank: Rank) -> Result<(), Fault> {
     }
     let holders = step.judge(|heard| holders_if_scarce(heard, rank)).filter(|it| !it.is_empty());
     let holders = holders.ok_or(Fault::Silent)?;
-    // With no fault, a read falls between the two copies of a write. That must not cost it yet another round trip.
-    let is_one_out = !step.judge(Heard::sound).includes(step.group().members());
-    let partners = if is_one_out { holders } else { ReplicaSet::EMPTY };
-    Box::pin(notch_and_note(step, rank, holders, partners)).await
+    Box::pin(notch_and_note(step, rank, holders)).await
 }
 
-/// The `partners` get a note of each other holder's notch.
-async fn notch_and_note(
-    step: &Step,
-    rank: Rank,
-    holders: ReplicaSet,
-    partners: ReplicaSet,
-) -> Result<(), Fault> {
+/// Each holder gets a note of each other's notch.
+async fn notch_and_note(step: &Step, rank: Rank, holders: ReplicaSet) -> Result<(), Fault> {
     let notch = async |replica| {
         let lease = &step.route(replica)?.lease;
         let note = raise(&step.node, lease, async |ticket| step.word(replica, ticket).await).await?;
         // Should this disk go back and be believed, the other's note shows that, whatever becomes of its slot.
-        for other in partners.without(replica).iter() {
+        for other in holders.without(replica).iter() {
             let wait = async |ticket| step.word(other, ticket).await;
             notch::tell_partner(lease, &step.route(other)?.lease, note, wait).await?;
         }

@@ -73,6 +73,12 @@ impl Scene {
         self.old.boot(&pool.world);
     }
 
+    /// A script that lets `lagging` catch up loses nothing, and so shows nothing.
+    fn require_a_lag(&self, pool: &Pool) -> Result<(), String> {
+        let rank = |model| header_on(pool, model, Bucket::default()).map(|it| it.state.rank);
+        require(rank(&self.lagging) < rank(&self.third), "no box lags")
+    }
+
     /// Starts the old disk again until its boot has the same mark as `former`.
     fn draw_a_boot_like(&self, pool: &Pool, former: fabric::BootId) {
         loop {
@@ -145,6 +151,7 @@ fn a_server_exposes_an_image_that_lacks_what_it_has_read() {
         let scene = miss_a_write(pool, &caller, 0).await?;
         pool.kill(&pool.with_role(Role::Server)[0]);
         done(get(pool, &reader, 0).await)?;
+        scene.require_a_lag(pool)?;
         scene.restart_on_the_image(pool);
         pool.world.sleep(ms(4000)).await;
         get(pool, &reader, 0).await;
@@ -442,6 +449,7 @@ fn read_and_die(lead: Duration, read: impl AsyncFn(&Pool, &Caller) -> Result<(),
 }
 
 async fn outlive_the_two_boxes(pool: &Rc<Pool>, scene: &Scene) -> Result<(), String> {
+    scene.require_a_lag(pool)?;
     [&scene.old, &scene.third].iter().for_each(|model| model.lose_power(&pool.world));
     pool.world.sleep(ms(4000)).await;
     kill_all(pool, Role::Server);
@@ -538,17 +546,19 @@ fn the_write_that_stood_in_for_a_put_outlives_both_servers() {
     });
 }
 
-/// No commit note can be left, so the box that lags is told before the get is answered.
+/// No commit note can be left, so the box that lags is told before the get is answered. It is the first follower, for a get
+/// brings the second along.
 #[test]
 fn a_write_that_is_read_while_its_primary_is_out_is_not_lost_to_an_image() {
     play_on(believing, async |pool, caller| {
         kill_all(pool, Role::Mender);
-        let scene = miss_a_write_among(pool, &caller, 0, [Replica::B, Replica::C, Replica::A]).await?;
+        let scene = miss_a_write_among(pool, &caller, 0, [Replica::C, Replica::B, Replica::A]).await?;
         kill_all(pool, Role::Server);
         scene.third.lose_power(&pool.world);
         pool.world.sleep(ms(2000)).await;
         done(get(pool, &new_server(pool).await?, 0).await)?;
         kill_all(pool, Role::Server);
+        scene.require_a_lag(pool)?;
         scene.wake_on_the_image(pool);
         get(pool, &new_server(pool).await?, 0).await;
         pool.start(Role::Mender);
@@ -1175,6 +1185,7 @@ fn lose_a_write_and_its_slot(meanwhile: impl AsyncFn(&Rc<Pool>, &Scene, fabric::
         let scene = miss_a_write(pool, &caller, 0).await?;
         let former = scene.old.greeting().boot;
         kill_all(pool, Role::Server);
+        scene.require_a_lag(pool)?;
         scene.restart_on_the_image(pool);
         meanwhile(pool, &scene, former).await;
         is_kept_with_a_wiped_slot(pool, &scene).await
@@ -1243,46 +1254,64 @@ fn the_third_box_is_kept_though_its_slot_is_wiped_and_its_note_has_made_way_for_
     });
 }
 
-/// The writer falls asleep between its two copies. The reader hears all three replicas, and dies with its answer, too soon
-/// after its last notes to leave more.
+fn reconnecting_soon(recipe: &mut Recipe) {
+    without_patrols(recipe);
+    recipe.client.timing.reconnect_every = ms(100);
+}
+
+/// The writer is cut off from one follower, and falls asleep as its copy lands on the other. The reader hears all three
+/// replicas, and dies with its answer, too soon after its last notes to leave more.
+async fn only_read_a_write(pool: &Rc<Pool>, caller: &Caller, cast: [Replica; 3]) -> Result<Scene, String> {
+    let reader = new_server(pool).await?;
+    let [third, old, lagging] = cast.map(|it| box_of(pool, Bucket::default(), it));
+    let until = pool.world.now() + ms(60_000);
+    pool.network.cut(Some(caller.process.clone()), Some(lagging.process()), until);
+    pool.world.sleep(ms(2000)).await;
+    done(put(pool, caller, 0).await)?;
+    // A stamp after the image would expose it.
+    pool.with_role(Role::Mender)[0].process.pause_until(pool.world.now() + ms(150));
+    done(get(pool, &reader, 0).await)?;
+    pool.world.sleep(ms(20)).await;
+    let image = Rc::new(Cell::new(Vec::new()));
+    let (follower, taken) = (old.clone(), image.clone());
+    let copied = upon(pool, move |_, access, place| {
+        let strikes = swaps_head(access, place) && Rc::ptr_eq(access.target, &follower);
+        if strikes {
+            taken.set(image_of(&follower));
+            access.sender.pause_until(until);
+        }
+        strikes
+    });
+    let (server, name) = (caller.server.clone(), pool.workload.name(0));
+    pool.world.spawn(&caller.process, Box::pin(async move { _ = server.put(name, "only read").await }));
+    copied.await?;
+    pool.world.sleep(ms(5)).await;
+    let found = reader.server.get(pool.workload.name(0)).await.map_err(|it| it.to_string())?;
+    require(found.is_some_and(|item| item.value == "only read"), "the write was not read")?;
+    kill_all(pool, Role::Server);
+    Ok(Scene { old, lagging, third, image: image.take() })
+}
+
 #[test]
-#[should_panic(expected = "status says nothing")]
 fn the_third_box_is_kept_though_its_slot_is_wiped_and_the_write_was_only_read() {
-    let adjust = |recipe: &mut Recipe| {
-        without_patrols(recipe);
-        recipe.client.timing.reconnect_every = ms(100);
-    };
-    play_on(adjust, async |pool, caller| {
-        let reader = new_server(pool).await?;
-        let [third, old, lagging] = Replica::POSITIONS.map(|it| box_of(pool, Bucket::default(), it));
-        let until = pool.world.now() + ms(60_000);
-        pool.network.cut(Some(caller.process.clone()), Some(lagging.process()), until);
-        pool.world.sleep(ms(2000)).await;
-        done(put(pool, &caller, 0).await)?;
-        // A stamp after the image would expose it.
-        pool.with_role(Role::Mender)[0].process.pause_until(pool.world.now() + ms(150));
-        done(get(pool, &reader, 0).await)?;
-        pool.world.sleep(ms(20)).await;
-        let image = Rc::new(Cell::new(Vec::new()));
-        let (follower, taken) = (old.clone(), image.clone());
-        let copied = upon(pool, move |_, access, place| {
-            let strikes = swaps_head(access, place) && Rc::ptr_eq(access.target, &follower);
-            if strikes {
-                taken.set(image_of(&follower));
-                access.sender.pause_until(until);
-            }
-            strikes
-        });
-        let (server, name) = (caller.server.clone(), pool.workload.name(0));
-        pool.world.spawn(&caller.process, Box::pin(async move { _ = server.put(name, "only read").await }));
-        copied.await?;
-        pool.world.sleep(ms(5)).await;
-        let found = reader.server.get(pool.workload.name(0)).await.map_err(|it| it.to_string())?;
-        require(found.is_some_and(|item| item.value == "only read"), "the write was not read")?;
-        kill_all(pool, Role::Server);
-        let scene = Scene { old, lagging, third, image: image.take() };
+    play_on(reconnecting_soon, async |pool, caller| {
+        let scene = only_read_a_write(pool, &caller, [Replica::A, Replica::C, Replica::B]).await?;
+        scene.require_a_lag(pool)?;
         scene.restart_on_the_image(pool);
         is_kept_with_a_wiped_slot(pool, &scene).await
+    });
+}
+
+/// The reader brings the second follower along, so the old disk loses nothing.
+#[test]
+fn a_write_that_was_read_before_its_last_copy_outlives_an_old_disk() {
+    play_on(reconnecting_soon, async |pool, caller| {
+        let scene = only_read_a_write(pool, &caller, Replica::POSITIONS).await?;
+        scene.restart_on_the_image(pool);
+        pool.world.sleep(ms(4000)).await;
+        let reader = new_server(pool).await?.server;
+        let found = reader.get(pool.workload.name(0)).await.map_err(|it| it.to_string())?;
+        require(found.is_some_and(|item| item.value == "only read"), "the write is lost")
     });
 }
 
@@ -1485,6 +1514,7 @@ fn the_third_box_is_kept_when_it_was_the_primary_of_a_write_that_was_only_read()
         pool.world.sleep(ms(10)).await;
         let found = reader.get(pool.workload.name(0)).await.map_err(|it| it.to_string())?;
         require(found.is_some_and(|item| item.value == "only read"), "the write was not read")?;
+        scene.require_a_lag(pool)?;
         believe_wrongly(pool, &scene, true).await?;
         is_kept(pool, &scene.third).await
     });
