@@ -76,3 +76,26 @@ The simulator shows it with no fault at a round trip of 2 ms: 3 of 1,378 snapsho
 **Cost.** Snapshots hold up writers sooner. The keys took 4% fewer calls. At a round trip of 3 ms that load is more than they can take, and 1.5% of the calls are refused, where it was 1.3%, nearly all snapshots.
 
 **Not kept.** To take intents at once, or after one look, served fewer calls.
+
+## A long line of transfers
+
+This is open. `no_call_is_refused_in_a_long_line_of_transfers` is expected to fail.
+
+**How it showed.** The load of the last section has a refusal on 9 of 48 seeds. It had as many just before answers waited for the second follower. Any change may move one onto the two seeds of that test.
+So that test now lets a transfer be refused, and no snapshot, and the new one lets no call be. On 5 of the 48 seeds a snapshot is among the refused calls.
+
+**Cause.** The four keys take about 35 calls a second, so the mean call of 24 clients takes 0.7 s, and the slowest in a hundred 1.5 s or more. Nine refused calls were looked at, seven of them transfers.
+Each had stood in its server's line for 1.2 to 1.5 s of its 2 s, and then did not get past its rivals in the rest.
+
+**Not kept.** Each of these was built, and run on 32 seeds, of which 6 have a refusal as it is.
+
+| Rule | Seeds with a refusal |
+|---|---|
+| A call that has waited for an eighth of its time hurries younger rivals at its anchor | 6 |
+| A blocked coordinator's pauses do not grow | 5 |
+| A line takes a break after three transactions, not six | 6 |
+| A starved snapshot keeps its first look through the line | 19 |
+| A starved snapshot looks for no more gaps | 21 |
+| No call looks for gaps once it has waited for an eighth of its time | 31 |
+
+One line for all servers, in the order of age, has not been built.
