@@ -29,6 +29,7 @@ and with real processes `a_small_pool_that_is_full_takes_a_delete_of_the_most_an
 **Cost.** Format: an older build takes an intent with an alias for damage. If a salvage loses such an intent on a key that has no value, it lists the key as `?`.
 
 **Time.** In the simulator, with round trips of up to 0.2 ms, a delete of 4,096 tags takes 0.5 s on an empty pool and up to 1.7 s on a full one. At 1.6 ms it takes 4 s and 12 s, and so needs more than the default timeout.
+That is a known issue. Test, expected to fail: `the_largest_delete_fits_the_default_timeout_on_a_slow_link`.
 
 ### What is left
 

@@ -135,8 +135,19 @@ The command reads those arrays through, and the first slots of all others.
 
 **Not taken.** Sparing an array whose states are no later than the deeds that were followed passes the same tests. But the old owner's heir may have moved again after the hidden one's last write.
 
-**What the slots cannot show.** If an array's first slot goes back to the mark, and its owner word and deed go back too, the box says in every place that is asked that the array is free.
-That is an old disk but for its stamp.
+## An array that has gone back to its mark
+
+**This is open, and no fix has been built.** An heir's first slot goes back to the mark of a freed array, and its owner word and deed go back too. The two words share a sector, so that takes two old sectors on one box.
+The search ends at the mark, so the array passes for a free one, and the replica that was left behind serves in its place. While the third box is out, gets then answer without the writes that it shared with the heir, and nothing warns.
+Test, expected to fail: `a_recovered_map_loses_no_write_to_an_array_that_has_gone_back_to_its_freed_mark`.
+
+**Left to try.**
+- Read on behind the mark, and take an array with a state of a forgotten generation for a stray. That needs no new bytes. But nothing names its partition, so each slot must be tried with all of them.
+  And a replica that a forgotten map has really freed would be a stray again, which the mark was made to end.
+- Put into the mark the generation in which the array was freed, and believe it only if no slot has a later state. That spares those replicas, and changes the format.
+- Mark or blank every slot when an array is freed, and believe the mark only if all agree. That costs a write of the whole array for each move.
+
+None of them helps if all the array's slots have gone back. That is an old disk but for its stamp. Only a rule that hears all three boxes after every recovery would cover it.
 
 ## A search that never ended
 

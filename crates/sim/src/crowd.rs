@@ -292,6 +292,8 @@ mod tests {
                      --round-trips 600";
         for seed in 0..32 {
             let fortunes = Crowd { seed, ..Crowd::parse_from(flags.split(' ')) }.gather().unwrap();
+            let calls = fortunes.waits[&Act::Increment].len();
+            assert!(fortunes.failures.len() * 10 < calls, "it is worse than the README says: {fortunes}");
             assert!(fortunes.failures.is_empty(), "increments have failed: {fortunes}");
         }
     }
@@ -315,6 +317,7 @@ mod tests {
         let flags = "crowd --servers 3 --depth 4 --starved-ms 90 --round-trips 10000";
         let run = |seed| Crowd { seed, ..Crowd::parse_from(flags.split(' ')) }.gather().unwrap().failures;
         let unknown = (0..400).flat_map(run).filter(|&(_, error)| error == Error::Unknown).count();
+        assert!(unknown < 130, "it is worse than the README says: {unknown}");
         assert!(unknown < 60, "{unknown} writes have ended unknown");
     }
 
@@ -447,7 +450,7 @@ mod tests {
         let acts = format!("{}put-if,put-if,put-if,increment", "put,".repeat(11));
         let servers = "--servers 16 --depth 30 --keys 100 --rest-round-trips 4";
         let fortunes = gather(&format!("{servers} --acts {acts} --round-trip-us 600 --round-trips 600"));
-        // If they slept, it would be 28 or more.
+        // This limits what puts wait. It passes without the rule that keeps them awake too: journal/taking-turns.md.
         assert!(fortunes.wait(Act::Put, 0.99) < 21.0, "{fortunes}");
     }
 

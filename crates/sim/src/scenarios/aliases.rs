@@ -50,6 +50,19 @@ fn take_the_largest_deletes(box_bytes: u64) {
     });
 }
 
+/// README.md, Known issues. The pool is empty, and a round trip takes up to 1.6 ms.
+#[test]
+#[should_panic(expected = "the largest delete has run out of time")]
+fn the_largest_delete_fits_the_default_timeout_on_a_slow_link() {
+    play_on_seeds(1, boxes_of(SMALL_BOX_BYTES), async |_, caller| {
+        let most_tags = Vec::from_iter((0..4096).map(|index| format!("{index:0>250}")));
+        assert_eq!(caller.server.put(most_tags[0].clone(), "x").await, Ok(()));
+        let outcome = delete_together(&caller, most_tags).await;
+        require(outcome != Err(client::Error::Unavailable), "the largest delete has run out of time")?;
+        require(outcome == Ok(1), &format!("the delete has ended as {outcome:?}"))
+    });
+}
+
 #[test]
 fn a_full_pool_with_boxes_of_16_mib_takes_the_largest_delete() {
     take_the_largest_deletes(SMALL_BOX_BYTES);

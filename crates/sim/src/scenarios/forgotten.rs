@@ -618,6 +618,8 @@ enum DeedIs {
     GoneBack,
     /// The same, but that replica was of another partition.
     GoneBackToAnother,
+    /// The word, the deed and the first slot are as they were while the array was free.
+    GoneBackToFreed,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -628,12 +630,13 @@ enum Second {
 
 /// One replica moves, and takes a write together with a second. That one is down when the map is recovered.
 fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
-    let is_blank = matches!(deed, DeedIs::Blank | DeedIs::BlankWithFirstSlot);
+    let loses_first_slot = matches!(deed, DeedIs::BlankWithFirstSlot | DeedIs::GoneBackToFreed);
+    let is_blank = loses_first_slot || deed == DeedIs::Blank;
     let is_ownerless = is_blank || deed == DeedIs::Ownerless;
     let adjust = |recipe: &mut Recipe| {
         with_five_idle_boxes(recipe);
         recipe.geometry.arrays += u32::from(is_ownerless);
-        recipe.geometry.buckets_per_partition += u32::from(deed == DeedIs::BlankWithFirstSlot);
+        recipe.geometry.buckets_per_partition += u32::from(loses_first_slot);
         if deed == DeedIs::GoneBackToAnother {
             (recipe.geometry.partitions, recipe.boxes) = (2, 11);
         }
@@ -700,6 +703,10 @@ fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
             }
             if deed == DeedIs::BlankWithFirstSlot {
                 heir.overwrite(pool.plan.slot(site.array, 0), &[0; layout::SLOT_BYTES]);
+            }
+            if deed == DeedIs::GoneBackToFreed {
+                let mark = Slot::freed(&pool.plan.geometry, site.array);
+                heir.overwrite(pool.plan.slot(site.array, 0), &mark.to_bytes());
             }
         }
         if deed == DeedIs::Wiped {
@@ -769,6 +776,13 @@ fn a_recovered_map_loses_no_write_to_an_owner_word_and_a_deed_that_have_gone_bac
 #[test]
 fn a_recovered_map_loses_no_write_to_an_owner_word_that_names_an_earlier_partition() {
     recovers_a_map_from_before_one_move(DeedIs::GoneBackToAnother, Second::ComesBack);
+}
+
+/// README.md, Known issues. The array passes for a free one.
+#[test]
+#[should_panic(expected = "a get answers without the last write")]
+fn a_recovered_map_loses_no_write_to_an_array_that_has_gone_back_to_its_freed_mark() {
+    recovers_a_map_from_before_one_move(DeedIs::GoneBackToFreed, Second::ComesBack);
 }
 
 #[test]
