@@ -115,8 +115,8 @@ The crowd of `no_update_that_reads_the_time_fails_at_that_rate_either` has no re
 | One server writes a hot bucket at every | second round trip | third |
 | The median wait of its 50 callers, in round trips (`a_busy_server_swaps…`, whose limit went from 4.5 to 6) | 4.2 | 5.5 |
 | The 99th percentile of puts that may be absorbed (`puts_do_not_sleep…`, on one seed, whose limit went from 18 to 21) | 17 | 19, and 22.5 on one seed of four |
-| Seeds with refusals in `no_increment_fails_on_a_slow_and_uneven_network` | none of 36 | 3 of 8, with up to 1,256 of 20,617 |
-| Unknown writes of about 13,000 in `few_writes_end_unknown…` | 28 to 60 | 87 |
+| Seeds with refusals in `no_increment_fails_on_a_slow_and_uneven_network` | none of 36 | 3 of 8, with up to 1,256 of 20,617; on a later build 1,460 of 18,953 |
+| Unknown writes of about 13,000 in `few_writes_end_unknown…` | 28 to 60 | 87; on a later build 64 |
 
 The last two are known issues now. Their tests are expected to fail, but not with a tenth of the calls refused, or 130 writes unknown. Nearly all of those refusals come from the wait of the next write: without it there is one in 8 seeds. A lost write is worse.
 
