@@ -144,6 +144,7 @@ The scripts of reads now check that a box still lags (`require_a_lag`).
 After one restart in 64 the old boot had the same mark, and its note was not understood. Now the map lists the marks of the boots that a box has ended since it last caught up. If the believed boot has one of them, every higher note refutes.
 Tests: `…_its_note_seems_to_be_of_the_new_boot`, `…_of_the_next_boot_but_one`. That costs two bytes of the map for each restart, until the box has caught up.
 And after such a restart a sound third box may be kept, if it took a note of the new boot before it was set aside, and also has a damaged slot, an unfinished write as a primary, or a write that the one other box in reach lacks. Its keys then need the other two until `drop-copy`.
+The search met that in seed 2291. The rule stays, since an unreported loss is worse, and `…_two_boots_that_look_alike` is expected to fail. Boots that the map numbers would cure both, and were not built.
 
 **What is left.** The note may be missing. Each way has a test that is expected to fail, and takes a further fault: a wiped slot, or the loss of a second box before the two were levelled.
 - It is wiped (`…_its_slot_and_its_note_are_wiped`). Every disk and the map are then as in a run with a right disk. A rule that reports the loss would keep a sound box for every wiped slot after a belief, and for every write that the box in reach had only missed.

@@ -39,3 +39,11 @@ All scripts pass as they were. No seed does this.
 ## What a seed costs
 
 About 90 ms of a core in the release build, and 130 ms with debug assertions, as CI runs it. The profile is flat: no function has 5%, and memory does not grow. Another allocator gained 2%, and was taken out again.
+
+## Two excuses that the fixes of old disks needed
+
+Two of CI's 10,000 seeds failed, and neither by a wrong answer. Both are known issues with tests of their own, and the store was not changed for them.
+
+- Seed 469: two of four boxes went down, the next round of stamps ended the term, and a third box went 25 ms later. No mender saw that, so its disk waits beside an old third, as it must.
+  The search took only a gap of two rounds for unseen. Now it also counts a box whose last stamp came when the majority was gone. To count every box as lost when a term ends was not built, for it would believe a disk that has run on unwatched.
+- Seed 2291: [two boots looked alike](bug-old-disk-is-believed.md#a-third-box-that-refutes-a-belief), and a damaged third box was kept. The operator now drops that copy, and only then.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use fabric::wire::Verb;
 use fabric::{BootId, Time};
-use layout::{BoxId, Map, MapVersion, Member, Scratch, StampTable};
+use layout::{Aside, BootMark, BoxId, Map, MapVersion, Member, Scratch, StampTable};
 use protocol::{Doubt, Replica, Stamps};
 
 use crate::audit::Auditor;
@@ -28,6 +28,8 @@ pub struct Vigil {
     patience: Duration,
     /// By boot id: when a mender last wrote stamps there, and whether it had done so before.
     stamped_at: RefCell<BTreeMap<u64, (Time, bool)>>,
+    /// By boot id: when a mender first did.
+    first_stamped_at: RefCell<BTreeMap<u64, Time>>,
     /// When a mender was dead, paused, cut off or without a session.
     blind_spells: RefCell<Vec<Range<Time>>>,
     /// When the catalog may last have lost what a mender had seen.
@@ -53,6 +55,7 @@ impl Observer for Vigil {
             let (boot, now) = (target.greeting().boot.0, self.world.now());
             let before = self.stamped_at.borrow().get(&boot).map(|&(at, _)| at);
             self.stamped_at.borrow_mut().insert(boot, (now, before.is_some()));
+            self.first_stamped_at.borrow_mut().entry(boot).or_insert(now);
             self.blind_spells
                 .borrow_mut()
                 .extend(before.filter(|&at| now > at + self.patience).map(|at| at..now));
@@ -72,13 +75,14 @@ impl Observer for Vigil {
 
 impl Vigil {
     pub fn set_up(pool: &Pool) -> Rc<Vigil> {
-        let (stamped_at, blind_spells, forgotten_at, accused) = Default::default();
+        let (stamped_at, first_stamped_at, blind_spells, forgotten_at, accused) = Default::default();
         let (world, patience) = (pool.world.clone(), pool.recipe.mender.patience);
         let vigil = Rc::new(Vigil {
             world,
             auditor: pool.auditor.clone(),
             patience,
             stamped_at,
+            first_stamped_at,
             blind_spells,
             forgotten_at,
             accused,
@@ -121,6 +125,19 @@ impl Vigil {
         ends
     }
 
+    /// Whether so many boxes had gone down, and not been stamped again, that a round of stamps `at` that time ended the term.
+    fn lacked_a_majority(&self, pool: &Pool, at: Time) -> bool {
+        let Some(map) = pool.map() else { return false };
+        let is_up = |model: &ModelBox| {
+            let stops = model.stops.borrow();
+            let Some(last) = stops.iter().rposition(|&(_, down_at)| down_at < at) else { return true };
+            let next = stops.get(last + 1).map_or(model.greeting().boot, |&(boot, _)| boot);
+            next != stops[last].0 && self.first_stamped_at.borrow().get(&next.0).is_some_and(|&it| it <= at)
+        };
+        let up = map.members().filter(|(_, member)| is_up(model_of(pool, member)));
+        !map.voters.is_majority(up.map(|(box_id, _)| box_id).collect())
+    }
+
     /// Whether this box, or another after it, has gone down unseen since the last map that had no doubt about it.
     fn has_missed(&self, pool: &Pool, model: &ModelBox) -> bool {
         let config = &pool.recipe.mender;
@@ -128,7 +145,10 @@ impl Vigil {
         let is_unseen = |End { unstamped: end, is_unlearnt, .. }: &End| {
             let noticed_by = end.end + (config.patience + round) * 2;
             let hides_it = |spell: &Range<Time>| spell.start <= noticed_by && end.start <= spell.end + round;
-            *is_unlearnt || end.end > end.start + round * 2 || self.blind_spells.borrow().iter().any(hides_it)
+            *is_unlearnt
+                || end.end > end.start + round * 2
+                || self.blind_spells.borrow().iter().any(hides_it)
+                || self.lacked_a_majority(pool, end.start)
         };
         let shown = pool.auditor.shown.borrow();
         let mut members = shown.values().rev().filter_map(|map| map.member(map.find(&model.address)?));
@@ -176,11 +196,29 @@ fn lacks_a_third(pool: &Pool, map: &Map, box_id: BoxId, besieged: Option<&str>) 
     })
 }
 
-/// Runs `ppool trust-disk` wherever a pool may rightly wait for that. It ends only with a complaint.
+/// A known issue: a damaged box is kept, for its note of a disk that was believed seems to be of a former boot.
+fn is_kept_for_alike_boots(pool: &Pool, map: &Map, box_id: BoxId, member: &Member) -> bool {
+    let has_alike_boots = |believed: &Member| {
+        let (boot, stops) = (BootId(believed.boot), model_of(pool, believed).stops.borrow());
+        stops.iter().any(|&(other, _)| other != boot && BootMark::of(other) == BootMark::of(boot))
+    };
+    let beliefs = map.beliefs.made.iter().filter(|it| it.without == box_id && it.boot.is_none());
+    member.aside == Some(Aside::Kept)
+        && model_of(pool, member).was_ever_damaged()
+        && beliefs.filter_map(|it| map.member(it.box_id)).any(has_alike_boots)
+}
+
+/// Runs `ppool trust-disk` and `drop-copy` wherever a pool may rightly wait for that. It ends only with a complaint.
 pub async fn answer(pool: &Pool, vigil: &Vigil, besieged: Option<&str>) -> String {
     loop {
         pool.world.sleep(ms(300)).await;
         let Some(map) = pool.map() else { continue };
+        for (_, kept) in map.members().filter(|&(id, it)| is_kept_for_alike_boots(pool, &map, id, it)) {
+            pool.world.note(format_args!("=== the operator drops the copy on {}", kept.address));
+            let request = mender::admin::Request::DropCopy { address: kept.address.clone() };
+            let dropped = mender::admin::request(pool.operator(), &pool.addresses(), request).await;
+            pool.count("copies dropped", dropped.is_ok().into());
+        }
         let mut doubted = Vec::new();
         for (box_id, member) in map.members().filter(|(_, member)| is_let_in(pool, member)) {
             let Some(doubt) = member.doubt else { continue };

@@ -1318,12 +1318,23 @@ fn a_write_that_was_read_before_its_last_copy_outlives_an_old_disk() {
 /// The restarted box has its right disk. The third has a note of its new boot, as from a server that learns late of the belief.
 #[test]
 fn the_third_box_is_not_kept_for_a_wiped_slot_alone() {
-    play_on(believing, async |pool, caller| {
+    wipe_a_slot_beside_a_right_disk(|pool, scene| restart(pool, [&scene.old]));
+}
+
+/// An open bug, after one restart in 64.
+#[test]
+#[should_panic(expected = "a box is kept for nothing")]
+fn the_third_box_is_not_kept_for_a_wiped_slot_and_two_boots_that_look_alike() {
+    wipe_a_slot_beside_a_right_disk(|pool, scene| scene.draw_a_boot_like(pool, scene.old.greeting().boot));
+}
+
+fn wipe_a_slot_beside_a_right_disk(restart: fn(&Pool, &Scene)) {
+    play_on(believing, async move |pool, caller| {
         let scene = miss_a_write(pool, &caller, 0).await?;
         let mender = pool.with_role(Role::Mender)[0].process.clone();
         pool.world.sleep(ms(2000)).await;
         pool.network.cut(Some(mender), Some(scene.third.process()), pool.world.now() + ms(8000));
-        restart(pool, [&scene.old]);
+        restart(pool, &scene);
         let until = pool.world.now() + ms(5000);
         while pool.world.now() < until {
             put(pool, &caller, 0).await;
@@ -1335,9 +1346,9 @@ fn the_third_box_is_not_kept_for_a_wiped_slot_alone() {
         scene.third.store(place, &scene.lagging.word(place).to_le_bytes());
         wipe_slot(pool, &scene.third, Bucket::default());
         pool.world.sleep(ms(8000)).await;
-        all_active(pool).await?;
         let status = admin::status(pool.operator(), &pool.addresses()).await.map_err(|it| it.to_string())?;
-        require(status.kept_boxes.is_empty(), "a box is kept for nothing")
+        require(status.kept_boxes.is_empty(), "a box is kept for nothing")?;
+        all_active(pool).await
     });
 }
 
