@@ -196,16 +196,21 @@ fn lacks_a_third(pool: &Pool, map: &Map, box_id: BoxId, besieged: Option<&str>) 
     })
 }
 
-/// A known issue: a damaged box is kept, for its note of a disk that was believed seems to be of a former boot.
+/// A known issue: a damaged box is kept, for its note of a right disk that was believed seems to be of a former boot.
 fn is_kept_for_alike_boots(pool: &Pool, map: &Map, box_id: BoxId, member: &Member) -> bool {
     let has_alike_boots = |believed: &Member| {
         let (boot, stops) = (BootId(believed.boot), model_of(pool, believed).stops.borrow());
         stops.iter().any(|&(other, _)| other != boot && BootMark::of(other) == BootMark::of(boot))
     };
-    let beliefs = map.beliefs.made.iter().filter(|it| it.without == box_id && it.boot.is_none());
+    let is_right = |believed: &Member| !has_lost_its_past(pool, model_of(pool, believed));
+    let beliefs = || map.beliefs.made.iter().filter(|it| it.without == box_id);
     member.aside == Some(Aside::Kept)
         && model_of(pool, member).was_ever_damaged()
-        && beliefs.filter_map(|it| map.member(it.box_id)).any(has_alike_boots)
+        && beliefs().filter_map(|it| map.member(it.box_id)).all(is_right)
+        && beliefs()
+            .filter(|it| it.boot.is_none())
+            .filter_map(|it| map.member(it.box_id))
+            .any(has_alike_boots)
 }
 
 /// Runs `ppool trust-disk` and `drop-copy` wherever a pool may rightly wait for that. It ends only with a complaint.
