@@ -1,15 +1,18 @@
-# A get's cost grows with the writers of its key
+# A get's cost grew with the writers of its key
 
-This is open.
-
-**How it showed.** The fault run `race` failed beside a build: a get took 4.1 exchanges beside 10 writers, and 10.1 beside 300. The limit is twice as many.
-At `9494682` that ratio was 1.5 to 2.1 in four more runs on a busy machine, and 1.0 to 1.8 in four on a quieter one. Since then a get that notches also leaves notes. With that, the one run of CI failed at 2.02, with nothing else on the machine.
+**How it showed.** The fault run `race` failed in CI: a get took 3.8 exchanges beside 10 writers, and 8.6 beside 300. The limit is twice as many. In other runs that ratio was 1.0 to 2.5.
 
 **Cause.** Two fixes of wrong answers, which stay. A get [waits for the second follower](bug-primary-gives-a-rank-twice.md#an-answer-rested-on-the-first-follower-alone), and
-[notches a state that is on two boxes](bug-old-disk-is-believed.md). So it finishes the work of a writer that is late. In one run 300 gets beside the crowd made 56 copies and 50 notchings, against 5 and 1 beside few writers.
+[notches a state that is on two boxes](bug-old-disk-is-believed.md). It gave a writer one round trip, and then did that writer's work. In one run 300 gets beside the crowd made 48 commits, 49 further copies and 35 notchings.
+Each state that a get had seen on two boxes was notched in the background too, in rounds of about nine exchanges, though it reached the third a moment later.
 
-**What failed.** To read the record only for a copy, and to look at the first follower once more before notching. The ratio was still up to 2.4, and a crowd's test failed.
+**Fix.** In a bucket where it has run into a write before, a get waits for the author (`await_author`). It looks at the second follower up to three times, after growing pauses, and then once at the first.
+If both have come by the state, it answers from what the second has, as it did before, and nothing needs a notch. It waits only while all replicas are prompt and the view stands, and for no more than a quarter of a step's time.
+Otherwise it goes on as before. No rule of the protocol has changed: the same answers are allowed by the same slots.
 
-**Left to try.** A get could wait some round trips for a late writer before it does that writer's work.
+**Test.** `a_get_costs_little_more_beside_a_crowd_of_late_writers`: 8.4 exchanges without the wait, and 5.6 with it. `one_of_300_servers_gets_the_seat` is unchanged. On a busy machine its ratio was 1.1 to 1.4 in four runs.
 
-**Test.** `one_of_300_servers_gets_the_seat` is unchanged, so it fails now and then, and CI with it. No test shows this every time.
+**Cost.** A get that meets a write in such a bucket sleeps for two round trips at least. If the writer has died, or the second follower's box is full, it sleeps in vain: on a fast network about 10 ms for each state.
+
+**What failed.** To read the record only for a copy, and to look at the first follower once more before notching: the ratio was still up to 2.4.
+To wait, but still notch in the background what the first look had found: up to 1.9, and the longer the wait, the worse.

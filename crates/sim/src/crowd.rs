@@ -92,6 +92,8 @@ pub struct Fortunes {
     pub waits: BTreeMap<Act, Vec<f64>>,
     pub failures: Vec<(Act, Error)>,
     pub stats: Stats,
+    /// The loners' share of that.
+    pub loner_stats: Stats,
     /// The round trips that one server then takes for [`CALLS_AFTERWARDS`] calls by itself.
     pub afterwards: f64,
 }
@@ -211,6 +213,7 @@ impl Crowd {
         processes.extend(pool.network.boxes.iter().map(|model| model.process()));
         futures::join!(calls, join_all(processes.iter().map(starve)));
         servers.iter().for_each(|server| fortunes.borrow_mut().stats += server.stats());
+        loners.iter().for_each(|server| fortunes.borrow_mut().loner_stats += server.stats());
         for _ in 0..CALLS_AFTERWARDS {
             let (waited, _) = call(world, &servers[0], self.acts[0], 0).await;
             fortunes.borrow_mut().afterwards += waited.div_duration_f64(round_trip);
@@ -459,6 +462,14 @@ mod tests {
     fn a_busy_server_swaps_at_every_third_round_trip() {
         let fortunes = gather("--servers 1 --depth 50 --acts increment --rest-round-trips 5");
         assert!(fortunes.wait(Act::Increment, 0.5) < 6.0, "{fortunes}");
+    }
+
+    /// A get takes four exchanges with no writer. If it did the work of each writer that is late, it would take over eight.
+    #[test]
+    fn a_get_costs_little_more_beside_a_crowd_of_late_writers() {
+        let fortunes = gather("--servers 300 --acts put --loners get --late-one-in 4");
+        let exchanges = fortunes.loner_stats.exchanges as f64 / fortunes.waits[&Act::Get].len() as f64;
+        assert!(exchanges < 6.5, "a get has taken {exchanges:.1} exchanges");
     }
 
     #[test]
