@@ -40,6 +40,8 @@ pub enum Lack {
     SecondsVoucher,
     /// The first state of a view undoes no commit.
     WholeStart,
+    /// The scrub gives the second follower only what a copy would.
+    SecondsRaise,
     /// Some sound replica is in reach of every step. This is no rule, but what the rules assume.
     Reach,
 }
@@ -58,10 +60,10 @@ pub struct Search {
 }
 
 pub const SMALL: Search = Search { lack: Lack::Nothing, writes: 3, views: 1, lapses: 1, misses: false };
-#[cfg(test)]
 const MISSING: Search = Search { misses: true, ..SMALL };
-const LARGE: [Search; 3] =
-    [Search { views: 2, lapses: 2, ..SMALL }, Search { writes: 4, ..SMALL }, TWO_STARTS];
+const LONG_MISSING: Search = Search { views: 2, ..MISSING };
+const LARGE: [Search; 4] =
+    [Search { views: 2, lapses: 2, ..SMALL }, Search { writes: 4, ..SMALL }, TWO_STARTS, LONG_MISSING];
 /// One replica is the primary of two views, as it is after each new generation.
 const TWO_STARTS: Search = Search { views: 3, ..SMALL };
 
@@ -158,7 +160,8 @@ impl World {
 
 impl Search {
     fn has(&self, rule: Lack) -> bool {
-        self.lack != rule && (self.misses || !FOR_MISSES.contains(&rule))
+        let is_for_misses = FOR_MISSES.contains(&rule) || rule == Lack::SecondsRaise;
+        self.lack != rule && (self.misses || !is_for_misses)
     }
 
     fn may_miss(&self, world: &World, replica: Replica) -> bool {
@@ -249,7 +252,12 @@ impl Search {
             // The scrub never raises a primary.
             for lagging in group().followers(committed.view) {
                 let is_now = hearing.slots[lagging as usize] == Some(world.slots[lagging as usize]);
-                if let Some(vote) = heard.vote(lagging).filter(|vote| is_now && vote.rank < committed) {
+                let is_barred = self.has(Lack::SecondsRaise)
+                    && heard.straggler(committed) == Some(lagging)
+                    && (heard.copy(lagging, committed) == Copying::Refused
+                        || self.is_second_start(world, heard, state));
+                let is_due = is_now && !is_barred;
+                if let Some(vote) = heard.vote(lagging).filter(|vote| is_due && vote.rank < committed) {
                     offer(Action::Swap(lagging, (state, vote.raised_to(committed).promised)));
                 }
             }
@@ -413,9 +421,8 @@ fn a_sound_replica_may_be_missed_if_all_wait_for_the_second_follower() {
     }
 }
 
-/// README.md, Known issues.
+/// With that rule it is one of the [`LARGE`] searches.
 #[test]
-#[should_panic(expected = "an answer is wrong")]
-fn a_sound_replica_may_be_missed_through_two_view_changes() {
-    assert!(report(Search { views: 2, ..MISSING }, 2), "an answer is wrong");
+fn the_rule_for_the_scrub_is_needed_once_the_view_changes_twice() {
+    assert!(!report(Search { lack: Lack::SecondsRaise, ..LONG_MISSING }, 2));
 }

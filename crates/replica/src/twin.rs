@@ -13,6 +13,7 @@
 //! 6. **Answers and bases wait for the second follower,** unless that is out. A server that misses the first, or the
 //!    primary, could otherwise leave out what they rest on. If it has promised a later view, that view decides.
 //! 7. **The first state of a view undoes no commit** that its step has heard of.
+//! 8. **The scrub gives the second follower only what a copy would:** nothing over a promise, or another start of the view.
 //!
 //! Whoever meets a twin takes the primary out.
 
@@ -96,19 +97,20 @@ pub async fn is_contested(step: &Step, state: &State) -> bool {
     false
 }
 
-/// Fails if `state` is the first of its view, and a follower was last heard with an earlier one of that view. The
-/// primary has then begun the view twice, from different states. It also fails if `state` would undo a commit.
-pub async fn rule_out_second_start(step: &Step, state: &State) -> Result<(), Fault> {
+/// Whether `state` is the first of its view, and a follower was last heard with an earlier one of that view. The
+/// primary has then begun the view twice, from different states. The same goes for one that would undo a commit.
+pub fn is_second_start(step: &Step, state: &State) -> bool {
     let Rank { view, seq } = state.rank;
     let is_first = state.history.marks.first().is_some_and(|mark| mark.rank == state.rank);
     let earlier = step.judge(|heard| heard.holding(|vote| vote.rank.view == view && vote.rank.seq < seq));
     let base = state.history.marks.get(1).map(|mark| mark.rank);
     let undoes = || base.is_some_and(|base| step.judge(|heard| heard.would_undo_commit(base, state.rank)));
-    if is_first && (!earlier.is_empty() || undoes()) {
-        Err(Box::pin(meet(step, state.rank)).await)
-    } else {
-        Ok(())
-    }
+    is_first && (!earlier.is_empty() || undoes())
+}
+
+/// Fails if `state` [is a second start](is_second_start).
+pub async fn rule_out_second_start(step: &Step, state: &State) -> Result<(), Fault> {
+    if is_second_start(step, state) { Err(Box::pin(meet(step, state.rank)).await) } else { Ok(()) }
 }
 
 /// What a step does that has found twins at `rank`.
