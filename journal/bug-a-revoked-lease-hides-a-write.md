@@ -17,4 +17,30 @@ A box that revoked each new lease also renewed the wait, though that refused no 
 
 **Not chosen.** Waiting within the step also cures it, but keeps the era, and so holds up grace.
 
-**What is left.** A box that is really out of reach, or whose connection has merely broken, is done without at once. One whose new lease takes longer than the wait is done without then, like any slow box. A lease that is revoked after a step has heard the box does not hold up that step's copies.
+## A lease that was revoked amid a write
+
+**How it showed.** `a_lease_that_is_revoked_amid_a_write_gets_no_twin_acknowledged`. Two twins were both acknowledged, each on one follower, with all boxes up and prompt.
+
+**Cause.** Only the hearing waited. A step that had heard the box went on without it.
+
+**Fix.** Such a step makes no further swap, and answers from no state that a replica may lack. Its write is in doubt, and is seen through with the new lease. The wait has the same limit.
+That alone still failed: a new lease has no segment, so the copy passed over the first follower as if it were full. A node that has lost a lease on that box now waits for its search for room.
+
+**Cost.** A write that is under way takes about twenty more round trips, and needs proof like any that is in doubt. `a_lease_that_is_revoked_amid_a_write_costs_no_answer` revokes each box at each swap.
+
+**Not done.** By reading, any other node that finishes a stranger's write may pass over a first follower on which it has no segment at hand. That counts as a full box. To wait there too would slow gets of a hot key with no fault.
+
+## The wait hid a full pool
+
+**How it showed.** `a_put_is_told_that_the_pool_is_full_though_a_lease_is_revoked…`. A put that had waited for room ended as unavailable, if a lease was revoked in its last milliseconds.
+
+**Fix.** The wait for a lease leaves what was in a call's way as it is. To change `Retry::obstacle` was not enough, for a put that waits for a sweep gets a new `Retry` each time.
+
+## A lease that is late
+
+**Open, and no design avoids it.** A box that is out of reach, or whose connection has broken, is done without at once. One whose new lease takes longer than the wait is done without then.
+`a_box_that_has_revoked_a_lease_is_heard_however_late…` is expected to fail with a stale read.
+
+It is [the case that is proven](bug-primary-gives-a-rank-twice.md#what-is-left). Take two runs, in which A revokes a lease and then says nothing until the call's deadline.
+In the first, A is dead, and B and C are sound and have all writes. The call must be served, and `a_box_that_revokes_a_lease_and_gives_no_other…` demands that.
+In the second, a write was on A and B, and B has forgotten all of it. The server sees the same in both, so it gives the same answer. A longer wait only moves the limit, and every call beside a box that has died pays for it.

@@ -128,14 +128,39 @@ The last two are known issues now. Their tests are expected to fail, but not wit
 | A step that misses the first follower changes the view, so that it misses the second. | It does not cover a first follower that is full, or a second that is moving. The uneven crowd had refusals on 4 of 16 seeds. |
 | An author gives its committed state to a second follower that has promised a later view, which keeps its promise. | The audit lets no server override a promise, and stopped the scripts. |
 
+## The scrub put one start of a view over another
+
+**How it showed.** In the model, if all steps miss the same replica and the view changes twice. C begins a view from a state that only A has, and gives that to A, its first follower. C goes back.
+A step that misses A begins the view again from the state before, and commits that on B. The scrub finds B behind A, and raises it. `the_scrub_does_not_put_one_start_of_a_view_over_another` lost an increment in that way.
+
+**Cause.** A copy looked for a second start, and the scrub did not.
+
+**Fix.** The scrub gives the second follower only what a copy would. It saw an open promise through already. Nor does it drop the history that shows a second start, to fold an empty state (`the_scrub_does_not_fold_away…`).
+The model fails without the rule. With it, and with 3 states and one lapse, it passes 864,414 worlds up to view 2, and 8,601,047 up to view 3. With two lapses it passes 3,162,534 up to view 2. A search with 4 states was stopped unfinished.
+It has one map, so it says nothing of a replica that is raised as it catches up, or is compared after a belief. Those raises do not look for a second start.
+
+**Cost.** None in round trips. But the bucket then stays `CORRUPT`, as it did if a get came before the scrub (`a_bucket_serves_though_each_follower…`, expected to fail).
+**Left to try:** begin a later view from the second follower's state, though the first has a higher rank. So far every base is the highest state that was heard.
+
+## Nobody waited for the second follower in a later generation
+
+**How it showed.** `no_get_answers_from_what_the_second_follower_lacks_of_an_older_generation`. A writer died between its two copies, and a box restarted. A get answered from that state.
+The primary went back, and a server that missed the first follower read the state before.
+
+**Cause.** A fence refuses copies of an older generation, so the wait for the second follower is off for those.
+
+**Fix.** A call that would answer from such a state makes it again in its own generation, and runs again, if the second follower is active, in reach, and lacks it.
+It does without if a commit note says that somebody else has, or if that write cannot be made. To raise the follower was not chosen: the first view of a generation needs no promise, so a write that had heard it before could still leave the state out.
+
+**Cost.** While an active second follower lags in such a bucket, a server's first answer from it takes one more round trip. Without a note, or without the primary, it takes a write, once for the bucket.
+
+**Not covered,** by reading: a writer in doubt, and a put that is absorbed, take such a state for committed as before. The model has one generation.
+
 ## What is left
 
 **A racing server also does without a sound box** (`twins_whose_authors_each_miss_another_follower…`). No design that serves from two boxes of three avoids this. Let X reach only the primary and one follower, and Y only the primary and the other.
 X must be served, and is. The primary then goes back. All that Y can reach is now as if X had never called, so Y must be served from the state before X's write.
-Y needs no race for that, and a lease that has just been revoked is enough to miss a box (seed 1000000020675 at 273a863). A call now [waits once](bug-a-revoked-lease-hides-a-write.md) for such a lease, which makes it rarer.
-
-**All servers miss the same box, and the view changes twice.** The model still finds a wrong answer then (`a_sound_replica_may_be_missed_through_two_view_changes`). No script shows it, and no rule against it has been built.
-Nothing shows that it cannot be cured.
+Y needs no race for that, and a lease that had just been revoked was enough to miss a box (seed 1000000020675 at 273a863). A call now [waits once](bug-a-revoked-lease-hides-a-write.md) for a new one, so that must be late too.
 
 **A writer whose vouchers are gone ends unknown,** though no box has failed (`a_writer_that_is_overtaken_gets_its_answer…`; the figures are under *Cost*). To acknowledge without proof is way 1 above, which loses a write.
 An eighth of the roll is now kept for states that somebody else has had to commit, and that one vouches for them there too. Writes whose authors are on time never touch it (`a_writer_that_is_overtaken_outlasts_all_writers_that_are_not`).

@@ -3,14 +3,15 @@
 use std::cell::Cell;
 
 use futures::future::try_join_all;
-use layout::{Bucket, State};
-use protocol::{Heard, Rank, ReplicaSet};
+use layout::{Bucket, State, Tier};
+use protocol::{Heard, Rank, ReplicaSet, View};
 
 use crate::commit;
 use crate::node::Era;
 use crate::notch::{self, raise};
 use crate::signal::Signal;
 use crate::step::{Fault, Step};
+use crate::write::{advance, plan};
 
 /// [Commits](commit::commit) a state. `acknowledge` runs as soon as it is also [`secure()`].
 pub async fn commit_securely(
@@ -73,19 +74,41 @@ pub fn is_secure(era: &Era, bucket: Bucket, heard: &Heard, rank: Rank) -> bool {
 }
 
 /// [`secure()`] for a call that answers from another's committed state. Its writer may have died before it got that far.
-/// It needs no room on any box.
+/// It can do without room on any box. After [`Fault::Raced`] the call must run again.
 #[inline]
 pub async fn secure_read(step: &Step, rank: Rank) -> Result<(), Fault> {
     if step.judge(|heard| is_secure(step.era(), step.bucket, heard, rank)) {
         return Ok(());
+    }
+    if step.judge(Heard::top).is_some_and(|top| top.view.generation < step.group().generation()) {
+        Box::pin(renew_if_left(step, rank)).await?;
     }
     let holders = step.judge(|heard| holders_if_scarce(heard, rank)).filter(|it| !it.is_empty());
     let holders = holders.ok_or(Fault::Silent)?;
     Box::pin(notch_and_note(step, rank, holders)).await
 }
 
+/// A state of an older generation cannot be copied to a second follower that lacks it. So it is made again, unless
+/// that cannot be done, or a note says that somebody has done without a box already.
+async fn renew_if_left(step: &Step, rank: Rank) -> Result<(), Fault> {
+    let [_, second] = step.group().followers(rank.view);
+    let lags = (step.group().active() & step.usable()).contains(second)
+        && step.summary(second).is_some_and(|held| held.rank() < rank);
+    if !lags || commit::has_note(step, rank).await {
+        return Ok(());
+    }
+    let renew = async { advance(step, plan(step, View::default())?, Tier::Settle, |_| ()).await };
+    match renew.await {
+        Ok(_) => Err(Fault::Raced),
+        Err(fault) if step.has_met_twin.get() || matches!(fault, Fault::Raced) => Err(fault),
+        Err(fault @ Fault::NoSpace { .. }) if !fault.is_drought() => Err(fault),
+        Err(_) => Ok(()),
+    }
+}
+
 /// Each holder gets a note of each other's notch.
 async fn notch_and_note(step: &Step, rank: Rank, holders: ReplicaSet) -> Result<(), Fault> {
+    step.require_leases()?;
     let notch = async |replica| {
         let lease = &step.route(replica)?.lease;
         let note = raise(&step.node, lease, async |ticket| step.word(replica, ticket).await).await?;

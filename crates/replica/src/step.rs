@@ -320,6 +320,14 @@ impl Step {
         self.routes[replica].as_ref().filter(works).ok_or(Fault::Silent)
     }
 
+    /// Fails if a box has revoked one of the step's leases. That box is up, so nothing may be decided without it yet.
+    #[inline]
+    pub(crate) fn require_leases(&self) -> Result<(), Fault> {
+        let is_revoked = |route: &Route| route.lease.is_revoked();
+        let waits = self.awaits_leases && self.routes.0.iter().flatten().any(is_revoked);
+        if waits { Err(Fault::Revoked) } else { Ok(()) }
+    }
+
     /// The replicas that there is still a route to.
     #[inline]
     pub fn reachable(&self) -> ReplicaSet {

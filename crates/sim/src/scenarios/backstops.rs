@@ -110,8 +110,7 @@ fn an_acknowledgement_passes_no_read_on_the_second_connection() {
 
 /// A put is on two boxes. One's slot goes back, and the other revokes its leases. Calls begin at each moment until the
 /// server has a new one, and the history fails if any of them misses the put.
-#[test]
-fn a_box_that_has_only_revoked_a_lease_is_heard() {
+fn play_revocation_beside_a_slot_that_goes_back(is_lease_late: bool) {
     for call in [Request::Get { key: 0 }, INCREMENT] {
         let adjust = |recipe: &mut Recipe| recipe.client.timing.suspect_after = ms(20);
         play_on(adjust, async move |pool, writer| {
@@ -131,6 +130,15 @@ fn a_box_that_has_only_revoked_a_lease_is_heard() {
             pool.world.sleep(ms(1)).await;
             super::sectors::overwrite(pool, &forgetful, slot, &old);
             pool.anatomy(&primary).revoke_servers();
+            let server = other.process.clone();
+            let _claim = upon(pool, move |pool, access, place| {
+                let is_meant = Rc::ptr_eq(access.target, &primary) && Rc::ptr_eq(access.sender, &server);
+                let is_late = is_lease_late && is_meant && matches!(place, Place::LeaseKey { .. });
+                let until = pool.world.now() + ms(1000);
+                is_late
+                    .then(|| pool.network.cut(Some(server.clone()), Some(primary.process()), until))
+                    .is_some()
+            });
             let call_after = async |delay| {
                 pool.world.sleep(ms(delay)).await;
                 done(pool.workload.call(&other, call.clone()).await)
@@ -139,6 +147,19 @@ fn a_box_that_has_only_revoked_a_lease_is_heard() {
             done(get(pool, &other, 0).await)
         });
     }
+}
+
+#[test]
+fn a_box_that_has_only_revoked_a_lease_is_heard() {
+    play_revocation_beside_a_slot_that_goes_back(false);
+}
+
+/// README.md, Known issues. The server sees just what it sees in
+/// [`a_box_that_revokes_a_lease_and_gives_no_other_costs_no_short_call`], where it must answer.
+#[test]
+#[should_panic(expected = "StaleRead")]
+fn a_box_that_has_revoked_a_lease_is_heard_however_late_the_next_one_comes() {
+    play_revocation_beside_a_slot_that_goes_back(true);
 }
 
 async fn calls_of_each_kind_succeed(pool: &Pool, caller: &Caller) -> Result<(), String> {

@@ -69,6 +69,21 @@ fn a_transaction_that_waits_for_space_until_its_deadline_is_told_that_there_is_n
     });
 }
 
+/// Its time is up while it waits for a new lease. But it is the want of room that has stopped it.
+#[test]
+fn a_put_is_told_that_the_pool_is_full_though_a_lease_is_revoked_at_the_last_moment() {
+    for (victim, early_ms) in (0..3).flat_map(|victim| [2, 4, 6, 8, 10].map(|early_ms| (victim, early_ms))) {
+        play_in_drought(async move |pool, caller| {
+            let revoke = async {
+                pool.world.sleep(ms(2000 - early_ms)).await;
+                pool.anatomy(&pool.network.boxes[victim]).revoke_servers();
+            };
+            let outcome = futures::join!(caller.server.put("{7}cart", "2"), revoke).0;
+            require(outcome == Err(Error::Full), &format!("the put ends as {outcome:?}"))
+        });
+    }
+}
+
 /// Keeps others off `{7}cart` for most of a timeout, and needs no room for that.
 async fn hold_cart(pool: &Pool, server: &Server) {
     let reading = Reading { values: true, may_write: true, may_keep: Box::new(|_| true) };

@@ -1,9 +1,12 @@
 //! A primary's slot goes back amid a race, so that it gives one rank to two states.
 
+use fabric::wire::lease_address;
 use layout::SLOT_BYTES;
+use protocol::View;
 
 use super::sectors::{bytes_at, overwrite, roomy};
 use super::*;
+use crate::machine::Process;
 
 /// Two servers, and the boxes of the bucket of keys 0 and 1: the primary's first.
 struct Race {
@@ -62,6 +65,19 @@ impl Race {
     /// Lets a server reach one of the boxes no more.
     fn cut(&self, caller: &Caller, index: usize) {
         self.pool.network.cut(Some(caller.process.clone()), Some(self.boxes[index].process()), ms(600_000));
+    }
+
+    /// Lets a server reach nothing any more.
+    fn isolate(pool: &Pool, server: &Rc<Process>) {
+        pool.network.cut(Some(server.clone()), None, ms(600_000));
+    }
+
+    /// What it returns revokes a server's lease on one of the boxes.
+    fn revoker(&self, caller: &Caller, index: usize) -> impl Fn() + use<> {
+        let (era, model) = (caller.server.node().era(), self.boxes[index].clone());
+        let lease = era.map.find(&model.address).and_then(|it| era.lease(it)).expect("it has a lease");
+        let address = lease_address(lease.pass.slot);
+        move || model.store(address, &[0; 8])
     }
 
     /// A server's next swap on the primary puts it to sleep.
@@ -482,6 +498,141 @@ fn a_twin_that_comes_late_displaces_no_write_that_one_follower_has_missed() {
 #[should_panic(expected = "StaleRead")]
 fn twins_whose_authors_each_miss_another_follower_are_not_both_acknowledged() {
     play_twin_without_a_follower(1, 1, Some(2));
+}
+
+/// The same, but one of those followers, or each, has only revoked the lease of a writer that had heard it.
+#[test]
+fn a_lease_that_is_revoked_amid_a_write_gets_no_twin_acknowledged() {
+    for (rival_is_cut, sleeper_is_cut) in [(false, false), (false, true), (true, false)] {
+        Race::play(async move |race| {
+            let [reader] = race.others().await?;
+            let go_back = race.remember_slot().await;
+            let overtake = async {
+                race.falls_asleep(true).await?;
+                go_back();
+                if sleeper_is_cut {
+                    race.cut(&race.sleeper, 2);
+                } else {
+                    race.revoker(&race.sleeper, 2)();
+                }
+                if rival_is_cut {
+                    race.cut(&race.rival, 1);
+                }
+                let revoke = race.revoker(&race.rival, 1);
+                let (revoked, added) = futures::join!(
+                    race.at_swap(&race.rival, 0, move |_| revoke()),
+                    race.add(&race.rival, 10)
+                );
+                revoked.and(done(added))
+            };
+            futures::join!(overtake, race.add(&race.sleeper, 20)).0?;
+            race.reads_and_counts_on(&reader).await
+        });
+    }
+}
+
+/// No box forgets. Any one revokes a writer's lease at any of its swaps.
+#[test]
+fn a_lease_that_is_revoked_amid_a_write_costs_no_answer() {
+    let delete = Request::Delete { key: 0, condition: history::Condition::Present };
+    for (at, victim) in (0..3).flat_map(|at| (0..3).map(move |victim| (at, victim))) {
+        // A delete names no author, so it needs the answer to its first swap.
+        for request in [INCREMENT].into_iter().chain((at + victim > 0).then(|| delete.clone())) {
+            Race::play(async move |race| {
+                let revoke = race.revoker(&race.sleeper, victim);
+                let (revoked, outcome) = futures::join!(
+                    race.at_swap(&race.sleeper, at, move |_| revoke()),
+                    race.pool.workload.call(&race.sleeper, request.clone())
+                );
+                revoked.and(done(outcome))?;
+                race.reads_and_counts_on(&race.rival).await
+            });
+        }
+    }
+}
+
+/// The sleeper's state is on the first box alone, and somebody has got a promise of the third view. A third server begins
+/// that view from the sleeper's state, and gets as far as the first box. The new primary forgets that. The rival, which
+/// alone misses a box, begins the view again from the state before. Then the scrub comes.
+fn play_view_begun_twice(
+    scrubs_after_ms: usize,
+    last: impl Fn(Outcome) -> Result<(), String> + Clone + 'static,
+) {
+    Race::play(async move |race| {
+        let (pool, [third, reader]) = (&race.pool, race.others().await?);
+        let (view, sleeper) = (View::default().next().next(), race.sleeper.process.clone());
+        let delete = |key| Request::Delete { key, condition: history::Condition::Present };
+        done(pool.workload.call(&reader, delete(1)).await)?;
+        let go_back = race.remember_slot_on(&race.boxes[2]).await;
+        let (_, [second, _]) = roles(&reader, race.bucket).await;
+        let begin_twice = async {
+            race.at_swap(&race.sleeper, 0, move |pool| Race::isolate(pool, &sleeper)).await?;
+            tamper(&reader, race.bucket, second, |header| header.promised = view).await;
+            let (boxes, bucket) = (race.boxes.clone(), race.bucket);
+            let has_copied = upon(pool, move |pool, access, place| {
+                let has_begun =
+                    header_on(pool, &boxes[2], bucket).is_some_and(|it| it.state.rank.view == view);
+                let copies = has_begun && Rc::ptr_eq(access.target, &boxes[0]) && swaps_head(access, place);
+                copies.then(|| Race::isolate(pool, access.sender)).is_some()
+            });
+            let again = async {
+                has_copied.await?;
+                pool.world.sleep(ms(5)).await;
+                go_back();
+                race.cut(&race.rival, 0);
+                done(race.add(&race.rival, 10).await)?;
+                pool.world.sleep(ms(scrubs_after_ms)).await;
+                start_dogged_mender(pool, |_| ());
+                pool.world.sleep(ms(1500)).await;
+                last(get(pool, &reader, 1).await)
+            };
+            futures::join!(again, pool.workload.call(&third, delete(0))).0
+        };
+        futures::join!(begin_twice, put(pool, &race.sleeper, 0)).0
+    });
+}
+
+#[test]
+fn the_scrub_does_not_put_one_start_of_a_view_over_another() {
+    play_view_begun_twice(0, done_or_corrupt);
+}
+
+/// The history of the view change is old, and an empty state could be folded without it.
+#[test]
+fn the_scrub_does_not_fold_away_what_shows_a_second_start_of_a_view() {
+    play_view_begun_twice(8000, done_or_corrupt);
+}
+
+/// README.md, Known issues.
+#[test]
+#[should_panic(expected = "a call ended as NotDone(Corrupt)")]
+fn a_bucket_serves_though_each_follower_has_another_start_of_its_view() {
+    play_view_begun_twice(0, done);
+}
+
+/// The sleeper's state is on the primary and the first follower when the primary restarts. A get answers from it in the
+/// new generation. The primary forgets it, and the rival, which alone misses a box, reads.
+#[test]
+fn no_get_answers_from_what_the_second_follower_lacks_of_an_older_generation() {
+    Race::play(async |race| {
+        let (pool, [reader]) = (&race.pool, race.others().await?);
+        start_dogged_mender(pool, |_| ());
+        pool.world.sleep(ms(1500)).await;
+        let (go_back, sleeper) = (race.remember_slot().await, race.sleeper.process.clone());
+        let meanwhile = async {
+            race.at_swap(&race.sleeper, 1, move |pool| Race::isolate(pool, &sleeper)).await?;
+            pool.world.sleep(ms(5)).await;
+            restart(pool, [&race.boxes[0]]);
+            pool.world.sleep(ms(2000)).await;
+            all_active(pool).await?;
+            pool.world.sleep(ms(1000)).await;
+            done(get(pool, &reader, 1).await)?;
+            go_back();
+            race.cut(&race.rival, 1);
+            race.reads_and_counts_on(&race.rival).await
+        };
+        futures::join!(meanwhile, race.add(&race.sleeper, 20)).0
+    });
 }
 
 /// The sleeper's state is on the primary and the first follower when a third server makes `request`. The primary forgets
