@@ -44,3 +44,8 @@ That alone still failed: a new lease has no segment, so the copy passed over the
 It is [the case that is proven](bug-primary-gives-a-rank-twice.md#what-is-left). Take two runs, in which A revokes a lease and then says nothing until the call's deadline.
 In the first, A is dead, and B and C are sound and have all writes. The call must be served, and `a_box_that_revokes_a_lease_and_gives_no_other…` demands that.
 In the second, a write was on A and B, and B has forgotten all of it. The server sees the same in both, so it gives the same answer. A longer wait only moves the limit, and every call beside a box that has died pays for it.
+
+## A second revocation in one call
+
+**Open.** A call waits only once. So if another lease is revoked after that wait, it does without that box at once, though it has time. One of 1,500 seeds of sectors lost a write in that way, 36 ms after the first revocation
+(1,000,000,000,466 when this was written).
