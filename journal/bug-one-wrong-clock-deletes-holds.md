@@ -30,6 +30,11 @@ The sale's seed 13 found one more. A new machine was on probation, alone, and it
 15 ms before the others came back and wrote their first reading. The seat then had two winners. For a clock that matches from the start, that [cannot be told](#what-no-design-can-do) from a right one. But a clock that has just been set can wait:
 it is now doubted for four more checks, which is 2 s (`a_clock_that_is_set_to_the_last_reading…`). If the others stay silent for longer, it is believed as before.
 
+That fix had two holes, and in the simulator each gave a seat two winners:
+- The four checks were counted from the first step. A clock that was set again amid them was believed at the next. They now begin anew with each step (`a_clock_that_is_set_twice_amid_its_probation…`).
+- A step counted only once the probation had begun, which takes two to four checks. It now counts from the node's first look at the boxes (`a_clock_that_is_set_before_its_probation_has_begun…`).
+  So a lone node whose clock is set just as it starts refuses times to live for those 2 s, and is not spared its probation as the same clock.
+
 **Tests.** `crates/sim/src/scenarios/clocks.rs` sells seats under each fault, and looks for two winners and for holds that last too long. The search now sets a wrong clock while calls run,
 follows each such seed with a sale under random jumps, creep, pauses, restarts and silence (`crates/sim/src/sale.rs`),
 and a lone server with a wrong clock makes calls unless the boxes remember no time.

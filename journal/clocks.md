@@ -37,7 +37,7 @@ the clocks is neither served nor deleted. Such a call waits if the dispute is le
 | that another node has kept a later time | covers that, and no key with a deadline is served. All its own clocks may have stood still, and only a majority with a second machine can say. |
 | being new, others who keep a time | It keeps that too, and then judges it as above. |
 | being new, nobody who keeps a time | covers every clock that it has heard, and the last kept time on the boxes, until four checks in a row have found a majority. Two others that agree, and none that ever disagreed, are enough at once. |
-| the same, with no other machine | After a **probation**, as long as that interval is wide and at most 10 minutes, it takes its machine's clock. If that is set, the probation begins anew after four checks. A mender that hears nobody expires nothing: no client waits for it. |
+| the same, with no other machine | After a **probation**, as long as that interval is wide and at most 10 minutes, it takes its machine's clock. If that is set, the probation begins anew, four checks after its last step. A mender that hears nobody expires nothing: no client waits for it. |
 
 `Server::connect` ends with the first check. To keep that short, a new node need not wait for votes if its clock matches the latest kept time on the boxes,
 or is the very clock that wrote it: the same boot id, and the same distance between the wall clock and the clock since boot. A fast clock cannot

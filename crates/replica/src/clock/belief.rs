@@ -96,8 +96,10 @@ pub struct Belief {
     refuted: BTreeSet<ClockId>,
     /// For a new node: the clock that is on probation, and since when it has heard none that disagrees with it.
     unopposed: Option<(i64, i64)>,
-    /// How many checks in a row have found that clock set.
-    checks_since_set: usize,
+    /// This node's wall clock when it first saw a time on the boxes. A step counts from then on.
+    first_wall_ms: Option<i64>,
+    /// What that clock was last set to, and how many checks in a row have found it there.
+    set_to: Option<(i64, usize)>,
     /// It has heard a node on another machine.
     pub has_heard_strangers: bool,
     /// The last majority that was not for the kept time, and how many checks in a row have found it.
@@ -126,7 +128,8 @@ impl Belief {
             ahead: BTreeMap::new(),
             refuted: BTreeSet::new(),
             unopposed: None,
-            checks_since_set: 0,
+            first_wall_ms: None,
+            set_to: None,
             has_heard_strangers: false,
             streak: None,
             calm_checks: 0,
@@ -159,7 +162,7 @@ impl Belief {
             Some(_) => self.doubts_wall(own).then_some(own.wall_ms),
             None => self.remembered_ms.filter(|&remembered_ms| !self.agree(remembered_ms, own.wall_ms)),
         };
-        let on_probation = self.unopposed.filter(|_| self.kept_ms.is_none()).map(|(clock_ms, _)| clock_ms);
+        let on_probation = self.on_probation().filter(|_| self.kept_ms.is_none());
         let also_ms = also_ms.into_iter().chain(on_probation.filter(|&ms| !self.agree(ms, own.wall_ms)));
         let used = Span::at(self.kept_ms(own).unwrap_or(own.wall_ms)).and(also_ms).and(ends(self.doubts));
         // A wall clock that is known to be wrong may still have counted a pause.
@@ -177,6 +180,15 @@ impl Belief {
         }
     }
 
+    /// For a new node: its machine's clock, as it was before any step that is still doubted.
+    fn on_probation(&self) -> Option<i64> {
+        self.unopposed.map(|(clock_ms, _)| clock_ms).or(self.first_wall_ms)
+    }
+
+    fn is_set(&self, clock_ms: i64) -> bool {
+        self.on_probation().is_some_and(|before_ms| !self.agree(before_ms, clock_ms))
+    }
+
     pub fn disagrees(&self, own: Own) -> bool {
         self.time(own).is_vague || self.kept_ms.is_some_and(|kept_ms| !self.agree(kept_ms, own.wall_ms))
     }
@@ -185,6 +197,7 @@ impl Belief {
     ///
     /// Returns whether that is news, and further than this node has got: all its clocks may have stood still.
     pub fn remember(&mut self, id: ClockId, theirs_ms: i64, own: Own) -> bool {
+        self.first_wall_ms.get_or_insert(own.wall_ms);
         self.remembered_ms = self.remembered_ms.max(Some(theirs_ms));
         let is_beyond = theirs_ms > self.kept_ms.unwrap_or(own.wall_ms) + self.tolerance_ms;
         if !is_beyond || self.refuted.contains(&id) {
@@ -209,7 +222,7 @@ impl Belief {
 
     /// For a new node whose wall clock has been shown to be the pool's time.
     pub fn trust_wall(&mut self, own: Own) {
-        if !self.is_checked && self.doubts.is_none() {
+        if !self.is_checked && self.doubts.is_none() && !self.is_set(own.wall_ms) {
             self.keep(own.wall_ms, own);
         }
     }
@@ -351,13 +364,14 @@ impl Belief {
         let all = Span::at(clock_ms).and(self.remembered_ms).and(ends(self.doubts));
         // A clock that has been set has served none of its probation. It may match an old reading by chance, so others who
         // are just coming back get a few checks to be heard.
-        let is_set = self.unopposed.is_some_and(|(before_ms, _)| !self.agree(before_ms, clock_ms));
-        self.checks_since_set = if is_set { self.checks_since_set + 1 } else { 0 };
-        if is_set && self.checks_since_set < CHECKS_REMEMBERED {
-            return;
-        }
-        if is_set {
-            (self.unopposed, self.checks_since_set) = (None, 0);
+        let before = self.set_to.take().filter(|&(before_ms, _)| self.agree(before_ms, clock_ms));
+        if self.is_set(clock_ms) {
+            let (set_to_ms, checks) = before.unwrap_or((clock_ms, 0));
+            if checks + 1 < CHECKS_REMEMBERED {
+                self.set_to = Some((set_to_ms, checks + 1));
+                return;
+            }
+            self.unopposed = None;
         }
         let waited_ms = own.steady_ms - self.unopposed.get_or_insert((clock_ms, own.steady_ms)).1;
         let gap_ms = all.most_ms - all.least_ms;

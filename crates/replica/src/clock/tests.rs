@@ -258,6 +258,27 @@ fn a_clock_that_is_set_to_the_last_reading_amid_its_probation_is_not_believed_at
 }
 
 #[test]
+fn a_clock_that_is_set_again_is_doubted_for_as_many_checks_again() {
+    for checks_between in 1..2 * CHECKS_REMEMBERED {
+        let mut node = Node::new();
+        node.belief.remember(ClockId { machine: 1, process: 1 }, WALL_MS - HOUR_MS, node.own);
+        node.hears(&[], 2);
+        node.belief.go_on_if_alone(node.own);
+        node.set_clock(HOUR_MS);
+        node.hears(&[], checks_between);
+        node.set_clock(-HOUR_MS);
+        for _ in 0..CHECKS_REMEMBERED {
+            assert!(
+                node.time().is_vague(),
+                "it is believed early, {checks_between} checks after the first step"
+            );
+            node.hears(&[], 1);
+        }
+        assert_eq!(node.interval(), (-HOUR_MS, -HOUR_MS));
+    }
+}
+
+#[test]
 fn a_clock_that_shares_its_place_on_every_board_is_heard_all_the_same() {
     let (one, other) = (ClockId { machine: 7, process: 0 }, ClockId { machine: 7, process: 0xa5a5_a318 });
     let shares = |beats| {

@@ -348,6 +348,44 @@ fn the_first_machine_back_after_a_power_loss_deletes_nothing_by_its_fast_clock()
     play_on(strict, async |pool, caller| fast_machine_keeps_a_hold(pool, caller, true).await);
 }
 
+/// A new machine with a fast clock is alone. After each of the `steps` its clock is set: to another wrong time, and at last
+/// to the latest reading on the boxes, which is old. The others come back within three checks of that.
+fn sell_by_a_clock_that_is_set(roles: &'static [Role], steps: Vec<Duration>) {
+    play_on_seeds(3, without_sweeps, async move |pool, rival| {
+        let age = ms(500);
+        let back_at = pool.world.now() + age + steps.iter().sum::<Duration>() + ms(85);
+        pool.nodes.borrow().iter().for_each(|node| node.process.pause_until(back_at));
+        pool.world.sleep(age).await;
+        let new = Vec::from_iter(roles.iter().map(|&role| start(pool, role, 7, HOUR_MS)));
+        for &step in &steps {
+            pool.world.sleep(step).await;
+            set_clocks(&new, -HOUR_MS);
+        }
+        set_clocks(&new, -(age.as_millis() as i64));
+        pool.world.sleep(ms(65)).await;
+        let Some(caller) = new[0].caller() else { return Ok(()) };
+        let first = take(&caller.server, "seat").await;
+        pool.world.sleep(HOLD / 2).await;
+        let winners = [first, take(&rival.server, "seat").await];
+        require(winners != [Ok(true); 2], &format!("a seat has two winners, after steps at {steps:?}"))
+    });
+}
+
+#[test]
+fn a_clock_that_is_set_twice_amid_its_probation_makes_no_second_winner() {
+    for between in [0, 60, 90, 105, 120, 135] {
+        sell_by_a_clock_that_is_set(&[Role::Server], vec![ms(500), ms(between)]);
+    }
+}
+
+#[test]
+fn a_clock_that_is_set_before_its_probation_has_begun_makes_no_second_winner() {
+    for after in [45, 60, 90, 120, 150] {
+        sell_by_a_clock_that_is_set(&[Role::Server], vec![ms(after)]);
+        sell_by_a_clock_that_is_set(&[Role::Server, Role::Mender], vec![ms(after)]);
+    }
+}
+
 /// README.md, Known issues.
 #[test]
 #[should_panic(expected = "a lone clock has deleted a hold")]
