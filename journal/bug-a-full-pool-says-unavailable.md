@@ -20,6 +20,9 @@ We also tried to demand that the values grow. The test of the race then failed o
 
 **Cost.** A transaction that puts a value and loses its time to rivals is told `OOM` if any box was full for its server meanwhile. It may only have shrunk that value, or the other two boxes may have had room.
 
-**What this does not cover.** If no call of a server has met the lack of room, it knows nothing of it. A call that spends all its time behind others is then refused as on any hot key, and so is a plain write:
-`a_put_that_has_waited_for_a_rival_is_told_that_the_pool_is_full`. In a race like the test's, that was 1 refusal of a put in 1,200. The rule for transactions does not carry over, for a write that an intent blocks
-has not run, and may be a delete.
+**A write that had waited for a rival** still ended as `Reclaiming`. It takes 300 ms to see that meta's beat stands still, and a server read that only when it searched for room. The rule for transactions does not carry over,
+for a write that an intent blocks has not run, and may be a delete. Nor may a beat that has not yet been seen to move count as silence: a pool whose meta runs would then answer `OOM`.
+So a write that pauses for a rival, and would then have less than 600 ms left, reads the beat in the background. Tests: `a_put_that_has_waited_for_a_rival_is_told_that_the_pool_is_full`, and
+`a_write_that_has_waited_for_a_rival_knows_whether_meta_is_there`, which also shows that the answer beside a living meta is as before. That costs such a server 8 bytes from each box, at most every 150 ms, and no call waits for them.
+
+A call that rivals keep off its key to the end never looks for room, and is refused for those rivals, as on any hot key.

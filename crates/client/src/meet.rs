@@ -190,6 +190,11 @@ impl<'a> Errand<'a> {
     /// Lets a rival work for a while.
     pub async fn pause(self, length: Duration) {
         let _pause = self.progress.map(Progress::begin_pause);
+        // Should it then find no room, it must know at once whether any is on its way.
+        let left_after = self.deadline.saturating_sub(self.shared.host().now() + length);
+        if self.origin != Origin::Get && left_after < self.shared.context().timing.space_patience / 2 {
+            self.shared.node.era().leases().for_each(|lease| lease.look_for_meta());
+        }
         self.shared.host().sleep(length).await;
     }
 

@@ -5,7 +5,7 @@
 
 use std::rc::Rc;
 
-use fabric::Time;
+use fabric::{Flush, Time};
 use layout::Tier;
 
 use crate::heap::Demand;
@@ -68,8 +68,28 @@ impl Lease {
     pub(crate) fn is_forsaken(&self, demand: Demand) -> bool {
         let heap = self.heap.borrow();
         let is_silent =
-            |(_, since): (u16, Time)| heap.refilled_at - since >= self.context.timing.space_patience / 4;
+            |(_, since): (u16, Time)| heap.refilled_at >= since + self.context.timing.space_patience / 4;
         self.is_dry(demand) && !heap.is_crowded && heap.beat.is_some_and(is_silent)
+    }
+
+    pub(crate) fn note_beat(&self, outlook: Outlook) {
+        let beat = &mut self.heap.borrow_mut().beat;
+        *beat = beat.filter(|it| it.0 == outlook.beat).or(Some((outlook.beat, self.context.host.now())));
+    }
+
+    /// Reads meta's beat in the background, for a write that will have too little time to see for itself that it stands still.
+    pub fn look_for_meta(self: &Rc<Lease>) {
+        let (now, heap) = (self.context.host.now(), &mut *self.heap.borrow_mut());
+        if now < heap.beat_due_at || !self.is_prompt() {
+            return;
+        }
+        heap.beat_due_at = now + self.context.timing.space_patience / 8;
+        let (outlook, lease) = (self.link.read(Outlook::ADDRESS, 8, Flush::No), self.clone());
+        self.context.host.spawn(Box::pin(async move {
+            if let Ok(word) = outlook.word().await {
+                lease.note_beat(Outlook::from_word(word));
+            }
+        }));
     }
 
     /// Whether a write should do without this box if it can. A short wait for a sweep is better than a replica that lags.

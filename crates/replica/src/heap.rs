@@ -88,8 +88,10 @@ pub struct Heap {
     pub asked_at: Time,
     /// Most of the segments that the last search saw were held.
     pub is_crowded: bool,
-    /// Meta's beat at the last refill, and when it was first seen.
+    /// Meta's beat as it was last read, and when it was first seen.
     pub beat: Option<(u16, Time)>,
+    /// Before then, only a refill reads it again.
+    pub beat_due_at: Time,
 }
 
 impl Heap {

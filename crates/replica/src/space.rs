@@ -96,6 +96,7 @@ impl Lease {
         let outlook = self.link.read(Outlook::ADDRESS, 8, Flush::No);
         self.search(needed, needed.bytes + target_bytes).await?;
         let outlook = Outlook::from_word(outlook.word().await?);
+        self.note_beat(outlook);
         if outlook.beat != 0 {
             self.used_bytes.set(self.plan.capacity_bytes().saturating_sub(outlook.unused_bytes));
         }
@@ -107,8 +108,6 @@ impl Lease {
             heap.budget_bytes = stock_bytes.saturating_sub(target_bytes / 2).max(stock_bytes / 2) as i64;
             heap.refilled_at = self.context.host.now();
             heap.used_at = heap.refilled_at;
-            heap.beat =
-                heap.beat.filter(|it| it.0 == outlook.beat).or(Some((outlook.beat, heap.refilled_at)));
             for &tier in tiers {
                 let room_bytes = heap.room_bytes(tier);
                 if room_bytes < needed.bytes {

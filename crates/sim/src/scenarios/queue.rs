@@ -11,6 +11,17 @@ use futures::future::{Either, join_all};
 use super::transactions::another_server;
 use super::*;
 
+fn leave_only_reserves(pool: &Pool) {
+    let closed = Segment::Closed { nonce: 1 }.to_word().to_le_bytes();
+    for model in &pool.network.boxes {
+        for (index, segment) in (0..).zip(pool.anatomy(model).segments()) {
+            if matches!(segment, Segment::Ready { tier: Tier::Put, .. }) {
+                model.store(pool.plan.segment_word(index), &closed);
+            }
+        }
+    }
+}
+
 /// Runs `script` with `{7}cart` and `{7}hold` present, once only the reserves are left and there is no meta.
 fn play_in_drought(script: impl AsyncFnOnce(&Rc<Pool>, Caller) -> Result<(), String> + Clone + 'static) {
     let adjust = |recipe: &mut Recipe| {
@@ -25,14 +36,7 @@ fn play_in_drought(script: impl AsyncFnOnce(&Rc<Pool>, Caller) -> Result<(), Str
         pool.world.sleep(ms(200)).await;
         [Role::Meta, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
         pool.world.sleep(ms(20)).await;
-        let closed = Segment::Closed { nonce: 1 }.to_word().to_le_bytes();
-        for model in &pool.network.boxes {
-            for (index, segment) in (0..).zip(pool.anatomy(model).segments()) {
-                if matches!(segment, Segment::Ready { tier: Tier::Put, .. }) {
-                    model.store(pool.plan.segment_word(index), &closed);
-                }
-            }
-        }
+        leave_only_reserves(pool);
         script(pool, caller).await
     });
 }
@@ -86,8 +90,12 @@ fn a_put_is_told_that_the_pool_is_full_though_a_lease_is_revoked_at_the_last_mom
 
 /// Keeps others off `{7}cart` for most of a timeout, and needs no room for that.
 async fn hold_cart(pool: &Pool, server: &Server) {
+    hold_cart_for(pool, server, ms(1700)).await;
+}
+
+async fn hold_cart_for(pool: &Pool, server: &Server, time: Duration) {
     let reading = Reading { values: true, may_write: true, may_keep: Box::new(|_| true) };
-    let think = async |()| pool.world.sleep(ms(1700)).await;
+    let think = async |()| pool.world.sleep(time).await;
     _ = server
         .update_slowly(vec!["{7}cart".into()], reading, Duration::ZERO, |_| (), think, |_, ()| ())
         .await;
@@ -117,9 +125,8 @@ fn a_transaction_that_only_deletes_is_not_told_that_the_pool_is_full() {
     });
 }
 
-/// See "Known issues" in the README. It has too little time left to see that meta is silent.
+/// It has too little time left to see that meta is silent, unless it has looked while it waited.
 #[test]
-#[should_panic(expected = "the put that has waited ends as Err(Reclaiming)")]
 fn a_put_that_has_waited_for_a_rival_is_told_that_the_pool_is_full() {
     play_in_drought(async |pool, caller| {
         assert_eq!(another_server(pool).await?.1.server.put("{7}cart", "2").await, Err(Error::Full));
@@ -131,6 +138,41 @@ fn a_put_that_has_waited_for_a_rival_is_told_that_the_pool_is_full() {
         let outcome = futures::join!(put, hold_cart(pool, &caller.server)).0;
         require(outcome == Err(Error::Full), &format!("the put that has waited ends as {outcome:?}"))
     });
+}
+
+/// With the default timings, a write with a short timeout waits for a rival. Then it finds no room. A sleeper holds up
+/// the sweeps, so only meta's beat tells whether any is on its way.
+#[test]
+fn a_write_that_has_waited_for_a_rival_knows_whether_meta_is_there() {
+    let adjust = |recipe: &mut Recipe| {
+        super::room::adjust(recipe);
+        recipe.meta.grace_patience = ms(12_000);
+    };
+    let cases = [300, 450, 550, 900].into_iter().flat_map(|held| [(held, false), (held, true)]);
+    for ((held, has_meta), is_across) in cases.flat_map(|it| [(it, false), (it, true)]) {
+        play_on_seeds(2, adjust, async move |pool, caller| {
+            let ((_, other), sleeper) = (another_server(pool).await?, pool.start(Role::Server));
+            pool.world.sleep(ms(200)).await;
+            sleeper.process.pause_until(pool.world.now() + ms(10_000));
+            pool.world.sleep(ms(1000)).await;
+            if !has_meta {
+                kill_all(pool, Role::Meta);
+            }
+            leave_only_reserves(pool);
+            let write = async {
+                pool.world.sleep(ms(50)).await;
+                let keys = &["{7}cart", "other"][..1 + usize::from(is_across)];
+                let put_all = move |update: &mut Update| keys.iter().for_each(|key| update.put(key, "2"));
+                other.server.with_timeout(ms(600)).update(keys.to_vec(), put_all).await
+            };
+            let outcome = futures::join!(write, hold_cart_for(pool, &caller.server, ms(held))).0;
+            let expected = if has_meta { Error::Reclaiming } else { Error::Full };
+            require(
+                outcome == Err(expected),
+                &format!("after {held} ms behind a rival, a write ends as {outcome:?}"),
+            )
+        });
+    }
 }
 
 /// Each increment comes by itself, finds no space, and lets the next one pass.
