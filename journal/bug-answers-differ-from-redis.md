@@ -29,6 +29,25 @@ But Valkey now gets such a `GETEX` as a script, which puts its answers in Redis'
 
 The words of `redis.set_repl` are those of Redis 7.2, as its source shows. Only 7.0 has others.
 
-**What still differs.** Within a few arguments of 4,000, Redis may lack the room to pack a nested table.
-A level of `error` that reaches out of a handler of `xpcall` ends the script (`a_level_of_an_error_may_reach_out_of_a_handler`). Redis runs the handler on top of the frames that have failed.
-We run it after those are gone, for Lua would otherwise run it with the clock switched off. The slow lane could note their lines beforehand, but each framed library function has unwound its own part by then. We have not built that.
+**Handlers.** A level of `error` that reached out of a handler of `xpcall` ended the script. Redis runs the handler on top of the frames that have failed. We ran it after those were gone, for Lua would otherwise
+run it with the clock switched off. But the slow lane has no such clock, and such a level goes there anyway. So there the handler now runs in place. Only `pcall` calls a script's code from within a frame, by an error's `__index`,
+and its frame no longer unwinds. Tests: `a_level_of_an_error_may_reach_out_of_a_handler`, and the end of `same_as_redis.txt`.
+
+**A third comparison** with Redis 7.0 found these. Their tests are in `same_as_redis.txt` and `an_error_that_ends_a_script_names_its_line`.
+
+| what differed | cause and fix |
+|---|---|
+| An error whose `err` comes through `__index` was an "unknown error". | Redis writes the place into the table and reads all back, with its metamethods. So do we now. |
+| A stack that overflowed named no place. Within `redis.call` it had other words, or was blamed on the limit on memory. | A frame counted as a nested call from C, of which Lua allows 200, and Redis's functions count as none. In the slow lane it no longer does (`lua_setlevel`). An overflow that `mlua` reports is known for one. |
+| A script could not catch its own `error('stack overflow')`, or an `assert` with such words. | Such errors were told by their text alone. The slow lane remembers the text that the script has raised. |
+| `xpcall` called a handler that is a table with `__call`, and ended the script if it was nil. | Lua calls only a function, and otherwise answers "error in error handling". |
+| Level 2 named a line in the `__lt` that `table.sort` calls, and in the `__index` of an error that `pcall` has caught. | Their caller is the sandbox, and its line was taken for a library's error. Such a level now goes to the slow lane, which finds every level on Redis's stack. |
+
+After that, 3,000 random nests of `pcall`, `xpcall`, metamethods, tail calls and failing libraries, whose handlers probe 14 levels, were compared in both lanes, and 279 calls of `SETRANGE` at its limits, alone, in `MULTI` and in a script.
+Only the first point below differed.
+
+**Cost.** In the slow lane, handlers that fail into further handlers can be nested about 30 deep, where it was about 95. `assert` has a frame there.
+
+**What still differs.** Redis's own handler of last resort is written in Lua, and so its line, `err_handler_def:10`, can appear in an error that ends a script: if that is a library's table, or if its `__newindex` raises one of level 2.
+We name no such line. Where Redis 7.0 crashes, on an error table with no `err` or with an `__index` that fails, we say "unknown error".
+The stack is shallower than Redis's, so a recursion of several steps may overflow at another of them. Within a few arguments of 4,000, Redis may lack the room to pack a nested table.

@@ -47,7 +47,7 @@ rounds in another way. So `numbers.rs` has it once more.
 
 **Fix.** Such a function is called through a frame in C (`lua/frames.rs`), which raises its errors again by Lua's own `luaL_argerror` and `luaL_error`. The libraries check their arguments in Redis's order and words.
 On a serving thread only `cjson`, `cmsgpack`, `error` and `setmetatable` have such frames, and an error of any other sends the script to the slow lane. What still cannot have Redis's words ends the script:
-a level of `error` that reaches out of a handler of `xpcall`, such a handler that fails, an insert into a library's table, and an unknown option of `EXPIRE` that is long or not printable.
+a handler of `xpcall` that fails, an insert into a library's table, and an unknown option of `EXPIRE` that is long or not printable.
 
 **Tests.** `an_error_of_a_library_is_stored_in_the_words_of_redis`; `errors_of_libraries_are_stored_in_the_words_of_valkey`, with some 37,000 calls; the last part of `same_as_redis.txt`.
 

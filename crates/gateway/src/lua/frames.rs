@@ -11,30 +11,58 @@ use std::ffi::c_int;
 use mlua::ffi::{self, lua_State};
 use mlua::{Function, Lua};
 
-/// Returns the Lua function `framed(work, explain)`, which makes a function in C that calls `work`. If that fails,
+/// Returns the Lua function `framed(work, explain, is_leaf)`, which makes a function in C that calls `work`. If that fails,
 /// `explain` gets the error. It raises it again, or returns a text, and the position of the argument that is to blame.
+/// With no `explain`, errors pass through.
+///
+/// Lua allows 200 nested calls from C, and one of Redis's functions makes none. So those within a leaf do not count. A leaf
+/// must never call a script's function, or nothing would bound the stack.
 pub fn framer(lua: &Lua) -> mlua::Result<Function> {
     // SAFETY: `framed` keeps the rules of Lua's stack, and owns nothing that an error could jump over.
     unsafe { lua.create_c_function(framed) }
 }
 
+unsafe extern "C" {
+    /// Copies the count of nested calls from C. It is part of Lua 5.1, but `mlua` does not declare it.
+    fn lua_setlevel(from: *mut lua_State, to: *mut lua_State);
+}
+
 unsafe extern "C-unwind" fn framed(state: *mut lua_State) -> c_int {
     // SAFETY: Lua calls this with 20 free places on its stack.
     unsafe {
+        let is_leaf = ffi::lua_toboolean(state, 3) != 0;
         ffi::lua_settop(state, 2);
-        ffi::lua_pushcclosure(state, call_work, 2);
+        if is_leaf {
+            // These never run. The count of one stays 0, and the other keeps the script's during a call.
+            ffi::lua_newthread(state);
+            ffi::lua_newthread(state);
+        }
+        ffi::lua_pushcclosure(state, call_work, ffi::lua_gettop(state));
     }
     1
 }
 
 unsafe extern "C-unwind" fn call_work(state: *mut lua_State) -> c_int {
-    // SAFETY: Lua calls this with 20 free places on its stack, and with the two upvalues of `framed`. The text stays on
+    // SAFETY: Lua calls this with 20 free places on its stack, and with the upvalues of `framed`. The text stays on
     // the stack while it is read. Nothing here has a destructor that an error could jump over.
     unsafe {
         let arguments = ffi::lua_gettop(state);
         ffi::lua_pushvalue(state, ffi::lua_upvalueindex(1));
         ffi::lua_insert(state, 1);
-        if ffi::lua_pcall(state, arguments, ffi::LUA_MULTRET, 0) == ffi::LUA_OK {
+        if ffi::lua_isnil(state, ffi::lua_upvalueindex(2)) != 0 {
+            ffi::lua_call(state, arguments, ffi::LUA_MULTRET);
+            return ffi::lua_gettop(state);
+        }
+        let [ground, kept] = [3, 4].map(|place| ffi::lua_tothread(state, ffi::lua_upvalueindex(place)));
+        if !kept.is_null() {
+            lua_setlevel(state, kept);
+            lua_setlevel(ground, state);
+        }
+        let status = ffi::lua_pcall(state, arguments, ffi::LUA_MULTRET, 0);
+        if !kept.is_null() {
+            lua_setlevel(kept, state);
+        }
+        if status == ffi::LUA_OK {
             return ffi::lua_gettop(state);
         }
         ffi::lua_pushvalue(state, ffi::lua_upvalueindex(2));
@@ -95,9 +123,17 @@ fn stack_in_redis(lua: &Lua, first: usize) -> impl Iterator<Item = Frame> {
     })
 }
 
-/// Whether all functions at these levels of the stack are the script's. Others have other frames than in Redis.
-pub fn are_the_scripts(lua: &Lua, (first, last): (usize, usize)) -> mlua::Result<bool> {
-    Ok(stack(lua, first).take(last + 1 - first).all(|frame| matches!(frame, Frame::Script(_) | Frame::Tail)))
+/// For the sandbox's `error`, on a serving thread: whether Lua finds the same line at this level as it would in Redis.
+/// That takes frames of the script alone. But a native caller has no line either way.
+pub fn is_as_in_redis(lua: &Lua, level: usize) -> mlua::Result<bool> {
+    /// Before it lie this function, `error` and its frame.
+    const RAISER: usize = 3;
+    let is_plain = |(index, frame)| match frame {
+        Frame::Script(_) | Frame::Tail => true,
+        Frame::Native => (index, level) == (1, 2),
+        Frame::Sandbox => false,
+    };
+    Ok(stack(lua, RAISER).take(level).enumerate().all(is_plain))
 }
 
 /// For the sandbox's `error`, in the slow lane: what Redis would put before the text of an error of this level.

@@ -99,7 +99,7 @@ impl Interpreter {
         let sha1hex = |_: &Lua, text: LuaString| Ok(Digest::of(&text.as_bytes()).to_string());
         host.set("sha1hex", lua.create_function(sha1hex)?)?;
         host.set("framed", frames::framer(&lua)?)?;
-        host.set("are_the_scripts", lua.create_function(frames::are_the_scripts)?)?;
+        host.set("is_as_in_redis", lua.create_function(frames::is_as_in_redis)?)?;
         host.set("prefix_at", lua.create_function(frames::prefix_at)?)?;
         host.set("place_of_error", lua.create_function(frames::place_of_error)?)?;
         host.set("is_in_lua", lua.create_function(|_, it: Function| Ok(it.info().what == "Lua"))?)?;
@@ -187,24 +187,29 @@ impl Interpreter {
         let room_bytes = self.limits.memory_bytes;
         let keys = values::list(&self.lua, run.keys)?;
         let arguments = values::list(&self.lua, run.arguments)?;
-        let (succeeded, result, place): (bool, Value, Option<String>) = self.lua.scope(|scope| {
-            let call = scope.create_function_mut(|lua, (words, count): (Table, usize)| {
-                let reply = match values::command(&words, count, room_bytes, &self.watch).ok_or_else(stop)? {
-                    Ok(words) => call(words).ok_or_else(stop)?,
-                    Err(error) => error,
-                };
-                values::from_reply(lua, &reply)
+        let (succeeded, result, place, is_refused): (bool, Value, Option<LuaString>, bool) =
+            self.lua.scope(|scope| {
+                let call = scope.create_function_mut(|lua, (words, count): (Table, usize)| {
+                    let reply =
+                        match values::command(&words, count, room_bytes, &self.watch).ok_or_else(stop)? {
+                            Ok(words) => call(words).ok_or_else(stop)?,
+                            Err(error) => error,
+                        };
+                    values::from_reply(lua, &reply)
+                })?;
+                self.runner.call((function, call, keys, arguments))
             })?;
-            self.runner.call((function, call, keys, arguments))
-        })?;
         if succeeded {
             return values::to_reply(&result, room_bytes, &self.watch).map(Ending::Returned).ok_or_else(stop);
         }
         let digest = run.script.digest;
-        Ok(match place {
-            Some(place) => Ending::Failed(values::error(&result, &format!(" script: {digest}, on {place}."))),
-            None => Ending::Refused(values::error(&result, &format!(" script: {digest}"))),
-        })
+        let suffix = match place {
+            Some(place) => format!(" script: {digest}, on {}.", place.display()),
+            None if is_refused => format!(" script: {digest}"),
+            None => String::new(),
+        };
+        let error = values::error(&result, &suffix);
+        Ok(if is_refused { Ending::Refused(error) } else { Ending::Failed(error) })
     }
 }
 

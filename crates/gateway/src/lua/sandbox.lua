@@ -1,6 +1,6 @@
 -- Builds the only globals that a script can see. Returns them, a function that runs a script among them, and one that
--- lets go of its arguments. A run returns true and the script's result, or false, the text of its error and its place.
--- An error of rule 3 has no place.
+-- lets go of its arguments. A run returns true and the script's result, or false, the text of its error, its place if it
+-- has one, and whether it is an error of rule 3.
 --
 -- Four rules keep a script in its bounds, and keep it from storing what it would not store in Redis:
 --
@@ -188,10 +188,23 @@ if host.is_last_resort then tables.sort = sort end
 
 -- Rules 2 to 4.
 
+-- In the slow lane: the text that the script has raised itself, until it is caught. It may read like one of Lua's.
+local own_text
+
+local function raise(text)
+  own_text = text
+  error(text, 0)
+end
+
 local function is_fatal(problem)
   -- Whatever error the gateway raises is a userdata, which a script cannot make.
-  if type(problem) == "userdata" then return problem ~= host.null end
-  if type(problem) ~= "string" then return false end
+  if type(problem) == "userdata" then
+    local text = host.is_last_resort and string.match(tostring(problem), "[^\n]*") or ""
+    if not find(text, "stack overflow", 1, true) then return problem ~= host.null end
+    problem = string.match(text, "C stack overflow") or "stack overflow"
+  elseif type(problem) ~= "string" or problem == own_text then
+    return false
+  end
   if find(problem, "^sandbox:%d+: ") then
     if not host.is_last_resort then return true end
     refusal = "this error cannot be worded as in Redis: " .. problem
@@ -208,6 +221,7 @@ end
 
 local function pass_on_fatal(succeeded, ...)
   if not succeeded and (is_fatal((...)) or refusal) then error((...), 0) end
+  own_text = nil
   return succeeded, ...
 end
 
@@ -215,17 +229,38 @@ local function try(...)
   return pass_on_fatal(pcall(...))
 end
 
--- How many handlers of `xpcall` are running.
-local handlers
-
--- Lua would run the handler of rule 1's error with the clock switched off.
-local function handle(handler, succeeded, ...)
-  if succeeded then return true, ... end
-  handlers = handlers + 1
-  local has_handled, handled = try(handler, ...)
-  handlers = handlers - 1
+local function handle(handler, problem)
+  if type(handler) ~= "function" then return "error in error handling" end
+  local has_handled, handled = try(handler, problem)
   if not has_handled then refuse("the handler of an xpcall has failed") end
-  return false, handled
+  return handled
+end
+
+-- Lua would run the handler of rule 1's error with the clock switched off, so this runs it when the body is gone.
+local function try_then_handle(body, handler)
+  local function finish(succeeded, ...)
+    if succeeded then return true, ... end
+    return false, handle(handler, (...))
+  end
+  return finish(try(body))
+end
+
+-- The slow lane has no such clock. There the handler runs on top of what has failed, where a level of `error` can see that.
+local function handle_in_place(body, handler)
+  local has_handled, handled
+  local function on_error(problem)
+    if is_fatal(problem) or refusal then return problem end
+    has_handled, handled = pcall(handle, handler, problem)
+    return handled
+  end
+  local function finish(succeeded, ...)
+    if succeeded then return true, ... end
+    if has_handled then return false, handled end
+    pass_on_fatal(false, ...)
+    -- Lua had no stack left for `on_error`.
+    refuse("C stack overflow")
+  end
+  return finish(xpcall(body, on_error))
 end
 
 -- The redis library.
@@ -326,7 +361,7 @@ end
 function globals.xpcall(...)
   local body, handler = ...
   if select("#", ...) < 2 then host.blame(2, "value expected") end
-  return handle(handler, try(body))
+  return (host.is_last_resort and handle_in_place or try_then_handle)(body, handler)
 end
 function globals.getmetatable(...)
   local subject = ...
@@ -367,15 +402,19 @@ function globals.error(...)
   local problem, level = ...
   level = level == nil and 1 or host.integer_at(2, ...)
   if type(problem) == "string" and find(problem, "^sandbox:%d+: ") then refuse("this error would pass for a library's") end
-  -- Whoever has called a script's function is the script, or has no line, as in Redis.
-  local last = level == 2 and 3 or level + 2
-  if level > 1 and (type(problem) == "string" or type(problem) == "number") and not host.are_the_scripts(3, last) then
-    if not host.is_last_resort then host.give_up() end
-    -- In Redis the functions that have failed are still there, between the handler and `xpcall`.
-    if handlers > 0 then refuse("the level of an error reaches beyond the handler of an xpcall") end
-    error(host.prefix_at(level) .. problem, 0)
-  end
+  if type(problem) ~= "string" and type(problem) ~= "number" then error(problem) end
+  if host.is_last_resort then raise(level > 0 and host.prefix_at(level) .. problem or problem) end
+  if level > 1 and not host.is_as_in_redis(level) then host.give_up() end
   error(problem, level > 0 and math.min(level, 2^30) + 2 or 0)
+end
+
+if host.is_last_resort then
+  function globals.assert(...)
+    if (...) then return ... end
+    if select("#", ...) == 0 then host.blame(1, "value expected") end
+    local text = select(2, ...) == nil and "assertion failed!" or host.text_at(2, ...)
+    raise(host.prefix_at(1) .. string.match(text, "%Z*"))
+  end
 end
 
 -- What Redis has, and this has not.
@@ -404,11 +443,15 @@ end
 
 local function frame(library)
   for name, member in pairs(library) do
-    if type(member) == "function" and host.is_in_lua(member) then library[name] = host.framed(member, explain) end
+    if type(member) == "function" and host.is_in_lua(member) then
+      library[name] = host.framed(member, explain, host.is_last_resort)
+    end
   end
 end
 
 if host.is_last_resort then
+  -- Only these two call a script's functions. Its `__index` may fail within `pcall`, and those frames must stay.
+  globals.pcall, globals.xpcall = host.framed(globals.pcall), host.framed(globals.xpcall, explain)
   for _, library in pairs({ globals, redis, tables, libraries.bit, libraries.math }) do frame(library) end
 else
   globals.error = host.framed(globals.error, explain)
@@ -427,13 +470,13 @@ globals.table = freeze(tables)
 globals._G = freeze(globals)
 
 setmetatable(globals, {
-  __index = function(_, name)
+  __index = host.framed(function(_, name)
     refuse_lacking(name)
     if type(name) ~= "string" and type(name) ~= "number" then
-      error("Second argument to luaProtectedTableError must be a string or number", 2)
+      error("Second argument to luaProtectedTableError must be a string or number")
     end
-    error(nonexistent(name), 2)
-  end,
+    error(nonexistent(name))
+  end, explain),
 })
 local string_metatable = getmetatable("")
 string_metatable.__index = strings
@@ -442,27 +485,59 @@ string_metatable.__metatable = false
 -- Where the error was raised that ends the script, if its stack tells that.
 local place
 
+-- Redis writes the place into an error that is a table, and reads it back. Its metamethods have their say in both.
+local function has_metamethods(problem)
+  return type(problem) == "table" and getmetatable(problem) ~= nil and not frozen[problem]
+end
+
 local function note_place(problem)
-  if type(problem) ~= "userdata" or problem == host.null then place = host.place_of_error(host.is_last_resort) end
+  local is_gateways = type(problem) == "userdata" and problem ~= host.null
+  if host.is_last_resort or not is_gateways then place = host.place_of_error(host.is_last_resort) end
+  if place and has_metamethods(problem) then
+    local source, line = string.match(place, "(.*):(.*)")
+    problem.source = source
+    problem.line = tonumber(line)
+  end
   return problem
 end
 
-local function text_of(problem)
-  if type(problem) ~= "table" then return "ERR " .. tostring(problem) end
-  local text = rawget(problem, "err")
-  return (type(text) == "string" or type(text) == "number") and text .. "" or "ERR unknown error"
+local function text_in(problem, field)
+  local has_read, text = pcall(function() return problem[field] end)
+  if not has_read and is_fatal(text) then error(text, 0) end
+  return has_read and (type(text) == "string" or type(text) == "number") and text .. "" or nil
+end
+
+-- The text of an error that ends the script, and its place.
+local function describe(problem)
+  if type(problem) ~= "table" then return "ERR " .. tostring(problem), place end
+  local text = text_in(problem, "err") or "ERR unknown error"
+  if not has_metamethods(problem) then return text, place end
+  local source, line = text_in(problem, "source"), text_in(problem, "line")
+  return text, source and line and source .. ":" .. line
+end
+
+-- Redis names the place of an overflow too. Where a library's calls have filled Lua's stack, the script's would have.
+local function describe_refusal()
+  if not find(refusal, "stack overflow", 1, true) then return "ERR " .. refusal end
+  local text = string.gsub(refusal, "^sandbox:%d+: ", "")
+  local line = text == "stack overflow" and string.match(place or "", "^@(.*)")
+  return "ERR " .. (line and line .. ": " or "") .. text, place
 end
 
 local function finish(succeeded, result)
   if not succeeded and is_fatal(result) then error(result, 0) end
-  if refusal then return false, text_of(refusal) end
-  if succeeded then return true, result end
-  return false, text_of(result), place or host.give_up()
+  if succeeded and not refusal then return true, result end
+  if not (refusal or place) then host.give_up() end
+  local text, named_place
+  if not refusal then text, named_place = describe(result) end
+  -- The error's metamethods may have been refused something, too.
+  if refusal then text, named_place = describe_refusal() end
+  return false, text, named_place, refusal ~= nil
 end
 
 local function run(script, call, keys, arguments)
   call_command, globals.KEYS, globals.ARGV = call, keys, arguments
-  refusal, place, handlers, host.random_state = nil, nil, 0, nil
+  refusal, place, own_text, host.random_state = nil, nil, nil, nil
   return finish(xpcall(script, note_place))
 end
 

@@ -74,7 +74,10 @@ fn a_script_cannot_catch_an_error_that_redis_would_not_raise() {
         ("xpcall(function() cjson.encode_sparse_array(true) end, type)", "'encode_sparse_array'"),
         ("pcall(pcall, redis.setresp, 3)", "RESP2"),
         ("pcall(rawget, _G, 'struct')", "'struct'"),
-        ("xpcall(error, function() pcall(error, 'x', 3) end)", "level of an error"),
+        ("local function f() return 1 + f() end xpcall(f, type)", "stack overflow"),
+        ("local function f() redis.call('PING') return 1 + f() end pcall(f)", "stack overflow"),
+        ("local function f() xpcall(error, f) end f()", "stack overflow"),
+        ("local function f() xpcall(f, type) end pcall(error, 'C stack overflow', 0) f()", "stack overflow"),
         ("xpcall(error, error)", "handler"),
         ("redis.pcall('EXPIRE', KEYS[1], 1, '\\205')", "Unsupported option"),
         ("pcall(getmetatable, '')", "metatable"),
@@ -90,9 +93,7 @@ fn a_script_cannot_catch_an_error_that_redis_would_not_raise() {
     assert_eq!(scene.eval("return redis.call('EXISTS', KEYS[1])", &["k"]), Reply::Integer(0));
 }
 
-/// See "Known issues" in the README.
 #[test]
-#[should_panic(expected = "the level of an error reaches beyond the handler of an xpcall")]
 fn a_level_of_an_error_may_reach_out_of_a_handler() {
     let script = "return select(2, xpcall(error, function() return select(2, pcall(error, 'x', 3)) end))";
     assert_eq!(Scene::start().eval(script, &[]), Reply::text("x"));
@@ -384,6 +385,27 @@ fn an_error_that_ends_a_script_names_its_line() {
         ("local function f()\n return next({}, 1) end\n f()", "ERR invalid key to 'next'", "@user_script:2"),
         ("table.sort({ 1, 2 }, function()\n error('x', 0) end)", "ERR x", "@user_script:2"),
         ("string.gsub('x', '.', error)", "ERR x", "=[C]:-1"),
+        ("\n error(setmetatable({}, { __index = { err = 'MINE no' } }))", "MINE no", "@user_script:2"),
+        (
+            "error(setmetatable({ err = 'MINE' }, { __newindex = function()\n error('fixed', 0) end }))",
+            "ERR fixed",
+            "@user_script:2",
+        ),
+        (
+            "pcall(error, setmetatable({}, { __index = function()\n error('x', 0) end }))",
+            "ERR x",
+            "@user_script:2",
+        ),
+        (
+            "local function f(t) redis.call('PING')\n return t.x end\n f(setmetatable({}, { __index = f }))",
+            "ERR user_script:2: C stack overflow",
+            "@user_script:2",
+        ),
+        (
+            "\n local function f() redis.call('PING') return 1 + f() end f()",
+            "ERR user_script:2: stack overflow",
+            "@user_script:2",
+        ),
     ] {
         for lane in ["", SLOWLY] {
             let reply = scene.eval(&format!("{lane}{script}"), &["k"]);
