@@ -19,7 +19,7 @@
 use protocol::{Answer, Rank, Remains, Replica, Vote};
 
 use crate::bits::{RankPacking, bits, checksum_words, class_bytes};
-use crate::geometry::{Array, Bucket, Extent, Fingerprint, Geometry, SLOT_BYTES};
+use crate::geometry::{Array, Bucket, Extent, Fingerprint, Geometry, PartitionId, SLOT_BYTES};
 use crate::head::{CHECK_BITS, Head};
 use crate::record::{Entry, Header, Role, Version};
 
@@ -123,7 +123,7 @@ impl Slot {
         Slot { head, summary: folded_words(geometry, bucket, head) }
     }
 
-    /// What the first slot of an array is given when that is freed. Its head is not sound.
+    /// What each slot of an array is given when that is freed. Its head is not sound.
     pub fn freed(geometry: &Geometry, array: Array) -> Slot {
         Slot { head: 0, summary: [checksum_words(geometry.seed, [array.0.into()]); 3] }
     }
@@ -239,6 +239,25 @@ impl Slot {
             read_record: bits(fields, 0, 1) == 1,
             unborn: false,
         })
+    }
+
+    /// The rank, if all four words were made for this bucket. Noise passes for a folded head alone once in 2^27.
+    pub fn whole_rank(&self, geometry: &Geometry, bucket: Bucket) -> Option<Rank> {
+        (self.tied_head(geometry, bucket) == self.head)
+            .then(|| Some(self.summary(geometry, bucket)?.rank()))?
+    }
+
+    /// The same for a slot whose partition is not known.
+    pub fn identify(&self, geometry: &Geometry, index: u32) -> Option<(PartitionId, Rank)> {
+        if !Head::passes_check(self.head) {
+            return None;
+        }
+        let named = Bucket::from_word(self.summary[1] ^ self.head).partition.0;
+        let candidates =
+            if Head::is_folded(self.head) { named..named.saturating_add(1) } else { 0..u32::MAX };
+        let mut partitions = candidates.take_while(|&it| it < geometry.partitions).map(PartitionId);
+        partitions
+            .find_map(|partition| Some((partition, self.whole_rank(geometry, Bucket { partition, index })?)))
     }
 
     /// Whether the mender has taken this slot out of agreement. Unlike a flipped bit, that cannot undo itself.

@@ -6,8 +6,9 @@
 //! nothing has been served until then, and later in place of a replica that has not been heard of since.
 //!
 //! A word that is wiped looks like that of a free array. So an array counts as free only if its slots say so too:
-//! they are blank, or the first has the [mark](Slot::freed) of one that was freed. A word that has gone back names an
-//! earlier owner. So the slots must be that owner's, and an array that was left behind must have no forgotten write.
+//! each is blank, or has the [mark](Slot::freed) of one that was freed. A word that has gone back names an earlier owner.
+//! So the slots must be that owner's, and an array that was left behind must have no forgotten write. Slots may have
+//! gone back too, so none speaks for the others.
 
 use fabric::{Broken, Flush, Link};
 use futures::future::{try_join, try_join_all};
@@ -100,7 +101,7 @@ pub async fn strays(
     let may_be_due = |id, deed: Deed| {
         map.partition(id).has_forgotten(Deed { generation: Generation(deed.generation.0 + 1), ..deed })
     };
-    let (mut strays, mut owned, mut ownerless) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut strays, mut owned, mut uses) = (Vec::new(), Vec::new(), Vec::new());
     for ((array, word), deed) in (0..).map(Array).zip(layout::words(&table)).zip(deeds) {
         let owner = layout::array_owner(word).filter(|it| it.partition.0 < geometry.partitions);
         let placed =
@@ -125,7 +126,7 @@ pub async fn strays(
                 deed.is_some_and(|deed| may_be_due(owner.partition, deed)).then_some(owner.partition),
             );
         }
-        ownerless.push(array);
+        uses.push((array, None));
     }
     // Nothing tells a replica that was left behind from an heir whose words have gone back to those of that replica.
     let look = async |(array, id, is_known): (Array, PartitionId, bool)| {
@@ -135,13 +136,15 @@ pub async fn strays(
     };
     let looks = stream::iter(owned).map(look).buffer_unordered(ARRAYS_IN_FLIGHT_MAX);
     for (array, id, is_known, sign) in looks.try_collect::<Vec<_>>().await? {
-        match sign {
-            Sign::Nothing => ownerless.push(array),
-            Sign::Found if !is_known => strays.push(id),
-            _ => {}
+        if sign == Sign::Found && !is_known {
+            strays.push(id);
         }
+        uses.push((array, (sign != Sign::Nothing).then_some(id)));
     }
-    let looks = stream::iter(ownerless).map(|array| is_in_use(searcher, link, plan, array));
+    // No replica can have come to a box that has one of every partition.
+    let lacks_some = named.iter().filter(|it| it.1 != Replica::Incoming).count() < map.partitions.len();
+    let looks = stream::iter(uses.into_iter().filter(|_| lacks_some))
+        .map(|(array, owner)| has_other_use(searcher, link, plan, map, array, owner));
     let may_have_any = looks.buffer_unordered(ARRAYS_IN_FLIGHT_MAX).try_any(async |it| it).await?;
     Ok(Strays { known: strays, may_have_any })
 }
@@ -162,7 +165,7 @@ async fn states_in(
     };
     let glance = |index, slot: Slot| match slot.summary(&plan.geometry, Bucket { partition, index }) {
         Some(summary) => Some(judge(Shown::Sound(summary.rank()))),
-        None => (slot == Slot::freed(&plan.geometry, array)).then_some(Sign::Freed),
+        None => (slot == Slot::freed(&plan.geometry, array)).then_some(Sign::Nothing),
     };
     let examine = async |index, slot| rank_in(link, plan, Bucket { partition, index }, slot).await.map(judge);
     let part = |level| Part { array, level, partition: Some(partition) };
@@ -175,24 +178,39 @@ async fn states_in(
     Ok(sign)
 }
 
-/// Whether an array has been given slots, and has not been freed since.
-async fn is_in_use(searcher: &Searcher<'_>, link: &Link, plan: &Plan, array: Array) -> Result<bool, Setback> {
-    let judge = |index, slot| match slot {
-        _ if slot == Slot::default() => Sign::Nothing,
-        _ if index == 0 && slot == Slot::freed(&plan.geometry, array) => Sign::Freed,
-        _ => Sign::Found,
+/// Whether any slot shows that an array has been used otherwise than by `owner`, or at all if it has none.
+async fn has_other_use(
+    searcher: &Searcher<'_>,
+    link: &Link,
+    plan: &Plan,
+    map: &Map,
+    array: Array,
+    owner: Option<PartitionId>,
+) -> Result<bool, Setback> {
+    let (geometry, mark) = (&plan.geometry, Slot::freed(&plan.geometry, array));
+    let foreign = |index, slot: Slot| {
+        let is_own =
+            owner.is_some_and(|partition| slot.whole_rank(geometry, Bucket { partition, index }).is_some());
+        if is_own { None } else { slot.identify(geometry, index) }
     };
-    let part = Part { array, level: 0, partition: None };
-    let glance = |index, slot| Some(judge(index, slot));
-    let sign = searcher.search(link, plan, part, glance, async |index, slot| Ok(judge(index, slot))).await?;
-    Ok(sign == Sign::Found)
-}
-
-/// Marks an array that is free.
-pub async fn mark_freed(link: &Link, plan: &Plan, array: Array) -> Result<(), Broken> {
-    link.write(plan.slot(array, 0), &Slot::freed(&plan.geometry, array).to_bytes(), Flush::Yes)
-        .await
-        .map(drop)
+    // The level word is not believed either. So the places of later levels may hold anything, and only a forgotten state counts.
+    for level in (0..).take_while(|&level| level == 0 || plan.allows(level)) {
+        let is_telling = |index, slot: Slot| match (level, owner) {
+            (0, None) => slot != Slot::default() && slot != mark,
+            (0, Some(_)) => slot == mark || foreign(index, slot).is_some(),
+            _ => foreign(index, slot)
+                .is_some_and(|(id, rank)| rank.view.generation >= map.partition(id).forgotten_from),
+        };
+        let judge = |index, slot| if is_telling(index, slot) { Sign::Found } else { Sign::Nothing };
+        let part = Part { array, level, partition: None };
+        let glance = |index, slot| Some(judge(index, slot));
+        let sign =
+            searcher.search(link, plan, part, glance, async |index, slot| Ok(judge(index, slot))).await?;
+        if sign == Sign::Found {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Whether an array that the map does not name is an heir that was found only after its partition had served again.

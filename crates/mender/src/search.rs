@@ -37,8 +37,7 @@ pub enum Sign {
     /// A state of the partition that the slots are taken for.
     Owned,
     Damage,
-    /// This and the next end the search.
-    Freed,
+    /// This ends the search.
     Found,
 }
 
@@ -129,7 +128,7 @@ impl<'a> Searcher<'a> {
                     sign = sign.max(self.patiently(examine(index, slot)).await?);
                     note(index + 1, sign);
                 }
-                if sign >= Sign::Freed {
+                if sign == Sign::Found {
                     note(indexes.end, sign);
                     return Ok(sign);
                 }

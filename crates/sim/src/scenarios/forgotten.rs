@@ -620,6 +620,10 @@ enum DeedIs {
     GoneBackToAnother,
     /// The word, the deed and the first slot are as they were while the array was free.
     GoneBackToFreed,
+    /// The word names an earlier owner of the same partition, and the first slot is as it was after that had left.
+    GoneBackToTwoTimes,
+    /// The word, the deed and the first slot are as they were while the array held another partition.
+    GoneBackWithFirstSlot,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -630,14 +634,16 @@ enum Second {
 
 /// One replica moves, and takes a write together with a second. That one is down when the map is recovered.
 fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
-    let loses_first_slot = matches!(deed, DeedIs::BlankWithFirstSlot | DeedIs::GoneBackToFreed);
-    let is_blank = loses_first_slot || deed == DeedIs::Blank;
+    let is_marked = matches!(deed, DeedIs::GoneBackToFreed | DeedIs::GoneBackToTwoTimes);
+    let loses_first_slot =
+        is_marked || matches!(deed, DeedIs::BlankWithFirstSlot | DeedIs::GoneBackWithFirstSlot);
+    let is_blank = matches!(deed, DeedIs::Blank | DeedIs::BlankWithFirstSlot | DeedIs::GoneBackToFreed);
     let is_ownerless = is_blank || deed == DeedIs::Ownerless;
     let adjust = |recipe: &mut Recipe| {
         with_five_idle_boxes(recipe);
         recipe.geometry.arrays += u32::from(is_ownerless);
         recipe.geometry.buckets_per_partition += u32::from(loses_first_slot);
-        if deed == DeedIs::GoneBackToAnother {
+        if matches!(deed, DeedIs::GoneBackToAnother | DeedIs::GoneBackWithFirstSlot) {
             (recipe.geometry.partitions, recipe.boxes) = (2, 11);
         }
     };
@@ -678,12 +684,21 @@ fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
         let map = pool.map().ok_or("no map")?;
         let heir = others.iter().find(|it| has_key(&map, it)).ok_or("no replica has moved")?;
         let box_id = map.find(&heir.address).ok_or("no box")?;
-        let has_gone_back = matches!(deed, DeedIs::GoneBack | DeedIs::GoneBackToAnother);
+        let has_gone_back =
+            matches!(deed, DeedIs::GoneBack | DeedIs::GoneBackToAnother) || (loses_first_slot && !is_blank);
         for (.., site) in map.replicas_on(box_id).filter(|it| it.0 == id) {
             if has_gone_back || deed == DeedIs::OfAnEarlierOwner {
                 let partition = layout::PartitionId((id.0 + 1) % pool.plan.geometry.partitions);
                 let earlier = layout::array_word(Some(layout::Owner { partition, birth: 0 }));
                 heir.damage(pool.plan.array_word(site.array), earlier);
+                if deed == DeedIs::GoneBackWithFirstSlot {
+                    let first = Slot::initial(&pool.plan.geometry, Bucket { partition, index: 0 });
+                    heir.overwrite(pool.plan.slot(site.array, 0), &first.to_bytes());
+                }
+            }
+            if is_marked {
+                let mark = Slot::freed(&pool.plan.geometry, site.array);
+                heir.overwrite(pool.plan.slot(site.array, 0), &mark.to_bytes());
             }
             if has_gone_back {
                 heir.damage(pool.plan.deed_word(site.array), 0);
@@ -703,10 +718,6 @@ fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
             }
             if deed == DeedIs::BlankWithFirstSlot {
                 heir.overwrite(pool.plan.slot(site.array, 0), &[0; layout::SLOT_BYTES]);
-            }
-            if deed == DeedIs::GoneBackToFreed {
-                let mark = Slot::freed(&pool.plan.geometry, site.array);
-                heir.overwrite(pool.plan.slot(site.array, 0), &mark.to_bytes());
             }
         }
         if deed == DeedIs::Wiped {
@@ -778,11 +789,19 @@ fn a_recovered_map_loses_no_write_to_an_owner_word_that_names_an_earlier_partiti
     recovers_a_map_from_before_one_move(DeedIs::GoneBackToAnother, Second::ComesBack);
 }
 
-/// README.md, Known issues. The array passes for a free one.
 #[test]
-#[should_panic(expected = "a get answers without the last write")]
 fn a_recovered_map_loses_no_write_to_an_array_that_has_gone_back_to_its_freed_mark() {
     recovers_a_map_from_before_one_move(DeedIs::GoneBackToFreed, Second::ComesBack);
+}
+
+#[test]
+fn a_recovered_map_loses_no_write_to_a_freed_mark_behind_an_owner_word_that_has_gone_back() {
+    recovers_a_map_from_before_one_move(DeedIs::GoneBackToTwoTimes, Second::ComesBack);
+}
+
+#[test]
+fn a_recovered_map_loses_no_write_to_an_array_whose_first_slot_bears_out_an_earlier_partition() {
+    recovers_a_map_from_before_one_move(DeedIs::GoneBackWithFirstSlot, Second::ComesBack);
 }
 
 #[test]
