@@ -125,6 +125,9 @@ pub async fn search(
             if !are_slots && slot.sound_head(&map.geometry, bucket).is_none() {
                 return Some(Sign::Nothing);
             }
+            if !are_slots && Head::is_folded(slot.head) && slot.whole_rank(&map.geometry, bucket).is_none() {
+                return Some(Sign::Nothing);
+            }
             Some(judge(Shown::Sound(slot.summary(&map.geometry, bucket)?.rank())))
         };
         let examine =

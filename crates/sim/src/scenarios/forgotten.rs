@@ -181,6 +181,29 @@ fn noise_does_not_pass_for_a_forgotten_doubling() {
     });
 }
 
+/// One word of a value in 2^27 is a folded head, and the search reads up to a third of the heap.
+#[test]
+fn a_value_does_not_pass_for_a_child_behind_a_level_word() {
+    play_on(with_two_idle_boxes, async |pool, caller| {
+        done(put(pool, &caller, 0).await)?;
+        let (holders, idle) = stop_idle_boxes(pool, &caller);
+        let mut rank = protocol::Rank::default();
+        rank.view.generation.0 = 500;
+        let map = caller.server.node().map();
+        for model in &holders {
+            for (.., site) in map.replicas_on(map.find(&model.address).ok_or("no box")?) {
+                let noise = Head::Folded(rank).to_word(&pool.plan.geometry, CHILD);
+                model.damage(pool.plan.slot(site.array, CHILD.index), noise);
+            }
+            restart_without_label(pool, model);
+        }
+        recover_map(pool, &idle).await?;
+        start_dogged_mender(pool, |config| config.levels_max = 0);
+        let served = pool.eventually(ms(10_000), async || done(get(pool, &caller, 0).await)).await;
+        require(served.is_ok(), "sound disks are taken for old ones")
+    });
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Harm {
     None,
@@ -624,6 +647,10 @@ enum DeedIs {
     GoneBackToTwoTimes,
     /// The word, the deed and the first slot are as they were while the array held another partition.
     GoneBackWithFirstSlot,
+    /// The whole table and all the array's slots are as they were while it was free.
+    GoneBackWithAllSlots,
+    /// The same, but for the slots that a doubling has added.
+    GoneBackButForChildren,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -639,6 +666,7 @@ fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
         is_marked || matches!(deed, DeedIs::BlankWithFirstSlot | DeedIs::GoneBackWithFirstSlot);
     let is_blank = matches!(deed, DeedIs::Blank | DeedIs::BlankWithFirstSlot | DeedIs::GoneBackToFreed);
     let is_ownerless = is_blank || deed == DeedIs::Ownerless;
+    let loses_first_level = matches!(deed, DeedIs::GoneBackWithAllSlots | DeedIs::GoneBackButForChildren);
     let adjust = |recipe: &mut Recipe| {
         with_five_idle_boxes(recipe);
         recipe.geometry.arrays += u32::from(is_ownerless);
@@ -660,7 +688,12 @@ fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
         others.iter().for_each(|model| model.boot(&pool.world));
         others.extend(rest);
         let left = holders[0].clone();
-        pool.start(Role::Mender);
+        if deed == DeedIs::GoneBackButForChildren {
+            start_growing_mender(pool);
+            has_doubled(pool).await?;
+        } else {
+            pool.start(Role::Mender);
+        }
         // The mender dies before it frees the array that is left.
         let has_moved = upon(pool, move |pool, access, place| {
             let strikes = match access.verb {
@@ -696,7 +729,7 @@ fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
                     heir.overwrite(pool.plan.slot(site.array, 0), &first.to_bytes());
                 }
             }
-            if is_marked {
+            if is_marked || loses_first_level {
                 let mark = Slot::freed(&pool.plan.geometry, site.array);
                 heir.overwrite(pool.plan.slot(site.array, 0), &mark.to_bytes());
             }
@@ -720,7 +753,7 @@ fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
                 heir.overwrite(pool.plan.slot(site.array, 0), &[0; layout::SLOT_BYTES]);
             }
         }
-        if deed == DeedIs::Wiped {
+        if deed == DeedIs::Wiped || loses_first_level {
             let end = pool.plan.deed_word(layout::Array(pool.plan.geometry.arrays));
             (pool.plan.array_table..end).step_by(8).for_each(|address| heir.damage(address, 0));
         }
@@ -802,6 +835,18 @@ fn a_recovered_map_loses_no_write_to_a_freed_mark_behind_an_owner_word_that_has_
 #[test]
 fn a_recovered_map_loses_no_write_to_an_array_whose_first_slot_bears_out_an_earlier_partition() {
     recovers_a_map_from_before_one_move(DeedIs::GoneBackWithFirstSlot, Second::ComesBack);
+}
+
+#[test]
+fn a_recovered_map_loses_no_write_to_an_array_that_has_gone_back_but_for_its_children() {
+    recovers_a_map_from_before_one_move(DeedIs::GoneBackButForChildren, Second::ComesBack);
+}
+
+/// README.md, Known issues. No slot is left that could tell of the move.
+#[test]
+#[should_panic(expected = "a get answers without the last write")]
+fn a_recovered_map_loses_no_write_to_a_box_that_has_forgotten_a_whole_replica() {
+    recovers_a_map_from_before_one_move(DeedIs::GoneBackWithAllSlots, Second::ComesBack);
 }
 
 #[test]
@@ -945,6 +990,66 @@ fn arrays_that_were_freed_do_not_pass_for_strays() {
         stop(pool, &heirs[0]);
         start_dogged_mender(pool, |config| config.wait_for_third = Some(ms(10)));
         is_served(pool, &caller).await
+    });
+}
+
+fn with_larger_arrays(recipe: &mut Recipe) {
+    with_five_idle_boxes(recipe);
+    recipe.geometry.buckets_per_partition = 4;
+}
+
+/// All boxes but `out` lose their labels, and the first of `heirs` stops once the map is recovered.
+async fn is_served_by_two_heirs(
+    pool: &Rc<Pool>,
+    caller: &Caller,
+    (holders, heirs, out): (Boxes, Boxes, Boxes),
+) -> Result<(), String> {
+    kill_all(pool, Role::Mender);
+    holders.iter().chain(&heirs).for_each(|model| restart_without_label(pool, model));
+    recover_map(pool, &out).await?;
+    stop(pool, &heirs[0]);
+    start_dogged_mender(pool, |config| config.wait_for_third = Some(ms(10)));
+    is_served(pool, caller).await
+}
+
+/// The forgotten maps have also doubled the index, so the freed arrays had forgotten states on both levels.
+#[test]
+fn large_arrays_that_were_freed_do_not_pass_for_strays() {
+    play_on(with_larger_arrays, async |pool, caller| {
+        done(put(pool, &caller, 0).await)?;
+        let (holders, mut out) = stop_idle_boxes(pool, &caller);
+        let heirs = out.split_off(2);
+        heirs.iter().for_each(|model| model.boot(&pool.world));
+        start_dogged_mender(pool, |config| (config.levels_max, config.occupied_share_max) = (1, 0.1));
+        has_doubled(pool).await?;
+        for model in &holders {
+            pool.eventually(ms(20_000), async || drain(pool, model).await).await?;
+        }
+        pool.world.sleep(ms(1000)).await;
+        is_served_by_two_heirs(pool, &caller, (holders, heirs, out)).await
+    });
+}
+
+/// The boxes that the replicas have left come back with disks from before that.
+#[test]
+fn arrays_of_a_box_that_was_formatted_do_not_pass_for_strays() {
+    play_on(with_larger_arrays, async |pool, caller| {
+        let images = Vec::from_iter(pool.network.boxes.iter().map(|it| (it.clone(), image_of(it))));
+        let (holders, mut out) = stop_idle_boxes(pool, &caller);
+        let heirs = out.split_off(2);
+        heirs.iter().for_each(|model| model.boot(&pool.world));
+        start_dogged_mender(pool, |config| config.rebuild_after = ms(500));
+        pool.eventually(ms(5000), async || done(put(pool, &caller, 0).await)).await?;
+        for (model, image) in images.into_iter().filter(|it| holders.iter().any(|h| Rc::ptr_eq(h, &it.0))) {
+            pool.world.sleep(ms(3000)).await;
+            stop(pool, &model);
+            let is_rebuilt = |map: &Map| !has_replica(map, &model) && is_all_active(map);
+            pool.eventually(ms(20_000), async || await_map(pool, "no rebuild", is_rebuilt).await).await?;
+            roll_back(pool, &model, image);
+            model.boot(&pool.world);
+        }
+        pool.world.sleep(ms(3000)).await;
+        is_served_by_two_heirs(pool, &caller, (holders, heirs, out)).await
     });
 }
 
