@@ -11,8 +11,9 @@
 //! A level word that is wiped, or has gone back, looks sound. So the places of all higher levels are searched too.
 
 use std::cell::Cell;
+use std::time::Duration;
 
-use fabric::{Broken, Flush, Link, Ticket};
+use fabric::{Broken, Flush, Host, Link, Ticket};
 use futures::future::try_join3;
 use futures::{StreamExt, TryStreamExt, stream};
 use layout::Slot;
@@ -103,7 +104,7 @@ pub async fn search(
     if in_doubt.is_empty() {
         return Ok(traces);
     }
-    let reader = searcher.reader(session);
+    let reader = searcher.reader(&session.address, session.boot());
     let (link, plan) = (reader.as_deref().unwrap_or(&session.link), &session.plan(map)?);
     let word = link.read(plan.level_word(), 8, Flush::Yes).word();
     let reads = try_join3(sweep::level(link, plan), sweep::array_table(link, plan), word);
@@ -158,6 +159,19 @@ pub async fn search(
     }
     traces.is_illegible |= has_damage.get();
     Ok(traces)
+}
+
+/// The same for a mender, which has other work. `None` if `turn` has not been enough. The next call goes on from there.
+pub async fn search_for_a_turn(
+    host: &(dyn Host + 'static),
+    turn: Duration,
+    map: &Map,
+    box_id: BoxId,
+    session: &Session,
+) -> Result<Option<Traces>, Setback> {
+    let searcher = Searcher::new(host, turn * 2).for_a_turn(turn, session.searched.clone());
+    let traces = search(&searcher, map, box_id, session).await?;
+    Ok((!searcher.has_paused.get()).then_some(traces))
 }
 
 impl Traces {

@@ -2,18 +2,17 @@
 //!
 //! That can take minutes, and a mender that cannot be elected ends the sessions of `recover-map` several times a second.
 //! So the command reads under leases of its own. Grace ends those too, so a search also goes on where it had got to,
-//! for as long as the box has not restarted.
+//! for as long as the box has not restarted. A mender searches in turns, between which it lets other boxes in.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use fabric::{Broken, Flush, Host, Link};
+use fabric::{BootId, Broken, Flush, Host, Link, Time};
 use layout::{Array, Deed, Geometry, Owner, PartitionId, Plan, SLOT_BYTES, Slot};
 use replica::board;
 
-use crate::session::Session;
 use crate::setback::Setback;
 
 const SLOTS_PER_READ: u32 = 8192;
@@ -41,14 +40,19 @@ pub enum Sign {
     Found,
 }
 
+/// By boot and part: the first slot that is yet to be judged, and what those before it have shown.
+pub type Progress = Rc<RefCell<BTreeMap<(u64, Part), (u32, Sign)>>>;
+
 pub struct Searcher<'a> {
     host: &'a (dyn Host + 'static),
     /// For each read.
     patience: Duration,
     /// By address: see [`Searcher::enlist`].
     readers: RefCell<BTreeMap<String, Rc<Link>>>,
-    /// By boot and part: the first slot that is yet to be judged, and what those before it have shown.
-    progress: RefCell<BTreeMap<(u64, Part), (u32, Sign)>>,
+    progress: Progress,
+    turn_ends: Option<Time>,
+    /// Its turn has ended too early, so what it has returned says nothing.
+    pub has_paused: Cell<bool>,
     /// See [`Searcher::owners_of`].
     owners: RefCell<BTreeMap<(Array, u64), Vec<Owner>>>,
     /// Set whenever a search gets further.
@@ -61,10 +65,23 @@ impl<'a> Searcher<'a> {
             host,
             patience,
             readers: RefCell::default(),
-            progress: RefCell::default(),
+            progress: Progress::default(),
+            turn_ends: None,
+            has_paused: Cell::new(false),
             owners: RefCell::default(),
             has_advanced: Cell::new(false),
         }
+    }
+
+    /// Goes on from `progress`, and begins no read after `turn`, unless it has got no further yet.
+    pub fn for_a_turn(self, turn: Duration, progress: Progress) -> Searcher<'a> {
+        Searcher { turn_ends: Some(self.host.now() + turn), progress, ..self }
+    }
+
+    fn pauses(&self) -> bool {
+        let is_overdue = self.turn_ends.is_some_and(|it| self.host.now() > it);
+        self.has_paused.update(|before| before || (is_overdue && self.has_advanced.get()));
+        self.has_paused.get()
     }
 
     /// Tries to get a lease on a box that no mender's session ends. The next grace frees its slot.
@@ -81,10 +98,10 @@ impl<'a> Searcher<'a> {
         }
     }
 
-    /// The link on which to search a session's box, if not the session's own.
-    pub fn reader(&self, session: &Session) -> Option<Rc<Link>> {
-        let reader = self.readers.borrow().get(&session.address).cloned();
-        reader.filter(|link| link.broken().is_none() && link.greeting().boot == session.boot())
+    /// The link on which to search this boot of a box, if not its session's own.
+    pub fn reader(&self, address: &str, boot: BootId) -> Option<Rc<Link>> {
+        let reader = self.readers.borrow().get(address).cloned();
+        reader.filter(|link| link.broken().is_none() && link.greeting().boot == boot)
     }
 
     pub async fn patiently<T>(&self, read: impl Future<Output = Result<T, Broken>>) -> Result<T, Setback> {
@@ -119,11 +136,16 @@ impl<'a> Searcher<'a> {
             self.has_advanced.set(true);
         };
         for run in plan.geometry.runs(next..indexes.end, SLOTS_PER_READ) {
+            if self.pauses() {
+                return Ok(sign);
+            }
             let read = link.read(plan.slot(part.array, run.start), run.len() * SLOT_BYTES, Flush::Yes);
             let slots = self.patiently(read).await?;
             for (index, slot) in run.clone().zip(slots.chunks(SLOT_BYTES).map(Slot::from_bytes)) {
                 if let Some(shown) = glance(index, slot) {
                     sign = sign.max(shown);
+                } else if self.pauses() {
+                    return Ok(sign);
                 } else {
                     sign = sign.max(self.patiently(examine(index, slot)).await?);
                     note(index + 1, sign);

@@ -121,7 +121,7 @@ impl Evidence<'_> {
         let asked = || self.sessions().filter(|(_, session)| !self.is_given_up(&session.address));
         let strays_on = async |box_id, session: &Session| match session.plan(map) {
             Ok(plan) => {
-                let reader = self.searcher.reader(session);
+                let reader = self.searcher.reader(&session.address, session.boot());
                 deeds::strays(self.searcher, reader.as_deref().unwrap_or(&session.link), &plan, map, box_id)
                     .await
             }

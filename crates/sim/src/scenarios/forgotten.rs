@@ -185,7 +185,6 @@ fn noise_does_not_pass_for_a_forgotten_doubling() {
 #[test]
 fn a_value_does_not_pass_for_a_child_behind_a_level_word() {
     play_on(with_two_idle_boxes, async |pool, caller| {
-        done(put(pool, &caller, 0).await)?;
         let (holders, idle) = stop_idle_boxes(pool, &caller);
         let mut rank = protocol::Rank::default();
         rank.view.generation.0 = 500;
@@ -1146,6 +1145,94 @@ fn a_map_is_recovered_beside_a_mender_that_keeps_trying_to_be_elected() {
 #[test]
 fn a_map_is_recovered_though_its_search_is_cut_short_again_and_again() {
     recovers_a_map_beside_a_mender(25, true);
+}
+
+/// Each read of these boxes' heaps takes longer than the mender's patience.
+fn slow_down_search(pool: &Pool, models: &[Rc<ModelBox>]) {
+    let (world, heap) = (pool.world.clone(), pool.plan.segment_start(0)..pool.recipe.region_bytes);
+    let (models, delay) = (models.to_vec(), pool.recipe.mender.patience * 3 / 2);
+    pool.network.delay(move |access| {
+        let is_slow = is_from(access, Role::Mender) && models.iter().any(|it| Rc::ptr_eq(it, access.target));
+        let reads_heap = matches!(access.verb, Verb::Read { address, .. } if heap.contains(&address));
+        (is_slow && reads_heap).then(|| world.now() + delay)
+    });
+}
+
+fn is_let_in(pool: &Pool, model: &ModelBox) -> bool {
+    let admits = |map: Map| Some(map.member(map.find(&model.address)?)?.admits(model.greeting().boot));
+    pool.map().and_then(admits) == Some(true)
+}
+
+/// Three of five boxes are down when the map is recovered. Two come back, and the first takes seconds to search.
+fn searches_one_box_for_long(is_term_running: bool) {
+    let adjust = |recipe: &mut Recipe| {
+        make_roomy(recipe, 5, 128);
+        // Only a card can be made late.
+        super::cards::behind_cards(recipe);
+        (recipe.geometry.buckets_per_partition, recipe.mender.patience) = (1, ms(300));
+    };
+    play_on(adjust, async move |pool, _| {
+        kill_all(pool, Role::Mender);
+        let (slow, quick) = (&pool.network.boxes[2], &pool.network.boxes[3]);
+        pool.network.boxes[2..].iter().for_each(|model| stop(pool, model));
+        recover_map(pool, &[]).await?;
+        slow_down_search(pool, std::slice::from_ref(slow));
+        if is_term_running {
+            pool.start(Role::Mender);
+            pool.world.sleep(ms(2000)).await;
+        }
+        slow.boot(&pool.world);
+        if !is_term_running {
+            pool.start(Role::Mender);
+        }
+        pool.world.sleep(ms(500)).await;
+        quick.boot(&pool.world);
+        pool.world.sleep(ms(3000)).await;
+        require(!is_let_in(pool, slow), "the search is too short to show anything")?;
+        require(is_let_in(pool, quick), "a box waits for the search of another")?;
+        pool.eventually(ms(30_000), async || require(is_let_in(pool, slow), "the search never ends")).await
+    });
+}
+
+#[test]
+fn a_long_search_keeps_no_term_from_beginning() {
+    searches_one_box_for_long(false);
+}
+
+#[test]
+fn a_long_search_keeps_no_other_box_out() {
+    searches_one_box_for_long(true);
+}
+
+/// All six boxes are down when the map is recovered, and come back together.
+#[test]
+fn replicas_that_were_left_behind_wait_for_the_search_of_their_heirs() {
+    let adjust = |recipe: &mut Recipe| {
+        with_five_idle_boxes(recipe);
+        super::cards::behind_cards(recipe);
+    };
+    play_on(adjust, async |pool, caller| {
+        let (holders, heirs, out) = leave_replicas_behind(pool, &caller).await?;
+        let written = value_of(pool, &caller, 0).await?;
+        holders.iter().chain(&heirs).for_each(|model| stop(pool, model));
+        recover_map(pool, &out).await?;
+        // Each of these words takes the search one more read.
+        let extent = Extent { address: pool.plan.segment_start(0), bytes: Head::round_up(128) };
+        let noise =
+            Head::Record { extent, external: false, expires: false }.to_word(&pool.plan.geometry, CHILD);
+        for model in &heirs {
+            let arrays = (0..pool.plan.geometry.arrays).map(layout::Array);
+            let slots = arrays.flat_map(|array| (4..8).map(move |index| pool.plan.slot(array, index)));
+            slots.for_each(|address| model.damage(address, noise));
+        }
+        slow_down_search(pool, &heirs);
+        holders.iter().chain(&heirs).for_each(|model| model.boot(&pool.world));
+        pool.start(Role::Mender);
+        let are_in = async || require(holders.iter().all(|it| is_let_in(pool, it)), "no box is let in");
+        pool.eventually(ms(20_000), are_in).await?;
+        pool.network.delay(|_| None);
+        require(value_of(pool, &caller, 0).await? == written, "replicas that were left behind serve")
+    });
 }
 
 /// No map that is left says which rack it is in, or that its place in the map is free.
