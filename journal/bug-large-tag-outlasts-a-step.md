@@ -14,7 +14,8 @@ time while it gets on. That also serves the vetting of an old disk, `check`, the
 **At 5 Mbit/s it still never ended.** The first batch alone kept the link busy for longer than the mender tries a job, so each try began anew behind the last one's reads.
 Now mending begins with four parts, or with one once a read has run out of time, and no batch is larger than those before it together. That costs mending three more round trips for a large bucket.
 Tests: `a_large_bucket_is_rebuilt_over_a_link_that_crawls`, and `…_both_ways`.
-They still failed on about one seed in 70. The mender found no room on the empty box only after it had read all values, and then dropped them. It now keeps them while it waits for room.
+They still failed on about one seed in 70. The mender found no room on the empty box only after it had read all values, and then dropped them. It now keeps them while it waits for room
+(`a_mender_keeps_the_values_that_it_has_read…`).
 
 **What is left.** The copy is still written as one swap. It lands after its step has ended, unless a grace revokes the lease first. So a link must carry a bucket between two such graces.
 A step must also have time for the header and one part.

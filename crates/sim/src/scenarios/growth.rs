@@ -1,6 +1,6 @@
 //! An index that doubles, beside a disk or a mender from before.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
 use fabric::wire::lease_address;
@@ -189,7 +189,18 @@ fn a_large_bucket_is_rebuilt_over_a_link_that_crawls_both_ways() {
     rebuilds_a_large_bucket(30, true);
 }
 
+/// The mender takes room on the empty box only when it has read all 40 values.
+#[test]
+fn a_mender_keeps_the_values_that_it_has_read_while_it_waits_for_room() {
+    rebuilds_within(10, false, 39);
+}
+
 fn rebuilds_a_large_bucket(value_ms: usize, both_ways: bool) {
+    rebuilds_within(value_ms, both_ways, usize::MAX);
+}
+
+/// The mender may read `values_max` values between taking room for the copy and writing it.
+fn rebuilds_within(value_ms: usize, both_ways: bool, values_max: usize) {
     let adjust = |recipe: &mut Recipe| {
         one_roomy_bucket(recipe);
         // Only a card can be made late.
@@ -199,8 +210,22 @@ fn rebuilds_a_large_bucket(value_ms: usize, both_ways: bool) {
         fill_a_tag(pool, &caller).await?;
         let (world, plan) = (pool.world.clone(), pool.plan);
         let busy_until = RefCell::new(BTreeMap::new());
+        let (values_read, has_written) = (Rc::new(Cell::new(0)), Cell::new(false));
+        let counted = values_read.clone();
         pool.network.delay(move |access| {
             let heap = plan.segment_start(0)..plan.segment_start(plan.segments);
+            if is_from(access, Role::Mender) && !has_written.get() {
+                let address = access.verb.span().0;
+                let takes_room = (plan.segment_word(0)..plan.segment_word(plan.segments)).contains(&address);
+                match access.verb {
+                    Verb::Cas { .. } if takes_room => counted.set(0),
+                    Verb::Read { length, .. } if heap.contains(&address) => {
+                        counted.update(|it| it + length as usize / plan.geometry.part_bytes())
+                    }
+                    Verb::Write { .. } => has_written.set(heap.contains(&address)),
+                    _ => {}
+                }
+            }
             let (address, length) = match access.verb {
                 Verb::Read { address, length, .. } => (address, length),
                 Verb::Write { address, bytes, .. } if both_ways => (address, bytes.len() as u32),
@@ -228,7 +253,11 @@ fn rebuilds_a_large_bucket(value_ms: usize, both_ways: bool) {
                     .filter_map(has_keys)
                     .any(|it| it.state.entries.len() == 40)
         };
-        pool.eventually(ms(30_000), async || require(is_rebuilt(), "the replica is never rebuilt")).await
+        pool.eventually(ms(30_000), async || require(is_rebuilt(), "the replica is never rebuilt")).await?;
+        require(
+            values_read.get() <= values_max,
+            &format!("the mender has read {} values again", values_read.get()),
+        )
     });
 }
 
