@@ -137,17 +137,46 @@ The command reads those arrays through, and the first slots of all others.
 
 ## An array that has gone back to its mark
 
-**This is open, and no fix has been built.** An heir's first slot goes back to the mark of a freed array, and its owner word and deed go back too. The two words share a sector, so that takes two old sectors on one box.
-The search ends at the mark, so the array passes for a free one, and the replica that was left behind serves in its place. While the third box is out, gets then answer without the writes that it shared with the heir, and nothing warns.
-Test, expected to fail: `a_recovered_map_loses_no_write_to_an_array_that_has_gone_back_to_its_freed_mark`.
+**How it showed.** Gets answered with older values. An heir's owner word and deed, which share a sector, had gone back, and so had its first slot. Each test failed before.
 
-**Left to try.**
-- Read on behind the mark, and take an array with a state of a forgotten generation for a stray. That needs no new bytes. But nothing names its partition, so each slot must be tried with all of them.
-  And a replica that a forgotten map has really freed would be a stray again, which the mark was made to end.
-- Put into the mark the generation in which the array was freed, and believe it only if no slot has a later state. That spares those replicas, and changes the format.
-- Mark or blank every slot when an array is freed, and believe the mark only if all agree. That costs a write of the whole array for each move.
+| the words name | the first slot is | test |
+|---|---|---|
+| nobody | the mark of a freed array | `…_that_has_gone_back_to_its_freed_mark` |
+| an earlier replica of the same partition | the mark | `…_to_a_freed_mark_behind_an_owner_word_that_has_gone_back` |
+| another partition | a state of that partition | `…_whose_first_slot_bears_out_an_earlier_partition` |
 
-None of them helps if all the array's slots have gone back. That is an old disk but for its stamp. Only a rule that hears all three boxes after every recovery would cover it.
+**Cause.** One slot spoke for its whole array.
+
+**Fix.** The mender marks every slot of an array that it frees, and of the used arrays of a box that it has formatted. The command reads every array through, and takes it for a stray of any partition that may have come there if
+
+- it has no owner, and a slot of its first level is neither blank nor marked;
+- it has an owner, and a slot of its first level is marked, or is another partition's;
+- or the place of any later level has a forgotten state of a partition that is not its owner (`…_that_has_gone_back_but_for_its_children`).
+
+`large_arrays_that_were_freed…` and `arrays_of_a_box_that_was_formatted…` show that the marks spare those arrays the doubt.
+
+**Cost.** Freeing an array takes as many writes as filling it. After a format, that comes before the box's rebuild. On a box that lacks some partition, the command reads all arrays and up to a third of the heap once more.
+No new bytes: an array that has only its first mark, from an earlier build or a mender that died or lost the box meanwhile, is doubted until it is used again.
+
+**Not taken.** Reading on behind a single mark for a forgotten state, or putting a generation into the mark, misses an heir whose only new write was in the sector that went back.
+
+## A box that has forgotten a whole replica
+
+**This is open, and cannot be closed.** The table of arrays goes back, with every slot of the heir's first level and every added one that has a forgotten state. The box has then silently forgotten flushed writes.
+Nothing keeps its heap from going back too, and then the boxes in reach hold the same bytes as if no move had been made. In that case two sound boxes must serve.
+Test, expected to fail: `a_recovered_map_loses_no_write_to_a_box_that_has_forgotten_a_whole_replica`.
+
+**What was built.** A box with a sound label would show the later map. So each box without one was taken to have a stray of every partition that it lacks, whatever its arrays say. That cured the test.
+But five others then failed, whose keys were refused beside two sound boxes: `a_recovered_map_finds_a_write_that_only_a_moved_replica_has`, `a_box_that_has_lost_its_position…`, and the three `…_do_not_pass_for_strays`.
+Lost labels are the usual reason for the command. So the operator would have to answer nearly every recovery beside a lost box with `trust-disk`, which loses the same writes.
+
+## A value passed for a child
+
+**How it showed.** By reading, then in `a_value_does_not_pass_for_a_child_behind_a_level_word`. Sound boxes were kept out as old disks.
+
+**Cause.** The search behind a level word reads the heap, where one word of noise in 2^27 is a folded head. That is about one in 4 GiB.
+
+**Fix.** There, a folded head counts only with the three words that belong beside it. It costs nothing.
 
 ## A search that never ended
 
@@ -161,5 +190,17 @@ Tests: `a_map_is_recovered_beside_a_mender_that_keeps_trying_to_be_elected`, `�
 **What failed.** Keeping the place alone. One read must then fit between two elections, and with reads of 25 ms the command gave up on seed 9.
 Counting attempts alone gave up by chance, when twenty in a row were cut short within two seconds. They must now also last for ten.
 
-**When a mender searches.** Only for a partition of which `recover-map` has searched too few replicas, so never after a plain restart. It lets no other box in meanwhile, and begins again if it loses its session.
+## A search that held up a term
+
+A mender searches a box that has a partition of which `recover-map` has searched too few replicas. That takes minutes on a large box.
+
+**How it showed.** Meanwhile no other box was let in. If the box was there at the election, the term did not begin, so nothing was stamped or mended.
+
+**Fix.** The mender searches for one spell of its patience at a time, and keeps its place with the session. Between those turns the term begins, and other boxes are let in.
+Tests: `a_long_search_keeps_no_term_from_beginning`, `a_long_search_keeps_no_other_box_out`.
+
+**What failed.** With that alone, replicas that were left behind got in before their heirs, and served older values (`replicas_that_were_left_behind_wait_for_the_search_of_their_heirs`).
+So while a box that has heirs is being searched, the others still wait.
+
+**Cost.** A search rests for up to a round between its turns. It still begins again if the mender loses its session.
 So start every box that you can before the command.
