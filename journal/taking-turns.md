@@ -58,7 +58,7 @@ crowd: 116 for each call, where it was 54. In return the state carries no advice
 
 **A mistake on the way.** At first every call slept until its turn was near. The on-sale's write p99 through the library then doubled, and in the simulator it went from 11 round trips to 27. A put
 usually needs no turn, so a batch with a put in it looks every round trip or two, as before.
-Now that no sleep outlasts a claim, `puts_do_not_sleep_until_a_turn…` passes without that rule too. It still limits what puts wait, but the rule lacks a test.
+Now that no sleep outlasts a claim, `puts_do_not_sleep_until_a_turn…` passes without that rule too. It still limits what puts wait. The rule itself has `a_put_that_stands_back_ends_soon_after_it_is_overtaken`, and two planted bugs.
 
 ## Hot keys on a slow network
 

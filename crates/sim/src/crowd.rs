@@ -453,7 +453,7 @@ mod tests {
         let acts = format!("{}put-if,put-if,put-if,increment", "put,".repeat(11));
         let servers = "--servers 16 --depth 30 --keys 100 --rest-round-trips 4";
         let fortunes = gather(&format!("{servers} --acts {acts} --round-trip-us 600 --round-trips 600"));
-        // This limits what puts wait. It passes without the rule that keeps them awake too: journal/taking-turns.md.
+        // This limits what puts wait. `a_put_that_stands_back_ends_soon…` shows the rule that keeps them awake.
         assert!(fortunes.wait(Act::Put, 0.99) < 21.0, "{fortunes}");
     }
 

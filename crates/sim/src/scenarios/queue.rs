@@ -4,10 +4,11 @@ use std::task::Waker;
 use std::time::Duration;
 
 use client::internal::Reading;
-use client::{Error, Increment, Server, Update};
+use client::{Condition, Error, Expiry, Increment, Server, Update};
 use fabric::{ConnectError, Host, Link, LocalFuture, Time};
 use futures::future::{Either, join_all};
 
+use super::answers::said;
 use super::transactions::another_server;
 use super::*;
 
@@ -483,4 +484,51 @@ fn a_claim_that_is_left_behind_costs_no_call_its_deadline() {
         }
         Ok(())
     });
+}
+
+/// The claim is seconds older than the put. A second server that has not looked for claims overtakes the put, which
+/// is then absorbed, or finds its condition false.
+#[test]
+fn a_put_that_stands_back_ends_soon_after_it_is_overtaken() {
+    for has_condition in [false, true] {
+        let adjust = |recipe: &mut Recipe| recipe.client.timeout = ms(8000);
+        play_on(adjust, async move |pool, waiter| {
+            let (bucket, ..) = lone_key(pool, &waiter).await;
+            let (key, world) = (pool.workload.name(0), &pool.world);
+            let leave_claim = async |step: &replica::Step| {
+                drop(step.ask_claims().map(|claims| claims.make(ms(10_000), ms(10_000))));
+                Ok(())
+            };
+            for _ in 0..100 {
+                let (node, rival) = another_server(pool).await?;
+                let version = said(waiter.server.get(&key).await)?.ok_or("the key is absent")?.version;
+                in_steps(&waiter, bucket, leave_claim).await;
+                let (began, server) = (world.now(), &waiter.server);
+                let waits = async {
+                    if has_condition {
+                        said(
+                            server.put_if(key.clone(), "late", Expiry::Never, Condition::At(version)).await,
+                        )?;
+                    } else {
+                        said(server.put(key.clone(), "late").await)?;
+                    }
+                    Ok::<_, String>(world.now())
+                };
+                let overtakes = async {
+                    world.sleep(ms(100)).await;
+                    said(rival.server.put(key.clone(), "other").await).map(|()| world.now())
+                };
+                let (ended, overtaken) = futures::try_join!(waits, overtakes)?;
+                // A server that has lost no race looks for a claim only now and then.
+                if ended > began + ms(100) && overtaken < began + ms(200) {
+                    return require(
+                        ended < overtaken + ms(100),
+                        "a put has slept until a turn that it did not need",
+                    );
+                }
+                pool.kill(&node);
+            }
+            Err("no put has stood back".into())
+        });
+    }
 }
