@@ -43,6 +43,10 @@ impl StateFacts {
         self.rank == other.rank && self.entries == other.entries && may_be_equal(self.author, other.author)
     }
 
+    pub fn names_its_base(&self) -> bool {
+        self.base.is_some()
+    }
+
     /// Whether the ranks and authors allow that this state was made from `earlier` in one step.
     pub fn may_follow(&self, earlier: &StateFacts) -> bool {
         match self.base {

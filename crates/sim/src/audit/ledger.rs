@@ -223,6 +223,9 @@ impl Ledger {
         let rank = facts.rank;
         let mut lineages = self.lineages.borrow_mut();
         let lineage = lineages.entry(bucket).or_insert_with(|| self.first_lineage(bucket));
+        if may_give_twice {
+            lineage.allow_second_start(&facts, now);
+        }
         let state = lineage.enter(facts, &target.address, now);
         // The writer knows a state whose record the box has lost, and may build on it. The ledger does not.
         let is_orphan = state.is_some_and(|state| lineage.would_undo_commit(state))

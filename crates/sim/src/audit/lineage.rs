@@ -37,16 +37,27 @@ impl Lineage {
 
     /// Notes that a box holds `facts`. Returns `None` if another state has had its rank.
     pub fn enter(&mut self, facts: StateFacts, holder: &str, now: Time) -> Option<StateId> {
-        let state =
-            if self.by_rank.contains_key(&facts.rank) { self.find(&facts)? } else { self.add(facts, now) };
+        let state = if self.by_rank.contains_key(&facts.rank) {
+            self.find(&facts)?
+        } else {
+            self.add(facts, now, false)
+        };
         self.states[state].holders.insert(holder.into());
         Some(state)
     }
 
-    fn add(&mut self, facts: StateFacts, made_at: Time) -> StateId {
+    /// A box that has forgotten the first state of a view may take another, whose parent is the one that it names.
+    pub fn allow_second_start(&mut self, facts: &StateFacts, now: Time) {
+        if facts.names_its_base() && !self.by_rank.contains_key(&facts.rank) {
+            self.add(facts.clone(), now, true);
+        }
+    }
+
+    fn add(&mut self, facts: StateFacts, made_at: Time, may_start_again: bool) -> StateId {
         let may_be_parent = |&state: &StateId| facts.may_follow(&self.states[state].facts);
         let mut lower = self.by_rank.range(..facts.rank).map(|(_, &state)| state).rev().peekable();
-        let is_first_of_view = lower.peek().is_none_or(|&state| self.rank(state).view < facts.rank.view);
+        let is_first_of_view =
+            may_start_again || lower.peek().is_none_or(|&state| self.rank(state).view < facts.rank.view);
         let parents =
             lower.take(if is_first_of_view { usize::MAX } else { 1 }).filter(may_be_parent).collect();
         self.by_rank.insert(facts.rank, self.states.len());
