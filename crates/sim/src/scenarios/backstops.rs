@@ -7,7 +7,8 @@ use layout::{LocationHint, Scratch};
 use replica::board;
 
 use super::answers::said;
-use super::transactions::another_server;
+use super::clocks::forget_clocks;
+use super::transactions::{another_server, begin_and_sleep};
 use super::verbs::upon;
 use super::*;
 use crate::anatomy::Place;
@@ -81,6 +82,98 @@ fn a_location_hint_does_not_lead_a_get_to_a_follower_that_lags() {
         pool.world.sleep(ms(1)).await;
         // The history fails if it returns the old value.
         done(get(pool, &reader, 0).await)
+    });
+}
+
+/// A get waits for the second follower, so only the first may lag. In the next view, that is the one that hints lead to.
+#[test]
+fn a_location_hint_does_not_lead_a_get_to_a_first_follower_that_lags() {
+    let adjust = |recipe: &mut Recipe| {
+        recipe.on_disk = false;
+        (recipe.mender.scrub_rest, recipe.client.timing.suspect_after) = (ms(60_000), ms(20));
+    };
+    play_on(adjust, async |pool, deposer| {
+        let (bucket, primary, followers) = lone_key(pool, &deposer).await;
+        let ((_, writer), (_, reader)) = (another_server(pool).await?, another_server(pool).await?);
+        let [primary, keeper, target] =
+            [primary, followers[0], followers[1]].map(|it| box_of(pool, bucket, it));
+        for (caller, missed) in [(&deposer, &primary), (&writer, &target)] {
+            pool.network.cut(Some(caller.process.clone()), Some(missed.process()), ms(600_000));
+            done(put(pool, caller, 0).await)?;
+        }
+        // Only a state that this server has secured is left to the quick get.
+        pool.world.sleep(ms(100)).await;
+        done(get(pool, &reader, 0).await)?;
+        let site =
+            reader.server.node().map().partition(bucket.partition).site(followers[0]).ok_or("no site")?;
+        let rank = header_on(pool, &keeper, bucket).ok_or("no header")?.state.rank;
+        let hint = LocationHint::to(target.word(slot_on(pool, &target, bucket)), rank);
+        keeper.store(pool.plan.location_hint(site.array, bucket.index), &hint.0.to_le_bytes());
+        for _ in 0..5 {
+            pool.world.sleep(ms(7)).await;
+            // The history fails if it returns the old value.
+            done(get(pool, &reader, 0).await)?;
+        }
+        Ok(())
+    });
+}
+
+/// A conditional put loses its race to a writer that stops at once. A follower has promised a later view, so the next
+/// attempt does not begin by committing what the primary has.
+#[test]
+fn a_condition_is_not_found_false_in_a_state_that_is_not_committed() {
+    // The loser keeps its space and its lease while it sleeps, and so gets as far as its swap.
+    let adjust = |recipe: &mut Recipe| recipe.client.timing.release_after = ms(5000);
+    play_on(adjust, async |pool, loser| {
+        let (bucket, primary, [first, _]) = lone_key(pool, &loser).await;
+        let ((_, bystander), key) = (another_server(pool).await?, pool.workload.name(0));
+        let version = said(loser.server.get(&key).await)?.ok_or("the key is absent")?.version;
+        let (process, watched) = (loser.process.clone(), box_of(pool, bucket, primary));
+        let has_looked = upon(pool, move |pool, access, place| {
+            let looks = Rc::ptr_eq(access.sender, &process)
+                && Rc::ptr_eq(access.target, &watched)
+                && matches!(place, Place::Head { .. });
+            looks.then(|| process.pause_until(pool.world.now() + ms(200))).is_some()
+        });
+        let overtake = async {
+            has_looked.await?;
+            let put = Request::Put { key: 0, value: pool.workload.fresh_value(), expires_at_ms: None };
+            begin_and_sleep(pool, put, 1, ms(60_000)).await?;
+            tamper(&bystander, bucket, first, |header| header.promised.number += 1).await;
+            Ok::<_, String>(())
+        };
+        let lose = async {
+            said(
+                loser.server.put_if(key.clone(), "late", Expiry::Never, client::Condition::At(version)).await,
+            )?;
+            let rank_on = |model: &Rc<ModelBox>| Some(header_on(pool, model, bucket)?.state.rank);
+            let mut ranks: Vec<_> = pool.network.boxes.iter().map(rank_on).collect();
+            ranks.sort();
+            require(ranks[1] == ranks[2], "a call has answered from a state that one box has")
+        };
+        futures::try_join!(overtake, lose).map(drop)
+    });
+}
+
+/// The pool's first mender finds no time on the boxes, and no other node. So nothing contradicts its clock.
+#[test]
+fn a_lone_mender_with_a_fast_clock_expires_nothing_in_a_pool_that_has_kept_no_time() {
+    let adjust = |recipe: &mut Recipe| {
+        crate::sale::strict(recipe);
+        (recipe.menders, recipe.mender.scrub_rest, recipe.mender.scrub_bytes_per_s) = (0, ms(30), 1 << 30);
+    };
+    play_on(adjust, async |pool, Caller { server, .. }| {
+        said(server.put_expiring("hold", "", Expiry::After(ms(60_000))).await)?;
+        pool.world.sleep(ms(100)).await;
+        [Role::Server, Role::Meta].into_iter().for_each(|role| kill_all(pool, role));
+        forget_clocks(pool);
+        crate::sale::start(pool, Role::Mender, 7, crate::sale::HOUR_MS);
+        pool.world.sleep(ms(3000)).await;
+        let (bucket, _) = pool.plan.geometry.locate(b"hold");
+        let has_key = |model: &Rc<ModelBox>| {
+            header_on(pool, model, bucket).is_some_and(|it| !it.state.entries.is_empty())
+        };
+        require(pool.network.boxes.iter().all(has_key), "a key has been deleted early")
     });
 }
 

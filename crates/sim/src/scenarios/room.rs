@@ -298,22 +298,25 @@ fn holds_that_lapse_unread_never_fill_the_pool() {
 /// The put tries to do without the full box, and each time waits in vain for the third.
 #[test]
 fn a_put_beside_a_full_box_and_a_hanging_disk_is_told_that_there_is_no_room() {
-    let adjust = |recipe: &mut Recipe| {
-        make_roomy(recipe, 3, 1);
-        (recipe.client.timing.space_patience, recipe.client.timing.step_limit) = (ms(150), ms(80));
-        recipe.client.timing.hang_up_after = ms(60_000);
-    };
-    play_on_seeds(2, adjust, async |pool, caller| {
-        [Role::Meta, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
-        hog(pool, &caller, &pool.network.boxes[2], |tier| tier > Tier::Put);
-        let hang = Hang { until: pool.world.now() + ms(60_000), spares_clean_bytes: false };
-        pool.network.boxes[1].hang.set(hang);
-        for index in 0..6 {
-            let outcome = caller.server.put(format!("key{index}"), "x").await;
-            require(outcome == Err(Error::Full), &format!("put {index} ends as {outcome:?}"))?;
-        }
-        Ok(())
-    });
+    // The answer must be the same at whichever moment of its retries a call's time runs out.
+    for timeout_ms in (520..=600).step_by(4) {
+        let adjust = |recipe: &mut Recipe| {
+            make_roomy(recipe, 3, 1);
+            (recipe.client.timing.space_patience, recipe.client.timing.step_limit) = (ms(150), ms(80));
+            (recipe.client.timeout, recipe.client.timing.hang_up_after) = (ms(timeout_ms), ms(60_000));
+        };
+        play_on_seeds(2, adjust, async |pool, caller| {
+            [Role::Meta, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
+            hog(pool, &caller, &pool.network.boxes[2], |tier| tier > Tier::Put);
+            let hang = Hang { until: pool.world.now() + ms(60_000), spares_clean_bytes: false };
+            pool.network.boxes[1].hang.set(hang);
+            for index in 0..6 {
+                let outcome = caller.server.put(format!("key{index}"), "x").await;
+                require(outcome == Err(Error::Full), &format!("put {index} ends as {outcome:?}"))?;
+            }
+            Ok(())
+        });
+    }
 }
 
 /// Some wait for room themselves, and others behind those.

@@ -362,10 +362,19 @@ fn nobody_reads_a_twin_on_the_primary_or_builds_on_it() {
 /// A third server loses its race to a put that stays on the primary, and whose twin is committed.
 #[test]
 fn no_put_is_absorbed_by_a_twin_on_the_primary() {
-    Race::play(async |race| {
+    // A server that hears the second follower goes by that one in any case.
+    [false, true].into_iter().for_each(play_put_beside_a_twin_on_the_primary);
+}
+
+fn play_put_beside_a_twin_on_the_primary(misses_second: bool) {
+    Race::play(async move |race| {
         let (pool, third) = (&race.pool, race.pool.start(Role::Server));
         pool.world.sleep(ms(200)).await;
         let third = third.caller().ok_or("no third server")?;
+        if misses_second {
+            race.cut(&third, 2);
+            pool.world.sleep(ms(2000)).await;
+        }
         done(race.add(&third, 1).await).and(done(race.add(&race.sleeper, 1).await))?;
         let go_back = race.remember_slot().await;
         let overtake = async {
@@ -379,7 +388,8 @@ fn no_put_is_absorbed_by_a_twin_on_the_primary() {
             race.falls_asleep(false).await?;
             pool.world.sleep(ms(50)).await;
             let (overtaken, lost) = futures::join!(overtake, put(pool, &third, 0));
-            overtaken.and(done(lost))?;
+            // Without the second follower it is left with one sound box.
+            overtaken.and(if misses_second { Ok(()) } else { done(lost) })?;
             // A call that begins at the instant when another ends counts as concurrent with it.
             pool.world.sleep(ms(1)).await;
             done(get(pool, &race.rival, 0).await)
@@ -787,6 +797,25 @@ fn a_follower_that_forgets_the_end_of_a_view_gets_no_write_acknowledged() {
         };
         futures::join!(overtake, race.add(&race.sleeper, 20)).0?;
         race.reads_and_counts_on(&reader).await
+    });
+}
+
+/// No box forgets. A reader that misses the first follower commits the sleeper's state, so that one skips it. The second is then lost.
+#[test]
+fn a_writer_that_is_overtaken_finds_its_proof_on_the_follower_that_has_skipped_it() {
+    Race::play(async |race| {
+        let [reader] = race.others().await?;
+        race.cut(&reader, 1);
+        race.pool.world.sleep(ms(2000)).await;
+        let overtake = async {
+            race.sleeps_after_proposing(&race.sleeper, 200).await?;
+            done(get(&race.pool, &reader, 1).await).and(done(race.add(&race.rival, 10).await))?;
+            race.boxes[2].lose_power(&race.pool.world);
+            Ok::<_, String>(())
+        };
+        let (overtaken, slept) = futures::join!(overtake, race.add(&race.sleeper, 1));
+        overtaken.and(done(slept))?;
+        race.reads_and_counts_on(&race.rival).await
     });
 }
 

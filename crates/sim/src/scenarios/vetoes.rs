@@ -258,6 +258,11 @@ fn no_write_of_a_vetoing_server_is_missed_after_an_early_consent() {
 /// The first follower is being moved, and a writer falls asleep when only its old replica has the copy.
 #[test]
 fn no_put_is_absorbed_by_one_that_half_of_a_move_has() {
+    // A server that hears the second follower waits for that one in any case.
+    [false, true].into_iter().for_each(play_put_beside_half_of_a_move);
+}
+
+fn play_put_beside_half_of_a_move(misses_second: bool) {
     let adjust = |recipe: &mut Recipe| {
         adjust(recipe);
         recipe.client.timing.suspect_after = ms(300);
@@ -272,6 +277,14 @@ fn no_put_is_absorbed_by_one_that_half_of_a_move_has() {
         assert_eq!(server.put(&key, "old").await, Ok(()));
         let (primary, [first, second]) = roles(&caller, bucket).await;
         require(first == Replica::A, "the first follower is not the one that moves")?;
+        if misses_second {
+            pool.network.cut(
+                Some(process.clone()),
+                Some(box_of(pool, bucket, second).process()),
+                ms(600_000),
+            );
+            pool.world.sleep(ms(2000)).await;
+        }
         let primary = box_of(pool, bucket, primary);
         let has_looked = upon(pool, move |pool, access, place| {
             let looks = Rc::ptr_eq(access.sender, &process)
