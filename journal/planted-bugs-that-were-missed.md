@@ -38,3 +38,18 @@ None of these rules is redundant. The first four scripts are in `scenarios/backs
 | `early-record-believed` | It takes a hint with the new rank's bits that names the old record of a follower that lags. | It plants that hint. The get returns the old value. |
 | `acknowledgement-overtakes-reads` | It takes a read that is late and that nobody waits for. | It sends one, and grace must outlast it. This shows that the rule is kept. |
 | `absorbed-before-commit` | What a follower has is committed, unless that follower is moving. | A writer falls asleep when only the old replica of a move has its copy. It looks at the boxes, too. |
+
+## After answers came to wait for the second follower
+
+The run at `bdca0ee` missed six of the simulator's bugs and one of the model's. Again none led to a fault in the store, and no rule had become redundant.
+
+| bug | why it was missed | what catches it now |
+|---|---|---|
+| `early-record-believed` | No get answers while the second follower lags, and in the first view hints lead to that one. | A script in the next view, where they lead to the first follower. |
+| `absorbed-before-commit`, `absorbed-by-twin` | A server that hears the second follower goes by that one. | Their scripts also run with a server that misses it. |
+| `skipped-state-not-vouched-for` | The second follower is brought along, and no longer skips. | A script in which the first skips. |
+| `reader-leaves-its-batch-too-early` | A batch now commits what it has heard before it runs, unless it changes the view. 2,500 seeds did not get there. | A script in which a follower has promised a later view. |
+| `silence-hides-a-full-box` | The call's time must run out within a few milliseconds of each round of its retries. | Its script runs with 21 timeouts. |
+| `fence-of-old-half-stays`, in the model | It takes two writes, a view change, a move and a new generation, which no small configuration has. | `move-new-generation-large`, after 22 million worlds. The table names it. |
+
+`unchecked-clock-expires` took 2,332 seeds, for the time that the boxes remember now stands in front of it. It has a script too: a pool's first mender starts alone, with a fast clock.

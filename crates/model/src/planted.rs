@@ -20,10 +20,11 @@ fn nearest_model(bug: &Bug) -> &'static str {
 
 /// Says how the model failed with `bug` in it, if it did.
 fn hunt(kit: &Kit, number: usize, bug: &Bug, threads: usize) -> Result<Option<String>> {
-    let search = kit
-        .program(Some(number))
-        .args(["small", "--first", nearest_model(bug), &format!("--threads={threads}")])
-        .output()?;
+    let bounds = match &bug.scenario {
+        Some(large) => vec!["deep", large],
+        None => vec!["small", "--first", nearest_model(bug)],
+    };
+    let search = kit.program(Some(number)).args(bounds).arg(format!("--threads={threads}")).output()?;
     let output = String::from_utf8_lossy(&[search.stdout, search.stderr].concat()).into_owned();
     fs::write(kit.directory.join(&bug.name).with_extension("txt"), &output)?;
     // A counter-example ends the search, so it comes after any complaint that a branch was not reached.

@@ -73,6 +73,7 @@ pub struct Bug {
     pub name: String,
     pub rule: String,
     /// For the simulator: the test that fails, if the bug may be too rare for the random search.
+    /// For the model: the large configuration that fails, if no small one does.
     pub scenario: Option<String>,
     /// For the model: why no write is lost without the rule, if that is so. The model is then expected to pass.
     pub harmless: Option<String>,
