@@ -50,6 +50,6 @@ The run at `bdca0ee` missed six of the simulator's bugs and one of the model's. 
 | `skipped-state-not-vouched-for` | The second follower is brought along, and no longer skips. | A script in which the first skips. |
 | `reader-leaves-its-batch-too-early` | A batch now commits what it has heard before it runs, unless it changes the view. 2,500 seeds did not get there. | A script in which a follower has promised a later view. |
 | `silence-hides-a-full-box` | The call's time must run out within a few milliseconds of each round of its retries. | Its script runs with 21 timeouts. |
-| `fence-of-old-half-stays`, in the model | It takes two writes, a view change, a move and a new generation, which no small configuration has. | `move-new-generation-large`, after 22 million worlds. The table names it. |
+| `fence-of-old-half-stays`, in the model | It takes two writes, a view change, a move and a new generation, which no small configuration has. | `move-new-generation-large`, after 18 million worlds. The table names it. |
 
 `unchecked-clock-expires` took 2,332 seeds, for the time that the boxes remember now stands in front of it. It has a script too: a pool's first mender starts alone, with a fast clock.

@@ -149,7 +149,12 @@ pub const LARGE: &[Config] = &[
     Config { name: "move-large", budget: MOVE, ..BASE },
     Config { name: "move-damage-large", budget: MOVE, ..DAMAGE },
     Config { name: "move-old-disk-large", budget: Budget { old_disks: 1, ..MOVE }, ..NARROW },
-    Config { name: "move-new-generation-large", budget: Budget { generations: 1, ..MOVE }, ..NARROW },
+    Config {
+        name: "move-new-generation-large",
+        writers: 1,
+        budget: Budget { generations: 1, ..MOVE },
+        ..NARROW
+    },
     Config { name: "veto-views", writes: 1, budget: VETO, views: 2, ..NARROW },
     Config { name: "veto-two-writes", budget: VETO, writes: 2, ..ONE_WRITE },
     Config { name: "two-moves", writes: 1, budget: Budget { moves: 2, give_ups: 1, ..NO_FAULTS }, ..NARROW },
