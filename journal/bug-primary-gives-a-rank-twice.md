@@ -88,6 +88,17 @@ In the simulator, with six servers on one key that wait up to 5 ms for a core, a
 At first the vouchers were queued ahead of the swap. That changed the order of the frames, and so the dice of every crowd, and two tests that are near their limits changed their verdicts. Behind the swap they join a frame that leaves anyway.
 The crowd of `no_update_that_reads_the_time_fails_at_that_rate_either` has no refusal on 64 seeds, with them or without.
 
+## A writer in doubt believed the first follower
+
+**How it showed.** A script for something else lost an acknowledged increment. Its writer stalls after its first copy. The primary forgets, and a rival that misses the first follower writes twice.
+
+**Cause.** The writer woke, found the second follower past its rank with no voucher, and was in doubt. `is_in_line` then took its record on the first follower for proof. Only the rival's signature showed the twin,
+and that is gone once the roll wraps, or one time in eight when the other twin is signed for. The model already gives the first follower no say here (`SecondsVoucher`), and so did the code that leaves vouchers.
+
+**Fix.** There, only the second follower's record is proof. **Test:** `a_twin_on_the_first_follower_is_no_proof_for_its_author`.
+
+**Cost.** An overtaken writer ends unknown if its state is still on a first follower that lags, the second has gone past it, and its vouchers are gone.
+
 ## An answer rested on the first follower alone
 
 **How it showed.** X is on the primary and the first follower, and a call answers from it. The primary goes back. A server that misses the first follower then commits a twin on the second. It is the only one that misses a box.

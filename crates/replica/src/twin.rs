@@ -50,13 +50,13 @@ pub async fn is_in_line(step: &Step, state: Identity, committed: &State) -> bool
     let (step, rank) = (step.beside(step.bucket), state.mark.rank);
     let followers = step.group().following(rank.view);
     step.insist_on(followers);
-    step.ask(followers);
-    for follower in followers.iter() {
-        step.hear(follower.into()).await;
-        if step.summary(follower).is_some_and(|held| held.rank() == rank) {
-            // Another state there is no twin if the swap of `state` has lost, so this accuses nobody.
-            return step.record(follower, false).await.is_ok_and(|it| !state.is_twin_of(&it.header.state));
-        }
+    // If the first still has that rank, `committed` has gone round it, and may have come by a twin.
+    let [_, second] = step.group().followers(rank.view);
+    step.ask(second.into());
+    step.hear(second.into()).await;
+    if step.summary(second).is_some_and(|held| held.rank() == rank) {
+        // Another state there is no twin if the swap of `state` has lost, so this accuses nobody.
+        return step.record(second, false).await.is_ok_and(|it| !state.is_twin_of(&it.header.state));
     }
     has_voucher(&step, state).await
 }

@@ -729,6 +729,28 @@ fn a_twin_on_the_first_follower_gets_no_voucher() {
     });
 }
 
+/// The same, but nobody replaces it. Its author wakes to find it there, and the second follower past it.
+#[test]
+fn a_twin_on_the_first_follower_is_no_proof_for_its_author() {
+    Race::play(async |race| {
+        race.others::<0>().await?;
+        let (go_back, sleeper) = (race.remember_slot().await, race.sleeper.process.clone());
+        let overtake = async {
+            race.at_swap(&race.sleeper, 1, move |pool| sleeper.pause_until(pool.world.now() + ms(200)))
+                .await?;
+            go_back();
+            race.cut(&race.rival, 1);
+            for _ in 0..2 {
+                done(race.add(&race.rival, 10).await)?;
+            }
+            overwrite_rolls(&race);
+            Ok::<_, String>(())
+        };
+        futures::join!(overtake, race.add(&race.sleeper, 30)).0?;
+        race.reads_and_counts_on(&race.sleeper).await
+    });
+}
+
 /// Three writers each build on the one before, and stall. The primary forgets all three, and the last wakes first.
 #[test]
 fn no_descendant_of_a_twin_is_copied_over_the_other() {
@@ -780,6 +802,37 @@ fn a_get_that_has_waited_for_a_commit_reads_no_twin_on_the_primary() {
         futures::join!(overtake, race.add(&race.sleeper, 1)).0?;
         race.reads_and_counts_on(&reader).await
     });
+}
+
+/// A get has heard the sleeper's state, and waits for its author. It is the rival's twin that comes to the second follower.
+#[test]
+fn a_get_that_has_waited_for_an_author_reads_what_the_second_follower_has() {
+    for (stalls_at, misses_first, increments) in
+        [(0, false, 1), (0, false, 2), (0, true, 1), (0, true, 2), (1, true, 1), (1, true, 2)]
+    {
+        Race::play(async move |race| {
+            let (pool, [reader]) = (&race.pool, race.others().await?);
+            authors::run_into_a_write(pool, &reader, &race.rival).await?;
+            done(race.add(&race.sleeper, 1).await)?;
+            let (go_back, sleeper) = (race.remember_slot().await, race.sleeper.process.clone());
+            let overtake = async {
+                let sleep = move |pool: &Pool| sleeper.pause_until(pool.world.now() + ms(400));
+                race.at_swap(&race.sleeper, stalls_at, sleep).await?;
+                let pass = async {
+                    pool.world.sleep(ms(3)).await;
+                    reader.process.pause_until(pool.world.now() + ms(150));
+                    go_back();
+                    misses_first.then(|| race.cut(&race.rival, 1));
+                    for _ in 0..increments {
+                        race.add(&race.rival, 10).await;
+                    }
+                };
+                done(futures::join!(pass, get(pool, &reader, 1)).1)
+            };
+            futures::join!(overtake, race.add(&race.sleeper, 20)).0?;
+            race.reads_and_counts_on(&reader).await
+        });
+    }
 }
 
 /// The rival ends the sleeper's view. The new primary forgets that, and takes the sleeper's copy as a follower.
