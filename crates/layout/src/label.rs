@@ -4,11 +4,11 @@
 //! 0       "ppool" 5 | format version 1 | its check 1 | zero 1
 //! 8       the notch
 //! 64      the table of stamps, twice, each followed by notes of other boxes' notches
-//! 4096    the label, twice
+//! 4096    the label, twice, and in a pool of over 32 boxes the notes of the others
 //! ```
 
 use fabric::FORMAT_VERSION;
-use protocol::{BoxId, Stamp, Term};
+use protocol::{BOXES_MAX, BoxId, Stamp, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::geometry::{LABELS_START, PoolId, label_room_bytes};
@@ -50,6 +50,12 @@ pub struct Label {
 impl Label {
     pub fn place(region_bytes: u64) -> Twin {
         Twin::at(LABELS_START, label_room_bytes(region_bytes))
+    }
+
+    /// How long it may be in a pool whose ids are below `boxes`. A large one needs the rest for [notes](crate::NotchNote::rows).
+    pub fn room_bytes(region_bytes: u64, boxes: usize) -> u64 {
+        let near = 2 * StampTable::NOTES_IN_A_ROW;
+        label_room_bytes(region_bytes) - if boxes as u64 > near { (BOXES_MAX as u64 - near) * 8 } else { 0 }
     }
 
     /// What counts of this second copy, if it was written after the `first`. Its write may never have ended, so it

@@ -9,11 +9,11 @@
 use std::ops::Range;
 
 use fabric::BootId;
-use protocol::BoxId;
+use protocol::{BOXES_MAX, BoxId};
 
 use crate::bits::{bits, checksum_words};
 use crate::geometry::PoolId;
-use crate::label::StampTable;
+use crate::label::{Label, StampTable};
 use crate::map::{Believed, BootMark, MapVersion};
 
 /// How often a box has been notched.
@@ -67,16 +67,21 @@ impl NotchNote {
         self == NotchNote::new(self.of, self.notch, boot)
     }
 
-    pub fn rows() -> [Range<u64>; 2] {
+    /// Where a box keeps its notes, in a pool whose ids are below `boxes`. The first 32 follow the two tables of stamps.
+    /// Any others take the end of the [label's room](Label::room_bytes).
+    pub fn rows(region_bytes: u64, boxes: usize) -> impl Iterator<Item = Range<u64>> {
         let starts = StampTable::PLACE.addresses.map(|table| table + StampTable::PLACE.room_bytes);
-        starts.map(|start| start..start + StampTable::NOTES_IN_A_ROW * 8)
+        let label = Label::place(region_bytes);
+        let far =
+            [Label::room_bytes(region_bytes, boxes), label.room_bytes].map(|it| label.addresses[1] + it);
+        let rows = starts.map(|start| start..start + StampTable::NOTES_IN_A_ROW * 8);
+        rows.into_iter().chain([far[0]..far[1]]).filter(|row| !row.is_empty())
     }
 
-    /// Where others keep their note of a box. Boxes whose ids are far apart share a place.
-    pub fn address(box_id: BoxId) -> u64 {
-        let place = u64::from(box_id.0);
-        let row = NotchNote::rows()[(place / StampTable::NOTES_IN_A_ROW % 2) as usize].start;
-        row + place % StampTable::NOTES_IN_A_ROW * 8
+    /// Where another box, of this size, keeps its note of a box.
+    pub fn address(region_bytes: u64, box_id: BoxId) -> u64 {
+        let mut places = NotchNote::rows(region_bytes, BOXES_MAX).flat_map(|row| row.step_by(8));
+        places.nth(box_id.index()).expect("each box has a place")
     }
 
     pub fn to_word(self) -> u64 {

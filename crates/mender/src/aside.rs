@@ -181,7 +181,8 @@ pub async fn compare(
 /// Whether the box has noted a notch that another lacked when it was believed.
 async fn refutes(map: &Map, link: &Link, unheard: Unheard) -> Result<bool, Broken> {
     let refutes = async |believed: &Believed| {
-        let word = link.read(NotchNote::address(believed.box_id), 8, Flush::Yes).word().await?;
+        let address = NotchNote::address(link.greeting().region_bytes, believed.box_id);
+        let word = link.read(address, 8, Flush::Yes).word().await?;
         Ok::<_, Broken>(believed.is_refuted_by(word, map.pool()))
     };
     let beliefs = map.beliefs.made.iter().filter(|it| it.without == unheard.site.box_id);

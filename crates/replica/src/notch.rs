@@ -86,7 +86,7 @@ pub(crate) async fn hand_over(node: &Node) -> bool {
         let Some(note) = evidence.note().filter(|note| Some(note.of) == notched(&map, note.of.box_id)) else {
             return is_notched;
         };
-        // Each box has its notes on those that follow it, so boxes that share a place seldom meet there.
+        // Each box has its notes on those that follow it.
         let mut others = Vec::from_iter(leases.iter().filter(|it| it.box_id != note.of.box_id));
         others.sort_by_key(|it| (!it.is_prompt(), it.box_id.0.wrapping_sub(note.of.box_id.0)));
         let tell = async |other: &&Rc<Lease>| {
@@ -106,7 +106,7 @@ pub(crate) async fn leave_note<E>(
     note: NotchNote,
     wait: impl AsyncFn(Ticket) -> Result<u64, E>,
 ) -> Result<bool, E> {
-    let address = NotchNote::address(note.of.box_id);
+    let address = place_on(link, note.of.box_id);
     let mut word = wait(link.read(address, 8, Flush::Yes)).await?;
     for _ in 0..TRIES_MAX {
         if NotchNote::from_word(word, note.of).is_some_and(|found| found.notch >= note.notch) {
@@ -134,10 +134,14 @@ pub(crate) async fn tell_partner<E>(
             lease.evidence.note_told(other.box_id, boot, found);
             return Ok(());
         }
-        let address = NotchNote::address(note.of.box_id);
+        let address = place_on(&other.link, note.of.box_id);
         let found = wait(other.link.cas(address, word, note.to_word(), Flush::Yes)).await?;
         word = if found == word { note.to_word() } else { found };
     }
+}
+
+fn place_on(link: &Link, box_id: BoxId) -> u64 {
+    NotchNote::address(link.greeting().region_bytes, box_id)
 }
 
 pub(crate) fn notched(map: &Map, box_id: BoxId) -> Option<Notched> {
@@ -173,7 +177,7 @@ pub(crate) async fn look_for(link: &Link, note: NotchNote) -> Result<bool, Broke
 
 /// Looks on the box at `link` for the notch that `other` has a note of. Returns whether it has accused the box.
 pub async fn compare(map: &Map, box_id: BoxId, link: &Link, other: &Link) -> Result<bool, Broken> {
-    let word = other.read(NotchNote::address(box_id), 8, Flush::No).word().await?;
+    let word = other.read(place_on(other, box_id), 8, Flush::No).word().await?;
     match notched(map, box_id).and_then(|of| NotchNote::from_word(word, of)) {
         Some(note) => look_for(link, note).await,
         None => Ok(false),

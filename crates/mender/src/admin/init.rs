@@ -115,7 +115,7 @@ async fn write_pool(host: &dyn Host, boxes: &[BoxEntry], map: &Map) -> Result<()
     }
     let format = async |(box_id, session): (BoxId, &Session)| {
         let plan = session.plan(map)?;
-        session.format(&plan).await?;
+        session.format(&plan, map.boxes.len()).await?;
         let arrays: Vec<_> =
             map.replicas_on(box_id).map(|(id, _, site)| (site.array, site.owner(id))).collect();
         session.create_arrays(&plan, &arrays).await?;

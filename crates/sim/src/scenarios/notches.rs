@@ -152,10 +152,45 @@ fn noise_in_a_notch_fails_no_call_while_the_others_are_up() {
 #[test]
 fn noise_in_the_notes_on_one_box_keeps_no_other_out() {
     serves_after(|pool, model| {
-        for address in NotchNote::rows().into_iter().flat_map(|row| row.step_by(8)) {
+        for address in
+            NotchNote::rows(pool.recipe.region_bytes, pool.recipe.boxes).flat_map(|row| row.step_by(8))
+        {
             let noise = pool.world.dice.pick(&[pool.world.dice.word(), 1 << pool.world.dice.below(64)]);
             model.damage(address, model.word(address) ^ noise);
         }
+    });
+}
+
+/// Their ids are 32 apart, and each has taken writes without the box that is down.
+#[test]
+fn a_box_keeps_notes_of_two_others_in_a_pool_of_33() {
+    let adjust = |recipe: &mut Recipe| {
+        make_roomy(recipe, 33, 64);
+        (recipe.geometry.arrays, recipe.geometry.buckets_per_partition) = (8, 1);
+        patient(recipe);
+    };
+    play_on_seeds(1, adjust, async |pool, caller| {
+        let (boxes, map) = (&pool.network.boxes, pool.map().ok_or("there is no map")?);
+        let noted = [0, 32].map(layout::BoxId);
+        for box_id in noted {
+            let (id, ..) = map.replicas_on(box_id).next().ok_or("a box has no replica")?;
+            let partner = map.partition(id).active_boxes().find(|it| !noted.contains(it) && it.0 != 1);
+            let down = &boxes[partner.ok_or("a box has no partner")?.index()];
+            let mut names = (0..).map(|number| format!("key{number}"));
+            let name = names.find(|it| map.locate(it.as_bytes()).0.partition == id).expect("names never end");
+            pool.network.cut(Some(caller.process.clone()), Some(down.process()), pool.world.now() + ms(500));
+            caller.server.put(name, "on two boxes").await.map_err(|it| it.to_string())?;
+            pool.world.sleep(ms(1000)).await;
+        }
+        let has_note = |box_id| {
+            let of = layout::Notched { pool: map.pool(), box_id, cleared: Default::default() };
+            let word = boxes[1].word(NotchNote::address(pool.recipe.region_bytes, box_id));
+            NotchNote::from_word(word, of).is_some()
+        };
+        require(noted.into_iter().all(has_note), "a note has made way for another")?;
+        let is_whole = |model: &Rc<ModelBox>| pool.anatomy(model).label_copies().count() == 2;
+        require(boxes.iter().all(is_whole), "a note has spoiled a label")?;
+        has_no_doubt(pool)
     });
 }
 

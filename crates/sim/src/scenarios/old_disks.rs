@@ -89,11 +89,10 @@ impl Scene {
         }
     }
 
-    /// Replaces the third box's note of the old disk's notch.
-    fn spoil_the_note(&self, pool: &Pool, word: impl Fn(&Map, layout::BoxId) -> u64) {
-        let map = pool.map().expect("a box is open");
-        let box_id = map.find(&self.old.address).expect("it is a member");
-        self.third.damage(layout::NotchNote::address(box_id), word(&map, box_id));
+    /// Wipes the third box's note of the old disk's notch.
+    fn wipe_the_note(&self, pool: &Pool) {
+        let box_id = pool.map().and_then(|map| map.find(&self.old.address)).expect("it is a member");
+        self.third.damage(place_of_note(pool, box_id), 0);
     }
 
     /// As a machine that is restored with its memory: it keeps its boot id, and loses its connections.
@@ -102,6 +101,10 @@ impl Scene {
         self.old.medium.replace(Medium::new(self.image.clone()));
         pool.auditor.one_lost.set(true);
     }
+}
+
+fn place_of_note(pool: &Pool, box_id: layout::BoxId) -> u64 {
+    layout::NotchNote::address(pool.recipe.region_bytes, box_id)
 }
 
 async fn new_server(pool: &Rc<Pool>) -> Result<Caller, String> {
@@ -1009,7 +1012,7 @@ async fn believe_wrongly(pool: &Rc<Pool>, scene: &Scene, is_rewritten: bool) -> 
     kill_all(pool, Role::Server);
     scene.restart_on_the_image(pool);
     pool.world.sleep(ms(4000)).await;
-    scene.spoil_the_note(pool, |_, _| 0);
+    scene.wipe_the_note(pool);
     let server = new_server(pool).await?.server;
     let name = pool.workload.name(0);
     let outcome =
@@ -1209,7 +1212,7 @@ fn the_two_holders_of_a_write_have_notes_of_each_other_when_it_is_acknowledged()
             let (before, box_id) = (notch(noted), map.find(&noted.address).ok_or("the box is no member")?);
             done(put(pool, &caller, 0).await)?;
             let of = layout::Notched { pool: map.pool(), box_id, cleared: Default::default() };
-            let note = layout::NotchNote::from_word(noter.word(layout::NotchNote::address(box_id)), of);
+            let note = layout::NotchNote::from_word(noter.word(place_of_note(pool, box_id)), of);
             require(note.is_some_and(|it| it.notch > before), "a holder has no note of the other")?;
         }
         Ok(())
@@ -1237,20 +1240,18 @@ fn the_third_box_is_kept_though_its_slot_is_wiped_and_its_note_seems_to_be_of_th
 #[test]
 #[should_panic(expected = "status says nothing")]
 fn the_third_box_is_kept_though_its_slot_and_its_note_are_wiped() {
-    lose_a_write_and_its_slot(async |pool, scene, _| scene.spoil_the_note(pool, |_, _| 0));
+    lose_a_write_and_its_slot(async |pool, scene, _| scene.wipe_the_note(pool));
 }
 
-/// The script leaves the note as a server would in a pool that had such a box.
+/// The script leaves notes as servers would in the largest pool.
 #[test]
-#[should_panic(expected = "status says nothing")]
-fn the_third_box_is_kept_though_its_slot_is_wiped_and_its_note_has_made_way_for_another() {
+fn the_third_box_is_kept_though_its_slot_is_wiped_and_it_has_taken_notes_of_all_other_boxes() {
     lose_a_write_and_its_slot(async |pool, scene, former| {
-        scene.spoil_the_note(pool, |map, box_id| {
-            let other = layout::BoxId(box_id.0 + 32);
-            assert_eq!(layout::NotchNote::address(other), layout::NotchNote::address(box_id));
-            let of = layout::Notched { pool: map.pool(), box_id: other, cleared: Default::default() };
-            layout::NotchNote::new(of, layout::Notch(1), former).to_word()
-        })
+        for box_id in layout::BoxId::all().skip(pool.recipe.boxes) {
+            let of = layout::Notched { pool: pool.plan.geometry.pool(), box_id, cleared: Default::default() };
+            let word = layout::NotchNote::new(of, layout::Notch(1), former).to_word();
+            scene.third.damage(place_of_note(pool, box_id), word);
+        }
     });
 }
 
@@ -1342,7 +1343,7 @@ fn wipe_a_slot_beside_a_right_disk(restart: fn(&Pool, &Scene)) {
         }
         let believed =
             pool.map().and_then(|map| map.beliefs.made.first().copied()).ok_or("no box is believed")?;
-        let place = layout::NotchNote::address(believed.box_id);
+        let place = place_of_note(pool, believed.box_id);
         scene.third.store(place, &scene.lagging.word(place).to_le_bytes());
         wipe_slot(pool, &scene.third, Bucket::default());
         pool.world.sleep(ms(8000)).await;
