@@ -140,18 +140,58 @@ The same change had emptied the test. Its reader brought the second follower alo
 In `…_the_write_was_only_read` it is now the first follower that lags, and it fails without the wait. `a_write_that_is_read_while_its_primary_is_out…` had been emptied too, and is recast likewise.
 The scripts of reads now check that a box still lags (`require_a_lag`).
 
-**Boots that look alike.** A note names its boot by six bits, its *mark*. A note of the believed boot must count for nothing: a server may yet leave one while the belief is made, and a right disk would be refuted.
-After one restart in 64 the old boot had the same mark, and its note was not understood. Now the map lists the marks of the boots that a box has ended since it last caught up. If the believed boot has one of them, every higher note refutes.
-Tests: `…_its_note_seems_to_be_of_the_new_boot`, `…_of_the_next_boot_but_one`. That costs two bytes of the map for each restart, until the box has caught up.
-And after such a restart a sound third box may be kept, if it took a note of the new boot before it was set aside, and also has a damaged slot, an unfinished write as a primary, or a write that the one other box in reach lacks. Its keys then need the other two until `drop-copy`.
-The search met that in seed 2291. The rule stays, since an unreported loss is worse, and `…_two_boots_that_look_alike` is expected to fail. Boots that the map numbers would cure both, and were not built.
-
-**What is left.** The note may be missing. Each way has a test that is expected to fail, and takes a further fault: a wiped slot, or the loss of a second box before the two were levelled.
-- It is wiped (`…_its_slot_and_its_note_are_wiped`). Every disk and the map are then as in a run with a right disk. A rule that reports the loss would keep a sound box for every wiped slot after a belief, and for every write that the box in reach had only missed.
-  The second was built, and kept two right disks from serving (see "What failed"). The first was not: it would tell an operator of lost writes on no evidence.
-- A box whose id is 32 apart has taken its place (`…_its_note_has_made_way_for_another`). A place for each box would cure that, but needs bytes that the region does not have there. It was not built.
-
 `recover-map` forgets the beliefs.
+
+## Boots that look alike
+
+A note names its boot by six bits, its *mark*. A note of the believed boot must count for nothing: a server may yet leave one while the belief is made, and a right disk would be refuted.
+
+**How it showed.** The mark was the top of the boot id, so after one restart in 64 the old boot had the same, and its note was not understood.
+The map then listed the marks of the boots that a box had ended since it last caught up, and if the believed boot had one of them, every higher note refuted.
+That kept a sound third box, if it had a note of the new boot, and also a damaged slot, an unfinished write as a primary, or a write that the one other box in reach lacked. The search met that in seed 2291.
+
+**Fix.** A boot whose mark is on that list gets the next free one when it is let in, and the map says so for as long as that boot runs. A lease takes the mark from the map. A node's own notes go by the whole boot id.
+Tests: `…_its_note_seems_to_be_of_the_new_boot`, `…_of_the_next_boot_but_one`, `…_two_boots_that_look_alike`, `a_right_disk_whose_boots_look_alike_is_not_blamed`.
+
+**What it cost.** Two bytes of the map for each restart, until the box has caught up, and two for such a boot. No verb. `the_label_of_the_largest_pool_fits_with_all_its_beliefs` has the sum.
+
+**What is left.** After 64 restarts without catching up no mark is free, and every higher note refutes again, since an unreported loss is worse. `…_after_64_restarts_in_a_row` is expected to fail.
+A note is one word, for a CAS, so it cannot tell any number of boots apart.
+`recover-map` keeps the marks that its map has. If a lost map had given a running boot another, a note of that boot passes for an earlier one's, and the box is accused, and catches up. No test shows that.
+
+## Two boxes with one place for their notes
+
+**How it showed.** A box had 32 places for notes. In a larger pool, a note of one box overwrote that of another whose id was 32 apart. It then neither accused an old disk nor refuted a belief.
+
+**Fix.** Each box has a place of its own. Those from the 33rd on are the last 768 bytes of the room for the label's second copy.
+Tests: `a_box_keeps_notes_of_two_others_in_a_pool_of_33`, `…_and_it_has_taken_notes_of_all_other_boxes`, `each_box_has_a_place_of_its_own…`.
+
+**What it cost.** Once a pool has had over 32 boxes, its label must be that much shorter than its room, which is 256 KiB on a box of 8 MiB or more. A smaller pool has the same bytes and verbs as before.
+Notes that an earlier build has left of those boxes are not looked for.
+
+## A note that is wiped
+
+If the third box has lost both its slot and its note, no design can report the loss, and yet let a sound box back in. A key lives on A, its primary, and on B and C. B is out, and A and C have the key's last put. At the instant *t*, an image is taken of A.
+
+1. After *t*, a server deletes the key, which empties its bucket. That changes three things on C's disk: the slot, C's notch, and its note of A. The delete is acknowledged. The server dies, and A and C lose power. A starts on the image.
+2. After *t*, a server reads the put, and notches its two holders. The CAS reaches C. But A has lost power at *t*, so no note follows. The server dies, and C loses power. A starts on its right disk, which is the image.
+
+Then, in both runs, B returns and A is believed. C's slot and its note of A are wiped, and C returns. The three disks now have the same bytes in both runs, and no node is left that took part.
+So whatever is said and done in one run is said and done in the other. In the first a delete is lost. In the second nothing is, and one box has two damaged spots: to keep it reports a loss that is none, and refuses all keys of C once A or B goes.
+More traces on C do not help. In any design the delete changes some bytes there, and damage to just those, in both runs, makes them alike again. Nor can the trace be elsewhere, for the delete must be acknowledged when only A and C are in reach.
+
+**What failed.** To let a missing note refute was built, and is kept as the planted bug `wiped-note-refutes`. The first run is then reported, and the second keeps a sound box.
+Tests: `the_third_box_is_kept_for_a_delete_though…`, which is expected to fail, and `…_for_a_wiped_slot_and_a_wiped_note_alone`, which leaves out the read.
+
+A lost put also leaves its record in C's heap, where no slot leads to it any more. A search of the whole heap could report that case for as long as the record is undamaged. It was not built, and would not close the issue.
+
+## A note that was never left
+
+A read leaves the holders of a state notes of each other only if it reaches both. Say that the writer dies before its notes, one of its two boxes goes out, and the first follower lags. The get still answers, from the one holder.
+- If that is the primary, it answers by the commit note. It notches the primary, and leaves it to its node to tell the box that lags, within a tenth of a second. Test: `a_write_that_is_read_from_its_primary_alone…`.
+- If it is the second follower, the primary is out, and cannot be notched. Test: `…_from_one_follower_alone…`.
+
+The primary then goes back to an image, and is believed without the follower, which has no note of it. A wiped slot there hides the loss. Both tests are expected to fail.
 
 ## What is left
 

@@ -46,7 +46,7 @@ Two of CI's 10,000 seeds failed, and neither by a wrong answer. Both are known i
 
 - Seed 469: two of four boxes went down, the next round of stamps ended the term, and a third box went 25 ms later. No mender saw that, so its disk waits beside an old third, as it must.
   The search took only a gap of two rounds for unseen. Now it also counts a box whose last stamp came when the majority was gone. To count every box as lost when a term ends was not built, for it would believe a disk that has run on unwatched.
-- Seed 2291: [two boots looked alike](bug-old-disk-is-believed.md#a-third-box-that-refutes-a-belief), and a damaged third box was kept. The operator now drops that copy, and only then.
+- Seed 2291: [two boots looked alike](bug-old-disk-is-believed.md#boots-that-look-alike), and a damaged third box was kept. For a while the operator dropped that copy. The store has since been changed, and that excuse is gone.
 
 ## Four seeds that were traced later
 

@@ -1,6 +1,6 @@
 //! The map: which boxes there are, and where each partition's replicas live.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use fabric::BootId;
@@ -43,19 +43,24 @@ pub struct Beliefs {
     pub made: Vec<Believed>,
     /// The [marks](BootMark) of the boots that each box has ended since it had last caught up.
     pub former_boots: BTreeSet<(BoxId, BootMark)>,
+    /// The boxes whose present boot goes by another mark than its own, which a former boot had taken.
+    pub marks: BTreeMap<BoxId, BootMark>,
 }
 
 impl Beliefs {
     fn is_empty(&self) -> bool {
-        self.made.is_empty() && self.former_boots.is_empty()
+        self.made.is_empty() && self.former_boots.is_empty() && self.marks.is_empty()
     }
 }
 
-/// The few bits of a boot id that a [note](crate::NotchNote) has room for.
+/// Names a boot in the few bits that a [note](crate::NotchNote) has room for: see [`Map::boot_mark`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct BootMark(pub(crate) u64);
 
 impl BootMark {
+    pub const COUNT: u64 = 64;
+
+    /// The one that a boot gets if it is free.
     pub fn of(boot: BootId) -> BootMark {
         BootMark(boot.0 >> 58)
     }
@@ -124,7 +129,7 @@ pub struct Believed {
     /// The box that was [not heard](Unheard).
     pub without: BoxId,
     pub notch: u64,
-    /// That of the boot that was believed, unless a former boot has it too.
+    /// That of the boot that was believed, unless former boots had taken all marks.
     pub boot: Option<BootMark>,
     /// That of its [`Member`] at the time.
     pub cleared: MapVersion,
@@ -360,12 +365,23 @@ impl Map {
         aside.get_or_insert(Aside::Uncompared);
     }
 
-    /// A box is about to be let in under `boot`.
+    /// The mark of the boot that has been let in. It stays the same for as long as that runs.
+    pub fn boot_mark(&self, box_id: BoxId) -> Option<BootMark> {
+        let own = BootMark::of(BootId(self.member(box_id)?.boot));
+        Some(self.beliefs.marks.get(&box_id).copied().unwrap_or(own))
+    }
+
+    /// A box is about to be let in under `boot`, which gets a mark that no former boot has.
     pub fn note_restart(&mut self, box_id: BoxId, boot: BootId) {
         // It may only have been [forgotten](Member::forget_boot), and run as before.
-        if let Some(member) = self.member(box_id).filter(|it| it.boot.wrapping_sub(boot.0) >> 40 != 0) {
-            self.beliefs.former_boots.insert((box_id, BootMark::of(BootId(member.boot))));
-        }
+        let is_new = self.member(box_id).is_some_and(|it| it.boot.wrapping_sub(boot.0) >> 40 != 0);
+        let Some(ended) = self.boot_mark(box_id).filter(|_| is_new) else { return };
+        let (own, Beliefs { former_boots, marks, .. }) = (BootMark::of(boot), &mut self.beliefs);
+        former_boots.insert((box_id, ended));
+        let mut in_turn = (0..BootMark::COUNT).map(|step| BootMark((own.0 + step) % BootMark::COUNT));
+        let free = in_turn.find(|&mark| !former_boots.contains(&(box_id, mark)));
+        marks.remove(&box_id);
+        marks.extend(free.filter(|&mark| mark != own).map(|mark| (box_id, mark)));
     }
 
     /// Remembers that a box which has come back with `notch` is believed `without` one that has been set aside.
@@ -373,9 +389,9 @@ impl Map {
         let is_due = self.member(without).is_some_and(|it| it.aside != Some(Aside::Dropped));
         // A box that is set aside gets no further notes, so the first belief stands for all.
         let is_first = self.beliefs.made.iter().all(|it| (it.box_id, it.without) != (box_id, without));
-        if let Some(&Member { boot, cleared, .. }) = self.member(box_id).filter(|_| is_due && is_first) {
+        if let Some(&Member { cleared, .. }) = self.member(box_id).filter(|_| is_due && is_first) {
             let is_its_own = |mark: &BootMark| !self.beliefs.former_boots.contains(&(box_id, *mark));
-            let boot = Some(BootMark::of(BootId(boot))).filter(is_its_own);
+            let boot = self.boot_mark(box_id).filter(is_its_own);
             self.beliefs.made.push(Believed { box_id, without, notch, boot, cleared });
         }
     }

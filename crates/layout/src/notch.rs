@@ -8,7 +8,6 @@
 
 use std::ops::Range;
 
-use fabric::BootId;
 use protocol::{BOXES_MAX, BoxId};
 
 use crate::bits::{bits, checksum_words};
@@ -55,18 +54,10 @@ pub struct NotchNote {
     pub of: Notched,
     pub notch: Notch,
     /// The boot in which it had.
-    boot: BootMark,
+    pub boot: BootMark,
 }
 
 impl NotchNote {
-    pub fn new(of: Notched, notch: Notch, boot: BootId) -> NotchNote {
-        NotchNote { of, notch, boot: BootMark::of(boot) }
-    }
-
-    pub fn may_be_from(self, boot: BootId) -> bool {
-        self == NotchNote::new(self.of, self.notch, boot)
-    }
-
     /// Where a box keeps its notes, in a pool whose ids are below `boxes`. The first 32 follow the two tables of stamps.
     /// Any others take the end of the [label's room](Label::room_bytes).
     pub fn rows(region_bytes: u64, boxes: usize) -> impl Iterator<Item = Range<u64>> {

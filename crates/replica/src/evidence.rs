@@ -31,6 +31,7 @@ pub(crate) struct Evidence {
     scarce: RefCell<BTreeMap<Bucket, (u64, Sighting)>>,
     /// The latest notch that the node has seen to.
     note: Cell<Option<NotchNote>>,
+    notched_in: Cell<BootId>,
     /// What it has last noted of that on each other box, and in which boot of that box.
     told: RefCell<BTreeMap<BoxId, (BootId, NotchNote)>>,
 }
@@ -66,15 +67,21 @@ impl Evidence {
     }
 
     /// The notch has risen since this `turn`.
-    pub fn note_notch(&self, turn: u64, note: NotchNote) {
+    pub fn note_notch(&self, turn: u64, note: NotchNote, boot: BootId) {
         if self.note().is_none_or(|old| (old.of.cleared, old.notch) <= (note.of.cleared, note.notch)) {
             self.note.set(Some(note));
+            self.notched_in.set(boot);
         }
         self.scarce.borrow_mut().retain(|_, (seen, _)| *seen > turn);
     }
 
     pub fn note(&self) -> Option<NotchNote> {
         self.note.get()
+    }
+
+    /// The boot of that note.
+    pub fn notched_in(&self) -> BootId {
+        self.notched_in.get()
     }
 
     pub fn told(&self, other: BoxId, boot: BootId) -> Option<NotchNote> {

@@ -50,8 +50,8 @@ pub(crate) async fn raise<E>(
             break;
         }
     }
-    let note = NotchNote::new(lease.notched, notch, lease.link.greeting().boot);
-    evidence.note_notch(covered, note);
+    let note = NotchNote { of: lease.notched, notch, boot: lease.boot_mark };
+    evidence.note_notch(covered, note, lease.link.greeting().boot);
     node.want_notches();
     Ok(note)
 }
@@ -162,11 +162,11 @@ pub async fn at_boot(link: &Link, pool: PoolId) -> Result<Notch, Broken> {
 }
 
 /// Accuses the box if it lacks the notch. Returns whether it has done so.
-pub(crate) async fn look_for(link: &Link, note: NotchNote) -> Result<bool, Broken> {
+pub(crate) async fn look_for(link: &Link, note: NotchNote, is_of_this_boot: bool) -> Result<bool, Broken> {
     let word = |address| link.read(address, 8, Flush::No).word();
     let (now, first) =
         futures::try_join!(word(Notch::ADDRESS), word(Scratch::of(link.greeting()).first_notch))?;
-    let word = if first == 0 || note.may_be_from(link.greeting().boot) { now } else { first };
+    let word = if first == 0 || is_of_this_boot { now } else { first };
     let is_missing = Notch::from_word(word, note.of.pool) < note.notch;
     if is_missing {
         tracing::warn!("a box has come back without a notch that it had flushed");
@@ -179,7 +179,7 @@ pub(crate) async fn look_for(link: &Link, note: NotchNote) -> Result<bool, Broke
 pub async fn compare(map: &Map, box_id: BoxId, link: &Link, other: &Link) -> Result<bool, Broken> {
     let word = other.read(place_on(other, box_id), 8, Flush::No).word().await?;
     match notched(map, box_id).and_then(|of| NotchNote::from_word(word, of)) {
-        Some(note) => look_for(link, note).await,
+        Some(note) => look_for(link, note, Some(note.boot) == map.boot_mark(box_id)).await,
         None => Ok(false),
     }
 }

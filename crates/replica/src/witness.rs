@@ -59,7 +59,7 @@ impl Witness {
         };
         try_join_all(self.evidence.sightings().into_iter().filter(is_placed).map(look_for)).await?;
         if let Some(note) = self.evidence.note() {
-            notch::look_for(link, note).await?;
+            notch::look_for(link, note, self.evidence.notched_in() == link.greeting().boot).await?;
         }
         self.examined = link.greeting().boot;
         Ok(())

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use fabric::wire::Verb;
 use fabric::{BootId, Time};
-use layout::{Aside, BootMark, BoxId, Map, MapVersion, Member, Scratch, StampTable};
+use layout::{BoxId, Map, MapVersion, Member, Scratch, StampTable};
 use protocol::{Doubt, Replica, Stamps};
 
 use crate::audit::Auditor;
@@ -196,34 +196,11 @@ fn lacks_a_third(pool: &Pool, map: &Map, box_id: BoxId, besieged: Option<&str>) 
     })
 }
 
-/// A known issue: a damaged box is kept, for its note of a right disk that was believed seems to be of a former boot.
-fn is_kept_for_alike_boots(pool: &Pool, map: &Map, box_id: BoxId, member: &Member) -> bool {
-    let has_alike_boots = |believed: &Member| {
-        let (boot, stops) = (BootId(believed.boot), model_of(pool, believed).stops.borrow());
-        stops.iter().any(|&(other, _)| other != boot && BootMark::of(other) == BootMark::of(boot))
-    };
-    let is_right = |believed: &Member| !has_lost_its_past(pool, model_of(pool, believed));
-    let beliefs = || map.beliefs.made.iter().filter(|it| it.without == box_id);
-    member.aside == Some(Aside::Kept)
-        && model_of(pool, member).was_ever_damaged()
-        && beliefs().filter_map(|it| map.member(it.box_id)).all(is_right)
-        && beliefs()
-            .filter(|it| it.boot.is_none())
-            .filter_map(|it| map.member(it.box_id))
-            .any(has_alike_boots)
-}
-
-/// Runs `ppool trust-disk` and `drop-copy` wherever a pool may rightly wait for that. It ends only with a complaint.
+/// Runs `ppool trust-disk` wherever a pool may rightly wait for that. It ends only with a complaint.
 pub async fn answer(pool: &Pool, vigil: &Vigil, besieged: Option<&str>) -> String {
     loop {
         pool.world.sleep(ms(300)).await;
         let Some(map) = pool.map() else { continue };
-        for (_, kept) in map.members().filter(|&(id, it)| is_kept_for_alike_boots(pool, &map, id, it)) {
-            pool.world.note(format_args!("=== the operator drops the copy on {}", kept.address));
-            let request = mender::admin::Request::DropCopy { address: kept.address.clone() };
-            let dropped = mender::admin::request(pool.operator(), &pool.addresses(), request).await;
-            pool.count("copies dropped", dropped.is_ok().into());
-        }
         let mut doubted = Vec::new();
         for (box_id, member) in map.members().filter(|(_, member)| is_let_in(pool, member)) {
             let Some(doubt) = member.doubt else { continue };

@@ -243,7 +243,7 @@ async fn rewrite_labels(
     let mut map = Map { term, version: MapVersion(found.version.0 + MAPS_LEAP), voters, ..found.clone() };
     map.partitions.iter_mut().for_each(forgotten::doubt);
     // A forgotten map may have let a box in that this one sets aside, and its notes would then be of later boots.
-    map.beliefs = Default::default();
+    map.beliefs.made.clear();
     // A box that is only frozen or cut off would otherwise serve again without being searched.
     for box_id in map.members_that(|_, _| true).minus(believed().map(|it| it.0).collect()).iter() {
         map.member_mut(box_id).into_iter().for_each(Member::forget_boot);

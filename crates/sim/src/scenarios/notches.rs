@@ -106,6 +106,33 @@ fn right_disks_that_restart_under_load_while_a_box_is_out_are_not_blamed() {
     });
 }
 
+/// The new boot goes by another mark, also after it has caught up, and for servers and a mender that come later.
+#[test]
+fn a_right_disk_whose_boots_look_alike_is_not_blamed() {
+    play_on(patient, async |pool, caller| {
+        let (world, boxes) = (&pool.world, &pool.network.boxes);
+        let mark = || layout::BootMark::of(boxes[1].greeting().boot);
+        let first = mark();
+        world.sleep(ms(500)).await;
+        boxes[0].lose_power(world);
+        for _ in 0..3 {
+            pool.eventually(ms(8000), async || put_all(pool, &caller).await).await?;
+            world.sleep(ms(1000)).await;
+            restart(pool, [&boxes[1]]);
+            while mark() != first {
+                restart(pool, [&boxes[1]]);
+            }
+            pool.eventually(ms(8000), async || put_all(pool, &caller).await).await?;
+            kill_all(pool, Role::Mender);
+            pool.start(Role::Mender);
+            world.sleep(ms(3000)).await;
+            pool.network.reset(ms(0), |from, _| Rc::ptr_eq(from, &caller.process));
+            put_all(pool, &servers(pool, 1).await?[0]).await?;
+        }
+        has_no_doubt(pool)
+    });
+}
+
 /// One box is down, so the others have been notched. Then `damage` strikes one of those, and a server connects.
 fn serves_after(damage: fn(&Pool, &ModelBox)) {
     play_on(patient, async move |pool, caller| {

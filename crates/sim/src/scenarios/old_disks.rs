@@ -1243,13 +1243,46 @@ fn the_third_box_is_kept_though_its_slot_and_its_note_are_wiped() {
     lose_a_write_and_its_slot(async |pool, scene, _| scene.wipe_the_note(pool));
 }
 
+/// The first run of the proof in the journal. A delete that empties its bucket leaves no record.
+#[test]
+#[should_panic(expected = "status says nothing")]
+fn the_third_box_is_kept_for_a_delete_though_its_slot_and_its_note_are_wiped() {
+    play_on(without_patrols, async |pool, caller| {
+        let mut scene = miss_a_write(pool, &caller, 0).await?;
+        // A stamp during the delete would expose the image.
+        pool.with_role(Role::Mender)[0].process.pause_until(pool.world.now() + ms(100));
+        scene.image = image_of(&scene.old);
+        caller.server.delete(&pool.workload.name(0)).await.map_err(|error| error.to_string())?;
+        believe_wrongly(pool, &scene, false).await?;
+        wipe_slot(pool, &scene.third, Bucket::default());
+        is_kept(pool, &scene.third).await
+    });
+}
+
+/// The second run. The delete never begins, so the image is the right disk.
+#[test]
+fn the_third_box_is_not_kept_for_a_wiped_slot_and_a_wiped_note_alone() {
+    play_on(without_patrols, async |pool, caller| {
+        let mut scene = miss_a_write(pool, &caller, 0).await?;
+        pool.with_role(Role::Mender)[0].process.pause_until(pool.world.now() + ms(100));
+        scene.image = image_of(&scene.old);
+        believe_wrongly(pool, &scene, false).await?;
+        wipe_slot(pool, &scene.third, Bucket::default());
+        let is_kept = is_kept(pool, &scene.third).await;
+        require(is_kept.is_err_and(|why| why == "status says nothing"), "a box is kept for nothing")?;
+        scene.lagging.lose_power(&pool.world);
+        is_served(pool).await
+    });
+}
+
 /// The script leaves notes as servers would in the largest pool.
 #[test]
 fn the_third_box_is_kept_though_its_slot_is_wiped_and_it_has_taken_notes_of_all_other_boxes() {
     lose_a_write_and_its_slot(async |pool, scene, former| {
         for box_id in layout::BoxId::all().skip(pool.recipe.boxes) {
             let of = layout::Notched { pool: pool.plan.geometry.pool(), box_id, cleared: Default::default() };
-            let word = layout::NotchNote::new(of, layout::Notch(1), former).to_word();
+            let word = layout::NotchNote { of, notch: layout::Notch(1), boot: layout::BootMark::of(former) }
+                .to_word();
             scene.third.damage(place_of_note(pool, box_id), word);
         }
     });
@@ -1303,6 +1336,77 @@ fn the_third_box_is_kept_though_its_slot_is_wiped_and_the_write_was_only_read() 
     });
 }
 
+/// The primary and the second follower have a write. Its writer reaches no other box, and stops when the verb that it
+/// is `due` to stop at lands on the follower. One of the two `goes`, a get finds the write, and its server dies with the answer.
+async fn read_a_write_on_one_box(
+    pool: &Rc<Pool>,
+    caller: &Caller,
+    due: fn(&Access, Place) -> bool,
+    goes: Replica,
+) -> Result<Scene, String> {
+    let reader = new_server(pool).await?.server;
+    let [old, lagging, third] = Replica::POSITIONS.map(|it| box_of(pool, Bucket::default(), it));
+    let until = pool.world.now() + ms(60_000);
+    pool.network.cut(Some(caller.process.clone()), Some(lagging.process()), until);
+    pool.world.sleep(ms(2000)).await;
+    done(put(pool, caller, 0).await)?;
+    // A stamp after the image would expose it.
+    pool.with_role(Role::Mender)[0].process.pause_until(pool.world.now() + ms(300));
+    pool.world.sleep(ms(20)).await;
+    let (image, follower) = (image_of(&old), third.clone());
+    let stopped = upon(pool, move |pool, access, place| {
+        let strikes = due(access, place) && Rc::ptr_eq(access.target, &follower);
+        let cut = || pool.network.cut(Some(access.sender.clone()), Some(follower.process()), until);
+        strikes.then(cut).is_some()
+    });
+    let (server, name) = (caller.server.clone(), pool.workload.name(0));
+    pool.world.spawn(&caller.process, Box::pin(async move { _ = server.put(name, "only read").await }));
+    stopped.await?;
+    pool.world.sleep(ms(10)).await;
+    pool.kill(&pool.with_role(Role::Server)[0]);
+    let gone = box_of(pool, Bucket::default(), goes);
+    pool.network.reset(ms(0), |_, to| Rc::ptr_eq(to, &gone.process()));
+    gone.lose_power(&pool.world);
+    let found = reader.get(pool.workload.name(0)).await.map_err(|it| it.to_string())?;
+    require(found.is_some_and(|item| item.value == "only read"), "the write was not read")?;
+    kill_all(pool, Role::Server);
+    let scene = Scene { old, lagging, third, image };
+    scene.restart_on_the_image(pool);
+    pool.world.sleep(ms(4000)).await;
+    Ok(scene)
+}
+
+/// A get that is refused, or that finds the write, has lost nothing.
+async fn is_reported_if_lost(pool: &Rc<Pool>, scene: &Scene) -> Result<(), String> {
+    match new_server(pool).await?.server.get(pool.workload.name(0)).await {
+        Ok(found) if found.as_ref().is_none_or(|it| it.value != "only read") => {
+            is_kept_with_a_wiped_slot(pool, scene).await
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The writer has left its commit note, and no note of a notch.
+#[test]
+#[should_panic(expected = "status says nothing")]
+fn a_write_that_is_read_from_its_primary_alone_is_not_lost_unreported() {
+    play_on(reconnecting_soon, async |pool, caller| {
+        let notches = |_: &Access, place| place == Place::Notch;
+        let scene = read_a_write_on_one_box(pool, &caller, notches, Replica::C).await?;
+        is_reported_if_lost(pool, &scene).await
+    });
+}
+
+/// Nobody has notched the primary, and nobody can.
+#[test]
+#[should_panic(expected = "status says nothing")]
+fn a_write_that_is_read_from_one_follower_alone_is_not_lost_unreported() {
+    play_on(reconnecting_soon, async |pool, caller| {
+        let scene = read_a_write_on_one_box(pool, &caller, swaps_head, Replica::A).await?;
+        is_reported_if_lost(pool, &scene).await
+    });
+}
+
 /// The reader brings the second follower along, so the old disk loses nothing.
 #[test]
 fn a_write_that_was_read_before_its_last_copy_outlives_an_old_disk() {
@@ -1319,23 +1423,46 @@ fn a_write_that_was_read_before_its_last_copy_outlives_an_old_disk() {
 /// The restarted box has its right disk. The third has a note of its new boot, as from a server that learns late of the belief.
 #[test]
 fn the_third_box_is_not_kept_for_a_wiped_slot_alone() {
-    wipe_a_slot_beside_a_right_disk(|pool, scene| restart(pool, [&scene.old]));
+    wipe_a_slot_beside_a_right_disk(async |pool, scene| restart(pool, [&scene.old]));
 }
 
-/// An open bug, after one restart in 64.
+/// One restart in 64 gives such a boot id.
+#[test]
+fn the_third_box_is_not_kept_for_a_wiped_slot_and_two_boots_that_look_alike() {
+    wipe_a_slot_beside_a_right_disk(async |pool, scene| {
+        scene.draw_a_boot_like(pool, scene.old.greeting().boot)
+    });
+}
+
+/// Each boot is let in, and ends before it has caught up.
+async fn restart_in_a_row(pool: &Pool, model: &Rc<ModelBox>, count: u64) {
+    for _ in 0..count {
+        while pool.map_on(model).is_none() {
+            pool.world.sleep(Duration::from_micros(100)).await;
+        }
+        restart(pool, [model]);
+    }
+}
+
+#[test]
+fn the_third_box_is_not_kept_for_a_wiped_slot_after_63_restarts_in_a_row() {
+    wipe_a_slot_beside_a_right_disk(async |pool, scene| restart_in_a_row(pool, &scene.old, 63).await);
+}
+
+/// An open bug: no mark is left for the last boot.
 #[test]
 #[should_panic(expected = "a box is kept for nothing")]
-fn the_third_box_is_not_kept_for_a_wiped_slot_and_two_boots_that_look_alike() {
-    wipe_a_slot_beside_a_right_disk(|pool, scene| scene.draw_a_boot_like(pool, scene.old.greeting().boot));
+fn the_third_box_is_not_kept_for_a_wiped_slot_after_64_restarts_in_a_row() {
+    wipe_a_slot_beside_a_right_disk(async |pool, scene| restart_in_a_row(pool, &scene.old, 64).await);
 }
 
-fn wipe_a_slot_beside_a_right_disk(restart: fn(&Pool, &Scene)) {
+fn wipe_a_slot_beside_a_right_disk(restart: impl AsyncFn(&Pool, &Scene) + Copy + 'static) {
     play_on(believing, async move |pool, caller| {
         let scene = miss_a_write(pool, &caller, 0).await?;
         let mender = pool.with_role(Role::Mender)[0].process.clone();
         pool.world.sleep(ms(2000)).await;
+        restart(pool, &scene).await;
         pool.network.cut(Some(mender), Some(scene.third.process()), pool.world.now() + ms(8000));
-        restart(pool, &scene);
         let until = pool.world.now() + ms(5000);
         while pool.world.now() < until {
             put(pool, &caller, 0).await;
