@@ -188,10 +188,15 @@ A lost put also leaves its record in C's heap, where no slot leads to it any mor
 ## A note that was never left
 
 A read leaves the holders of a state notes of each other only if it reaches both. Say that the writer dies before its notes, one of its two boxes goes out, and the first follower lags. The get still answers, from the one holder.
-- If that is the primary, it answers by the commit note. It notches the primary, and leaves it to its node to tell the box that lags, within a tenth of a second. Test: `a_write_that_is_read_from_its_primary_alone…`.
-- If it is the second follower, the primary is out, and cannot be notched. Test: `…_from_one_follower_alone…`.
+The primary then goes back to an image, and is believed without the second follower, which has no note of it. A wiped slot there hides the loss.
 
-The primary then goes back to an image, and is believed without the follower, which has no note of it. A wiped slot there hides the loss. Both tests are expected to fail.
+**Fix, if the holder is the primary.** The get answers by the commit note. It used to leave it to its node to tell the box that lags, within a tenth of a second. Now it waits for that note, so the image is not believed at all.
+That costs such a get two round trips and a flush, and only while one follower is out and the other lags. Test: `a_write_that_is_read_from_its_primary_alone…`.
+
+**What is left, if it is the second follower.** The primary is out, and cannot be notched. `…_from_one_follower_alone…` is expected to fail. Only a copy to the first follower helps, and only if that has room.
+To make one whenever a read has heard a single holder was built. It cured the script, but also copied to a primary whose answer was merely older, and had a get refused in `…_has_gone_before_the_two_were_levelled`.
+To make one only while the primary is out was built too. It cured the script, and broke no other, except that no box lags any more in `a_write_that_is_read_while_its_primary_is_out…`.
+It was not adopted: it has been through neither the model nor the search, and it makes a get that needs no room today wait for some.
 
 ## What is left
 

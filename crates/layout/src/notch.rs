@@ -66,7 +66,7 @@ impl NotchNote {
         let far =
             [Label::room_bytes(region_bytes, boxes), label.room_bytes].map(|it| label.addresses[1] + it);
         let rows = starts.map(|start| start..start + StampTable::NOTES_IN_A_ROW * 8);
-        rows.into_iter().chain([far[0]..far[1]]).filter(|row| !row.is_empty())
+        rows.into_iter().chain(std::iter::once(far[0]..far[1])).filter(|row| !row.is_empty())
     }
 
     /// Where another box, of this size, keeps its note of a box.

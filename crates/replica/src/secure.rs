@@ -118,8 +118,10 @@ async fn notch_and_note(step: &Step, rank: Rank, holders: ReplicaSet) -> Result<
             notch::tell_partner(lease, &step.route(other)?.lease, note, wait).await?;
         }
         // Without a commit note no loss would be reported. So those who lack the state must be able to prevent one.
-        let has_primary = step.summary(step.group().primary(rank.view)).is_some();
-        for other in step.judge(Heard::sound).minus(holders).iter().filter(|_| !has_primary) {
+        // So too if the primary is the only holder in reach, for the other then gets no note.
+        let primary = step.group().primary(rank.view);
+        let is_reported = step.summary(primary).is_some() && holders != primary.into();
+        for other in step.judge(Heard::sound).minus(holders).iter().filter(|_| !is_reported) {
             let (link, wait) =
                 (&step.route(other)?.lease.link, async |ticket| step.word(other, ticket).await);
             notch::leave_note(link, note, wait).await?.then_some(()).ok_or(Fault::Raced)?;

@@ -1388,7 +1388,6 @@ async fn is_reported_if_lost(pool: &Rc<Pool>, scene: &Scene) -> Result<(), Strin
 
 /// The writer has left its commit note, and no note of a notch.
 #[test]
-#[should_panic(expected = "status says nothing")]
 fn a_write_that_is_read_from_its_primary_alone_is_not_lost_unreported() {
     play_on(reconnecting_soon, async |pool, caller| {
         let notches = |_: &Access, place| place == Place::Notch;
