@@ -255,6 +255,25 @@ fn a_box_that_has_revoked_a_lease_is_heard_however_late_the_next_one_comes() {
     play_revocation_beside_a_slot_that_goes_back(true);
 }
 
+#[test]
+fn a_call_that_has_waited_for_one_lease_waits_for_another() {
+    play(async |pool, caller| {
+        let (bucket, _, followers) = lone_key(pool, &caller).await;
+        super::cards::stop_meta_once_grace_is_quick(pool).await;
+        let mut retry = replica::Retry::new(caller.server.node(), bucket, pool.world.now() + ms(4000));
+        for follower in followers {
+            pool.anatomy(&box_of(pool, bucket, follower)).revoke_servers();
+            let step = retry.step();
+            let Err(fault @ replica::Fault::Revoked) = step.hear_quorum().await else {
+                return Err("a step does without a box that has only revoked its lease".into());
+            };
+            retry.after(step, fault).await.map_err(|error| error.to_string())?;
+            pool.world.sleep(ms(400)).await;
+        }
+        Ok(())
+    });
+}
+
 async fn calls_of_each_kind_succeed(pool: &Pool, caller: &Caller) -> Result<(), String> {
     for _ in 0..10 {
         done(get(pool, caller, 0).await)?;
