@@ -160,8 +160,12 @@ impl World {
 
 impl Search {
     fn has(&self, rule: Lack) -> bool {
-        let is_for_misses = FOR_MISSES.contains(&rule) || rule == Lack::SecondsRaise;
-        self.lack != rule && (self.misses || !is_for_misses)
+        // With one view change the scrub is left free, and `WholeStart` is enough.
+        let applies = match rule {
+            Lack::SecondsRaise => self.misses && self.views > 1,
+            _ => self.misses || !FOR_MISSES.contains(&rule),
+        };
+        self.lack != rule && applies
     }
 
     fn may_miss(&self, world: &World, replica: Replica) -> bool {
