@@ -6,7 +6,7 @@
 
 **Fix.** A step that has a quorum, but lacks a box which has just revoked its lease, fails, and is tried again until the new lease is there. The quick get leaves such a case to a step.
 The wait ends when a claim fails, and after 24 round trips or the time to suspect a box, whichever is longer, but within half a step.
-A call waits only once, and for at most a quarter of the time that it has left.
+A call waits for at most a quarter of the time that it has left.
 
 **Test.** `a_box_that_has_only_revoked_a_lease_is_heard` gives a stale read without the fix. The seed itself runs otherwise since other changes.
 
@@ -47,5 +47,8 @@ In the second, a write was on A and B, and B has forgotten all of it. The server
 
 ## A second revocation in one call
 
-**Open.** A call waits only once. So if another lease is revoked after that wait, it does without that box at once, though it has time. One of 1,500 seeds of sectors lost a write in that way, 36 ms after the first revocation
-(1,000,000,000,466 when this was written).
+**How it showed.** One of 1,500 seeds of sectors lost a write (1,000,000,000,466 at `c9241e2`). A call had waited for one lease, and 36 ms later did without another box at once, though it had time.
+
+**Fix.** From its first revocation on, a call waits for each new lease until a quarter of its time is gone. Each wait has its own limit as before. Test: `a_call_that_has_waited_for_one_lease_waits_for_another`.
+
+**Cost.** A box that revokes every new lease can hold up each call for that quarter. A box that revokes one after the quarter counts as late.

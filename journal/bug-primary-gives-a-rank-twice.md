@@ -148,6 +148,7 @@ A step that misses A begins the view again from the state before, and commits th
 
 **Fix.** The scrub gives the second follower only what a copy would. It saw an open promise through already. Nor does it drop the history that shows a second start, to fold an empty state (`the_scrub_does_not_fold_away…`).
 The model fails without the rule. With it, and with 3 states and one lapse, it passes 864,414 worlds up to view 2, and 8,601,047 up to view 3. With two lapses it passes 3,162,534 up to view 2. A search with 4 states was stopped unfinished.
+With one view change the model leaves the scrub free, as before. With this rule there, it would not need the rule that a first state undoes no commit.
 It has one map, so it says nothing of a replica that is raised as it catches up, or is compared after a belief. Those raises do not look for a second start.
 
 **Cost.** None in round trips. But the bucket then stays `CORRUPT`, as it did if a get came before the scrub (`a_bucket_serves_though_each_follower…`, expected to fail).
@@ -171,7 +172,7 @@ It does without if a commit note says that somebody else has, or if that write c
 
 **A racing server also does without a sound box** (`twins_whose_authors_each_miss_another_follower…`). No design that serves from two boxes of three avoids this. Let X reach only the primary and one follower, and Y only the primary and the other.
 X must be served, and is. The primary then goes back. All that Y can reach is now as if X had never called, so Y must be served from the state before X's write.
-Y needs no race for that, and a lease that had just been revoked was enough to miss a box (seed 1000000020675 at 273a863). A call now [waits once](bug-a-revoked-lease-hides-a-write.md) for a new one, so that must be late too.
+Y needs no race for that, and a lease that had just been revoked was enough to miss a box (seed 1000000020675 at 273a863). A call now [waits](bug-a-revoked-lease-hides-a-write.md) for a new one, so that must be late too.
 
 **A writer whose vouchers are gone ends unknown,** though no box has failed (`a_writer_that_is_overtaken_gets_its_answer…`; the figures are under *Cost*). To acknowledge without proof is way 1 above, which loses a write.
 An eighth of the roll is now kept for states that somebody else has had to commit, and that one vouches for them there too. Writes whose authors are on time never touch it (`a_writer_that_is_overtaken_outlasts_all_writers_that_are_not`).
