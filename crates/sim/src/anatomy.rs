@@ -342,7 +342,8 @@ impl Anatomy<'_> {
             Some((bucket, self.readable_head(bucket, slot, self.model.word(slot))?))
         });
         let live = heads.flat_map(|(bucket, head)| self.reach(bucket, head));
-        let mut live: Vec<_> = live.map(span).collect();
+        // Noise may be one bit from a head that names bytes outside the heap. A slot above its partition's level keeps it.
+        let mut live: Vec<_> = live.filter(|&it| self.plan.segment_of(it).is_some()).map(span).collect();
         // A segment's word that has gone back may have offered the spare bytes of the index, which count already.
         let was_offered = |segment| {
             let word = self.plan.segment_word(segment);

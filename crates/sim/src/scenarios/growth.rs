@@ -425,3 +425,32 @@ fn an_empty_box_gets_the_level_of_the_index_though_nothing_is_written() {
         all_active(pool).await
     });
 }
+
+/// Two boxes get their new slots while the third is out, so no split begins, and no scrub comes by them. The noise is one
+/// bit from a head whose record would lie far outside the box.
+#[test]
+fn noise_in_a_slot_that_is_not_yet_used_takes_no_room_and_stops_no_doubling() {
+    play_on(one_partition_of_many_keys, async |pool, caller| {
+        put_all(pool, &caller).await?;
+        kill_all(pool, Role::Mender);
+        let (widened, out) = (&pool.network.boxes[0], &pool.network.boxes[2]);
+        out.lose_power(&pool.world);
+        start_growing_mender(pool);
+        await_map(pool, "no box is widened", |map| map.members().filter(|it| it.1.level == 1).count() == 2)
+            .await?;
+        kill_all(pool, Role::Mender);
+        let child = Bucket { index: 1, ..Bucket::default() };
+        let extent = layout::Extent { address: 1 << 40, bytes: 2432 };
+        let head = layout::Head::Record { extent, external: false, expires: false };
+        widened.damage(slot_on(pool, widened, child), head.to_word(&pool.plan.geometry, child) ^ 1 << 16);
+        out.boot(&pool.world);
+        start_dogged_mender(pool, |config| config.levels_max = 0);
+        recovers(pool).await?;
+        require(header_on(pool, widened, child).is_none(), "the slot is mended, so this shows nothing")?;
+        kill_all(pool, Role::Mender);
+        start_growing_mender(pool);
+        has_doubled(pool).await?;
+        done(put(pool, &caller, first_key_in(pool, child.index)).await)?;
+        recovers(pool).await
+    });
+}
