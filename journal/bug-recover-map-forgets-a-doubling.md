@@ -155,15 +155,21 @@ The command reads those arrays through, and the first slots of all others.
 
 `large_arrays_that_were_freed…` and `arrays_of_a_box_that_was_formatted…` show that the marks spare those arrays the doubt.
 
-**Cost.** Freeing an array takes as many writes as filling it. After a format, that comes before the box's rebuild. On a box that lacks some partition, the command reads all arrays and up to a third of the heap once more.
+**Cost.** Freeing an array takes as many writes as filling it. On a box that lacks some partition, the command reads all arrays and up to a third of the heap once more.
 No new bytes: an array that has only its first mark, from an earlier build or a mender that died or lost the box meanwhile, is doubted until it is used again.
 
 **Not taken.** Reading on behind a single mark for a forgotten state, or putting a generation into the mark, misses an heir whose only new write was in the sector that went back.
+
+**The marks held up rebuilds.** A box that comes back after its replicas have been rebuilt frees its whole index, which is tens of GB on a box of 1.5 TB. The duty that marked it also begins and abandons moves, and replaces voters.
+So a second box that died meanwhile was not rebuilt until the last mark (`marking_freed_arrays_holds_up_no_rebuild`). The mender now marks for one spell of its patience in each round, and an array that is used again first needs no mark.
+The marks go through the mender's session, so a deposed mender's are refused (`a_deposed_mender_marks_no_replica`).
 
 ## A box that has forgotten a whole replica
 
 **This is open, and cannot be closed.** The table of arrays goes back, with every slot of the heir's first level and every added one that has a forgotten state. The box has then silently forgotten flushed writes.
 Nothing keeps its heap from going back too, and then the boxes in reach hold the same bytes as if no move had been made. In that case two sound boxes must serve.
+While the heap has not gone back, its records could still tell. The command does not search for records that no slot names, and a sweep may have freed them.
+By reading, fewer slots are enough if the table has gone back to an earlier replica of the same partition: those with a forgotten state, if they have gone back as far. The others bear that word out.
 Test, expected to fail: `a_recovered_map_loses_no_write_to_a_box_that_has_forgotten_a_whole_replica`.
 
 **What was built.** A box with a sound label would show the later map. So each box without one was taken to have a stray of every partition that it lacks, whatever its arrays say. That cured the test.

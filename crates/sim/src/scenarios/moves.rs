@@ -366,3 +366,91 @@ fn a_new_box_at_the_address_of_a_dead_one_takes_replicas() {
         recovers(pool).await
     });
 }
+
+/// Stops a box that has replicas, and waits until they have been rebuilt. Returns the arrays that they were in.
+async fn rebuild_without(pool: &Pool, model: &ModelBox) -> Result<Vec<Array>, String> {
+    let map = pool.map().ok_or("no map")?;
+    let arrays = map.replicas_on(map.find(&model.address).ok_or("no box")?).map(|it| it.2.array).collect();
+    model.lose_power(&pool.world);
+    let is_rebuilt = |map: &Map| !has_replica(map, model) && is_all_active(map);
+    pool.eventually(ms(60_000), async || await_map(pool, "no rebuild", is_rebuilt).await).await?;
+    Ok(arrays)
+}
+
+fn is_marked(pool: &Pool, model: &ModelBox, array: Array) -> bool {
+    let slot = model.peek(pool.plan.slot(array, 0), layout::SLOT_BYTES, layout::Slot::from_bytes);
+    slot == layout::Slot::freed(&pool.plan.geometry, array)
+}
+
+/// A box comes back after its replicas have been rebuilt, and takes seconds to mark their arrays. Then another dies.
+#[test]
+fn marking_freed_arrays_holds_up_no_rebuild() {
+    let adjust = |recipe: &mut Recipe| {
+        make_roomy(recipe, 5, 128);
+        // Only a card can be made late.
+        super::cards::behind_cards(recipe);
+        recipe.geometry.buckets_per_partition = 1;
+        (recipe.mender.patience, recipe.mender.rebuild_after) = (ms(300), ms(200));
+    };
+    play_on(adjust, async |pool, _| {
+        let (back, dead) = (&pool.network.boxes[4], &pool.network.boxes[3]);
+        let arrays = rebuild_without(pool, back).await?;
+        let (owner, busy_until) = (pool.clone(), Cell::new(pool.world.now()));
+        let marks = Rc::new(Cell::new(0));
+        let counted = marks.clone();
+        pool.network.delay(move |access| {
+            let Verb::Flush { address, .. } = access.verb else { return None };
+            let Place::Head { array, .. } = owner.anatomy(access.target).place(address) else { return None };
+            is_marked(&owner, access.target, array).then(|| {
+                counted.update(|it| it + 1);
+                busy_until.update(|it| it.max(owner.world.now()) + ms(40));
+                busy_until.get()
+            })
+        });
+        back.boot(&pool.world);
+        pool.eventually(ms(5000), async || require(marks.get() > 0, "no array is freed")).await?;
+        rebuild_without(pool, dead).await?;
+        require(marks.get() < arrays.len(), "a rebuild waits for the marks")?;
+        let is_done = |&array: &Array| {
+            is_marked(pool, back, array)
+                || layout::array_owner(back.word(pool.plan.array_word(array))).is_some()
+        };
+        pool.eventually(ms(10_000), async || require(arrays.iter().all(is_done), "an array stays unmarked"))
+            .await
+    });
+}
+
+/// The mender stands still at one of its verbs between freeing an array and marking it. The next puts a replica there.
+#[test]
+fn a_deposed_mender_marks_no_replica() {
+    let adjust = |recipe: &mut Recipe| {
+        one_partition(recipe);
+        (recipe.boxes, recipe.geometry.arrays, recipe.mender.rebuild_after) = (4, 1, ms(200));
+    };
+    for verbs in 0..6 {
+        play_on_seeds(2, adjust, async move |pool, caller| {
+            put_all(pool, &caller).await?;
+            let map = pool.map().ok_or("no map")?;
+            let holders = Vec::from_iter(pool.network.boxes.iter().filter(|it| has_replica(&map, it)));
+            let (back, dead) = (holders[0], holders[1]);
+            let arrays = rebuild_without(pool, back).await?;
+            let (model, seen) = (back.clone(), Cell::new(0));
+            back.boot(&pool.world);
+            upon(pool, move |pool, access, _| {
+                let is_free = model.word(pool.plan.array_word(Array(0))) == 0;
+                let counts = is_free && is_from(access, Role::Mender) && Rc::ptr_eq(access.target, &model);
+                let strikes = counts && seen.replace(seen.get() + 1) == verbs;
+                strikes.then(|| access.sender.pause_until(pool.world.now() + ms(3000))).is_some()
+            })
+            .await?;
+            pool.start(Role::Mender);
+            rebuild_without(pool, dead).await?;
+            for _ in 0..80 {
+                require(!is_marked(pool, back, arrays[0]), "a mark has overwritten a replica")?;
+                pool.world.sleep(ms(50)).await;
+            }
+            dead.boot(&pool.world);
+            recovers(pool).await
+        });
+    }
+}
