@@ -46,8 +46,12 @@ and its frame no longer unwinds. Tests: `a_level_of_an_error_may_reach_out_of_a_
 After that, 3,000 random nests of `pcall`, `xpcall`, metamethods, tail calls and failing libraries, whose handlers probe 14 levels, were compared in both lanes, and 279 calls of `SETRANGE` at its limits, alone, in `MULTI` and in a script.
 Only the first point below differed.
 
+**That fix let a script catch its limits.** The text that it had raised was forgotten only when a `pcall` or a handler returned. So within the handler of an `error('not enough memory', 0)`, or after an `xpcall` whose handler is no function,
+the real error passed for its own, and the script stored what it would not store in Redis. So did both overflows of the stack. The text is now forgotten before the handler is called.
+Test: `a_script_cannot_catch_a_limit_by_raising_its_words_first`.
+
 **Cost.** In the slow lane, handlers that fail into further handlers can be nested about 30 deep, where it was about 95. `assert` has a frame there.
 
 **What still differs.** Redis's own handler of last resort is written in Lua, and so its line, `err_handler_def:10`, can appear in an error that ends a script: if that is a library's table, or if its `__newindex` raises one of level 2.
-We name no such line. Where Redis 7.0 crashes, on an error table with no `err` or with an `__index` that fails, we say "unknown error".
-The stack is shallower than Redis's, so a recursion of several steps may overflow at another of them. Within a few arguments of 4,000, Redis may lack the room to pack a nested table.
+We name no such line (`an_error_names_the_line_of_redis_own_handler`). Where Redis 7.0 crashes, on an error table with no `err` or with an `__index` that fails, we say "unknown error".
+The stack is shallower than Redis's, so a recursion of several steps may overflow at another of them (`a_recursion_overflows_at_the_same_step_as_in_redis`). Within a few arguments of 4,000, Redis may lack the room to pack a nested table.

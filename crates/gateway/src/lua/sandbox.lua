@@ -250,6 +250,7 @@ local function handle_in_place(body, handler)
   local has_handled, handled
   local function on_error(problem)
     if is_fatal(problem) or refusal then return problem end
+    own_text = nil
     has_handled, handled = pcall(handle, handler, problem)
     return handled
   end

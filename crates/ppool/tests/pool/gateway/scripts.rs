@@ -94,6 +94,45 @@ fn a_script_cannot_catch_an_error_that_redis_would_not_raise() {
 }
 
 #[test]
+fn a_script_cannot_catch_a_limit_by_raising_its_words_first() {
+    let mut scene = Scene::start();
+    for (words, reach_limit, complaint) in [
+        ("not enough memory", "string.rep('x', 1e8)", "64 MiB"),
+        ("C stack overflow", "string.gsub('x', '.', f)", "stack overflow"),
+        ("user_script:1: stack overflow", "return 1 + f()", "stack overflow"),
+    ] {
+        let functions =
+            format!("local function own() error('{words}', 0) end local function f() {reach_limit} end");
+        for attempt in
+            ["xpcall(own, function() pcall(f) end)", "xpcall(own, nil) pcall(f)", "pcall(own) pcall(f)"]
+        {
+            scene.assert_fails(
+                &format!("{functions} {attempt} redis.call('SET', KEYS[1], 1)"),
+                &["k"],
+                complaint,
+            );
+        }
+    }
+    assert_eq!(scene.redis.call(&["EXISTS", "k"]), Reply::Integer(0));
+}
+
+/// See "Known issues" in the README.
+#[test]
+#[should_panic(expected = "ERR fixed script: ")]
+fn an_error_names_the_line_of_redis_own_handler() {
+    let script = "error(setmetatable({ err = 'x' }, { __newindex = function() error('fixed', 2) end }))";
+    Scene::start().assert_fails(script, &[], "ERR err_handler_def:10: fixed");
+}
+
+/// See "Known issues" in the README.
+#[test]
+#[should_panic(expected = "ERR user_script:2: C stack overflow")]
+fn a_recursion_overflows_at_the_same_step_as_in_redis() {
+    let script = "local function f(t, k)\n if k == 'x' then return t.y end\n return t.x end f(setmetatable({}, { __index = f }))";
+    Scene::start().assert_fails(script, &[], "ERR user_script:3: C stack overflow");
+}
+
+#[test]
 fn a_level_of_an_error_may_reach_out_of_a_handler() {
     let script = "return select(2, xpcall(error, function() return select(2, pcall(error, 'x', 3)) end))";
     assert_eq!(Scene::start().eval(script, &[]), Reply::text("x"));
