@@ -48,7 +48,8 @@ Only the first point below differed.
 
 **That fix let a script catch its limits.** The text that it had raised was forgotten only when a `pcall` or a handler returned. So within the handler of an `error('not enough memory', 0)`, or after an `xpcall` whose handler is no function,
 the real error passed for its own, and the script stored what it would not store in Redis. So did both overflows of the stack. The text is now forgotten before the handler is called.
-Test: `a_script_cannot_catch_a_limit_by_raising_its_words_first`.
+Test: `a_script_cannot_catch_a_limit_by_raising_its_words_first`. And two or three calls from the limit, a real "C stack overflow" took the place of a script's own. Its handler then ran in the 25 levels that Lua keeps
+for that case. A second overflow, which has other words there, now tells the two apart (`a_handler_does_not_run_beyond_an_overflow…`).
 
 **Cost.** In the slow lane, handlers that fail into further handlers can be nested about 30 deep, where it was about 95. `assert` has a frame there.
 

@@ -196,13 +196,22 @@ local function raise(text)
   error(text, 0)
 end
 
+local function overflow()
+  return (select(2, pcall(overflow)))
+end
+
+-- A real overflow may have taken the place of those very words. Then a second one has other words.
+local function is_own(text)
+  return text == own_text and (text ~= "C stack overflow" or overflow() == text)
+end
+
 local function is_fatal(problem)
   -- Whatever error the gateway raises is a userdata, which a script cannot make.
   if type(problem) == "userdata" then
     local text = host.is_last_resort and string.match(tostring(problem), "[^\n]*") or ""
     if not find(text, "stack overflow", 1, true) then return problem ~= host.null end
     problem = string.match(text, "C stack overflow") or "stack overflow"
-  elseif type(problem) ~= "string" or problem == own_text then
+  elseif type(problem) ~= "string" or is_own(problem) then
     return false
   end
   if find(problem, "^sandbox:%d+: ") then

@@ -116,6 +116,19 @@ fn a_script_cannot_catch_a_limit_by_raising_its_words_first() {
     assert_eq!(scene.redis.call(&["EXISTS", "k"]), Reply::Integer(0));
 }
 
+#[test]
+fn a_handler_does_not_run_beyond_an_overflow_that_has_the_words_of_its_error() {
+    let mut scene = Scene::start();
+    for depth in 190..200 {
+        let script = format!(
+            "local function nest(depth, last) if depth == 0 then last() else string.gsub('x', '.', function() nest(depth - 1, last) end) end end
+             local function own() error('C stack overflow', 0) end
+             nest({depth}, function() xpcall(own, function() pcall(nest, 12, function() end) end) end)"
+        );
+        scene.assert_fails(&script, &[], "stack overflow");
+    }
+}
+
 /// See "Known issues" in the README.
 #[test]
 #[should_panic(expected = "ERR fixed script: ")]
