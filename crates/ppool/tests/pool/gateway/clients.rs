@@ -3,7 +3,7 @@
 use std::process::Command;
 use std::thread;
 
-use super::{Wire, installed, port, spawn_gateway};
+use super::{Wire, installed, port};
 use crate::common::{Pool, eventually, succeeds};
 
 pub const SCRIPTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/pool/gateway");
@@ -31,11 +31,8 @@ fn redis_cli_and_redis_benchmark() {
 fn run_script(client: &str, probe: &[&str], script: &str) {
     let Some(_) = installed(client, probe) else { return };
     let pool = Pool::start(&[]);
-    run_script_at(&pool.node("gateway0").addr, probe[0], script);
-}
-
-fn run_script_at(address: &str, interpreter: &str, script: &str) {
-    let output = succeeds(Command::new(interpreter).args([&format!("{SCRIPTS}/{script}"), port(address)]));
+    let address = pool.node("gateway0").addr;
+    let output = succeeds(Command::new(probe[0]).args([&format!("{SCRIPTS}/{script}"), port(&address)]));
     assert_eq!(output, "done\n");
 }
 
@@ -54,13 +51,9 @@ fn node_redis() {
     run_script("node-redis", &["node", "-e", "require('redis')"], "node_redis.js");
 }
 
-/// Its transactions have 2,000 tags. On a busy machine they outlast the default timeout, and this is no test of speed.
 #[test]
 fn django_redis() {
-    let Some(_) = installed("django-redis", &["python3", "-c", "import django_redis"]) else { return };
-    let mut pool = Pool::start(&["--gateways", "0"]);
-    let address = spawn_gateway(&mut pool, &["--timeout-ms", "80000", "--threads", "2"]);
-    run_script_at(&address, "python3", "with_django.py");
+    run_script("django-redis", &["python3", "-c", "import django_redis"], "with_django.py");
 }
 
 #[test]
