@@ -395,13 +395,13 @@ fn marking_freed_arrays_holds_up_no_rebuild() {
     play_on(adjust, async |pool, _| {
         let (back, dead) = (&pool.network.boxes[4], &pool.network.boxes[3]);
         let arrays = rebuild_without(pool, back).await?;
-        let (owner, busy_until) = (pool.clone(), Cell::new(pool.world.now()));
+        let (owner, slow, busy_until) = (pool.clone(), back.clone(), Cell::new(pool.world.now()));
         let marks = Rc::new(Cell::new(0));
         let counted = marks.clone();
         pool.network.delay(move |access| {
             let Verb::Flush { address, .. } = access.verb else { return None };
             let Place::Head { array, .. } = owner.anatomy(access.target).place(address) else { return None };
-            is_marked(&owner, access.target, array).then(|| {
+            (Rc::ptr_eq(access.target, &slow) && is_marked(&owner, &slow, array)).then(|| {
                 counted.update(|it| it + 1);
                 busy_until.update(|it| it.max(owner.world.now()) + ms(40));
                 busy_until.get()
