@@ -27,8 +27,23 @@ A box that revoked each new lease also renewed the wait, though that refused no 
 That alone still failed: a new lease has no segment, so the copy passed over the first follower as if it were full. A node that has lost a lease on that box now waits for its search for room.
 
 **Cost.** A write that is under way takes about twenty more round trips, and needs proof like any that is in doubt. `a_lease_that_is_revoked_amid_a_write_costs_no_answer` revokes each box at each swap.
+If a follower revokes its lease, a write with a timeout of 20 round trips or less may now end unknown. With 24 it was acknowledged, and before it needed 12.
 
 **Not done.** By reading, any other node that finishes a stranger's write may pass over a first follower on which it has no segment at hand. That counts as a full box. To wait there too would slow gets of a hot key with no fault.
+
+## A commit note ended the wait
+
+**How it showed.** A get finished a dead writer's write, or made it again in a new generation, and the second follower's box revoked its lease. All boxes were up and prompt.
+The primary then went back, and a server that missed the first follower read the state before.
+
+**Cause.** The state was committed on the first follower, so the step left a commit note before it failed. The next step had the new lease, but found the note, and did without the second follower.
+The same happened if the lease was there already, and had no segment yet.
+
+**Fix.** No note is left in either case. Tests: `a_get_leaves_no_note_for_a_follower_that_has_only_revoked_its_lease`, `…_on_which_its_lease_is_new`.
+
+**Cost.** Such a get makes one more copy, and may first search for room. A node remembers that it has lost a lease on a box until a claim there fails, so it waits for a segment on that box long after the lease is new.
+
+**Not done.** By reading, a node that has lost no lease still leaves the note if it has a segment at hand on the first follower and none on the second. That counts as a full box, as above.
 
 ## The wait hid a full pool
 

@@ -645,6 +645,71 @@ fn no_get_answers_from_what_the_second_follower_lacks_of_an_older_generation() {
     });
 }
 
+/// The sleeper has stopped at one of its swaps, and a get finishes its write. The second follower's box revokes the
+/// reader's lease beforehand, or at a swap. The primary forgets, and the rival, which alone misses a box, reads.
+fn play_get_whose_lease_is_revoked(stops_at: usize, restarts: bool, revokes_at: Option<usize>) {
+    Race::play(async move |race| {
+        let (pool, [reader]) = (&race.pool, race.others().await?);
+        start_dogged_mender(pool, |_| ());
+        pool.world.sleep(ms(1500)).await;
+        let (go_back, sleeper) = (race.remember_slot().await, race.sleeper.process.clone());
+        let meanwhile = async {
+            race.at_swap(&race.sleeper, stops_at, move |pool| Race::isolate(pool, &sleeper)).await?;
+            pool.world.sleep(ms(5)).await;
+            if restarts {
+                restart(pool, [&race.boxes[0]]);
+                pool.world.sleep(ms(2000)).await;
+                all_active(pool).await?;
+                pool.world.sleep(ms(1000)).await;
+            }
+            let revoke = race.revoker(&reader, 2);
+            if let Some(index) = revokes_at {
+                let (revoked, found) =
+                    futures::join!(race.at_swap(&reader, index, move |_| revoke()), get(pool, &reader, 1));
+                revoked.and(done(found))?;
+            } else {
+                revoke();
+                done(get(pool, &reader, 1).await)?;
+            }
+            go_back();
+            race.cut(&race.rival, 1);
+            race.reads_and_counts_on(&race.rival).await
+        };
+        futures::join!(meanwhile, race.add(&race.sleeper, 20)).0
+    });
+}
+
+#[test]
+fn a_get_leaves_no_note_for_a_follower_that_has_only_revoked_its_lease() {
+    play_get_whose_lease_is_revoked(0, false, Some(1));
+    play_get_whose_lease_is_revoked(1, true, Some(0));
+}
+
+#[test]
+fn a_get_leaves_no_note_for_a_follower_on_which_its_lease_is_new() {
+    play_get_whose_lease_is_revoked(0, false, None);
+}
+
+/// The primary forgets the write, and the rival, which alone misses a box, reads.
+#[test]
+fn a_write_reaches_a_second_follower_that_has_revoked_its_lease() {
+    for revokes_at in [0, 1] {
+        Race::play(async move |race| {
+            race.others::<0>().await?;
+            let (go_back, revoke) = (race.remember_slot().await, race.revoker(&race.sleeper, 2));
+            let (revoked, added) = futures::join!(
+                race.at_swap(&race.sleeper, revokes_at, move |_| revoke()),
+                race.add(&race.sleeper, 20)
+            );
+            revoked.and(done(added))?;
+            go_back();
+            race.cut(&race.rival, 1);
+            race.pool.world.sleep(ms(1)).await;
+            done(get(&race.pool, &race.rival, 1).await)
+        });
+    }
+}
+
 /// The sleeper's state is on the primary and the first follower when a third server makes `request`. The primary forgets
 /// all that, and the rival, which alone misses a box, gives the second follower a twin.
 fn play_twin_past_the_first_follower(request: Request, stalls: bool) {
