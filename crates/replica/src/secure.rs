@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use futures::future::try_join_all;
 use layout::{Bucket, State, Tier};
-use protocol::{Heard, Rank, ReplicaSet, View};
+use protocol::{Heard, Rank, Replica, ReplicaSet, View};
 
 use crate::commit;
 use crate::node::Era;
@@ -83,9 +83,26 @@ pub async fn secure_read(step: &Step, rank: Rank) -> Result<(), Fault> {
     if step.judge(Heard::top).is_some_and(|top| top.view.generation < step.group().generation()) {
         Box::pin(renew_if_left(step, rank)).await?;
     }
+    if let Some((first, held)) = lone_holders_partner(step, rank) {
+        Box::pin(commit::bring_first_along(step, first, held)).await?;
+        if step.judge(|heard| is_secure(step.era(), step.bucket, heard, rank)) {
+            return Ok(());
+        }
+    }
     let holders = step.judge(|heard| holders_if_scarce(heard, rank)).filter(|it| !it.is_empty());
     let holders = holders.ok_or(Fault::Silent)?;
     Box::pin(notch_and_note(step, rank, holders)).await
+}
+
+/// The first follower and the rank that it should get, if the primary is out and only the second has come by `rank`.
+/// Nobody can notch that primary, so no note would show that its disk has gone back.
+fn lone_holders_partner(step: &Step, rank: Rank) -> Option<(Replica, Rank)> {
+    let (group, usable) = (step.group(), step.usable());
+    let holders = step.judge(|heard| holders_if_scarce(heard, rank))?;
+    let held = step.summary(holders.iter().next()?)?.rank();
+    let [first, second] = group.followers(held.view);
+    let is_alone = holders == second.into() && !usable.contains(group.primary(held.view));
+    (is_alone && usable.contains(first) && commit::would_take(step, first, held)).then_some((first, held))
 }
 
 /// A state of an older generation cannot be copied to a second follower that lacks it. So it is made again, unless

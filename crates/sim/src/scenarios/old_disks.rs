@@ -549,8 +549,7 @@ fn the_write_that_stood_in_for_a_put_outlives_both_servers() {
     });
 }
 
-/// No commit note can be left, so the box that lags is told before the get is answered. It is the first follower, for a get
-/// brings the second along.
+/// No commit note can be left, so the box that lags is told before the get is answered. It is full, for a get would bring it along.
 #[test]
 fn a_write_that_is_read_while_its_primary_is_out_is_not_lost_to_an_image() {
     play_on(believing, async |pool, caller| {
@@ -559,7 +558,9 @@ fn a_write_that_is_read_while_its_primary_is_out_is_not_lost_to_an_image() {
         kill_all(pool, Role::Server);
         scene.third.lose_power(&pool.world);
         pool.world.sleep(ms(2000)).await;
-        done(get(pool, &new_server(pool).await?, 0).await)?;
+        let reader = new_server(pool).await?;
+        hog(pool, &reader, &scene.lagging, |_| false);
+        done(get(pool, &reader, 0).await)?;
         kill_all(pool, Role::Server);
         scene.require_a_lag(pool)?;
         scene.wake_on_the_image(pool);
@@ -1338,13 +1339,15 @@ fn the_third_box_is_kept_though_its_slot_is_wiped_and_the_write_was_only_read() 
 
 /// The primary and the second follower have a write. Its writer reaches no other box, and stops when the verb that it
 /// is `due` to stop at lands on the follower. One of the two `goes`, a get finds the write, and its server dies with the answer.
+/// The first follower may be full by then.
 async fn read_a_write_on_one_box(
     pool: &Rc<Pool>,
     caller: &Caller,
     due: fn(&Access, Place) -> bool,
     goes: Replica,
+    is_full: bool,
 ) -> Result<Scene, String> {
-    let reader = new_server(pool).await?.server;
+    let reader = new_server(pool).await?;
     let [old, lagging, third] = Replica::POSITIONS.map(|it| box_of(pool, Bucket::default(), it));
     let until = pool.world.now() + ms(60_000);
     pool.network.cut(Some(caller.process.clone()), Some(lagging.process()), until);
@@ -1367,7 +1370,8 @@ async fn read_a_write_on_one_box(
     let gone = box_of(pool, Bucket::default(), goes);
     pool.network.reset(ms(0), |_, to| Rc::ptr_eq(to, &gone.process()));
     gone.lose_power(&pool.world);
-    let found = reader.get(pool.workload.name(0)).await.map_err(|it| it.to_string())?;
+    hog(pool, &reader, &lagging, |_| !is_full);
+    let found = reader.server.get(pool.workload.name(0)).await.map_err(|it| it.to_string())?;
     require(found.is_some_and(|item| item.value == "only read"), "the write was not read")?;
     kill_all(pool, Role::Server);
     let scene = Scene { old, lagging, third, image };
@@ -1391,17 +1395,33 @@ async fn is_reported_if_lost(pool: &Rc<Pool>, scene: &Scene) -> Result<(), Strin
 fn a_write_that_is_read_from_its_primary_alone_is_not_lost_unreported() {
     play_on(reconnecting_soon, async |pool, caller| {
         let notches = |_: &Access, place| place == Place::Notch;
-        let scene = read_a_write_on_one_box(pool, &caller, notches, Replica::C).await?;
+        let scene = read_a_write_on_one_box(pool, &caller, notches, Replica::C, false).await?;
         is_reported_if_lost(pool, &scene).await
     });
 }
 
-/// Nobody has notched the primary, and nobody can.
+/// Nobody has notched the primary, and nobody can. So the get copies the write to the first follower.
 #[test]
-#[should_panic(expected = "status says nothing")]
 fn a_write_that_is_read_from_one_follower_alone_is_not_lost_unreported() {
     play_on(reconnecting_soon, async |pool, caller| {
-        let scene = read_a_write_on_one_box(pool, &caller, swaps_head, Replica::A).await?;
+        let scene = read_a_write_on_one_box(pool, &caller, swaps_head, Replica::A, false).await?;
+        is_reported_if_lost(pool, &scene).await
+    });
+}
+
+#[test]
+fn a_get_is_served_by_one_follower_alone_if_the_other_is_full() {
+    play_on(reconnecting_soon, async |pool, caller| {
+        read_a_write_on_one_box(pool, &caller, swaps_head, Replica::A, true).await.map(drop)
+    });
+}
+
+/// An open bug: the first follower takes no copy.
+#[test]
+#[should_panic(expected = "status says nothing")]
+fn a_write_that_is_read_beside_a_full_box_from_one_follower_alone_is_not_lost_unreported() {
+    play_on(reconnecting_soon, async |pool, caller| {
+        let scene = read_a_write_on_one_box(pool, &caller, swaps_head, Replica::A, true).await?;
         is_reported_if_lost(pool, &scene).await
     });
 }
