@@ -193,10 +193,15 @@ The primary then goes back to an image, and is believed without the second follo
 **Fix, if the holder is the primary.** The get answers by the commit note. It used to leave it to its node to tell the box that lags, within a tenth of a second. Now it waits for that note, so the image is not believed at all.
 That costs such a get two round trips and a flush, and only while one follower is out and the other lags. Test: `a_write_that_is_read_from_its_primary_alone…`.
 
-**What is left, if it is the second follower.** The primary is out, and cannot be notched. `…_from_one_follower_alone…` is expected to fail. Only a copy to the first follower helps, and only if that has room.
-To make one whenever a read has heard a single holder was built. It cured the script, but also copied to a primary whose answer was merely older, and had a get refused in `…_has_gone_before_the_two_were_levelled`.
-To make one only while the primary is out was built too. It cured the script, and broke no other, except that no box lags any more in `a_write_that_is_read_while_its_primary_is_out…`.
-It was not adopted: it has been through neither the model nor the search, and it makes a get that needs no room today wait for some.
+**Fix, if it is the second follower.** The primary is out, and cannot be notched, so only a copy to the first follower helps. The get now looks at that one again, and makes the copy if it still lags.
+All three have then had the state, and it needs no notch. That costs the first such get of a bucket a copy, and a wait for a segment if its server has none. Nothing changes while the primary is prompt.
+Test: `a_write_that_is_read_from_one_follower_alone…`. In `a_write_that_is_read_while_its_primary_is_out…` the box that lags is now full, or it would lag no more.
+
+**What failed.** To copy whenever a read has heard a single holder. It also copied to a primary whose answer was merely older, and had a get refused in `…_has_gone_before_the_two_were_levelled`.
+
+**What is left.** If the first follower has no room, the get answers as before (`a_get_is_served_by_one_follower_alone_if_the_other_is_full`), and `a_write_that_is_read_beside_a_full_box…` is expected to fail.
+To refuse it would cure that, and stop the gets of every key that a full box has missed once its primary is out.
+The get also answers as before if that follower has promised a later view, or the state is of an older generation, for it then takes no copy. The get could make the state again in a new view. That was not built, and no test shows it.
 
 ## What is left
 
