@@ -552,13 +552,22 @@ fn the_write_that_stood_in_for_a_put_outlives_both_servers() {
 /// No commit note can be left, so the box that lags is told before the get is answered. It is full, for a get would bring it along.
 #[test]
 fn a_write_that_is_read_while_its_primary_is_out_is_not_lost_to_an_image() {
-    play_on(believing, async |pool, caller| {
+    play_on(reconnecting_soon, async |pool, caller| {
         kill_all(pool, Role::Mender);
-        let scene = miss_a_write_among(pool, &caller, 0, [Replica::C, Replica::B, Replica::A]).await?;
-        kill_all(pool, Role::Server);
-        scene.third.lose_power(&pool.world);
-        pool.world.sleep(ms(2000)).await;
         let reader = new_server(pool).await?;
+        let [third, lagging, old] = Replica::POSITIONS.map(|it| box_of(pool, Bucket::default(), it));
+        let until = pool.world.now() + ms(60_000);
+        pool.network.cut(Some(caller.process.clone()), Some(lagging.process()), until);
+        pool.world.sleep(ms(2000)).await;
+        done(put(pool, &caller, 0).await)?;
+        // The reader leaves notes now, and so dies before it would leave more in the background.
+        done(get(pool, &reader, 0).await)?;
+        pool.world.sleep(ms(20)).await;
+        let scene = Scene { image: image_of(&old), old, lagging, third };
+        done(put(pool, &caller, 0).await)?;
+        pool.kill(&pool.with_role(Role::Server)[0]);
+        pool.network.reset(ms(0), |_, to| Rc::ptr_eq(to, &scene.third.process()));
+        scene.third.lose_power(&pool.world);
         hog(pool, &reader, &scene.lagging, |_| false);
         done(get(pool, &reader, 0).await)?;
         kill_all(pool, Role::Server);
