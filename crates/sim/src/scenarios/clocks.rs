@@ -221,6 +221,19 @@ fn a_fast_machine_does_not_outvote_one_that_has_fewer_processes() {
     });
 }
 
+/// README.md, Known issues. A gateway answers `TIME` from this.
+#[test]
+#[should_panic(expected = "the right machine tells the time of the fast one")]
+fn a_right_machine_tells_no_wrong_time_beside_one_fast_machine() {
+    play_on(on_one_machine, async |pool, caller| {
+        let before = caller.server.unix_ms();
+        let _fast = start(pool, Role::Server, 2, HOUR_MS);
+        pool.world.sleep(ms(5000)).await;
+        let is_right = caller.server.unix_ms().abs_diff(before + 5000) <= 2000;
+        require(is_right, "the right machine tells the time of the fast one")
+    });
+}
+
 #[test]
 fn clocks_that_were_outvoted_stay_so_while_the_others_are_silent() {
     for machines in [[7, 7], [7, 8]] {
