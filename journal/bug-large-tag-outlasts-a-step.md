@@ -13,11 +13,14 @@ time while it gets on. That also serves the vetting of an old disk, `check`, the
 
 **At 5 Mbit/s it still never ended.** The first batch alone kept the link busy for longer than the mender tries a job, so each try began anew behind the last one's reads.
 Now mending begins with four parts, or with one once a read has run out of time, and no batch is larger than those before it together. That costs mending three more round trips for a large bucket.
-Tests: `a_large_bucket_is_rebuilt_over_a_link_that_crawls`, and `…_both_ways`.
-They still failed on about one seed in 70. The mender found no room on the empty box only after it had read all values, and then dropped them. It now keeps them while it waits for room
+Test: `a_large_bucket_is_rebuilt_over_a_link_that_crawls`.
+It still failed on about one seed in 70. The mender found no room on the empty box only after it had read all values, and then dropped them. It now keeps them while it waits for room
 (`a_mender_keeps_the_values_that_it_has_read…`).
 
 **What is left.** The copy is still written as one swap. It lands after its step has ended, unless a grace revokes the lease first. So a link must carry a bucket between two such graces.
+The test `…_both_ways` hid that, for it meant to delay writes, and the simulator's card never does. Now it delays their flushes, and checks that it has. It is now expected to fail: a copy takes 1.3 s, and loses its lease to a grace of 0.5 s.
+Graces of 5 s do not help, for the mender then gives up the lease itself, after the 0.6 s that it lets a link be silent there (3 s by default). A copy of 0.4 s lands (`…_over_a_link_that_is_slow_both_ways`).
+No cure has been built. The copy would have to be written in batches that outlive a step.
 A step must also have time for the header and one part.
 Boxes below 512 MiB have a smaller reserve, and so smaller rounds.
 

@@ -161,7 +161,7 @@ No new bytes: an array that has only its first mark, from an earlier build or a 
 **Not taken.** Reading on behind a single mark for a forgotten state, or putting a generation into the mark, misses an heir whose only new write was in the sector that went back.
 
 **The marks held up rebuilds.** A box that comes back after its replicas have been rebuilt frees its whole index, which is tens of GB on a box of 1.5 TB. The duty that marked it also begins and abandons moves, and replaces voters.
-So a second box that died meanwhile was not rebuilt until the last mark (`marking_freed_arrays_holds_up_no_rebuild`). The mender now marks for one spell of its patience in each round, and an array that is used again first needs no mark.
+So a second box that died meanwhile was not rebuilt until the last mark (`marking_freed_arrays_holds_up_no_rebuild`). The mender now marks for one spell of its patience in each round, and an array that is used again first gets no mark (`an_array_that_is_used_again_between_two_turns…`).
 The marks go through the mender's session, so a deposed mender's are refused (`a_deposed_mender_marks_no_replica`).
 
 ## A box that has forgotten a whole replica
@@ -169,8 +169,8 @@ The marks go through the mender's session, so a deposed mender's are refused (`a
 **This is open, and cannot be closed.** The table of arrays goes back, with every slot of the heir's first level and every added one that has a forgotten state. The box has then silently forgotten flushed writes.
 Nothing keeps its heap from going back too, and then the boxes in reach hold the same bytes as if no move had been made. In that case two sound boxes must serve.
 While the heap has not gone back, its records could still tell. The command does not search for records that no slot names, and a sweep may have freed them.
-By reading, fewer slots are enough if the table has gone back to an earlier replica of the same partition: those with a forgotten state, if they have gone back as far. The others bear that word out.
-Test, expected to fail: `a_recovered_map_loses_no_write_to_a_box_that_has_forgotten_a_whole_replica`.
+Fewer slots are enough if the table has gone back to an earlier replica of the same partition: those with a forgotten state, if they have gone back as far. The others bear that word out.
+Tests, expected to fail: `a_recovered_map_loses_no_write_to_a_box_that_has_forgotten_a_whole_replica`, `…_to_an_array_that_has_gone_back_to_an_earlier_replica`.
 
 **What was built.** A box with a sound label would show the later map. So each box without one was taken to have a stray of every partition that it lacks, whatever its arrays say. That cured the test.
 But five others then failed, whose keys were refused beside two sound boxes: `a_recovered_map_finds_a_write_that_only_a_moved_replica_has`, `a_box_that_has_lost_its_position…`, and the three `…_do_not_pass_for_strays`.

@@ -336,12 +336,17 @@ impl Anatomy<'_> {
         extents.into_iter()
     }
 
-    /// All that the heads reach, even the quarantined ones, and what the index has taken.
-    pub fn live_bytes(self) -> u64 {
-        let heads = self.slots().filter_map(|(bucket, slot)| {
+    /// All that the heads reach, even the quarantined ones.
+    pub fn reached(self) -> impl Iterator<Item = (Bucket, Extent)> {
+        let heads = self.slots().filter_map(move |(bucket, slot)| {
             Some((bucket, self.readable_head(bucket, slot, self.model.word(slot))?))
         });
-        let live = heads.flat_map(|(bucket, head)| self.reach(bucket, head));
+        heads.flat_map(move |(bucket, head)| self.reach(bucket, head).map(move |extent| (bucket, extent)))
+    }
+
+    /// What is [reached](Anatomy::reached) in the heap, and what the index has taken.
+    pub fn live_bytes(self) -> u64 {
+        let live = self.reached().map(|(_, extent)| extent);
         // Noise may be one bit from a head that names bytes outside the heap. A slot above its partition's level keeps it.
         let mut live: Vec<_> = live.filter(|&it| self.plan.segment_of(it).is_some()).map(span).collect();
         // A segment's word that has gone back may have offered the spare bytes of the index, which count already.

@@ -650,6 +650,8 @@ enum DeedIs {
     GoneBackWithAllSlots,
     /// The same, but for the slots that a doubling has added.
     GoneBackButForChildren,
+    /// The word, the deed and the slot that has been written are those of an earlier replica of the same partition.
+    GoneBackWithWrittenSlot,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -666,10 +668,11 @@ fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
     let is_blank = matches!(deed, DeedIs::Blank | DeedIs::BlankWithFirstSlot | DeedIs::GoneBackToFreed);
     let is_ownerless = is_blank || deed == DeedIs::Ownerless;
     let loses_first_level = matches!(deed, DeedIs::GoneBackWithAllSlots | DeedIs::GoneBackButForChildren);
+    let loses_written_slot = deed == DeedIs::GoneBackWithWrittenSlot;
     let adjust = |recipe: &mut Recipe| {
         with_five_idle_boxes(recipe);
         recipe.geometry.arrays += u32::from(is_ownerless);
-        recipe.geometry.buckets_per_partition += u32::from(loses_first_slot);
+        recipe.geometry.buckets_per_partition += u32::from(loses_first_slot || loses_written_slot);
         if matches!(deed, DeedIs::GoneBackToAnother | DeedIs::GoneBackWithFirstSlot) {
             (recipe.geometry.partitions, recipe.boxes) = (2, 11);
         }
@@ -716,8 +719,9 @@ fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
         let map = pool.map().ok_or("no map")?;
         let heir = others.iter().find(|it| has_key(&map, it)).ok_or("no replica has moved")?;
         let box_id = map.find(&heir.address).ok_or("no box")?;
-        let has_gone_back =
-            matches!(deed, DeedIs::GoneBack | DeedIs::GoneBackToAnother) || (loses_first_slot && !is_blank);
+        let has_gone_back = matches!(deed, DeedIs::GoneBack | DeedIs::GoneBackToAnother)
+            || loses_written_slot
+            || (loses_first_slot && !is_blank);
         for (.., site) in map.replicas_on(box_id).filter(|it| it.0 == id) {
             if has_gone_back || deed == DeedIs::OfAnEarlierOwner {
                 let partition = layout::PartitionId((id.0 + 1) % pool.plan.geometry.partitions);
@@ -731,6 +735,11 @@ fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
             if is_marked || loses_first_level {
                 let mark = Slot::freed(&pool.plan.geometry, site.array);
                 heir.overwrite(pool.plan.slot(site.array, 0), &mark.to_bytes());
+            }
+            if loses_written_slot {
+                let (bucket, _) = pool.plan.geometry.locate(pool.workload.name(0).as_ref());
+                let unwritten = Slot::initial(&pool.plan.geometry, bucket);
+                heir.overwrite(pool.plan.slot(site.array, bucket.index), &unwritten.to_bytes());
             }
             if has_gone_back {
                 heir.damage(pool.plan.deed_word(site.array), 0);
@@ -846,6 +855,13 @@ fn a_recovered_map_loses_no_write_to_an_array_that_has_gone_back_but_for_its_chi
 #[should_panic(expected = "a get answers without the last write")]
 fn a_recovered_map_loses_no_write_to_a_box_that_has_forgotten_a_whole_replica() {
     recovers_a_map_from_before_one_move(DeedIs::GoneBackWithAllSlots, Second::ComesBack);
+}
+
+/// README.md, Known issues. The slot that nobody has written bears out the earlier word.
+#[test]
+#[should_panic(expected = "a get answers without the last write")]
+fn a_recovered_map_loses_no_write_to_an_array_that_has_gone_back_to_an_earlier_replica() {
+    recovers_a_map_from_before_one_move(DeedIs::GoneBackWithWrittenSlot, Second::ComesBack);
 }
 
 #[test]

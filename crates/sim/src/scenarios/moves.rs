@@ -382,31 +382,38 @@ fn is_marked(pool: &Pool, model: &ModelBox, array: Array) -> bool {
     slot == layout::Slot::freed(&pool.plan.geometry, array)
 }
 
+fn with_many_small_arrays(recipe: &mut Recipe) {
+    make_roomy(recipe, 5, 128);
+    // Only a card can be made late.
+    super::cards::behind_cards(recipe);
+    recipe.geometry.buckets_per_partition = 1;
+    (recipe.mender.patience, recipe.mender.rebuild_after) = (ms(300), ms(200));
+}
+
+/// Each mark on this box takes 40 ms. Returns their count.
+fn delay_marks(pool: &Rc<Pool>, model: &Rc<ModelBox>) -> Rc<Cell<usize>> {
+    let (owner, slow, busy_until) = (pool.clone(), model.clone(), Cell::new(pool.world.now()));
+    let marks = Rc::new(Cell::new(0));
+    let counted = marks.clone();
+    pool.network.delay(move |access| {
+        let Verb::Flush { address, .. } = access.verb else { return None };
+        let Place::Head { array, .. } = owner.anatomy(access.target).place(address) else { return None };
+        (Rc::ptr_eq(access.target, &slow) && is_marked(&owner, &slow, array)).then(|| {
+            counted.update(|it| it + 1);
+            busy_until.update(|it| it.max(owner.world.now()) + ms(40));
+            busy_until.get()
+        })
+    });
+    marks
+}
+
 /// A box comes back after its replicas have been rebuilt, and takes seconds to mark their arrays. Then another dies.
 #[test]
 fn marking_freed_arrays_holds_up_no_rebuild() {
-    let adjust = |recipe: &mut Recipe| {
-        make_roomy(recipe, 5, 128);
-        // Only a card can be made late.
-        super::cards::behind_cards(recipe);
-        recipe.geometry.buckets_per_partition = 1;
-        (recipe.mender.patience, recipe.mender.rebuild_after) = (ms(300), ms(200));
-    };
-    play_on(adjust, async |pool, _| {
+    play_on(with_many_small_arrays, async |pool, _| {
         let (back, dead) = (&pool.network.boxes[4], &pool.network.boxes[3]);
         let arrays = rebuild_without(pool, back).await?;
-        let (owner, slow, busy_until) = (pool.clone(), back.clone(), Cell::new(pool.world.now()));
-        let marks = Rc::new(Cell::new(0));
-        let counted = marks.clone();
-        pool.network.delay(move |access| {
-            let Verb::Flush { address, .. } = access.verb else { return None };
-            let Place::Head { array, .. } = owner.anatomy(access.target).place(address) else { return None };
-            (Rc::ptr_eq(access.target, &slow) && is_marked(&owner, &slow, array)).then(|| {
-                counted.update(|it| it + 1);
-                busy_until.update(|it| it.max(owner.world.now()) + ms(40));
-                busy_until.get()
-            })
-        });
+        let marks = delay_marks(pool, back);
         back.boot(&pool.world);
         pool.eventually(ms(5000), async || require(marks.get() > 0, "no array is freed")).await?;
         rebuild_without(pool, dead).await?;
@@ -417,6 +424,40 @@ fn marking_freed_arrays_holds_up_no_rebuild() {
         };
         pool.eventually(ms(10_000), async || require(arrays.iter().all(is_done), "an array stays unmarked"))
             .await
+    });
+}
+
+/// A box comes back, and is given replicas between two turns of marks.
+#[test]
+fn an_array_that_is_used_again_between_two_turns_gets_no_mark() {
+    play_on_seeds(2, with_many_small_arrays, async |pool, _| {
+        let back = &pool.network.boxes[4];
+        let arrays = rebuild_without(pool, back).await?;
+        delay_marks(pool, back);
+        let (model, is_reused) = (back.clone(), Rc::new(Cell::new(false)));
+        let noted = is_reused.clone();
+        drop(upon(pool, move |pool, access, place| {
+            let (Verb::Write { bytes, .. }, Place::Head { array, .. }) = (access.verb, place) else {
+                return false;
+            };
+            let is_free = access.target.word(pool.plan.array_word(array)) == 0;
+            if bytes.starts_with(&layout::Slot::freed(&pool.plan.geometry, array).to_bytes()) {
+                if !is_free {
+                    pool.world.fail("a mark has overwritten a replica".into());
+                }
+            } else if is_free
+                && Rc::ptr_eq(access.target, &model)
+                && arrays.contains(&array)
+                && !is_marked(pool, &model, array)
+            {
+                noted.set(true);
+            }
+            false
+        }));
+        back.boot(&pool.world);
+        rebuild_without(pool, &pool.network.boxes[3]).await?;
+        pool.world.sleep(ms(4000)).await;
+        require(is_reused.get(), "no unmarked array is used again")
     });
 }
 
