@@ -136,8 +136,10 @@ pub async fn absorb(overtaking: &Overtaking, step: &Step, batch: &mut Batch) -> 
     let is_believed = |&replica: &_| {
         let Some(rank) = step.summary(replica).map(|it| it.rank()) else { return false };
         let [_, second] = heard.group.followers(rank.view);
-        replica == second
-            || (heard.vote(second).is_none_or(|vote| vote.rank < rank) && straggler(step, rank).is_none())
+        // Nobody counts as a straggler for a state of an older generation.
+        let is_current = rank.view.generation == heard.group.generation();
+        let is_behind = |vote: &protocol::Vote| is_current && vote.rank < rank;
+        replica == second || (heard.vote(second).is_none_or(is_behind) && straggler(step, rank).is_none())
     };
     for other in heard.sound().iter().filter(is_believed).filter_map(followed) {
         if batch.iter().any(|call| absorbs(&other, call)) && heard.is_committed(other.rank()) {

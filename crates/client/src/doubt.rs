@@ -62,7 +62,7 @@ async fn find_out(
         let reached = if has_twin {
             Box::pin(end_view(&step, state.rank)).await
         } else {
-            reach(&step, state.rank).await
+            reach_on_second(&step, state.rank).await
         };
         match reached {
             Ok(committed) if has_twin => break (committed, false),
@@ -89,6 +89,15 @@ async fn find_out(
         is_proved = title.is_won(&retry.step()).await;
     }
     Ok(fate(&committed, is_proved))
+}
+
+/// [`reach`] does not wait for the second follower to have a state of an older generation.
+async fn reach_on_second(step: &Step, rank: Rank) -> Result<State, Fault> {
+    let committed = reach(step, rank).await?;
+    if secure::is_of_older_generation(step) {
+        Box::pin(secure::renew_if_left(step, committed.rank)).await?;
+    }
+    Ok(committed)
 }
 
 /// [Secures](secure::secure) the committed state at `rank`, or a later one. If one of its two holders is gone, that takes

@@ -157,6 +157,12 @@ impl CatchUp {
         Ok(need.unwrap_or(give_in))
     }
 
+    /// In place of [`Need::Raise`], if the target is the second follower, and holds another start of the top state's view.
+    /// Only a primary that forgets begins a view twice. The target's may be the one that was acknowledged, so it keeps it.
+    pub fn keep_own_start(&self, heard: &Heard) -> Passed {
+        Passed { fenced: self.fenced.clone(), bucket: heard.group.bucket() }
+    }
+
     fn nothing(&self, heard: &Heard) -> Need {
         Need::Nothing(Passed { fenced: self.fenced.clone(), bucket: heard.group.bucket() })
     }

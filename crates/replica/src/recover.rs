@@ -1,13 +1,14 @@
 //! Carrying out what [`protocol::recovery`] decides, for one bucket.
 
 use layout::Tier;
-use protocol::{CatchUp, Heard, Need, Passed, Repair, Replica, ReplicaSet, Stuck, Vote};
+use protocol::{CatchUp, Heard, Need, Passed, Rank, Repair, Replica, ReplicaSet, Stuck, Vote};
 
 use crate::place::Placement;
 use crate::restore::restore;
 use crate::space::Earmark;
 use crate::step::{Fault, Step};
 pub use crate::swap::quarantine;
+use crate::twin;
 use crate::write::{Plan, advance, reach};
 
 /// How often one step acts on a bucket before it leaves the rest to the next.
@@ -46,7 +47,17 @@ pub async fn catch_up(
     for _ in 0..ROUNDS_MAX {
         let acted = match catch_up.need(&step.partition().membership, &step.heard())? {
             Need::Nothing(passed) => return Ok(Progress::Passed(passed)),
-            Need::Raise(vote) => raise(step, target, vote, tier, bytes_max).await,
+            Need::Raise(vote) => match raise(step, target, vote, tier, bytes_max).await {
+                Err(Fault::Damaged) if matches!(has_other_start(step, target, vote.rank).await, Ok(true)) => {
+                    let passed = catch_up.keep_own_start(&step.heard());
+                    return Ok(if target == Replica::Incoming {
+                        Progress::Waits
+                    } else {
+                        Progress::Passed(passed)
+                    });
+                }
+                raised => raised,
+            },
             Need::Commit => Box::pin(reach(step, Default::default())).await.map(|_| None),
             Need::Quarantine(_) if Box::pin(restore(step)).await? => Ok(None),
             // A quarantine cannot be undone, and a copy that was on its way may have made it needless.
@@ -69,6 +80,19 @@ pub async fn catch_up(
     Err(Fault::Raced)
 }
 
+/// Whether `replica` is the second follower or its heir, and that follower holds another start of the view that the state
+/// at `rank` begins. See [`twin`].
+async fn has_other_start(step: &Step, replica: Replica, rank: Rank) -> Result<bool, Fault> {
+    let [_, second] = step.group().followers(rank.view);
+    let lags_in_view =
+        step.summary(second).is_some_and(|held| held.rank().view == rank.view && held.rank() < rank);
+    if !lags_in_view || !step.group().at(second).contains(replica) {
+        return Ok(false);
+    }
+    let (_, record) = step.record_at(rank, true).await?;
+    Ok(twin::is_second_start(step, &record.header.state))
+}
+
 /// Gives a replica that lags a committed state: `vote` is from [`Vote::raised_to`].
 /// If that state's values take more than `bytes_max`, it only returns their size.
 pub async fn raise(
@@ -81,6 +105,9 @@ pub async fn raise(
     let head = step.slot(replica).head;
     step.ask_record(replica, false);
     let (holder, record) = step.record_at(vote.rank, true).await?;
+    if has_other_start(step, replica, vote.rank).await? {
+        return Err(Fault::Damaged);
+    }
     let state = &record.header.state;
     let bytes = state.entries.iter().map(|entry| entry.blob_bytes() as u64).sum();
     if bytes > bytes_max {

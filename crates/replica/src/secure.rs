@@ -80,7 +80,7 @@ pub async fn secure_read(step: &Step, rank: Rank) -> Result<(), Fault> {
     if step.judge(|heard| is_secure(step.era(), step.bucket, heard, rank)) {
         return Ok(());
     }
-    if step.judge(Heard::top).is_some_and(|top| top.view.generation < step.group().generation()) {
+    if is_of_older_generation(step) {
         Box::pin(renew_if_left(step, rank)).await?;
     }
     if let Some((first, held)) = lone_holders_partner(step, rank) {
@@ -105,16 +105,22 @@ fn lone_holders_partner(step: &Step, rank: Rank) -> Option<(Replica, Rank)> {
     (is_alone && usable.contains(first) && commit::would_take(step, first, held)).then_some((first, held))
 }
 
+/// Whether the step has heard only states from before its generation.
+pub fn is_of_older_generation(step: &Step) -> bool {
+    step.judge(Heard::top).is_some_and(|top| top.view.generation < step.group().generation())
+}
+
 /// A state of an older generation cannot be copied to a second follower that lacks it. So it is made again, unless
 /// that cannot be done, or a note says that somebody has done without a box already.
-async fn renew_if_left(step: &Step, rank: Rank) -> Result<(), Fault> {
+pub async fn renew_if_left(step: &Step, rank: Rank) -> Result<(), Fault> {
     let [_, second] = step.group().followers(rank.view);
     let lags = (step.group().active() & step.usable()).contains(second)
         && step.summary(second).is_some_and(|held| held.rank() < rank);
     if !lags || commit::has_note(step, rank).await {
         return Ok(());
     }
-    let renew = async { advance(step, plan(step, View::default())?, Tier::Settle, |_| ()).await };
+    let renew =
+        async { advance(step, plan(step, View::default())?.naming_base(), Tier::Settle, |_| ()).await };
     match renew.await {
         Ok(_) => Err(Fault::Raced),
         Err(fault) if step.has_met_twin.get() || matches!(fault, Fault::Raced) => Err(fault),

@@ -14,6 +14,7 @@
 //!    primary, could otherwise leave out what they rest on. If it has promised a later view, that view decides.
 //! 7. **The first state of a view undoes no commit** that its step has heard of.
 //! 8. **The scrub gives the second follower only what a copy would:** nothing over a promise, or another start of the view.
+//!    No other raise replaces its start of a view either.
 //!
 //! Whoever meets a twin takes the primary out.
 
@@ -106,6 +107,13 @@ pub fn is_second_start(step: &Step, state: &State) -> bool {
     let base = state.history.marks.get(1).map(|mark| mark.rank);
     let undoes = || base.is_some_and(|base| step.judge(|heard| heard.would_undo_commit(base, state.rank)));
     is_first && (!earlier.is_empty() || undoes())
+}
+
+/// Whether `state` [is a second start](is_second_start), or begins its view while the second follower cannot say.
+pub fn may_be_second_start(step: &Step, state: &State) -> bool {
+    let [_, second] = step.group().followers(state.rank.view);
+    let is_first = state.history.marks.first().is_some_and(|mark| mark.rank == state.rank);
+    is_second_start(step, state) || (is_first && step.summary(second).is_none())
 }
 
 /// Fails if `state` [is a second start](is_second_start).

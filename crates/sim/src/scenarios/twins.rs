@@ -19,10 +19,18 @@ struct Race {
 
 impl Race {
     fn play(story: impl AsyncFnOnce(Race) -> Result<(), String> + Clone + 'static) {
+        Race::play_on(|_| (), story);
+    }
+
+    fn play_on(
+        also: impl Fn(&mut Recipe),
+        story: impl AsyncFnOnce(Race) -> Result<(), String> + Clone + 'static,
+    ) {
         let adjust = |recipe: &mut Recipe| {
             roomy(recipe);
             recipe.scratch_bytes *= 4;
             recipe.client.timing.release_after = ms(5000);
+            also(recipe);
         };
         play_on_seeds(3, adjust, async move |pool, sleeper| {
             let (bucket, primary, [first, second]) = lone_key(pool, &sleeper).await;
@@ -108,6 +116,25 @@ impl Race {
             done(self.pool.workload.call(caller, request).await)?;
         }
         Ok(())
+    }
+
+    /// The primary restarts, and catches up.
+    async fn begins_a_generation(&self) -> Result<(), String> {
+        self.pool.world.sleep(ms(5)).await;
+        restart(&self.pool, [&self.boxes[0]]);
+        self.pool.world.sleep(ms(2000)).await;
+        all_active(&self.pool).await?;
+        self.pool.world.sleep(ms(1000)).await;
+        Ok(())
+    }
+
+    /// The primary's slot goes back, and the rival reads both keys without the first follower.
+    async fn forgets_and_misses_first(&self, go_back: impl Fn()) -> Result<(), String> {
+        self.pool.world.sleep(ms(1)).await;
+        go_back();
+        self.cut(&self.rival, 1);
+        done(get(&self.pool, &self.rival, 0).await)?;
+        self.reads_and_counts_on(&self.rival).await
     }
 
     async fn falls_asleep(&self, after_swap: bool) -> Result<(), String> {
@@ -561,18 +588,66 @@ fn a_lease_that_is_revoked_amid_a_write_costs_no_answer() {
     }
 }
 
+/// What brings the mender to a bucket whose view was begun twice. In that view the second box is the second follower,
+/// and the third the primary.
+#[derive(Clone, Copy)]
+enum Mending {
+    Scrub { after_ms: usize },
+    ScrubWithoutSecond,
+    Restart { index: usize },
+    OldDisk,
+    Move,
+}
+
+impl Mending {
+    async fn play(self, race: &Race, old_disk: Vec<u8>) -> Result<(), String> {
+        let (pool, [_, second, primary]) = (&race.pool, &race.boxes);
+        match self {
+            Mending::Scrub { after_ms } => {
+                pool.world.sleep(ms(after_ms)).await;
+                start_dogged_mender(pool, |_| ());
+                pool.world.sleep(ms(1500)).await;
+                return Ok(());
+            }
+            Mending::ScrubWithoutSecond => {
+                pool.world.sleep(ms(8000)).await;
+                let second = second.process();
+                let has_quarantined = upon(pool, move |pool, access, place| {
+                    quarantines(pool, access, place)
+                        .then(|| pool.network.cut(None, Some(second.clone()), pool.world.now() + ms(3000)))
+                        .is_some()
+                });
+                start_dogged_mender(pool, |config| config.scrub_rest = ms(50));
+                has_quarantined.await?;
+            }
+            Mending::Restart { index } => restart(pool, [&race.boxes[index]]),
+            Mending::OldDisk => {
+                roll_back(pool, primary, old_disk);
+                primary.boot(&pool.world);
+            }
+            Mending::Move => ask(pool, Wish::Drain { address: second.address.clone() }).await?,
+        }
+        pool.world.sleep(ms(4000)).await;
+        if matches!(self, Mending::Restart { .. }) { all_active(pool).await } else { Ok(()) }
+    }
+}
+
 /// The sleeper's state is on the first box alone, and somebody has got a promise of the third view. A third server begins
 /// that view from the sleeper's state, and gets as far as the first box. The new primary forgets that. The rival, which
-/// alone misses a box, begins the view again from the state before. Then the scrub comes.
-fn play_view_begun_twice(
-    scrubs_after_ms: usize,
-    last: impl Fn(Outcome) -> Result<(), String> + Clone + 'static,
-) {
-    Race::play(async move |race| {
+/// alone misses a box, begins the view again from the state before. Then the mender comes.
+fn play_view_begun_twice(mending: Mending, last: impl Fn(Outcome) -> Result<(), String> + Clone + 'static) {
+    let adjust = |recipe: &mut Recipe| recipe.boxes += usize::from(matches!(mending, Mending::Move));
+    Race::play_on(adjust, async move |race| {
         let (pool, [third, reader]) = (&race.pool, race.others().await?);
         let (view, sleeper) = (View::default().next().next(), race.sleeper.process.clone());
         let delete = |key| Request::Delete { key, condition: history::Condition::Present };
         done(pool.workload.call(&reader, delete(1)).await)?;
+        let old_disk = image_of(&race.boxes[2]);
+        if !matches!(mending, Mending::Scrub { .. } | Mending::ScrubWithoutSecond) {
+            // Its only scrub is over before the story begins.
+            start_dogged_mender(pool, |_| ());
+            pool.world.sleep(ms(1500)).await;
+        }
         let go_back = race.remember_slot_on(&race.boxes[2]).await;
         let (_, [second, _]) = roles(&reader, race.bucket).await;
         let begin_twice = async {
@@ -591,9 +666,7 @@ fn play_view_begun_twice(
                 go_back();
                 race.cut(&race.rival, 0);
                 done(race.add(&race.rival, 10).await)?;
-                pool.world.sleep(ms(scrubs_after_ms)).await;
-                start_dogged_mender(pool, |_| ());
-                pool.world.sleep(ms(1500)).await;
+                mending.play(&race, old_disk).await?;
                 last(get(pool, &reader, 1).await)
             };
             futures::join!(again, pool.workload.call(&third, delete(0))).0
@@ -604,20 +677,40 @@ fn play_view_begun_twice(
 
 #[test]
 fn the_scrub_does_not_put_one_start_of_a_view_over_another() {
-    play_view_begun_twice(0, done_or_corrupt);
+    play_view_begun_twice(Mending::Scrub { after_ms: 0 }, done_or_corrupt);
 }
 
 /// The history of the view change is old, and an empty state could be folded without it.
 #[test]
 fn the_scrub_does_not_fold_away_what_shows_a_second_start_of_a_view() {
-    play_view_begun_twice(8000, done_or_corrupt);
+    play_view_begun_twice(Mending::Scrub { after_ms: 8000 }, done_or_corrupt);
+}
+
+#[test]
+fn the_scrub_keeps_what_shows_a_second_start_while_the_second_follower_is_out() {
+    play_view_begun_twice(Mending::ScrubWithoutSecond, done_or_corrupt);
+}
+
+#[test]
+fn no_replica_that_catches_up_hides_a_second_start_of_its_view() {
+    (0..3).for_each(|index| play_view_begun_twice(Mending::Restart { index }, done_or_corrupt));
+}
+
+#[test]
+fn the_vetting_of_an_old_disk_hides_no_second_start_of_a_view() {
+    play_view_begun_twice(Mending::OldDisk, done_or_corrupt);
+}
+
+#[test]
+fn no_move_hides_a_second_start_of_a_view() {
+    play_view_begun_twice(Mending::Move, done_or_corrupt);
 }
 
 /// README.md, Known issues.
 #[test]
 #[should_panic(expected = "a call ended as NotDone(Corrupt)")]
 fn a_bucket_serves_though_each_follower_has_another_start_of_its_view() {
-    play_view_begun_twice(0, done);
+    play_view_begun_twice(Mending::Scrub { after_ms: 0 }, done);
 }
 
 /// The sleeper's state is on the primary and the first follower when the primary restarts. A get answers from it in the
@@ -640,6 +733,115 @@ fn no_get_answers_from_what_the_second_follower_lacks_of_an_older_generation() {
             go_back();
             race.cut(&race.rival, 1);
             race.reads_and_counts_on(&race.rival).await
+        };
+        futures::join!(meanwhile, race.add(&race.sleeper, 20)).0
+    });
+}
+
+fn outlast_a_restart(recipe: &mut Recipe) {
+    recipe.client.timeout = ms(8000);
+}
+
+/// The same, but it is the sleeper that finds its state so, when it wakes in doubt.
+#[test]
+fn no_writer_in_doubt_answers_from_what_the_second_follower_lacks_of_an_older_generation() {
+    let delete = Request::Delete { key: 0, condition: history::Condition::Present };
+    for request in [INCREMENT, delete] {
+        Race::play_on(outlast_a_restart, async move |race| {
+            let (pool, [reader]) = (&race.pool, race.others().await?);
+            done(
+                pool.workload
+                    .call(&reader, Request::Delete { key: 1, condition: history::Condition::Present })
+                    .await,
+            )?;
+            start_dogged_mender(pool, |_| ());
+            pool.world.sleep(ms(1500)).await;
+            let (go_back, sleeper) = (race.remember_slot().await, race.sleeper.process.clone());
+            let meanwhile = async {
+                race.at_swap(&race.sleeper, 1, move |pool| sleeper.pause_until(pool.world.now() + ms(3500)))
+                    .await?;
+                race.begins_a_generation().await
+            };
+            let (begun, slept) =
+                futures::join!(meanwhile, pool.workload.call(&race.sleeper, request.clone()));
+            begun.and(done(slept))?;
+            race.forgets_and_misses_first(go_back).await
+        });
+    }
+}
+
+/// The same for a put that has lost its race to the sleeper's. A further writer may have begun the new generation's view.
+fn play_put_beside_an_older_generation(is_begun: bool) {
+    Race::play_on(outlast_a_restart, async move |race| {
+        let (pool, [third, fourth]) = (&race.pool, race.others().await?);
+        start_dogged_mender(pool, |_| ());
+        pool.world.sleep(ms(1500)).await;
+        let (go_back, sleeper) = (race.remember_slot().await, race.sleeper.process.clone());
+        let loser = third.process.clone();
+        let has_heard = upon(pool, move |pool, access, place| {
+            let reads_record = matches!((access.verb, place), (Verb::Read { .. }, Place::Heap { .. }));
+            (reads_record && Rc::ptr_eq(access.sender, &loser))
+                .then(|| loser.pause_until(pool.world.now() + ms(3500)))
+                .is_some()
+        });
+        let overtake = async {
+            has_heard.await?;
+            let begin = async {
+                race.at_swap(&race.sleeper, 1, move |pool| Race::isolate(pool, &sleeper)).await?;
+                race.begins_a_generation().await?;
+                if !is_begun {
+                    return Ok(());
+                }
+                let writer = fourth.process.clone();
+                let dies = race.at_swap(&fourth, 0, move |pool| Race::isolate(pool, &writer));
+                futures::join!(dies, race.add(&fourth, 10)).0
+            };
+            futures::join!(begin, put(pool, &race.sleeper, 0)).0
+        };
+        let lose = async {
+            done(put(pool, &third, 0).await)?;
+            race.forgets_and_misses_first(go_back).await
+        };
+        let (overtaken, lost) = futures::join!(overtake, lose);
+        overtaken.and(lost)
+    });
+}
+
+#[test]
+fn no_put_is_absorbed_by_what_the_second_follower_lacks_of_an_older_generation() {
+    play_put_beside_an_older_generation(false);
+}
+
+#[test]
+fn no_put_is_absorbed_by_an_older_generation_while_the_primary_alone_has_the_next() {
+    play_put_beside_an_older_generation(true);
+}
+
+/// README.md, Known issues.
+///
+/// A get finishes the sleeper's write. Its server has room at hand on the second follower, and none yet on the first,
+/// which is prompt and not full. The primary forgets that write, and the rival, which alone misses a box, reads.
+#[test]
+#[should_panic(expected = "StaleRead")]
+fn a_get_that_finishes_a_write_passes_over_no_first_follower_that_has_room() {
+    Race::play(async |race| {
+        let (pool, reader) = (&race.pool, race.pool.start(Role::Server));
+        race.others::<0>().await?;
+        pool.world.sleep(ms(200)).await;
+        let reader = reader.caller().ok_or("no third server")?;
+        // That changes nothing, but takes a segment there.
+        let (_, [_, second]) = roles(&reader, race.bucket).await;
+        tamper(&reader, race.bucket, second, |_| ()).await;
+        let (go_back, sleeper) = (race.remember_slot().await, race.sleeper.process.clone());
+        let meanwhile = async {
+            race.at_swap(&race.sleeper, 0, move |pool| Race::isolate(pool, &sleeper)).await?;
+            done(get(pool, &reader, 1).await)?;
+            go_back();
+            race.cut(&race.rival, 2);
+            pool.world.sleep(ms(1)).await;
+            // If the first follower has the write, the rival is left with one sound box. The history judges any answer.
+            get(pool, &race.rival, 1).await;
+            Ok::<_, String>(())
         };
         futures::join!(meanwhile, race.add(&race.sleeper, 20)).0
     });
