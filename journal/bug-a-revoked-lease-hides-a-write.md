@@ -29,7 +29,7 @@ That alone still failed: a new lease has no segment, so the copy passed over the
 **Cost.** A write that is under way takes about twenty more round trips, and needs proof like any that is in doubt. `a_lease_that_is_revoked_amid_a_write_costs_no_answer` revokes each box at each swap.
 If a follower revokes its lease, a write with a timeout of 20 round trips or less may now end unknown. With 24 it was acknowledged, and before it needed 12.
 
-**Not done.** By reading, any other node that finishes a stranger's write may pass over a first follower on which it has no segment at hand. That counts as a full box. To wait there too would slow gets of a hot key with no fault.
+**Open.** Any other node that finishes a stranger's write passes over a first follower on which it has no segment at hand. That [gives a stale read](bug-primary-gives-a-rank-twice.md#what-is-left) if a box forgets, and another is missed.
 
 ## A commit note ended the wait
 
@@ -64,6 +64,6 @@ In the second, a write was on A and B, and B has forgotten all of it. The server
 
 **How it showed.** One of 1,500 seeds of sectors lost a write (1,000,000,000,466 at `c9241e2`). A call had waited for one lease, and 36 ms later did without another box at once, though it had time.
 
-**Fix.** From its first revocation on, a call waits for each new lease until a quarter of its time is gone. Each wait has its own limit as before. Test: `a_call_that_has_waited_for_one_lease_waits_for_another`.
+**Fix.** From its first revocation on, a call waits for each new lease until a quarter of its time is gone. Each wait has its own limit as before. Test: `a_call_that_has_waited_for_one_lease_waits_for_another`, which fails without the fix.
 
 **Cost.** A box that revokes every new lease can hold up each call for that quarter. A box that revokes one after the quarter counts as late.

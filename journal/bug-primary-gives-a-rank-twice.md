@@ -149,10 +149,27 @@ A step that misses A begins the view again from the state before, and commits th
 **Fix.** The scrub gives the second follower only what a copy would. It saw an open promise through already. Nor does it drop the history that shows a second start, to fold an empty state (`the_scrub_does_not_fold_away…`).
 The model fails without the rule. With it, and with 3 states and one lapse, it passes 864,414 worlds up to view 2, and 8,601,047 up to view 3. With two lapses it passes 3,162,534 up to view 2. A search with 4 states was stopped unfinished.
 With one view change the model leaves the scrub free, as before. With this rule there, it would not need the rule that a first state undoes no commit.
-It has one map, so it says nothing of a replica that is raised as it catches up, or is compared after a belief. Those raises do not look for a second start.
+It has one map, so it says nothing of a replica that is raised as it catches up, or is compared after a belief. [Scripts](#other-raises-did-the-same) cover those raises, but for the last.
 
 **Cost.** None in round trips. But the bucket then stays `CORRUPT`, as it did if a get came before the scrub (`a_bucket_serves_though_each_follower…`, expected to fail).
 **Left to try:** begin a later view from the second follower's state, though the first has a higher rank. So far every base is the highest state that was heard.
+
+### Other raises did the same
+
+**How it showed.** The same story lost its increment in four more ways.
+
+| way | test, which failed |
+|---|---|
+| B restarts, and is raised as it catches up. | `no_replica_that_catches_up_hides_a_second_start…` |
+| C comes back with an old disk, and B is raised before that is formatted. | `the_vetting_of_an_old_disk_hides_no_second_start…` |
+| B is drained, and its heir gets A's state. | `no_move_hides_a_second_start…` |
+| C is quarantined and B is out, so the scrub sees no second start, and folds its history away. | `the_scrub_keeps_what_shows_a_second_start…` |
+
+**Fix.** No raise gives the second follower, or its heir, the first state of a view in which that follower holds another. If it is catching up, it passes that bucket with what it has.
+The scrub keeps the history of a view's first state while it does not hear the second follower. The comparison after a belief uses the same raise, and has no script.
+
+**Cost.** Beside such a bucket a move of B, the formatting of an old disk and the comparison after a belief wait for good, as the first two do beside damage that cannot be repaired.
+A bucket that was emptied by the write that began its view keeps a small record while its second follower is out.
 
 ## Nobody waited for the second follower in a later generation
 
@@ -166,13 +183,24 @@ It does without if a commit note says that somebody else has, or if that write c
 
 **Cost.** While an active second follower lags in such a bucket, a server's first answer from it takes one more round trip. Without a note, or without the primary, it takes a write, once for the bucket.
 
-**Not covered,** by reading: a writer in doubt, and a put that is absorbed, take such a state for committed as before. The model has one generation.
+**A writer in doubt** took such a state for committed too, and its write was lost (`no_writer_in_doubt_answers_from_what_the_second_follower_lacks…`). It now makes the state again before it judges its fate.
+That alone left it unknown, for the first state of a generation did not name a base that was committed. One that is made for this reason does.
+
+**An absorbed put** had been covered, for it waits as a get does (`no_put_is_absorbed_by_what_the_second_follower_lacks…`). But not if the primary alone had a state of the new generation
+(`no_put_is_absorbed_by_an_older_generation…`). Now a first follower's state of an older generation absorbs nothing if the second was heard, and the put is written.
+
+The model has one generation, so it covers none of this.
 
 ## What is left
 
 **A racing server also does without a sound box** (`twins_whose_authors_each_miss_another_follower…`). No design that serves from two boxes of three avoids this. Let X reach only the primary and one follower, and Y only the primary and the other.
 X must be served, and is. The primary then goes back. All that Y can reach is now as if X had never called, so Y must be served from the state before X's write.
 Y needs no race for that, and a lease that had just been revoked was enough to miss a box (seed 1000000020675 at 273a863). A call now [waits](bug-a-revoked-lease-hides-a-write.md) for a new one, so that must be late too.
+
+**A node that finishes another's write passes over a first follower on which it has no room at hand,** though that box is prompt and not full (`a_get_that_finishes_a_write_passes_over_no_first_follower…`).
+The state is then on the primary and the second follower. If the primary forgets it, a server that misses the second follower reads the state before. An author sets its room aside first, so this takes a late or dead one.
+- **Built, and not adopted:** `commit` waits for the search for room on any first follower, as it does after a lost lease. That is one condition less, and the script then has no stale read.
+  But with no fault at all, a get or a racing write that finishes another's write would wait for that search. What that does to the crowds on hot keys was not measured.
 
 **A writer whose vouchers are gone ends unknown,** though no box has failed (`a_writer_that_is_overtaken_gets_its_answer…`; the figures are under *Cost*). To acknowledge without proof is way 1 above, which loses a write.
 An eighth of the roll is now kept for states that somebody else has had to commit, and that one vouches for them there too. Writes whose authors are on time never touch it (`a_writer_that_is_overtaken_outlasts_all_writers_that_are_not`).
