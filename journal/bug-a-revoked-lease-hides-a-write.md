@@ -43,7 +43,8 @@ The same happened if the lease was there already, and had no segment yet.
 
 **Cost.** Such a get makes one more copy, and may first search for room. A node remembers that it has lost a lease on a box until a claim there fails, so it waits for a segment on that box long after the lease is new.
 
-**Not done.** By reading, a node that has lost no lease still leaves the note if it has a segment at hand on the first follower and none on the second. That counts as a full box, as above.
+**Open.** A node that has lost no lease still leaves the note if it has a segment at hand on the first follower and none on the second. That gives a stale read, as above
+(`a_get_that_finishes_a_write_passes_over_no_second_follower…`, expected to fail). To wait there would slow gets of a hot key with no fault, and was not built.
 
 ## The wait hid a full pool
 

@@ -26,7 +26,7 @@ async fn values(pool: &Pool, caller: &Caller, pair: Pair) -> Result<[Option<Byte
     Ok([get(pair[0]).await?, get(pair[1]).await?])
 }
 
-fn spoil_value(pool: &Pool, model: &ModelBox, bucket: Bucket, key: Key) -> Result<(), String> {
+pub(super) fn spoil_value(pool: &Pool, model: &ModelBox, bucket: Bucket, key: Key) -> Result<(), String> {
     let state = header_on(pool, model, bucket).ok_or("no record")?.state;
     let fingerprint = pool.plan.geometry.fingerprint(&pool.workload.name(key));
     pool.auditor.damaged.borrow_mut().push(model.address.clone());

@@ -847,6 +847,51 @@ fn a_get_that_finishes_a_write_passes_over_no_first_follower_that_has_room() {
     });
 }
 
+/// README.md, Known issues.
+///
+/// The same with room at hand on the first follower alone. The get leaves a commit note in place of a copy to the second.
+#[test]
+#[should_panic(expected = "StaleRead")]
+fn a_get_that_finishes_a_write_passes_over_no_second_follower_that_has_room() {
+    Race::play(async |race| {
+        let (pool, reader) = (&race.pool, race.pool.start(Role::Server));
+        race.others::<0>().await?;
+        pool.world.sleep(ms(200)).await;
+        let reader = reader.caller().ok_or("no third server")?;
+        let (_, [first, _]) = roles(&reader, race.bucket).await;
+        tamper(&reader, race.bucket, first, |_| ()).await;
+        let (go_back, sleeper) = (race.remember_slot().await, race.sleeper.process.clone());
+        let meanwhile = async {
+            race.at_swap(&race.sleeper, 0, move |pool| Race::isolate(pool, &sleeper)).await?;
+            done(get(pool, &reader, 1).await)?;
+            go_back();
+            race.cut(&race.rival, 1);
+            pool.world.sleep(ms(1)).await;
+            get(pool, &race.rival, 1).await;
+            Ok::<_, String>(())
+        };
+        futures::join!(meanwhile, race.add(&race.sleeper, 20)).0
+    });
+}
+
+/// README.md, Known issues.
+///
+/// The first follower has missed a put of key 0, whose value is damaged on the second. Key 1 is sound on both.
+#[test]
+#[should_panic(expected = "a call ended as NotDone(Corrupt)")]
+fn a_get_without_its_primary_is_served_beside_a_damaged_value_that_the_first_follower_lacks() {
+    Race::play(async |race| {
+        let (pool, [reader]) = (&race.pool, race.others().await?);
+        race.cut(&race.sleeper, 1);
+        pool.world.sleep(ms(1000)).await;
+        done(put(pool, &race.sleeper, 0).await)?;
+        pool.world.sleep(ms(20)).await;
+        super::salvage::spoil_value(pool, &race.boxes[2], race.bucket, 0)?;
+        race.boxes[0].lose_power(&pool.world);
+        done(get(pool, &reader, 1).await)
+    });
+}
+
 /// The sleeper has stopped at one of its swaps, and a get finishes its write. The second follower's box revokes the
 /// reader's lease beforehand, or at a swap. The primary forgets, and the rival, which alone misses a box, reads.
 fn play_get_whose_lease_is_revoked(stops_at: usize, restarts: bool, revokes_at: Option<usize>) {
