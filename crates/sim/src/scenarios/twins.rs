@@ -817,12 +817,9 @@ fn no_put_is_absorbed_by_an_older_generation_while_the_primary_alone_has_the_nex
     play_put_beside_an_older_generation(true);
 }
 
-/// README.md, Known issues.
-///
 /// A get finishes the sleeper's write. Its server has room at hand on the second follower, and none yet on the first,
 /// which is prompt and not full. The primary forgets that write, and the rival, which alone misses a box, reads.
 #[test]
-#[should_panic(expected = "StaleRead")]
 fn a_get_that_finishes_a_write_passes_over_no_first_follower_that_has_room() {
     Race::play(async |race| {
         let (pool, reader) = (&race.pool, race.pool.start(Role::Server));
@@ -847,11 +844,8 @@ fn a_get_that_finishes_a_write_passes_over_no_first_follower_that_has_room() {
     });
 }
 
-/// README.md, Known issues.
-///
-/// The same with room at hand on the first follower alone. The get leaves a commit note in place of a copy to the second.
+/// The same with room at hand on the first follower alone. A commit note must not take the place of a copy to the second.
 #[test]
-#[should_panic(expected = "StaleRead")]
 fn a_get_that_finishes_a_write_passes_over_no_second_follower_that_has_room() {
     Race::play(async |race| {
         let (pool, reader) = (&race.pool, race.pool.start(Role::Server));
