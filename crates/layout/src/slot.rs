@@ -281,7 +281,9 @@ impl Slot {
         let rank_under = |head| Some(Slot { head, ..*self }.summary(geometry, bucket)?.rank());
         let exactly = self.readable_head(geometry, bucket).and_then(rank_under);
         // The summary may be that of an earlier head, or of a swap that lost.
-        let trace = rank_under(self.tied_head(geometry, bucket));
+        // It has only that head's short check, which a run of wiped or freed slots would pass now and then.
+        let is_blank = self.summary == [self.summary[0]; 3];
+        let trace = rank_under(self.tied_head(geometry, bucket)).filter(|_| !is_blank);
         if self.is_quarantined() {
             return Answer::Quarantined(exactly.or(trace));
         }

@@ -20,6 +20,29 @@ fn readable_head(slot: Slot) -> Option<u64> {
     slot.readable_head(&GEOMETRY, BUCKET)
 }
 
+/// One in some ten thousand would pass for the summary of a random rank, and an empty disk has millions.
+#[test]
+fn a_slot_that_is_wiped_or_freed_leaves_no_trace() {
+    let filled = |word| Slot { head: word, summary: [word; 3] };
+    for slot in [filled(0), filled(!0), Slot::freed(&GEOMETRY, layout::Array(3))] {
+        let tells =
+            |&index: &u32| slot.remains(&GEOMETRY, layout::Bucket { index, ..BUCKET }).shown_rank().is_some();
+        assert_eq!((0..300_000).filter(tells).count(), 0, "ranks have been read from {slot:?}");
+    }
+}
+
+/// README.md, Known issues.
+#[test]
+#[should_panic(expected = "ranks have been read from noise")]
+fn noise_leaves_no_trace() {
+    let noise = |word: u64| {
+        word.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29).wrapping_mul(0xbf58_476d_1ce4_e5b9)
+    };
+    let slots =
+        (1..1_000_000).map(|it| Slot { head: 0, summary: [0, 1, 2].map(|word| noise(it * 3 + word)) });
+    assert!(slots.map(remains).all(|it| it.shown_rank().is_none()), "ranks have been read from noise");
+}
+
 proptest! {
     // Enough flips to meet several that a hash of 14 bits would let through, and the same ones in every run.
     #![proptest_config(ProptestConfig { cases: 2048, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
