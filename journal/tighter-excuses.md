@@ -58,3 +58,9 @@ None is a wrong answer. The store was not changed for them, and no excuse was ad
 | 95,008,512 at `213492d` | The mender had no session with one box, and a second reset its connection amid a round of stamps. That ended the term. The third had lost power 0.2 ms before, which nobody could know yet, so its end went unseen. The second came back empty. | The known issue of [an unwatched disk beside an empty one](bug-old-disk-is-believed.md#an-unwatched-disk-beside-an-empty-one). The search goes by which boxes were up, and so does not know that the term had ended. |
 | 97,009,187 at `bdca0ee` | A stamp reached only the first of its two copies. The mender read it there when it reconnected, and that copy was then damaged. The other shows the stamp before, so the box was accused. | The box does lack a stamp that it had flushed, but the search excuses no accusation by noise. With that one check left out for damaged stamps, the seed heals and passes. |
 | 1,000,000,200,152 at `bdca0ee` | The faulty box forgot the first state of a view, and the view was begun again from a later, committed state. The ledger took the forgotten state for the only possible parent. | A false alarm, mended: on such a box, a state that names its base has that for its parent. The bucket is judged as before. |
+
+## A witness reads an array that has just been freed
+
+In seed 7980 a server with an old map looked for its last write on a box that had restarted, while the mender freed that array. The audit took the read for a step's.
+A witness reads the array's owner before the slot and again afterwards, and ignores the slot if that has changed. So the audit now allows a read of a slot if the server has just read its array's owner,
+and has since read only slots and the level on that box. A step never reads an owner, and a claim ends with other verbs.

@@ -71,6 +71,8 @@ pub struct Auditor {
     pub hearing: Hearing,
     /// By boot id: the meta that last took that box.
     metas: RefCell<BTreeMap<u64, String>>,
+    /// By server and box: the array whose owner it has read, if it has only read slots and the level there since.
+    looks: RefCell<BTreeMap<(String, String), layout::Array>>,
 }
 
 impl Auditor {
@@ -97,6 +99,7 @@ impl Auditor {
             vetoes: Vetoes::default(),
             hearing: Hearing::default(),
             metas: RefCell::default(),
+            looks: RefCell::default(),
         }
     }
 
@@ -212,6 +215,22 @@ impl Auditor {
             || model.mishandles_sectors.get() && model.harms.borrow().iter().any(explains)
     }
 
+    /// Whether a server reads a slot just after the owner of its array. No step does that.
+    fn note_look(&self, &Access { sender, target, verb, .. }: &Access, place: Place) -> bool {
+        let mut looks = self.looks.borrow_mut();
+        let key = || (sender.name.clone(), target.address.clone());
+        match (verb, place) {
+            (Verb::Read { .. }, Place::ArrayWord { array }) => drop(looks.insert(key(), array)),
+            (Verb::Read { .. }, Place::Level) => {}
+            _ if looks.is_empty() => {}
+            (Verb::Read { .. } | Verb::Flush { .. }, Place::Head { array, .. }) => {
+                return looks.get(&key()) == Some(&array);
+            }
+            _ => drop(looks.remove(&key())),
+        }
+        false
+    }
+
     /// Every bucket that a key has had so far, the first one first.
     pub fn homes(&self, key: &[u8]) -> Vec<Bucket> {
         let (geometry, (first, _)) = (&self.plan.geometry, self.plan.geometry.locate(key));
@@ -322,6 +341,7 @@ impl Observer for Auditor {
                 .replace(self.newest_map().map(|map| Rc::new(self.vetoes.applied_to(Map::clone(&map)))));
         }
         self.hearing.note(access, self.world.now());
+        let is_witness = by_server && self.note_look(access, place);
         if length == 0
             || (!matches!(place, Place::Shown | Place::StagedMap | Place::Epoch)
                 && self.damaged.borrow().contains(&target.address))
@@ -352,6 +372,8 @@ impl Observer for Auditor {
                     Err("writes in a segment that nobody holds".into())
                 }
             }
+            // A witness may have an old map. It reads the array's owner before the slot, and again afterwards.
+            (_, Place::Head { .. }) if is_witness => Ok(()),
             (_, Place::Head { array, index }) if by_server && anatomy.bucket(array, index).is_none() => {
                 Err("uses an array that has been freed".into())
             }
