@@ -29,8 +29,6 @@ That alone still failed: a new lease has no segment, so the copy passed over the
 **Cost.** A write that is under way takes about twenty more round trips, and needs proof like any that is in doubt. `a_lease_that_is_revoked_amid_a_write_costs_no_answer` revokes each box at each swap.
 If a follower revokes its lease, a write with a timeout of 20 round trips or less may now end unknown. With 24 it was acknowledged, and before it needed 12.
 
-**Open.** Any other node that finishes a stranger's write passes over a first follower on which it has no segment at hand. That [gives a stale read](bug-primary-gives-a-rank-twice.md#what-is-left) if a box forgets, and another is missed.
-
 ## A commit note ended the wait
 
 **How it showed.** A get finished a dead writer's write, or made it again in a new generation, and the second follower's box revoked its lease. All boxes were up and prompt.
@@ -41,10 +39,9 @@ The same happened if the lease was there already, and had no segment yet.
 
 **Fix.** No note is left in either case. Tests: `a_get_leaves_no_note_for_a_follower_that_has_only_revoked_its_lease`, `…_on_which_its_lease_is_new`.
 
-**Cost.** Such a get makes one more copy, and may first search for room. A node remembers that it has lost a lease on a box until a claim there fails, so it waits for a segment on that box long after the lease is new.
+**Cost.** Such a get makes one more copy, and may first search for room.
 
-**Open.** A node that has lost no lease still leaves the note if it has a segment at hand on the first follower and none on the second. That gives a stale read, as above
-(`a_get_that_finishes_a_write_passes_over_no_second_follower…`, expected to fail). To wait there would slow gets of a hot key with no fault, and was not built.
+A node that has lost no lease [waits for a segment too](bug-primary-gives-a-rank-twice.md#a-follower-without-room-at-hand-was-passed-over).
 
 ## The wait hid a full pool
 

@@ -204,7 +204,7 @@ To refuse it would cure that, and stop the gets of every key that a full box has
 The get also answers as before if that follower has promised a later view, or the state is of an older generation, for it then takes no copy. The get could make the state again in a new view. That was not built, and no test shows it.
 
 **The copy has brought a refusal.** It needs every value that the first follower lacks. If one is damaged on the second, that replica counts as damaged, and a get of another key of the bucket ends as `CORRUPT` until the primary is back.
-Without the copy it is served (`a_get_without_its_primary_is_served_beside_a_damaged_value…`, expected to fail). **Left to try:** read those values first, and do without the copy if one is damaged.
+Without the copy it is served (`a_get_without_its_primary_is_served_beside_a_damaged_value…`, expected to fail). To do without the copy then would bring back the loss that is not reported, so the refusal stays.
 
 ## What is left
 

@@ -191,16 +191,21 @@ That alone left it unknown, for the first state of a generation did not name a b
 
 The model has one generation, so it covers none of this.
 
+## A follower without room at hand was passed over
+
+A node that finished another's write did without a follower on which it had taken no segment yet, though that box was prompt and not full. If the primary then forgot the state, a server that missed its other holder read the state before.
+An author sets its room aside first, so this took a late or dead one.
+
+**Fix.** `commit` waits for the search for room on any follower, as it did only after a lost lease, and leaves no commit note meanwhile.
+Tests: `a_get_that_finishes_a_write_passes_over_no_first_follower…` and `…_no_second_follower…`. Both had a stale read.
+
+**Cost.** With no fault at all, a get or a racing write that finishes another's write may wait for that search, and hears the slots once more. The crowds on hot keys stay within their limits.
+
 ## What is left
 
 **A racing server also does without a sound box** (`twins_whose_authors_each_miss_another_follower…`). No design that serves from two boxes of three avoids this. Let X reach only the primary and one follower, and Y only the primary and the other.
 X must be served, and is. The primary then goes back. All that Y can reach is now as if X had never called, so Y must be served from the state before X's write.
 Y needs no race for that, and a lease that had just been revoked was enough to miss a box (seed 1000000020675 at 273a863). A call now [waits](bug-a-revoked-lease-hides-a-write.md) for a new one, so that must be late too.
-
-**A node that finishes another's write passes over a first follower on which it has no room at hand,** though that box is prompt and not full (`a_get_that_finishes_a_write_passes_over_no_first_follower…`).
-The state is then on the primary and the second follower. If the primary forgets it, a server that misses the second follower reads the state before. An author sets its room aside first, so this takes a late or dead one.
-- **Built, and not adopted:** `commit` waits for the search for room on any first follower, as it does after a lost lease. That is one condition less, and the script then has no stale read.
-  But with no fault at all, a get or a racing write that finishes another's write would wait for that search. What that does to the crowds on hot keys was not measured.
 
 **A writer whose vouchers are gone ends unknown,** though no box has failed (`a_writer_that_is_overtaken_gets_its_answer…`; the figures are under *Cost*). To acknowledge without proof is way 1 above, which loses a write.
 An eighth of the roll is now kept for states that somebody else has had to commit, and that one vouches for them there too. Writes whose authors are on time never touch it (`a_writer_that_is_overtaken_outlasts_all_writers_that_are_not`).
