@@ -45,6 +45,8 @@ pub struct Args {
     pub redis: Vec<String>,
     /// Route by slot, as a client of Redis Cluster does, with reads and writes on one connection to each node.
     /// Its own pool then gets gateways in cluster mode, as many as suit the cores
+    // Turns on the gateways' --cluster; see gateway/src/args.rs and journal/cluster.md for the gain. Off, as in a
+    // gateway. Use it to measure cluster clients.
     #[arg(long, conflicts_with_all = ["pool", "etcd"], help_heading = TARGET)]
     pub cluster: bool,
     /// Spread reads over a slot's primary and its replicas
@@ -105,6 +107,8 @@ pub struct Args {
     #[arg(long, value_parser = value_parser!(u16).range(1..), help_heading = LOAD)]
     pub threads: Option<u16>,
     /// Leave the threads to the scheduler. By default the load and its own pool are pinned to cores
+    // Gain, in single runs before format 5: 1.6 million operations a second against 1.2, when other work ran on the
+    // pinned cores. Off, as pinning wins otherwise (journal/main-job.md). Use it on a machine that does other work.
     #[arg(long, help_heading = LOAD)]
     pub no_pin: bool,
     /// Each server's cache, such as 64M
@@ -156,6 +160,8 @@ pub struct OwnPool {
     #[arg(long)]
     pub dir: Option<PathBuf>,
     /// Encrypt the links to the boxes
+    // Gains no speed, and is off as in a pool. Use it to measure what TLS costs: about 30% of the bare verbs'
+    // throughput before format 5 (journal/link-authentication.md).
     #[arg(long)]
     pub tls: bool,
     /// Go through this many gateways, over Redis's protocol
@@ -165,6 +171,8 @@ pub struct OwnPool {
     #[arg(long, value_name = "N")]
     pub gateway_threads: Option<usize>,
     /// The gateways' --order
+    // See gateway/src/args.rs and journal/pipelines.md for what `key` gains. Off, as in a gateway. Use it to measure
+    // what Redis's order costs.
     #[arg(long, value_name = "ORDER")]
     pub gateway_order: Option<String>,
     /// One more flag for the gateways, such as --gateway-flag=--cache-mib=64

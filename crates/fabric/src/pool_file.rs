@@ -60,8 +60,12 @@ pub struct PoolFile {
     /// Present while the secret is being changed. Nodes that know only this one are still let in, and used.
     pub former_secret: Option<Secret>,
     /// The pool is a stand-in: its boxes may start on media that do not survive a power loss.
+    // Gain, not measured: boxes start on tmpfs and the like. Off, because a power loss may wipe them. Turn it on for
+    // tests and benchmarks. No journal entry; see docs/rdma.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub volatile: bool,
+    // Gain: nobody on the path can read keys and values. Off, because it needs certificates, and cost about 30% of the
+    // bare verbs' throughput before format 5 (journal/link-authentication.md). Turn it on unless you trust the network.
     pub tls: Option<TlsFiles>,
     #[serde(default)]
     pub boxes: Vec<BoxEntry>,

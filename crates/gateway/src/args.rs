@@ -11,6 +11,10 @@ pub struct Args {
     #[arg(long, default_value = "127.0.0.1:6379")]
     pub listen: SocketAddr,
     /// Answer Redis Cluster's protocol, and share the keys out with the pool's other gateways that do
+    // Gain: each key has one gateway, so gateways do not race on hot keys (journal/cluster.md). On separate machines
+    // before format 5, no call failed, against up to 653 in a run with plain clients, but it was no faster: 468 to 479
+    // thousand a second against 451 to 724 (BENCHMARKS.md). Off, because plain clients do not understand MOVED. Turn it
+    // on for cluster clients, if many gateways write the same hot keys.
     #[arg(long)]
     pub cluster: bool,
     /// Where cluster clients reach this gateway [default: --listen]
@@ -25,24 +29,40 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     pub home_threads: Option<NonZeroUsize>,
     /// Give each thread a core of its own, from this one on
+    // Gain: pinned threads poll, and need not be woken. That was not measured apart for a gateway; through the library
+    // the peak rose from 1.5 to 2.0 million operations a second before format 5 (journal/main-job.md). Off, because it
+    // keeps the cores busy, and loses if other work runs on them. Turn it on for a gateway with cores of its own.
     #[arg(long, value_name = "CORE")]
     pub pin_from: Option<usize>,
     /// A file with the password for AUTH. Without it, $PPOOL_PASSWORD is used if it is set
+    // Gain, not measured: only those with the password are clients. Off, because a gateway then listens on loopback
+    // only. Set one to listen beyond that, or to keep other local users out. No journal entry covers the choice; see
+    // SECURITY.md, and journal/gateway-limits.md for guessing.
     #[arg(long, value_name = "FILE")]
     pub password_file: Option<PathBuf>,
     /// Serve clients over TLS only, with this certificate chain (PEM)
+    // With the next. Gain: the password and the data cross the network encrypted. Off, because it needs your own
+    // certificate. It cost about 15% of the throughput of pipelined GETs, in two short runs before format 5. Turn it on
+    // for clients on other machines. No journal entry; see docs/redis.md.
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     pub tls_cert: Option<PathBuf>,
     /// The private key of --tls-cert (PEM)
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     pub tls_key: Option<PathBuf>,
     /// Let FLUSHALL and FLUSHDB delete every key of the pool
+    // Gain, not measured: test suites that empty the store can run, such as Redis's own. Off, because any client could
+    // then delete every key. Turn it on only for such a pool. No journal entry; see docs/redis.md.
     #[arg(long)]
     pub allow_flush: bool,
     /// Which of a connection's pipelined commands keep their order
+    // Gain of `key`, before format 5: 1,095 to 1,294 thousand calls a second against 737 to 824, with 32 in flight on a
+    // connection (BENCHMARKS.md). Off, because a client cannot know that it was given less than Redis's order. Choose
+    // it for pipelines of unrelated requests (journal/pipelines.md).
     #[arg(long, value_enum, default_value_t = Order::Strict)]
     pub order: Order,
     /// Serve Prometheus metrics on this port or address
+    // Gain, not measured: the alerts and the dashboard of deploy/, and traffic in `status --watch`. Off, as the port
+    // has no password. Turn it on to watch the gateway. No journal entry; see docs/operations.md and SECURITY.md.
     #[arg(long, value_name = "ADDRESS", value_parser = crate::metrics::parse_address)]
     pub metrics: Option<SocketAddr>,
     /// Clients beyond this many are refused. Connections count once they have given the password

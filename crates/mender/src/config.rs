@@ -10,6 +10,9 @@ pub struct Config {
     /// How long a box may be away before its replicas are rebuilt on the others.
     pub rebuild_after: Duration,
     /// How long restarted replicas wait for the third, before their stamps are believed. `None` is for ever.
+    // `None` guards against a disk from a recent image; not measured. It is off, as keys then stay closed without their
+    // third box. See --require-third in ppool/src/nodes.rs for when to choose it, and
+    // journal/bug-old-disk-is-believed.md.
     pub wait_for_third: Option<Duration>,
     /// Workers share a replica out in ranges of at least this many buckets.
     pub range_buckets: u32,

@@ -23,9 +23,13 @@ pub struct StatusArgs {
     #[command(flatten)]
     pool: PoolPath,
     /// Print one JSON object (with --watch, one a line)
+    // For scripts; off, as the plain form is for people. No gain was measured. No journal entry; see
+    // docs/operations.md.
     #[arg(long)]
     json: bool,
     /// Refresh every second and show traffic too. Press q to quit
+    // For following a rebuild or the load; off, as the command then does not end by itself. No gain was measured. No
+    // journal entry; see docs/operations.md.
     #[arg(long)]
     watch: bool,
     /// Where gateways serve their --metrics [default: those of `ppool up`]
@@ -38,6 +42,8 @@ pub struct CheckArgs {
     #[command(flatten)]
     pool: PoolPath,
     /// Print one JSON object
+    // For scripts, and to save a kept box's keys; off, as the plain form is for people. No gain was measured. No
+    // journal entry covers the flag; docs/operations.md does.
     #[arg(long)]
     json: bool,
 }

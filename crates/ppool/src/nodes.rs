@@ -36,30 +36,55 @@ pub struct BoxArgs {
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     threads: Option<u16>,
     /// Fault the region in at the start rather than at first use
+    // Gain, before format 5: bare verbs on a new file on tmpfs ran at 1.8 to 2.0 million operations a second in the
+    // first two seconds, against 1.2 million (journal/unflushed-writes.md). No reason for the default is recorded, but
+    // it delays each start by 0.2 s a GiB, or up to ten times that. Turn it on for a region in memory that must be fast
+    // at once.
     #[arg(long)]
     populate: bool,
     /// Do not reserve the region's disk space. The box dies if the disk fills
+    // Gain, not measured: the region takes disk space only as it is used. Off, because a full disk then kills the box.
+    // Turn it on for trials with regions larger than the disk. No journal entry; SCALE.md has a run with sparse boxes
+    // of 1.5 TB.
     #[arg(long)]
     sparse: bool,
     /// Sleep between frames even while cores are idle, which saves CPU and adds latency
+    // Gain, not measured: the CPU time of polling. Off, because waking a box adds latency, and it polls only while
+    // cores are idle. Turn it on where CPU time counts for more than latency. No journal entry or document; see
+    // membox/src/busy_poll.rs.
     #[arg(long)]
     no_busy_poll: bool,
     /// Give each thread a core of its own, from this one on
+    // Gain, in single runs of the whole benchmark before format 5: a peak of 2.0 million operations a second against
+    // 1.5 unpinned, and a median read of 309 µs against 1,750 at 700,000 a second (journal/main-job.md). Off, because
+    // it keeps the cores busy, and loses if other work runs on them (1.2 million against 1.6). Turn it on for a box
+    // with cores of its own.
     #[arg(long, value_name = "CORE")]
     pin_from: Option<usize>,
     /// For boxes that share a core with each other and with nothing else: under load, poll in turn instead of
     /// sleeping between frames, so that servers need not wake them
+    // Gain, with 24 boxes on one machine before format 5: the peak rose from 422 to 536 thousand operations a second,
+    // and the p99 halved; at light load the p99 was no better (journal/measuring.md). Off, because it helps only where
+    // boxes share cores. Turn it on there, as in a benchmark on one machine.
     #[arg(long, conflicts_with = "no_busy_poll")]
     shared_core: bool,
     /// Let servers reach the region through this RDMA card: NAME, NAME:PORT or NAME:PORT:GID_INDEX. It needs a build
     /// with `--features rdma`
+    // Gain, not measured: the box's processor takes no part in a verb (journal/rdma.md). Off, because it needs a card
+    // and a special build, has run only on an emulated card, and neither signs nor encrypts verbs. Turn it on with such
+    // cards on a network of the pool's own, after the tests of docs/rdma.md.
     #[arg(long, value_name = "DEVICE", env = fabric::rdma::CARD_VARIABLE)]
     rdma: Option<String>,
     /// What survives a power loss on this machine, where the box cannot find it out: sync, adr, adr-no-ddio or eadr.
     /// See docs/rdma.md
+    // Gain, not measured: the box serves as durable on a medium that it would refuse. Off, because a wrong word can
+    // lose acknowledged writes in a power loss. Give it only if you know the platform. No journal entry covers the
+    // flag; docs/rdma.md does.
     #[arg(long, value_name = "PLATFORM")]
     vouch: Option<membox::Vouch>,
     /// Start as a stand-in, also where a flush may not make bytes durable, such as on tmpfs
+    // Gain, not measured: the box starts on a medium that it would refuse. Off, because a power loss may then wipe it.
+    // Turn it on for tests and benchmarks. No journal entry; see docs/rdma.md.
     #[arg(long)]
     volatile: bool,
 }
@@ -69,6 +94,8 @@ pub struct MetaArgs {
     #[command(flatten)]
     pool: PoolPath,
     /// Serve Prometheus metrics here. A bare port means loopback
+    // Gain, not measured: the alerts and the dashboard of deploy/. Off, as the port has no password. Turn it on where
+    // Prometheus watches the pool. No journal entry; see docs/operations.md and SECURITY.md.
     #[arg(long, value_name = "ADDRESS", value_parser = gateway::metrics::parse_address)]
     metrics: Option<SocketAddr>,
     /// Threads that share the boxes out. Each scans up to four at a time
@@ -84,15 +111,22 @@ pub struct MenderArgs {
     #[command(flatten)]
     pool: PoolPath,
     /// Serve Prometheus metrics here. A bare port means loopback
+    // As meta's --metrics above. A mender then also compares replicas, and reads 1.5 MB every ten seconds for that
+    // (journal/bug-status-and-check-say-too-much.md).
     #[arg(long, value_name = "ADDRESS", value_parser = gateway::metrics::parse_address)]
     metrics: Option<SocketAddr>,
     /// The embedded catalog [default: catalog.redb beside the pool file]
     #[arg(long, value_name = "FILE", conflicts_with = "etcd")]
     catalog: Option<PathBuf>,
     /// Keep the catalog in etcd, so that menders on other machines can stand by
+    // Gain: a standby leads about two seconds after the leader falls silent, by docs/operations.md, which names no
+    // measurement. Off, because it needs an etcd, and none leads while that is down. Turn it on to run menders on
+    // several machines. No journal entry covers the choice.
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]
     etcd: Vec<String>,
     /// The authority that signed etcd's certificate, for https URLs
+    // With the next two. Gain, not measured: TLS to etcd, and a certificate to log in with. Off, because they need your
+    // own certificates. Give them if your etcd uses TLS. No journal entry; see SECURITY.md.
     #[arg(long, value_name = "PEM", requires = "etcd")]
     etcd_ca: Option<PathBuf>,
     /// A client certificate for etcd
@@ -108,6 +142,10 @@ pub struct MenderArgs {
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     wait_for_third: Option<Duration>,
     /// Never serve such a partition without its third box
+    // Gain, not measured: a disk from an image too recent to be known as old is not believed without the third box, so
+    // it loses no writes. Off, because two boxes should serve: with it, keys stay closed until the third is back. Turn
+    // it on if disks may be restored from snapshots, and lost writes are worse than an outage. See
+    // journal/bug-old-disk-is-believed.md, and docs/guarantees.md for its limits.
     #[arg(long, conflicts_with = "wait_for_third")]
     require_third: bool,
     /// Threads for catching up, moves, rebuilds, expiry and the scrub. Those of all menders share the work

@@ -13,6 +13,9 @@ pub struct Args {
     #[command(flatten)]
     pool: PoolPath,
     /// Bytes a second for all menders together, like 50M, or `off`. The pool remembers it
+    // Gain, not measured: mending leaves more of the boxes to their users. A pool starts with no cap, and a cap slows
+    // an urgent rebuild too: under 50M, a rejoin that reads 192 MB took 4.2 s before format 5 (journal/many-hands.md).
+    // Set one if mending slows your calls.
     #[arg(value_name = "SIZE", value_parser = parse_cap)]
     cap: Cap,
 }

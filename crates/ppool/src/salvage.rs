@@ -16,9 +16,13 @@ pub struct Args {
     #[arg(value_name = "PARTITION:INDEX", value_parser = parse_bucket, required_unless_present = "all")]
     buckets: Vec<Bucket>,
     /// Walk the pool as `check` does, and take every bucket that is lost
+    // Gain, not measured: no bucket has to be named. No reason for the default is recorded. Use it when you accept the
+    // loss of all that `check` lists. No journal entry covers the flag; docs/operations.md does.
     #[arg(long, conflicts_with = "buckets")]
     all: bool,
     /// Their keys may go back to older values, vanish, or return after a delete
+    // Gain, not measured: keys that answer CORRUPT serve again. Off, because that may break promises 1 and 2 for them.
+    // Give it when `check` calls a bucket lost, and no box can bring it back (journal/salvage.md).
     #[arg(long)]
     accept_loss: bool,
 }

@@ -12,6 +12,8 @@ use std::time::Duration;
 use rustix::time::{ClockId, clock_gettime};
 
 /// The environment variable that names the directory.
+// Gain, not measured: a report of CPU time can leave out idle polling (journal/measuring.md). Off, as only `bench`
+// reads the files. It sets this for its own pool.
 pub const POLL_REPORT_VARIABLE: &str = "PPOOL_POLL_REPORTS";
 const WRITE_EVERY_NS: u64 = 10_000_000;
 /// A round of the polling loop that takes longer than this many of the shortest has done some work.

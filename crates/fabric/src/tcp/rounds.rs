@@ -31,6 +31,9 @@ struct Rounds {
 }
 
 /// From now on this thread's links send in rounds. That suits a thread whose calls go to the same few boxes.
+// Gain, before format 5: a peak of 549 to 551 thousand calls a second against 506 to 518 on three boxes
+// (journal/homes.md). Off unless called: on 24 boxes it gained little, and the p99 was worse. A gateway calls it for
+// each serving thread.
 pub fn send_in_rounds() {
     ROUNDS.set(Some(Rounds::default()));
 }

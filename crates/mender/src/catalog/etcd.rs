@@ -22,6 +22,8 @@ pub struct EtcdConfig {
     /// Such as `https://etcd1:2379`. Without a scheme, `https` if there is an authority and else `http`.
     pub endpoints: Vec<String>,
     /// A PEM file: who may sign etcd's certificate.
+    // With the next: TLS to an etcd that uses it; not measured. Off, as they need your own certificates. No journal
+    // entry; see SECURITY.md.
     pub authority: Option<PathBuf>,
     /// PEM files: our certificate chain, and its key.
     pub identity: Option<(PathBuf, PathBuf)>,

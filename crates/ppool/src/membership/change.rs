@@ -43,6 +43,9 @@ pub struct DrainArgs {
     #[arg(value_name = "HOST:PORT")]
     old: String,
     /// The box is down, and its disk is gone for good. A damaged bucket that needed it is then lost
+    // Gain, not measured: a move that waits for this box's copy of a damaged bucket ends. Off, because the box may come
+    // back with the only sound copy: giving it up unasked lost a bucket in 17 of a million seeds under the first
+    // recovery design (journal/first-recovery.md). Give it only if the disk is gone for good.
     #[arg(long)]
     lost: bool,
 }

@@ -21,6 +21,8 @@ pub struct TrustArgs {
     /// The box that `status` names
     address: String,
     /// Go ahead. Without this, the command only says what it may cost
+    // Gain, not measured: keys that wait for their third box serve again. Off, because an old disk loses writes. Give
+    // it when `status` asks, and that box will not come back (journal/bug-old-disk-is-believed.md).
     #[arg(long)]
     accept_loss: bool,
 }
@@ -42,6 +44,8 @@ pub struct DropArgs {
     /// The box that `status` names
     address: String,
     /// Go ahead. Without this, the command only says what it costs
+    // Gain, not measured: the kept box is filled and serves again. Off, because it has the last copy of the lost
+    // writes. Give it once you have saved them with `check --json` (journal/bug-old-disk-is-believed.md).
     #[arg(long)]
     accept_loss: bool,
 }

@@ -19,9 +19,13 @@ pub struct RecoverArgs {
     #[command(flatten)]
     pool: PoolPath,
     /// Go ahead. Without this, the command only says what is wrong and what it may cost
+    // Gain, not measured: a pool that can elect no mender serves again. Off, because the other voters may only be cut
+    // off, and writes may be lost. Give it when `status` asks, and the silent boxes are down (journal/voters.md).
     #[arg(long)]
     accept_loss: bool,
     /// Do not wait for this box, and give up the writes that later maps may have moved to it. May be repeated
+    // Gain, not measured: the command goes on without that box. Off, because the box may have the latest writes. Name
+    // one only if it cannot be started (journal/bug-recover-map-forgets-a-doubling.md).
     #[arg(long, value_name = "ADDRESS")]
     lost: Vec<String>,
 }

@@ -13,6 +13,8 @@ pub struct SecretArgs {
     #[command(flatten)]
     pool: PoolPath,
     /// The second step: stop accepting the former secret
+    // Gain, not measured: the former secret stops working, once the boxes have restarted. Off, because that shuts out
+    // nodes which know only that one. Give it once all have the new secret. No journal entry; see docs/operations.md.
     #[arg(long)]
     finish: bool,
 }

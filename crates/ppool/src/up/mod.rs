@@ -54,15 +54,21 @@ pub struct Args {
     #[arg(long)]
     keys: Option<u64>,
     /// Encrypt the links to a new pool's boxes
+    // As `init --tls`, which has the gain and the cost (membership/init.rs, journal/link-authentication.md). Off, as
+    // these links stay on one machine. Turn it on to try TLS or to measure it.
     #[arg(long)]
     tls: bool,
     /// Reach the boxes through this RDMA card. It needs a build with `--features rdma`, and a --dir on tmpfs
+    // The boxes' --rdma; see nodes.rs and journal/rdma.md. Its gain was not measured. Off, as it needs a card. Turn it
+    // on to try one.
     #[arg(long, value_name = "DEVICE", env = fabric::rdma::CARD_VARIABLE)]
     rdma: Option<String>,
     /// Gateways, on consecutive ports
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(..=256))]
     gateways: u16,
     /// Let the gateways answer Redis Cluster's protocol, and share the keys out
+    // The gateways' --cluster; see gateway/src/args.rs and journal/cluster.md for the gain. Off, as plain clients do
+    // not understand MOVED. Turn it on for cluster clients.
     #[arg(long)]
     cluster: bool,
     /// The first gateway's port; 0 picks free ports, which nodes.json lists
@@ -84,21 +90,30 @@ pub struct Args {
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     gateway_threads: Option<u16>,
     /// The gateways' --order
+    // `key` is faster for deep pipelines; see gateway/src/args.rs and journal/pipelines.md. Off, as it gives up Redis's
+    // order. Choose it for pipelines of unrelated requests.
     #[arg(long, value_parser = ["strict", "key"])]
     gateway_order: Option<String>,
     /// Fault the regions in at the start rather than at first use
+    // The boxes' --populate; see nodes.rs and journal/unflushed-writes.md for the gain. It delays the start. Turn it on
+    // for a pool in memory that must be fast at once.
     #[arg(long)]
     populate: bool,
     /// Give each thread of the boxes and gateways a core of its own, from this one on
+    // The boxes' and gateways' --pin-from; see nodes.rs and journal/main-job.md for the gain. Off, as it loses if other
+    // work runs on those cores. Turn it on if none does, not even meta or the mender.
     #[arg(long, value_name = "CORE")]
     pin_from: Option<usize>,
     /// The boxes' --shared-core, for when you confine several of them to each core
+    // See nodes.rs and journal/measuring.md for the gain. Off, as it helps only boxes that share cores.
     #[arg(long)]
     boxes_share_cores: bool,
     /// Rebuild a box's replicas elsewhere once it has been away this long [default: 60]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     rebuild_after: Option<Duration>,
     /// Let the gateways' clients run FLUSHALL and FLUSHDB
+    // The gateways' --allow-flush; see gateway/src/args.rs. Off, as any client could then empty the pool. Turn it on
+    // for test suites. Nothing was measured, and there is no journal entry.
     #[arg(long)]
     allow_flush: bool,
     /// Give up if the pool does not serve after this long
@@ -106,6 +121,8 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", default_value = "600", value_parser = parse_seconds)]
     wait: Duration,
     /// Leave a node dead when it dies
+    // Gain, not measured: a test decides when a killed node comes back. Off, so that the pool heals by itself. Turn it
+    // on for fault tests and benchmarks. No journal entry or document covers it.
     #[arg(long)]
     no_restart: bool,
 }
