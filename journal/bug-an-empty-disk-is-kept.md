@@ -8,4 +8,4 @@ The disk of that run was gone, so this is inferred: nothing else on a disk of ze
 
 **Fix.** Three equal words are no summary. That covers wiped and freed slots, wherever traces are read. Test: `a_slot_that_is_wiped_or_freed_leaves_no_trace`. It costs nothing.
 
-**Open.** Noise passes as often (`noise_leaves_no_trace`, expected to fail). A longer check would need another format. To ignore traces would hide the writes behind a wiped head.
+**Open.** Noise still passes, in one slot of some 43,000 (`noise_leaves_no_trace`, expected to fail). A longer check would need another format. To ignore traces would hide the writes behind a wiped head.
