@@ -25,15 +25,30 @@ pub const TOO_LARGE: Reply = Reply::fixed_error("ERR a hash holds at most 1 MiB;
 
 type Fields = IndexMap<Bytes, Bytes>;
 
+/// The fields that a command names, each with a value or none.
+type Named<'a> = IndexMap<&'a [u8], Option<&'a [u8]>>;
+
 /// The stored form of a hash. No field may come twice.
 pub fn encode_hash<Word: AsRef<[u8]>>(fields: impl IntoIterator<Item = (Word, Word)>) -> Bytes {
     let mut encoded = Vec::new();
-    for word in fields.into_iter().flat_map(|(field, value)| [field, value]) {
-        encoded.put_u8(MARKER);
-        encoded.put_u32_le(word.as_ref().len() as u32);
-        encoded.put_slice(word.as_ref());
+    for (field, value) in fields {
+        put_pair(&mut encoded, field.as_ref(), Some(value.as_ref()));
     }
     encoded.into()
+}
+
+/// A field without a value is left out.
+fn put_pair(encoded: &mut Vec<u8>, field: &[u8], value: Option<&[u8]>) {
+    let Some(value) = value else { return };
+    for word in [field, value] {
+        encoded.put_u8(MARKER);
+        encoded.put_u32_le(word.len() as u32);
+        encoded.put_slice(word);
+    }
+}
+
+fn pair_bytes(field: &[u8], value: &[u8]) -> usize {
+    2 * WORD_HEADER_BYTES + field.len() + value.len()
 }
 
 /// The fields of a stored hash, with their values.
@@ -55,7 +70,7 @@ fn pairs_in(mut encoded: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
 /// An absent key is a hash without fields.
 fn read(draft: &mut Draft, key: &[u8]) -> Result<Bytes, Reply> {
     let stored = draft.get_kind(key, ValueKind::HASH)?.unwrap_or_default().bytes;
-    // This stands for the time that it takes to go through the hash.
+    // This stands for the time that it takes to go through the hash, and for one copy of it.
     Ok(if draft.spend(stored.len()) { stored } else { Bytes::new() })
 }
 
@@ -65,27 +80,67 @@ fn read_all(draft: &mut Draft, key: &[u8]) -> Result<Fields, Reply> {
     Ok(if is_affordable { decode_hash(stored).collect() } else { Fields::new() })
 }
 
-fn read_one(draft: &mut Draft, words: &[Bytes]) -> Result<Option<Bytes>, Reply> {
-    let stored = read(draft, &words[1])?;
-    Ok(pairs_in(&stored).find(|(field, _)| *field == words[2]).map(|(_, value)| stored.slice_ref(value)))
+fn value_in<'a>(stored: &'a [u8], wanted: &[u8]) -> Option<&'a [u8]> {
+    pairs_in(stored).find(|(field, _)| *field == wanted).map(|(_, value)| value)
 }
 
+fn read_one(draft: &mut Draft, words: &[Bytes]) -> Result<Option<Bytes>, Reply> {
+    let stored = read(draft, &words[1])?;
+    Ok(value_in(&stored, &words[2]).map(|value| stored.slice_ref(value)))
+}
+
+/// Each stored field is only compared with a single name, but looked up among several. This stands for that time.
+fn can_search(draft: &mut Draft, stored: &[u8], named: &Named) -> bool {
+    draft.spend(if named.len() > 1 { 2 * stored.len() } else { 0 })
+}
+
+/// Sets the named fields, and removes those without a value. Returns how many of them the hash had.
+///
 /// Keeps the key's deadline. A hash that has lost its last field is deleted.
-fn write(draft: &mut Draft, key: &[u8], fields: &Fields) -> Result<(), Reply> {
-    let length = fields.iter().map(|(field, value)| 2 * WORD_HEADER_BYTES + field.len() + value.len()).sum();
-    if length > VALUE_BYTES_MAX {
+fn change(draft: &mut Draft, key: &[u8], stored: &[u8], mut named: Named) -> Result<usize, Reply> {
+    let new_bytes = named.iter().map(|(field, new)| new.map_or(0, |new| pair_bytes(field, new))).sum();
+    if new_bytes > VALUE_BYTES_MAX {
         return Err(TOO_LARGE);
-    } else if fields.is_empty() {
-        draft.delete(key);
-    } else if draft.spend(length) {
-        let expires_at_ms = draft.get(key).and_then(|old| old.expires_at_ms);
-        draft.store(key, Value { bytes: encode_hash(fields), kind: ValueKind::HASH, expires_at_ms });
+    } else if !draft.spend(new_bytes) || !can_search(draft, stored, &named) {
+        return Ok(0);
     }
-    Ok(())
+    let mut encoded = Vec::with_capacity(stored.len() + new_bytes);
+    let (mut found, mut copied, mut start) = (0, 0, 0);
+    for (field, old) in pairs_in(stored) {
+        let end = start + pair_bytes(field, old);
+        if let Some(new) = named.get_mut(field) {
+            encoded.put_slice(&stored[copied..start]);
+            put_pair(&mut encoded, field, new.take());
+            found += 1;
+            copied = end;
+        }
+        start = end;
+    }
+    encoded.put_slice(&stored[copied..start]);
+    for (field, new) in named {
+        put_pair(&mut encoded, field, new);
+    }
+    if encoded.len() > VALUE_BYTES_MAX {
+        return Err(TOO_LARGE);
+    } else if encoded.is_empty() {
+        draft.delete(key);
+    } else if found > 0 || new_bytes > 0 {
+        let expires_at_ms = draft.get(key).and_then(|old| old.expires_at_ms);
+        draft.store(key, Value { bytes: encoded.into(), kind: ValueKind::HASH, expires_at_ms });
+    }
+    Ok(found)
+}
+
+fn set_one(draft: &mut Draft, words: &[Bytes], stored: &[u8], value: &[u8]) -> Result<usize, Reply> {
+    change(draft, &words[1], stored, Named::from([(&words[2][..], Some(value))]))
+}
+
+fn without_values(fields: &[Bytes]) -> Named<'_> {
+    fields.iter().map(|field| (&field[..], None)).collect()
 }
 
 /// A copy, so that a short reply does not keep a large hash in memory.
-fn bulk_or_nil(draft: &mut Draft, word: Option<&Bytes>) -> Reply {
+fn bulk_or_nil(draft: &mut Draft, word: Option<&[u8]>) -> Reply {
     let affordable = word.filter(|word| draft.spend(word.len()));
     affordable.map_or(Reply::Nil, |word| Reply::Bulk(Bytes::copy_from_slice(word)))
 }
@@ -95,11 +150,11 @@ pub fn set(draft: &mut Draft, words: &[Bytes]) -> Answer {
     let (pairs, []) = words[2..].as_chunks::<2>() else {
         return Err(Reply::wrong_arity(&quoted(&lowercase(&words[0]))));
     };
-    let mut fields = read_all(draft, &words[1])?;
-    let count_before = fields.len();
-    fields.extend(pairs.iter().map(|[field, value]| (field.clone(), value.clone())));
-    write(draft, &words[1], &fields)?;
-    Ok(Reply::Integer((fields.len() - count_before) as i64))
+    let stored = read(draft, &words[1])?;
+    let named = Named::from_iter(pairs.iter().map(|[field, value]| (&field[..], Some(&value[..]))));
+    let count = named.len();
+    let found = change(draft, &words[1], &stored, named)?;
+    Ok(Reply::Integer(count.saturating_sub(found) as i64))
 }
 
 pub fn set_if_absent(draft: &mut Draft, words: &[Bytes]) -> Answer {
@@ -108,13 +163,21 @@ pub fn set_if_absent(draft: &mut Draft, words: &[Bytes]) -> Answer {
 
 pub fn get(draft: &mut Draft, words: &[Bytes]) -> Answer {
     let value = read_one(draft, words)?;
-    Ok(bulk_or_nil(draft, value.as_ref()))
+    Ok(bulk_or_nil(draft, value.as_deref()))
 }
 
 pub fn get_many(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    let fields = read_all(draft, &words[1])?;
-    let values = words[2..].iter().map(|field| fields.get(field));
-    if values.clone().flatten().map(Bytes::len).sum::<usize>() > REPLY_BYTES_MAX {
+    let stored = read(draft, &words[1])?;
+    let mut named = without_values(&words[2..]);
+    if can_search(draft, &stored, &named) {
+        for (field, value) in pairs_in(&stored) {
+            if let Some(wanted) = named.get_mut(field) {
+                *wanted = Some(value);
+            }
+        }
+    }
+    let values = words[2..].iter().map(|field| named[&field[..]]);
+    if values.clone().flatten().map(<[u8]>::len).sum::<usize>() > REPLY_BYTES_MAX {
         return Err(Reply::TOO_LARGE);
     }
     Ok(Reply::Array(values.map(|value| bulk_or_nil(draft, value)).collect()))
@@ -151,24 +214,18 @@ pub fn length(draft: &mut Draft, words: &[Bytes]) -> Answer {
 }
 
 pub fn delete(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    let mut fields = read_all(draft, &words[1])?;
-    let count_before = fields.len();
-    let doomed: std::collections::HashSet<_> = words[2..].iter().collect();
-    fields.retain(|field, _| !doomed.contains(field));
-    if fields.len() < count_before {
-        write(draft, &words[1], &fields)?;
-    }
-    Ok(Reply::Integer((count_before - fields.len()) as i64))
+    let stored = read(draft, &words[1])?;
+    let found = change(draft, &words[1], &stored, without_values(&words[2..]))?;
+    Ok(Reply::Integer(found as i64))
 }
 
 pub fn increment(draft: &mut Draft, words: &[Bytes]) -> Answer {
     let step = integer(&words[3])?;
-    let mut fields = read_all(draft, &words[1])?;
-    let old = fields.get(&words[2]).map_or(Some(0), |old| parse_integer(old));
+    let stored = read(draft, &words[1])?;
+    let old = value_in(&stored, &words[2]).map_or(Some(0), parse_integer);
     let old = old.ok_or(Reply::fixed_error("ERR hash value is not an integer"))?;
     let sum = old.checked_add(step).ok_or(OVERFLOW)?;
-    fields.insert(words[2].clone(), sum.to_string().into());
-    write(draft, &words[1], &fields)?;
+    set_one(draft, words, &stored, sum.to_string().as_bytes())?;
     Ok(Reply::Integer(sum))
 }
 
@@ -177,12 +234,11 @@ pub fn increment_float(draft: &mut Draft, words: &[Bytes]) -> Answer {
     if step.is_infinite() {
         return Err(Reply::fixed_error("ERR value is NaN or Infinity"));
     }
-    let mut fields = read_all(draft, &words[1])?;
-    let old = fields.get(&words[2]).map_or(Ok(Float::default()), |old| Float::parse(old));
+    let stored = read(draft, &words[1])?;
+    let old = value_in(&stored, &words[2]).map_or(Ok(Float::default()), Float::parse);
     let no_float = Reply::fixed_error("ERR hash value is not a float");
     let sum = old.map_err(|error| if error == BEYOND_FLOATS { error } else { no_float })?.plus(step)?;
-    fields.insert(words[2].clone(), sum.clone());
-    write(draft, &words[1], &fields)?;
+    set_one(draft, words, &stored, &sum)?;
     Ok(Reply::Bulk(sum))
 }
 

@@ -163,3 +163,22 @@ fn in_a_cluster_a_transaction_is_served_where_it_begins() {
          MGET {key} other => *2 $1 1 $1 2"
     ));
 }
+
+/// As redis-py's `pipeline()` sends them. The hash never holds more than 25 KB.
+#[test]
+fn a_transaction_changes_a_thousand_fields_of_a_hash_one_by_one() {
+    let pool = Pool::start(&[]);
+    let mut wire = connect(&pool);
+    let rounds = [
+        ("HSET seats # 1", ":1", 1000),
+        ("HINCRBY seats # 1", ":2", 1000),
+        ("HINCRBYFLOAT seats # 1", "$1 3", 1000),
+        ("HMGET seats #", "*1 $1 3", 1000),
+        ("HDEL seats #", ":1", 0),
+    ];
+    for (command, reply, fields) in rounds {
+        let queue = |number| format!("{} => +QUEUED\n", command.replace('#', &format!("seat{number}")));
+        let (queued, replies) = (String::from_iter((0..1000).map(queue)), format!(" {reply}").repeat(1000));
+        wire.expect(&format!("MULTI => +OK\n{queued}EXEC => *1000{replies}\nHLEN seats => :{fields}"));
+    }
+}
