@@ -199,9 +199,19 @@ Test: `a_write_that_is_read_from_one_follower_alone…`. In `a_write_that_is_rea
 
 **What failed.** To copy whenever a read has heard a single holder. It also copied to a primary whose answer was merely older, and had a get refused in `…_has_gone_before_the_two_were_levelled`.
 
-**What is left.** If the first follower has no room, the get answers as before (`a_get_is_served_by_one_follower_alone_if_the_other_is_full`), and `a_write_that_is_read_beside_a_full_box…` is expected to fail.
-To refuse it would cure that, and stop the gets of every key that a full box has missed once its primary is out.
-The get also answers as before if that follower has promised a later view, or the state is of an older generation, for it then takes no copy. The get could make the state again in a new view. That was not built, and no test shows it.
+**Fix, if the first follower takes no copy.** It may be full, have promised a later view, or the state may be of an older generation. A review found that the get then answered as before.
+It now leaves a **holder's note** on the follower that it answers from: the state's seq with a checksum, in that bucket's word for a location hint. That needs no room, and is the same whatever keeps the copy away.
+If the slot cannot be read when the box is compared, the note stands in for it. The box is kept if the others went on from a lower seq. A right disk never did, so no sound box is kept for it.
+Tests: `a_write_that_is_read_beside_a_full_box_from…`, `a_write_that_is_read_amid_a_view_change…`, and `…_and_the_note_of_a_write_that_is_not_lost`. None has a state of an older generation.
+
+That costs the first such get of a state two round trips and a flush. The comparison reads 8 bytes more for each bucket near one that is damaged. The word has a third meaning, which an earlier pool never gave it.
+
+**Not taken.** To make the state again in a new view needs room, so it does nothing for a full box. To refuse the get would stop the gets of every key that a full box has missed, once its primary is out.
+A commit note is only a hash, so without the slot nobody knows which rank to try.
+
+**What is left.** The holder's note may be [wiped too](#a-note-that-is-wiped). And it only stands in for the slot. If the believed primary goes again before the two were levelled, the box that is left had lagged anyway,
+so nothing in reach shows whether the primary was old. A full box is not levelled until it has room. To keep the third box then keeps two right disks from serving (see "What failed").
+`a_write_that_is_read_beside_a_full_box_is_not_lost_unreported_if_the_old_disk_goes_again` is expected to fail.
 
 **The copy has brought a refusal.** It needs every value that the first follower lacks. If one is damaged on the second, that replica counts as damaged, and a get of another key of the bucket ends as `CORRUPT` until the primary is back.
 Without the copy it is served (`a_get_without_its_primary_is_served_beside_a_damaged_value…`, expected to fail). To do without the copy then would bring back the loss that is not reported, so the refusal stays.

@@ -348,3 +348,24 @@ impl CommitNote {
         ranks.any(|rank| CommitNote::of(geometry, bucket, rank) == self)
     }
 }
+
+/// Says that a follower has held a state with this seq, which was therefore committed: `seq 40 | checksum 24`. It lies
+/// on that follower, in the word for a [`LocationHint`], and tells of the state if the slot is lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HolderNote(pub u64);
+
+impl HolderNote {
+    const CHECK_BITS: u32 = 24;
+
+    pub fn of(geometry: &Geometry, bucket: Bucket, seq: u64) -> HolderNote {
+        let seq = seq.min(u64::MAX >> HolderNote::CHECK_BITS);
+        let sum = checksum_words(geometry.seed, [bucket.to_word(), seq]);
+        HolderNote(seq << HolderNote::CHECK_BITS | bits(sum, 0, HolderNote::CHECK_BITS))
+    }
+
+    /// `None` if the word is anything else.
+    pub fn seq(self, geometry: &Geometry, bucket: Bucket) -> Option<u64> {
+        let seq = self.0 >> HolderNote::CHECK_BITS;
+        (seq > 0 && HolderNote::of(geometry, bucket, seq) == self).then_some(seq)
+    }
+}

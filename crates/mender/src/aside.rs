@@ -5,7 +5,8 @@
 //! Until then the box is kept as it is.
 //!
 //! Its note of a believed box's notch may show by itself that the disk was old. Then it is also kept for what only *may*
-//! be lost: a slot that cannot be read, or a state that the one other box in reach lacks.
+//! be lost: a slot that cannot be read, or a state that the one other box in reach lacks. A [`HolderNote`] stands in for
+//! a slot that cannot be read.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -14,8 +15,8 @@ use fabric::{Broken, Flush, Link};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use layout::{
-    Aside, Believed, BoxId, Bucket, CommitNote, Map, Member, NotchNote, PartitionId, SLOT_BYTES, Slot,
-    Unheard,
+    Aside, Believed, BoxId, Bucket, CommitNote, HolderNote, Map, Member, NotchNote, PartitionId, SLOT_BYTES,
+    Slot, Unheard,
 };
 use protocol::Rank;
 use replica::{Error, Fault, Node, Retry, Step, witness};
@@ -28,6 +29,8 @@ use crate::setback::Setback;
 
 const PARTITIONS_IN_FLIGHT_MAX: usize = 8;
 const BUCKETS_IN_FLIGHT_MAX: usize = 32;
+/// A note that is further ahead of the others is taken for noise.
+const SEQS_LOST_MAX: u64 = 1 << 24;
 
 /// A bucket in which a box that was not heard has more than the others went on from, or is too damaged to tell.
 pub struct Surplus {
@@ -146,7 +149,24 @@ pub async fn compare(
         let (first, count) = (Bucket { partition, index: run.start }, run.len() as u32);
         let held = node.context.host.timeout(limit, held_in(node, link, unheard, first, count)).await;
         let (held, damaged) = held.and_then(Result::ok).ok_or(Error::Unavailable)?;
-        found.extend(damaged.into_iter().map(|(bucket, slot)| Surplus { bucket, slot, is_loss: is_refuted }));
+        let mut notes = Vec::new();
+        if !damaged.is_empty() && !is_refuted {
+            let read =
+                node.context.host.timeout(limit, holder_notes(node, link, unheard, first, count)).await;
+            notes = read.and_then(Result::ok).ok_or(Error::Unavailable)?;
+        }
+        for (bucket, slot) in damaged {
+            let note = notes.get((bucket.index - first.index) as usize);
+            let mut is_loss = is_refuted;
+            if let Some(seq) = note.and_then(|note| note.seq(&node.geometry, bucket)) {
+                let belief = Rank { view: unheard.generation.first_view(), seq: 0 };
+                let find_base = async |step: &Step| base_below(step, unheard, belief, false).await;
+                let base = Retry::mending(node, bucket, limit).run(find_base).await?;
+                // Each state has a higher seq than those that it descends from.
+                is_loss = base.is_some_and(|base| (1..SEQS_LOST_MAX).contains(&seq.saturating_sub(base.seq)));
+            }
+            found.push(Surplus { bucket, slot, is_loss });
+        }
         if held.is_empty() {
             continue;
         }
@@ -205,6 +225,19 @@ async fn has_note(
     let is_within = |low| CommitNote(found).is_within(&node.geometry, bucket, low, rank);
     // A branch of an earlier view may be longer than what replaced it.
     Some(is_within(rank) || is_within(Rank { seq: base.seq + 1, ..base }))
+}
+
+/// The words in which a replica may have a [`HolderNote`], for `count` buckets from `first` on.
+async fn holder_notes(
+    node: &Node,
+    link: &Link,
+    unheard: Unheard,
+    first: Bucket,
+    count: u32,
+) -> Result<Vec<HolderNote>, Broken> {
+    let Some(plan) = node.geometry.plan(link.greeting().region_bytes) else { return Ok(Vec::new()) };
+    let address = plan.location_hint(unheard.site.array, first.index);
+    Ok(layout::words(&link.read(address, count as usize * 8, Flush::No).await?).map(HolderNote).collect())
 }
 
 /// The states from before the belief that a replica holds in `count` buckets from `first` on, and the buckets that cannot be compared.

@@ -2,8 +2,9 @@
 
 use std::cell::Cell;
 
+use fabric::Flush;
 use futures::future::try_join_all;
-use layout::{Bucket, State, Tier};
+use layout::{Bucket, HolderNote, SLOT_BYTES, Slot, State, Tier};
 use protocol::{Heard, Rank, Replica, ReplicaSet, View};
 
 use crate::commit;
@@ -91,7 +92,44 @@ pub async fn secure_read(step: &Step, rank: Rank) -> Result<(), Fault> {
     }
     let holders = step.judge(|heard| holders_if_scarce(heard, rank)).filter(|it| !it.is_empty());
     let holders = holders.ok_or(Fault::Silent)?;
+    for holder in holders.iter() {
+        Box::pin(note_if_primary_is_out(step, holder)).await?;
+    }
     Box::pin(notch_and_note(step, rank, holders)).await
+}
+
+/// Leaves a [`HolderNote`] on a follower whose primary cannot be notched. That needs no room, and shows a loss even if
+/// the follower's slot is wiped.
+async fn note_if_primary_is_out(step: &Step, holder: Replica) -> Result<(), Fault> {
+    let (geometry, bucket, group) = (step.geometry(), step.bucket, step.group());
+    let held = step.summary(holder).ok_or(Fault::Silent)?.rank();
+    let primary = group.primary(held.view);
+    let is_in_reach = step.usable().contains(primary) && step.summary(primary).is_some();
+    if primary == holder || is_in_reach || held.seq == 0 {
+        return Ok(());
+    }
+    let (route, site) = (step.route(holder)?, step.partition().site(holder).ok_or(Fault::Silent)?);
+    let (link, address) = (&route.lease.link, route.lease.plan.location_hint(site.array, bucket.index));
+    let (mut asked, mut expected) = (link.read(address, 8, Flush::Yes), None);
+    // Each race is lost to another note, and the step has a deadline.
+    loop {
+        link.fence();
+        let slot = link.read(route.address, SLOT_BYTES, Flush::Yes);
+        let found = step.word(holder, asked).await?;
+        if expected.replace(found) == Some(found) || HolderNote(found).seq(geometry, bucket) >= Some(held.seq)
+        {
+            return Ok(());
+        }
+        // It may have become the primary, whose commit note is in that word.
+        let slot = Slot::from_bytes(step.answer(holder, &slot).await?);
+        let is_led = |it: Rank| group.primary(it.view) != holder;
+        if slot.head != step.slot(holder).head
+            && !slot.summary(geometry, bucket).is_some_and(|it| is_led(it.rank()))
+        {
+            return Err(Fault::Raced);
+        }
+        asked = link.cas(address, found, HolderNote::of(geometry, bucket, held.seq).0, Flush::Yes);
+    }
 }
 
 /// The first follower and the rank that it should get, if the primary is out and only the second has come by `rank`.

@@ -1356,6 +1356,24 @@ async fn read_a_write_on_one_box(
     goes: Replica,
     is_full: bool,
 ) -> Result<Scene, String> {
+    let fill = async |reader: &Caller, lagging: &Rc<ModelBox>| {
+        hog(pool, reader, lagging, |_| !is_full);
+        Ok(())
+    };
+    let scene = read_a_write_after(pool, caller, due, goes, fill).await?;
+    scene.restart_on_the_image(pool);
+    pool.world.sleep(ms(4000)).await;
+    Ok(scene)
+}
+
+/// The same until the reader has died. `prepare` is given the reader and the first follower, just before the get.
+async fn read_a_write_after(
+    pool: &Rc<Pool>,
+    caller: &Caller,
+    due: fn(&Access, Place) -> bool,
+    goes: Replica,
+    prepare: impl AsyncFn(&Caller, &Rc<ModelBox>) -> Result<(), String>,
+) -> Result<Scene, String> {
     let reader = new_server(pool).await?;
     let [old, lagging, third] = Replica::POSITIONS.map(|it| box_of(pool, Bucket::default(), it));
     let until = pool.world.now() + ms(60_000);
@@ -1379,14 +1397,11 @@ async fn read_a_write_on_one_box(
     let gone = box_of(pool, Bucket::default(), goes);
     pool.network.reset(ms(0), |_, to| Rc::ptr_eq(to, &gone.process()));
     gone.lose_power(&pool.world);
-    hog(pool, &reader, &lagging, |_| !is_full);
+    prepare(&reader, &lagging).await?;
     let found = reader.server.get(pool.workload.name(0)).await.map_err(|it| it.to_string())?;
     require(found.is_some_and(|item| item.value == "only read"), "the write was not read")?;
     kill_all(pool, Role::Server);
-    let scene = Scene { old, lagging, third, image };
-    scene.restart_on_the_image(pool);
-    pool.world.sleep(ms(4000)).await;
-    Ok(scene)
+    Ok(Scene { old, lagging, third, image })
 }
 
 /// A get that is refused, or that finds the write, has lost nothing.
@@ -1425,13 +1440,70 @@ fn a_get_is_served_by_one_follower_alone_if_the_other_is_full() {
     });
 }
 
-/// An open bug: the first follower takes no copy.
+/// The first follower takes no copy, so the get leaves a note on the second.
 #[test]
-#[should_panic(expected = "status says nothing")]
 fn a_write_that_is_read_beside_a_full_box_from_one_follower_alone_is_not_lost_unreported() {
     play_on(reconnecting_soon, async |pool, caller| {
         let scene = read_a_write_on_one_box(pool, &caller, swaps_head, Replica::A, true).await?;
         is_reported_if_lost(pool, &scene).await
+    });
+}
+
+async fn read_beside_a_full_box(pool: &Rc<Pool>, caller: &Caller) -> Result<Scene, String> {
+    let fill = async |reader: &Caller, lagging: &Rc<ModelBox>| {
+        hog(pool, reader, lagging, |_| false);
+        Ok(())
+    };
+    read_a_write_after(pool, caller, swaps_head, Replica::A, fill).await
+}
+
+/// Another writer has begun a view change, and has died after its promise on the first follower.
+#[test]
+fn a_write_that_is_read_amid_a_view_change_from_one_follower_alone_is_not_lost_unreported() {
+    play_on(reconnecting_soon, async |pool, caller| {
+        let promise = async |reader: &Caller, _: &Rc<ModelBox>| {
+            tamper(reader, Bucket::default(), Replica::B, |header| header.promised.number += 2).await;
+            Ok(())
+        };
+        let scene = read_a_write_after(pool, &caller, swaps_head, Replica::A, promise).await?;
+        scene.require_a_lag(pool)?;
+        scene.restart_on_the_image(pool);
+        pool.world.sleep(ms(4000)).await;
+        is_reported_if_lost(pool, &scene).await
+    });
+}
+
+/// The primary comes back on its right disk, which has the write.
+#[test]
+fn the_third_box_is_not_kept_for_a_wiped_slot_and_the_note_of_a_write_that_is_not_lost() {
+    play_on(reconnecting_soon, async |pool, caller| {
+        let scene = read_beside_a_full_box(pool, &caller).await?;
+        scene.third.lose_power(&pool.world);
+        scene.old.boot(&pool.world);
+        pool.world.sleep(ms(4000)).await;
+        require(pool.map().is_some_and(|map| !map.beliefs.made.is_empty()), "no box is believed")?;
+        wipe_slot(pool, &scene.third, Bucket::default());
+        require(is_kept(pool, &scene.third).await.is_err(), "a box is kept for nothing")?;
+        all_active(pool).await
+    });
+}
+
+/// An open bug: only the old disk could show that it lacks the write, for the box that is left had lagged anyway.
+#[test]
+#[should_panic(expected = "status says nothing")]
+fn a_write_that_is_read_beside_a_full_box_is_not_lost_unreported_if_the_old_disk_goes_again() {
+    play_on(reconnecting_soon, async |pool, caller| {
+        let scene = read_beside_a_full_box(pool, &caller).await?;
+        scene.restart_on_the_image(pool);
+        while !pool.map().is_some_and(|map| map.members().any(|(_, member)| member.aside.is_some())) {
+            pool.world.sleep(Duration::from_micros(100)).await;
+        }
+        kill_all(pool, Role::Mender);
+        let found = new_server(pool).await?.server.get(pool.workload.name(0)).await;
+        require(found.is_ok_and(|it| it.is_some_and(|it| it.value != "only read")), "nothing is lost")?;
+        scene.old.lose_power(&pool.world);
+        pool.start(Role::Mender);
+        is_kept(pool, &scene.third).await
     });
 }
 
