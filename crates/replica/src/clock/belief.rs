@@ -170,13 +170,19 @@ impl Belief {
         let moved_ms = moved_ms.map(|(kept_ms, outvoted_ms)| kept_ms + own.wall_ms - outvoted_ms);
         let used = used.and(moved_ms).and(self.ahead.values().copied());
         let all = used.and(ends(self.rivals));
+        let is_vague = !self.agree(all.least_ms, all.most_ms);
         let unix_ms = |clock_ms: i64| (own.steady_ms + clock_ms).max(0) as u64;
         PoolTime {
             earliest_ms: if self.is_checked { unix_ms(all.least_ms) } else { 0 },
             // A reading may be old, so one that is ahead does not say by how much this node is behind.
             served_after_ms: if self.ahead.is_empty() { unix_ms(used.most_ms) } else { u64::MAX },
+            told_ms: unix_ms(if is_vague {
+                own.wall_ms.clamp(used.most_ms, all.most_ms)
+            } else {
+                all.most_ms
+            }),
             latest_ms: unix_ms(all.most_ms),
-            is_vague: !self.agree(all.least_ms, all.most_ms),
+            is_vague,
         }
     }
 

@@ -107,6 +107,17 @@ fn one_machine_against_one_deletes_by_the_earlier_clock_and_serves_by_the_kept_o
     }
 }
 
+#[test]
+fn in_a_tie_a_node_tells_the_later_of_the_kept_time_and_its_own() {
+    for (own_ms, other_ms) in [(0, HOUR_MS), (0, -HOUR_MS), (HOUR_MS, 0), (-HOUR_MS, 0)] {
+        let mut node = Node::new();
+        node.set_clock(own_ms);
+        node.hears_keepers(&[(1, other_ms)], Some(0), 10);
+        assert!(node.time().is_vague());
+        assert_eq!(Some(node.time().told_ms()), node.deadline(own_ms.max(0)));
+    }
+}
+
 /// This node's clock is fast, as was that of a node that has died. That one's last reading arrives late.
 #[test]
 fn the_last_reading_of_a_dead_node_makes_no_majority() {

@@ -221,15 +221,30 @@ fn a_fast_machine_does_not_outvote_one_that_has_fewer_processes() {
     });
 }
 
-/// README.md, Known issues. A gateway answers `TIME` from this.
+/// A gateway answers `TIME` from this.
 #[test]
-#[should_panic(expected = "the right machine tells the time of the fast one")]
 fn a_right_machine_tells_no_wrong_time_beside_one_fast_machine() {
     play_on(on_one_machine, async |pool, caller| {
         let before = caller.server.unix_ms();
         let _fast = start(pool, Role::Server, 2, HOUR_MS);
         pool.world.sleep(ms(5000)).await;
         let is_right = caller.server.unix_ms().abs_diff(before + 5000) <= 2000;
+        require(is_right, "the right machine tells the time of the fast one")
+    });
+}
+
+/// README.md, Known issues. The pool has stood still for a while, and both machines start together.
+#[test]
+#[should_panic(expected = "the right machine tells the time of the fast one")]
+fn a_right_machine_tells_no_wrong_time_if_it_starts_together_with_a_fast_one() {
+    play_on(on_one_machine, async |pool, caller| {
+        let before = caller.server.unix_ms();
+        [Role::Server, Role::Meta, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
+        pool.world.sleep(ms(5000)).await;
+        let [right, _fast] =
+            [(3, 0), (2, HOUR_MS)].map(|(machine, off)| start(pool, Role::Server, machine, off));
+        pool.world.sleep(ms(5000)).await;
+        let is_right = connected(pool, &right).await?.unix_ms().abs_diff(before + 10_000) <= 2000;
         require(is_right, "the right machine tells the time of the fast one")
     });
 }
