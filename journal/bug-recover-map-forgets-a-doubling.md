@@ -166,13 +166,23 @@ The marks go through the mender's session, so a deposed mender's are refused (`a
 
 ## A box that has forgotten a whole replica
 
-**This is open, and cannot be closed.** The table of arrays goes back, with every slot of the heir's first level and every added one that has a forgotten state. The box has then silently forgotten flushed writes.
-Nothing keeps its heap from going back too, and then the boxes in reach hold the same bytes as if no move had been made. In that case two sound boxes must serve.
-While the heap has not gone back, its records could still tell. The command does not search for records that no slot names, and a sweep may have freed them.
+**How it showed.** Gets answered with older values. The table of arrays had gone back, with every slot of the heir's first level and every added one that has a forgotten state.
 Fewer slots are enough if the table has gone back to an earlier replica of the same partition: those with a forgotten state, if they have gone back as far. The others bear that word out.
-Tests, expected to fail: `a_recovered_map_loses_no_write_to_a_box_that_has_forgotten_a_whole_replica`, `…_to_an_array_that_has_gone_back_to_an_earlier_replica`.
 
-**What was built.** A box with a sound label would show the later map. So each box without one was taken to have a stray of every partition that it lacks, whatever its arrays say. That cured the test.
+**Cause.** Only the table and the slots were asked, though the heir's records were still in the heap.
+
+**Fix.** The command reads through the heap of each box that has no sound label and lacks some partition. A record's checksum covers its bucket and its head, and both can be made again from the record and its address.
+So no value passes for one. A record of a partition that is not placed there, from a forgotten generation after all moves that were followed, makes a stray.
+Tests, which failed before: `a_recovered_map_loses_no_write_to_a_box_that_has_forgotten_a_whole_replica`, `…_to_an_array_that_has_gone_back_to_an_earlier_replica`. `a_record_is_told_without_its_head` has the kinds of record.
+
+**Cost.** The command reads such a box whole, where it read up to a third. That was not timed. A pool of three boxes is spared. No new bytes.
+A move that a forgotten map has abandoned is a stray even after its array was freed, until its records are overwritten. So its partition waits for all three boxes, and with two such the command asks for `--lost`.
+
+**What is left cannot be closed.** Nothing keeps the heap from going back too, and then the boxes in reach hold the same bytes as if no move had been made. In that case two sound boxes must serve.
+`…_to_a_box_that_has_forgotten_a_replica_and_its_records` is expected to fail. The search also misses an heir whose records have all been overwritten, have no keys or lie in pieces,
+or are no later than another move of that partition which is followed. To count those last would take every replica that was left behind for a stray. A box that comes back after the command is not searched.
+
+**What failed.** A box with a sound label would show the later map. So each box without one was taken to have a stray of every partition that it lacks, whatever its arrays say. That cured the test.
 But five others then failed, whose keys were refused beside two sound boxes: `a_recovered_map_finds_a_write_that_only_a_moved_replica_has`, `a_box_that_has_lost_its_position…`, and the three `…_do_not_pass_for_strays`.
 Lost labels are the usual reason for the command. So the operator would have to answer nearly every recovery beside a lost box with `trust-disk`, which loses the same writes.
 

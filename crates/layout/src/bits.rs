@@ -77,9 +77,13 @@ pub(crate) const LOCATOR_BITS: u32 = 16;
 /// A checksum of whole words: `hash 48 | locator 16`. The locator is the XOR of the positions of all bits that are set.
 #[inline]
 pub(crate) fn locating_checksum(seed: u64, bytes: &[u8]) -> u64 {
+    checksum(seed, bytes) << LOCATOR_BITS | u64::from(locator(bytes))
+}
+
+#[inline]
+pub(crate) fn locator(bytes: &[u8]) -> u16 {
     let parity = |word: u64| u64::from(word.count_ones() & 1);
     let fold = |(all, rows), (index, word)| (all ^ word, rows ^ (index * parity(word)));
     let (all, rows) = (0..).zip(words(bytes)).fold((0, 0), fold);
-    let positions = (0..64).fold(rows << 6, |sum, bit| sum ^ (bit * (all >> bit & 1)));
-    checksum(seed, bytes) << LOCATOR_BITS | u64::from(positions as u16)
+    (0..64).fold(rows << 6, |sum, bit| sum ^ (bit * (all >> bit & 1))) as u16
 }

@@ -8,12 +8,14 @@
 //! A word that is wiped looks like that of a free array. So an array counts as free only if its slots say so too:
 //! each is blank, or has the [mark](Slot::freed) of one that was freed. A word that has gone back names an earlier owner.
 //! So the slots must be that owner's, and an array that was left behind must have no forgotten write. Slots may have
-//! gone back too, so none speaks for the others.
+//! gone back too, so none speaks for the others. If all have, the records in the heap may still tell.
+
+use std::collections::BTreeSet;
 
 use fabric::{Broken, Flush, Link};
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
-use layout::{Array, BoxId, Bucket, Deed, Map, Owner, PartitionId, Plan, Site, Slot};
+use layout::{Array, BoxId, Bucket, Deed, Map, Owner, Partition, PartitionId, Plan, Site, Slot};
 use meta::sweep::{array_table, level};
 use protocol::{Generation, Replica};
 
@@ -147,6 +149,26 @@ pub async fn strays(
         .map(|(array, owner)| has_other_use(searcher, link, plan, map, array, owner));
     let may_have_any = looks.buffer_unordered(ARRAYS_IN_FLIGHT_MAX).try_any(async |it| it).await?;
     Ok(Strays { known: strays, may_have_any })
+}
+
+/// The partitions that a box has taken writes of, though `map` does not place them there, and no move that has been
+/// followed came later. Its table of arrays and its slots are not asked.
+pub async fn forgotten_in_heap(
+    searcher: &Searcher<'_>,
+    link: &Link,
+    plan: &Plan,
+    map: &Map,
+    box_id: Option<BoxId>,
+) -> Result<BTreeSet<PartitionId>, Setback> {
+    let is_elsewhere =
+        |it: &Partition| it.on(|placed| Some(placed) == box_id).without(Replica::Incoming).is_empty();
+    let unexplained_from = |it: &Partition| {
+        it.followed.iter().map(|deed| Generation(deed.generation.0 + 1)).fold(it.forgotten_from, Ord::max)
+    };
+    let suspects = map.each_partition().filter(|(_, it)| is_elsewhere(it));
+    searcher
+        .search_heap(link, plan, &Vec::from_iter(suspects.map(|(id, it)| (id, unexplained_from(it)))))
+        .await
 }
 
 /// Looks through an array for a state of `partition` whose generation is at least `from`.

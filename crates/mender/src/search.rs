@@ -5,17 +5,21 @@
 //! for as long as the box has not restarted. A mender searches in turns, between which it lets other boxes in.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::{BootId, Broken, Flush, Host, Link, Time};
-use layout::{Array, Deed, Geometry, Owner, PartitionId, Plan, SLOT_BYTES, Slot};
+use layout::{Array, Deed, Geometry, Header, Owner, PartitionId, Plan, SLOT_BYTES, Slot};
+use protocol::Generation;
 use replica::board;
 
 use crate::setback::Setback;
 
 const SLOTS_PER_READ: u32 = 8192;
+const HEAP_BYTES_PER_READ: u64 = 1 << 20;
+/// The reads of a heap overlap by this much, which is more than any header takes.
+const HEAP_OVERLAP_BYTES: u64 = 128 << 10;
 /// How many arrays of one box are searched at once.
 pub const ARRAYS_IN_FLIGHT_MAX: usize = 16;
 
@@ -55,6 +59,8 @@ pub struct Searcher<'a> {
     pub has_paused: Cell<bool>,
     /// See [`Searcher::owners_of`].
     owners: RefCell<BTreeMap<(Array, u64), Vec<Owner>>>,
+    /// By boot: how far the heap has been read, and whose records it has shown.
+    heaps: RefCell<BTreeMap<u64, (u64, BTreeSet<PartitionId>)>>,
     /// Set whenever a search gets further.
     pub has_advanced: Cell<bool>,
 }
@@ -69,6 +75,7 @@ impl<'a> Searcher<'a> {
             turn_ends: None,
             has_paused: Cell::new(false),
             owners: RefCell::default(),
+            heaps: RefCell::default(),
             has_advanced: Cell::new(false),
         }
     }
@@ -117,6 +124,30 @@ impl<'a> Searcher<'a> {
             owners.filter(|&owner| Deed::from_word(deed, geometry, array, owner).is_some()).collect()
         };
         self.owners.borrow_mut().entry((array, deed)).or_insert_with(try_all).clone()
+    }
+
+    /// Those of the `suspects` that have a record anywhere in a box's heap: see [`Header::identify`].
+    pub async fn search_heap(
+        &self,
+        link: &Link,
+        plan: &Plan,
+        suspects: &[(PartitionId, Generation)],
+    ) -> Result<BTreeSet<PartitionId>, Setback> {
+        let (boot, end) = (link.greeting().boot.0, plan.segment_start(plan.segments));
+        let (mut next, mut found) = self.heaps.borrow().get(&boot).cloned().unwrap_or_default();
+        next = next.max(plan.segment_start(0));
+        found.retain(|id| suspects.iter().any(|it| it.0 == *id));
+        while next < end && found.len() < suspects.len() {
+            let length = (end - next).min(HEAP_BYTES_PER_READ + HEAP_OVERLAP_BYTES);
+            let bytes = self.patiently(link.read(next, length as usize, Flush::No)).await?;
+            for offset in (0..length.min(HEAP_BYTES_PER_READ)).step_by(8) {
+                found.extend(Header::identify(plan, next + offset, &bytes[offset as usize..], suspects));
+            }
+            next += HEAP_BYTES_PER_READ;
+            self.heaps.borrow_mut().insert(boot, (next, found.clone()));
+            self.has_advanced.set(true);
+        }
+        Ok(found)
     }
 
     /// What a part shows. A slot that `glance` cannot judge goes to `examine`, which may read more.

@@ -19,6 +19,7 @@ use crate::canvass::Canvass;
 use crate::deeds;
 use crate::search::Searcher;
 use crate::session::Session;
+use crate::setback::Setback;
 
 pub struct Evidence<'a> {
     pub host: &'a (dyn Host + 'static),
@@ -122,8 +123,16 @@ impl Evidence<'_> {
         let strays_on = async |box_id, session: &Session| match session.plan(map) {
             Ok(plan) => {
                 let reader = self.searcher.reader(&session.address, session.boot());
-                deeds::strays(self.searcher, reader.as_deref().unwrap_or(&session.link), &plan, map, box_id)
-                    .await
+                let link = reader.as_deref().unwrap_or(&session.link);
+                let mut strays = deeds::strays(self.searcher, link, &plan, map, box_id).await?;
+                // A sound label would show the map that has moved a replica there.
+                if !strays.may_have_any && session.found.label.is_err() {
+                    let mut hidden =
+                        deeds::forgotten_in_heap(self.searcher, link, &plan, map, box_id).await?;
+                    hidden.retain(|id| !strays.known.contains(id));
+                    strays.known.extend(hidden);
+                }
+                Ok::<_, Setback>(strays)
             }
             Err(_) => Ok(deeds::Strays::default()),
         };

@@ -650,6 +650,8 @@ enum DeedIs {
     GoneBackWithAllSlots,
     /// The same, but for the slots that a doubling has added.
     GoneBackButForChildren,
+    /// The table, the slots and the heap are all as they were while the array was free.
+    GoneBackWithHeap,
     /// The word, the deed and the slot that has been written are those of an earlier replica of the same partition.
     GoneBackWithWrittenSlot,
 }
@@ -667,7 +669,10 @@ fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
         is_marked || matches!(deed, DeedIs::BlankWithFirstSlot | DeedIs::GoneBackWithFirstSlot);
     let is_blank = matches!(deed, DeedIs::Blank | DeedIs::BlankWithFirstSlot | DeedIs::GoneBackToFreed);
     let is_ownerless = is_blank || deed == DeedIs::Ownerless;
-    let loses_first_level = matches!(deed, DeedIs::GoneBackWithAllSlots | DeedIs::GoneBackButForChildren);
+    let loses_first_level = matches!(
+        deed,
+        DeedIs::GoneBackWithAllSlots | DeedIs::GoneBackButForChildren | DeedIs::GoneBackWithHeap
+    );
     let loses_written_slot = deed == DeedIs::GoneBackWithWrittenSlot;
     let adjust = |recipe: &mut Recipe| {
         with_five_idle_boxes(recipe);
@@ -765,6 +770,9 @@ fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
             let end = pool.plan.deed_word(layout::Array(pool.plan.geometry.arrays));
             (pool.plan.array_table..end).step_by(8).for_each(|address| heir.damage(address, 0));
         }
+        if deed == DeedIs::GoneBackWithHeap {
+            heir.overwrite(pool.plan.segment_start(0), &vec![0; pool.plan.capacity_bytes() as usize]);
+        }
         stop(pool, &holders[2]);
         holders[..2].iter().chain(&others).for_each(|model| restart_without_label(pool, model));
         recover_map(pool, &out).await?;
@@ -850,18 +858,66 @@ fn a_recovered_map_loses_no_write_to_an_array_that_has_gone_back_but_for_its_chi
     recovers_a_map_from_before_one_move(DeedIs::GoneBackButForChildren, Second::ComesBack);
 }
 
-/// README.md, Known issues. No slot is left that could tell of the move.
+/// No slot is left that could tell of the move, but the records are.
 #[test]
-#[should_panic(expected = "a get answers without the last write")]
 fn a_recovered_map_loses_no_write_to_a_box_that_has_forgotten_a_whole_replica() {
     recovers_a_map_from_before_one_move(DeedIs::GoneBackWithAllSlots, Second::ComesBack);
 }
 
-/// README.md, Known issues. The slot that nobody has written bears out the earlier word.
+/// README.md, Known issues. Nothing is left that could tell of the move.
 #[test]
 #[should_panic(expected = "a get answers without the last write")]
+fn a_recovered_map_loses_no_write_to_a_box_that_has_forgotten_a_replica_and_its_records() {
+    recovers_a_map_from_before_one_move(DeedIs::GoneBackWithHeap, Second::ComesBack);
+}
+
+/// The slot that nobody has written bears out the earlier word.
+#[test]
 fn a_recovered_map_loses_no_write_to_an_array_that_has_gone_back_to_an_earlier_replica() {
     recovers_a_map_from_before_one_move(DeedIs::GoneBackWithWrittenSlot, Second::ComesBack);
+}
+
+/// With and without a value in it, other keys, and deadlines.
+#[test]
+fn a_record_is_told_without_its_head() {
+    let adjust = |recipe: &mut Recipe| {
+        make_roomy(recipe, 3, 4);
+        recipe.geometry.buckets_per_partition = 2;
+    };
+    play_on(adjust, async |pool, caller| {
+        let (plan, model) = (&pool.plan, &pool.network.boxes[0]);
+        let suspects = |from| Vec::from_iter((0..4).map(|id| (layout::PartitionId(id), from)));
+        let mut told = 0;
+        for turn in 0..48 {
+            let (key, value) = (format!("told:{}", turn % 12), "x".repeat(turn));
+            let outcome = match turn % 5 {
+                0 => caller.server.delete(&key).await.map(drop),
+                1 => {
+                    caller.server.put_expiring(&key, value, client::Expiry::After(ms(60_000))).await.map(drop)
+                }
+                _ => caller.server.put(&key, value).await.map(drop),
+            };
+            outcome.map_err(|error| error.to_string())?;
+            let bucket = caller.server.node().map().locate(key.as_bytes()).0;
+            let head = model.word(slot_on(pool, model, bucket));
+            let Some(Head::Record { extent, .. }) = Head::from_word(head, &plan.geometry, bucket) else {
+                continue;
+            };
+            let bytes = &image_of(model)[extent.address as usize..];
+            if let layout::Parsed::Sound(header) = layout::Header::parse(&plan.geometry, bucket, head, bytes)
+                && !header.state.entries.is_empty()
+            {
+                let tell = |address, from| layout::Header::identify(plan, address, bytes, &suspects(from));
+                let generation = header.state.rank.view.generation;
+                require(tell(extent.address, generation) == Some(bucket.partition), "a record is missed")?;
+                require(tell(extent.address + 8, generation).is_none(), "a copy passes for a record")?;
+                let later = protocol::Generation(generation.0 + 1);
+                require(tell(extent.address, later).is_none(), "an earlier record counts")?;
+                told += 1;
+            }
+        }
+        require(told > 0, "no record was looked at")
+    });
 }
 
 #[test]
