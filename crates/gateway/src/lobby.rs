@@ -13,6 +13,7 @@ use fabric::tcp::{AcceptedSocket, Stream};
 use fabric::tls::TlsAcceptor;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::Instant;
 
 use crate::commands::local::{self, Credentials};
 use crate::guesses::Guesses;
@@ -39,6 +40,8 @@ pub struct Admitted {
     pub socket: AcceptedSocket,
     /// What has been read but not answered. It begins with the command that gave the password.
     pub unanswered: Vec<u8>,
+    /// When the connection began to wait for the gateway, and no longer the gateway for it.
+    pub waiting_since: Instant,
     pub seat: Seat,
 }
 
@@ -56,20 +59,25 @@ impl Lobby {
     /// Ends with an error for all but a client. The caller sets the time limit.
     pub async fn receive(&self, socket: TcpStream, peer: SocketAddr) -> io::Result<Admitted> {
         let mut socket = AcceptedSocket::new(socket, self.tls.as_ref()).await?;
-        let unanswered = match self.shared.password {
+        let (unanswered, waiting_since) = match self.shared.password {
             Some(_) => self.await_password(socket.stream(), peer).await?,
-            None => Vec::new(),
+            None => (Vec::new(), Instant::now()),
         };
         let Some(seat) = Seat::take(&self.shared) else {
             send(socket.stream(), &Reply::fixed_error("ERR max number of clients reached")).await?;
             return Err(io::Error::other("there are too many clients"));
         };
-        Ok(Admitted { socket, unanswered, seat })
+        Ok(Admitted { socket, unanswered, waiting_since, seat })
     }
 
-    /// Refuses commands until one has the password. Returns the bytes from that command on.
-    async fn await_password(&self, stream: &mut dyn Stream, peer: SocketAddr) -> io::Result<Vec<u8>> {
+    /// Refuses commands until one has the password. Returns the bytes from that command on, and when they were read.
+    async fn await_password(
+        &self,
+        stream: &mut dyn Stream,
+        peer: SocketAddr,
+    ) -> io::Result<(Vec<u8>, Instant)> {
         let mut received = Vec::new();
+        let mut received_at = Instant::now();
         let mut parser = Parser::default();
         let mut parsed_bytes = 0;
         let mut answered_bytes = 0;
@@ -79,14 +87,17 @@ impl Lobby {
                 let parsed = parser.next(&mut rest, false);
                 parsed_bytes = received.len() - rest.len();
                 match parsed {
-                    Ok(None) => read_more(stream, &mut received).await?,
+                    Ok(None) => {
+                        read_more(stream, &mut received).await?;
+                        received_at = Instant::now();
+                    }
                     Ok(Some(Parsed::Words(words))) => break self.judge(&words, peer).await,
                     Ok(Some(Parsed::TooLarge)) => break Verdict::Close(local::NO_AUTH),
                     Err(malformed) => break Verdict::Close(malformed.into()),
                 }
             };
             match verdict {
-                Verdict::Admit => return Ok(received.split_off(answered_bytes)),
+                Verdict::Admit => return Ok((received.split_off(answered_bytes), received_at)),
                 Verdict::Refuse(reply) => send(stream, &reply).await?,
                 Verdict::Close(reply) => {
                     send(stream, &reply).await?;

@@ -129,7 +129,7 @@ impl Scene {
         // A small buffer cuts requests and replies at any byte.
         let (ours, theirs) = tokio::io::duplex(dice.pick(&[7, 100, 10_000]));
         self.connections_made.update(|count| count + 1);
-        service.accept(self.connections_made.get(), String::new(), (), theirs, Vec::new());
+        service.accept(self.connections_made.get(), String::new(), (), theirs, Vec::new(), ms(0));
         Client(BufReader::new(ours))
     }
 

@@ -1,5 +1,6 @@
 //! Every command is answered, and no write starts long after it was sent.
 
+use std::fs;
 use std::net::Shutdown;
 use std::thread;
 use std::time::Duration;
@@ -73,4 +74,59 @@ fn a_paused_gateway_does_not_start_the_writes_of_clients_that_have_left() {
     assert!(leavers.iter_mut().all(|wire| wire.reply().starts_with("-UNAVAILABLE")));
     assert_eq!(patient.reply(), "+PONG");
     elsewhere.expect("GET k => $3 new");
+}
+
+/// Returns the address of a gateway whose password is `sesame`, once it serves.
+fn spawn_with_password(pool: &mut Pool, timeout_ms: &str) -> String {
+    let file = pool.path("password");
+    fs::write(&file, "sesame").unwrap();
+    let address = spawn_gateway(pool, &["--password-file", &file, "--timeout-ms", timeout_ms]);
+    let mut wire = Wire::connect(&address);
+    wire.expect("AUTH sesame => +OK");
+    eventually("the gateway serves", || wire.call("GET k") == "$-1");
+    address
+}
+
+fn send_and_leave(wire: &mut Wire, commands: &str) {
+    wire.send(commands).unwrap();
+    wire.0.get_ref().shutdown(Shutdown::Write).unwrap();
+}
+
+#[test]
+fn a_paused_gateway_does_not_start_a_write_that_came_with_the_password() {
+    let mut pool = Pool::start(&[]);
+    let address = spawn_with_password(&mut pool, "3000");
+    let name = format!("gateway-{}", port(&address));
+    let mut in_lobby = Wire::connect(&address);
+    in_lobby.expect("GET k => -NOAUTH ...");
+
+    pool.freeze(&name);
+    let mut leavers = [in_lobby, Wire::connect(&address)];
+    leavers.iter_mut().for_each(|wire| send_and_leave(wire, "AUTH sesame\r\nSET k late\r\n"));
+    let mut patient = Wire::connect(&address);
+    patient.send("AUTH sesame\r\nSET other 1\r\n").unwrap();
+    thread::sleep(Duration::from_millis(3200));
+    pool.thaw(&name);
+
+    for wire in &mut leavers {
+        assert_eq!(wire.reply(), "+OK");
+        let reply = wire.reply();
+        assert!(reply.contains("held up"), "a write started after its client had left: {reply}");
+    }
+    assert_eq!(patient.reply(), "+OK");
+    assert!(!patient.reply().contains("held up"), "a client that still waits is served");
+}
+
+#[test]
+fn a_write_that_is_held_up_in_the_lobby_is_not_started_once_its_client_has_left() {
+    let mut pool = Pool::start(&[]);
+    let address = spawn_with_password(&mut pool, "200");
+    // Each wrong password puts off the next check by 5 ms or more, so these take over three quarters of the timeout.
+    const WRONG: usize = 31;
+    let mut wire = Wire::connect(&address);
+    send_and_leave(&mut wire, &("AUTH wrong\r\n".repeat(WRONG) + "AUTH sesame\r\nSET k late\r\n"));
+    (0..WRONG).for_each(|_| assert!(wire.reply().starts_with("-WRONGPASS")));
+    assert_eq!(wire.reply(), "+OK");
+    let reply = wire.reply();
+    assert!(reply.contains("held up"), "a write started after its client had left: {reply}");
 }
