@@ -11,6 +11,7 @@ mod operators;
 mod order;
 mod scripts;
 mod security;
+mod stops;
 mod strangers;
 mod transactions;
 
