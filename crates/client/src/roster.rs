@@ -22,6 +22,8 @@ use crate::server::Server;
 const BOARDS: usize = 3;
 /// A gateway counts as dead once its card has been the same for this many beats.
 const BEATS_UNTIL_DEAD: u32 = 5;
+/// A box is out of reach once it has kept a frame waiting for this many beats.
+const BEATS_UNTIL_OUT: u32 = 3;
 
 /// What a place in the table holds: the id of its writer, the number of the beat, and the card.
 type Entry<C> = (u64, u64, C);
@@ -79,6 +81,19 @@ impl<C: Serialize + DeserializeOwned> Roster<C> {
         self.peers.retain(|_, peer| is_recent(peer.listed_at));
         let living = self.peers.values().filter(|peer| peer.changed_at.is_some_and(is_recent));
         Some(living.map(|peer| &peer.card).collect())
+    }
+
+    /// How many partitions this server cannot serve, as it reaches fewer than two of their boxes.
+    pub fn partitions_out_of_reach(&self) -> u32 {
+        let era = self.server.node().era();
+        let is_reached = |&box_id: &BoxId| {
+            era.lease(box_id).is_some_and(|lease| {
+                lease.link.broken().is_none()
+                    && lease.lateness().is_none_or(|late| late < Self::BEAT * BEATS_UNTIL_OUT)
+            })
+        };
+        era.map.each_partition().filter(|(_, it)| it.active_boxes().filter(is_reached).count() < 2).count()
+            as u32
     }
 
     /// The tables of those of the first few boxes that answer within a beat.

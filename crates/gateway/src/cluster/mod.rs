@@ -10,11 +10,12 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use client::internal::Roster;
-use client::{HashSlot, Server};
+use client::{Error, HashSlot, Server};
 use fabric::{Host, Time};
 
 pub use self::slot_map::{Card, SlotMap};
 use crate::homes::Homes;
+use crate::reply::Reply;
 
 /// The beats between two moves of a boundary by load. Each move makes every client fetch the map again.
 const BEATS_PER_BALANCE: u64 = 16;
@@ -22,6 +23,12 @@ const BEATS_PER_BALANCE: u64 = 16;
 const MAP_AGE_MAX: Duration = Duration::from_millis(20);
 /// It has to fit on a card.
 pub const HOST_BYTES_MAX: usize = 100;
+/// A gateway says that partitions are out once they have been for this many beats. A new lease takes less.
+const BEATS_UNTIL_SAID: u32 = 3;
+
+const CLUSTER_DOWN: Reply = Reply::fixed_error(
+    "CLUSTERDOWN this gateway is cut off from the key's boxes; nothing was changed, try another",
+);
 
 pub struct Cluster {
     latest: Mutex<Arc<SlotMap>>,
@@ -43,9 +50,20 @@ impl Cluster {
         let mut roster = Roster::new(server);
         let mut card = self.map().own().clone();
         let mut steady_beats = 0;
+        let mut beats_out = 0;
         loop {
-            if let Some(others) = roster.beat(&card).await {
-                let others: Vec<Card> = others.into_iter().cloned().collect();
+            let partitions_out = roster.partitions_out_of_reach();
+            beats_out = if partitions_out > 0 { BEATS_UNTIL_SAID.min(beats_out + 1) } else { 0 };
+            card.partitions_out = if beats_out == BEATS_UNTIL_SAID { partitions_out } else { 0 };
+            let others: Option<Vec<Card>> = match roster.beat(&card).await {
+                Some(others) => Some(others.into_iter().cloned().collect()),
+                // It reaches no box. Its clients can do no worse with the gateways that it last knew.
+                None if card.partitions_out > 0 => {
+                    Some(self.map().gateways().map(|(it, _)| it.clone()).collect())
+                }
+                None => None,
+            };
+            if let Some(others) = others {
                 let seen = SlotMap::new(card.clone(), others.clone());
                 steady_beats = if seen.has_same_gateways(&self.map()) { steady_beats + 1 } else { 0 };
                 match steady_beats % BEATS_PER_BALANCE {
@@ -86,6 +104,13 @@ impl Redirector {
         if self.map.is_none() || now > self.map_taken_at + MAP_AGE_MAX {
             (self.map, self.map_taken_at) = (Some(cluster.map()), now);
         }
+    }
+
+    /// Gives the refusal of a gateway that is cut off the word on which cluster clients fetch a new map.
+    #[inline]
+    pub fn reword(&self, reply: Reply) -> Reply {
+        let is_cut_off = self.map.as_ref().is_some_and(|map| map.is_cut_off(map.own()));
+        if is_cut_off && reply == Reply::from(Error::Unavailable) { CLUSTER_DOWN } else { reply }
     }
 
     /// Follows the commands that name no keys, as they arrive.

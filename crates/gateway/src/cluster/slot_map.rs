@@ -29,6 +29,8 @@ pub struct Card {
     pub load: u64,
     /// The hash slots that cut its load into equal parts, from the first that had a call to the last.
     pub load_cuts: Vec<u16>,
+    /// How many partitions it cannot serve. If another gateway has fewer, it is **cut off**, and gets no hash slots.
+    pub partitions_out: u32,
 }
 
 impl Card {
@@ -63,6 +65,8 @@ pub struct SlotMap {
     /// The first hash slot of each, and then the count of hash slots.
     starts: Vec<usize>,
     own_index: usize,
+    /// The least that any card has. Boxes that are really down are out for all.
+    partitions_out: u32,
     digest: u64,
     /// By hash slot: the index of the gateway that clients are sent to, if any.
     redirects: Vec<Option<u8>>,
@@ -74,19 +78,29 @@ impl SlotMap {
         let mut cards: Vec<Card> = std::iter::once(own.clone()).chain(others).collect();
         cards.sort_by(|one, other| one.address().cmp(&other.address()));
         cards.dedup_by(|one, other| one.address() == other.address());
-        let mut starts = vec![0];
-        for card in &cards[1..] {
-            starts.push(usize::from(card.first_slot).clamp(starts[starts.len() - 1], HashSlot::COUNT));
+        let partitions_out = cards.iter().map(|card| card.partitions_out).min().expect("there is one");
+        let mut starts: Vec<usize> = Vec::new();
+        for (index, card) in
+            cards.iter().enumerate().filter(|(_, card)| card.partitions_out == partitions_out)
+        {
+            let start =
+                starts.last().map_or(0, |&last| usize::from(card.first_slot).clamp(last, HashSlot::COUNT));
+            // Those before it that are cut off begin there too, so their runs are empty.
+            starts.resize(index + 1, start);
         }
-        starts.push(HashSlot::COUNT);
+        starts.resize(cards.len() + 1, HashSlot::COUNT);
         let own_index = cards.iter().position(|card| card.address() == own.address()).expect("it was put in");
         let digest =
             FixedState::default().hash_one((Vec::from_iter(cards.iter().map(Card::address)), &starts));
-        SlotMap { cards, starts, own_index, digest, redirects: Vec::new() }
+        SlotMap { cards, starts, own_index, partitions_out, digest, redirects: Vec::new() }
     }
 
     pub fn own(&self) -> &Card {
         &self.cards[self.own_index]
+    }
+
+    pub fn is_cut_off(&self, card: &Card) -> bool {
+        card.partitions_out > self.partitions_out
     }
 
     pub fn own_run(&self) -> Range<usize> {
@@ -103,7 +117,11 @@ impl SlotMap {
     }
 
     pub fn has_same_gateways(&self, other: &SlotMap) -> bool {
-        self.cards.iter().map(Card::address).eq(other.cards.iter().map(Card::address))
+        self.serving().map(Card::address).eq(other.serving().map(Card::address))
+    }
+
+    fn serving(&self) -> impl Iterator<Item = &Card> {
+        self.cards.iter().filter(|card| !self.is_cut_off(card))
     }
 
     /// Decides where clients are sent, now that this map follows `previous`.
@@ -112,7 +130,9 @@ impl SlotMap {
     /// are treated as before: if a pipeline's first command were sent away and its next one served, the two would
     /// take effect in the wrong order.
     pub fn succeeding(mut self, previous: &SlotMap) -> SlotMap {
-        let index_now = |old: &Card| self.cards.iter().position(|card| card.address() == old.address());
+        let index_now = |old: &Card| {
+            self.cards.iter().position(|card| card.address() == old.address() && !self.is_cut_off(card))
+        };
         let indexes_now: Vec<_> = previous.cards.iter().map(index_now).collect();
         let as_before = |slot: usize| indexes_now[usize::from((*previous.redirects.get(slot)?)?)];
         let mut redirects = Vec::with_capacity(HashSlot::COUNT);
@@ -135,7 +155,13 @@ impl SlotMap {
 
     /// The share of all threads that the gateways before the one at `index` have.
     fn share_before(&self, index: usize) -> f64 {
-        let threads = |cards: &[Card]| cards.iter().map(|card| f64::from(card.threads)).sum::<f64>();
+        let threads = |cards: &[Card]| {
+            cards
+                .iter()
+                .filter(|card| !self.is_cut_off(card))
+                .map(|card| f64::from(card.threads))
+                .sum::<f64>()
+        };
         threads(&self.cards[..index]) / threads(&self.cards)
     }
 
@@ -242,6 +268,19 @@ mod tests {
         let before = agreed(&mut cards, &map_of(&self::cards(&[0]), 0));
         cards.pop();
         assert_eq!(ports_for(&map_of(&cards, 0).succeeding(&before), [6000, 12_000]), [Some(1), None]);
+    }
+
+    #[test]
+    fn a_gateway_that_is_cut_off_has_no_hash_slots_unless_all_are() {
+        let runs = |partitions_out: [u32; 3]| {
+            let mut cards = cards(&[0, 5000, 9000]);
+            cards.iter_mut().zip(partitions_out).for_each(|(card, out)| card.partitions_out = out);
+            Vec::from_iter(map_of(&cards, 0).gateways().map(|(_, run)| run))
+        };
+        assert_eq!(runs([1, 0, 0]), [0..0, 0..9000, 9000..16_384]);
+        assert_eq!(runs([1, 2, 1]), [0..9000, 9000..9000, 9000..16_384]);
+        assert_eq!(runs([0, 1, 1]), [0..16_384, 16_384..16_384, 16_384..16_384]);
+        assert_eq!(runs([1, 1, 1]), runs([0, 0, 0]));
     }
 
     #[test]

@@ -31,7 +31,7 @@ pub fn cluster(session: &mut Session, words: &[Bytes]) -> Answer {
         (b"nodes", []) => {
             Ok(Reply::Text(map.gateways().map(|gateway| describe_node(&map, gateway)).collect()))
         }
-        (b"info", []) => Ok(Reply::Text(describe_cluster(map.gateways().len(), serving().count()))),
+        (b"info", []) => Ok(Reply::Text(describe_cluster(&map, serving().count()))),
         (b"myid", []) => Ok(Reply::bulk(map.own().name())),
         (b"keyslot", [key]) => Ok(Reply::Integer(HashSlot::of(key).0.into())),
         _ => Err(bad_subcommand(
@@ -73,10 +73,11 @@ fn describe_node(map: &SlotMap, (card, run): (&Card, Range<usize>)) -> String {
     format!("{} {}:{}@0 {flags} - 0 0 0 connected{slots}\n", card.name(), card.host, card.port)
 }
 
-fn describe_cluster(known: usize, serving: usize) -> String {
-    let slots = HashSlot::COUNT;
+fn describe_cluster(map: &SlotMap, serving: usize) -> String {
+    let (slots, known) = (HashSlot::COUNT, map.gateways().len());
+    let state = if map.is_cut_off(map.own()) { "fail" } else { "ok" };
     format!(
-        "cluster_state:ok\r\ncluster_slots_assigned:{slots}\r\ncluster_slots_ok:{slots}\r\ncluster_slots_pfail:0\r\n\
+        "cluster_state:{state}\r\ncluster_slots_assigned:{slots}\r\ncluster_slots_ok:{slots}\r\ncluster_slots_pfail:0\r\n\
          cluster_slots_fail:0\r\ncluster_known_nodes:{known}\r\ncluster_size:{serving}\r\n"
     )
 }

@@ -3,6 +3,7 @@
 //! One writer sends numbered writes to a few keys, and readers send pipelines of reads. `order` judges what they
 //! saw. With `SEED` set, only that seed runs, and its trace is printed.
 
+mod cut_off;
 mod deadlines;
 mod handover;
 mod order;
@@ -45,13 +46,13 @@ struct Scene {
     ends_at: fabric::Time,
 }
 
-fn start_gateway(pool: &Pool, index: usize, threads: usize) -> Vec<Thread> {
+fn start_gateway(pool: &Pool, index: usize, threads: usize, cluster_port: Option<u16>) -> Vec<Thread> {
     let wall_skew_ms = pool.recipe.wall_skew_ms as i64 * if index.is_multiple_of(2) { 1 } else { -1 };
     let process =
         |thread| Process::new(format!("gateway{index}.{thread}"), Clock { wall_skew_ms, ..Clock::TRUE });
     let processes: Vec<_> = (0..threads).map(process).collect();
     let hosts: Vec<_> = processes.iter().map(|process| pool.network.host(process)).collect();
-    let services = Service::standalone(&hosts, &pool.recipe.client, Order::Strict);
+    let services = Service::standalone(&hosts, &pool.recipe.client, Order::Strict, cluster_port);
     let start = |((process, host), service): ((_, Rc<dyn Host>), _)| {
         let service: Rc<Service> = Rc::new(service);
         let (running, addresses) = (service.clone(), pool.addresses());
@@ -100,7 +101,9 @@ impl Scene {
             keys: (0..dice.within(2..=5)).map(|key| format!("{{{}}}{key}", key / keys_per_tag)).collect(),
             threads_per_gateway,
             threads: RefCell::new(
-                (0..GATEWAYS).flat_map(|index| start_gateway(&pool, index, threads_per_gateway)).collect(),
+                (0..GATEWAYS)
+                    .flat_map(|index| start_gateway(&pool, index, threads_per_gateway, None))
+                    .collect(),
             ),
             connections_made: Cell::new(0),
             log: RefCell::default(),
@@ -205,7 +208,7 @@ impl Scene {
     fn restart_gateway(&self, index: usize) {
         let places = index * self.threads_per_gateway..(index + 1) * self.threads_per_gateway;
         self.threads.borrow()[places.clone()].iter().for_each(|thread| self.pool.world.kill(&thread.process));
-        let new = start_gateway(&self.pool, index, self.threads_per_gateway);
+        let new = start_gateway(&self.pool, index, self.threads_per_gateway, None);
         self.threads.borrow_mut().splice(places, new);
     }
 
