@@ -14,6 +14,11 @@ A gateway that reaches no box goes by the cards that it last saw. One that is cu
 
 **Cost.** Cluster gateways have one more error word, which the checkers now take for a refusal. A card has one more field. Cards live for under a second, so no pool is affected, but gateways of this build do not see those of earlier ones.
 
+## A gateway that is stopping
+
+The same tester found the reverse. On SIGTERM a gateway closes its port, but showed its card until its process ended. With one slow client that takes 10 seconds, in which cluster clients were sent to the closed port.
+Now it shows no card once it is told to stop, so the others take its hash slots as if it had been killed. That costs nothing. Test: `a_gateway_that_is_stopping_gives_up_its_hash_slots`, which failed before.
+
 ## What is left
 
 Gateways meet on the first three boxes that each reaches. One that has lost just those, in a larger pool, sees no other card, and cannot tell that from the death of the other gateways with those boxes.

@@ -61,6 +61,10 @@ impl Shared {
         self.stopping.load(Ordering::Relaxed)
     }
 
+    pub fn stop(&self) {
+        self.stopping.store(true, Ordering::Relaxed);
+    }
+
     /// As Redis names it.
     pub fn mode(&self) -> &'static str {
         if self.cluster.is_some() { "cluster" } else { "standalone" }

@@ -45,13 +45,20 @@ impl Cluster {
         self.latest.lock().expect("not poisoned").clone()
     }
 
-    /// Shows this gateway to the others, and keeps its map up to date.
-    pub async fn take_part(&self, host: &(dyn Host + 'static), server: Server, homes: &Homes) -> ! {
+    /// Shows this gateway to the others, and keeps its map up to date, until it is told to stop. It takes no new
+    /// connections then, so the others must take its hash slots, however long its own clients keep it.
+    pub async fn take_part(
+        &self,
+        host: &(dyn Host + 'static),
+        server: Server,
+        homes: &Homes,
+        is_stopping: impl Fn() -> bool,
+    ) {
         let mut roster = Roster::new(server);
         let mut card = self.map().own().clone();
         let mut steady_beats = 0;
         let mut beats_out = 0;
-        loop {
+        while !is_stopping() {
             let partitions_out = roster.partitions_out_of_reach();
             beats_out = if partitions_out > 0 { BEATS_UNTIL_SAID.min(beats_out + 1) } else { 0 };
             card.partitions_out = if beats_out == BEATS_UNTIL_SAID { partitions_out } else { 0 };

@@ -1,4 +1,4 @@
-//! One of three gateways of a cluster is cut off from boxes, while clients still reach it.
+//! One of three gateways of a cluster is cut off from boxes while clients still reach it, or the other way round.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -11,7 +11,6 @@ use crate::pool::Pool;
 use crate::recipe::{Recipe, ms};
 use crate::run::run;
 
-const SEEDS: u64 = 4;
 const GATEWAYS: usize = 3;
 const KEYS: usize = 30;
 
@@ -43,8 +42,8 @@ impl Cluster {
         ("sent in circles".into(), gateway)
     }
 
-    /// Each key is served, wherever it is first asked for, and each of `homes` has some.
-    async fn expect_homes(&self, homes: impl Iterator<Item = usize>) -> Result<(), String> {
+    /// Each key is served, wherever it is first asked for, and each gateway but `victim` has some.
+    async fn expect_homes(&self, victim: Option<usize>) -> Result<(), String> {
         let mut serving = std::collections::BTreeSet::new();
         for (key, first) in (0..KEYS).flat_map(|key| (0..GATEWAYS).map(move |first| (key, first))) {
             let (reply, home) = self.get(first, key).await;
@@ -53,16 +52,16 @@ impl Cluster {
             }
             serving.insert(home);
         }
+        let homes = (0..GATEWAYS).filter(|&index| Some(index) != victim);
         serving.iter().copied().eq(homes).then_some(()).ok_or(format!("the homes are {serving:?}"))
     }
 }
 
-/// Cuts one gateway off from `cut` of so many `boxes`, for a while.
-fn play(boxes: usize, cut: Range<usize>) {
-    for seed in 0..SEEDS {
-        let (world, cut) = (World::new(seed, false), cut.clone());
-        let mut recipe =
-            Recipe { boxes, spares: 0, drift: false, wall_skew_ms: 0, ..Recipe::draw(&world.dice) };
+/// Runs `story` on a cluster that has formed. It is given the index of its victim.
+fn play_on(boxes: usize, story: impl AsyncFnOnce(Cluster, usize) -> Result<(), String> + Clone + 'static) {
+    for victim in 0..GATEWAYS {
+        let (world, story) = (World::new(victim as u64, false), story.clone());
+        let mut recipe = Recipe { spares: 0, drift: false, wall_skew_ms: 0, ..Recipe::draw(&world.dice) };
         crate::scenarios::make_roomy(&mut recipe, boxes, 8);
         recipe.scratch_bytes *= 4;
         recipe.client.timeout = ms(200);
@@ -72,24 +71,44 @@ fn play(boxes: usize, cut: Range<usize>) {
             let gateways = (0..GATEWAYS).flat_map(|index| start_gateway(&pool, index, 1, Some(index as u16)));
             let cluster = Cluster { gateways: gateways.collect(), pool: pool.clone() };
             pool.world.sleep(ms(2000)).await;
-            cluster.expect_homes(0..GATEWAYS).await?;
-
-            let (victim, until) = (seed as usize % GATEWAYS, pool.world.now() + ms(15_000));
-            for model in &pool.network.boxes[cut] {
-                pool.network.cut(
-                    Some(cluster.gateways[victim].process.clone()),
-                    Some(model.process()),
-                    until,
-                );
-            }
-            pool.world.sleep(ms(3000)).await;
-            cluster.expect_homes((0..GATEWAYS).filter(|&index| index != victim)).await?;
-
-            pool.world.sleep(until.saturating_sub(pool.world.now()) + ms(4000)).await;
-            cluster.expect_homes(0..GATEWAYS).await
+            cluster.expect_homes(None).await?;
+            story(cluster, victim).await
         });
-        assert_eq!(verdict.failure, None, "seed {seed}");
+        assert_eq!(verdict.failure, None, "gateway {victim}");
     }
+}
+
+/// Cuts one gateway off from `cut` of so many `boxes`, for a while.
+fn play(boxes: usize, cut: Range<usize>) {
+    play_on(boxes, async move |cluster, victim| {
+        let Pool { world, network, .. } = &*cluster.pool;
+        let until = world.now() + ms(10_000);
+        for model in &network.boxes[cut] {
+            network.cut(Some(cluster.gateways[victim].process.clone()), Some(model.process()), until);
+        }
+        world.sleep(ms(3000)).await;
+        cluster.expect_homes(Some(victim)).await?;
+
+        world.sleep(until.saturating_sub(world.now()) + ms(4000)).await;
+        cluster.expect_homes(None).await
+    });
+}
+
+/// Its port is closed, but a slow client keeps its process alive.
+#[test]
+fn a_gateway_that_is_stopping_gives_up_its_hash_slots() {
+    play_on(3, async |cluster, victim| {
+        cluster.gateways[victim].service.stop();
+        cluster.pool.world.sleep(ms(1500)).await;
+        for (other, key) in (0..GATEWAYS).flat_map(|other| (0..KEYS).map(move |key| (other, key))) {
+            if other != victim
+                && cluster.ask(other, format!("GET key{key}")).await.ends_with(&format!(":{victim}"))
+            {
+                return Err("a client is sent to a gateway that is stopping".into());
+            }
+        }
+        Ok(())
+    });
 }
 
 #[test]
