@@ -16,3 +16,8 @@ Six such runs at once on a busy machine took 16 to 25 s for that with either bui
 The full 90 s were not seen again.
 
 **The tests are as they were.** A longer timeout, one more allowed reply and unpinned threads made them pass, but were taken back: each made a test less strict. All three need their share of the cores.
+
+## A gateway listened before its metrics did
+
+Later, `ordinary_patterns_stay_out_of_the_slow_lane` failed once in a run of the gateway's tests at a load of 125. It asked for metrics as soon as the clients' port was open, and the gateway, whose log was still empty, opened that one first.
+Now it opens the port for metrics first. No test was changed, and nothing can make the race happen at will.
