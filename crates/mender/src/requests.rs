@@ -227,12 +227,7 @@ async fn add_box(leader: &Leader<'_>, address: &str, rack: &str) -> Result<(), S
     let opened = leader.host().timeout(leader.config.patience, Session::open(leader.host(), address)).await;
     let session = opened.ok_or(Setback::Changed("the new box does not answer"))??;
     let map = council.map();
-    // An attempt that was cut short leaves this pool's label, with a map that does not have the box.
-    let is_empty = match &session.found.label {
-        Ok(label) => label.map.pool() == map.pool() && label.map.member(label.box_id).is_none(),
-        Err(error) => *error == layout::LabelError::Empty && session.found.stamps.is_none(),
-    };
-    if session.shown().is_open() || !is_empty {
+    if !session.found.can_join(&map, address) {
         return Err(Setback::Changed("the new box holds data"));
     }
     council.format(&session).await?;

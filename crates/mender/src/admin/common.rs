@@ -54,8 +54,12 @@ pub async fn require_empty(host: &(dyn Host + 'static), address: &str) -> Result
     let link = host.connect(address).await?;
     match visit(host, &link, Identity::read(&link)).await? {
         Identity { label: Err(LabelError::Empty), .. } => Ok(link.greeting()),
-        _ => Err(Error::Refused(format!(
-            "the box at {address} already holds data; restart it on a new file if that may be lost"
-        ))),
+        _ => Err(holds_data(address)),
     }
+}
+
+pub fn holds_data(address: &str) -> Error {
+    Error::Refused(format!(
+        "the box at {address} already holds data; restart it on a new file if that may be lost"
+    ))
 }

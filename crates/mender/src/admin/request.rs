@@ -6,9 +6,10 @@ use fabric::{Flush, Host};
 use layout::{Map, Scratch};
 use replica::board;
 
-use super::common::{Error, PATIENCE, require_empty};
+use super::common::{Error, PATIENCE, holds_data, visit};
 use super::status::newest_map;
 use crate::requests::Request;
+use crate::session::Identity;
 
 /// Leaves a request for the leading mender, and returns once the map shows it.
 pub async fn request(host: Rc<dyn Host>, addresses: &[String], request: Request) -> Result<(), Error> {
@@ -20,8 +21,15 @@ pub async fn request(host: Rc<dyn Host>, addresses: &[String], request: Request)
         return Err(Error::Refused(objection));
     }
     if let (Request::Add { address, .. }, false) = (&request, is_granted(&map)) {
-        let greeting = require_empty(&*host, address).await?;
-        if map.geometry.plan(greeting.region_bytes).is_none() || sealed.len() > Scratch::REQUEST_BYTES {
+        let link = host.connect(address).await?;
+        let found = visit(&*host, &link, Identity::read(&link)).await?;
+        if !found.can_join(&map, address) {
+            // The request of an interrupted command may have been granted just now.
+            return is_granted(&newest_map(&*host, map).await)
+                .then_some(())
+                .ok_or_else(|| holds_data(address));
+        }
+        if map.geometry.plan(found.greeting.region_bytes).is_none() || sealed.len() > Scratch::REQUEST_BYTES {
             return Err(Error::Refused(format!(
                 "the box at {address} is too small for this pool; make it as large as the others"
             )));

@@ -206,3 +206,47 @@ fn trust_disk_ends_when_its_box_has_left_the_pool() {
         dismissed.and(trusted.map_err(|error| error.to_string()))
     });
 }
+
+/// The command is interrupted, and the mender is lost once it has labelled the new box. If it is cut off from the other
+/// boxes first, that label gets a map which has the new box, and which nobody agrees to.
+fn add_box_is_run_again(is_cut_off_first: bool) {
+    let adjust = |recipe: &mut Recipe| recipe.spares = 1;
+    play_on(adjust, async move |pool, _| {
+        let new = pool.network.boxes[3].clone();
+        new.boot(&pool.world);
+        let add = Wish::Add { address: new.address.clone(), rack: pool.rack_of(&new.address) };
+        let is_labelled = std::cell::Cell::new(false);
+        let struck = upon(pool, move |pool, access, place| {
+            let writes = Rc::ptr_eq(access.target, &new) && matches!(access.verb, Verb::Write { .. });
+            is_labelled.update(|before| before || (writes && place == Place::Label));
+            let strikes = writes && is_labelled.get() && place == Place::Stamps;
+            let lost = if is_cut_off_first { &pool.network.boxes[..3] } else { &pool.network.boxes[..] };
+            for model in lost.iter().filter(|_| strikes) {
+                pool.network.cut(Some(access.sender.clone()), Some(model.process()), ms(600_000));
+            }
+            strikes
+        });
+        let interrupted = std::pin::pin!(ask(pool, add.clone()));
+        let first = futures::future::select(std::pin::pin!(struck), interrupted).await.factor_first().0;
+        first?;
+        pool.world.sleep(ms(100)).await;
+        kill_all(pool, Role::Mender);
+        // The next mender's pool file does not name the new box yet.
+        let next = pool.start(Role::Mender).process.clone();
+        pool.network.cut(Some(next), Some(pool.network.boxes[3].process()), pool.world.now() + ms(5000));
+        pool.world.sleep(ms(5000)).await;
+        require(pool.map().is_some_and(|map| map.members().count() == 3), "the box has been added")?;
+        ask(pool, add).await?;
+        pool.eventually(ms(20_000), async || is_sound(pool).await).await
+    });
+}
+
+#[test]
+fn add_box_takes_a_box_that_an_earlier_attempt_has_labelled() {
+    add_box_is_run_again(false);
+}
+
+#[test]
+fn add_box_takes_a_box_whose_label_has_a_map_that_was_never_agreed() {
+    add_box_is_run_again(true);
+}
