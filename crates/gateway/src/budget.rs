@@ -116,6 +116,12 @@ impl Account {
         if count > 0 && self.charge(count * CALL_BYTES).is_ok() { count } else { 0 }
     }
 
+    /// Charges for memory that the connection can do without, if two thirds of the budget then stay free.
+    pub fn take_spare_bytes(&self, bytes: usize) -> bool {
+        let is_spare = self.budget.held_bytes() + bytes <= self.budget.limit_bytes / 3;
+        bytes == 0 || (is_spare && self.charge(bytes).is_ok())
+    }
+
     /// Waits until evicted clients have given back enough.
     pub async fn wait_for_room(&self) {
         while self.budget.is_exceeded() {

@@ -3,6 +3,7 @@
 //! One writer sends numbered writes to a few keys, and readers send pipelines of reads. `order` judges what they
 //! saw. With `SEED` set, only that seed runs, and its trace is printed.
 
+mod backlogs;
 mod cut_off;
 mod deadlines;
 mod handover;

@@ -1,0 +1,84 @@
+//! Pipelines that are longer than a socket holds, so that the rest waits at the client.
+
+use tokio::io::{AsyncWriteExt, BufReader};
+
+use super::{Client, Scene};
+use crate::machine::{Weather, World};
+use crate::pool::Pool;
+use crate::recipe::{Recipe, ms};
+use crate::run::run;
+
+const SOCKET_BYTES: usize = 64 << 10;
+
+fn play(script: impl AsyncFnOnce(Scene, Client) -> Result<(), String> + Copy + 'static) {
+    for seed in 0..3 {
+        let world = World::new(seed, false);
+        let mut recipe =
+            Recipe { boxes: 3, drift: false, weather: Weather::CALM, ..Recipe::draw(&world.dice) };
+        (recipe.client.timeout, recipe.wall_skew_ms) = (ms(2000), 0);
+        let verdict = run(Pool::new(world, recipe), async move |pool| {
+            let scene = Scene::open(pool, 1).await?;
+            let (ours, theirs) = tokio::io::duplex(SOCKET_BYTES);
+            scene.threads.borrow()[0].service.accept(1 << 32, String::new(), (), theirs, Vec::new(), ms(0));
+            let mut client = Client(BufReader::new(ours));
+            assert_eq!(client.pipeline(&["SET k 0".into()]).await, ["+OK"]);
+            script(scene, client).await
+        });
+        assert_eq!(verdict.failure, None, "seed {seed}");
+    }
+}
+
+/// Sends writes of `k` for a few sockets, and closes. Each socketful leaves a round trip after there is room for it.
+async fn send_and_leave(scene: &Scene, client: &mut Client) {
+    let writes = format!("SET k late{}\r\n", " ".repeat(1000)).repeat(200);
+    for piece in writes.as_bytes().chunks(SOCKET_BYTES) {
+        client.0.write_all(&piece[..1]).await.unwrap();
+        scene.pool.world.sleep(ms(20)).await;
+        client.0.write_all(&piece[1..]).await.unwrap();
+    }
+    client.0.shutdown().await.unwrap();
+}
+
+async fn require_all_refused(client: &mut Client) -> Result<(), String> {
+    while let Ok(reply) = client.reply().await {
+        if !reply.starts_with("-UNAVAILABLE") {
+            return Err(format!("a write that was given up has been answered {reply}"));
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_long_pipeline_whose_client_has_left_during_a_pause_is_not_started() {
+    play(async |scene, mut client| {
+        scene.threads.borrow()[0].process.pause_until(scene.pool.world.now() + ms(5000));
+        send_and_leave(&scene, &mut client).await;
+        require_all_refused(&mut client).await
+    });
+}
+
+#[test]
+fn a_long_pipeline_whose_client_has_left_during_a_slow_command_does_not_go_on() {
+    play(async |scene, mut client| {
+        let until = scene.pool.world.now() + ms(1700);
+        scene.pool.network.boxes.iter().for_each(|model| model.process().pause_until(until));
+        send_and_leave(&scene, &mut client).await;
+        // This one was tried.
+        client.reply().await.map_err(|error| error.to_string())?;
+        require_all_refused(&mut client).await
+    });
+}
+
+/// redis-py gives up on a send after five seconds, and then sends its whole pipeline again.
+#[test]
+fn a_client_is_not_kept_from_sending_while_its_pipeline_runs() {
+    play(async |scene, mut client| {
+        scene.pool.network.set_weather(Weather { delay: ms(10), ..Weather::CALM });
+        let writes = "INCRBY k 10\r\n".repeat(500);
+        for _ in 0..40 {
+            let send = scene.pool.operator().timeout(ms(2000), client.0.write_all(writes.as_bytes())).await;
+            send.ok_or("a send has timed out")?.map_err(|error| error.to_string())?;
+        }
+        Ok(())
+    });
+}
