@@ -7,7 +7,7 @@ use bytes::Bytes;
 use crate::commands::{Request, find};
 use crate::reply::Reply;
 use crate::request::REQUEST_BYTES_MAX;
-use crate::script_cache::{self, Digest};
+use crate::script_cache::Digest;
 use crate::words::is_flush_mode;
 
 /// A transaction runs `SCRIPT LOAD` and `SCRIPT FLUSH` after its commands on keys. So this gives each `EVALSHA` the
@@ -36,8 +36,8 @@ pub fn resolve_digests(mut requests: Vec<Request>) -> Result<Vec<Request>, Reply
                     *command = find(command.name.replace("sha", "").as_bytes()).expect("each has its twin");
                     words[1] = source.clone();
                     added_bytes += source.len();
-                } else if is_flushed || script_cache::find(name).is_none() {
-                    // It must find none, even when the transaction runs again after a later EVAL has brought it.
+                } else if is_flushed {
+                    // It must find none, though the flush has not run yet.
                     words[1] = Bytes::new();
                 }
             }

@@ -15,7 +15,7 @@ use super::subcommand::bad_subcommand;
 use crate::draft::Draft;
 use crate::lua::{Ending, Interpreter, Limits, Run};
 use crate::reply::{Answer, REPLY_BYTES_MAX, Reply, integer, quoted};
-use crate::script_cache::{self, Script};
+use crate::script_cache::{self, Digest, Script};
 use crate::session::Session;
 use crate::words::{footprint_bytes, is_flush_mode, lowercase};
 
@@ -77,7 +77,10 @@ pub fn eval(draft: &mut Draft, words: &[Bytes], call: Call) -> Answer {
 
 pub fn eval_by_digest(draft: &mut Draft, words: &[Bytes], call: Call) -> Answer {
     let unknown = Reply::fixed_error("NOSCRIPT No matching script. Please use EVAL.");
-    run(draft, &script_cache::find(&words[1]).ok_or(unknown)?, words, call)
+    let script = script_cache::find(&words[1]);
+    // Redis may have had it: it was given to another gateway, or this one has forgotten it.
+    draft.has_refused_script |= script.is_none() && Digest::parse(&words[1]).is_some();
+    run(draft, &script.ok_or(unknown)?, words, call)
 }
 
 fn run(draft: &mut Draft, script: &Script, words: &[Bytes], call: Call) -> Answer {

@@ -13,9 +13,15 @@ const SOCKET_BYTES: usize = 64 << 10;
 fn play(script: impl AsyncFnOnce(Scene, Client) -> Result<(), String> + Copy + 'static) {
     for seed in 0..3 {
         let world = World::new(seed, false);
-        let mut recipe =
-            Recipe { boxes: 3, drift: false, weather: Weather::CALM, ..Recipe::draw(&world.dice) };
-        (recipe.client.timeout, recipe.wall_skew_ms) = (ms(2000), 0);
+        let mut recipe = Recipe {
+            boxes: 3,
+            card: None,
+            drift: false,
+            weather: Weather::CALM,
+            ..Recipe::draw(&world.dice)
+        };
+        (recipe.client.timeout, recipe.client.timing, recipe.wall_skew_ms) =
+            (ms(2000), Default::default(), 0);
         let verdict = run(Pool::new(world, recipe), async move |pool| {
             let scene = Scene::open(pool, 1).await?;
             let (ours, theirs) = tokio::io::duplex(SOCKET_BYTES);
@@ -28,9 +34,9 @@ fn play(script: impl AsyncFnOnce(Scene, Client) -> Result<(), String> + Copy + '
     }
 }
 
-/// Sends writes of `k` for a few sockets, and closes. Each socketful leaves a round trip after there is room for it.
+/// Sends writes for a few sockets, and closes. Each socketful leaves a round trip after there is room for it.
 async fn send_and_leave(scene: &Scene, client: &mut Client) {
-    let writes = format!("SET k late{}\r\n", " ".repeat(1000)).repeat(200);
+    let writes = format!("SET k late{0}\r\nSET other late{0}\r\n", " ".repeat(1000)).repeat(100);
     for piece in writes.as_bytes().chunks(SOCKET_BYTES) {
         client.0.write_all(&piece[..1]).await.unwrap();
         scene.pool.world.sleep(ms(20)).await;
@@ -70,15 +76,24 @@ fn a_long_pipeline_whose_client_has_left_during_a_slow_command_does_not_go_on() 
 }
 
 /// redis-py gives up on a send after five seconds, and then sends its whole pipeline again.
+async fn keep_sending(scene: Scene, mut client: Client, pieces: usize) -> Result<(), String> {
+    scene.pool.network.set_weather(Weather { delay: ms(10), ..Weather::CALM });
+    let piece = "INCRBY k 10\r\nINCRBY other 10\r\n".repeat(200);
+    for _ in 0..pieces {
+        let send = scene.pool.operator().timeout(ms(2000), client.0.write_all(piece.as_bytes())).await;
+        send.ok_or("a send has timed out")?.map_err(|error| error.to_string())?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_client_is_not_kept_from_sending_while_its_pipeline_runs() {
-    play(async |scene, mut client| {
-        scene.pool.network.set_weather(Weather { delay: ms(10), ..Weather::CALM });
-        let writes = "INCRBY k 10\r\n".repeat(500);
-        for _ in 0..40 {
-            let send = scene.pool.operator().timeout(ms(2000), client.0.write_all(writes.as_bytes())).await;
-            send.ok_or("a send has timed out")?.map_err(|error| error.to_string())?;
-        }
-        Ok(())
-    });
+    play(async |scene, client| keep_sending(scene, client, 40).await);
+}
+
+/// README.md, Known issues.
+#[test]
+#[should_panic(expected = "a send has timed out")]
+fn a_client_is_not_kept_from_sending_however_long_its_pipeline_is() {
+    play(async |scene, client| keep_sending(scene, client, 1000).await);
 }

@@ -336,6 +336,12 @@ fn a_transaction_loads_and_flushes_scripts_in_its_order() {
         let [first, queued @ ..] =
             [0, 1, 2, 3].map(|place| steps[choice / steps.len().pow(place) % steps.len()]);
         let commands = [&["SCRIPT FLUSH", first, "MULTI"], &queued[..], &["EXEC", "GET k"]].concat();
+        if queued[0] == by_digest && !first.contains(source) {
+            // The script may have been given to another gateway since, so nothing of the transaction is applied.
+            let (before, replies) = (wires[0].call("GET k"), wires[0].pipeline(&commands));
+            assert!(replies[6].starts_with("-NOSCRIPT") && replies[7] == before, "{commands:?}: {replies:?}");
+            continue;
+        }
         let [ours, theirs] =
             wires.each_mut().map(|wire| wire.pipeline(&commands).join(" ").replace(" Please use EVAL.", ""));
         assert_eq!(ours, theirs, "{commands:?}");

@@ -166,7 +166,10 @@ fn an_error_of_a_library_is_stored_in_the_words_of_redis() {
 fn a_transaction_is_not_applied_in_part_where_redis_would_apply_all() {
     let mut scene = Scene::start();
     let half = "v".repeat(600_000);
-    let credits: [(&[&str], &str); 6] = [
+    let credits: [(&[&str], &str); 8] = [
+        // Another gateway may have been given this script.
+        (&["EVALSHA", "e0e1f9fabfc9d4800c877a703b823ac0578ff8db", "1", "to"], "NOSCRIPT"),
+        (&["SELECT", "1"], "EXECABORT"),
         (&["EVAL", "redis.call('INCRBY', 'to', 10)", "0"], "given in KEYS"),
         (&["EVAL", "redis.call('SET', KEYS[1], struct.pack('b', 10))", "1", "to"], "'struct'"),
         (&["SETRANGE", "to", "2000000", "10"], "maximum allowed size"),
