@@ -304,3 +304,26 @@ The search's operator now answers such a doubt under `--require-third` too. `a_p
 **Fix.** A box that runs under the boot that the map has let in has not gone down, and its stamp shows no power loss. It costs nothing. The cause was read from the seed's trace.
 Test: `a_box_that_is_yet_to_be_opened_shows_no_second_power_loss`. At first it passed with `unopened-box-has-lost-power` planted. It cut a box's power from within one of that box's verbs,
 which leaves the simulator serving that connection, so the mender went on and opened both. And it looked at the map before the boxes had been judged.
+
+## A silent box was taken for a power loss
+
+**How it showed.** A tester of the promises killed one box, and three seconds later a second. The third was paused, and meanwhile the first was started on its own disk. When the third went on, the two refused every key for good:
+the first was doubted, though the mender had seen it go.
+
+**Cause.** An election that finds no open box concluded that all had lost power, even if it then failed because most were silent. A box that went before a power loss is doubted, and nothing took the conclusion back.
+If the two were killed together, the paused box seemed to have gone with them. When it ran on, the mender thought that it had itself been cut off, and forgot both ends.
+
+**The same cause gave a wrong answer,** which a review found and the simulator confirmed. Such an election also took the ends of all boxes with the last stamps for seen. So a box that had restarted on an image while no mender ran was believed,
+if the box that lagged had been cut off since before the mender's end, and until after the next one's first election. That box had never gone down, so nothing looked like a power loss.
+
+**Fix.** Ends are presumed only by an election that is won. One that fails only *suspects* a power loss, and remembers each box's boot and stamp. A box that is found open under that boot, and with no older stamp, ends the suspicion.
+Otherwise it counts from the next election that is won, as it did before, for the box that showed the last stamps may have gone again by then. So a doubt is spared only where the mender would have had none without the silence.
+Tests: the two of `a_box_that_only_hangs…` and `an_image_that_was_alone_in_an_election…`, which failed before, and `a_power_loss_that_a_failed_election_has_found…`, which holds a doubt that must stay.
+
+**What it cost.** A sound box that went down unseen, and is back just before a box that has run on, is now doubted, as it always was if it came back just after. No format has changed.
+
+**What is left.** If both killed boxes start while the third is silent, they win the election, and the first is doubted in the map. It must be: this is [three boxes that go in turn](#three-boxes-that-go-in-turn).
+When the third runs on, the doubt ends by a catch-up, but not if the second has gone again. `a_doubt_ends_when_the_box_that_seemed_to_have_lost_power_runs_on` is expected to fail. In a larger pool, that power loss also counts against boxes that went earlier and return later.
+To lift the doubt was not built. The map does not say why a disk is unwatched, and a server's report that the box had served unstamped names a stamp that has since been replaced.
+
+The search's excuses are as they were. It takes the gap in the stamps of the silent box for a time in which the mender was blind, and that [applies too rarely](tighter-excuses.md) to test a narrower rule.

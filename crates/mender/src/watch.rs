@@ -8,7 +8,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use fabric::Time;
+use fabric::{BootId, Time};
 use layout::{BoxId, Map, Stamp};
 use protocol::BoxSet;
 
@@ -32,6 +32,8 @@ pub struct Watch {
     /// The stamp at which boxes last went down unseen, in what looked like a power loss. To a box that had gone before,
     /// it looks no different if only the mender stopped, and the others took writes without both.
     pub power_loss: Cell<Stamp>,
+    /// The boot and the stamp of each box, in what has looked like a power loss since the last election that was won.
+    suspected: RefCell<BTreeMap<BoxId, (BootId, Stamp)>>,
 }
 
 /// Whether two stamps were given at about the same time. A round gives one to each box.
@@ -81,11 +83,18 @@ impl Watch {
     }
 
     /// Takes in what an election has found. `noted` are the stamps that the mender remembers.
-    pub fn review(&self, canvass: &Canvass<impl Answer>, mut noted: Vec<Stamp>) {
+    /// Returns the ends to [presume](Watch::presume) if it is won. Until then the silent boxes may be most, and running.
+    pub fn review(&self, canvass: &Canvass<impl Answer>, mut noted: Vec<Stamp>) -> Vec<(BoxId, Stamp)> {
         let Canvass { map, members, stamps, .. } = canvass;
-        let mut last = self.last.borrow_mut();
+        let (mut last, mut suspected) = (self.last.borrow_mut(), self.suspected.borrow_mut());
         let mut running = members.iter().filter(|(.., it)| it.identity().shown.is_open()).peekable();
         if running.peek().is_some() {
+            let has_run_on = |box_id: &BoxId, boot| {
+                suspected.get(box_id).is_some_and(|it| it.0 == boot && it.1 <= stamps[box_id.index()])
+            };
+            if running.clone().any(|(box_id, _, it)| has_run_on(box_id, it.identity().greeting.boot)) {
+                suspected.clear();
+            }
             // If all boxes seemed to go at once, and one of them runs, then it was the mender that was cut off.
             let went_with = |one: Stamp| {
                 let mut others = BoxId::all().zip(stamps).filter(|&(_, &other)| are_close(one, other, map));
@@ -96,11 +105,12 @@ impl Watch {
             running.for_each(|(box_id, ..)| _ = last.remove(box_id));
             let went_before =
                 |box_id: &BoxId, stamp: &Stamp| self.outlasted.borrow().get(box_id) == Some(stamp);
-            return last.retain(|box_id, stamp| {
+            last.retain(|box_id, stamp| {
                 went_before(box_id, stamp) || !cuts.iter().any(|&it| are_close(it, *stamp, map))
             });
+            return Vec::new();
         }
-        // Every box has restarted. Those that others know to have been stamped to the end went down together.
+        // Every box that answers has restarted. Those that others know to have been stamped to the end went down together.
         noted.resize(stamps.len(), Stamp::default());
         for (box_id, _, answer) in members {
             let by_others = noted[box_id.index()];
@@ -114,11 +124,24 @@ impl Watch {
             boot.zip(map.member(box_id)).is_some_and(|(boot, member)| member.admits(boot))
         };
         let has_ended = |&(box_id, stamp): &(BoxId, Stamp)| are_close(stamp, end, map) && !is_waiting(box_id);
-        for (box_id, stamp) in BoxId::all().zip(noted).filter(has_ended) {
-            if last.insert(box_id, stamp).is_none_or(|seen| !are_close(seen, stamp, map)) {
-                self.power_loss.update(|earlier| earlier.max(end));
+        let ends: Vec<_> = BoxId::all().zip(noted).filter(has_ended).collect();
+        // A box that was stamped after it was seen to go has gone again.
+        last.retain(|&box_id, seen| ends.iter().all(|it| it.0 != box_id || are_close(*seen, it.1, map)));
+        if ends.iter().any(|(box_id, _)| !last.contains_key(box_id)) {
+            for (box_id, &stamp) in BoxId::all().zip(stamps) {
+                let boot = BootId(map.member(box_id).map_or(0, |member| member.boot));
+                let earlier = suspected.get(&box_id).map_or(stamp, |it| it.1);
+                suspected.insert(box_id, (boot, stamp.max(earlier)));
             }
         }
+        ends
+    }
+
+    /// An election has been won, and boxes are about to be judged. A power loss that no box has disproved now counts.
+    pub fn presume(&self, ends: Vec<(BoxId, Stamp)>) {
+        self.last.borrow_mut().extend(ends);
+        let suspected = self.suspected.take().into_values().map(|(_, stamp)| stamp);
+        self.power_loss.update(|earlier| suspected.fold(earlier, Stamp::max));
     }
 
     /// Whether a box went down when it had this stamp, and no others have gone down unseen since.

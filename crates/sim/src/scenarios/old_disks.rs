@@ -1867,6 +1867,115 @@ fn a_pool_heals_after_a_lost_disk_though_all_boxes_seemed_to_go_at_once() {
     lose_a_disk_amid_two_outages(true);
 }
 
+/// Kills the last box, and later the second. The first then hangs for six seconds, and the last starts again.
+async fn restart_a_box_while_the_only_other_hangs(pool: &Pool) {
+    let (world, boxes) = (&pool.world, &pool.network.boxes);
+    world.sleep(ms(1000)).await;
+    boxes[2].lose_power(world);
+    world.sleep(ms(2000)).await;
+    boxes[1].lose_power(world);
+    world.sleep(ms(2000)).await;
+    boxes[0].process().pause_until(world.now() + ms(6000));
+    boxes[2].boot(world);
+}
+
+/// The second box stays down, or comes back empty.
+#[test]
+fn a_box_that_only_hangs_shows_no_power_loss() {
+    for is_emptied in [false, true] {
+        play_on(believing, async move |pool, caller| {
+            done(put(pool, &caller, 0).await)?;
+            restart_a_box_while_the_only_other_hangs(pool).await;
+            if is_emptied {
+                roll_back(pool, &pool.network.boxes[1], empty_disk(pool));
+                pool.network.boxes[1].boot(&pool.world);
+            }
+            pool.world.sleep(ms(8000)).await;
+            is_served(pool).await
+        });
+    }
+}
+
+/// Their connections are reset, so the term ends before the mender has heard the first box once more.
+#[test]
+fn a_box_that_only_hangs_has_not_gone_with_two_that_were_killed_together() {
+    play_on(believing, async |pool, caller| {
+        let (world, boxes) = (&pool.world, &pool.network.boxes);
+        done(put(pool, &caller, 0).await)?;
+        world.sleep(ms(1000) + world.dice.up_to(ms(200))).await;
+        pool.network.reset(ms(0), |_, to| boxes[1..].iter().any(|model| Rc::ptr_eq(to, &model.process())));
+        boxes[1..].iter().for_each(|model| model.lose_power(world));
+        world.sleep(ms(2000)).await;
+        boxes[0].process().pause_until(world.now() + ms(6000));
+        boxes[2].boot(world);
+        world.sleep(ms(8000)).await;
+        is_served(pool).await
+    });
+}
+
+/// The two that were killed are let in while the first box hangs, and then one of them goes again.
+#[test]
+#[should_panic(expected = "the pool waits for an operator")]
+fn a_doubt_ends_when_the_box_that_seemed_to_have_lost_power_runs_on() {
+    play_on(believing, async |pool, caller| {
+        let (world, boxes) = (&pool.world, &pool.network.boxes);
+        done(put(pool, &caller, 0).await)?;
+        restart_a_box_while_the_only_other_hangs(pool).await;
+        boxes[1].boot(world);
+        world.sleep(ms(5000)).await;
+        boxes[1].lose_power(world);
+        world.sleep(ms(3000)).await;
+        if is_served(pool).await.is_ok() {
+            return Ok(());
+        }
+        status_names(pool, &boxes[2], "no mender was watching").await?;
+        Err("the pool waits for an operator".into())
+    });
+}
+
+/// The lagging box is cut off before the mender dies, and until the next has found the image alone.
+#[test]
+fn an_image_that_was_alone_in_an_election_is_not_believed_beside_a_box_that_has_run_on() {
+    play_on(believing, async |pool, caller| {
+        let (world, lagging) = (&pool.world, box_of(pool, Bucket::default(), Replica::B));
+        done(put(pool, &caller, 0).await)?;
+        pool.network.cut(None, Some(lagging.process()), world.now() + ms(7000));
+        world.sleep(ms(3000)).await;
+        kill_all(pool, Role::Mender);
+        world.sleep(ms(1000)).await;
+        let scene = go_back_on_a_write(pool, &caller).await?;
+        pool.start(Role::Mender);
+        world.sleep(ms(4000)).await;
+        read_and_recover(pool, &scene).await
+    });
+}
+
+/// The third box shows a mender without a catalog how far the stamps had got, and goes again. The two that come next
+/// look as if they had lost power together.
+#[test]
+fn a_power_loss_that_a_failed_election_has_found_still_counts_in_the_next() {
+    play_on(believing, async |pool, caller| {
+        let world = &pool.world;
+        let [old, lagging, third] = Replica::POSITIONS.map(|it| box_of(pool, Bucket::default(), it));
+        done(put(pool, &caller, 0).await)?;
+        world.sleep(ms(1000)).await;
+        let image = image_of(&old);
+        lagging.lose_power(world);
+        world.sleep(ms(3000)).await;
+        done(put(pool, &caller, 0).await)?;
+        [Role::Server, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
+        pool.catalog.keep_memos(0);
+        old.lose_power(world);
+        restart(pool, [&third]);
+        pool.start(Role::Mender);
+        world.sleep(ms(3000)).await;
+        let scene = Scene { old, lagging, third, image };
+        scene.restart_on_the_image(pool);
+        scene.lagging.boot(world);
+        read_and_recover(pool, &scene).await
+    });
+}
+
 /// One box hangs, another comes back empty, and the last is killed, all while the mender is paused.
 #[test]
 #[should_panic(expected = "the pool waits for an operator")]
