@@ -5,8 +5,8 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use layout::{Aside, BoxId, Bucket, Map, PartitionId, Tier, Unheard};
-use protocol::{Heard, ReplicaSet};
-use replica::{Error, Fault, Step, recover, write};
+use protocol::{Heard, Read, ReplicaSet};
+use replica::{Error, Fault, Step, commit, recover, write};
 
 use crate::aside::unheard_on;
 use crate::leader::Leader;
@@ -88,7 +88,11 @@ async fn level(step: &Step, pair: ReplicaSet, unheard: Unheard) -> Result<(), Fa
     step.insist_on(pair);
     step.hear_all().await;
     if !step.judge(|heard| is_level(heard, pair, unheard)) {
-        let rank = write::reach(step, Default::default()).await?.rank;
+        // A new state might not fit on the box that lags, and would then keep gets out.
+        let rank = match step.heard().read()? {
+            Read::Copy(rank) | Read::ProposeAgain(rank) if commit::is_noted(step, rank).await => rank,
+            _ => write::reach(step, Default::default()).await?.rank,
+        };
         for replica in pair.iter() {
             if let Some(behind) = step.summary(replica).filter(|it| it.rank() < rank) {
                 recover::raise(step, replica, behind.vote.raised_to(rank), Tier::Repair, u64::MAX).await?;

@@ -133,6 +133,32 @@ fn a_scan_lists_what_a_full_box_has_missed_after_the_loss_of_a_follower() {
     });
 }
 
+/// The primary has restarted, so its state is of an older generation. One that the mender made of it could not be committed,
+/// for the box that lags has room for a put, but not for this bucket.
+#[test]
+fn a_mender_begins_no_write_that_a_full_box_cannot_take_after_a_belief() {
+    for scrubs in [false, true] {
+        play_on_seeds(2, adjust, async move |pool, caller| {
+            let auction = Auction::open(pool, &caller, 40).await?;
+            said(caller.server.put("{b}est", "1").await)?;
+            pool.world.sleep(ms(6000)).await;
+            let mut spared = 0;
+            let spare = |tier| {
+                spared += usize::from(tier == Tier::Put);
+                tier > Tier::Repair || (tier == Tier::Put && spared <= 2)
+            };
+            hog(pool, &caller, &auction.full, spare);
+            auction.sound.lose_power(&pool.world);
+            restart(pool, [&auction.primary]);
+            trust(pool, &auction.primary);
+            start_dogged_mender(pool, |config| config.scrub_rest = ms(if scrubs { 100 } else { 60_000 }));
+            await_map(pool, "no box is believed", |map| !map.beliefs.made.is_empty()).await?;
+            pool.world.sleep(ms(8000)).await;
+            require(has_bid(pool).await == Ok(true), "two sound replicas run, and a get is refused")
+        });
+    }
+}
+
 /// The full box has missed little, so its last reserve has room for the copy that lifts the guard.
 #[test]
 fn a_crowd_reads_a_key_that_a_dead_writer_has_guarded_beside_a_full_box_that_has_missed_little() {

@@ -106,3 +106,34 @@ fn a_crowd_that_has_no_time_to_take_turns_is_served() {
         require(outcome.is_ok(), "the turns at the segments outlast the timeout")
     });
 }
+
+/// A tag takes a quarter of each box, and other keys half. All its values are replaced while one box is paused.
+#[test]
+#[should_panic(expected = "the old and the new values of a tag do not fit side by side")]
+fn a_box_that_is_not_full_catches_up_on_a_large_tag() {
+    let adjust = |recipe: &mut Recipe| {
+        adjust(recipe);
+        (recipe.geometry.segment_bytes, recipe.region_bytes) = (16 << 10, 2 << 20);
+    };
+    play_on_seeds(1, adjust, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        let (late, capacity_bytes) = (&pool.network.boxes[2], pool.plan.capacity_bytes());
+        let write = async |prefix: &str, bytes: u64| {
+            for index in 0..bytes / 4000 {
+                assert_eq!(caller.server.put(format!("{prefix}{index}"), vec![1; 3900]).await, Ok(()));
+            }
+        };
+        write("{hall}", capacity_bytes / 4).await;
+        write("other", capacity_bytes * 53 / 100).await;
+        require(pool.anatomy(late).live_bytes() < capacity_bytes * 4 / 5, "the box is full")?;
+        late.process().pause_until(pool.world.now() + ms(20_000));
+        write("{hall}", capacity_bytes / 4).await;
+        pool.world.sleep(ms(21_000)).await;
+        pool.start(Role::Mender);
+        pool.world.sleep(ms(20_000)).await;
+        let rank =
+            |model| header_on(pool, model, pool.plan.geometry.locate(b"{hall}").0).map(|it| it.state.rank);
+        let has_caught_up = rank(late) == rank(&pool.network.boxes[0]);
+        require(has_caught_up, "the old and the new values of a tag do not fit side by side")
+    });
+}

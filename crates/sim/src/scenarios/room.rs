@@ -461,7 +461,27 @@ fn keys_that_a_full_box_has_missed_are_served_after_the_loss_of_another() {
     });
 }
 
-/// The same, but the last write of each key depends on the time and has lost a race, so it leaves its guard.
+/// The same, with a mender. Nobody needs its copies, and they would stay in the reserves for good.
+#[test]
+fn the_scrub_leaves_the_last_reserves_of_a_full_box_alone_after_the_loss_of_another() {
+    play_on_seeds(2, adjust, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        let full = &pool.network.boxes[2];
+        full.process().pause_until(pool.world.now() + ms(5000));
+        for index in 0..200 {
+            assert_eq!(caller.server.put(format!("key{index}"), vec![1; 900]).await, Ok(()));
+        }
+        pool.world.sleep(ms(6000)).await;
+        hog(pool, &caller, full, |tier| tier > Tier::Repair);
+        pool.network.boxes[0].lose_power(&pool.world);
+        let before = pool.anatomy(full).live_bytes();
+        start_dogged_mender(pool, |config| config.timeout = ms(500));
+        pool.world.sleep(ms(10_000)).await;
+        require(pool.anatomy(full).live_bytes() <= before, "the scrub has filled the last reserves")
+    });
+}
+
+/// The same without a mender, but the last write of each key depends on the time and has lost a race, so it leaves its guard.
 #[test]
 fn guarded_keys_that_a_full_box_has_missed_are_read_after_the_loss_of_another() {
     read_guarded_keys_beside_a_full_box(false);

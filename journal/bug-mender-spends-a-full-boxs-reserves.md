@@ -1,0 +1,36 @@
+# The mender got in the way of gets beside a box that lags for want of room
+
+A tester of the data path found all three cases, on real processes.
+
+## The scrub filled the last reserves
+
+**How it showed.** One box had missed more writes than it could hold, and another was lost. Within seconds, and with no call at all, the full box's reserves were gone. Gets of expired keys were then refused, and deletes got `OOM`.
+
+**Cause.** A state that only its primary showed counted as uncommitted, though it had a commit note. So the scrub committed it, and such a copy may use the last reserve. Those values are live, so no sweep gave the room back.
+
+**Fix.** The scrub reads the note, as a get does. It then raises the box like any that lags, from the reserve for repairs.
+Test: `the_scrub_leaves_the_last_reserves_of_a_full_box_alone…`, which failed before. It costs one small read for each such bucket.
+
+## Levelling began a write that could not end
+
+**How it showed.** A box restarted, and had no room for one large bucket. Then another was lost. Gets of that bucket were refused for good, though no write had been under way.
+
+**Cause.** The same. After the belief the state was of an older generation, so the mender made it again on the primary. The copy found no room, and the new state had no note.
+
+**Fix.** Levelling reads the note too. Test: `a_mender_begins_no_write_that_a_full_box_cannot_take_after_a_belief`, which failed before.
+
+**Not changed.** The check of an old disk commits such a state in the same way. And a writer sets room aside for all that its only follower has missed only once it has seen that box short of room.
+Both were read from the code, and no test shows harm from either.
+
+## A large tag does not fit beside itself
+
+This is open.
+
+**How it showed.** Three boxes of 32 MiB were 76% full, with one tag of 8 MB. Its values were replaced while one box was away. That box never caught up on it, and after the loss of another, writes of that tag got `OOM`.
+
+**Cause.** A replica gets a state in one swap, so its old and its new values must fit side by side.
+
+**Not built.** To give up the old values first would leave that replica without a state, and so without its vote, and lose the second copy of any value that stays. To copy a few values at a time needs states that no primary has made,
+like the [hollow copies](bug-room-that-stays-open.md) that lost one. To tie a tag's limit to the smallest box would refuse writes that are taken today, and not help tags that are stored already.
+
+**Test.** `a_box_that_is_not_full_catches_up_on_a_large_tag` is expected to fail.
