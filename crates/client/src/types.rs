@@ -89,7 +89,8 @@ pub enum Condition {
     Absent,
     /// The key has a value.
     Present,
-    /// The key has a value, and has not been written since it got this version.
+    /// The key has a value, and has not been written since it got this version. Use no version from before a restore
+    /// of the pool: a later write may have got it again.
     At(Version),
 }
 

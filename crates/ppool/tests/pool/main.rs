@@ -23,6 +23,7 @@ mod operator;
 mod outages;
 mod rdma;
 mod recovery;
+mod restore;
 mod salvage;
 mod secrets;
 mod space;
