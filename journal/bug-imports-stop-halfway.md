@@ -15,3 +15,20 @@ A put that only a tag's limit refuses is made again without that limit, and the 
 The room is an estimate from the last sweep: a file within about a percent of it, or one that races other writers, may still stop with "no free space". It can be run again once a box has been added.
 
 **Not chosen.** A parser of our own for snapshots. The reader depends on how the parser reads its fields, which its test holds fixed.
+
+## The index doubled into the import's room
+
+**How it showed.** A tester of the operator's tools found it, with no fault. The export of a pool that was 76% full stopped with "no free space" in a new pool of the same shape, and could not be run again. The index never shrinks.
+
+**Cause.** The mender doubles the index if a quarter of each box would stay free, and goes by what is free now. Halfway through an import that is much. And an export has one partition after another, so its samples soon hit only full ones.
+The import's own writes could also ask for a doubling, if large tags nearly filled a bucket. And the doublings that it asked for beforehand, to save time, did not reckon with the keys that the pool had.
+
+**Fix.** The survey works out the highest level that takes at most half of the room which the file leaves, and asks for no higher one unless the file needs it. The import says that level in a word of each box's scratch space, twice a second, and the mender does not pass it on its own.
+At that level the import's server asks for more only when a bucket refuses a key. An import that succeeds clears the word. That of one that has stopped counts for a day, so that it can be run again.
+
+**Tests.** `the_index_does_not_double_into_the_room_that_an_import_needs` and `an_import_that_needs_all_the_room_asks_for_no_larger_index`. The simulator has no import, and its menders do not read the word.
+
+**Cost.** One more read of each box for each look at a crowded index. After an import that was given up, the index may stay crowded for a day, which only makes calls slower.
+Other writers that nearly fill a bucket still get their doubling. So does a mender of an earlier build, or one that finds all boxes restarted and no import running.
+
+**Not chosen.** Sampling all partitions: a source whose small keys came last was never crowded while it had room, but its import is. No doubling at all during an import: a small index would stay crowded for good, where doubling it costs next to nothing.

@@ -6,9 +6,9 @@ use replica::Step;
 use crate::call::Batch;
 use crate::update::BUCKET_FULL;
 
-/// `entries` are what `batch` has made of the step's bucket.
+/// `entries` are what `batch` has made of the step's bucket. Unless it `asks_early`, only a refusal counts.
 #[inline]
-pub fn report(step: &Step, entries: &[Entry], batch: &Batch) {
+pub fn report(step: &Step, entries: &[Entry], batch: &Batch, asks_early: bool) {
     let entries_max = step.geometry().entries_max();
     // A tag takes under half of a bucket, so with no more than that there is room for any other.
     if entries.len() <= entries_max / 2 {
@@ -16,7 +16,7 @@ pub fn report(step: &Step, entries: &[Entry], batch: &Batch) {
     }
     let values = Vec::from_iter(entries.iter().filter(|it| it.role == Role::Value && step.is_home_of(it)));
     let is_crowded = batch.iter().any(|call| {
-        (call.grows.get() && values.len() > entries_max * 3 / 4)
+        (asks_early && call.grows.get() && values.len() > entries_max * 3 / 4)
             || (call.run.get() == Err(BUCKET_FULL) && values.len() > entries_max / 2)
     });
     // No split parts the keys of one tag.

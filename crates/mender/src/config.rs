@@ -19,6 +19,8 @@ pub struct Config {
     /// The index doubles once more than this share of its buckets hold a key, and at most so often.
     pub occupied_share_max: f64,
     pub levels_max: u8,
+    /// How long an import that has stopped keeps its room from the index, so that it can be run again. `None` heeds no import.
+    pub import_grace: Option<Duration>,
     /// How many workers this mender has. They share its `scrub_bytes_per_s`.
     pub threads: u16,
     /// What each patrol may read.
@@ -55,6 +57,7 @@ impl Default for Config {
             // That is about 1.1 keys for each bucket.
             occupied_share_max: 2.0 / 3.0,
             levels_max: layout::LEVEL_MAX,
+            import_grace: Some(Duration::from_secs(24 * 3600)),
             threads: 1,
             scrub_bytes_per_s: 32 << 20,
             scrub_rest: Duration::from_secs(1),

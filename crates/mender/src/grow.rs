@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use fabric::Flush;
 use futures::future::{join_all, try_join_all};
-use layout::{BoxId, Bucket, Map, Partition, PartitionId, Scratch};
+use layout::{BoxId, Bucket, LevelLimit, Map, Partition, PartitionId, Scratch};
 use replica::{Fault, Step};
 
 use crate::bear::{self, Brood};
@@ -65,7 +65,8 @@ async fn round(leader: &Leader<'_>) -> Result<bool, Setback> {
     }
     widened?;
     if level >= leader.config.levels_max
-        || !(level_wanted(leader, &map).await > level.into() || is_crowded(leader, &map).await?)
+        || !(level_wanted(leader, &map).await > level.into()
+            || (is_crowded(leader, &map).await? && !is_room_promised(leader, &map).await))
     {
         return Ok(false);
     }
@@ -86,16 +87,32 @@ async fn widen_all(leader: &Leader<'_>, level: u8) -> Result<(), Setback> {
     join_all(narrow(leader, level).into_iter().map(|it| widen(leader, it, level))).await.into_iter().collect()
 }
 
-/// Large tags can fill one bucket while most others are empty, and only its writers see that. One box alone is not believed.
-async fn level_wanted(leader: &Leader<'_>, map: &Map) -> u64 {
+/// One word of each box that answers.
+async fn read_words(leader: &Leader<'_>, map: &Map, address: fn(Scratch) -> u64) -> Vec<u64> {
     let ask = async |(box_id, _)| {
         let link = &leader.council.serving(box_id)?.link;
-        let read = link.read(Scratch::of(link.greeting()).level_wanted, 8, Flush::No).word();
+        let read = link.read(address(Scratch::of(link.greeting())), 8, Flush::No).word();
         leader.host().timeout(leader.config.patience, read).await?.ok()
     };
-    let mut levels: Vec<u64> = join_all(map.members().map(ask)).await.into_iter().flatten().collect();
+    join_all(map.members().map(ask)).await.into_iter().flatten().collect()
+}
+
+/// Large tags can fill one bucket while most others are empty, and only its writers see that. One box alone is not believed.
+async fn level_wanted(leader: &Leader<'_>, map: &Map) -> u64 {
+    let mut levels = read_words(leader, map, |scratch| scratch.level_wanted).await;
     levels.sort_unstable();
     levels.into_iter().nth_back(1).unwrap_or(0)
+}
+
+/// Whether an import needs the room that the next level would take. The boxes look half empty until it has ended.
+async fn is_room_promised(leader: &Leader<'_>, map: &Map) -> bool {
+    let Some(grace) = leader.config.import_grace else { return false };
+    let words = read_words(leader, map, |scratch| scratch.level_limit).await;
+    let now_ms = leader.node.context.clock.now().unix_ms();
+    let holds = |limit: LevelLimit| {
+        limit.level <= map.level() && u128::from(now_ms.abs_diff(limit.said_at_ms)) < grace.as_millis()
+    };
+    words.into_iter().filter_map(LevelLimit::from_word).any(holds)
 }
 
 /// Whether so many buckets hold a key that calls often read a neighbour's record too. The keys of one tag count as

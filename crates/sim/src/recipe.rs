@@ -167,6 +167,8 @@ impl Recipe {
             range_buckets: [1, 4, 2048][(geometry.seed % 3) as usize],
             occupied_share_max: 0.0,
             levels_max: 0,
+            // No import runs here.
+            import_grace: None,
             threads: 1,
             quiet_rest: ms(1500),
             scrub_bytes_per_s: dice.pick(&[100 << 10, 1 << 20]),

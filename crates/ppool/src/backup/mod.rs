@@ -103,7 +103,7 @@ pub fn import(args: Args) -> Result<()> {
     let bar = progress(Some(count), "keys");
     let overgrown = RefCell::new(BTreeSet::new());
     let imported = args.pool.with_server(async |server| {
-        survey::make_ready(&server, &source, args.depth.into()).await?;
+        let spare_level = survey::make_ready(&server, &source, args.depth.into()).await?;
         let server = server.with_timeout(CALL_TIME_MAX);
         let import_one = async |entry: Entry| {
             let is_live = !server.has_passed(entry.expires_at_ms);
@@ -120,7 +120,7 @@ pub fn import(args: Args) -> Result<()> {
         let stopped = || {
             format!("the import stopped after about {} of {count} keys, and can be run again", bar.position())
         };
-        total.await.with_context(stopped)
+        survey::keeping_room(&server, spare_level, total).await.with_context(stopped)
     })?;
     bar.finish_and_clear();
     println!("imported {imported} keys; {} had expired", count - imported);

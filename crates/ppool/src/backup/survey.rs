@@ -1,14 +1,18 @@
 //! What `import` finds out before it writes, so that nothing is changed by a file that is damaged or does not fit.
 
 use std::collections::HashMap;
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use client::{Server, TAG_KEYS_MAX, TAG_VALUE_BYTES_MAX};
+use fabric::Flush;
+use futures::future::join_all;
 use futures::{TryStreamExt, stream};
 use indicatif::HumanBytes;
-use layout::{Geometry, LEVEL_MAX, Map};
+use layout::{Geometry, LEVEL_MAX, LevelLimit, Map, Scratch};
 use mender::admin;
+use replica::Lease;
 
 use super::file::Entry;
 use super::source::Source;
@@ -17,6 +21,7 @@ use crate::options::patiently;
 /// An index that has not changed for so long is not going to.
 pub const GROWTH_PATIENCE: Duration = Duration::from_secs(30);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+const SAY_EVERY: Duration = Duration::from_millis(500);
 /// Keys that were deleted just now count as room only after a sweep. It is waited for this many times.
 const SWEEPS_MAX: u32 = 3;
 const SWEEP_TIME: Duration = Duration::from_secs(1);
@@ -34,17 +39,52 @@ struct Fill {
 }
 
 /// Sees to it that the pool can take the file, or fails. It changes no key, but may have the index doubled.
-pub async fn make_ready(server: &Server, source: &Source, depth: usize) -> Result<()> {
+/// Returns the highest level for which the file leaves room.
+pub async fn make_ready(server: &Server, source: &Source, depth: usize) -> Result<u8> {
     if source.is_from_redis {
         check_tags(server, source)?;
     }
     let mut fill = fill_at(server, source, least_level(&server.node().map()))?;
     if fill.fullest > server.node().geometry.entries_max() {
         // Only to spare the index a growth that could not help.
-        check_room(server, source, &fill, depth).await?;
-        fill = grow_index(server, source, fill).await?;
+        let spare_level = check_room(server, source, &fill, depth).await?;
+        fill = grow_index(server, source, fill, spare_level).await?;
     }
     check_room(server, source, &fill, depth).await
+}
+
+/// Runs `import`, and meanwhile keeps the index from growing past `level` only to save time. The mender judges by the room
+/// that is free now. If the import fails the limit stays, so that it can be run again.
+pub async fn keeping_room<T>(
+    server: &Server,
+    level: u8,
+    import: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let node = server.node();
+    let say = async |word: u64| {
+        let write = |lease: &Rc<Lease>| {
+            lease.link.write(Scratch::of(lease.link.greeting()).level_limit, &word.to_le_bytes(), Flush::No)
+        };
+        let writes = Vec::from_iter(node.era().leases().map(write));
+        tokio::time::timeout(SAY_EVERY, join_all(writes)).await.ok();
+    };
+    // Again and again, for a box that restarts forgets it.
+    let keep_saying = async {
+        loop {
+            if level <= node.map().level() {
+                server.ask_for_index_only_when_refused();
+            }
+            say(LevelLimit { level, said_at_ms: node.context.clock.now().unix_ms() }.to_word()).await;
+            tokio::time::sleep(SAY_EVERY).await;
+        }
+    };
+    let output = tokio::select! {
+        biased;
+        never = keep_saying => never,
+        output = import => output?,
+    };
+    say(0).await;
+    Ok(output)
 }
 
 fn live<'a>(server: &'a Server, source: &'a Source) -> Result<impl Iterator<Item = Result<Entry>> + 'a> {
@@ -106,7 +146,7 @@ fn fill_at(server: &Server, source: &Source, level: u8) -> Result<Fill> {
 }
 
 /// An export has one partition after another, so its first buckets would overflow before the mender saw any reason to act.
-async fn grow_index(server: &Server, source: &Source, mut fill: Fill) -> Result<Fill> {
+async fn grow_index(server: &Server, source: &Source, mut fill: Fill, spare_level: u8) -> Result<Fill> {
     let map = server.node().map();
     let entries_max = map.geometry.entries_max();
     let allows = |level| {
@@ -126,7 +166,10 @@ async fn grow_index(server: &Server, source: &Source, mut fill: Fill) -> Result<
         bail!(too_small("does not grow; see that a mender runs, and read its log"));
     }
     // The mender would go on by itself, and it is cheapest while the pool is empty.
-    while fill.occupied_share > mender::Config::default().occupied_share_max && allows(fill.level + 1) {
+    while fill.occupied_share > mender::Config::default().occupied_share_max
+        && fill.level < spare_level
+        && allows(fill.level + 1)
+    {
         let next = fill_at(server, source, fill.level + 1)?;
         // A larger index only saves time, so it must not take the room of the keys.
         let has_room = |(box_id, member): (_, &layout::Member)| {
@@ -157,9 +200,10 @@ async fn await_level(server: &Server, level: u8) -> bool {
     least_level(&node.map()) >= level
 }
 
-async fn check_room(server: &Server, source: &Source, fill: &Fill, depth: usize) -> Result<()> {
-    if shortage(server, &fill.bytes).await?.is_none() {
-        return Ok(());
+/// Returns the [level to spare](spare_level).
+async fn check_room(server: &Server, source: &Source, fill: &Fill, depth: usize) -> Result<u8> {
+    if let Ok(level) = spare_level(server, fill.level, &fill.bytes).await? {
+        return Ok(level);
     }
     // Keys that are replaced give their room back, or an import that had stopped could not be run again.
     let geometry = &server.node().geometry;
@@ -177,26 +221,41 @@ async fn check_room(server: &Server, source: &Source, fill: &Fill, depth: usize)
     for _ in 0..SWEEPS_MAX {
         server.node().era().leases().for_each(|lease| replica::board::ask_for_sweep(&lease.link));
         tokio::time::sleep(SWEEP_TIME).await;
-        if shortage(server, &bytes).await?.is_none() {
-            return Ok(());
+        if let Ok(level) = spare_level(server, fill.level, &bytes).await? {
+            return Ok(level);
         }
     }
-    shortage(server, &bytes).await?.map_or(Ok(()), |complaint| bail!(complaint))
+    spare_level(server, fill.level, &bytes).await?.or_else(|complaint| bail!(complaint))
 }
 
-/// Names a box that has no room for its share of `bytes`, which are by partition.
-async fn shortage(server: &Server, bytes: &[u64]) -> Result<Option<String>> {
+/// The highest level that takes at most half of the room which each box has after its share of `bytes`. Those are by
+/// partition, at `level`. The inner error names a box that has no room for its share.
+async fn spare_level(server: &Server, level: u8, bytes: &[u64]) -> Result<Result<u8, String>> {
     let map = server.node().map();
     let addresses = Vec::from_iter(map.members().map(|(_, member)| member.address.clone()));
     let status = admin::status(server.node().context.host.clone(), &addresses).await?;
-    Ok(status.boxes.iter().find_map(|it| {
-        let needed: u64 = map.replicas_on(map.find(&it.address)?).map(|(id, ..)| bytes[id.0 as usize]).sum();
-        let room = it.room_bytes.filter(|&room| room < needed)?;
-        Some(format!(
-            "the file needs {} on {}, which has room for {}, so nothing was imported; add boxes, or use larger ones",
-            HumanBytes(needed),
-            it.address,
-            HumanBytes(room)
-        ))
-    }))
+    let mut spare_level = LEVEL_MAX;
+    for it in &status.boxes {
+        let Some((box_id, room)) = map.find(&it.address).zip(it.room_bytes) else { continue };
+        let needed: u64 = map.replicas_on(box_id).map(|(id, ..)| bytes[id.0 as usize]).sum();
+        if room < needed {
+            return Ok(Err(format!(
+                "the file needs {} on {}, which has room for {}, so nothing was imported; add boxes, or use larger ones",
+                HumanBytes(needed),
+                it.address,
+                HumanBytes(room)
+            )));
+        }
+        let member = map.member(box_id).expect("it was just found");
+        let Some(plan) = map.geometry.plan(member.region_bytes) else { continue };
+        // The new slots, and at most one more header for each new bucket.
+        let cost = |higher| {
+            let added = map.geometry.buckets_at(higher) - map.geometry.buckets_at(level);
+            plan.level_bytes(higher).saturating_sub(plan.level_bytes(member.level))
+                + u64::from(it.replicas) * u64::from(added) * ENTRY_BYTES
+        };
+        let fits = |&higher: &u8| plan.allows(higher) && cost(higher) <= (room - needed) / 2;
+        spare_level = (level + 1..=spare_level).take_while(fits).last().unwrap_or(level);
+    }
+    Ok(Ok(spare_level))
 }

@@ -246,3 +246,40 @@ fn a_key_without_braces_counts_for_its_tag_in_a_snapshot() {
     refuses(&mut pool.command(&["import", &pool.path("dump.rdb")]), "{cart} has more than 256 keys");
     assert_eq!(pool.check()["keys"], 0);
 }
+
+/// Large values that leave about a tenth of the pool's room, after `other_bytes` for the rest of the file.
+fn ballast(pool: &Pool, other_bytes: u64) -> impl Iterator<Item = (String, Vec<u8>)> + use<> {
+    let mut room = None;
+    eventually("the pool's room is known", || {
+        room = pool.status()["writable_bytes"].as_u64().filter(|&it| it > 0);
+        room.is_some()
+    });
+    let count = (room.unwrap() * 23 / 25 - other_bytes) / 4200;
+    (0..count).map(|index| (format!("large{index}"), vec![b'v'; 4000]))
+}
+
+/// The index is crowded while the boxes are still half empty.
+#[test]
+fn the_index_does_not_double_into_the_room_that_an_import_needs() {
+    let pool = Pool::start(&["--box-size", "16M", "--keys", "6000"]);
+    let (file, buckets) = (pool.path("backup"), pool.status()["buckets"].as_u64().unwrap());
+    let small = (0..buckets * 3 / 2).map(|index| (format!("key{index}"), vec![b'v'; 8]));
+    write_export(&file, small.chain(ballast(&pool, buckets * 3 / 2 * 80 + buckets * 56)));
+    // Slowly, so that the mender has looked at the index by the time that the large values come.
+    pool.run(&["import", &file, "--depth", "2"]);
+    assert_eq!(pool.status()["buckets"], buckets);
+}
+
+/// Its tags fill a bucket to over three quarters, at which any other writer would ask for a larger index.
+#[test]
+fn an_import_that_needs_all_the_room_asks_for_no_larger_index() {
+    let pool = Pool::start(&["--box-size", "32M", "--keys", "30000"]);
+    let geometry = with_server(&pool, async |server| server.node().geometry);
+    let bucket = |tag: &str| geometry.locate(tag.as_bytes()).0;
+    let tags = (0..).map(|number: u32| number.to_string()).filter(|tag| bucket(tag) == bucket("0"));
+    let crowd = tags.flat_map(|tag| tagged(&tag, 256, 1)).take(geometry.entries_max() * 7 / 8);
+    let (file, buckets) = (pool.path("backup"), pool.status()["buckets"].clone());
+    write_export(&file, crowd.chain(ballast(&pool, 100 << 10)));
+    pool.run(&["import", &file, "--depth", "1"]);
+    assert_eq!(pool.status()["buckets"], buckets);
+}
