@@ -4,9 +4,12 @@
 
 **Cause.** After a pause or a slow command, a connection looked for its client's close, but only in what its socket held at that moment. The close was still at the client, behind the rest of the pipeline.
 
-**Fix.** If that look finds 16 KiB or more, the socket may have been full. It then reads on until nothing has come for a quarter of a second.
+**Fix.** If that look finds 16 KiB or more, the socket may have been full. It then sends the replies that it has, and reads on for a quarter of a second. If the close comes, all is overdue.
 Tests: `a_long_pipeline_whose_client_has_left_during_a_pause…`, `…_during_a_slow_command…`.
 
-**Cost.** A large request waits a quarter of a second after a pause, a slow command, or the signal to stop.
+**What failed.** To read on until nothing has come for that long. Another tester showed that a connection with a steady stream then stayed out for a whole timeout, and had its fresh writes refused
+(`a_steady_stream_of_writes_is_served_as_soon_as_the_boxes_are_back`).
 
-**What is left.** The wait ends after one timeout, or a second if that is longer. A gateway [cannot tell](../docs/redis.md#deadlines) how long a command spends in the network, so a link that is slower than that still hides a close.
+**Cost.** A connection with such a backlog waits a quarter of a second after a slow command or the signal to stop, and up to twice after a pause.
+
+**What is left.** A gateway [cannot tell](../docs/redis.md#deadlines) how long a command spends in the network, so a link that cannot bring the rest in a quarter of a second still hides a close.

@@ -75,6 +75,30 @@ fn a_long_pipeline_whose_client_has_left_during_a_slow_command_does_not_go_on() 
     });
 }
 
+/// As on a connection that many callers share.
+#[test]
+fn a_steady_stream_of_writes_is_served_as_soon_as_the_boxes_are_back() {
+    play(async |scene, mut client| {
+        let world = &scene.pool.world;
+        let back_at = world.now() + ms(2300);
+        scene.pool.network.boxes.iter().for_each(|model| model.process().pause_until(back_at));
+        let mut were_fresh = Vec::new();
+        while world.now() < back_at + ms(2500) {
+            were_fresh.push(world.now() > back_at + ms(500));
+            let write = format!("SET k new{}\r\n", " ".repeat(1000));
+            client.0.write_all(write.as_bytes()).await.map_err(|error| error.to_string())?;
+            world.sleep(ms(50)).await;
+        }
+        for is_fresh in were_fresh {
+            let reply = client.reply().await.map_err(|error| error.to_string())?;
+            if is_fresh && reply != "+OK" {
+                return Err(format!("a write that was sent after the fault has been answered {reply}"));
+            }
+        }
+        Ok(())
+    });
+}
+
 /// redis-py gives up on a send after five seconds, and then sends its whole pipeline again.
 async fn keep_sending(scene: Scene, mut client: Client, pieces: usize) -> Result<(), String> {
     scene.pool.network.set_weather(Weather { delay: ms(10), ..Weather::CALM });
