@@ -201,6 +201,14 @@ Tests: `a_get_that_finishes_a_write_passes_over_no_first_follower…` and `…_n
 
 **Cost.** With no fault at all, a get or a racing write that finishes another's write may wait for that search, and hears the slots once more. The crowds on hot keys stay within their limits.
 
+**That fix made gets fail on a slow link,** as a review suspected. Beside a dead author and a follower that was really full, a get with round trips of 50 ms was refused at its deadline, and with 30 ms it took 1.8 s.
+A node forgot after 100 ms that it had searched a box in vain, and the next step took longer than that to reach its copy. So each step waited for another search.
+It now remembers for 32 round trips, if that is longer. Test: `a_get_on_a_slow_link_finishes_a_write_beside_a_full_follower`, which failed before.
+
+Such a get takes two steps and a search, about 27 round trips, where it took 20 before either fix. With round trips of over 3 ms, a box that has room again may count as full for those 32, or until the search that each failed copy starts has ended.
+To go by the last search however old it is was not built: it would pass over a follower that was full long ago.
+The simulator has no limit on bandwidth, so a step that is slow only for its large values is not tested.
+
 ## What is left
 
 **A racing server also does without a sound box** (`twins_whose_authors_each_miss_another_follower…`). No design that serves from two boxes of three avoids this. Let X reach only the primary and one follower, and Y only the primary and the other.

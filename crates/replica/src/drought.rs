@@ -14,13 +14,16 @@ use crate::outlook::{Drought, Outlook};
 
 /// The longest rest between two searches in a drought. After twice as long, what the last one found is forgotten.
 const REST_TICKS_MAX: u32 = 50;
+/// But not within this many round trips, or the step that follows a search would have forgotten it, and wait for another.
+const MEMORY_ROUND_TRIPS: u32 = 32;
 
 impl Lease {
     fn drought(&self, demand: Demand) -> Option<Drought> {
         let age = |it: &Drought| self.context.host.now() - it.searched_at;
+        let (tick, round_trip) = (self.context.timing.tick, self.context.round_trip.get());
+        let memory = || (tick * REST_TICKS_MAX * 2).max(round_trip * MEMORY_ROUND_TRIPS);
         let drought = self.heap.borrow().piles[demand.tier as usize].drought;
-        drought
-            .filter(|it| it.bytes <= demand.bytes && age(it) < self.context.timing.tick * REST_TICKS_MAX * 2)
+        drought.filter(|it| it.bytes <= demand.bytes && age(it) < memory())
     }
 
     /// The free list has been searched in vain. Until then, a write is only waiting for the network.

@@ -158,3 +158,23 @@ fn a_get_with_a_short_timeout_keeps_the_time_to_finish_a_write() {
         });
     }
 }
+
+/// Each step takes longer than the rest between two searches for room, and must still know what the last one has found.
+#[test]
+fn a_get_on_a_slow_link_finishes_a_write_beside_a_full_follower() {
+    for index in [1, 2] {
+        Scene::play(async move |scene| {
+            let network = &scene.pool.network;
+            network.set_weather(Weather { delay: ms(25), is_steady: true, ..Weather::CALM });
+            for _ in 0..100 {
+                scene.get().await?;
+            }
+            let read = async {
+                network.cut(Some(scene.writer.process.clone()), None, ms(600_000));
+                hog(&scene.pool, &scene.reader, &scene.boxes[index], |_| false);
+                scene.get().await
+            };
+            scene.beside_late_put(0, ms(1500), read).await
+        });
+    }
+}
