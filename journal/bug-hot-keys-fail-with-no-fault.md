@@ -115,6 +115,33 @@ The refusals of increments in test runs on a busy machine are taken for this iss
 One increment was once refused as a box and another server froze, in `chaos --homes --rounds 28 --seed 823`. That was before an increment stopped waiting behind a frozen combiner's post (the fourth cause above), which fits it.
 `no_increment_is_refused_as_a_box_and_another_server_freeze` stages that for every box and server, and passes.
 
+## The unluckiest caller starved at the documented rate
+
+**How it showed.** A review ran 35 servers at 7 ms on more seeds than the tests do. Updates were refused on 10 of 300, and updates that read the time on 8 of 100.
+
+**Cause.** A turn for each server takes about 180 round trips, and a call is refused after about 265. But turns were far from in order. Up to a quarter of each wait is [discounted at random](taking-turns.md),
+so a call that had waited 261 round trips stood back as if it had waited 201. And a claim that ended let in all who had waited half as long, while older ones slept.
+
+**Fix.** The discount is taken of the time that a call has left, once that is less than its wait. A claim that ends lets in those who have waited three quarters as long.
+Test: `the_unluckiest_update_has_time_to_spare_at_that_rate`, whose mean was 252 round trips and is 227.
+
+| 35 servers at 7 ms, updates that read the time | seeds with a refusal | longest wait: mean, and worst | calls in a run | exchanges for each |
+|---|---|---|---|---|
+| the discount fades | 1 of 300 | 238, 268 | 1,297 | 38 |
+| **and three quarters** | 0 of 300 | 231, 260 | 1,254 | 38 |
+| and a writer sleeps half as long before its turn | 0 of 300 | 217, 248 | 1,308 | 43 |
+
+Plain updates have no refusal on 300 seeds either. The order is still not strict, so these are measurements, and no bound.
+
+**Cost.** A key with that many servers takes about 4% fewer updates.
+
+**Not kept.** The last row. It costs a third more exchanges with 24 or 300 servers at 0.2 ms. And `a_snapshot_is_not_starved_by_transfers` failed with it, though [that load](bug-transactions-abort-each-other.md#a-long-line-of-transfers)
+has about as many refusals either way, on 4 and 5 of 40 seeds. To count a wait from the start of its call gained nothing.
+
+**Still open.** The same runs showed that the rate is too hopeful for any deadline of under 200 round trips, and not only under 60. What is kept for the commit, and the disorder, do not shrink with the crowd.
+With eight round trips each, 12 servers have about 1% of their updates refused, where it was 3%, and 20 servers have a refusal on 6 of 64 seeds. With 40 round trips more, none of 64 seeds had one, for 3 to 20 servers.
+`no_update_fails_among_eight_servers_that_have_eight_round_trips_each` is expected to fail.
+
 ## A writer in doubt did not wait for its voucher
 
 **How it showed.** In `crowd --servers 3 --depth 4 --starved-ms 90 --round-trips 10000`, a write whose swap had won ended unknown with up to a second left, on 4 of 1,500 seeds.

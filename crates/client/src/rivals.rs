@@ -38,7 +38,7 @@ pub struct Rivals {
     races: u32,
     losing_since: Option<Time>,
     /// Up to a quarter of its wait is not counted, in 1,024ths. It is drawn at random, so that
-    /// a crowd that came all at once still has an order.
+    /// a crowd that came all at once still has an order. It fades as the batch's time runs out.
     discount: u8,
     /// The claim that this batch stands back for.
     senior: Option<Senior>,
@@ -93,7 +93,9 @@ impl Rivals {
         let waited = ages.fold(now - since, Duration::max);
         // Plain puts may yet be absorbed and need no turn, so the others go first.
         let waited = if batch.iter().all(|call| call.needs == Needs::Nothing) { waited / 2 } else { waited };
-        waited - waited * u32::from(self.discount) / 1024 + head_start
+        let swap_by = batch.iter().filter(|call| call.is_open()).map(|call| call.swap_by).min();
+        let time_left = swap_by.unwrap_or_default().saturating_sub(now);
+        waited - waited.min(time_left) * u32::from(self.discount) / 1024 + head_start
     }
 
     /// Like [`write::look`], but it ends the puts that another server's put stands in for, and drops them from `batch`.
@@ -173,7 +175,7 @@ impl Rivals {
         // If the claim simply ended, all would race for the next, and the youngest would win as often as the oldest.
         // But whoever has only waited for a claim that was left behind leaves none.
         let has_rivals = senior.is_none() && waited > round_trip * CLAIM_ROUND_TRIPS * 2;
-        let next = if has_rivals { waited / 2 } else { Duration::ZERO };
+        let next = if has_rivals { waited * 3 / 4 } else { Duration::ZERO };
         let has_lost_enough = self.races + u32::from(has_posts(batch)) >= CLAIM_AFTER_RACES;
         self.own = has_lost_enough.then(|| claims.make(waited, next));
     }

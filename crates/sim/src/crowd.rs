@@ -335,6 +335,17 @@ mod tests {
         }
     }
 
+    /// The same open bug, at the documented rate: the deadline is 64 round trips away.
+    #[test]
+    #[should_panic(expected = "updates have been refused")]
+    fn no_update_fails_among_eight_servers_that_have_eight_round_trips_each() {
+        let flags = "crowd --servers 8 --depth 4 --acts update --round-trip-us 31250 --round-trips 600";
+        for seed in 0..8 {
+            let fortunes = Crowd { seed, ..Crowd::parse_from(flags.split(' ')) }.gather().unwrap();
+            assert!(fortunes.failures.is_empty(), "{} updates have been refused", fortunes.failures.len());
+        }
+    }
+
     /// The same open bug. Every thread waits for its core for up to 90 ms at a time.
     #[test]
     #[should_panic(expected = "increments have been refused")]
@@ -350,6 +361,16 @@ mod tests {
     #[test]
     fn no_update_fails_while_the_deadline_has_eight_round_trips_for_each_server() {
         gather("--servers 35 --depth 4 --acts update --round-trip-us 7000 --round-trips 1500");
+    }
+
+    /// An update is refused once it has waited about 265 round trips. The unluckiest of a run must stay well short of that,
+    /// or some seeds have refusals.
+    #[test]
+    fn the_unluckiest_update_has_time_to_spare_at_that_rate() {
+        let flags = "--servers 35 --depth 4 --acts update --round-trip-us 7000 --round-trips 1500";
+        let longest = |seed| gather(&format!("{flags} --seed {seed}")).wait(Act::Update, 1.0);
+        let mean = (48..60).map(longest).sum::<f64>() / 12.0;
+        assert!(mean < 240.0, "the unluckiest waits for {mean:.0} round trips");
     }
 
     /// Their check of the clock must not make a turn longer.
