@@ -961,6 +961,38 @@ fn a_server_that_outlives_a_restore_serves_what_was_written_since() {
     }
 }
 
+/// The same for a meta, whose map is newer than any that the restored pool has, and lacks one of its boxes.
+#[test]
+fn a_meta_that_outlives_a_restore_sweeps_a_box_that_had_left() {
+    for seed in 0..6 {
+        let world = World::new(seed, false);
+        let mut recipe =
+            Recipe { boxes: 4, spares: 0, menders: 1, metas: 1, age: None, ..Recipe::draw(&world.dice) };
+        believing(&mut recipe);
+        let verdict = run(Pool::new(world, recipe), async move |pool| {
+            let (world, boxes) = (&pool.world, &pool.network.boxes);
+            pool.init().await?;
+            world.sleep(ms(500)).await;
+            let images: Vec<_> = boxes.iter().map(|model| image_of(model)).collect();
+            drain(&pool, &boxes[3]).await?;
+            for _ in 0..3 {
+                restart(&pool, [&boxes[0]]);
+                world.sleep(ms(1000)).await;
+            }
+            kill_all(&pool, Role::Mender);
+            pool.catalog.keep_memos(0);
+            boxes.iter().zip(images).for_each(|(model, image)| roll_back(&pool, model, image));
+            boxes.iter().for_each(|model| model.boot(world));
+            pool.start(Role::Mender);
+            world.sleep(ms(2000)).await;
+            let outlook = || boxes[3].word(replica::Outlook::ADDRESS);
+            let before = outlook();
+            pool.eventually(ms(8000), async || require(outlook() != before, "a box has no meta")).await
+        });
+        assert_eq!(verdict.failure, None, "seed {seed}");
+    }
+}
+
 /// The corner has come, and then the third box does: restarted or only cut off, and before or after the key has been
 /// written again. The history has the stale answer that the corner allows, so calls go around it.
 #[test]

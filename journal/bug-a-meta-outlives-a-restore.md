@@ -1,0 +1,12 @@
+# Bug: a meta that outlived a restore never swept the boxes that had left since
+
+**How it showed.** A tester of the operator's tools copied three boxes, replaced two, and put the copies back as the guide says, with meta running. Puts then got `OOM` for good, in a pool that was 7% full.
+
+**Cause.** Meta saw that a box ran under a boot that its map did not know, and fetched that box's map. But it dropped it for its lower version, and so had no task for the boxes that its own map lacked.
+
+**Fix.** It takes an older map from one of its members, if that map admits the box's boot and its own does not. A box that has left is not asked, for it may still be open with an old map.
+Test: `a_meta_that_outlives_a_restore_sweeps_a_box_that_had_left`, which failed before.
+
+**Cost.** While a box of the undone future stays open, or a member that the mender has set aside and not yet shut, meta goes back and forth between the two maps. It sweeps the boxes of both.
+
+**A limit.** If no box of the copy is in meta's map, it has no link to the restored pool, and must be restarted. The guide says so.
