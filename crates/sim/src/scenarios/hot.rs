@@ -376,6 +376,38 @@ fn play_snapshots_and_transfers(seeds: u64, may_refuse_transfers: bool) {
     });
 }
 
+/// README.md, Known issues. Each increment is polled once, and another server's transactions keep its key busy.
+#[test]
+#[should_panic(expected = "dropped writes were called off")]
+fn a_write_whose_future_is_dropped_outlasts_a_transaction() {
+    play_with_servers(2, ms(2), async |pool, nodes| {
+        let (world, end) = (&pool.world, pool.world.now() + ms(2000));
+        let (busy, hasty) = (server_of(&nodes[0]), server_of(&nodes[1]));
+        let copy = |update: &mut client::Update| {
+            let count = number_in(update.get("ann")).to_string();
+            update.put("ann", count.clone());
+            update.put("bob", count);
+        };
+        let transact = async {
+            while world.now() < end {
+                _ = busy.update(["ann", "bob"], copy).await;
+                world.sleep(ms(20)).await;
+            }
+        };
+        let begin_and_drop = async {
+            for _ in 0..20 {
+                world.sleep(ms(100)).await;
+                futures::FutureExt::now_or_never(hasty.increment("ann", 1, 0..=100));
+            }
+        };
+        futures::join!(transact, begin_and_drop);
+        world.sleep(ms(3000)).await;
+        let count = number_in(hasty.get("ann").await.map_err(|error| error.to_string())?);
+        require(count > 0, "no dropped write has begun")?;
+        require(count == 20, &format!("{} dropped writes were called off", 20 - count))
+    });
+}
+
 fn number_in(item: Option<client::Item>) -> i64 {
     item.map_or(0, |item| String::from_utf8_lossy(&item.value).parse().expect("it is a number"))
 }
