@@ -993,6 +993,39 @@ fn a_meta_that_outlives_a_restore_sweeps_a_box_that_had_left() {
     }
 }
 
+/// README.md, Known issues. Every box of the copy had been replaced, so the server knows none of them.
+#[test]
+#[should_panic(expected = "the server is refused for good")]
+fn a_server_that_outlives_a_restore_finds_boxes_that_had_all_left() {
+    let world = World::new(0, false);
+    let mut recipe = Recipe { boxes: 3, spares: 3, menders: 1, age: None, ..Recipe::draw(&world.dice) };
+    believing(&mut recipe);
+    let verdict = run(Pool::new(world, recipe), async move |pool| {
+        let (world, (boxes, spares)) = (&pool.world, pool.network.boxes.split_at(3));
+        pool.init().await?;
+        let reader = new_server(&pool).await?;
+        let read = async |caller: &Caller| caller.server.get("seat").await.is_ok();
+        let images: Vec<_> = boxes.iter().map(|model| image_of(model)).collect();
+        for (old, new) in boxes.iter().zip(spares) {
+            ask(&pool, Wish::Add { address: new.address.clone(), rack: pool.rack_of(&old.address) }).await?;
+            drain(&pool, old).await?;
+            pool.eventually(ms(5000), async || require(read(&reader).await, "a move is missed")).await?;
+        }
+        world.sleep(ms(2000)).await;
+        kill_all(&pool, Role::Mender);
+        pool.catalog.keep_memos(0);
+        spares.iter().for_each(|model| model.lose_power(world));
+        boxes.iter().zip(images).for_each(|(model, image)| roll_back(&pool, model, image));
+        boxes.iter().for_each(|model| model.boot(world));
+        pool.start(Role::Mender);
+        world.sleep(ms(2000)).await;
+        require(read(&new_server(&pool).await?).await, "the restored pool does not serve")?;
+        pool.eventually(ms(8000), async || require(read(&reader).await, "the server is refused for good"))
+            .await
+    });
+    assert_eq!(verdict.failure, None);
+}
+
 /// The corner has come, and then the third box does: restarted or only cut off, and before or after the key has been
 /// written again. The history has the stale answer that the corner allows, so calls go around it.
 #[test]
