@@ -270,6 +270,10 @@ Now let the second lose power at the moment of the cut instead: three boxes go i
 Only the third box could have told of the write, and it is empty. Whatever heals the one run answers with an old value in the other, and the image may be of any age.
 So the keys wait for `trust-disk`, and `a_pool_heals_after_a_lost_disk_on_the_last…` is expected to fail.
 
+**The last box may also just stay down.** A tester of the promises killed all three, 3 s apart, and started the first two. To take it for a power loss only if two boxes went unseen was built again.
+`two_boxes_serve_after_all_three_have_gone_in_turn` then passed, and `an_image_from_behind_a_cut_is_not_believed_while_the_third_box_is_down` read an old value, so the first is expected to fail.
+The two runs differ only in what happens on the last box after the mender has lost its majority. A mender that went on reading that box's notch without a term could tell them apart, but for the box's last moment. That was not built.
+
 ## An unwatched disk beside an empty one
 
 A box that goes while no mender watches is still doubted if its third comes back empty. The pool then does not heal by itself, and `a_pool_heals_after_a_lost_disk_beside_a_box_that_went_while…` is expected to fail.

@@ -2160,6 +2160,46 @@ fn an_image_from_behind_a_cut_is_not_believed_beside_a_box_that_has_come_back_em
     });
 }
 
+/// Three boxes go in turn, and the first two come back. To the mender this is the run of the next test.
+#[test]
+#[should_panic(expected = "the pool waits for an operator")]
+fn two_boxes_serve_after_all_three_have_gone_in_turn() {
+    play_on(believing, async |pool, caller| {
+        let (world, boxes) = (&pool.world, &pool.network.boxes);
+        done(put(pool, &caller, 0).await)?;
+        for model in boxes {
+            world.sleep(ms(2000)).await;
+            model.lose_power(world);
+        }
+        boxes[..2].iter().for_each(|model| model.boot(world));
+        world.sleep(ms(8000)).await;
+        if is_served(pool).await.is_ok() {
+            return Ok(());
+        }
+        status_names(pool, &boxes[0], "no mender was watching").await?;
+        Err("the pool waits for an operator".into())
+    });
+}
+
+/// The second box to go was only cut off from the mender, and has taken a write with the third.
+#[test]
+fn an_image_from_behind_a_cut_is_not_believed_while_the_third_box_is_down() {
+    play_on(believing, async |pool, caller| {
+        let (world, mender) = (&pool.world, pool.with_role(Role::Mender)[0].process.clone());
+        let [old, lagging, _] = Replica::POSITIONS.map(|it| box_of(pool, Bucket::default(), it));
+        done(put(pool, &caller, 0).await)?;
+        world.sleep(ms(1000)).await;
+        lagging.lose_power(world);
+        world.sleep(ms(2000)).await;
+        pool.network.cut(Some(mender), Some(old.process()), world.now() + ms(4000));
+        world.sleep(ms(3000)).await;
+        let scene = go_back_on_a_write(pool, &caller).await?;
+        scene.lagging.boot(world);
+        world.sleep(ms(4000)).await;
+        read_and_recover(pool, &scene).await
+    });
+}
+
 /// All of the mender's connections are reset at once, and it stays cut off while a box takes a write and goes back.
 #[test]
 fn a_mender_whose_connections_were_all_reset_has_seen_no_box_go() {
