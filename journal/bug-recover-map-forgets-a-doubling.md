@@ -164,6 +164,17 @@ No new bytes: an array that has only its first mark, from an earlier build or a 
 So a second box that died meanwhile was not rebuilt until the last mark (`marking_freed_arrays_holds_up_no_rebuild`). The mender now marks for one spell of its patience in each round, and an array that is used again first gets no mark (`an_array_that_is_used_again_between_two_turns…`).
 The marks go through the mender's session, so a deposed mender's are refused (`a_deposed_mender_marks_no_replica`).
 
+## Arrays that were never marked
+
+**How it showed.** A tester of the operator's tools added a box under an earlier build, upgraded, and later lost most voters. `recover-map` refused, and asked to give up two sound boxes, though no map had been lost.
+
+**Cause.** Only the session that has freed an array marks it. An earlier build left no marks, and neither does a mender that dies or loses the box in between.
+
+**Open.** `an_array_that_a_mender_has_left_unmarked_is_marked_by_the_next` is expected to fail. This was built: once in each session the mender reads the first and the last slot of each free array, and after a grace marks those that are
+neither blank nor marked. It must not while a recovered map is being searched or the box is doubted, for an array whose word is wiped may then be an heir. The tester's case then passed.
+It is not in, because its reads move the dice of every run. Two expected failures of crowds then missed their bounds, with 40 unknown writes for at least 60, and with a fifth of one seed's increments refused for under a tenth.
+And in one seed the audit took a witness for a step: it remembers only the last array whose owner a server has read, and that server had read two. Those come first.
+
 ## A box that has forgotten a whole replica
 
 **How it showed.** Gets answered with older values. The table of arrays had gone back, with every slot of the heir's first level and every added one that has a forgotten state.

@@ -427,6 +427,32 @@ fn marking_freed_arrays_holds_up_no_rebuild() {
     });
 }
 
+/// An open bug. `recover-map` would take it for a replica that a lost map had moved there.
+#[test]
+#[should_panic(expected = "an array stays unmarked")]
+fn an_array_that_a_mender_has_left_unmarked_is_marked_by_the_next() {
+    let adjust = |recipe: &mut Recipe| {
+        one_partition(recipe);
+        (recipe.boxes, recipe.geometry.arrays, recipe.mender.rebuild_after) = (4, 1, ms(200));
+    };
+    play_on(adjust, async |pool, _| {
+        let map = pool.map().ok_or("no map")?;
+        let back = pool.network.boxes.iter().find(|it| has_replica(&map, it)).ok_or("no replica")?;
+        let arrays = rebuild_without(pool, back).await?;
+        let model = back.clone();
+        back.boot(&pool.world);
+        upon(pool, move |pool, access, _| {
+            let strikes = model.word(pool.plan.array_word(Array(0))) == 0 && is_from(access, Role::Mender);
+            strikes.then(|| access.sender.pause_until(pool.world.now() + ms(60_000))).is_some()
+        })
+        .await?;
+        kill_all(pool, Role::Mender);
+        pool.start(Role::Mender);
+        let is_done = async || require(is_marked(pool, back, arrays[0]), "an array stays unmarked");
+        pool.eventually(ms(5000), is_done).await
+    });
+}
+
 /// A box comes back, and is given replicas between two turns of marks.
 #[test]
 fn an_array_that_is_used_again_between_two_turns_gets_no_mark() {
