@@ -9,7 +9,9 @@ Tests: `a_long_pipeline_whose_client_has_left_during_a_pause…`, `…_during_a_
 
 **What failed.** To read on until nothing has come for that long. Another tester showed that a connection with a steady stream then stayed out for a whole timeout, and had its fresh writes refused
 (`a_steady_stream_of_writes_is_served_as_soon_as_the_boxes_are_back`).
+The same tester found that a stopping gateway took more commands in that wait, and that a second pause used the wait up. A stop no longer waits, and a pause begins the wait again
+(`a_gateway_that_is_stopping_takes_no_more…`, `…_during_a_second_pause…`).
 
-**Cost.** A connection with such a backlog waits a quarter of a second after a slow command or the signal to stop, and up to twice after a pause.
+**Cost.** A connection with such a backlog waits a quarter of a second after a slow command, and up to twice after a pause.
 
 **What is left.** A gateway [cannot tell](../docs/redis.md#deadlines) how long a command spends in the network, so a link that cannot bring the rest in a quarter of a second still hides a close.

@@ -9,4 +9,4 @@ The same happened once a gateway had forgotten the script. And after a `SELECT 1
 Test: two more cases in `a_transaction_is_not_applied_in_part_where_redis_would_apply_all`.
 
 **Cost.** A gateway cannot tell whether any other has a script. So `EXEC` also fails as a whole where Redis would lack it too, and would go on.
-`a_transaction_loads_and_flushes_scripts_in_its_order` demanded Redis's answer in 32 such cases of its 256. There it now demands `NOSCRIPT` and no change.
+`a_transaction_loads_and_flushes_scripts_in_its_order` demanded Redis's answer in 32 such cases of its 256. There it now demands `NOSCRIPT`, and else all that Redis answers if the transaction is discarded.

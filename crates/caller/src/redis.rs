@@ -98,7 +98,7 @@ pub fn outcome(request: &Request, answer: &Answer) -> Result<Outcome> {
         (_, Answer::Error(error)) => {
             return Ok(match error.split(' ').next() {
                 Some("UNKNOWN") => Outcome::Unknown,
-                Some("UNAVAILABLE" | "CLUSTERDOWN") => Outcome::NotDone(Refusal::Unavailable),
+                Some("UNAVAILABLE") => Outcome::NotDone(Refusal::Unavailable),
                 Some("OOM") => Outcome::NotDone(Refusal::Full),
                 Some("CORRUPT") => Outcome::NotDone(Refusal::Corrupt),
                 _ => bail!("the gateway answered {request:?} with {error:?}"),

@@ -56,6 +56,9 @@ impl Router<'_> {
             };
             let last = answers.last().context("a call has a command")?;
             let Some(Reply::Error(moved)) = answers.iter().find(|answer| answer.is_error("MOVED")) else {
+                if last.is_error("CLUSTERDOWN") {
+                    return Ok(Outcome::NotDone(Refusal::Unavailable));
+                }
                 self.homes.insert(slot, address);
                 return redis::outcome(request, last);
             };

@@ -75,6 +75,40 @@ fn a_long_pipeline_whose_client_has_left_during_a_slow_command_does_not_go_on() 
     });
 }
 
+/// The second pause begins while the connection waits for a close because of the first.
+#[test]
+fn a_long_pipeline_whose_client_has_left_during_a_second_pause_is_not_started() {
+    play(async |scene, mut client| {
+        let (world, gateway) = (&scene.pool.world, scene.threads.borrow()[0].process.clone());
+        gateway.pause_until(world.now() + ms(2300));
+        world.sleep(ms(2400)).await;
+        let long_ping = format!("PING{}\r\n", " ".repeat(30_000));
+        client.0.write_all(long_ping.as_bytes()).await.map_err(|error| error.to_string())?;
+        world.sleep(ms(100)).await;
+        gateway.pause_until(world.now() + ms(5000));
+        send_and_leave(&scene, &mut client).await;
+        client.reply().await.map_err(|error| error.to_string())?;
+        require_all_refused(&mut client).await
+    });
+}
+
+#[test]
+fn a_gateway_that_is_stopping_takes_no_more_commands_behind_a_backlog() {
+    play(async |scene, mut client| {
+        let backlog = format!("SET k early{0}\r\nSET other early{0}\r\n", " ".repeat(1000)).repeat(25);
+        scene.threads.borrow()[0].service.stop();
+        client.0.write_all(backlog.as_bytes()).await.map_err(|error| error.to_string())?;
+        scene.pool.world.sleep(ms(100)).await;
+        client.0.write_all(b"PING\r\n").await.map_err(|error| error.to_string())?;
+        while let Ok(reply) = client.reply().await {
+            if reply != "+OK" {
+                return Err(format!("a command has been answered {reply}"));
+            }
+        }
+        Ok(())
+    });
+}
+
 /// As on a connection that many callers share.
 #[test]
 fn a_steady_stream_of_writes_is_served_as_soon_as_the_boxes_are_back() {

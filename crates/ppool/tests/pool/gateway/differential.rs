@@ -338,8 +338,12 @@ fn a_transaction_loads_and_flushes_scripts_in_its_order() {
         let commands = [&["SCRIPT FLUSH", first, "MULTI"], &queued[..], &["EXEC", "GET k"]].concat();
         if queued[0] == by_digest && !first.contains(source) {
             // The script may have been given to another gateway since, so nothing of the transaction is applied.
-            let (before, replies) = (wires[0].call("GET k"), wires[0].pipeline(&commands));
-            assert!(replies[6].starts_with("-NOSCRIPT") && replies[7] == before, "{commands:?}: {replies:?}");
+            let commands = [&commands[..], &[&by_digest]].concat();
+            let discarded = Vec::from_iter(commands.iter().map(|it| it.replace("EXEC", "DISCARD")));
+            let (ours, mut theirs) = (wires[0].pipeline(&commands), wires[1].pipeline(&discarded));
+            theirs[6] = "-NOSCRIPT No matching script.".into();
+            let [ours, theirs] = [ours, theirs].map(|it| it.join(" ").replace(" Please use EVAL.", ""));
+            assert_eq!(ours, theirs, "{commands:?}");
             continue;
         }
         let [ours, theirs] =
