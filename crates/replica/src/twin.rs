@@ -24,8 +24,8 @@ use protocol::{Rank, Replica};
 
 use crate::step::{Fault, Step};
 use crate::swap::quarantine;
-use crate::voucher::has_voucher;
 pub use crate::voucher::{Identity, skipping};
+use crate::voucher::{has_voucher, has_voucher_on_primary};
 
 /// A busy primary has a new head at every round trip, so a quarantine may lose its CAS.
 const QUARANTINES_MAX: usize = 8;
@@ -44,7 +44,7 @@ pub async fn prove(step: &Step, follower: Replica, state: Identity) -> Result<()
 pub async fn is_in_line(step: &Step, state: Identity, committed: &State) -> bool {
     let is_named = (committed.rank == state.mark.rank && !state.is_twin_of(committed))
         || committed.history.marks.contains(&state.mark);
-    if is_named || has_voucher(step, state).await {
+    if is_named || has_voucher(step, state).await || has_voucher_on_primary(step, state).await {
         return true;
     }
     // One follower may have skipped it, and the other be slow. A step that has given up on a box cannot ask it again.

@@ -2,7 +2,7 @@
 
 use fabric::Flush;
 use layout::{Scratch, State};
-use protocol::{Mark, Rank, Replica, ReplicaSet};
+use protocol::{Mark, Rank, Replica, ReplicaSet, View};
 
 use crate::lease::Lease;
 use crate::step::Step;
@@ -71,10 +71,19 @@ fn is_overruled(step: &Step, replica: Replica, held: Identity) -> bool {
     replica != second && (has_twin || step.summary(second).is_some_and(|it| it.rank() > held.mark.rank))
 }
 
+/// The primary of `view`, if the step does without a follower. Another server may reach only that very follower, and then
+/// the primary is the one box that the two share.
+fn go_between(step: &Step, view: View) -> ReplicaSet {
+    let (group, willing) = (step.group(), step.willing());
+    let has_both = group.followers(view).into_iter().all(|it| willing.contains(it));
+    if has_both { ReplicaSet::EMPTY } else { willing & group.primary(view).into() }
+}
+
 /// For a step that has committed `state` because its author is late.
 pub(crate) fn vouch_for_late(step: &Step, state: &State) {
     let followers = step.group().following(state.rank.view) & step.willing();
-    for route in followers.iter().filter_map(|follower| step.route(follower).ok()) {
+    let keepers = followers | go_between(step, state.rank.view);
+    for route in keepers.iter().filter_map(|keeper| step.route(keeper).ok()) {
         Identity::of(state).vouch(step, &route.lease, true);
     }
 }
@@ -96,10 +105,19 @@ pub(crate) fn vouch_for_base(step: &Step, base: Rank) {
     }
 }
 
-/// Whether a box that answers has a voucher for `state`.
+/// Whether a follower that answers has a voucher for `state`.
 pub(crate) async fn has_voucher(step: &Step, state: Identity) -> bool {
+    is_on(step, step.group().following(state.mark.rank.view) & step.willing(), state).await
+}
+
+/// Whether one has been left for its author on the [go-between](go_between).
+pub(crate) async fn has_voucher_on_primary(step: &Step, state: Identity) -> bool {
+    is_on(step, go_between(step, state.mark.rank.view), state).await
+}
+
+async fn is_on(step: &Step, keepers: ReplicaSet, state: Identity) -> bool {
     let mut asked = Vec::new();
-    for replica in (step.group().following(state.mark.rank.view) & step.willing()).iter() {
+    for replica in keepers.iter() {
         let Ok(route) = step.route(replica) else { continue };
         let ask = |(address, word)| (replica, word, route.lease.link.read(address, 8, Flush::No));
         asked.extend(

@@ -5,7 +5,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use clap::Parser;
-use client::{Error, Server};
+use client::{Error, Increment, Server};
 use fabric::{ConnectError, Host, Link, LocalFuture, Time};
 use futures::future::{join_all, try_join_all};
 
@@ -149,6 +149,43 @@ fn a_writer_in_doubt_waits_for_its_voucher() {
             let (outcome, staged): (_, Result<(), String>) = futures::join!(add(&patient), meanwhile);
             pool.network.set_weather(Weather::CALM);
             staged.and(require(outcome.is_ok(), &format!("the write ended as {outcome:?}")))
+        });
+    }
+}
+
+/// Each of three servers has long been cut off from another box. The rival commits the writer's state on the follower that
+/// the writer lacks, and builds on it. The third then deposes the primary, and so names only the rival's state.
+#[test]
+fn a_write_is_not_unknown_though_each_server_lacks_another_box() {
+    for lacked in [0, 1] {
+        play_with_servers(3, ms(1), async move |pool, nodes| {
+            let world = &pool.world;
+            let [writer, rival, third] = [0, 1, 2].map(|index| server_of(&nodes[index]));
+            let add = async |server: &Server| server.increment("seats", 1, 0..=100).await;
+            kill_all(pool, Role::Mender);
+            require(add(&writer).await.is_ok(), "the first write has failed")?;
+            let (bucket, _) = pool.plan.geometry.locate(b"seats");
+            let (primary, followers) = roles(&nodes[0].caller().expect("it has connected"), bucket).await;
+            for (node, replica) in nodes.iter().zip([followers[lacked], followers[1 - lacked], primary]) {
+                let model = box_of(pool, bucket, replica).process();
+                pool.network.cut(Some(node.process.clone()), Some(model), world.now() + ms(60_000));
+            }
+            world.sleep(ms(8000)).await;
+            require(add(&rival).await.and(add(&writer).await).is_ok(), "a write has failed beside the cuts")?;
+            world.sleep(ms(20)).await;
+            let paused = upon(pool, |pool, access, place| {
+                swaps_head(access, place)
+                    .then(|| access.sender.pause_until(pool.world.now() + ms(200)))
+                    .is_some()
+            });
+            let meanwhile = async {
+                paused.await?;
+                require(add(&rival).await.and(add(&third).await).is_ok(), "a rival has failed")
+            };
+            let (outcome, staged) = futures::join!(add(&writer), meanwhile);
+            staged?;
+            require(outcome == Ok(Increment::Done(4)), &format!("the write ended as {outcome:?}"))?;
+            require(add(&writer).await == Ok(Increment::Done(7)), "a write is lost, or was made twice")
         });
     }
 }
