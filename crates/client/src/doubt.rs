@@ -30,7 +30,7 @@ pub async fn resolve(
             Err(error) => call.fail(error),
             Ok(Fate::Unknown) if call.sent.get() => call.fail(Error::Unknown),
             // A call that changed nothing can run again, whatever became of the others.
-            Ok(Fate::Unknown | Fate::Dropped) => call.sent.set(false),
+            Ok(Fate::Unknown | Fate::Dropped) => call.note_swap_in_vain(),
         }
     }
     batch.retain(|call| call.is_open());

@@ -19,6 +19,7 @@ use crate::call::{Origin, Trail};
 use crate::config::Config;
 use crate::error::Error;
 use crate::once::{Terms, once, with_result};
+use crate::recall::Recall;
 use crate::shared::Shared;
 use crate::types::Found;
 use crate::update::{BLOCKED, CROWDED, Needs, Noted, Update};
@@ -108,6 +109,7 @@ pub struct Errand<'a> {
     is_slow: bool,
     /// While it tidies up, it has at least this long after each tag that is done.
     renewal: Duration,
+    recall: Option<&'a Recall>,
 }
 
 impl<'a> Errand<'a> {
@@ -119,6 +121,7 @@ impl<'a> Errand<'a> {
             progress: None,
             is_slow: false,
             renewal: Duration::ZERO,
+            recall: None,
         }
     }
 
@@ -131,6 +134,11 @@ impl<'a> Errand<'a> {
         Errand { progress: Some(progress), is_slow, ..self }
     }
 
+    /// For the commit, which alone makes a transaction happen.
+    pub fn with_recall(self, recall: Option<&'a Recall>) -> Errand<'a> {
+        Errand { recall, ..self }
+    }
+
     /// It fails as [`BLOCKED`] or [`CROWDED`] if intents are in its way.
     pub async fn call<T: 'static>(
         self,
@@ -139,7 +147,7 @@ impl<'a> Errand<'a> {
         trail: Option<Trail>,
         change: impl FnMut(&mut Update) -> T + 'static,
     ) -> Result<T, Error> {
-        let terms = Terms { needs, origin: self.origin, deadline: self.deadline };
+        let terms = Terms { needs, origin: self.origin, deadline: self.deadline, recall: self.recall };
         let (change, result) = with_result(change);
         let outcome = once(self.shared, keys, terms, trail, change).await;
         if let Some(progress) = self.progress {

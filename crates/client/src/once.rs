@@ -8,6 +8,7 @@ use fabric::Time;
 
 use crate::call::{Call, Origin, Trail};
 use crate::error::Error;
+use crate::recall::Recall;
 use crate::shared::Shared;
 use crate::types::KEY_BYTES_MAX;
 use crate::update::{BLOCKED, CROWDED, Change, Keys, Needs, PARTED, Update};
@@ -23,10 +24,11 @@ pub fn check_key(key: &[u8]) -> Result<(), Error> {
 
 /// What a write is, apart from its change.
 #[derive(Clone, Copy)]
-pub struct Terms {
+pub struct Terms<'a> {
     pub needs: Needs,
     pub origin: Origin,
     pub deadline: Time,
+    pub recall: Option<&'a Recall>,
 }
 
 /// A call that an intent has kept from running. It has changed nothing.
@@ -41,7 +43,7 @@ pub struct Blocked {
 pub async fn once(
     shared: &Rc<Shared>,
     keys: impl IntoIterator<Item = Bytes>,
-    terms: Terms,
+    terms: Terms<'_>,
     trail: Option<Trail>,
     change: Change,
 ) -> Result<Option<Box<Blocked>>, Error> {
@@ -66,6 +68,7 @@ pub async fn once(
     shared.context().stats().writes += 1;
     let mut call = Call::new(named, terms.needs, terms.origin, change, terms.deadline);
     (call.trail, call.began) = (trail, shared.host().now());
+    call.recall = terms.recall.cloned();
     call.swap_by = shared.swap_by(&call);
     let call = Rc::new(call);
     shared.enforce_deadline(call.clone());

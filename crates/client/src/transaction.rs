@@ -37,6 +37,7 @@ use crate::error::Error;
 use crate::line::Places;
 use crate::meet::{Errand, Progress, calls_at_once};
 use crate::once::check_key;
+use crate::recall::Recall;
 use crate::shared::Shared;
 use crate::types::{TAG_KEYS_MAX, UPDATE_BYTES_MAX, UPDATE_KEYS_MAX};
 use crate::update::{Changes, Directory, Excerpt, KeyChange, Needs, PARTED, Update};
@@ -125,6 +126,7 @@ struct Coordinator {
     is_starved: Cell<bool>,
     /// The last run of its change has put a value. Nothing else needs the room that a full pool lacks.
     puts: Cell<bool>,
+    recall: Option<Recall>,
 }
 
 /// Sorts distinct keys into tags, and checks the limits.
@@ -145,9 +147,10 @@ pub async fn run<T: 'static>(
     tags: Vec<Vec<Bytes>>,
     reading: Reading,
     deadline: Time,
+    recall: Option<Recall>,
     mut change: impl FnMut(&mut Update) -> T + 'static,
 ) -> Result<T, Error> {
-    let coordinator = Coordinator::new(shared, tags, reading, deadline);
+    let coordinator = Coordinator { recall, ..Coordinator::new(shared, tags, reading, deadline) };
     let (answer, outcome) = oneshot::channel();
     shared.context().stats().transactions += 1;
     shared.spawn_awaited(async move {
@@ -205,6 +208,7 @@ impl Coordinator {
             is_slow: false,
             is_starved: Cell::new(false),
             puts: Cell::new(false),
+            recall: None,
         }
     }
 

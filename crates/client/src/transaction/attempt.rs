@@ -339,10 +339,11 @@ impl Coordinator {
             decision
         };
         notices::mark(self.errand(), &Vec::from_iter(self.tags.iter().map(|tag| &tag.keys[0]))).await?;
+        let errand = self.errand().with_recall(self.recall.as_ref());
         let mut in_doubt = false;
         loop {
             let (anchor, trail) = self.tags[0].place();
-            match self.errand().call([anchor], Needs::HEADER_ONLY, trail, commit).await {
+            match errand.call([anchor], Needs::HEADER_ONLY, trail, commit).await {
                 Ok(decision) => match decision.fate(in_doubt) {
                     Fate::Applied => return Ok(Ending::Committed),
                     Fate::Dropped => return Ok(Ending::Aborted),
