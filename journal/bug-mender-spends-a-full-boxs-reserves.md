@@ -1,6 +1,6 @@
 # The mender got in the way of gets beside a box that lags for want of room
 
-A tester of the data path found all three cases, on real processes.
+A tester of the data path found all these cases, on real processes.
 
 ## The scrub filled the last reserves
 
@@ -21,6 +21,17 @@ Test: `the_scrub_leaves_the_last_reserves_of_a_full_box_alone…`, which failed 
 
 **Not changed.** The check of an old disk commits such a state in the same way. And a writer sets room aside for all that its only follower has missed only once it has seen that box short of room.
 Both were read from the code, and no test shows harm from either.
+
+## Gets did both
+
+**How it showed.** With that fixed, gets of the large bucket were still refused. And after any new generation, plain gets filled the full box's last reserves.
+
+**Cause.** A get makes a state of an older generation again if the second follower lacks it, and no note is in reach. It did so from the last reserve, and set only a header aside for the copy.
+
+**Fix.** It first fetches what that follower lacks, so that all is counted. If that is any value, it takes only room for puts, as the copy in the same generation does. Without room it answers as before.
+Tests: `a_get_of_an_older_generation_leaves…` and `…_begins_no_write…`.
+
+**What it cost.** Such a get does without a full second follower, where the reserve would have brought it along. That is one more way in which a box that [forgets a write](bug-primary-gives-a-rank-twice.md#what-is-left) meets one that is full.
 
 ## A large tag does not fit beside itself
 

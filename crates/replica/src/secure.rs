@@ -10,6 +10,7 @@ use protocol::{Heard, Rank, Replica, ReplicaSet, View};
 use crate::commit;
 use crate::node::Era;
 use crate::notch::{self, raise};
+use crate::place::Placement;
 use crate::signal::Signal;
 use crate::step::{Fault, Step};
 use crate::write::{advance, plan};
@@ -157,8 +158,15 @@ pub async fn renew_if_left(step: &Step, rank: Rank) -> Result<(), Fault> {
     if !lags || commit::has_note(step, rank).await {
         return Ok(());
     }
-    let renew =
-        async { advance(step, plan(step, View::default())?.naming_base(), Tier::Settle, |_| ()).await };
+    let renew = async {
+        // What that follower lacks must be counted before the write begins, and would fill a reserve for good.
+        let (holder, record) = step.record_at(rank, false).await?;
+        step.record(second, false).await?;
+        step.prepare(second, &record.header.state, holder).await?;
+        let has_all = Placement::on(step, second).has_all_blobs(&record.header.state);
+        let tier = if has_all { Tier::Settle } else { Tier::Put };
+        advance(step, plan(step, View::default())?.naming_base(), tier, |_| ()).await
+    };
     match renew.await {
         Ok(_) => Err(Fault::Raced),
         Err(fault) if step.has_met_twin.get() || matches!(fault, Fault::Raced) => Err(fault),

@@ -45,6 +45,17 @@ impl Auction {
         hog(pool, holder, &self.full, |tier| tier > Tier::Repair);
     }
 
+    /// The same, but so many `segments` are left for puts.
+    async fn fill_up_but_for(&self, pool: &Pool, holder: &Caller, segments: usize) {
+        pool.world.sleep(ms(6000)).await;
+        let mut spared = 0;
+        let spare = |tier| {
+            spared += usize::from(tier == Tier::Put);
+            tier > Tier::Repair || (tier == Tier::Put && spared <= segments)
+        };
+        hog(pool, holder, &self.full, spare);
+    }
+
     /// The swap that follows a guard stays on its way to the primary for `length`, and its writer sleeps meanwhile.
     fn hold_up_swap(&self, pool: &Rc<Pool>, writer: &Caller, length: Duration) {
         let (primary, writer) = (self.primary.clone(), writer.process.clone());
@@ -141,13 +152,7 @@ fn a_mender_begins_no_write_that_a_full_box_cannot_take_after_a_belief() {
         play_on_seeds(2, adjust, async move |pool, caller| {
             let auction = Auction::open(pool, &caller, 40).await?;
             said(caller.server.put("{b}est", "1").await)?;
-            pool.world.sleep(ms(6000)).await;
-            let mut spared = 0;
-            let spare = |tier| {
-                spared += usize::from(tier == Tier::Put);
-                tier > Tier::Repair || (tier == Tier::Put && spared <= 2)
-            };
-            hog(pool, &caller, &auction.full, spare);
+            auction.fill_up_but_for(pool, &caller, 2).await;
             auction.sound.lose_power(&pool.world);
             restart(pool, [&auction.primary]);
             trust(pool, &auction.primary);
@@ -157,6 +162,40 @@ fn a_mender_begins_no_write_that_a_full_box_cannot_take_after_a_belief() {
             require(has_bid(pool).await == Ok(true), "two sound replicas run, and a get is refused")
         });
     }
+}
+
+/// The first follower restarts and catches up, and the primary is lost with its note. So a get tries to make the state again.
+fn read_an_older_generation(lots: usize, spare_segments: usize) {
+    play_on_seeds(3, adjust, async move |pool, caller| {
+        let auction = Auction::open(pool, &caller, lots).await?;
+        said(caller.server.put("{b}est", "1").await)?;
+        auction.fill_up_but_for(pool, &caller, spare_segments).await;
+        // The spare segments come back when the mender has gone.
+        let (holding, holder) = another_server(pool).await?;
+        hog(pool, &holder, &auction.full, |tier| tier > Tier::Repair);
+        start_dogged_mender(pool, |config| config.timeout = ms(500));
+        pool.world.sleep(ms(1000)).await;
+        restart(pool, [&auction.sound]);
+        pool.world.sleep(ms(3000)).await;
+        all_active(pool).await?;
+        kill_all(pool, Role::Mender);
+        pool.kill(&holding);
+        pool.world.sleep(ms(5000)).await;
+        auction.primary.lose_power(&pool.world);
+        let before = pool.anatomy(&auction.full).live_bytes();
+        require(has_bid(pool).await == Ok(true), "two sound replicas run, and a get is refused")?;
+        require(pool.anatomy(&auction.full).live_bytes() < before + 900, "a get has filled the last reserves")
+    });
+}
+
+#[test]
+fn a_get_of_an_older_generation_leaves_the_last_reserves_of_a_full_box_alone() {
+    read_an_older_generation(5, 0);
+}
+
+#[test]
+fn a_get_of_an_older_generation_begins_no_write_that_a_full_box_cannot_take() {
+    read_an_older_generation(45, 4);
 }
 
 /// The full box has missed little, so its last reserve has room for the copy that lifts the guard.
