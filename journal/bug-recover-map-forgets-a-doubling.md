@@ -189,8 +189,11 @@ Tests, which failed before: `a_recovered_map_loses_no_write_to_a_box_that_has_fo
 **Cost.** The command reads such a box whole, where it read up to a third. That was not timed. A pool of three boxes is spared. No new bytes.
 A move that a forgotten map has abandoned is a stray even after its array was freed, until its records are overwritten. So its partition waits for all three boxes, and with two such the command asks for `--lost`.
 
+**Values made the search slow.** A review found that it took up to 13 s for each MiB of binary values, for each word could pass for the start of a header of a megabyte. It now looks only for headers of up to 1 KiB
+(`a_long_header_is_not_looked_for`). By computation, values that are made to look like records can still cost a second for each MiB.
+
 **What is left cannot be closed.** Nothing keeps the heap from going back too, and then the boxes in reach hold the same bytes as if no move had been made. In that case two sound boxes must serve.
-`…_to_a_box_that_has_forgotten_a_replica_and_its_records` is expected to fail. The search also misses an heir whose records have all been overwritten, have no keys or lie in pieces,
+`…_to_a_box_that_has_forgotten_a_replica_and_its_records` is expected to fail. The search also misses an heir whose records have all been overwritten, have no keys or more than 17, or lie in pieces,
 or are no later than another move of that partition which is followed. To count those last would take every replica that was left behind for a stray. A box that comes back after the command is not searched.
 
 **What failed.** A box with a sound label would show the later map. So each box without one was taken to have a stray of every partition that it lacks, whatever its arrays say. That cured the test.

@@ -18,8 +18,8 @@ use crate::setback::Setback;
 
 const SLOTS_PER_READ: u32 = 8192;
 const HEAP_BYTES_PER_READ: u64 = 1 << 20;
-/// The reads of a heap overlap by this much, which is more than any header takes.
-const HEAP_OVERLAP_BYTES: u64 = 128 << 10;
+/// The reads of a heap overlap by this much, which is more than a header that is looked for takes, with its first key.
+const HEAP_OVERLAP_BYTES: u64 = 4 << 10;
 /// How many arrays of one box are searched at once.
 pub const ARRAYS_IN_FLIGHT_MAX: usize = 16;
 
