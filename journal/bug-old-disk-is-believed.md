@@ -321,7 +321,7 @@ If the two were killed together, the paused box seemed to have gone with them. W
 if the box that lagged had been cut off since before the mender's end, and until after the next one's first election. That box had never gone down, so nothing looked like a power loss.
 
 **Fix.** Ends are presumed only by an election that is won. One that fails only *suspects* a power loss, and remembers each box's boot and stamp. A box that is found open under that boot, and with no older stamp, ends the suspicion.
-Otherwise it counts from the next election that is won, as it did before, for the box that showed the last stamps may have gone again by then. So a doubt is spared only where the mender would have had none without the silence.
+Otherwise it counts from the next election that is won, as it did before, for the box that showed the last stamps may have gone again by then. So a doubt is spared only where the mender would have had none without the silence. That was [too often](#a-stall-was-taken-for-an-end).
 Tests: the two of `a_box_that_only_hangs…` and `an_image_that_was_alone_in_an_election…`, which failed before, and `a_power_loss_that_a_failed_election_has_found…`, which holds a doubt that must stay.
 
 **What it cost.** A sound box that went down unseen, and is back just before a box that has run on, is now doubted, as it always was if it came back just after. No format has changed.
@@ -331,3 +331,28 @@ When the third runs on, the doubt ends by a catch-up, but not if the second has 
 To lift the doubt was not built. The map does not say why a disk is unwatched, and a server's report that the box had served unstamped names a stamp that has since been replaced.
 
 The search's excuses are as they were. It takes the gap in the stamps of the silent box for a time in which the mender was blind, and that [applies too rarely](tighter-excuses.md) to test a narrower rule.
+
+## A stall was taken for an end
+
+**How it showed.** A tester of the fix above paused a box until the mender had noted its end, killed the mender, and paused a second box. The first went on and took writes with the third. Both were killed, and the first started on a snapshot.
+Beside the second, which had never restarted, all 30 gets answered with old values. If the second went on before the next mender started, that had always been so. The fix above had made it so for the other order too.
+
+**Cause.** Only a power loss took back an end that had been seen, and one box that had run on disproved it. But the danger is any box that went unseen, for the stalled box and that one are a majority.
+
+**Fix.** An election that finds an open box looks for a member that is silent, and whose end nobody saw at its last stamp. An earlier end does not do, for a standby may remember one.
+If there is such a member, the suspicion stays, and once the election is won no end from before its term counts. That includes an end at the very last stamps, since nothing here looks like one power loss.
+But if this mender itself stamped the silent box to the last, the ends that came with that box's are spared: two boxes that are killed together end the term before both are missed.
+The cure above is kept: there the other ends were seen.
+
+With five boxes a mender that is only paused keeps its term, and holds no election. So after it has stood still, no earlier end counts until it has stamped again each box that was running.
+
+Tests: the five of `a_stall_is_no_end_if_another_box_went_unseen…`, which all read an old value before. None has a standby that remembers an earlier end.
+
+**What it cost.** A sound box is doubted if it was down, and another then died while no mender watched, or was merely silent in an election that was won. So is one that is judged in the moment after a mender's pause.
+If a key's third box is out too, the key waits for it or for `trust-disk`. No verb was added, and no format has changed.
+
+**What failed.** To spare no end at all refused two boxes that were killed together, in 17 scripts. And the first rule also counted a box that answers and is shut. The search then found needless doubts with seeds 2663 and 8955, both beside a box on an old disk.
+So an image is still believed after a stall if the box that went unseen is back with an empty or old disk, which is two lost disks.
+
+**What is left.** If the mender saw *both* boxes of the write stall before it died, the next one finds just what it finds when two boxes are killed and one is started again, which must be served. That is [the corner](#the-corner-that-no-design-cures).
+`an_image_from_after_a_stall_of_both…` is expected to fail. And by reading, a box that went unseen during a pause no longer counts against others once it is back and stamped. If it goes again before it has caught up, and the image comes only then, the image is believed unless a note of its notch exposes it.

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fabric::{BootId, Time};
-use layout::{BoxId, Map, Stamp};
+use layout::{BoxId, Map, Stamp, Term};
 use protocol::BoxSet;
 
 use crate::canvass::{self, Answer, Canvass};
@@ -29,11 +29,23 @@ pub struct Watch {
     outlasted: RefCell<BTreeMap<BoxId, Stamp>>,
     /// When this mender last showed that it was running.
     awake_at: Cell<Time>,
+    /// The boxes that it has not stamped since it stood still in this term: their last stamps, and when it went on.
+    lapsed: RefCell<BTreeMap<BoxId, (Stamp, Time)>>,
     /// The stamp at which boxes last went down unseen, in what looked like a power loss. To a box that had gone before,
     /// it looks no different if only the mender stopped, and the others took writes without both.
+    /// If some went unseen while others ran on, it may be the start of the term that found them gone.
     pub power_loss: Cell<Stamp>,
     /// The boot and the stamp of each box, in what has looked like a power loss since the last election that was won.
     suspected: RefCell<BTreeMap<BoxId, (BootId, Stamp)>>,
+}
+
+/// What counts only if an election is won. Until then the silent boxes may be most, and running.
+#[derive(Default)]
+pub struct Presumption {
+    /// The boxes that went down together.
+    ends: Vec<(BoxId, Stamp)>,
+    /// No end before this stamp counts any more.
+    void_before: Stamp,
 }
 
 /// Whether two stamps were given at about the same time. A round gives one to each box.
@@ -48,6 +60,7 @@ fn are_within(rounds: u64, one: Stamp, other: Stamp, map: &Map) -> bool {
 impl Watch {
     pub fn note_stamp(&self, box_id: BoxId, stamp: Stamp, now: Time) {
         self.given.borrow_mut().insert(box_id, (stamp, now));
+        self.lapsed.borrow_mut().retain(|&other, &mut (_, since)| other != box_id || now < since);
         self.note_running(box_id);
     }
 
@@ -76,15 +89,19 @@ impl Watch {
     }
 
     /// A mender that has stood still for longer than `limit` cannot tell when a box went.
-    pub fn note_awake(&self, now: Time, limit: Duration) {
+    pub fn note_awake(&self, now: Time, limit: Duration, term: Term) {
         if now > self.awake_at.replace(now) + limit {
-            self.given.take();
+            let last = self.last.borrow();
+            let given = self.given.take().into_iter();
+            let lapsed =
+                given.filter(|(box_id, (stamp, _))| stamp.term == term && !last.contains_key(box_id));
+            self.lapsed.borrow_mut().extend(lapsed.map(|(box_id, (stamp, _))| (box_id, (stamp, now))));
         }
     }
 
     /// Takes in what an election has found. `noted` are the stamps that the mender remembers.
-    /// Returns the ends to [presume](Watch::presume) if it is won. Until then the silent boxes may be most, and running.
-    pub fn review(&self, canvass: &Canvass<impl Answer>, mut noted: Vec<Stamp>) -> Vec<(BoxId, Stamp)> {
+    /// Returns what to [presume](Watch::presume) if it is won.
+    pub fn review(&self, canvass: &Canvass<impl Answer>, mut noted: Vec<Stamp>) -> Presumption {
         let Canvass { map, members, stamps, .. } = canvass;
         let (mut last, mut suspected) = (self.last.borrow_mut(), self.suspected.borrow_mut());
         let mut running = members.iter().filter(|(.., it)| it.identity().shown.is_open()).peekable();
@@ -92,9 +109,8 @@ impl Watch {
             let has_run_on = |box_id: &BoxId, boot| {
                 suspected.get(box_id).is_some_and(|it| it.0 == boot && it.1 <= stamps[box_id.index()])
             };
-            if running.clone().any(|(box_id, _, it)| has_run_on(box_id, it.identity().greeting.boot)) {
-                suspected.clear();
-            }
+            let is_disproved =
+                running.clone().any(|(box_id, _, it)| has_run_on(box_id, it.identity().greeting.boot));
             // If all boxes seemed to go at once, and one of them runs, then it was the mender that was cut off.
             let went_with = |one: Stamp| {
                 let mut others = BoxId::all().zip(stamps).filter(|&(_, &other)| are_close(one, other, map));
@@ -108,7 +124,27 @@ impl Watch {
             last.retain(|box_id, stamp| {
                 went_before(box_id, stamp) || !cuts.iter().any(|&it| are_close(it, *stamp, map))
             });
-            return Vec::new();
+            // What passed for an end may have been a stall. That box may then have taken writes with one that went unseen.
+            let went_unseen = |&box_id: &BoxId| {
+                let answers = members.iter().any(|it| it.0 == box_id);
+                let stamp = stamps[box_id.index()];
+                // A standby may still know of an earlier end.
+                let was_seen = last.get(&box_id).is_some_and(|&seen| are_close(seen, stamp, map));
+                !answers && !was_seen && stamp > self.power_loss.get()
+            };
+            // If this mender stamped it to the last, then those that went with it are spared, as in a power loss.
+            let void_before = |box_id: BoxId| match self.given.borrow().get(&box_id) {
+                Some(&(given, _)) if are_close(given, stamps[box_id.index()], map) => stamps[box_id.index()],
+                _ => Stamp { term: canvass.term(), round: 0 },
+            };
+            let unseen = map.members().map(|(box_id, _)| box_id).filter(went_unseen);
+            if let Some(void_before) = unseen.map(void_before).max() {
+                return Presumption { ends: Vec::new(), void_before };
+            }
+            if is_disproved {
+                suspected.clear();
+            }
+            return Presumption::default();
         }
         // Every box that answers has restarted. Those that others know to have been stamped to the end went down together.
         noted.resize(stamps.len(), Stamp::default());
@@ -134,21 +170,26 @@ impl Watch {
                 suspected.insert(box_id, (boot, stamp.max(earlier)));
             }
         }
-        ends
+        Presumption { ends, ..Presumption::default() }
     }
 
     /// An election has been won, and boxes are about to be judged. A power loss that no box has disproved now counts.
-    pub fn presume(&self, ends: Vec<(BoxId, Stamp)>) {
+    pub fn presume(&self, Presumption { ends, void_before }: Presumption) {
         self.last.borrow_mut().extend(ends);
+        self.lapsed.take();
         let suspected = self.suspected.take().into_values().map(|(_, stamp)| stamp);
-        self.power_loss.update(|earlier| suspected.fold(earlier, Stamp::max));
+        self.power_loss.update(|earlier| suspected.fold(earlier.max(void_before), Stamp::max));
     }
 
     /// Whether a box went down when it had this stamp, and no others have gone down unseen since.
     pub fn saw_end(&self, box_id: BoxId, stamp: Stamp, map: &Map) -> bool {
         let power_loss = self.power_loss.get();
         let stayed = stamp >= power_loss || are_within(ROUNDS_OF_A_POWER_LOSS, stamp, power_loss, map);
-        stayed && self.last.borrow().get(&box_id).is_some_and(|&last| are_close(last, stamp, map))
+        let outlived =
+            |(&other, &(at, _)): (&BoxId, &(Stamp, Time))| at > stamp && map.member(other).is_some();
+        stayed
+            && !self.lapsed.borrow().iter().any(outlived)
+            && self.last.borrow().get(&box_id).is_some_and(|&last| are_close(last, stamp, map))
     }
 
     /// For the catalog to keep.

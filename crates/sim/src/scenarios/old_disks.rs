@@ -2015,6 +2015,112 @@ fn an_image_that_was_alone_in_an_election_is_not_believed_beside_a_box_that_has_
     });
 }
 
+/// The first box stalls, which the mender takes for its end. The mender dies, and the box goes on while the lagging one
+/// hangs, as do any boxes of other keys. It takes a write with the third, and goes back on it. The next mender starts
+/// `early` or late in the hang. If the lagging box `hangs_first`, the stall is the end of the stamps too.
+async fn go_back_after_a_stall(
+    pool: &Rc<Pool>,
+    caller: &Caller,
+    hangs_first: bool,
+    early: bool,
+) -> Result<(), String> {
+    let world = &pool.world;
+    let [old, lagging, third] = Replica::POSITIONS.map(|it| box_of(pool, Bucket::default(), it));
+    done(put(pool, caller, 0).await)?;
+    world.sleep(ms(1000)).await;
+    let end = world.now() + ms(12_000);
+    let hang = || {
+        let others = pool.network.boxes.iter().filter(|it| !Rc::ptr_eq(it, &old) && !Rc::ptr_eq(it, &third));
+        others.for_each(|it| pool.network.cut(None, Some(it.process()), end));
+    };
+    if hangs_first {
+        hang();
+        world.sleep(ms(2000)).await;
+    }
+    old.process().pause_until(world.now() + ms(3000));
+    world.sleep(ms(2900)).await;
+    kill_all(pool, Role::Mender);
+    hang();
+    world.sleep(ms(2000)).await;
+    let scene = go_back_on_a_write(pool, caller).await?;
+    pool.network.reset(ms(0), |_, to| Rc::ptr_eq(to, &lagging.process()));
+    while !early && world.now() < end + ms(500) {
+        world.sleep(ms(100)).await;
+    }
+    pool.start(Role::Mender);
+    world.sleep(ms(if early { 7000 } else { 0 })).await;
+    read_and_recover(pool, &scene).await
+}
+
+#[test]
+fn a_stall_is_no_end_if_another_box_went_unseen_and_the_image_is_found_alone() {
+    play_on(believing, async |pool, caller| go_back_after_a_stall(pool, &caller, false, true).await);
+}
+
+#[test]
+fn a_stall_is_no_end_if_another_box_went_unseen_and_the_third_has_run_on() {
+    play_on(believing, async |pool, caller| go_back_after_a_stall(pool, &caller, false, false).await);
+}
+
+#[test]
+fn a_stall_is_no_end_if_another_box_went_unseen_though_it_stopped_the_stamps() {
+    play_on(believing, async |pool, caller| go_back_after_a_stall(pool, &caller, true, false).await);
+}
+
+#[test]
+fn a_stall_is_no_end_if_another_box_went_unseen_among_five() {
+    let five = |recipe: &mut Recipe| {
+        believing(recipe);
+        recipe.boxes = 5;
+    };
+    play_on(five, async |pool, caller| go_back_after_a_stall(pool, &caller, false, false).await);
+}
+
+/// The mender is only paused, and the three boxes that are left of five keep its term alive.
+#[test]
+fn a_stall_is_no_end_if_another_box_went_unseen_within_a_term() {
+    let five = |recipe: &mut Recipe| {
+        believing(recipe);
+        recipe.boxes = 5;
+    };
+    play_on(five, async |pool, caller| {
+        let world = &pool.world;
+        let [old, _, third] = Replica::POSITIONS.map(|it| box_of(pool, Bucket::default(), it));
+        done(put(pool, &caller, 0).await)?;
+        world.sleep(ms(1000)).await;
+        old.process().pause_until(world.now() + ms(3000));
+        world.sleep(ms(2900)).await;
+        pool.with_role(Role::Mender)[0].process.pause_until(world.now() + ms(6000));
+        let others = pool.network.boxes.iter().filter(|it| !Rc::ptr_eq(it, &old) && !Rc::ptr_eq(it, &third));
+        others.for_each(|it| pool.network.cut(None, Some(it.process()), world.now() + ms(5000)));
+        world.sleep(ms(2000)).await;
+        let scene = go_back_on_a_write(pool, &caller).await?;
+        world.sleep(ms(4000)).await;
+        read_and_recover(pool, &scene).await
+    });
+}
+
+/// The next mender finds what it would if both had been killed, and one started again.
+#[test]
+#[should_panic(expected = "StaleRead")]
+fn an_image_from_after_a_stall_of_both_its_boxes_is_not_believed() {
+    play_on(believing, async |pool, caller| {
+        let world = &pool.world;
+        let [old, lagging, third] = Replica::POSITIONS.map(|it| box_of(pool, Bucket::default(), it));
+        done(put(pool, &caller, 0).await)?;
+        world.sleep(ms(1000)).await;
+        [old, third].iter().for_each(|it| it.process().pause_until(world.now() + ms(3000)));
+        world.sleep(ms(2900)).await;
+        kill_all(pool, Role::Mender);
+        pool.network.cut(None, Some(lagging.process()), world.now() + ms(5000));
+        world.sleep(ms(2000)).await;
+        let scene = go_back_on_a_write(pool, &caller).await?;
+        world.sleep(ms(4000)).await;
+        pool.start(Role::Mender);
+        read_and_recover(pool, &scene).await
+    });
+}
+
 /// The third box shows a mender without a catalog how far the stamps had got, and goes again. The two that come next
 /// look as if they had lost power together.
 #[test]
