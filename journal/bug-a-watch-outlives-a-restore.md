@@ -19,6 +19,11 @@ Spoiling all watches when a gateway finds a restore: a paused one may never find
 **What it rests on.** A box that is put back gets a new boot id, also while it runs ([`origin.rs`](../crates/membox/src/origin.rs)). If all boxes go back with their memory and none can tell, only the write ids show it.
 An absent key that has come and gone may then be missed, and so may a write beside a doubling.
 
+## A transaction that was under way
+
+Another tester then paused a gateway between a transaction's read and its first write, and restored the boxes within its deadline. It compared bare versions too, and overwrote Bob's seat.
+It now reads a tag again unless two of its boxes have also run throughout. Test: `a_transaction_that_outlives_a_restore_notices_what_was_written_since`. That costs one more run of a transaction during which two boxes restart.
+
 ## What is left: the library's versions
 
 `Condition::At` has the same hole, for as long as a program keeps a version. So has a pool that was made by `import`. `a_version_from_before_a_restore_holds_for_no_later_write` is expected to fail.

@@ -379,8 +379,8 @@ impl Coordinator {
     async fn read_if_changed(&self, number: usize, read: &Excerpt) -> Result<Option<Newer>, Error> {
         let look = |update: &mut Update| Ok(update.witnesses());
         let keys = &self.tags[number].keys;
-        if self.errand().call_past_rivals(keys, Needs::Versions, None, None, look).await? == read.witnesses()
-        {
+        let witnesses = self.errand().call_past_rivals(keys, Needs::Versions, None, None, look).await?;
+        if witnesses.are_unchanged_since(&read.witnesses()) {
             return Ok(None);
         }
         Ok(Some((number, Box::new(self.read(number).await?))))

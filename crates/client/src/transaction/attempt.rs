@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fabric::Time;
 use futures::future::select;
-use layout::{Note, TransactionId, Version};
+use layout::{Note, TransactionId};
 use protocol::Fate;
 use protocol::transaction::Decision;
 
@@ -17,7 +17,7 @@ use crate::error::Error;
 use crate::meet::{Errand, Place, Seniority};
 use crate::notices;
 use crate::types::VALUE_BYTES_MAX;
-use crate::update::{BLOCKED, Changes, Excerpt, KeyChange, Needs, PARTED, Update, Wording};
+use crate::update::{BLOCKED, Changes, Excerpt, KeyChange, Needs, PARTED, Update, Witnesses, Wording};
 
 const NAMES_TOO_LONG: Error =
     Error::Invalid("the keys of an update across tags are too long together; split it into several");
@@ -44,7 +44,7 @@ pub(super) struct Attempt {
 /// One tag's part in a write of intents.
 struct Part {
     number: usize,
-    witnesses: Option<Vec<Version>>,
+    witnesses: Option<Witnesses>,
     changes: Rc<[KeyChange]>,
     kept_bytes: Rc<Cell<usize>>,
 }
@@ -295,7 +295,8 @@ impl Coordinator {
             }
             let newer = update.for_each_tag(|index, update| {
                 let Part { number, witnesses, kept_bytes, .. } = &parts[index];
-                let has_changed = witnesses.as_ref().is_some_and(|before| *before != update.witnesses());
+                let has_changed =
+                    witnesses.as_ref().is_some_and(|before| !update.witnesses().are_unchanged_since(before));
                 has_changed.then(|| Ok((*number, Box::new(meter.excerpt(update, kept_bytes)?)))).transpose()
             });
             let newer = newer.into_iter().collect::<Result<Vec<_>, Error>>()?;

@@ -11,7 +11,7 @@ use layout::{Blob, Entry, ValueKind, Version};
 use replica::PoolTime;
 use smallvec::SmallVec;
 
-use super::{Keys, PANICKED, Update};
+use super::{Keys, PANICKED, Update, Witnesses};
 use crate::error::Error;
 
 /// The number of the excerpt that has each key.
@@ -63,11 +63,6 @@ impl Update {
     /// The length of the values of all the call's keys.
     pub(crate) fn bytes_of_keys(&self) -> usize {
         self.values_of_keys().map(|(_, entry)| usize::from(entry.value_bytes)).sum()
-    }
-
-    /// The [witness](Update::witness) of each of the call's keys.
-    pub(crate) fn witnesses(&self) -> Vec<Version> {
-        self.keys.iter().map(|(key, _)| self.witness(key)).collect()
     }
 
     pub(crate) fn versions(&self) -> Vec<Option<Version>> {
@@ -158,7 +153,7 @@ impl Span {
 }
 
 impl Excerpt {
-    pub fn witnesses(&self) -> Vec<Version> {
+    pub fn witnesses(&self) -> Witnesses {
         self.0.witnesses()
     }
 

@@ -60,7 +60,25 @@ impl Watched {
     }
 }
 
+/// The witnesses of a call's keys, which are in one bucket.
+pub(crate) struct Witnesses {
+    versions: Vec<Version>,
+    setting: Setting,
+}
+
+impl Witnesses {
+    /// A transaction may be held up across a restore, so the same versions alone do not show it.
+    pub(crate) fn are_unchanged_since(&self, before: &Witnesses) -> bool {
+        self.versions == before.versions && self.setting.has_run_since(&before.setting)
+    }
+}
+
 impl Update {
+    pub(crate) fn witnesses(&self) -> Witnesses {
+        let versions = self.keys.iter().map(|(key, _)| self.witness(key)).collect();
+        Witnesses { versions, setting: self.setting }
+    }
+
     /// The key as it is now, for a later call to compare.
     #[doc(hidden)]
     pub fn watch(&self, key: &[u8]) -> Watched {

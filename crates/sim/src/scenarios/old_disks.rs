@@ -993,6 +993,58 @@ fn a_meta_that_outlives_a_restore_sweeps_a_box_that_had_left() {
     }
 }
 
+/// It has read the seat, and is held up until Bob's write has got the same version.
+#[test]
+fn a_transaction_that_outlives_a_restore_notices_what_was_written_since() {
+    for seed in 0..6 {
+        let world = World::new(seed, false);
+        let mut recipe = Recipe { boxes: 3, spares: 0, menders: 1, age: None, ..Recipe::draw(&world.dice) };
+        believing(&mut recipe);
+        recipe.client.timeout = ms(30_000);
+        let verdict = run(Pool::new(world, recipe), async move |pool| {
+            let (world, boxes) = (&pool.world, &pool.network.boxes);
+            let sell = async |buyer: &'static str| {
+                let seller = new_server(&pool).await?.server;
+                seller.put("seat", buyer).await.map_err(|error| error.to_string())?;
+                pool.kill(pool.with_role(Role::Server).last().expect("it has just started"));
+                Ok::<_, String>(())
+            };
+            pool.init().await?;
+            let alice = new_server(&pool).await?;
+            world.sleep(ms(500)).await;
+            let images: Vec<_> = boxes.iter().map(|model| image_of(model)).collect();
+            sell("free").await?;
+            let process = alice.process.clone();
+            let until = world.now() + ms(5000);
+            let buy = alice.server.update(["seat", "cart"], move |update| {
+                process.pause_until(until);
+                let is_free = update.get(b"seat").is_some_and(|seat| seat.value == "free");
+                ["seat", "cart"]
+                    .into_iter()
+                    .filter(|_| is_free)
+                    .for_each(|key| _ = update.put(key.as_bytes(), "alice"));
+                is_free
+            });
+            let restore = async {
+                world.sleep(ms(500)).await;
+                kill_all(&pool, Role::Mender);
+                pool.catalog.keep_memos(0);
+                boxes.iter().zip(images).for_each(|(model, image)| roll_back(&pool, model, image));
+                boxes.iter().for_each(|model| model.boot(world));
+                pool.start(Role::Mender);
+                world.sleep(ms(2000)).await;
+                sell("bob").await
+            };
+            let (bought, sold) = futures::join!(buy, restore);
+            sold.and(require(
+                bought == Ok(false),
+                &format!("beside Bob's seat, hers has ended as {bought:?}"),
+            ))
+        });
+        assert_eq!(verdict.failure, None, "seed {seed}");
+    }
+}
+
 /// README.md, Known issues. Every box of the copy had been replaced, so the server knows none of them.
 #[test]
 #[should_panic(expected = "the server is refused for good")]
