@@ -75,6 +75,21 @@ fn a_long_pipeline_whose_client_has_left_during_a_slow_command_does_not_go_on() 
     });
 }
 
+/// The short pause stands for a thousand other connections, which all read their backlogs at once.
+#[test]
+fn a_thread_that_is_busy_after_a_pause_still_waits_for_a_close() {
+    play(async |scene, mut client| {
+        let (world, gateway) = (&scene.pool.world, scene.threads.borrow()[0].process.clone());
+        let pauses = async {
+            gateway.pause_until(world.now() + ms(5000));
+            world.sleep(ms(5010)).await;
+            gateway.pause_until(world.now() + ms(300));
+        };
+        futures::join!(pauses, send_and_leave(&scene, &mut client));
+        require_all_refused(&mut client).await
+    });
+}
+
 /// The second pause begins while the connection waits for a close because of the first.
 #[test]
 fn a_long_pipeline_whose_client_has_left_during_a_second_pause_is_not_started() {
