@@ -20,7 +20,7 @@ Test: `the_scrub_leaves_the_last_reserves_of_a_full_box_alone…`, which failed 
 **Fix.** Levelling reads the note too. Test: `a_mender_begins_no_write_that_a_full_box_cannot_take_after_a_belief`, which failed before.
 
 **Not changed.** The check of an old disk commits such a state in the same way. And a writer sets room aside for all that its only follower has missed only once it has seen that box short of room.
-Both were read from the code, and no test shows harm from either.
+Both were read from the code. No test shows harm from the first; for the second, see [below](#a-small-write-closed-a-large-tag).
 
 ## Gets did both
 
@@ -32,6 +32,18 @@ Both were read from the code, and no test shows harm from either.
 Tests: `a_get_of_an_older_generation_leaves…` and `…_begins_no_write…`.
 
 **What it cost.** Such a get does without a full second follower, where the reserve would have brought it along. That is one more way in which a box that [forgets a write](bug-primary-gives-a-rank-twice.md#what-is-left) meets one that is full.
+
+## A small write closed a large tag
+
+This is open. A tester of the fixes above found it, on real processes.
+
+**How it showed.** One box lagged on a tag of 8 MB that [did not fit there](#a-large-tag-does-not-fit-beside-itself), and another was lost. Gets worked. Then a `SET` of one byte in that tag ended unknown, and all its gets were refused.
+If the box that lagged had restarted, that happened with no call at all, in 4 of 28 pools. And the get of an expired key of that tag was refused.
+
+**Cause.** A writer counts what its only follower has missed only once it has seen a box short of room, and this one has room for puts. So it sets a small copy aside, swaps the primary, and then cannot commit.
+The mender's catch-up does the same, when it commits a state of an older generation. And a get must delete an expired key before it says that it is gone.
+
+**Tests.** `a_small_put_begins_no_write…`, `a_catch_up_begins_no_write…` and `an_expired_key_is_read_though_the_only_follower…` are expected to fail.
 
 ## A large tag does not fit beside itself
 

@@ -257,3 +257,71 @@ fn a_bucket_is_read_beside_a_full_box_though_only_its_primary_shows_a_write() {
         require(caller.server.get("{b}0").await.is_ok(), "a write that only the primary shows keeps gets out")
     });
 }
+
+/// The box that lags has room for a put, but not for the bucket. So no server has seen it short when the other follower is lost.
+async fn lose_a_follower_beside_one_with_some_room(pool: &Pool, holder: &Caller, auction: &Auction) {
+    auction.fill_up_but_for(pool, holder, 4).await;
+    auction.sound.lose_power(&pool.world);
+}
+
+#[test]
+#[should_panic(expected = "a small put begins a write that does not fit")]
+fn a_small_put_begins_no_write_that_its_only_follower_cannot_take() {
+    play_on_seeds(2, adjust, async |pool, caller| {
+        let auction = Auction::open(pool, &caller, 45).await?;
+        lose_a_follower_beside_one_with_some_room(pool, &caller, &auction).await;
+        let (_, writer) = another_server(pool).await?;
+        said(writer.server.get("{b}0").await)?;
+        let outcome = writer.server.put("{b}est", "1").await;
+        let is_known = outcome != Err(client::Error::Unknown);
+        require(is_known && has_bid(pool).await.is_ok(), "a small put begins a write that does not fit")
+    });
+}
+
+/// A get deletes an expired key before it says that it is gone.
+#[test]
+#[should_panic(expected = "the get of an expired key is refused")]
+fn an_expired_key_is_read_though_the_only_follower_cannot_take_its_bucket() {
+    play_on_seeds(2, adjust, async |pool, caller| {
+        let auction = Auction::open(pool, &caller, 45).await?;
+        said(caller.server.put_expiring("{b}est", "1", Expiry::After(ms(8000))).await)?;
+        lose_a_follower_beside_one_with_some_room(pool, &caller, &auction).await;
+        pool.world.sleep(ms(4000)).await;
+        said(another_server(pool).await?.1.server.get("{b}0").await)?;
+        require(has_bid(pool).await == Ok(false), "the get of an expired key is refused")
+    });
+}
+
+/// The box that lags has restarted, and the tag does not fit there beside its old values. So the mender tries again and again
+/// to catch it up, on a state of an older generation.
+#[test]
+#[should_panic(expected = "a catch-up begins a write that does not fit")]
+fn a_catch_up_begins_no_write_that_its_box_cannot_take() {
+    let adjust = |recipe: &mut Recipe| {
+        adjust(recipe);
+        (recipe.geometry.segment_bytes, recipe.region_bytes) = (16 << 10, 2 << 20);
+    };
+    play_on_seeds(2, adjust, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        let (bucket, _) = pool.plan.geometry.locate(b"{b}");
+        let followers = caller.server.node().map().group(bucket).followers(Default::default());
+        let [sound, late] = followers.map(|it| box_of(pool, bucket, it));
+        let write = async |prefix: &str, percent: u64| {
+            for index in 0..pool.plan.capacity_bytes() * percent / 100 / 4000 {
+                assert_eq!(caller.server.put(format!("{prefix}{index}"), vec![1; 3900]).await, Ok(()));
+            }
+        };
+        write("{b}", 28).await;
+        write("other", 46).await;
+        late.lose_power(&pool.world);
+        pool.world.sleep(ms(1000)).await;
+        write("{b}", 28).await;
+        late.boot(&pool.world);
+        start_dogged_mender(pool, |config| config.timeout = ms(500));
+        pool.world.sleep(ms(10_000)).await;
+        said(another_server(pool).await?.1.server.get("{b}0").await)?;
+        sound.lose_power(&pool.world);
+        pool.world.sleep(ms(20_000)).await;
+        require(has_bid(pool).await == Ok(false), "a catch-up begins a write that does not fit")
+    });
+}
