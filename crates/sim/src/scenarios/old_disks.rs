@@ -1022,7 +1022,7 @@ fn a_transaction_that_outlives_a_restore_notices_what_was_written_since() {
                 ["seat", "cart"]
                     .into_iter()
                     .filter(|_| is_free)
-                    .for_each(|key| _ = update.put(key.as_bytes(), "alice"));
+                    .for_each(|key| update.put(key.as_bytes(), "alice"));
                 is_free
             });
             let restore = async {
