@@ -12,3 +12,11 @@ Test: `a_meta_that_outlives_a_restore_sweeps_a_box_that_had_left`, which failed 
 **Still open.** If no box of the copy is in a node's map, it has no link to the restored pool. The same tester showed that for a gateway, which then refuses every call until it is restarted. A meta has no way back either.
 A node asks the addresses that it was started with only once. To ask them again while no box of its map answers was not built: it would also have to tell a restored pool from boxes that have left and still show an old map.
 `a_server_that_outlives_a_restore_finds_boxes_that_had_all_left` is expected to fail.
+
+## A box that no thread took
+
+**How it showed.** A tester who tried to break that fix had two boxes swap their ids after the copy. A meta with two threads then left one or both unswept, and puts got `OOM`.
+
+**Cause.** Threads share the boxes out by id, and each decided once for each connection. One went by the undone map and the other by the restored one, and each left the box to the other.
+
+**Fix.** A thread that leaves a box alone looks at its map again on each beat, which takes no verb. Test: `a_thread_of_a_meta_sweeps_a_box_that_a_restore_has_made_its_own`, which failed before.

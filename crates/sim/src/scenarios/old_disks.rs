@@ -1078,6 +1078,55 @@ fn a_server_that_outlives_a_restore_finds_boxes_that_had_all_left() {
     assert_eq!(verdict.failure, None);
 }
 
+/// Threads share the boxes out by their ids, and two boxes have swapped theirs since the copy.
+#[test]
+fn a_thread_of_a_meta_sweeps_a_box_that_a_restore_has_made_its_own() {
+    for seed in 0..6 {
+        let world = World::new(seed, false);
+        let mut recipe =
+            Recipe { boxes: 5, spares: 0, menders: 1, metas: 1, age: None, ..Recipe::draw(&world.dice) };
+        believing(&mut recipe);
+        let verdict = run(Pool::new(world, recipe), async move |pool| {
+            let (world, boxes) = (&pool.world, &pool.network.boxes);
+            pool.init().await?;
+            world.sleep(ms(500)).await;
+            let images: Vec<_> = boxes.iter().map(|model| image_of(model)).collect();
+            for model in &boxes[3..] {
+                drain(&pool, model).await?;
+                roll_back(&pool, model, empty_disk(&pool));
+                model.boot(world);
+            }
+            for (model, id) in [(&boxes[4], 3), (&boxes[3], 4)] {
+                let address = &model.address;
+                ask(&pool, Wish::Add { address: address.clone(), rack: pool.rack_of(address) }).await?;
+                let has_id = |map: &Map| map.find(address).is_some_and(|it| it.index() == id);
+                await_map(&pool, "the boxes do not swap their ids", has_id).await?;
+            }
+            world.sleep(ms(2000)).await;
+            kill_all(&pool, Role::Meta);
+            let share = meta::Share { thread: 0, threads: 2 };
+            let thread = pool.start_meta(meta::Config { share, ..pool.recipe.meta.clone() });
+            world.sleep(ms(1000)).await;
+
+            kill_all(&pool, Role::Mender);
+            pool.catalog.keep_memos(0);
+            boxes.iter().zip(images).for_each(|(model, image)| roll_back(&pool, model, image));
+            boxes.iter().for_each(|model| model.boot(world));
+            // The thread connects while it still goes by the undone map.
+            world.sleep(ms(1000)).await;
+            pool.start(Role::Mender);
+            let is_swept = || match &*thread.software.borrow() {
+                crate::pool::Software::Meta(meta) => {
+                    meta.report().iter().any(|it| it.address == boxes[4].address)
+                }
+                _ => false,
+            };
+            pool.eventually(ms(8000), async || require(is_swept(), "a box has no meta")).await
+        });
+        assert_eq!(verdict.failure, None, "seed {seed}");
+    }
+}
+
 /// The corner has come, and then the third box does: restarted or only cut off, and before or after the key has been
 /// written again. The history has the stale answer that the corner allows, so calls go around it.
 #[test]
