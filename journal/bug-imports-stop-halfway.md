@@ -32,3 +32,18 @@ At that level the import's server asks for more only when a bucket refuses a key
 Other writers that nearly fill a bucket still get their doubling. So does a mender of an earlier build, or one that finds all boxes restarted and no import running.
 
 **Not chosen.** Sampling all partitions: a source whose small keys came last was never crowded while it had room, but its import is. No doubling at all during an import: a small index would stay crowded for good, where doubling it costs next to nothing.
+
+## It still did if the boxes restarted
+
+**How it showed.** A tester who tried to break that fix restarted all boxes during an import. About one restart in 17 had the index doubled, and the import stopped for good.
+
+**Cause.** A restart wipes the word. The import says it again once it has new leases, but the mender lets the boxes in, and could look first.
+
+**Fix.** For five seconds after it has let a box back in, the mender does not double an index that is only crowded. Test: `the_index_does_not_double_before_an_import_can_repeat_its_limit`, which failed before.
+
+**Cost.** Such a doubling comes up to five seconds later, or with the next write if the pool is quiet by then, and not while a box keeps restarting faster than that. One that a full bucket asks for does not wait.
+
+**A limit.** The word still does not last. An import that dies with the boxes, or reaches none of them for those five seconds, may lose its room, and then needs another box or a new pool. So it may if the mender is replaced just after it has let them in.
+A word that lasts would change what a box keeps. Test, expected to fail: `an_import_that_dies_with_all_boxes_keeps_its_room`.
+
+**Not chosen.** Remembering the word in the mender: it reads it only once the index is crowded, which may be after the restart.

@@ -5,6 +5,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use fabric::Flush;
 use futures::future::{join_all, try_join_all};
@@ -25,6 +26,8 @@ const SAMPLED_SLOTS: u32 = 128;
 const SAMPLED_PARTITIONS: usize = 4;
 /// The rest after a look that finds nothing to do, or after a setback.
 const REST_ROUNDS: u32 = 5;
+/// A box that restarts forgets an import's limit. This is the time that the import has to get a lease and say it again.
+const LIMIT_REPEATED_WITHIN: Duration = Duration::from_secs(5);
 
 const NO_ROOM: Setback = Setback::Changed(
     "a box has too little room to split buckets; check that a meta is running, or add a box",
@@ -104,10 +107,14 @@ async fn level_wanted(leader: &Leader<'_>, map: &Map) -> u64 {
     levels.into_iter().nth_back(1).unwrap_or(0)
 }
 
-/// Whether an import needs the room that the next level would take. The boxes look half empty until it has ended.
+/// Whether an import may need the room that the next level would take. The boxes look half empty until it has ended.
 async fn is_room_promised(leader: &Leader<'_>, map: &Map) -> bool {
     let Some(grace) = leader.config.import_grace else { return false };
+    let asked_at = leader.host().now();
     let words = read_words(leader, map, |scratch| scratch.level_limit).await;
+    if leader.council.watch.let_in_at.get().is_some_and(|at| asked_at < at + LIMIT_REPEATED_WITHIN) {
+        return true;
+    }
     let now_ms = leader.node.context.clock.now().unix_ms();
     let holds = |limit: LevelLimit| {
         limit.level <= map.level() && u128::from(now_ms.abs_diff(limit.said_at_ms)) < grace.as_millis()

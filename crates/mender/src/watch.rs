@@ -37,6 +37,8 @@ pub struct Watch {
     pub power_loss: Cell<Stamp>,
     /// The boot and the stamp of each box, in what has looked like a power loss since the last election that was won.
     suspected: RefCell<BTreeMap<BoxId, (BootId, Stamp)>>,
+    /// When this mender last let a box back in.
+    pub let_in_at: Cell<Option<Time>>,
 }
 
 /// What counts only if an election is won. Until then the silent boxes may be most, and running.

@@ -479,3 +479,54 @@ fn noise_in_a_slot_that_is_not_yet_used_takes_no_room_and_stops_no_doubling() {
         recovers(pool).await
     });
 }
+
+/// It needs new leases first.
+#[test]
+fn the_index_does_not_double_before_an_import_can_repeat_its_limit() {
+    restart_under_an_import(true);
+}
+
+#[test]
+#[should_panic(expected = "the index has doubled into the import's room")]
+fn an_import_that_dies_with_all_boxes_keeps_its_room() {
+    restart_under_an_import(false);
+}
+
+/// A restart wipes an import's limit.
+fn restart_under_an_import(does_survive: bool) {
+    play_on(one_partition, async move |pool, caller| {
+        let (world, boxes) = (&pool.world, &pool.network.boxes);
+        let say = |word: u64| {
+            for model in boxes {
+                model.store(layout::Scratch::of(model.greeting()).level_limit, &word.to_le_bytes());
+            }
+        };
+        let said_at_ms = crate::machine::Clock::TRUE.unix_ms(world.now());
+        let limit = layout::LevelLimit { level: 0, said_at_ms }.to_word();
+        let is_small = || pool.map().is_some_and(|map| map.level() == 0);
+        // One key crowds the index. More might nearly fill the bucket, which no limit holds back.
+        done(put(pool, &caller, 0).await)?;
+        say(limit);
+        kill_all(pool, Role::Mender);
+        start_dogged_mender(pool, |config| {
+            (config.levels_max, config.import_grace) = (1, Some(ms(3_600_000)));
+        });
+        world.sleep(ms(1000)).await;
+        require(is_small(), "the limit is not heeded")?;
+
+        restart(pool, boxes);
+        world.sleep(ms(2000)).await;
+        if does_survive {
+            say(limit);
+        }
+        world.sleep(ms(6000)).await;
+        // The mender of a quiet pool does not look.
+        done(put(pool, &caller, 0).await)?;
+        world.sleep(ms(1000)).await;
+        require(is_small(), "the index has doubled into the import's room")?;
+
+        say(0);
+        done(put(pool, &caller, 0).await)?;
+        has_doubled(pool).await
+    });
+}
