@@ -41,7 +41,11 @@ This is open. A tester of the fixes above found it, on real processes.
 If the box that lagged had restarted, that happened with no call at all, in 4 of 28 pools. And the get of an expired key of that tag was refused.
 
 **Cause.** A writer counts what its only follower has missed only once it has seen a box short of room, and this one has room for puts. So it sets a small copy aside, swaps the primary, and then cannot commit.
-The mender's catch-up does the same, when it commits a state of an older generation. And a get must delete an expired key before it says that it is gone.
+By reading, the mender's catch-up does the same, when it commits a state of an older generation. That was not traced. And a get must delete an expired key before it says that it is gone.
+
+**Tried.** `Plan::prepare` called `prepare_only_follower` whenever there is only one follower, and not only if a box is short. That cured the small put: its script passed, and on real processes the `SET` got `OOM` and gets went on
+in 8 pools of 8, where 3 of 4 had failed. All older scripts and CI's 10,000 seeds passed too. But the script of the catch-up still failed, so it has another cause, or one more. The expired key was still refused, for its delete does not fit.
+The change is not in: it moves the simulator's dice, and was not run together with the last changes to the mender and meta. It is the next thing to try.
 
 **Tests.** `a_small_put_begins_no_write…`, `a_catch_up_begins_no_write…` and `an_expired_key_is_read_though_the_only_follower…` are expected to fail.
 
