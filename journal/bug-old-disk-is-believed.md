@@ -346,7 +346,10 @@ The cure above is kept: there the other ends were seen.
 
 With five boxes a mender that is only paused keeps its term, and holds no election. So after it has stood still, no earlier end counts until it has stamped again each box that was running.
 
-Tests: the five of `a_stall_is_no_end_if_another_box_went_unseen…`, which all read an old value before. None has a standby that remembers an earlier end.
+Another tester then paused the mender between two terms. It still took itself to have stamped the silent box to the last, and 30 gets had old values. It now forgets that when it has stood still there for about three seconds.
+To forget it when the box answers an election was tried first, and did not cure the script: without a majority no election gets that far.
+
+Tests: the six of `a_stall_is_no_end_if_another_box_went_unseen…`, which all read an old value before. None has a standby that remembers an earlier end.
 
 **What it cost.** A sound box is doubted if it was down, and another then died while no mender watched, or was merely silent in an election that was won. So is one that is judged in the moment after a mender's pause.
 If a key's third box is out too, the key waits for it or for `trust-disk`. No verb was added, and no format has changed.

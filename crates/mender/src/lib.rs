@@ -160,6 +160,7 @@ impl Mender {
         let addresses = self.memory.voters();
         let until = self.host.now() + self.config.patience * 10;
         while self.host.now() < until {
+            self.memory.watch.note_waiting(self.host.now(), &self.config);
             let links: FuturesUnordered<_> =
                 addresses.iter().map(|address| self.host.connect(address)).collect();
             let mut majority =

@@ -13,6 +13,7 @@ use layout::{BoxId, Map, Stamp, Term};
 use protocol::BoxSet;
 
 use crate::canvass::{self, Answer, Canvass};
+use crate::config::Config;
 
 /// Notes and the catalog follow the stamps by a round or two.
 const ROUNDS_APART_MAX: u64 = 4;
@@ -29,6 +30,8 @@ pub struct Watch {
     outlasted: RefCell<BTreeMap<BoxId, Stamp>>,
     /// When this mender last showed that it was running.
     awake_at: Cell<Time>,
+    /// The same, between terms.
+    waited_at: Cell<Time>,
     /// The boxes that it has not stamped since it stood still in this term: their last stamps, and when it went on.
     lapsed: RefCell<BTreeMap<BoxId, (Stamp, Time)>>,
     /// The stamp at which boxes last went down unseen, in what looked like a power loss. To a box that had gone before,
@@ -98,6 +101,14 @@ impl Watch {
             let lapsed =
                 given.filter(|(box_id, (stamp, _))| stamp.term == term && !last.contains_key(box_id));
             self.lapsed.borrow_mut().extend(lapsed.map(|(box_id, (stamp, _))| (box_id, (stamp, now))));
+        }
+    }
+
+    /// Between terms. After standing still, a mender cannot tell whether a box went with its last stamp, or long after.
+    pub fn note_waiting(&self, now: Time, config: &Config) {
+        let limit = config.patience * 3 + config.round_every * 2;
+        if now > self.waited_at.replace(now).max(self.awake_at.get()) + limit {
+            self.given.take();
         }
     }
 

@@ -2201,6 +2201,29 @@ fn a_stall_is_no_end_if_another_box_went_unseen_within_a_term() {
     });
 }
 
+/// The first box's connection breaks, which ends the term at once. The mender is paused while it waits for a majority.
+#[test]
+fn a_stall_is_no_end_if_another_box_went_unseen_between_two_terms() {
+    play_on(believing, async |pool, caller| {
+        let (world, mender) = (&pool.world, pool.with_role(Role::Mender)[0].process.clone());
+        let [old, lagging, _] = Replica::POSITIONS.map(|it| box_of(pool, Bucket::default(), it));
+        done(put(pool, &caller, 0).await)?;
+        world.sleep(ms(1000)).await;
+        pool.network.cut(None, Some(lagging.process()), world.now() + ms(12_000));
+        world.sleep(ms(2000)).await;
+        pool.network.cut(Some(mender.clone()), Some(old.process()), world.now() + ms(4000));
+        pool.network.reset(ms(0), |from, to| Rc::ptr_eq(from, &mender) && Rc::ptr_eq(to, &old.process()));
+        world.sleep(ms(3000)).await;
+        let end = world.now() + ms(7500);
+        mender.pause_until(end);
+        world.sleep(ms(2000)).await;
+        let scene = go_back_on_a_write(pool, &caller).await?;
+        pool.network.reset(ms(0), |_, to| Rc::ptr_eq(to, &lagging.process()));
+        world.sleep(end.saturating_sub(world.now())).await;
+        read_and_recover(pool, &scene).await
+    });
+}
+
 /// The next mender finds what it would if both had been killed, and one started again.
 #[test]
 #[should_panic(expected = "StaleRead")]
