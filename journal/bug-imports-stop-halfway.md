@@ -41,7 +41,8 @@ Other writers that nearly fill a bucket still get their doubling. So does a mend
 
 **Fix.** For five seconds after it has let a box back in, the mender does not double an index that is only crowded. Test: `the_index_does_not_double_before_an_import_can_repeat_its_limit`, which failed before.
 
-**Cost.** Such a doubling comes up to five seconds later, or with the next write if the pool is quiet by then, and not while a box keeps restarting faster than that. One that a full bucket asks for does not wait.
+**Cost.** Such a doubling comes up to five seconds later, and not while a box keeps restarting faster than that. One that a full bucket asks for does not wait.
+At first it did not come at all if the pool went quiet meanwhile, as the last check of the promises showed (`an_index_that_is_crowded_just_after_a_restart…`).
 
 **A limit.** The word still does not last. An import that dies with the boxes, or reaches none of them for those five seconds, may lose its room, and then needs another box or a new pool. So it may if the mender is replaced just after it has let them in.
 A word that lasts would change what a box keeps. Test, expected to fail: `an_import_that_dies_with_all_boxes_keeps_its_room`.

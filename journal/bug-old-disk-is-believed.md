@@ -349,7 +349,11 @@ With five boxes a mender that is only paused keeps its term, and holds no electi
 Another tester then paused the mender between two terms. It still took itself to have stamped the silent box to the last, and 30 gets had old values. It now forgets that when it has stood still there for about three seconds.
 To forget it when the box answers an election was tried first, and did not cure the script: without a majority no election gets that far.
 
-Tests: the six of `a_stall_is_no_end_if_another_box_went_unseen…`, which all read an old value before. None has a standby that remembers an earlier end.
+A third tester found two more ways. A mender of five boxes was awake, but won no election, and read a disproved end back from its catalog. It now does forget a box that answers an election.
+And the answer to a stamp waited in the socket of a paused mender, which then took that box for stamped to the last. A box whose stamps have lapsed now spares no end.
+Elections without a majority come only every 10 s, so that long is left (`an_image_from_before_the_first_lost_election…`, expected to fail). Left to try: to note each box that the waiting mender connects to under its old boot.
+
+Tests: the eight of `a_stall_is_no_end_if_another_box_went_unseen…`, which all read an old value before. None has a standby that remembers an earlier end.
 
 **What it cost.** A sound box is doubted if it was down, and another then died while no mender watched, or was merely silent in an election that was won. So is one that is judged in the moment after a mender's pause.
 If a key's third box is out too, the key waits for it or for `trust-disk`. No verb was added, and no format has changed.

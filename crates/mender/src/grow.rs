@@ -69,7 +69,7 @@ async fn round(leader: &Leader<'_>) -> Result<bool, Setback> {
     widened?;
     if level >= leader.config.levels_max
         || !(level_wanted(leader, &map).await > level.into()
-            || (is_crowded(leader, &map).await? && !is_room_promised(leader, &map).await))
+            || (is_crowded(leader, &map).await? && !is_room_promised(leader, &map).await?))
     {
         return Ok(false);
     }
@@ -108,18 +108,19 @@ async fn level_wanted(leader: &Leader<'_>, map: &Map) -> u64 {
 }
 
 /// Whether an import may need the room that the next level would take. The boxes look half empty until it has ended.
-async fn is_room_promised(leader: &Leader<'_>, map: &Map) -> bool {
-    let Some(grace) = leader.config.import_grace else { return false };
+async fn is_room_promised(leader: &Leader<'_>, map: &Map) -> Result<bool, Setback> {
+    let Some(grace) = leader.config.import_grace else { return Ok(false) };
     let asked_at = leader.host().now();
     let words = read_words(leader, map, |scratch| scratch.level_limit).await;
     if leader.council.watch.let_in_at.get().is_some_and(|at| asked_at < at + LIMIT_REPEATED_WITHIN) {
-        return true;
+        // After a setback the mender looks again, also in a pool that has gone quiet.
+        return Err(Setback::Changed("a box has just come back, and an import may yet ask for the room"));
     }
     let now_ms = leader.node.context.clock.now().unix_ms();
     let holds = |limit: LevelLimit| {
         limit.level <= map.level() && u128::from(now_ms.abs_diff(limit.said_at_ms)) < grace.as_millis()
     };
-    words.into_iter().filter_map(LevelLimit::from_word).any(holds)
+    Ok(words.into_iter().filter_map(LevelLimit::from_word).any(holds))
 }
 
 /// Whether so many buckets hold a key that calls often read a neighbour's record too. The keys of one tag count as

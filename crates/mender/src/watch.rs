@@ -131,7 +131,11 @@ impl Watch {
             };
             let cuts = running.clone().filter_map(|(box_id, ..)| last.get(box_id).copied());
             let cuts: Vec<Stamp> = cuts.filter(|&stamp| went_with(stamp)).collect();
-            running.for_each(|(box_id, ..)| _ = last.remove(box_id));
+            for (box_id, ..) in running {
+                last.remove(box_id);
+                // It has outlived its last stamp, also if this election is lost.
+                self.given.borrow_mut().remove(box_id);
+            }
             let went_before =
                 |box_id: &BoxId, stamp: &Stamp| self.outlasted.borrow().get(box_id) == Some(stamp);
             last.retain(|box_id, stamp| {
@@ -146,9 +150,13 @@ impl Watch {
                 !answers && !was_seen && stamp > self.power_loss.get()
             };
             // If this mender stamped it to the last, then those that went with it are spared, as in a power loss.
-            let void_before = |box_id: BoxId| match self.given.borrow().get(&box_id) {
-                Some(&(given, _)) if are_close(given, stamps[box_id.index()], map) => stamps[box_id.index()],
-                _ => Stamp { term: canvass.term(), round: 0 },
+            let void_before = |box_id: BoxId| {
+                let stamp = stamps[box_id.index()];
+                let was_stamped =
+                    self.given.borrow().get(&box_id).is_some_and(|it| are_close(it.0, stamp, map));
+                // Its answer to that stamp may have waited while the mender stood still.
+                let was_watched = was_stamped && !self.lapsed.borrow().contains_key(&box_id);
+                if was_watched { stamp } else { Stamp { term: canvass.term(), round: 0 } }
             };
             let unseen = map.members().map(|(box_id, _)| box_id).filter(went_unseen);
             if let Some(void_before) = unseen.map(void_before).max() {

@@ -492,6 +492,20 @@ fn an_import_that_dies_with_all_boxes_keeps_its_room() {
     restart_under_an_import(false);
 }
 
+#[test]
+fn an_index_that_is_crowded_just_after_a_restart_doubles_without_another_write() {
+    play_on(one_partition, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        done(put(pool, &caller, 0).await)?;
+        restart(pool, &pool.network.boxes);
+        start_dogged_mender(pool, |config| {
+            (config.levels_max, config.import_grace) = (1, Some(ms(3_600_000)));
+        });
+        pool.world.sleep(ms(10_000)).await;
+        require(pool.map().is_some_and(|map| map.level() == 1), "the index has not doubled")
+    });
+}
+
 /// A restart wipes an import's limit.
 fn restart_under_an_import(does_survive: bool) {
     play_on(one_partition, async move |pool, caller| {

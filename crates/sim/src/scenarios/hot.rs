@@ -124,6 +124,37 @@ fn a_frozen_combiner_fails_no_increment_that_it_never_had() {
     });
 }
 
+/// README.md, Known issues. Each server in turn is frozen for a little less than the timeout.
+#[test]
+#[should_panic(expected = "an increment was refused")]
+fn no_increment_is_refused_when_its_combiner_comes_back_late() {
+    play_with_servers(8, ms(4), async |pool, nodes| {
+        let (world, is_over) = (&pool.world, Cell::new(false));
+        let frozen_until = RefCell::new(vec![Time::default(); nodes.len()]);
+        let count = async |(index, node): (usize, &Rc<crate::pool::Node>)| {
+            while !is_over.get() {
+                let began = world.now();
+                let outcome = server_of(node).increment("sold", 1, 0..=i64::MAX).await;
+                let is_excused = outcome == Err(Error::Unknown) || began <= frozen_until.borrow()[index];
+                require(outcome.is_ok() || is_excused, "an increment was refused")?;
+            }
+            Ok::<_, String>(())
+        };
+        let faults = async {
+            for (index, node) in nodes.iter().enumerate() {
+                world.sleep(ms(500)).await;
+                let until = world.now() + pool.recipe.client.timeout * 19 / 20;
+                frozen_until.borrow_mut()[index] = until;
+                node.process.pause_until(until);
+                world.sleep(pool.recipe.client.timeout).await;
+            }
+            is_over.set(true);
+        };
+        let (counted, ()) = futures::join!(join_all(nodes.iter().enumerate().map(count)), faults);
+        counted.into_iter().collect()
+    });
+}
+
 /// The writer sleeps after its swap, and is overtaken. Then every box is so slow that its look takes most of a step.
 #[test]
 fn a_writer_in_doubt_waits_for_its_voucher() {

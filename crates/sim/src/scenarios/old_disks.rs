@@ -2224,6 +2224,75 @@ fn a_stall_is_no_end_if_another_box_went_unseen_between_two_terms() {
     });
 }
 
+/// Four boxes of five are cut off. The first is soon back. The mender reaches it and the third, but wins no election.
+async fn go_back_without_a_majority(pool: &Rc<Pool>, caller: &Caller, wait: Duration) -> Result<(), String> {
+    let world = &pool.world;
+    let [old, _, third] = Replica::POSITIONS.map(|it| box_of(pool, Bucket::default(), it));
+    done(put(pool, caller, 0).await)?;
+    world.sleep(ms(1000)).await;
+    let end = world.now() + wait + ms(1500);
+    for model in pool.network.boxes.iter().filter(|it| !Rc::ptr_eq(it, &third)) {
+        let until = if Rc::ptr_eq(model, &old) { world.now() + ms(1000) } else { end };
+        pool.network.cut(None, Some(model.process()), until);
+        pool.network.reset(ms(0), |_, to| Rc::ptr_eq(to, &model.process()));
+    }
+    world.sleep(wait).await;
+    let scene = go_back_on_a_write(pool, caller).await?;
+    // A real mender has resigned, and so reads its catalog again.
+    pool.catalog.depose(world.now());
+    world.sleep(ms(1000)).await;
+    read_and_recover(pool, &scene).await
+}
+
+fn believing_among_five(recipe: &mut Recipe) {
+    believing(recipe);
+    recipe.boxes = 5;
+}
+
+#[test]
+fn a_stall_is_no_end_if_another_box_went_unseen_after_a_lost_election() {
+    play_on(believing_among_five, async |pool, caller| {
+        go_back_without_a_majority(pool, &caller, ms(10_000)).await
+    });
+}
+
+/// README.md, Known issues.
+#[test]
+#[should_panic(expected = "StaleRead")]
+fn an_image_from_before_the_first_lost_election_is_not_believed() {
+    play_on(believing_among_five, async |pool, caller| {
+        go_back_without_a_majority(pool, &caller, ms(3000)).await
+    });
+}
+
+/// The mender has just lost the first box, and is paused as the third takes the second copy of a stamp.
+#[test]
+fn a_stall_is_no_end_if_another_box_went_unseen_though_its_stamp_is_answered() {
+    play_on_seeds(12, believing, async |pool, caller| {
+        let (world, mender) = (&pool.world, pool.with_role(Role::Mender)[0].process.clone());
+        let [old, lagging, third] = Replica::POSITIONS.map(|it| box_of(pool, Bucket::default(), it));
+        done(put(pool, &caller, 0).await)?;
+        world.sleep(ms(1000)).await;
+        pool.network.cut(None, Some(lagging.process()), world.now() + ms(8000));
+        world.sleep(ms(2000)).await;
+        pool.network.cut(Some(mender.clone()), Some(third.process()), world.now() + ms(250));
+        pool.network.cut(Some(mender.clone()), Some(old.process()), world.now() + ms(2000));
+        pool.network.reset(ms(0), |from, to| Rc::ptr_eq(from, &mender) && Rc::ptr_eq(to, &old.process()));
+        let end = world.now() + ms(7000);
+        upon(pool, move |_, access, _| {
+            let is_second = access.verb.span().0 == layout::StampTable::PLACE.addresses[0];
+            let strikes = writes_stamps(access) && is_second && Rc::ptr_eq(access.target, &third);
+            strikes.then(|| access.sender.pause_until(end)).is_some()
+        })
+        .await?;
+        world.sleep(ms(2000)).await;
+        let scene = go_back_on_a_write(pool, &caller).await?;
+        pool.network.reset(ms(0), |_, to| Rc::ptr_eq(to, &lagging.process()));
+        world.sleep(end.saturating_sub(world.now())).await;
+        read_and_recover(pool, &scene).await
+    });
+}
+
 /// The next mender finds what it would if both had been killed, and one started again.
 #[test]
 #[should_panic(expected = "StaleRead")]
