@@ -8,8 +8,7 @@ mod file;
 mod redis_snapshot;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    let left = redis_snapshot::Left::default();
-    if let Ok(entries) = redis_snapshot::entries(bytes, &left) {
+    if let Ok(entries) = redis_snapshot::entries(bytes, &|_, _| ()) {
         entries.map_while(Result::ok).for_each(drop);
     }
 });

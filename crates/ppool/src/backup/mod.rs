@@ -36,6 +36,15 @@ pub struct Args {
     depth: u16,
 }
 
+#[derive(clap::Args)]
+pub struct ImportArgs {
+    #[command(flatten)]
+    args: Args,
+    /// Import a Redis snapshot without the keys that a pool cannot hold, such as lists. Each of those is named
+    #[arg(long)]
+    leave_out_unfit: bool,
+}
+
 pub fn export(args: Args) -> Result<()> {
     let path = std::path::absolute(&args.file)?;
     ensure!(!path.exists(), "{} exists; remove it or choose another name", path.display());
@@ -97,12 +106,12 @@ fn select(mut all: &File, selection: &Selection, selected: &File) -> Result<u64>
     writer.finish()
 }
 
-pub fn import(args: Args) -> Result<()> {
-    let source = Source::open(&args.file)?;
-    let count = source.entries()?.try_fold(0, |count, entry| entry.map(|_| count + 1))?;
-    let bar = progress(Some(count), "keys");
+pub fn import(ImportArgs { args, leave_out_unfit }: ImportArgs) -> Result<()> {
+    let mut source = Source::open(&args.file)?;
     let overgrown = RefCell::new(BTreeSet::new());
-    let imported = args.pool.with_server(async |server| {
+    let (count, imported) = args.pool.with_server(async |server| {
+        let count = survey::name_unfit_keys(&server, &mut source, leave_out_unfit)?;
+        let bar = progress(Some(count), "keys");
         let spare_level = survey::make_ready(&server, &source, args.depth.into()).await?;
         let server = server.with_timeout(CALL_TIME_MAX);
         let import_one = async |entry: Entry| {
@@ -120,13 +129,11 @@ pub fn import(args: Args) -> Result<()> {
         let stopped = || {
             format!("the import stopped after about {} of {count} keys, and can be run again", bar.position())
         };
-        survey::keeping_room(&server, spare_level, total).await.with_context(stopped)
+        let imported = survey::keeping_room(&server, spare_level, total).await.with_context(stopped)?;
+        bar.finish_and_clear();
+        Ok((count, imported))
     })?;
-    bar.finish_and_clear();
     println!("imported {imported} keys; {} had expired", count - imported);
-    for (reason, count) in source.left.take_counts() {
-        println!("left out {reason}: {count}");
-    }
     for tag in overgrown.into_inner() {
         let tag = tag.escape_ascii();
         println!(

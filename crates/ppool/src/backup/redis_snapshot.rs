@@ -1,7 +1,6 @@
-//! Reads the strings and hashes of a Redis snapshot (an RDB file), and keeps count of what it has to leave.
+//! Reads the strings and hashes of a Redis snapshot (an RDB file), and names each key that a pool cannot hold as it is.
 
-use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::cell::Cell;
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek};
 
@@ -20,33 +19,25 @@ const DAMAGED: &str = "the snapshot is damaged or cut short; have Redis write an
 /// Under `rdbchecksum no`, Redis writes zeros. So does a crash that loses the end of a file.
 const NO_CHECKSUM: &str = "the snapshot has no checksum, so damage would go unnoticed; load it into a Redis that has `rdbchecksum yes`, and SAVE";
 
-/// How many keys were left, by the reason.
-#[derive(Default)]
-pub struct Left(RefCell<BTreeMap<&'static str, u64>>);
+/// Is told of each key that is left out, and what kind of keys that is among.
+pub type Leave<'a> = &'a dyn Fn(&[u8], &'static str);
 
-impl Left {
-    fn count(&self, reason: &'static str) {
-        *self.0.borrow_mut().entry(reason).or_default() += 1;
-    }
-
-    pub fn take_counts(&self) -> BTreeMap<&'static str, u64> {
-        self.0.take()
-    }
+/// The parser asks about a key's database, then about its type, and last about the key, before it reads the value.
+struct Sieve<'a> {
+    leave: Leave<'a>,
+    objection: Cell<Option<&'static str>>,
 }
 
-/// The parser asks before it reads a key's value.
-impl Filter for &Left {
+impl Filter for Sieve<'_> {
     fn matches_db(&self, database: u32) -> bool {
-        if database != 0 {
-            self.count("keys of databases other than 0");
-        }
-        database == 0
+        self.objection.set((database != 0).then_some("keys of databases other than 0"));
+        true
     }
 
     fn matches_type(&self, encoding: u8) -> bool {
         let has_expiring_fields =
             (encoding_type::HASH_METADATA_PRE_GA..=encoding_type::HASH_LIST_PACK_EX).contains(&encoding);
-        self.count(match Type::from_encoding(encoding) {
+        let objection = match Type::from_encoding(encoding) {
             Ok(Type::Hash) if has_expiring_fields => "hashes with fields that expire",
             // The parser reports an unknown type as an error.
             Ok(Type::String | Type::Hash) | Err(_) => return true,
@@ -55,8 +46,13 @@ impl Filter for &Left {
             Ok(Type::SortedSet) => "sorted sets",
             Ok(Type::Stream) => "streams",
             Ok(Type::Module) => "values of modules",
-        });
-        false
+        };
+        self.objection.update(|earlier| earlier.or(Some(objection)));
+        true
+    }
+
+    fn matches_key(&self, key: &[u8]) -> bool {
+        self.objection.get().inspect(|objection| (self.leave)(key, objection)).is_none()
     }
 }
 
@@ -124,13 +120,14 @@ impl<R: Read> Read for Guard<R> {
     }
 }
 
-pub fn entries(input: impl Read, left: &Left) -> Result<impl Iterator<Item = Result<Entry>>> {
+pub fn entries(input: impl Read, leave: Leave) -> Result<impl Iterator<Item = Result<Entry>>> {
     let input = Guard { input, fields: Default::default() };
-    let items = RdbDecoder::new(input, left).context("cannot read this kind of Redis snapshot")?;
-    Ok(items.filter_map(|item| item.map(|item| entry(item, left)).context(DAMAGED).transpose()))
+    let sieve = Sieve { leave, objection: Cell::new(None) };
+    let items = RdbDecoder::new(input, sieve).context("cannot read this kind of Redis snapshot")?;
+    Ok(items.filter_map(move |item| item.map(|item| entry(item, leave)).context(DAMAGED).transpose()))
 }
 
-fn entry(item: RdbValue, left: &Left) -> Option<Entry> {
+fn entry(item: RdbValue, leave: Leave) -> Option<Entry> {
     let (key, value, kind, expires_at_ms) = match item {
         RdbValue::String { key, value, expiry } => (key, value.into(), ValueKind::STRING, expiry),
         RdbValue::Hash { key, values, expiry } => {
@@ -138,11 +135,17 @@ fn entry(item: RdbValue, left: &Left) -> Option<Entry> {
         }
         _ => return None,
     };
-    if key.len() > KEY_BYTES_MAX || value.len() > VALUE_BYTES_MAX {
-        left.count("keys longer than 1 KiB, or with values larger than 1 MiB");
-        return None;
-    }
-    Some(Entry { key: key.into(), value, kind, expires_at_ms })
+    let objection = if key.len() > KEY_BYTES_MAX {
+        "keys longer than 1 KiB"
+    } else if value.len() > VALUE_BYTES_MAX {
+        "values larger than 1 MiB"
+    } else if expires_at_ms.is_some_and(|deadline| layout::Entry::clamp_deadline(deadline) < deadline) {
+        "keys that expire after the year 10889"
+    } else {
+        return Some(Entry { key: key.into(), value, kind, expires_at_ms });
+    };
+    leave(&key, objection);
+    None
 }
 
 #[test]
@@ -150,8 +153,10 @@ fn a_compressed_string_cannot_claim_more_than_it_can_hold() {
     let long = |length: u64| [&[0x81][..], &length.to_be_bytes()].concat();
     let read = |length: &[u8], claim: &[u8], compressed: &[u8]| {
         let file = [b"REDIS0011\x00\x01k\xc3", length, claim, compressed, b"\xff"].concat();
-        let left = Left::default();
-        entries(&file[..], &left).unwrap().collect::<Result<Vec<_>>>().map_err(|error| format!("{error:#}"))
+        entries(&file[..], &|_, _| ())
+            .unwrap()
+            .collect::<Result<Vec<_>>>()
+            .map_err(|error| format!("{error:#}"))
     };
     for length in [&[2][..], &[0x40, 2], &[0x80, 0, 0, 0, 2], &long(2)] {
         assert_eq!(read(length, &long(1), b"\x00v").unwrap()[0].value, "v");

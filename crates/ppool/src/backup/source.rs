@@ -1,5 +1,6 @@
 //! A file to import, of either kind.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufReader, Read, Seek};
 use std::path::Path;
@@ -7,13 +8,13 @@ use std::path::Path;
 use anyhow::{Context, Result};
 
 use super::file::{self, Entry};
-use super::redis_snapshot::{self, Left};
+use super::redis_snapshot::{self, Leave};
 
 pub struct Source {
     file: File,
     pub is_from_redis: bool,
-    /// What the last pass has left out.
-    pub left: Left,
+    /// The tags whose keys are left out, all of them.
+    pub crowded_tags: BTreeSet<Vec<u8>>,
 }
 
 impl Source {
@@ -26,17 +27,28 @@ impl Source {
         if is_from_redis {
             redis_snapshot::verify(&file)?;
         }
-        Ok(Source { file, is_from_redis, left: Left::default() })
+        Ok(Source { file, is_from_redis, crowded_tags: BTreeSet::new() })
     }
 
-    /// A pass from the start. Only one may run at a time.
-    pub fn entries(&self) -> Result<Box<dyn Iterator<Item = Result<Entry>> + '_>> {
+    /// A pass from the start, over the keys that a pool can hold. Only one may run at a time.
+    pub fn entries(&self) -> Result<impl Iterator<Item = Result<Entry>> + '_> {
+        self.sift(&|_, _| ())
+    }
+
+    /// The same pass, which tells `leave` of all other keys.
+    pub fn sift<'a>(&'a self, leave: Leave<'a>) -> Result<impl Iterator<Item = Result<Entry>> + 'a> {
         (&self.file).rewind()?;
-        self.left.take_counts();
         let input = BufReader::new(&self.file);
-        Ok(match self.is_from_redis {
-            true => Box::new(redis_snapshot::entries(input, &self.left)?),
+        let entries: Box<dyn Iterator<Item = Result<Entry>>> = match self.is_from_redis {
+            true => Box::new(redis_snapshot::entries(input, leave)?),
             false => Box::new(file::entries(input)?),
-        })
+        };
+        Ok(entries.filter(move |entry| match entry {
+            Ok(Entry { key, .. }) if self.crowded_tags.contains(client::tag(key)) => {
+                leave(key, "keys whose {tag} has more than 256 keys or 8 MiB");
+                false
+            }
+            _ => true,
+        }))
     }
 }

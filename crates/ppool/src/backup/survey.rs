@@ -1,6 +1,7 @@
 //! What `import` finds out before it writes, so that nothing is changed by a file that is damaged or does not fit.
 
-use std::collections::HashMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -41,9 +42,6 @@ struct Fill {
 /// Sees to it that the pool can take the file, or fails. It changes no key, but may have the index doubled.
 /// Returns the highest level for which the file leaves room.
 pub async fn make_ready(server: &Server, source: &Source, depth: usize) -> Result<u8> {
-    if source.is_from_redis {
-        check_tags(server, source)?;
-    }
     let mut fill = fill_at(server, source, least_level(&server.node().map()))?;
     if fill.fullest > server.node().geometry.entries_max() {
         // Only to spare the index a growth that could not help.
@@ -92,8 +90,33 @@ fn live<'a>(server: &'a Server, source: &'a Source) -> Result<impl Iterator<Item
     Ok(source.entries()?.filter(move |entry| !entry.as_ref().is_ok_and(has_expired)))
 }
 
-/// Redis has no limits on a tag. An export is not checked, for whatever a pool has acknowledged must be taken.
-fn check_tags(server: &Server, source: &Source) -> Result<()> {
+/// Prints each key that a pool cannot hold as it is, and fails if there is any, unless it `may_leave_out`.
+/// Returns how many other keys the file has.
+pub fn name_unfit_keys(server: &Server, source: &mut Source, may_leave_out: bool) -> Result<u64> {
+    // An export's tags are not checked, for whatever a pool has acknowledged must be taken.
+    if source.is_from_redis {
+        source.crowded_tags = crowded_tags(server, source)?;
+    }
+    let counts = RefCell::new(BTreeMap::<&str, u64>::new());
+    let leave = |key: &[u8], kind| {
+        println!("cannot take \"{}\" ({kind})", key.escape_ascii());
+        *counts.borrow_mut().entry(kind).or_default() += 1;
+    };
+    let count = source.sift(&leave)?.try_fold(0, |count, entry| entry.map(|_| count + 1))?;
+    let counts = Vec::from_iter(counts.take().into_iter().map(|(kind, count)| format!("{kind}: {count}")));
+    ensure!(
+        counts.is_empty() || may_leave_out,
+        "a pool cannot hold the keys named above ({}), so nothing was imported; change them in Redis and make \
+         another snapshot, or import the others with --leave-out-unfit",
+        counts.join("; ")
+    );
+    counts.iter().for_each(|count| println!("leaving out {count}"));
+    Ok(count)
+}
+
+/// Redis has no limits on a tag.
+fn crowded_tags(server: &Server, source: &Source) -> Result<BTreeSet<Vec<u8>>> {
+    let mut crowded = BTreeSet::new();
     // The number of keys and the bytes of values.
     let mut by_tag: HashMap<u64, (usize, usize)> = HashMap::new();
     // A key without braces is its own tag, which others may name. To count all of those would take too much memory.
@@ -106,14 +129,12 @@ fn check_tags(server: &Server, source: &Source) -> Result<()> {
             }
             let (keys, bytes) = by_tag.entry(hash).or_default();
             (*keys, *bytes) = (*keys + 1, *bytes + value.len());
-            ensure!(
-                *keys <= TAG_KEYS_MAX && *bytes <= TAG_VALUE_BYTES_MAX,
-                "the tag {{{}}} has more than 256 keys or 8 MiB, so nothing was imported; give its keys several tags",
-                tag.escape_ascii()
-            );
+            if *keys > TAG_KEYS_MAX || *bytes > TAG_VALUE_BYTES_MAX {
+                crowded.insert(tag.to_vec());
+            }
         }
     }
-    Ok(())
+    Ok(crowded)
 }
 
 fn least_level(map: &Map) -> u8 {

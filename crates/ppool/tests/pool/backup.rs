@@ -94,7 +94,7 @@ fn an_export_keeps_each_transfer_whole() {
 }
 
 #[test]
-fn a_redis_snapshot_is_imported_and_what_is_left_is_reported() {
+fn a_redis_snapshot_is_imported_whole_unless_keys_may_be_left_out() {
     let Some(_) = installed("redis-server", &["redis-server", "--version"]) else { return };
     let mut pool = Pool::start(&[]);
     let address = free_address();
@@ -124,11 +124,16 @@ fn a_redis_snapshot_is_imported_and_what_is_left_is_reported() {
     refuses(&mut pool.command(&["import", &pool.path("damaged.rdb")]), "no checksum");
     theirs.pipeline(&Vec::from_iter((0..257).map(|index| format!("SET {{crowd}}{index} 1"))));
     theirs.expect("SWAPDB 0 1 => +OK \n SAVE => +OK");
-    refuses(&mut pool.command(&["import", &file]), "{crowd} has more than 256 keys");
+    refuses(&mut pool.command(&["import", &file]), "more than 256 keys or 8 MiB: 257");
     assert_eq!(pool.check()["keys"], 0);
 
     fs::write(&file, whole).unwrap();
-    let report = pool.run(&["import", &file]);
+    refuses(&mut pool.command(&["import", &file]), "nothing was imported");
+    assert_eq!(pool.check()["keys"], 0);
+    let report = pool.run(&["import", &file, "--leave-out-unfit"]);
+    for key in ["huge", "queue", "fans", "log", "elsewhere"] {
+        assert!(report.contains(&format!("cannot take \"{key}\"")), "{report}");
+    }
     for line in ["imported 505 keys", "lists: 1", "sets: 1", "streams: 1", "other than 0: 1", "1 MiB: 1"] {
         assert!(report.contains(line), "{report}");
     }
@@ -233,18 +238,52 @@ fn an_import_that_does_not_fit_changes_nothing_and_one_that_does_can_be_run_agai
     assert_eq!(pool.check()["keys"], 170);
 }
 
-#[test]
-fn a_key_without_braces_counts_for_its_tag_in_a_snapshot() {
-    let pool = Pool::start(&[]);
-    let mut snapshot = b"REDIS0011".to_vec();
-    for key in tagged("cart", 256, 0).map(|(key, _)| key).chain(["cart".into()]) {
-        snapshot.extend([&[0, key.len() as u8], key.as_bytes(), b"\x01v"].concat());
-    }
-    snapshot.push(0xff);
+/// A key in a snapshot, after the byte that gives its type.
+fn in_snapshot(kind: u8, key: &str, value: &[u8]) -> Vec<u8> {
+    [&[kind, 0x80][..], &(key.len() as u32).to_be_bytes(), key.as_bytes(), value].concat()
+}
+
+fn write_snapshot(path: &str, keys: &[u8]) {
+    let mut snapshot = [b"REDIS0012", keys, b"\xff"].concat();
     snapshot.extend(crc_fast::checksum(CrcAlgorithm::Crc64Redis, &snapshot).to_le_bytes());
-    fs::write(pool.path("dump.rdb"), snapshot).unwrap();
-    refuses(&mut pool.command(&["import", &pool.path("dump.rdb")]), "{cart} has more than 256 keys");
+    fs::write(path, snapshot).unwrap();
+}
+
+#[test]
+fn any_key_that_a_pool_cannot_hold_stops_the_import_of_a_snapshot_and_is_named() {
+    let pool = Pool::start(&[]);
+    let (file, long) = (pool.path("dump.rdb"), "k".repeat(1025));
+    let string = |key: &str| in_snapshot(0, key, b"\x01v");
+    let large = [&b"\x80\x00\x10\x00\x01"[..], &vec![b'v'; (1 << 20) + 1]].concat();
+    let expiring_field = [&[1; 8][..], b"\x01\x01\x01f\x01v"].concat();
+    // A key without braces counts for its tag too.
+    let crowd = tagged("cart", 256, 0).map(|(key, _)| key).chain(["cart".into()]);
+    let unfit = [
+        ("list", in_snapshot(1, "list", b"\x01\x01a")),
+        ("set", in_snapshot(2, "set", b"\x01\x01a")),
+        ("ranks", in_snapshot(3, "ranks", b"\x01\x01a\x011")),
+        ("fields", in_snapshot(24, "fields", &expiring_field)),
+        ("large", in_snapshot(0, "large", &large)),
+        (&long, string(&long)),
+        ("late", [&b"\xfc"[..], &(1u64 << 48).to_le_bytes(), &string("late")].concat()),
+        ("cart", crowd.flat_map(|key| string(&key)).collect()),
+        ("elsewhere", [&b"\xfe\x01"[..], &string("elsewhere")].concat()),
+    ];
+    let names = |report: &str, key: &str| report.contains(&format!("cannot take \"{key}\""));
+    let mut all = string("fit");
+    for (key, bytes) in &unfit {
+        write_snapshot(&file, &[&string("fit")[..], bytes].concat());
+        let output = pool.command(&["import", &file]).output().unwrap();
+        assert!(!output.status.success() && names(&String::from_utf8_lossy(&output.stdout), key), "{key}");
+        all.extend(bytes);
+    }
     assert_eq!(pool.check()["keys"], 0);
+
+    write_snapshot(&file, &all);
+    let report = pool.run(&["import", &file, "--leave-out-unfit"]);
+    assert!(unfit.iter().all(|(key, _)| names(&report, key)) && names(&report, "{cart}0"), "{report}");
+    assert_eq!(pool.check()["keys"], 1);
+    assert_eq!(pool.run(&["get", "fit"]).trim_end(), "v");
 }
 
 /// Large values that leave about a tenth of the pool's room, after `other_bytes` for the rest of the file.
