@@ -12,12 +12,13 @@ its changes into nodes.
 so an add is two inserts, a rank is a get and a rank, and a pop is a select and two removals. One thread makes the calls and runs the jobs, with all nodes cached and no I/O.
 After each batch the root is encoded and decoded, and a job runs. Adds are those of the last tenth. Bytes are those of nodes, for one replica, without the root's.
 
-Rates are thousands for a second of processor time, on a 32-core virtual machine with a load average of 50 to 70. They swing by 40% between runs, and the bytes by 4%.
+Rates are thousands for a second of processor time, on a 32-core virtual machine with a load average of 50 to 80. They swing by 40% between runs, and the bytes by 4%.
 Unless a row says otherwise it is one run, with batches of 800, leaves of 16 KiB and buffers of 30 KiB.
 
 | members | | adds | ranks | pops | bytes for an add | for a pop |
 |---|---|---|---|---|---|---|
 | 2M | three runs | 41, 32, 39 | 81, 56, 64 | 57, 54, 48 | 1,065 to 1,111 | 526 to 537 |
+| 10M | | 27 | 44 | 40 | 1,379 | 632 |
 | 2M | batches of 8,000 | 32 | 67 | 42 | 760 | 306 |
 | 2M | leaves of 4 KiB | 38 | 61 | 52 | 1,061 | 498 |
 | 2M | buffers of 120 KiB | 32 | 58 | 49 | 1,052 | 586 |
@@ -25,7 +26,7 @@ Unless a row says otherwise it is one run, with batches of 800, leaves of 16 KiB
 | 200,000 | | 76 | 151 | 82 | 723 | 365 |
 | 200,000 | no buffers | 16 | 175 | 28 | 13,711 | 6,667 |
 
-Two million members take 145 MiB in the store and 210 MiB in a cache. Jobs take a third of an add's time.
+Two million members take 145 MiB in the store and 210 MiB in a cache, and ten million take 725 and 1,054. Jobs take a third of an add's time.
 
 - **Buffers stay.** Without them an add writes 19 times the bytes, in a small set already. That run at two million was stopped unfinished after three minutes.
 - **The sizes hardly matter.** Smaller leaves or larger buffers save no more bytes than runs differ by. The first makes 2.4 times the nodes, and the second makes each job rewrite a larger top.
