@@ -16,6 +16,8 @@ pub struct Findings {
     pub counts: Counts,
     /// In how many seeds each thing happened at all.
     pub seeds_with: Counts,
+    /// The sum of the seeds' digests. A change that only moves code leaves it as it is.
+    pub digest: u64,
 }
 
 /// Begins no more seeds once `failures_max` have failed. Seeds begin in order, so the first failure is
@@ -27,6 +29,7 @@ pub fn search(seeds: Range<u64>, waived: &[Demand], threads: usize, failures_max
             let verdict = run_seed(seed, waived, false);
             let mut findings = findings.lock().expect("a seed's panic is caught");
             findings.seeds += 1;
+            findings.digest = findings.digest.wrapping_add(verdict.digest);
             findings.failures.extend(verdict.failure.map(|failure| (seed, failure)));
             for (what, times) in verdict.counts {
                 *findings.seeds_with.entry(what.clone()).or_default() += u64::from(times > 0);
