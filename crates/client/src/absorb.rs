@@ -8,11 +8,11 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use layout::{Bucket, State, Summary};
-use protocol::{Heard, Rank, Read};
-use replica::commit::{await_second, is_disputed, settle, straggler};
+use protocol::{Heard, Rank};
+use replica::register;
 use replica::{Fault, Step};
 
-use crate::call::{Batch, Call, succeed_when_secure};
+use crate::call::{Batch, Call, succeed_when_confirmed};
 use crate::update::Needs;
 
 /// From this score on, each point halves the share of puts that try to swap without watching first.
@@ -122,43 +122,22 @@ pub async fn absorb(overtaking: &Overtaking, step: &Step, batch: &mut Batch) -> 
     if !batch.iter().any(|call| call.needs == Needs::Nothing && call.ceiling.get() < top) {
         return Ok(());
     }
-    let heard = step.heard();
-    let absorb_into = |batch: &mut Batch, other: &Summary| {
+    let absorb_into = |batch: &mut Batch, committed, other: &Summary| {
         let absorbed: Batch = batch.iter().filter(|call| absorbs(other, call)).cloned().collect();
         batch.retain(|call| call.is_open() && !absorbs(other, call));
         step.context().stats().absorbed += absorbed.len() as u64;
-        succeed_when_secure(step, other.rank(), absorbed);
+        succeed_when_confirmed(step, committed, absorbed);
     };
-    // What the primary has may be a twin of what is committed.
-    let followed =
-        |replica| step.summary(replica).filter(|it| replica != heard.group.primary(it.rank().view));
-    // So may what the first follower has, so it counts only if the second is out, and was not heard with more.
-    let is_believed = |&replica: &_| {
-        let Some(rank) = step.summary(replica).map(|it| it.rank()) else { return false };
-        let [_, second] = heard.group.followers(rank.view);
-        // Nobody counts as a straggler for a state of an older generation.
-        let is_current = rank.view.generation == heard.group.generation();
-        let is_behind = |vote: &protocol::Vote| is_current && vote.rank < rank;
-        replica == second || (heard.vote(second).is_none_or(is_behind) && straggler(step, rank).is_none())
-    };
-    for other in heard.sound().iter().filter(is_believed).filter_map(followed) {
-        if batch.iter().any(|call| absorbs(&other, call)) && heard.is_committed(other.rank()) {
-            absorb_into(batch, &other);
+    for (committed, other) in register::committed_summaries(step) {
+        if batch.iter().any(|call| absorbs(&other, call)) {
+            absorb_into(batch, committed, &other);
         }
     }
-    let unsettled = match heard.read()? {
-        Read::Copy(rank) => Some(rank),
-        Read::Committed(rank) => {
-            (straggler(step, rank).is_some() && !is_disputed(step, rank)).then_some(rank)
-        }
-        Read::ProposeAgain(_) => None,
-    };
-    if let Some(rank) = unsettled {
+    if let Some(rank) = register::unfinished(step)? {
         let (_, latest) = step.holder(rank)?;
         if !batch.is_empty() && batch.iter().all(|call| absorbs(&latest, call)) {
-            let committed = Box::pin(settle(step, rank)).await?;
-            let committed = await_second(step, committed).await?;
-            absorb_into(batch, &step.holder(committed)?.1);
+            let committed = Box::pin(register::finish(step, rank)).await?;
+            absorb_into(batch, committed, &step.holder(committed.rank())?.1);
         }
     }
     if batch.is_empty() {

@@ -7,7 +7,7 @@
 //! batch 3                                                                      swap    copy    copy
 //! ```
 //!
-//! A batch swaps only once the batch before it has made its copies, for the sake of twins. Why all this is
+//! A batch swaps only once the batch before it has made its copies, which must go in order. Why all this is
 //! safe is in [`replica::Legacy`]'s file.
 //!
 //! A chain would never leave a rival the two round trips that it needs. So it stops once a rival claims the bucket.

@@ -17,9 +17,9 @@ use std::rc::Rc;
 
 use fabric::Time;
 use layout::{Patience, State, Tier};
-use protocol::{Heard, Rank, Read, View};
-use replica::commit::is_noted;
-use replica::{Fault, Retry, Step, write};
+use protocol::{Heard, Rank};
+use replica::register::{self, Committed};
+use replica::{Fault, Retry, Step};
 
 use crate::shared::Shared;
 
@@ -84,21 +84,14 @@ impl Listing {
     }
 
     /// A committed state that it may answer from. If a guard stays in its way, it lifts that.
-    pub async fn reach(&self, step: &Step) -> Result<State, Fault> {
-        write::look(step).await?;
-        let state = match step.heard().read()? {
-            // The follower that is left may have no room for a copy.
-            Read::Copy(rank) | Read::ProposeAgain(rank) if Box::pin(is_noted(step, rank)).await => {
-                step.record_at(rank, false).await?.1.header.state.clone()
-            }
-            _ => write::reach(step, Rank::default()).await?,
-        };
+    pub async fn reach(&self, step: &Step) -> Result<(Committed, State), Fault> {
+        let (committed, state) = register::read_state(step).await?;
         if step.is_unborn(state.rank, state.unborn) {
             return Err(Fault::Unborn);
         }
         self.ceiling.set(self.ceiling.get().or(step.judge(Heard::ceiling)));
         if !state.guarded || lets_read(state.rank, self.ceiling.get()) {
-            return Ok(state);
+            return Ok((committed, state));
         }
         if may_look_again(step, self.looks.replace(self.looks.get() + 1)) {
             return Err(Fault::Raced);
@@ -108,9 +101,9 @@ impl Listing {
     }
 }
 
-async fn lift(step: &Step) -> Result<State, Fault> {
-    let plan = write::plan(step, View::default())?;
-    write::advance(step, plan, Tier::Settle, |state| (state.guarded, state.patience) = Default::default())
+async fn lift(step: &Step) -> Result<(Committed, State), Fault> {
+    let plan = register::plan(step)?;
+    register::advance(step, plan, Tier::Settle, |state| (state.guarded, state.patience) = Default::default())
         .await
 }
 
@@ -125,7 +118,7 @@ pub fn lift_if_left(shared: &Rc<Shared>, step: &Step, rank: Rank) {
     shared.spawn_awaited(async move {
         node.context.host.sleep(wait).await;
         let lift_if_latest = async |step: &Step| {
-            write::look(step).await?;
+            register::look(step).await?;
             if step.heard().latest()? == rank { lift(step).await.map(drop) } else { Ok(()) }
         };
         _ = retry.run(lift_if_latest).await;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use fabric::Time;
 use layout::State;
 use protocol::{Heard, Rank};
-use replica::{Claim, ClaimWord, Claims, Fault, Retry, Step, write};
+use replica::{Claim, ClaimWord, Claims, Fault, Retry, Step, register};
 
 use crate::absorb;
 use crate::call::{Batch, Call, Origin};
@@ -98,7 +98,7 @@ impl Rivals {
         waited - waited.min(time_left) * u32::from(self.discount) / 1024 + head_start
     }
 
-    /// Like [`write::look`], but it ends the puts that another server's put stands in for, and drops them from `batch`.
+    /// Like [`register::look`], but it ends the puts that another server's put stands in for, and drops them from `batch`.
     /// `own_guard` is the last [guard](crate::guard) that the batch has set.
     pub async fn look(
         &mut self,
@@ -109,7 +109,7 @@ impl Rivals {
     ) -> Result<(), Fault> {
         if step.has_inherited() {
             // States above those that it has heard of may have been committed before its calls began.
-            return write::look(step).await;
+            return register::look(step).await;
         }
         if self.races == 0 && shared.overtaking.begin(step, batch) {
             Box::pin(absorb::watch(&shared.overtaking, step, batch)).await?;
@@ -121,7 +121,7 @@ impl Rivals {
         // A server that never loses knows of no rival, and may be the very one that starves them.
         let listens = has_rivals || shared.host().random().is_multiple_of(LISTEN_ONE_IN);
         let claims = listens.then(|| step.ask_claims()).flatten();
-        write::look(step).await?;
+        register::look(step).await?;
         absorb::absorb(&shared.overtaking, step, batch).await?;
         let seen_before = self.senior.take();
         // A turn that began with a guard lasts while that stands. The claim may be a reader's, which waits for this batch.

@@ -16,7 +16,7 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
-use client::internal::Watermark;
+use client::internal::{Recency, Watermark};
 use futures::FutureExt;
 use futures::future::{MaybeDone, maybe_done};
 
@@ -46,8 +46,7 @@ impl Read<'_> {
 /// What a batch needs of the pool.
 pub trait Source {
     async fn read(&self, request: &Request) -> Result<Witnessed, Reply>;
-    /// Asks one or two `followers`. Two cover a read that was begun just before.
-    fn watermark(&self, key: &[u8], followers: usize) -> impl Future<Output = Option<Watermark>> + Unpin;
+    fn watermark(&self, key: &[u8], recency: Recency) -> impl Future<Output = Option<Watermark>> + Unpin;
     fn hot_keys(&self) -> &HotKeys;
 }
 
@@ -56,8 +55,8 @@ impl Source for Store {
         execute::read(self, request)
     }
 
-    fn watermark(&self, key: &[u8], followers: usize) -> impl Future<Output = Option<Watermark>> + Unpin {
-        Store::watermark(self, key, followers)
+    fn watermark(&self, key: &[u8], recency: Recency) -> impl Future<Output = Option<Watermark>> + Unpin {
+        Store::watermark(self, key, recency)
     }
 
     fn hot_keys(&self) -> &HotKeys {
@@ -99,8 +98,9 @@ pub async fn run(source: &impl Source, reads: &[Read<'_>]) -> Vec<Reply> {
             } else if begun < reads.len() && queried < begun {
                 let last_begun = &reads[begun - 1];
                 let cold = leading_cold(source, &reads[begun..]);
-                queries.push((*last_begun, source.watermark(last_begun.key(), 2)));
-                queries.extend(cold.iter().map(|read| (*read, source.watermark(read.key(), 1))));
+                queries.push((*last_begun, source.watermark(last_begun.key(), Recency::Latest)));
+                queries
+                    .extend(cold.iter().map(|read| (*read, source.watermark(read.key(), Recency::Cheapest))));
                 collect_watermarks(&mut queries, context);
                 queried = begun + cold.len();
             } else {
@@ -117,7 +117,8 @@ pub async fn run(source: &impl Source, reads: &[Read<'_>]) -> Vec<Reply> {
 /// While `work` lasts, learns the watermarks that a batch of `reads` begins with.
 pub async fn prepare<W: Future + Unpin>(source: &impl Source, reads: &[Read<'_>], mut work: W) -> W::Output {
     let cold = leading_cold(source, reads);
-    let mut queries = cold.iter().map(|read| (*read, source.watermark(read.key(), 1))).collect();
+    let mut queries =
+        cold.iter().map(|read| (*read, source.watermark(read.key(), Recency::Cheapest))).collect();
     poll_fn(|context| {
         collect_watermarks(&mut queries, context);
         work.poll_unpin(context)
@@ -192,7 +193,7 @@ mod tests {
             Ok(Witnessed { reply: Reply::Integer(witness.0 as i64), witness })
         }
 
-        fn watermark(&self, key: &[u8], _: usize) -> impl Future<Output = Option<Watermark>> + Unpin {
+        fn watermark(&self, key: &[u8], _: Recency) -> impl Future<Output = Option<Watermark>> + Unpin {
             self.ask(key).map(|version| (version.0 % 7 != 1).then_some(Watermark(version)))
         }
 

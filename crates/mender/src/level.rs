@@ -4,9 +4,9 @@
 //! judged by one, should the other be out when it returns.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use layout::{Aside, BoxId, Bucket, Map, PartitionId, Tier, Unheard};
-use protocol::{Heard, Read, ReplicaSet};
-use replica::{Error, Fault, Step, commit, recover, write};
+use layout::{Aside, BoxId, Bucket, Map, PartitionId, Unheard};
+use protocol::{Heard, ReplicaSet};
+use replica::{Error, Fault, Step, register};
 
 use crate::aside::unheard_on;
 use crate::leader::Leader;
@@ -88,16 +88,7 @@ async fn level(step: &Step, pair: ReplicaSet, unheard: Unheard) -> Result<(), Fa
     step.insist_on(pair);
     step.hear_all().await;
     if !step.judge(|heard| is_level(heard, pair, unheard)) {
-        // A new state might not fit on the box that lags, and would then keep gets out.
-        let rank = match step.heard().read()? {
-            Read::Copy(rank) | Read::ProposeAgain(rank) if commit::is_noted(step, rank).await => rank,
-            _ => write::reach(step, Default::default()).await?.rank,
-        };
-        for replica in pair.iter() {
-            if let Some(behind) = step.summary(replica).filter(|it| it.rank() < rank) {
-                recover::raise(step, replica, behind.vote.raised_to(rank), Tier::Repair, u64::MAX).await?;
-            }
-        }
+        register::level(step, pair).await?;
     }
     if step.judge(|heard| is_level(heard, pair, unheard)) { Ok(()) } else { Err(Fault::Raced) }
 }

@@ -14,7 +14,7 @@ use fabric::Flush;
 use futures::{StreamExt, stream};
 use layout::{Bucket, Entry, Finding, Head, Header, Parsed, SLOT_BYTES, Tier, reapable_at_ms};
 use protocol::Replica;
-use replica::{Fault, Node, Outlook, Retry, Step, write};
+use replica::{Fault, Node, Outlook, Retry, Step, register};
 
 use crate::config::Counts;
 use crate::kit::Kit;
@@ -139,9 +139,9 @@ async fn survey(step: &Step, soon: Duration) -> Result<Survey, Fault> {
 
 /// Deletes the expired keys of the step's bucket, by an ordinary write.
 async fn reap(step: &Step) -> Result<Reaped, Fault> {
-    write::look(step).await?;
-    let plan = write::plan(step, Default::default())?;
-    let (source, record) = step.record_at(plan.write.base, false).await?;
+    register::look(step).await?;
+    let plan = register::plan(step)?;
+    let (source, record) = step.record_at(plan.base(), false).await?;
     let entries = &record.header.state.entries;
     let of_transactions = Vec::from_iter(entries.iter().filter(|it| it.is_untidy() && it.part == 0).copied());
     step.fetch(source, &of_transactions, None).await?;
@@ -156,8 +156,8 @@ async fn reap(step: &Step) -> Result<Reaped, Fault> {
     if keys == 0 {
         return Ok(Reaped { untidy, ..Reaped::default() });
     }
-    let left =
-        write::advance(step, plan, Tier::Delete, |state| state.entries.retain(|entry| !is_expired(entry)))
+    let (_, left) =
+        register::advance(step, plan, Tier::Delete, |state| state.entries.retain(|entry| !is_expired(entry)))
             .await?;
     Ok(Reaped {
         keys,

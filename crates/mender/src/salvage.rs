@@ -12,8 +12,8 @@ use client::internal::Noted;
 use fabric::Ticket;
 use layout::{Bucket, Entry, Map, PieceList, Role, State, Tier, Version};
 use protocol::transaction::{Decision, Effect};
-use protocol::{Answer, Rank, Remains, Replica, View};
-use replica::{Fault, PieceReader, Step, recover, write};
+use protocol::{Answer, Remains, Replica};
+use replica::{Fault, PieceReader, Step, recover, register};
 use serde::Serialize;
 
 use crate::leader::Leader;
@@ -179,32 +179,23 @@ async fn restart(step: &Step) -> Result<(), Fault> {
     if only_drops && heard.latest() == Ok(kept.rank) {
         // The replicas still agree, so dropping the unreadable keys is an ordinary write.
         let drop_unreadable = |state: &mut State| state.entries = kept.entries;
-        return write::advance(step, write::plan(step, View::default())?, Tier::Delete, drop_unreadable)
-            .await
-            .map(drop);
+        return register::advance(step, register::plan(step)?, Tier::Delete, drop_unreadable).await.map(drop);
     }
     // An attempt that ran out of room is carried on. Beginning again would use up the room that it has waited for.
     if let Some((_, state)) = &highest
-        && state.rank.view.generation == step.group().generation()
+        && state.rank.generation() == step.group().generation()
         && *state == kept
         && only_drops
         && !heard.sound().is_empty()
         && heard.sound() == heard.holding(|vote| vote.rank == state.rank)
     {
-        return write_to(step, heard.damaged().iter(), state).await;
+        return register::resume_overwrite(step, heard.damaged(), state).await;
     }
     // From here on, no old state can be committed or read.
     let replicas = heard.sound() | heard.damaged();
     for replica in replicas.minus(heard.quarantined()).iter() {
         recover::quarantine(step, replica).await?;
     }
-    let group = step.group();
-    let shown = heard.answers.0.iter().filter_map(Answer::shown_rank);
-    let shown = shown.chain(highest.iter().map(|(_, state)| state.rank));
-    let in_generation =
-        shown.clone().map(|rank| rank.view).filter(|view| view.generation == group.generation());
-    let first = in_generation.fold(heard.lowest_open_view(), View::max).next();
-    let view = if group.can_be_primary(group.primary(first)) { first } else { first.next() };
     let host = &step.context().host;
     let seq = step.partition().membership.seq_after_loss(kept.rank.seq);
     // New versions, so that no condition from before the loss holds.
@@ -218,15 +209,6 @@ async fn restart(step: &Step) -> Result<(), Fault> {
         .collect();
     // A child that may never have had its keys gets them from its parent.
     let unborn = step.is_unborn(kept.rank, kept.unborn);
-    let state =
-        State { rank: Rank { view, seq }, author: host.random().max(1), unborn, entries, ..State::default() };
-    let primary = group.primary(view);
-    write_to(step, [primary].into_iter().chain(replicas.without(primary).iter()), &state).await
-}
-
-async fn write_to(step: &Step, replicas: impl Iterator<Item = Replica>, state: &State) -> Result<(), Fault> {
-    for replica in replicas {
-        step.replace(replica, state, state.rank.view, Tier::Repair, &[]).await?;
-    }
-    Ok(())
+    let state = State { author: host.random().max(1), unborn, entries, ..State::default() };
+    register::overwrite(step, &heard, highest.map(|(_, state)| state.rank), seq, state).await
 }

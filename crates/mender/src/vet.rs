@@ -4,9 +4,9 @@
 //! A partition's vetting ends with its generation, because a replica that restarts may come back with less.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use layout::{BoxId, Bucket, Map, PartitionId, Tier};
-use protocol::{Read, Replica, ReplicaSet};
-use replica::{Error, Fault, Step, recover, write};
+use layout::{BoxId, Bucket, Map, PartitionId};
+use protocol::{Replica, ReplicaSet};
+use replica::{Error, Fault, Step, register};
 
 use crate::jobs::Jobs;
 use crate::leader::Leader;
@@ -120,7 +120,7 @@ pub async fn is_whole(step: &Step, others: ReplicaSet) -> Result<bool, Fault> {
     let level_and_read = async {
         step.insist_on(step.reachable());
         step.hear_all().await;
-        level(step, others).await?;
+        register::raise(step, others).await?;
         others.iter().for_each(|replica| step.ask_record(replica, true));
         for replica in others.iter() {
             step.summary(replica).ok_or(Fault::Silent)?;
@@ -135,23 +135,4 @@ pub async fn is_whole(step: &Step, others: ReplicaSet) -> Result<bool, Fault> {
         Err(_) if !step.heard().damaged().is_empty() => Ok(false),
         outcome => outcome,
     }
-}
-
-/// Commits the latest state, and raises those of `others` that lag.
-async fn level(step: &Step, others: ReplicaSet) -> Result<(), Fault> {
-    let rank = match step.heard().read()? {
-        Read::Committed(rank) => rank,
-        _ => {
-            let rank = Box::pin(write::reach(step, step.heard().latest()?)).await?.rank;
-            step.hear(step.asked()).await;
-            rank
-        }
-    };
-    for replica in others.iter() {
-        let vote = step.summary(replica).ok_or(Fault::Silent)?.vote;
-        if vote.rank < rank {
-            Box::pin(recover::raise(step, replica, vote.raised_to(rank), Tier::Repair, u64::MAX)).await?;
-        }
-    }
-    Ok(())
 }

@@ -1,5 +1,5 @@
 //! The rules of agreement and of recovery. There is no I/O here, no clock and no optimisation. The client, the
-//! mender and the model checker all decide through this crate.
+//! mender and the model checker all run this code.
 //!
 //! A **bucket** is a small set of keys with three **replicas**. A replica holds one state of the bucket, and
 //! changes only by a compare-and-swap (CAS). Whoever wants to read or write runs a **step**: it hears some
@@ -21,9 +21,11 @@
 //!
 //! # Why no acknowledged write is lost
 //!
-//! **A rank is given once.** Only the primary of a view makes its states, each by one CAS. A replica that may
+//! **A rank is given once, by boxes that keep what they have flushed.** Only the primary of a view makes its states, each by one CAS. A replica that may
 //! have forgotten what it did is never again the primary of a view that it may have known. After a restart or a
 //! move, a new generation ends all old views. After damage to one bucket, the repair ends that bucket's view.
+//! A primary that forgets a swap while it runs can give a rank twice. This crate does not provide for that: the rules
+//! that make it harmless are in `twin.rs` of the `replica` crate.
 //!
 //! **Every state descends from every committed state of a lower rank.** Within a view, each state is made from
 //! the one before. The first state of a view is made from the highest state on a quorum, and that quorum has

@@ -17,7 +17,7 @@ pub struct View {
     pub number: u64,
 }
 
-/// The place of a state in its bucket's order. No two states of a bucket have the same rank.
+/// The place of a state in its bucket's order. Two states have the same rank only if a primary has forgotten a swap.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Rank {
     /// The view in which the state was made.
@@ -26,7 +26,8 @@ pub struct Rank {
     pub seq: u64,
 }
 
-/// Names one attempt to make a state. Two attempts can aim at one rank, but only one of them gets it.
+/// Names one attempt to make a state. Two attempts can aim at one rank, but only one of them gets it
+/// unless the primary forgets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Mark {
     /// The rank that the attempt aimed at.
@@ -39,6 +40,14 @@ impl Generation {
     /// The lowest view of this generation.
     pub fn first_view(self) -> View {
         View { generation: self, number: 0 }
+    }
+}
+
+impl Rank {
+    /// The generation in which the state was made.
+    #[inline]
+    pub fn generation(self) -> Generation {
+        self.view.generation
     }
 }
 

@@ -95,7 +95,7 @@ async fn has_other_start(step: &Step, replica: Replica, rank: Rank) -> Result<bo
 
 /// Gives a replica that lags a committed state: `vote` is from [`Vote::raised_to`].
 /// If that state's values take more than `bytes_max`, it only returns their size.
-pub async fn raise(
+pub(crate) async fn raise(
     step: &Step,
     replica: Replica,
     vote: Vote,

@@ -102,7 +102,7 @@ pub struct Step {
     /// It may end as [`Fault::Revoked`], for its operation has the time for another step.
     pub(crate) awaits_leases: bool,
     /// It has seen that a primary gave one rank twice.
-    pub has_met_twin: Cell<bool>,
+    pub(crate) has_met_twin: Cell<bool>,
     /// Set if it is the author of a state that empties the bucket.
     pub(crate) title: RefCell<Option<Rc<Title>>>,
     /// What it has committed is being [secured](crate::secure).

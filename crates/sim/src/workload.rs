@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use client::Server;
+use client::internal::Recency;
 use futures::future::Either;
 use history::{Change, Condition, History, Key, Outcome, Reply, Request, Value};
 
@@ -264,7 +265,8 @@ impl Workload {
     pub async fn keep_glancing(&self, caller: &Caller, stop: impl Fn() -> bool) {
         while !stop() {
             let name = self.name(self.dice().below(self.mix.keys) as Key);
-            let glance = Box::pin(caller.server.glance(&name, self.dice().within(1..=2)));
+            let recency = self.dice().pick(&[Recency::Cheapest, Recency::Latest]);
+            let glance = Box::pin(caller.server.known_committed(&name, recency));
             let patience = Box::pin(self.world.sleep(self.timeout));
             if let Either::Left((Some(watermark), _)) = futures::future::select(glance, patience).await
                 && !stop()

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use client::Expiry;
+use client::internal::Recency;
 use history::{Condition, Refusal};
 use layout::{Entry, Version};
 use protocol::{Rank, View};
@@ -134,7 +135,7 @@ fn a_watermark_covers_what_is_committed_and_nothing_else() {
         let (delete, mut covered) = (Request::Delete { key: 0, condition: Condition::Present }, 0);
         // The second time round, the key is absent before and after.
         for _ in 0..2 {
-            let Some(watermark) = server.glance(&name, 1).await else { continue };
+            let Some(watermark) = server.known_committed(&name, Recency::Cheapest).await else { continue };
             covered += usize::from(watermark.covers(witness().await));
             put(pool, &caller, 0).await;
             assert!(!watermark.covers(witness().await));
@@ -149,7 +150,7 @@ fn a_watermark_covers_what_is_committed_and_nothing_else() {
                 (header.promised, header.state.rank) = (view, Rank { view, seq: uncommitted });
             };
             tamper(&caller, bucket, server.node().map().group(bucket).primary(view), swap).await;
-            let watermark = server.glance(&name, 2).await;
+            let watermark = server.known_committed(&name, Recency::Latest).await;
             assert!(!watermark.is_some_and(|it| it.covers(Version::first_of(uncommitted))));
         }
         (covered == 2).then_some(()).ok_or("a glance did not cover a key at rest".into())

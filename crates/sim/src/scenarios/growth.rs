@@ -44,7 +44,9 @@ pub async fn leave_a_child_unborn(pool: &Rc<Pool>, caller: &Caller) -> Result<Bu
     pool.world.sleep(ms(200)).await;
     let child = Bucket { index: 1, ..Bucket::default() };
     let touch = async |step: &replica::Step| {
-        replica::write::reach(step, protocol::Rank { seq: 1, ..Default::default() }).await.map(drop)
+        replica::register::look(step).await?;
+        let plan = replica::register::plan(step)?;
+        replica::register::advance(step, plan, Tier::Settle, |_| ()).await.map(drop)
     };
     in_steps(caller, child, touch).await;
     Ok(child)

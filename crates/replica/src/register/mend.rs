@@ -1,0 +1,104 @@
+//! What the mender does to a bucket on which no call waits.
+
+use layout::{State, Tier};
+use protocol::{Answer, Heard, Rank, Read, ReplicaSet, View};
+
+use crate::step::{Fault, Step};
+use crate::{commit, recover, twin, write};
+
+/// Commits the latest state, and raises those of `replicas` that lag.
+pub async fn raise(step: &Step, replicas: ReplicaSet) -> Result<(), Fault> {
+    let rank = match step.heard().read()? {
+        Read::Committed(rank) => rank,
+        _ => {
+            let rank = Box::pin(write::reach(step, step.heard().latest()?)).await?.rank;
+            step.hear(step.asked()).await;
+            rank
+        }
+    };
+    for replica in replicas.iter() {
+        let vote = step.summary(replica).ok_or(Fault::Silent)?.vote;
+        if vote.rank < rank {
+            Box::pin(recover::raise(step, replica, vote.raised_to(rank), Tier::Repair, u64::MAX)).await?;
+        }
+    }
+    Ok(())
+}
+
+/// [`raise`] for two replicas whose third is out.
+pub async fn level(step: &Step, pair: ReplicaSet) -> Result<(), Fault> {
+    // A new state might not fit on the box that lags, and would then keep gets out.
+    let rank = match step.heard().read()? {
+        Read::Copy(rank) | Read::ProposeAgain(rank) if commit::is_noted(step, rank).await => rank,
+        _ => write::reach(step, Default::default()).await?.rank,
+    };
+    for replica in pair.iter() {
+        if let Some(behind) = step.summary(replica).filter(|it| it.rank() < rank) {
+            recover::raise(step, replica, behind.vote.raised_to(rank), Tier::Repair, u64::MAX).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Finishes what writers have left undone, and raises replicas that lag.
+pub async fn tend(step: &Step) -> Result<(), Fault> {
+    step.hear(step.asked()).await;
+    if write::shun_primary_if_behind(step).await {
+        write::advance(step, write::plan(step, Default::default())?, Tier::Settle, |_| ()).await?;
+    }
+    let heard = step.heard();
+    let latest = heard.latest()?;
+    // A view change that nobody finished would keep that follower from taking copies.
+    let has_open_promise = !heard.holding(|vote| vote.promised > latest.view).is_empty();
+    let (_, record) = step.record_at(latest, false).await?;
+    if has_open_promise || record.header.state.entries.iter().any(|entry| step.is_left_over(entry)) {
+        let plan = write::plan(step, Default::default())?;
+        return write::advance(step, plan, Tier::Settle, |_| ()).await.map(drop);
+    }
+    // To commit a state again would take the last reserves of a box that lags, and keep them.
+    if heard.read()? != Read::Committed(latest) && !commit::is_noted(step, latest).await {
+        return write::reach(step, latest).await.map(drop);
+    }
+    twin::rule_out_second_start(step, &record.header.state).await?;
+    for replica in (heard.holding(|vote| vote.rank < latest) & heard.group.active()).iter() {
+        let vote = step.summary(replica).filter(|it| it.rank() < latest).ok_or(Fault::Raced)?.vote;
+        let raised = recover::raise(step, replica, vote.raised_to(latest), Tier::Repair, u64::MAX).await;
+        // Its writer may have died before it could leave one.
+        raised.inspect_err(|_| commit::leave_note(step, latest))?;
+    }
+    Ok(())
+}
+
+/// Takes from a state that is about to get a new record what only a writer in doubt could need, once none can be.
+pub fn forget_stale_history(step: &Step, state: &mut State) {
+    if write::is_stale(step, &state.history) && !twin::may_be_second_start(step, state) {
+        state.history = Default::default();
+    }
+}
+
+/// For a salvage: puts `state` on every replica in `heard`, all of which are quarantined. It gets `seq`, in a rank that
+/// is above all that they showed, and above `also_shown`.
+pub async fn overwrite(
+    step: &Step,
+    heard: &Heard,
+    also_shown: Option<Rank>,
+    seq: u64,
+    state: State,
+) -> Result<(), Fault> {
+    let group = step.group();
+    let shown = heard.answers.0.iter().filter_map(Answer::shown_rank).chain(also_shown);
+    let in_generation = shown.map(|rank| rank.view).filter(|view| view.generation == group.generation());
+    let first = in_generation.fold(heard.lowest_open_view(), View::max).next();
+    let view = if group.can_be_primary(group.primary(first)) { first } else { first.next() };
+    let (primary, state) = (group.primary(view), State { rank: Rank { view, seq }, ..state });
+    resume_overwrite(step, primary.into(), &state).await?;
+    resume_overwrite(step, (heard.sound() | heard.damaged()).without(primary), &state).await
+}
+
+/// Carries on an [`overwrite`] that has not reached `replicas`.
+pub async fn resume_overwrite(step: &Step, replicas: ReplicaSet, state: &State) -> Result<(), Fault> {
+    for replica in replicas.iter() {
+        step.replace(replica, state, state.rank.view, Tier::Repair, &[]).await?;
+    }
+    Ok(())
+}
