@@ -25,11 +25,7 @@ pub enum Error {
     DamagedHeader(PathBuf),
     #[error("the region file {0} belongs to another pool; use that pool's file, or another region file")]
     OtherPool(PathBuf),
-    #[error(
-        "the region file {0} has format {1}, not {FORMAT}; run the release that wrote it, or `export` with that \
-         and `import` into a new pool",
-        FORMAT = header::FORMAT
-    )]
+    #[error("the region file {0} has format {1}, not {FORMAT}, and is left as it is; {advice}", FORMAT = header::FORMAT, advice = advice_for(*.1))]
     OtherFormat(PathBuf, u64),
     #[error("a box cannot have {0} bytes; choose a size between 8 KiB and 64 TiB")]
     Size(u64),
@@ -59,4 +55,15 @@ pub enum Error {
     Rdma(#[from] fabric::rdma::Error),
     #[error(transparent)]
     Tls(#[from] fabric::tls::TlsError),
+}
+
+fn advice_for(format: u64) -> &'static str {
+    match format {
+        4..header::FORMAT => {
+            "if `ppool up` made the pool, run that again. Otherwise stop all nodes, move each box's file aside, start \
+             the boxes on new files, run `ppool init`, start a meta and a mender, and run `ppool upgrade --pool FILE` \
+             with all the old files; docs/operations.md has the steps"
+        }
+        _ => "run the release that wrote it, or `export` with that and `import` into a new pool",
+    }
 }

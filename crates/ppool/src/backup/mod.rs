@@ -17,8 +17,10 @@ use client::internal::{ExportError, Selection, expiry_at_ms};
 use client::{Item, Server, Update, ValueKind};
 use futures::{TryStreamExt, stream};
 
-use self::file::{Entry, Writer};
+pub use self::file::Entry;
+use self::file::Writer;
 use self::source::Source;
+pub use self::survey::await_level;
 use crate::options::{PoolPath, patiently, progress};
 
 /// A page of an export may hold many large values, and a put of an import waits behind as many.
@@ -144,13 +146,13 @@ pub fn import(ImportArgs { args, leave_out_unfit }: ImportArgs) -> Result<()> {
 }
 
 #[derive(PartialEq)]
-enum Stored {
+pub enum Stored {
     Plainly,
     /// Its tag is now too large. An earlier release let that happen, and so can the keys that the pool had before.
     PastLimits,
 }
 
-async fn store(server: &Server, entry: &Entry) -> Result<Stored, client::Error> {
+pub async fn store(server: &Server, entry: &Entry) -> Result<Stored, client::Error> {
     let began = Instant::now();
     let mut waives_limits = false;
     loop {

@@ -207,7 +207,7 @@ async fn grow_index(server: &Server, source: &Source, mut fill: Fill, spare_leve
 }
 
 /// Asks the mender for an index of this level. Returns whether it has come.
-async fn await_level(server: &Server, level: u8) -> bool {
+pub async fn await_level(server: &Server, level: u8) -> bool {
     let node = server.node();
     let progress = || node.map().partitions.iter().map(|it| u32::from(it.growth.level())).sum::<u32>();
     let (mut before, mut changed_at) = (progress(), Instant::now());

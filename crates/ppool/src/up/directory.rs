@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 use crate::membership::CERTIFICATES;
 use crate::options::PoolPath;
 
-const STATE: &str = "up.json";
-const POOL: &str = "pool.toml";
+pub const STATE: &str = "up.json";
+pub const POOL: &str = "pool.toml";
 const LOGS: &str = "logs";
 const LOG_BYTES_MAX: u64 = 16 << 20;
 pub const NODES: &str = "nodes.json";
@@ -219,7 +219,7 @@ fn lock_region(path: &Path) -> Result<Option<File>> {
 }
 
 /// Whether anything has been written where a label goes, however damaged it is now.
-fn has_label(region: &File) -> Result<bool> {
+pub fn has_label(region: &File) -> Result<bool> {
     let region_bytes = region.metadata()?.len().saturating_sub(membox::HEADER_BYTES);
     if region_bytes == 0 {
         return Ok(false);

@@ -3,6 +3,7 @@
 mod directory;
 mod plan;
 mod supervisor;
+mod upgrade;
 
 use std::collections::BTreeSet;
 use std::io::{self, Write};
@@ -26,6 +27,7 @@ pub use self::directory::NODES;
 use self::plan::{Plan, Role};
 use self::supervisor::Supervisor;
 pub use self::supervisor::end_with_supervisor;
+pub use self::upgrade::{has_made, upgrade};
 use crate::diagnosis::explain;
 use crate::membership::{self, BOXES_MAX, BOXES_MIN};
 use crate::options::{as_server, parse_seconds, parse_size};
@@ -128,6 +130,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    upgrade::upgrade_if_due(&args.dir)?;
     tcp::block_on(async {
         let (mut interrupt, mut terminate) =
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);

@@ -20,7 +20,7 @@ use crate::membership::{self, BOXES_MIN};
 const BOX_BYTES_DEFAULT: u64 = 1 << 30;
 const BOX_BYTES_MIN: u64 = 16 << 20;
 /// For the catalog and the logs.
-const SPARE_DISK_BYTES: u64 = 8 << 20;
+pub const SPARE_DISK_BYTES: u64 = 8 << 20;
 /// Below the ports of outgoing connections, one of which could otherwise take a dead node's port.
 const NODE_PORTS: Range<u16> = 10_000..32_000;
 /// The nodes of an `up` that was killed take a moment to let go of their ports.
@@ -96,7 +96,7 @@ impl Plan {
     }
 }
 
-fn fresh(args: &Args, directory: &Directory) -> Result<State> {
+pub fn fresh(args: &Args, directory: &Directory) -> Result<State> {
     let boxes = args.boxes.unwrap_or(BOXES_MIN as u16);
     let box_size_bytes = args.box_size.unwrap_or(BOX_BYTES_DEFAULT);
     ensure!(box_size_bytes >= BOX_BYTES_MIN, "--box-size must be at least {}", HumanBytes(BOX_BYTES_MIN));

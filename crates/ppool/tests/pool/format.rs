@@ -1,7 +1,7 @@
-//! A release reads the files that an earlier one left behind. See "Changing the format" in CONTRIBUTING.md.
+//! The files of an earlier release are read. See "Changing the format" in CONTRIBUTING.md.
 //!
 //! A **kept pool** is an archive of a small pool that was killed: its pool file, regions and catalog, an export, and
-//! `contents.txt`, which says what its keys must answer.
+//! `contents.txt`, which says what its keys must answer. These were run as on real machines. [`upgrade`](crate::upgrade) has one that `up` made.
 
 use std::fs;
 use std::net::UdpSocket;
@@ -10,8 +10,8 @@ use std::process::Command;
 use layout::FORMAT_VERSION;
 use testkit::{Pool, Wire, eventually, free_address, refuses, scratch, succeeds};
 
-/// That of release 0.2.0.
-const FIRST_STABLE_FORMAT: u8 = 5;
+/// Each has a kept pool.
+const FORMER_FORMATS: std::ops::Range<u8> = 4..FORMAT_VERSION;
 /// The map names its boxes by address, so a kept pool always runs at the same ones.
 const BOXES: [&str; 3] = ["127.71.0.1:7100", "127.71.0.2:7100", "127.71.0.3:7100"];
 const FILES: [&str; 7] =
@@ -19,39 +19,81 @@ const FILES: [&str; 7] =
 /// Enough to double the smallest index.
 const PLAIN_KEYS: usize = 3000;
 
-fn kept_pool(format: u8) -> String {
-    format!("{}/tests/pool/kept/format-{format}.tar.xz", env!("CARGO_MANIFEST_DIR"))
-}
-
 #[test]
-fn the_kept_pools_of_this_format_and_the_one_before_are_read() {
-    for format in [FORMAT_VERSION - 1, FORMAT_VERSION].into_iter().filter(|&it| it >= FIRST_STABLE_FORMAT) {
-        println!("if format {format} has not been released, `cargo xtask keep-pool` writes its pool again");
-        assert_is_read(&kept_pool(format));
+fn the_kept_pool_of_each_former_format_is_upgraded_as_the_manual_says() {
+    for format in FORMER_FORMATS {
+        let _addresses = take_the_addresses();
+        let mut pool = unpack(&format!("format-{format}"));
+        let old = move_aside_and_start_anew(&mut pool);
+        let before = Vec::from_iter(old.iter().map(|file| fs::read(file).unwrap()));
+        let mut wire = start_servers(&mut pool);
+        refuses(&mut pool.command(&["upgrade"]), "name the old region file of each box");
+        refuses(pool.command(&["upgrade"]).arg(&old[0]), "too few boxes");
+        refuses(pool.command(&["upgrade"]).arg(pool.path("export")), "is not a region file");
+        wire.expect("DBSIZE => :0");
+
+        let said = succeeds(pool.command(&["upgrade"]).args(&old));
+        assert!(said.contains(&format!("upgraded 3009 keys from region format {format} to")), "{said}");
+        assert_serves(&pool, &mut wire);
+
+        // A second run must not put the old values back.
+        wire.expect("DEL k0 => :1");
+        refuses(pool.command(&["upgrade"]).args(&old), "the new pool has keys");
+        wire.expect("EXISTS k0 => :0");
+        assert!(old.iter().map(|file| fs::read(file).unwrap()).eq(before), "an old region has been changed");
     }
 }
 
-/// Its checksums do not say where their bytes belong, so it cannot be served safely.
+/// Format 4 has no doubts about a copy, so this is also the test of two disks that are believed by their stamps.
 #[test]
-fn a_pool_of_format_4_is_refused_and_left_alone_and_its_export_is_taken() {
+fn an_upgrade_of_real_machines_does_without_one_box_and_goes_on_after_it_was_killed() {
     let _addresses = take_the_addresses();
-    let pool = unpack(&kept_pool(4));
-    let file = pool.path("box0.region");
-    let before = fs::read(&file).unwrap();
-    let flags = ["box", "--file", &file, "--size", "16M", "--volatile", "--listen", BOXES[0]];
-    refuses(&mut pool.command(&flags), "has format 4");
-    refuses(&mut pool.command(&flags), "`export` with that and `import` into a new pool");
-    assert!(fs::read(&file).unwrap() == before, "the region has been changed");
-    assert_export_is_taken(&pool);
+    let mut pool = unpack("format-4");
+    let old = move_aside_and_start_anew(&mut pool);
+    let mut wire = start_servers(&mut pool);
+    pool.spawn("upgrade", pool.command(&["upgrade", "--threads", "1"]).args(&old[1..]));
+    eventually("the copy has begun", || wire.call("DBSIZE") != ":0");
+    pool.kill("upgrade");
+    // It may have ended first, on a machine that kept this test waiting.
+    if wire.call("KEYS ppool-upgrade-*") != "*0" {
+        succeeds(pool.command(&["upgrade"]).args(&old[1..]));
+    }
+    assert_serves(&pool, &mut wire);
+}
+
+#[test]
+fn a_box_leaves_a_region_of_a_former_format_alone_and_says_what_to_do() {
+    for format in FORMER_FORMATS {
+        let pool = unpack(&format!("format-{format}"));
+        let file = pool.path("box0.region");
+        let before = fs::read(&file).unwrap();
+        let flags = ["box", "--file", &file, "--volatile", "--listen", &free_address()];
+        refuses(&mut pool.command(&flags), &format!("has format {format}"));
+        refuses(&mut pool.command(&flags), "run `ppool upgrade --pool FILE` with all the old files");
+        assert!(fs::read(&file).unwrap() == before, "the region has been changed");
+    }
+}
+
+#[test]
+fn the_export_of_each_former_format_is_taken() {
+    for format in FORMER_FORMATS {
+        let (kept, other) = (unpack(&format!("format-{format}")), Pool::start(&[]));
+        other.run(&["import", &kept.path("export")]);
+        expect_all(&mut Wire::connect(&other.node("gateway0").addr), &contents(&kept));
+    }
 }
 
 #[test]
 #[ignore = "it writes into the source tree; `cargo xtask keep-pool` runs it"]
 fn write_the_kept_pool() {
-    let archive = kept_pool(FORMAT_VERSION);
-    fs::create_dir_all(archive.rsplit_once('/').unwrap().0).unwrap();
-    keep_a_pool(&archive);
-    assert_is_read(&archive);
+    let _addresses = take_the_addresses();
+    let name = format!("format-{FORMAT_VERSION}");
+    assert!(!fs::exists(archive(&name)).unwrap(), "a kept pool is never written again");
+    keep_a_pool(&archive(&name));
+    let mut pool = unpack(&name);
+    (0..BOXES.len()).for_each(|index| start_box(&mut pool, index));
+    let mut wire = start_servers(&mut pool);
+    assert_serves(&pool, &mut wire);
 }
 
 /// Waits until no other test on this machine uses [`BOXES`], and keeps them out while the result lives.
@@ -85,12 +127,11 @@ fn start_servers(pool: &mut Pool) -> Wire {
 }
 
 /// In short pipelines, so that neither side waits for the other to read.
-fn expect_all(wire: &mut Wire, script: &str) {
+pub fn expect_all(wire: &mut Wire, script: &str) {
     Vec::from_iter(script.lines()).chunks(64).for_each(|lines| wire.expect(&lines.join("\n")));
 }
 
 fn keep_a_pool(archive: &str) {
-    let _addresses = take_the_addresses();
     let mut pool = Pool::unstarted(scratch());
     pool.run(&[&["init", "--write-only"], &BOXES[..]].concat());
     (0..BOXES.len()).for_each(|index| start_box(&mut pool, index));
@@ -142,34 +183,46 @@ fn keep_a_pool(archive: &str) {
     succeeds(Command::new("tar").args(flags).args(["--directory", &pool.path("")]).args(FILES));
 }
 
-fn unpack(archive: &str) -> Pool {
+fn archive(name: &str) -> String {
+    format!("{}/tests/pool/kept/{name}.tar.xz", env!("CARGO_MANIFEST_DIR"))
+}
+
+pub fn unpack(name: &str) -> Pool {
     let pool = Pool::unstarted(scratch());
-    succeeds(Command::new("tar").args(["--extract", "--file", archive, "--directory", &pool.path("")]));
+    succeeds(Command::new("tar").args([
+        "--extract",
+        "--file",
+        &archive(name),
+        "--directory",
+        &pool.path(""),
+    ]));
     pool
 }
 
-fn assert_is_read(archive: &str) {
-    let _addresses = take_the_addresses();
-    let mut pool = unpack(archive);
-    let contents = fs::read_to_string(pool.path("contents.txt")).unwrap();
-    (0..BOXES.len()).for_each(|index| start_box(&mut pool, index));
-    let mut wire = start_servers(&mut pool);
+pub fn contents(kept: &Pool) -> String {
+    fs::read_to_string(kept.path("contents.txt")).unwrap()
+}
+
+/// Returns the old region files.
+fn move_aside_and_start_anew(pool: &mut Pool) -> [String; 3] {
+    let old = [0, 1, 2].map(|index| pool.path(&format!("box{index}.old")));
+    for (index, file) in old.iter().enumerate() {
+        fs::rename(pool.path(&format!("box{index}.region")), file).unwrap();
+        start_box(pool, index);
+    }
+    pool.run(&["init"]);
+    old
+}
+
+fn assert_serves(pool: &Pool, wire: &mut Wire) {
     pool.assert_sound();
-    expect_all(&mut wire, &contents);
+    expect_all(wire, &contents(pool));
 
     // New writes must land beside the old data, and not on it.
     expect_all(
-        &mut wire,
+        wire,
         &String::from_iter((0..500).map(|n| format!("SET new{n} v => +OK\nDEL new{n} => :1\n"))),
     );
-    expect_all(&mut wire, &contents);
+    expect_all(wire, &contents(pool));
     pool.assert_sound();
-    assert_export_is_taken(&pool);
-}
-
-fn assert_export_is_taken(kept: &Pool) {
-    let contents = fs::read_to_string(kept.path("contents.txt")).unwrap();
-    let other = Pool::start(&[]);
-    other.run(&["import", &kept.path("export")]);
-    expect_all(&mut Wire::connect(&other.node("gateway0").addr), &contents);
 }

@@ -28,4 +28,5 @@ mod salvage;
 mod secrets;
 mod space;
 mod up;
+mod upgrade;
 mod watching;

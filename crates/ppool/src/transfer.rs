@@ -1,0 +1,196 @@
+//! Copies the keys of a stopped pool of a former format into a running pool, and compares them.
+//!
+//! Each pass takes one partition after another, on several threads. The first only reads, so a pool that cannot be read whole
+//! is refused before anything is written.
+
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use client::{Server, ValueKind};
+use fabric::{PoolFile, tcp};
+use former::{Header, Key, Region, Trust};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::mpsc;
+
+use crate::backup::{self, Entry};
+use crate::options::{as_server, patiently, progress};
+
+const CALL_TIME_MAX: Duration = Duration::from_secs(10);
+/// For each thread. With the keys that wait for it, that is 80 MiB of the largest values.
+const CALLS_IN_FLIGHT: usize = 64;
+const KEYS_WAITING_MAX: usize = 16;
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+/// Where there is no terminal to draw a bar on.
+const LOG_EVERY: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args, Default)]
+pub struct Options {
+    /// Threads that copy [default: half of the cores, and at most 8]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
+    threads: Option<u16>,
+    /// Where only two replicas are left, believe a disk that may be old. If it is, the writes that it lacks are lost
+    #[arg(long)]
+    accept_loss: bool,
+}
+
+/// A former pool, all of whose keys have been read once. No box starts on its files while this lives.
+pub struct Transfer {
+    pub old: former::Pool,
+    /// With those that are past their deadlines.
+    pub keys: u64,
+    threads: usize,
+}
+
+/// The header of a region file that is to be upgraded. `None` for any other file.
+pub fn former_header(path: &Path) -> Result<Option<Header>> {
+    Ok(Header::of(path)?.filter(|header| former::FORMATS.contains(&header.format)))
+}
+
+impl Transfer {
+    /// Those of `files` that are missing or empty count as boxes that are out.
+    pub fn survey(files: &[PathBuf], pool: &PoolFile, options: &Options) -> Result<Transfer> {
+        let mut regions = Vec::new();
+        for file in files {
+            let Some(header) = former_header(file)? else { continue };
+            ensure!(
+                header.pool == pool.id_digest(),
+                "{} belongs to another pool; use that pool's file, or take the region away",
+                file.display()
+            );
+            regions.push(Region::open(file, header)?);
+        }
+        let trust = if options.accept_loss { Trust::DoubtedDisks } else { Trust::Refuse };
+        let old = former::Pool::open(regions, trust)?;
+        old.boxes_out().iter().for_each(|flaw| tracing::warn!("{flaw}; its keys are read from the others"));
+        let half_of_cores = thread::available_parallelism().map_or(1, |cores| (cores.get() / 2).clamp(1, 8));
+        let mut transfer =
+            Transfer { old, keys: 0, threads: options.threads.map_or(half_of_cores, usize::from) };
+        transfer.keys = transfer.pass("reading", None, |pass| {
+            pass.read(|_| {
+                pass.keys_done.fetch_add(1, Relaxed);
+                true
+            })
+        })?;
+        Ok(transfer)
+    }
+
+    /// Returns how many keys were past their deadlines. It may be run again, for as long as nobody else writes to the pool.
+    pub fn copy_and_compare(&self, pool: &PoolFile) -> Result<u64> {
+        let copy = async |server: &Server, entry: &Entry| {
+            if !server.has_passed(entry.expires_at_ms) {
+                backup::store(server, entry).await?;
+            }
+            Ok(())
+        };
+        self.pass("copying", Some(self.keys), |pass| pass.serve(pool, &copy))?;
+
+        let expired = AtomicU64::new(0);
+        let compare = async |server: &Server, entry: &Entry| {
+            match patiently(|| server.get(&entry.key)).await? {
+                None if server.has_passed(entry.expires_at_ms) => drop(expired.fetch_add(1, Relaxed)),
+                item => ensure!(
+                    item.is_some_and(|it| {
+                        (&it.value, it.kind, it.expires_at_ms())
+                            == (&entry.value, entry.kind, entry.expires_at_ms)
+                    }),
+                    "the new pool answers otherwise than the old; see that nothing else writes to it"
+                ),
+            }
+            Ok(())
+        };
+        let compared = self.pass("comparing", Some(self.keys), |pass| pass.serve(pool, &compare))?;
+        ensure!(
+            compared == self.keys,
+            "the old regions have changed while they were read; check their disks"
+        );
+        Ok(expired.into_inner())
+    }
+
+    /// Runs `work` on each thread, shows its progress, and returns how many keys it has dealt with.
+    fn pass(&self, name: &str, keys: Option<u64>, work: impl Fn(&Pass) -> Result<()> + Sync) -> Result<u64> {
+        let pass =
+            Pass { old: &self.old, next_partition: 0.into(), keys_done: 0.into(), has_failed: false.into() };
+        let (bar, mut logged_at) = (progress(keys, "keys"), Instant::now());
+        let of_all = keys.map(|keys| format!(" of {keys}")).unwrap_or_default();
+        tracing::info!("{name} the keys");
+        thread::scope(|scope| {
+            let work = || work(&pass).inspect_err(|_| pass.has_failed.store(true, Relaxed));
+            let workers = Vec::from_iter((0..self.threads).map(|_| scope.spawn(work)));
+            while !workers.iter().all(|worker| worker.is_finished()) {
+                thread::sleep(LOOK_EVERY);
+                bar.set_position(pass.keys_done.load(Relaxed));
+                if bar.is_hidden() && logged_at.elapsed() > LOG_EVERY {
+                    tracing::info!("{name}: {}{of_all} keys", bar.position());
+                    logged_at = Instant::now();
+                }
+            }
+            bar.finish_and_clear();
+            workers.into_iter().try_for_each(|worker| worker.join().expect("a panic aborts"))
+        })?;
+        Ok(pass.keys_done.into_inner())
+    }
+
+    /// The last words of an upgrade.
+    pub fn summary(&self, expired: u64) -> String {
+        let (from, to, keys) = (self.old.format(), layout::FORMAT_VERSION, self.keys - expired);
+        format!(
+            "upgraded {keys} keys from region format {from} to {to}, and compared them; {expired} had expired"
+        )
+    }
+}
+
+/// What the threads of one pass share.
+struct Pass<'a> {
+    old: &'a former::Pool,
+    next_partition: AtomicU32,
+    keys_done: AtomicU64,
+    has_failed: AtomicBool,
+}
+
+impl Pass<'_> {
+    /// Hands `take` the keys of the partitions that no other thread has begun.
+    fn read(&self, mut take: impl FnMut(Key) -> bool) -> Result<()> {
+        let mut goes_on = true;
+        while goes_on {
+            let partition = self.next_partition.fetch_add(1, Relaxed);
+            goes_on = partition < self.old.partitions() && !self.has_failed.load(Relaxed);
+            if goes_on {
+                self.old.walk(partition, |key| {
+                    goes_on = take(key) && !self.has_failed.load(Relaxed);
+                    goes_on
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes a `call` for each key. Another thread reads them, so that a slow disk holds up no call that has begun.
+    fn serve(&self, pool: &PoolFile, call: &impl AsyncFn(&Server, &Entry) -> Result<()>) -> Result<()> {
+        let (sender, mut receiver) = mpsc::channel(KEYS_WAITING_MAX);
+        let keys = stream::poll_fn(move |task| receiver.poll_recv(task));
+        let call_for_each = async move |server: Server| {
+            let server = server.with_timeout(CALL_TIME_MAX);
+            let call_for = async |Key { name, value, kind, expires_at_ms }| {
+                let entry =
+                    Entry { key: name.into(), value: value.into(), kind: ValueKind(kind), expires_at_ms };
+                call(&server, &entry)
+                    .await
+                    .with_context(|| format!("at \"{}\"", entry.key.escape_ascii()))?;
+                self.keys_done.fetch_add(1, Relaxed);
+                Ok(())
+            };
+            keys.map(&call_for).buffer_unordered(CALLS_IN_FLIGHT).try_collect::<()>().await
+        };
+        thread::scope(|scope| {
+            let reader = scope.spawn(move || self.read(|key| sender.blocking_send(key).is_ok()));
+            tcp::block_on(
+                async move { as_server(tcp::host(pool)?, &pool.addresses(), call_for_each).await },
+            )?;
+            reader.join().expect("a panic aborts")
+        })
+    }
+}

@@ -1,0 +1,235 @@
+//! `upgrade` in a directory of `up`.
+//!
+//! The kept pool is of format 5, and was killed under load, amid a doubling of its index. It has states that only one replica holds,
+//! and intents of transactions that had committed and of others that had not, also under aliases. Beside its files are:
+//!
+//! - `contents.txt`: the writes that were acknowledged;
+//! - `in-flight.txt`: what the release that made it answers for the keys of all other writes;
+//! - `transactions.txt`: in each line, keys that were only ever changed together, and to one value;
+//! - `box2.earlier`: that box's region from before the load.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use fabric::{PoolFile, TlsFiles};
+use serde_json::Value;
+use testkit::{Pool, Process, Wire, eventually, free_address, ppool, refuses, succeeds};
+
+use crate::format::{contents, expect_all, unpack};
+
+const STAGE: &str = "upgrade-in-progress";
+
+/// It gets free ports, so that tests can run side by side. An upgrade knows a region by its label, and not by its address.
+fn on_free_ports(pool: Pool) -> Pool {
+    let mut state = state(&pool);
+    edit_pool_file(&pool, |file| {
+        let mut ports = serde_json::Map::new();
+        for (index, entry) in file.boxes.iter_mut().enumerate() {
+            entry.address = free_address();
+            let port: u16 = entry.address.strip_prefix("127.0.0.1:").unwrap().parse().unwrap();
+            ports.insert(format!("box{index}"), port.into());
+        }
+        state["ports"] = ports.into();
+    });
+    fs::write(pool.path("up.json"), state.to_string()).unwrap();
+    pool
+}
+
+fn kept_pool() -> Pool {
+    on_free_ports(unpack("format-5-killed"))
+}
+
+fn state(pool: &Pool) -> Value {
+    serde_json::from_slice(&fs::read(pool.path("up.json")).unwrap()).unwrap()
+}
+
+fn edit_pool_file(pool: &Pool, edit: impl FnOnce(&mut PoolFile)) -> PoolFile {
+    let path = pool.path("pool.toml");
+    let mut file = PoolFile::load_as_written(path.as_ref()).unwrap();
+    edit(&mut file);
+    file.save(path.as_ref()).unwrap();
+    file
+}
+
+fn upgrade(pool: &Pool) -> Command {
+    ppool(&["upgrade", "--dir", &pool.path("")])
+}
+
+/// All that is in the directory, with the bytes of each file.
+fn files(pool: &Pool) -> BTreeMap<String, Option<Vec<u8>>> {
+    let names = fs::read_dir(pool.path("")).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+    names.map(|name| (name.clone(), fs::read(pool.path(&name)).ok())).collect()
+}
+
+#[track_caller]
+fn assert_is_refused_and_left_alone(pool: &Pool, words: &str) {
+    let before = files(pool);
+    refuses(&mut upgrade(pool), words);
+    refuses(&mut pool.up_command(&[]), words);
+    assert!(files(pool) == before, "the directory has been changed");
+}
+
+/// Starts the pool.
+fn assert_has_all_acknowledged_writes(pool: &mut Pool) -> Wire {
+    pool.open(&[]);
+    let mut wire = Wire::connect(&pool.node("gateway0").addr);
+    expect_all(&mut wire, &contents(pool));
+    for keys in fs::read_to_string(pool.path("transactions.txt")).unwrap().lines() {
+        let values = BTreeSet::from_iter(
+            wire.pipeline(&Vec::from_iter(keys.split(' ').map(|key| format!("GET {key}")))),
+        );
+        assert_eq!(values.len(), 1, "a transaction is torn: {values:?} in {keys:.60}");
+    }
+    assert!(!Path::new(&pool.path(STAGE)).exists());
+    wire
+}
+
+fn assert_answers_as_the_former_release(pool: &mut Pool) {
+    let mut wire = assert_has_all_acknowledged_writes(pool);
+    expect_all(&mut wire, &fs::read_to_string(pool.path("in-flight.txt")).unwrap());
+    pool.assert_sound();
+}
+
+#[test]
+fn up_upgrades_a_pool_that_was_killed_and_says_so_and_its_settings_stay() {
+    let mut pool = kept_pool();
+    fs::create_dir(pool.path("tls")).unwrap();
+    let tls = TlsFiles::generate(pool.path("tls").as_ref(), &[]).unwrap();
+    let before = edit_pool_file(&pool, |file| file.tls = Some(tls));
+    assert_answers_as_the_former_release(&mut pool);
+
+    let log = fs::read_to_string(pool.path("up.log")).unwrap();
+    assert!(log.contains("upgrading the pool") && log.contains("keys from region format 5 to"), "{log}");
+    let after = PoolFile::load_as_written(pool.path("pool.toml").as_ref()).unwrap();
+    assert_eq!((&after.id, &after.secret, &after.tls), (&before.id, &before.secret, &before.tls));
+    assert!(after.boxes.starts_with(&before.boxes));
+    assert_eq!(state(&pool)["box_size_bytes"], 16 << 20);
+}
+
+#[test]
+fn a_second_upgrade_changes_nothing_nor_does_an_old_region_that_is_put_back() {
+    let mut pool = kept_pool();
+    let old = fs::read(pool.path("box1.region")).unwrap();
+    assert!(succeeds(&mut upgrade(&pool)).contains("upgraded"));
+    let upgraded = files(&pool);
+    assert!(pool.run(&["upgrade"]).contains("already"));
+    assert!(files(&pool) == upgraded, "the directory has been changed");
+
+    fs::write(pool.path("box1.region"), old).unwrap();
+    assert_is_refused_and_left_alone(&pool, "has been upgraded");
+    fs::remove_file(pool.path("box1.region")).unwrap();
+    assert_answers_as_the_former_release(&mut pool);
+}
+
+#[test]
+fn an_upgrade_that_is_killed_again_and_again_ends_whole() {
+    let timed = kept_pool();
+    let began = Instant::now();
+    succeeds(&mut upgrade(&timed));
+    let (mut pool, time) = (kept_pool(), began.elapsed());
+    for tenths in 1..=10 {
+        let _killed = Process::spawn_logged(&mut upgrade(&pool), pool.path("upgrade.log").as_ref()).unwrap();
+        std::thread::sleep(time.min(Duration::from_secs(10)) * tenths / 10);
+    }
+    assert_answers_as_the_former_release(&mut pool);
+}
+
+/// The moves take too little time to aim a signal at. So one of them is made to fail, by a directory in its way.
+#[test]
+fn an_upgrade_that_stops_while_it_moves_its_files_is_finished_by_up() {
+    for name in ["box0.region", "box1.region", "catalog.redb", "up.json"] {
+        let mut pool = kept_pool();
+        let log = pool.path("upgrade.log");
+        let mut process = Process::spawn_logged(&mut upgrade(&pool), log.as_ref()).unwrap();
+        while !Path::new(&pool.path(STAGE)).exists() {
+            assert_eq!(process.ended().unwrap(), None);
+        }
+        fs::rename(pool.path(name), pool.path("aside")).unwrap();
+        fs::create_dir(pool.path(name)).unwrap();
+        eventually("the upgrade has ended", || process.ended().unwrap().is_some());
+        assert!(fs::read_to_string(log).unwrap().contains("while it moved its files"), "{name}");
+        fs::remove_dir(pool.path(name)).unwrap();
+        fs::rename(pool.path("aside"), pool.path(name)).unwrap();
+
+        assert_answers_as_the_former_release(&mut pool);
+        // Until the first move the old pool may have served again, so its keys must be copied anew.
+        let log = fs::read_to_string(pool.path("up.log")).unwrap();
+        assert_eq!(log.contains("copying the keys"), name == "box0.region", "{log}");
+    }
+}
+
+/// Half of its small values were deleted, and large ones put until it refused them. So those lie in pieces, with nested lists.
+#[test]
+fn a_pool_that_is_full_to_the_brim_arrives_whole() {
+    let mut pool = on_free_ports(unpack("format-5-full"));
+    succeeds(&mut upgrade(&pool));
+    pool.open(&[]);
+    let lengths = fs::read_to_string(pool.path("lengths.txt")).unwrap();
+    let mut wire = Wire::connect(&pool.node("gateway0").addr);
+    for (key, length) in lengths.lines().map(|line| line.split_once(' ').unwrap()) {
+        let value = String::from_iter(format!("{key},").chars().cycle().take(length.parse().unwrap()));
+        wire.expect(&format!("GET {key} => ${length} {value}"));
+    }
+    wire.expect(&format!("DBSIZE => :{}", lengths.lines().count()));
+}
+
+fn wipe(pool: &Pool, name: &str, from: u64) {
+    let file = File::options().write(true).open(pool.path(name)).unwrap();
+    file.write_all_at(&vec![0; ((16 << 20) - from) as usize], from).unwrap();
+}
+
+/// Each file from an archive is a copy, which format 5 did not believe without the third box.
+#[test]
+fn without_one_box_two_copied_disks_are_believed_only_if_the_operator_says_so() {
+    type Harm = fn(&Pool);
+    let harms: [(Harm, &str); 4] = [
+        (|pool| fs::remove_file(pool.path("box0.region")).unwrap(), "has no region file"),
+        (|pool| wipe(pool, "box1.region", 4096), "or an empty or unreadable one"),
+        (|pool| fs::rename(pool.path("box2.earlier"), pool.path("box2.region")).unwrap(), "has an old disk"),
+        (|pool| wipe(pool, "box1.region", 2 << 20), "has it damaged"),
+    ];
+    for (harm, cause) in harms {
+        let mut pool = kept_pool();
+        harm(&pool);
+        assert_is_refused_and_left_alone(&pool, cause);
+        assert_is_refused_and_left_alone(&pool, "has been copied or restored");
+        succeeds(upgrade(&pool).arg("--accept-loss"));
+        assert_has_all_acknowledged_writes(&mut pool);
+    }
+}
+
+#[test]
+fn keys_that_have_lost_two_replicas_are_never_guessed() {
+    let pool = kept_pool();
+    wipe(&pool, "box0.region", 2 << 20);
+    wipe(&pool, "box1.region", 2 << 20);
+    assert_is_refused_and_left_alone(&pool, "has too few replicas left");
+    refuses(upgrade(&pool).arg("--accept-loss"), "has too few replicas left");
+
+    let pool = kept_pool();
+    fs::remove_file(pool.path("box0.region")).unwrap();
+    fs::rename(pool.path("box2.earlier"), pool.path("box2.region")).unwrap();
+    assert_is_refused_and_left_alone(&pool, "too few boxes are left");
+    refuses(upgrade(&pool).arg("--accept-loss"), "too few boxes are left");
+}
+
+#[test]
+fn a_pool_that_runs_or_has_no_room_or_has_another_pools_region_is_left_alone() {
+    let pool = kept_pool();
+    let running = File::open(pool.path("box1.region")).unwrap();
+    running.lock().unwrap();
+    assert_is_refused_and_left_alone(&pool, "a box is running on");
+    drop(running);
+
+    let mut huge = state(&pool);
+    huge["box_size_bytes"] = (1u64 << 45).into();
+    fs::write(pool.path("up.json"), huge.to_string()).unwrap();
+    assert_is_refused_and_left_alone(&pool, "too little disk");
+
+    fs::copy(unpack("format-5").path("box0.region"), pool.path("box0.region")).unwrap();
+    assert_is_refused_and_left_alone(&pool, "belongs to another pool");
+}
