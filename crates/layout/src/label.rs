@@ -1,18 +1,21 @@
-//! The start of a region: whose box this is, its vote on the map, and the stamps that expose an old disk.
+//! The start of a region: whose box this is, its vote on the map, and the counters that expose an old disk.
 //!
 //! ```text
 //! 0       "ppool" 5 | format version 1 | its check 1 | zero 1
 //! 8       the notch
-//! 64      the table of stamps, twice, each followed by notes of other boxes' notches
-//! 4096    the label, twice, and in a pool of over 32 boxes the notes of the others
+//! 512     the nameplate, twice
+//! 2048    notes of other boxes' notches
+//! 4096    the label, twice
 //! ```
+//!
+//! A witness-only box has no notch and no label, and nothing beyond.
 
 use fabric::FORMAT_VERSION;
-use protocol::{BOXES_MAX, BoxId, Stamp, Term};
+use protocol::{BoxId, BoxSet, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::geometry::{LABELS_START, PoolId, label_room_bytes};
-use crate::map::Map;
+use crate::map::{Map, MapVersion};
 
 /// The first word of a region. It is read only to explain why there is no label.
 pub const MAGIC: [u8; 8] = [b'p', b'p', b'o', b'o', b'l', FORMAT_VERSION, format_check(FORMAT_VERSION), 0];
@@ -52,12 +55,6 @@ impl Label {
         Twin::at(LABELS_START, label_room_bytes(region_bytes))
     }
 
-    /// How long it may be in a pool whose ids are below `boxes`. A large one needs the rest for [notes](crate::NotchNote::rows).
-    pub fn room_bytes(region_bytes: u64, boxes: usize) -> u64 {
-        let near = 2 * StampTable::NOTES_IN_A_ROW;
-        label_room_bytes(region_bytes) - if boxes as u64 > near { (BOXES_MAX as u64 - near) * 8 } else { 0 }
-    }
-
     /// What counts of this second copy, if it was written after the `first`. Its write may never have ended, so it
     /// does not vouch for its boot.
     pub fn overrule(self, first: &Label) -> Option<Label> {
@@ -78,13 +75,13 @@ pub enum LabelError {
 }
 
 impl LabelError {
-    /// Judges a region by its first word. `has_stamps` says that it has a sound table of stamps in this format.
-    pub fn of(first_word: u64, has_stamps: bool) -> LabelError {
+    /// Judges a region by its first word. `has_nameplate` says that it has a sound nameplate in this format.
+    pub fn of(first_word: u64, has_nameplate: bool) -> LabelError {
         match first_word.to_le_bytes() {
             _ if first_word == 0 => LabelError::Empty,
-            [b'p', b'p', b'o', b'o', b'l', 1, 0 | 0xfe, _] if !has_stamps => LabelError::Format(1),
+            [b'p', b'p', b'o', b'o', b'l', 1, 0 | 0xfe, _] if !has_nameplate => LabelError::Format(1),
             [b'p', b'p', b'o', b'o', b'l', format, check, _]
-                if format != FORMAT_VERSION && check == format_check(format) && !has_stamps =>
+                if format != FORMAT_VERSION && check == format_check(format) && !has_nameplate =>
             {
                 LabelError::Format(format)
             }
@@ -93,27 +90,28 @@ impl LabelError {
     }
 }
 
-/// A box's own stamp, and the stamps that the other boxes were known to have. It also says whose disk this is,
-/// so a box with a damaged label is still recognised.
+/// Says whose disk this is, so that a box with a damaged label is still recognised. The leader writes it at each tick.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StampTable {
+pub struct Nameplate {
     pub pool: PoolId,
     pub box_id: BoxId,
-    /// By box.
-    pub stamps: Vec<Stamp>,
+    /// The leader's term, and a count within it. While they rise, that leader is at work.
+    pub heartbeat: (Term, u64),
+    /// The leader's map, and its members. They tell `recover-map` of boxes that only lost labels knew.
+    pub map: MapVersion,
+    pub members: BoxSet,
+    /// See [`Member::series`](crate::Member::series).
+    pub series: MapVersion,
     /// The pool's time, if its nodes were on several machines. The first of them to come back is not believed at once.
     pub kept_ms: Option<u64>,
 }
 
-impl StampTable {
-    /// After each table there is room for this many [notes of notches](crate::NotchNote).
-    pub(crate) const NOTES_IN_A_ROW: u64 = 16;
-    pub const PLACE: Twin = {
-        let halves = Twin::at(64, (LABELS_START - 64) / 2);
-        Twin { room_bytes: halves.room_bytes - StampTable::NOTES_IN_A_ROW * 8, ..halves }
-    };
+impl Nameplate {
+    pub const PLACE: Twin = Twin::at(512, 512);
 
-    pub fn own(&self) -> Stamp {
-        self.stamps.get(self.box_id.index()).copied().unwrap_or_default()
+    pub fn of(map: &Map, box_id: BoxId, heartbeat: (Term, u64), kept_ms: Option<u64>) -> Nameplate {
+        let series = map.member(box_id).map_or(MapVersion::default(), |member| member.series);
+        let members = map.members_that(|_, _| true);
+        Nameplate { pool: map.pool(), box_id, heartbeat, map: map.version, members, series, kept_ms }
     }
 }

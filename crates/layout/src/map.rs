@@ -1,15 +1,16 @@
 //! The map: which boxes there are, and where each partition's replicas live.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 
-use fabric::BootId;
+use fabric::{BootId, Greeting};
 use protocol::{Ballot, BoxId, BoxSet, CaughtUp, Group, Growth, Membership, PerReplica, Replica, ReplicaSet};
-use protocol::{Doubt, Generation, Stamp, Stamps, Term, Voters};
+use protocol::{Generation, Term, Voters, Witnesses};
 use serde::{Deserialize, Serialize};
 
 use crate::deed::Deed;
 use crate::geometry::{Array, Bucket, Fingerprint, Geometry, Owner, PartitionId, PoolId};
+use crate::notch::Series;
 
 /// One more than that of the map before. The first is 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,49 +33,25 @@ pub struct Map {
     pub voters: Voters,
     pub mending: Mending,
     pub partitions: Vec<Partition>,
-    /// It comes last, and takes no bytes while it is empty.
-    #[serde(default, skip_serializing_if = "Beliefs::is_empty", deserialize_with = "empty_at_the_end")]
-    pub beliefs: Beliefs,
+    /// The boxes that only keep notes. They are no members: they have no label, and are never opened.
+    pub witness_boxes: BTreeMap<BoxId, WitnessBox>,
 }
 
-/// What it takes to tell from a third box's notes that a believed disk was old.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Beliefs {
-    pub made: Vec<Believed>,
-    /// The [marks](BootMark) of the boots that each box has ended since it had last caught up.
-    pub former_boots: BTreeSet<(BoxId, BootMark)>,
-    /// The boxes whose present boot goes by another mark than its own, which a former boot had taken.
-    pub marks: BTreeMap<BoxId, BootMark>,
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WitnessBox {
+    pub address: String,
+    pub rack: String,
+    pub draining: bool,
 }
 
-impl Beliefs {
-    fn is_empty(&self) -> bool {
-        self.made.is_empty() && self.former_boots.is_empty() && self.marks.is_empty()
-    }
-}
-
-/// Names a boot in the few bits that a [note](crate::NotchNote) has room for: see [`Map::boot_mark`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct BootMark(pub(crate) u64);
-
-impl BootMark {
-    pub const COUNT: u64 = 64;
-
-    /// The one that a boot gets if it is free.
-    pub fn of(boot: BootId) -> BootMark {
-        BootMark(boot.0 >> 58)
-    }
-}
-
-fn empty_at_the_end<'a, D: serde::Deserializer<'a>>(rest: D) -> Result<Beliefs, D::Error> {
-    Ok(Beliefs::deserialize(rest).unwrap_or_default())
+impl WitnessBox {
+    /// The least that its region must have.
+    pub const REGION_BYTES_MIN: u64 = 16 << 10;
 }
 
 /// What all workers go by, whichever mender they belong to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mending {
-    /// The leader's setting.
-    pub stamps: Stamps,
     /// The leader's setting: a replica is cut into ranges of at least this many buckets.
     pub range_buckets: u32,
     /// The operator's cap on what all of them together read and copy.
@@ -91,53 +68,35 @@ pub struct Member {
     pub draining: bool,
     /// It has slots for the index at this level. No partition on it is at a higher one.
     pub level: u8,
-    /// A disk with a lower stamp is one that the box had before it was last formatted.
-    pub lowest_stamp: Stamp,
-    /// Until its replicas have all caught up, none of them is believed by its stamp.
-    pub doubt: Option<Doubt>,
-    /// What was said of its disk under an earlier map than this has been dealt with: see [`Pleas`](crate::Pleas).
-    pub cleared: MapVersion,
-    pub aside: Option<Aside>,
-}
-
-/// Why a box counts for nothing under any boot. It was [not heard](Unheard) when others were believed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Aside {
-    /// Nobody may change it until it has been compared with them.
-    Uncompared,
-    /// It holds writes that they have lost, and is kept as it is until an operator answers.
-    Kept,
-    /// The operator has given those up, and it is yet to be formatted.
-    Dropped,
-    /// As `Uncompared`, and the others have since been given the same states. So one of them is enough to compare it with.
-    Levelled,
-}
-
-/// A replica that was out when another was believed by its stamp, and has not been compared since.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Unheard {
-    pub replica: Replica,
-    pub site: Site,
-    /// That of the belief. Until the comparison, each bucket remembers the last state that it had before this.
-    pub generation: Generation,
-}
-
-/// A box that was believed by its stamp, and the notch with which its disk had come back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Believed {
-    pub box_id: BoxId,
-    /// The box that was [not heard](Unheard).
-    pub without: BoxId,
-    pub notch: u64,
-    /// That of the boot that was believed, unless former boots had taken all marks.
-    pub boot: Option<BootMark>,
-    /// That of its [`Member`] at the time.
-    pub cleared: MapVersion,
+    pub witnesses: Witnesses,
+    /// The map that began the present series of its notches.
+    pub series: MapVersion,
+    /// The series that began when it was last formatted. A disk of an earlier one is one that the box had before.
+    pub formatted: MapVersion,
+    /// The map has been recovered, and what the boxes hold leaves open whether a lost map had moved keys away from it.
+    /// So none of its replicas counts as one of two until all have caught up.
+    pub is_superseded: bool,
 }
 
 impl Member {
+    /// A box that has just been formatted, for the map of this version.
+    pub fn new(address: &str, rack: &str, greeting: Greeting, version: MapVersion) -> Member {
+        Member {
+            address: address.into(),
+            rack: rack.into(),
+            region_bytes: greeting.region_bytes,
+            boot: greeting.boot.0,
+            draining: false,
+            level: 0,
+            witnesses: Witnesses::default(),
+            series: version,
+            formatted: version,
+            is_superseded: false,
+        }
+    }
+
     pub fn admits(&self, boot: BootId) -> bool {
-        self.boot == boot.0 && self.aside.is_none()
+        self.boot == boot.0
     }
 
     /// From now on the box must be let in by a mender, as if it had restarted.
@@ -173,13 +132,12 @@ pub struct Partition {
     pub membership: Membership,
     pub growth: Growth,
     /// After `recover-map`, the positions that have yet to be searched for buckets that this map does not name.
-    /// Empty once all have been, or two that are not [in doubt](Doubt::Superseded).
+    /// Empty once all have been, or two that are not [superseded](Member::is_superseded).
     pub unsearched: ReplicaSet,
     /// The first generation that `recover-map` may have forgotten. That search ignores the states of earlier ones.
     pub forgotten_from: Generation,
     /// The deeds of forgotten moves that have been followed since.
     pub followed: Vec<Deed>,
-    pub unheard: Vec<Unheard>,
     /// That of a lost replica means nothing.
     sites: PerReplica<Site>,
 }
@@ -192,7 +150,6 @@ impl Partition {
             unsearched: ReplicaSet::EMPTY,
             forgotten_from: Generation::default(),
             followed: Vec::new(),
-            unheard: Vec::new(),
             sites: PerReplica([a, b, c, Site::default()]),
         }
     }
@@ -352,54 +309,25 @@ impl Map {
         self.members().filter(|&(box_id, member)| wanted(box_id, member)).map(|(box_id, _)| box_id).collect()
     }
 
-    /// Keeps a replica's box from everybody, because the others are about to be believed without it.
-    pub fn set_aside(&mut self, id: PartitionId, replica: Replica) {
-        let partition = self.partition_mut(id);
-        let Some(site) = partition.site(replica) else { return };
-        let is_new = partition.unheard.iter().all(|earlier| earlier.site != site);
-        if is_new {
-            partition.unheard.push(Unheard { replica, site, generation: partition.membership.generation() });
-        }
-        let aside = &mut self.member_mut(site.box_id).expect("a replica is on a member").aside;
-        aside.take_if(|it| is_new && *it == Aside::Levelled);
-        aside.get_or_insert(Aside::Uncompared);
+    /// The address of each member, and of each witness-only box.
+    pub fn addresses(&self) -> impl Iterator<Item = (BoxId, &String)> {
+        let witness_only = self.witness_boxes.iter().map(|(&box_id, it)| (box_id, &it.address));
+        self.members().map(|(box_id, member)| (box_id, &member.address)).chain(witness_only)
     }
 
-    /// The mark of the boot that has been let in. It stays the same for as long as that runs.
-    pub fn boot_mark(&self, box_id: BoxId) -> Option<BootMark> {
-        let own = BootMark::of(BootId(self.member(box_id)?.boot));
-        Some(self.beliefs.marks.get(&box_id).copied().unwrap_or(own))
+    /// Like [`Map::find`], but it also finds a witness-only box.
+    pub fn find_any(&self, address: &str) -> Option<BoxId> {
+        self.addresses().find(|it| it.1 == address).map(|(box_id, _)| box_id)
     }
 
-    /// A box is about to be let in under `boot`, which gets a mark that no former boot has.
-    pub fn note_restart(&mut self, box_id: BoxId, boot: BootId) {
-        // It may only have been [forgotten](Member::forget_boot), and run as before.
-        let is_new = self.member(box_id).is_some_and(|it| it.boot.wrapping_sub(boot.0) >> 40 != 0);
-        let Some(ended) = self.boot_mark(box_id).filter(|_| is_new) else { return };
-        let (own, Beliefs { former_boots, marks, .. }) = (BootMark::of(boot), &mut self.beliefs);
-        former_boots.insert((box_id, ended));
-        let mut in_turn = (0..BootMark::COUNT).map(|step| BootMark((own.0 + step) % BootMark::COUNT));
-        let free = in_turn.find(|&mark| !former_boots.contains(&(box_id, mark)));
-        marks.remove(&box_id);
-        marks.extend(free.filter(|&mark| mark != own).map(|mark| (box_id, mark)));
+    pub fn series(&self, box_id: BoxId) -> Option<Series> {
+        Some(Series { pool: self.pool(), box_id, since: self.member(box_id)?.series })
     }
 
-    /// Remembers that a box which has come back with `notch` is believed `without` one that has been set aside.
-    pub fn note_belief(&mut self, box_id: BoxId, notch: u64, without: BoxId) {
-        let is_due = self.member(without).is_some_and(|it| it.aside != Some(Aside::Dropped));
-        // A box that is set aside gets no further notes, so the first belief stands for all.
-        let is_first = self.beliefs.made.iter().all(|it| (it.box_id, it.without) != (box_id, without));
-        if let Some(&Member { cleared, .. }) = self.member(box_id).filter(|_| is_due && is_first) {
-            let is_its_own = |mark: &BootMark| !self.beliefs.former_boots.contains(&(box_id, *mark));
-            let boot = self.boot_mark(box_id).filter(is_its_own);
-            self.beliefs.made.push(Believed { box_id, without, notch, boot, cleared });
-        }
-    }
-
-    /// Nothing on the box is to be compared any more.
-    pub fn forget_unheard(&mut self, box_id: BoxId) {
-        self.beliefs.made.retain(|it| it.without != box_id);
-        self.partitions.iter_mut().for_each(|it| it.unheard.retain(|unheard| unheard.site.box_id != box_id));
+    /// Whether a box has an active replica under this boot.
+    pub fn is_serving(&self, box_id: BoxId, boot: BootId) -> bool {
+        self.member(box_id).is_some_and(|member| member.admits(boot))
+            && self.partitions.iter().any(|partition| partition.active_boxes().any(|it| it == box_id))
     }
 
     pub fn to_ballot(&self) -> Ballot {

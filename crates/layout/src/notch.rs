@@ -1,97 +1,50 @@
-//! A count on each box that nodes raise, and the notes of it that they leave on others. An image from before a raise
-//! has a lower count, so one number stands for all that a node had seen flushed there until then.
+//! A box's [notch](protocol::witness), and the notes of it on its witnesses.
 //!
 //! ```text
-//! notch     count 42 | checksum 22
-//! note      count 42 | boot 6 | checksum 16
+//! notch, note     page 32 | count 12 | checksum 19 | one 1
 //! ```
 
-use std::ops::Range;
-
-use protocol::{BOXES_MAX, BoxId};
+use protocol::{BOXES_MAX, BoxId, Notch};
 
 use crate::bits::{bits, checksum_words};
 use crate::geometry::PoolId;
-use crate::label::{Label, StampTable};
-use crate::map::{Believed, BootMark, MapVersion};
+use crate::map::MapVersion;
 
-/// How often a box has been notched.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Notch(pub u64);
-
-impl Notch {
-    pub const ADDRESS: u64 = 8;
-    const MAX: u64 = (1 << 42) - 1;
-
-    pub fn next(self) -> Notch {
-        Notch((self.0 + 1).min(Notch::MAX))
-    }
-
-    /// Never zero.
-    pub fn to_word(self, pool: PoolId) -> u64 {
-        self.0 << 22 | bits(checksum_words(pool.0, [self.0]), 0, 22) | 1
-    }
-
-    /// One flipped bit is undone. A word that is damaged worse, or has never been written, counts as no notch at all.
-    pub fn from_word(word: u64, pool: PoolId) -> Notch {
-        let sound = |word: u64| Some(Notch(word >> 22)).filter(|notch| notch.to_word(pool) == word);
-        let mended = || (0..u64::BITS).filter(|_| word != 0).find_map(|bit| sound(word ^ 1 << bit));
-        sound(word).or_else(mended).unwrap_or_default()
-    }
-}
-
-/// A box, for as long as its disk has not been [cleared](crate::Member::cleared) again. Notes of earlier times are void.
+/// One series of one box's notches. The words of any other count as damaged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Notched {
+pub struct Series {
     pub pool: PoolId,
     pub box_id: BoxId,
-    pub cleared: MapVersion,
+    /// The map that began it.
+    pub since: MapVersion,
 }
 
-/// Says that a box had flushed a notch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct NotchNote {
-    pub of: Notched,
-    pub notch: Notch,
-    /// The boot in which it had.
-    pub boot: BootMark,
-}
+impl Series {
+    pub const NOTCH_ADDRESS: u64 = 8;
+    /// Each box has room for a note of each other.
+    pub const NOTES: std::ops::Range<u64> = 2048..2048 + BOXES_MAX as u64 * 8;
 
-impl NotchNote {
-    /// Where a box keeps its notes, in a pool whose ids are below `boxes`. The first 32 follow the two tables of stamps.
-    /// Any others take the end of the [label's room](Label::room_bytes).
-    pub fn rows(region_bytes: u64, boxes: usize) -> impl Iterator<Item = Range<u64>> {
-        let starts = StampTable::PLACE.addresses.map(|table| table + StampTable::PLACE.room_bytes);
-        let label = Label::place(region_bytes);
-        let far =
-            [Label::room_bytes(region_bytes, boxes), label.room_bytes].map(|it| label.addresses[1] + it);
-        let rows = starts.map(|start| start..start + StampTable::NOTES_IN_A_ROW * 8);
-        rows.into_iter().chain(std::iter::once(far[0]..far[1])).filter(|row| !row.is_empty())
+    /// Where each witness keeps its note.
+    pub fn note_address(self) -> u64 {
+        Series::NOTES.start + u64::from(self.box_id.0) * 8
     }
 
-    /// Where another box, of this size, keeps its note of a box.
-    pub fn address(region_bytes: u64, box_id: BoxId) -> u64 {
-        let mut places = NotchNote::rows(region_bytes, BOXES_MAX).flat_map(|row| row.step_by(8));
-        places.nth(box_id.index()).expect("each box has a place")
+    /// The word that `keeper` has for a notch. That is the box itself, or a witness.
+    pub fn word(self, keeper: BoxId, notch: Notch) -> u64 {
+        let fields = u64::from(notch.page) << 12 | u64::from(notch.count);
+        let sum = checksum_words(self.pool.0, [fields, self.box_id.0.into(), keeper.0.into(), self.since.0]);
+        fields << 20 | bits(sum, 0, 20) | 1
     }
 
-    pub fn to_word(self) -> u64 {
-        let Notched { pool, box_id, cleared } = self.of;
-        let fields = self.notch.0 << 6 | self.boot.0;
-        fields << 16 | bits(checksum_words(pool.0, [fields, box_id.0.into(), cleared.0]), 0, 16)
+    /// `None` if the word is missing or damaged.
+    pub fn note(self, keeper: BoxId, word: u64) -> Option<Notch> {
+        let notch = Notch { page: (word >> 32) as u32, count: bits(word, 20, 12) as u16 };
+        (self.word(keeper, notch) == word).then_some(notch)
     }
 
-    /// `None` if there is none, or it is damaged, void or of another box.
-    pub fn from_word(word: u64, of: Notched) -> Option<NotchNote> {
-        let note = NotchNote { of, notch: Notch(word >> 22), boot: BootMark(bits(word, 16, 6)) };
-        (word != 0 && note.to_word() == word).then_some(note)
-    }
-}
-
-impl Believed {
-    /// Whether the disk was old, given the `word` in which another box has its note of this one.
-    pub fn is_refuted_by(self, word: u64, pool: PoolId) -> bool {
-        let note = NotchNote::from_word(word, Notched { pool, box_id: self.box_id, cleared: self.cleared });
-        note.is_some_and(|note| note.notch > Notch(self.notch) && Some(note.boot) != self.boot)
+    /// The same for the box's own word, which has no second copy. So one flipped bit is undone.
+    pub fn notch(self, word: u64) -> Option<Notch> {
+        let sound = |word: u64| self.note(self.box_id, word);
+        sound(word).or_else(|| (0..u64::BITS).filter(|_| word != 0).find_map(|bit| sound(word ^ 1 << bit)))
     }
 }

@@ -1,4 +1,4 @@
-//! `length 8 | checksum 8 | value`, for what is rare enough to be serialised: labels, stamps, maps and requests.
+//! `length 8 | checksum 8 | value`, for what is rare enough to be serialised: labels, nameplates, maps and requests.
 
 use bytes::{Buf, BufMut};
 use fabric::FORMAT_VERSION;

@@ -328,8 +328,8 @@ impl LocationHint {
     }
 }
 
-/// Says that one state of one bucket is committed. That stays true for ever, so anybody who has seen it may write this
-/// at any time. It lies on the state's primary, in the word for a [`LocationHint`].
+/// Says that one state of one bucket is committed, and [secured](protocol::witness) on two boxes. That stays true for ever,
+/// so anybody who has seen it may write this at any time. It lies on those boxes, in the word for a [`LocationHint`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CommitNote(pub u64);
 
@@ -341,31 +341,10 @@ impl CommitNote {
 
     /// Whether it is the note of a state from `low` to `high`, in the view of either.
     pub fn is_within(self, geometry: &Geometry, bucket: Bucket, low: Rank, high: Rank) -> bool {
-        /// A primary is never this far ahead of its note, unless all followers have kept up meanwhile.
+        /// A replica is never this far ahead of its note, unless all three have kept up meanwhile.
         const SEQS_MAX: usize = 1024;
         let seqs = (low.seq..=high.seq).rev().take(SEQS_MAX);
         let mut ranks = seqs.flat_map(|seq| [low.view, high.view].map(|view| Rank { view, seq }));
         ranks.any(|rank| CommitNote::of(geometry, bucket, rank) == self)
-    }
-}
-
-/// Says that a follower has held a state with this seq, which was therefore committed: `seq 40 | checksum 24`. It lies
-/// on that follower, in the word for a [`LocationHint`], and tells of the state if the slot is lost.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct HolderNote(pub u64);
-
-impl HolderNote {
-    const CHECK_BITS: u32 = 24;
-
-    pub fn of(geometry: &Geometry, bucket: Bucket, seq: u64) -> HolderNote {
-        let seq = seq.min(u64::MAX >> HolderNote::CHECK_BITS);
-        let sum = checksum_words(geometry.seed, [bucket.to_word(), seq]);
-        HolderNote(seq << HolderNote::CHECK_BITS | bits(sum, 0, HolderNote::CHECK_BITS))
-    }
-
-    /// `None` if the word is anything else.
-    pub fn seq(self, geometry: &Geometry, bucket: Bucket) -> Option<u64> {
-        let seq = self.0 >> HolderNote::CHECK_BITS;
-        (seq > 0 && HolderNote::of(geometry, bucket, seq) == self).then_some(seq)
     }
 }

@@ -190,7 +190,7 @@ impl TaskTag {
 
 #[test]
 fn a_word_says_nothing_of_another_task() {
-    use protocol::{Fenced, Membership, Replica, Stamps};
+    use protocol::{Fenced, Membership, OwnDisk, Replica};
 
     let geometry = Geometry {
         hash_key: [0; 2],
@@ -200,21 +200,21 @@ fn a_word_says_nothing_of_another_task() {
         arrays: 2,
         segment_bytes: 1024,
     };
-    let tag = |partition, generation, stamps, range| {
+    let tag = |partition, generation, own_disk, range| {
         let mut membership = Membership::new(Generation(generation));
         membership.restart(Replica::A);
         Replica::POSITIONS.into_iter().for_each(|it| membership.fence(it, membership.generation()));
         let fenced = Fenced::shown_by(&membership, Replica::A).expect("all are fenced");
-        TaskTag::of(&geometry, PartitionId(partition), &CatchUp::begin(fenced, stamps, range))
+        TaskTag::of(&geometry, PartitionId(partition), &CatchUp::begin(fenced, own_disk, range))
     };
-    let own = tag(0, 0, Stamps::Believed, 0..4);
+    let own = tag(0, 0, OwnDisk::Believed, 0..4);
     let finished = own.word(TaskState::Finished, 200, 7);
     assert_eq!(own.state_in(finished), TaskState::Finished);
     let others = [
-        tag(1, 0, Stamps::Believed, 0..4),
-        tag(0, 1, Stamps::Believed, 0..4),
-        tag(0, 0, Stamps::NotEnough, 0..4),
-        tag(0, 0, Stamps::Believed, 0..8),
+        tag(1, 0, OwnDisk::Believed, 0..4),
+        tag(0, 1, OwnDisk::Believed, 0..4),
+        tag(0, 0, OwnDisk::Superseded, 0..4),
+        tag(0, 0, OwnDisk::Believed, 0..8),
     ];
     assert!(
         others

@@ -9,20 +9,28 @@
 //! 1. **Only a believed disk gets a label,** and so a vote. Any other still counts in the size of a majority. If it
 //!    voted, the right disk could come back without those votes. It is believed again once the other boxes have
 //!    agreed on a map that gives up its replicas, and that disowns every earlier disk of the box.
-//! 2. **A restarted box is believed by its stamp.** Several times a second each box gets a higher stamp, which is
-//!    then noted on the others. A disk that is behind those notes is old.
-//! 3. **An image from after the last stamp** passes for a good disk. So a restarted box's label is rewritten only
-//!    after a majority has answered without it. An election that has no such majority waits for the other voters.
-//!    And a map counts only on sessions that were all open before it was first written. Otherwise one label could take
-//!    it and forget it, an election miss it, and a session opened afterwards complete a majority that never was.
+//! 2. **A disk is believed unless its [witnesses](crate::witness) expose it.** A label is like a replica's state: one
+//!    box may lose it unnoticed, unless it has been secured there. So a promise or a map needs a [firm](is_firm) majority,
+//!    and so does the election that looks for them.
+//! 3. **A box may have forgotten a promise that was not secured.** So a restarted box's label is rewritten only after a
+//!    majority has answered without it. And a map counts only on sessions that were all open before it was first written.
+//!    Otherwise one label could take it and forget it, an election miss it, and a session opened afterwards complete a
+//!    majority that never was.
 
-use crate::term::{Stamp, Term};
+use crate::term::Term;
 use crate::voters::{BoxId, BoxSet, Voters};
+use crate::witness::Verdict;
+
+/// Whether `boxes` are a majority that outlasts one disk that goes back. Those that are `sure` cannot do so unnoticed:
+/// a label that is written has been secured there, and one that is read is on a disk that has passed.
+pub fn is_firm(voters: Voters, boxes: BoxSet, sure: BoxSet) -> bool {
+    voters.is_majority(boxes) && boxes.minus(sure).iter().all(|it| voters.is_majority(boxes.without(it)))
+}
 
 /// Under which of a box's boots its label was written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Labelled {
-    /// The one that is running, and nobody has found that its disk has gone back since.
+    /// The one that is running.
     ThisBoot,
     /// One before.
     EarlierBoot,
@@ -35,40 +43,37 @@ pub enum Labelled {
 pub struct Found {
     /// Its label.
     pub labelled: Labelled,
-    /// The map has let this boot in, and servers have been shown that.
-    pub has_served: bool,
-    /// Its own stamp, if it has a table of stamps.
-    pub stamp: Option<Stamp>,
+    /// What the check of its notch has found.
+    pub verdict: Verdict,
 }
 
 /// How far a box's disk can be believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Disk {
-    /// Its label cannot have gone back.
+    /// It has not restarted since its label was written.
     Fresh,
-    /// The box has restarted, and its stamp is good.
+    /// It has restarted, and no witness knows a higher notch.
     Restarted,
-    /// It is believed, but its label is damaged.
+    /// The same, but its label is damaged.
     Unlabelled,
-    /// Its stamp is behind.
+    /// A witness knows a higher notch.
     Old,
-    /// It has a label, but no stamp. So nothing says how old it is.
-    Unstamped,
+    /// It has a label, but no notch. So nothing says how old it is.
+    Unnotched,
     /// It has neither. The box may only have started without its disk.
     Empty,
 }
 
 impl Disk {
-    /// See [`Stamp::is_good`] for `noted` and `lowest`.
-    pub fn judge(found: Found, noted: Stamp, lowest: Stamp) -> Disk {
-        let is_believed = found.has_served || found.stamp.is_some_and(|stamp| stamp.is_good(noted, lowest));
-        match found.labelled {
-            Labelled::ThisBoot => Disk::Fresh,
-            Labelled::EarlierBoot if is_believed => Disk::Restarted,
-            Labelled::Never if is_believed => Disk::Unlabelled,
-            _ if found.stamp.is_some() => Disk::Old,
-            Labelled::EarlierBoot => Disk::Unstamped,
-            Labelled::Never => Disk::Empty,
+    /// A disk is believed also while too few of its witnesses answer. It is then not [sure](is_firm).
+    pub fn judge(found: Found) -> Disk {
+        match (found.verdict, found.labelled) {
+            (Verdict::Failed, _) => Disk::Old,
+            (Verdict::NoNotch, Labelled::Never) => Disk::Empty,
+            (Verdict::NoNotch, _) => Disk::Unnotched,
+            (_, Labelled::ThisBoot) => Disk::Fresh,
+            (_, Labelled::EarlierBoot) => Disk::Restarted,
+            (_, Labelled::Never) => Disk::Unlabelled,
         }
     }
 
@@ -98,22 +103,12 @@ pub enum Welcome {
     Resign,
 }
 
-/// How long recovery waits for boxes that could show a good stamp to be misleading.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Wait {
-    /// The time that the operator has set is not up yet.
-    GoesOn,
-    /// It is up.
-    IsOver,
-    /// The operator has set recovery to wait for ever.
-    ForEver,
-}
-
 /// Why no leader can be elected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Deadlock {
-    /// There is a majority only if every restarted box's stamp is believed, and other voters may yet come.
-    Waiting,
+    /// There is a bare majority, with a disk that has not passed. More voters or witnesses must come back, or an operator
+    /// must trust that disk.
+    Unchecked,
     /// There is none. Boxes must come back, or an operator must call for [`Voters::rescue`].
     TooFew,
 }
@@ -121,23 +116,20 @@ pub enum Deadlock {
 /// The members that an election has heard. It must have held all of these sessions at one moment.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Roll {
-    answered: BoxSet,
     believed: BoxSet,
-    fresh: BoxSet,
-    restarted: BoxSet,
-    empty: BoxSet,
+    labelled: BoxSet,
+    passed: BoxSet,
 }
 
-impl FromIterator<(BoxId, Disk)> for Roll {
-    fn from_iter<I: IntoIterator<Item = (BoxId, Disk)>>(disks: I) -> Roll {
+impl FromIterator<(BoxId, Found)> for Roll {
+    fn from_iter<I: IntoIterator<Item = (BoxId, Found)>>(answers: I) -> Roll {
         let mut roll = Roll::default();
-        for (box_id, disk) in disks {
+        for (box_id, found) in answers {
             let add_if = |set: BoxSet, belongs: bool| if belongs { set.with(box_id) } else { set };
-            roll.answered = roll.answered.with(box_id);
+            let disk = Disk::judge(found);
             roll.believed = add_if(roll.believed, disk.is_believed());
-            roll.fresh = add_if(roll.fresh, disk == Disk::Fresh);
-            roll.restarted = add_if(roll.restarted, disk == Disk::Restarted);
-            roll.empty = add_if(roll.empty, matches!(disk, Disk::Unstamped | Disk::Empty));
+            roll.labelled = add_if(roll.labelled, matches!(disk, Disk::Fresh | Disk::Restarted));
+            roll.passed = add_if(roll.passed, found.verdict.pass().is_some());
         }
         roll
     }
@@ -150,19 +142,11 @@ impl Roll {
     }
 
     /// The labels that count, if they are enough. `voters` are those of the newest map on any of the boxes. The leader
-    /// writes its term and that map on these labels, and is elected once a majority has them.
-    pub fn count(&self, voters: Voters, wait: Wait) -> Result<BoxSet, Deadlock> {
-        let labelled = self.fresh | self.restarted;
-        if !voters.is_majority(labelled) {
+    /// writes its term and that map on these labels, and is elected once a [firm](is_firm) majority has them.
+    pub fn count(&self, voters: Voters) -> Result<BoxSet, Deadlock> {
+        if !voters.is_majority(self.labelled) {
             return Err(Deadlock::TooFew);
         }
-        let is_sure = self.restarted.iter().all(|doubted| voters.is_majority(labelled.without(doubted)));
-        let absent = voters.all().minus(self.answered);
-        let awaited = match wait {
-            Wait::GoesOn => absent,
-            Wait::IsOver => BoxSet::EMPTY,
-            Wait::ForEver => absent | (voters.all() & self.empty),
-        };
-        if is_sure || awaited.is_empty() { Ok(labelled) } else { Err(Deadlock::Waiting) }
+        is_firm(voters, self.labelled, self.passed).then_some(self.labelled).ok_or(Deadlock::Unchecked)
     }
 }

@@ -11,6 +11,7 @@ pub struct Group {
     bucket: u32,
     members: ReplicaSet,
     active: ReplicaSet,
+    unchecked: ReplicaSet,
     fenced: ReplicaSet,
     moving: Option<Replica>,
 }
@@ -24,6 +25,7 @@ impl Group {
             bucket,
             members: membership.members(),
             active: membership.active(),
+            unchecked: ReplicaSet::EMPTY,
             fenced: membership.fenced_at(membership.generation()),
             moving: membership.moving().map(|moving| moving.position),
         }
@@ -33,6 +35,20 @@ impl Group {
     #[inline]
     pub fn of_bucket(self, bucket: u32) -> Group {
         Group { bucket, ..self }
+    }
+
+    /// The group for a step that cannot [secure](crate::witness) anything on `replicas`. They count only among three.
+    #[inline]
+    pub fn with_unchecked(self, replicas: ReplicaSet) -> Group {
+        let moved = self.moving.filter(|_| replicas.contains(Replica::Incoming));
+        let unchecked = moved.map_or(replicas, |position| replicas.with(position));
+        Group { active: self.active.minus(unchecked), unchecked, ..self }
+    }
+
+    /// See [`Group::with_unchecked`].
+    #[inline]
+    pub fn unchecked(self) -> ReplicaSet {
+        self.unchecked
     }
 
     /// The only generation in which the step makes or commits states.
@@ -53,7 +69,7 @@ impl Group {
         self.members
     }
 
-    /// The replicas that have caught up.
+    /// The replicas that have caught up, and count as one of two.
     #[inline]
     pub fn active(self) -> ReplicaSet {
         self.active

@@ -16,8 +16,8 @@
 //! 7. [`growth`]: how a bucket is split in two.
 //! 8. [`transaction`]: how keys of several buckets change together.
 //!
-//! The map itself is agreed on by the rules of [`term`], [`voters`] and [`election`]. [`belief`] says when a stamp
-//! stands in for catching up.
+//! The map itself is agreed on by the rules of [`term`], [`voters`] and [`election`]. [`witness`] tells a disk that
+//! has gone back to an image, and [`belief`] says when that stands in for catching up.
 //!
 //! # Why no acknowledged write is lost
 //!
@@ -51,16 +51,18 @@ mod replica;
 pub mod term;
 pub mod transaction;
 pub mod voters;
+pub mod witness;
 
 pub use agreement::{Answer, Copying, Heard, Read, Remains, Stuck, Vote, Write};
-pub use belief::{Belief, Doubt, Third};
+pub use belief::Belief;
 pub use doubt::Fate;
-pub use election::{Deadlock, Disk, Found, Labelled, Roll, Wait, Welcome};
+pub use election::{Deadlock, Disk, Found, Labelled, Roll, Welcome};
 pub use group::Group;
 pub use growth::{Frozen, Growth, Taken};
 pub use membership::{Membership, Move, Ruling, Status};
 pub use rank::{Generation, Mark, Rank, View};
-pub use recovery::{CatchUp, CaughtUp, Covered, Fenced, Need, Outvoted, Passed, Repair, Stamps};
+pub use recovery::{CatchUp, CaughtUp, Covered, Fenced, Need, Outvoted, OwnDisk, Passed, Repair};
 pub use replica::{PerReplica, Replica, ReplicaSet};
-pub use term::{Ballot, Stamp, Term};
+pub use term::{Ballot, Term};
 pub use voters::{BOXES_MAX, BoxId, BoxSet, Census, Voters};
+pub use witness::{Notch, Verdict, Witnesses};

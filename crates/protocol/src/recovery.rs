@@ -13,8 +13,6 @@
 
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
-
 use crate::agreement::{Answer, Heard, Remains, Stuck, Vote, Write};
 use crate::group::Group;
 use crate::membership::{Membership, Status};
@@ -43,14 +41,13 @@ impl Fenced {
     }
 }
 
-/// Whether a restarted replica is taken at its word when a third replica cannot be heard.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Stamps {
-    /// It is, since the stamp of its disk was good.
+/// Whether a restarted replica is taken at its word where damage hides what the others hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum OwnDisk {
+    /// It is, on a connection that has [passed](crate::witness).
     Believed,
-    /// It is not. The operator has set recovery to wait for the third box.
-    #[default]
-    NotEnough,
+    /// It is not. A map that has been forgotten may have moved keys away from it.
+    Superseded,
 }
 
 /// What the target of a catch-up needs in one bucket. After anything but `Nothing`, hear the bucket again.
@@ -80,15 +77,15 @@ pub struct Passed {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct CatchUp {
     fenced: Fenced,
-    stamps: Stamps,
+    own_disk: OwnDisk,
     next: u32,
     range: Range<u32>,
 }
 
 impl CatchUp {
     /// Starts at the first bucket of `range`.
-    pub fn begin(fenced: Fenced, stamps: Stamps, range: Range<u32>) -> CatchUp {
-        CatchUp { fenced, stamps, next: range.start, range }
+    pub fn begin(fenced: Fenced, own_disk: OwnDisk, range: Range<u32>) -> CatchUp {
+        CatchUp { fenced, own_disk, next: range.start, range }
     }
 
     /// Its buckets.
@@ -99,7 +96,7 @@ impl CatchUp {
     /// All that tells this catch-up from any other of its partition, however far it has got.
     pub fn identity(&self) -> [u64; 5] {
         let Fenced { target, since } = self.fenced;
-        [target as u64, since.0, self.stamps as u64, self.range.start.into(), self.range.end.into()]
+        [target as u64, since.0, self.own_disk as u64, self.range.start.into(), self.range.end.into()]
     }
 
     /// The replica that catches up.
@@ -123,13 +120,14 @@ impl CatchUp {
     /// | case | need |
     /// |---|---|
     /// | 1. The target's own vote is lost to damage, or is above the top state | to give in |
-    /// | 2. A fenced quorum of witnesses shows that nothing above the top state was committed | that state, once it is committed |
-    /// | 3. Damage hides that, but the target's stamp is believed, and no remains show a later state | nothing, once the damage is quarantined |
+    /// | 2. A fenced quorum shows that nothing above the top state was committed | that state, once it is committed |
+    /// | 3. Damage hides that, but the target's disk has passed, and no remains show a later state | nothing, once the damage is quarantined |
     /// | 4. Otherwise | to give in |
     ///
     /// To **give in** is to be quarantined in this bucket, or to wait if the target is to replace a replica.
     pub fn need(&self, membership: &Membership, heard: &Heard) -> Result<Need, Stuck> {
-        assert!(heard.group == Group::new(membership, heard.group.bucket()));
+        let group = Group::new(membership, heard.group.bucket());
+        assert!(heard.group == group.with_unchecked(heard.group.unchecked()));
         if !self.holds_in(membership) || heard.lowest_open_view().generation > membership.generation() {
             return Err(Stuck::OldMap);
         }
@@ -141,7 +139,7 @@ impl CatchUp {
             Answer::Silent => return Err(Stuck::NoQuorum),
             // It has given in already.
             Answer::Quarantined(_) if !replaces_one => return Ok(self.nothing(heard)),
-            // Quarantine would take away a witness that the other two may need.
+            // Quarantine would take away a vote that the other two may need.
             Answer::Damaged(Remains::Exactly(rank)) if !replaces_one => Vote { rank, promised: rank.view },
             Answer::Quarantined(_) | Answer::Damaged(_) => return Ok(give_in),
             Answer::Sound(vote) => vote,
@@ -153,7 +151,7 @@ impl CatchUp {
         }
         let Some(top) = heard.top().filter(|&top| own.rank <= top) else { return Ok(give_in) };
         let need =
-            self.by_witnesses(heard, is_quorum, own, top).or_else(|| self.by_stamp(membership, heard, top));
+            self.by_quorum(heard, is_quorum, own, top).or_else(|| self.by_own_disk(membership, heard, top));
         Ok(need.unwrap_or(give_in))
     }
 
@@ -167,8 +165,8 @@ impl CatchUp {
         Need::Nothing(Passed { fenced: self.fenced.clone(), bucket: heard.group.bucket() })
     }
 
-    /// Case 2. A damaged replica is still a witness if its rank is known, and a sound one has as much.
-    fn by_witnesses(
+    /// Case 2. A damaged replica still counts if its rank is known, and a sound one has as much.
+    fn by_quorum(
         &self,
         heard: &Heard,
         is_quorum: impl Fn(ReplicaSet) -> bool,
@@ -198,11 +196,13 @@ impl CatchUp {
     }
 
     /// Case 3. A damaged bucket counts as its box being out, unless what is left of it shows a later state.
-    fn by_stamp(&self, membership: &Membership, heard: &Heard, top: Rank) -> Option<Need> {
+    fn by_own_disk(&self, membership: &Membership, heard: &Heard, top: Rank) -> Option<Need> {
         let target = self.target();
-        let has_stamp =
-            self.stamps == Stamps::Believed && target != Replica::Incoming && heard.vote(target).is_some();
-        if !has_stamp || heard.answers.0.iter().any(|answer| answer.shown_rank() > Some(top)) {
+        let is_believed = self.own_disk == OwnDisk::Believed
+            && !heard.group.unchecked().contains(target)
+            && target != Replica::Incoming
+            && heard.vote(target).is_some();
+        if !is_believed || heard.answers.0.iter().any(|answer| answer.shown_rank() > Some(top)) {
             return None;
         }
         if membership.moving().is_some() {
@@ -327,8 +327,9 @@ fn ranges_make_a_proof_only_without_a_gap_and_within_one_catching_up() {
         Fenced::shown_by(&membership, Replica::A).expect("all are fenced")
     };
     let (earlier, later) = (restart(), restart());
-    let covered =
-        |fenced: &Fenced, range| CatchUp::begin(fenced.clone(), Stamps::Believed, range).finished_elsewhere();
+    let covered = |fenced: &Fenced, range| {
+        CatchUp::begin(fenced.clone(), OwnDisk::Believed, range).finished_elsewhere()
+    };
     let proves = |first, second| CaughtUp::of([first, second], 8).is_some();
     assert!(proves(covered(&later, 0..4), covered(&later, 4..8)));
     assert!(!proves(covered(&later, 1..4), covered(&later, 4..8)));
@@ -349,5 +350,5 @@ fn a_later_pass_commits_what_the_incoming_replica_has_kept() {
         heard.answers[replica] = Answer::Sound(Vote { rank, promised: kept.view });
     }
     let fenced = Fenced::shown_by(&membership, Replica::Incoming).expect("all are fenced");
-    assert_eq!(CatchUp::begin(fenced, Stamps::Believed, 0..1).need(&membership, &heard), Ok(Need::Commit));
+    assert_eq!(CatchUp::begin(fenced, OwnDisk::Believed, 0..1).need(&membership, &heard), Ok(Need::Commit));
 }

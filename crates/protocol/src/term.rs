@@ -1,4 +1,4 @@
-//! How leaders, maps and disks are ordered in time.
+//! How leaders and maps are ordered in time.
 
 use serde::{Deserialize, Serialize};
 
@@ -27,22 +27,5 @@ impl Ballot {
     /// `agreed`. A true majority never does. The voters that an operator has given up can be a false one.
     pub fn is_behind(self, agreed: u64) -> bool {
         self.version < agreed
-    }
-}
-
-/// Rises several times a second while a mender leads. The default is no stamp at all.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Stamp {
-    /// The term that gave it.
-    pub term: Term,
-    /// Rises within that term.
-    pub round: u64,
-}
-
-impl Stamp {
-    /// Whether a disk with this stamp is as new as anybody knows it to have been. `noted` is the highest note of the
-    /// box's stamp that has been found, and `lowest` is from the map that last had the box formatted.
-    pub fn is_good(self, noted: Stamp, lowest: Stamp) -> bool {
-        self > Stamp::default() && self >= noted && self >= lowest
     }
 }

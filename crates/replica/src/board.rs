@@ -7,7 +7,7 @@ use fabric::wire::{LEASE_SLOT_BYTES, lease_address};
 use fabric::{Broken, ConnectError, Flush, Host, Link, Pass};
 use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
-use layout::{Epoch, Map, MapVersion, Pleas, SERVER_SLOTS_START, Scratch, Shown};
+use layout::{Epoch, Map, MapVersion, SERVER_SLOTS_START, Scratch, Shown};
 use serde::de::DeserializeOwned;
 
 /// One slot of a lease table. A key of zero is a free slot.
@@ -25,18 +25,11 @@ pub async fn shown(link: &Link) -> Result<Shown, Broken> {
     link.read(Scratch::of(link.greeting()).shown, 8, Flush::No).word().await.map(Shown::from_word)
 }
 
-pub async fn pleas(link: &Link) -> Result<Pleas, Broken> {
-    let scratch = Scratch::of(link.greeting());
-    let word = |address| link.read(address, 8, Flush::No).word();
-    let (accused, trusted) = futures::try_join!(word(scratch.accused), word(scratch.trusted))?;
-    Ok(Pleas { accused: MapVersion(accused), trusted: MapVersion(trusted) })
-}
-
-/// Says that the box lacks something that it had under the map of this version.
-pub async fn accuse(link: &Link, version: MapVersion) -> Result<(), Broken> {
+/// See [`Scratch::map_ahead`].
+pub async fn ask_for_map_above(link: &Link, version: MapVersion) -> Result<(), Broken> {
     let mut old = 0;
     while old < version.0 {
-        match link.cas(Scratch::of(link.greeting()).accused, old, version.0, Flush::No).word().await? {
+        match link.cas(Scratch::of(link.greeting()).map_ahead, old, version.0, Flush::No).word().await? {
             found if found == old => break,
             found => old = found,
         }

@@ -1,185 +1,197 @@
-//! Making what only two boxes have outlive the node that knows of it.
-//!
-//! If one of the two goes back to an image while the other is out, only a witness can tell. So a node that has seen such
-//! a state raises the [`Notch`] on both, and notes each new count on other boxes. A call [waits](crate::secure) for the notch,
-//! and any other read is remembered until the next one.
+//! Carrying out what [`protocol::witness`] decides, on one connection to a box and some to its witnesses.
 
-use std::rc::Rc;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::time::Duration;
 
-use fabric::{Broken, Flush, Link, Ticket};
-use futures::future::join_all;
-use layout::{BoxId, Map, MapVersion, Notch, NotchNote, Notched, PoolId, Scratch};
+use fabric::{Broken, Flush, Host, Link};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use layout::{BoxId, Map, Series};
+use protocol::witness::{Check, Order, Pass, Secured, Securing};
+use protocol::{BoxSet, Notch, Verdict, Witnesses};
 
-use crate::board;
-use crate::evidence::Evidence;
-use crate::lease::Lease;
-use crate::node::Node;
+/// A witness, and a connection that may use its region.
+pub type Witness<'a> = (BoxId, &'a Link);
 
-/// On how many other boxes a notch is noted.
-const NOTES_MAX: usize = 3;
+/// How long a [`check`] waits for notes.
+#[derive(Clone, Copy)]
+pub struct Patience {
+    pub for_enough: Duration,
+    /// The rest matter only if a witness has gone back too.
+    pub for_the_rest: Duration,
+}
 
-/// How often a note is tried while others keep changing its word. The next round tries again.
-const TRIES_MAX: usize = 4;
+/// What a [`check`] has read.
+pub struct Reading {
+    pub series: Series,
+    pub check: Check,
+    /// The word of each witness that has answered, sound or not.
+    pub notes: BTreeMap<BoxId, u64>,
+    /// The box's own word, from after all those.
+    pub word: u64,
+}
 
-/// Sees to it that the box's notch rises after this was called, by whose hand does not matter.
-pub(crate) async fn raise<E>(
-    node: &Node,
-    lease: &Lease,
-    wait: impl AsyncFn(Ticket) -> Result<u64, E>,
-) -> Result<NotchNote, E> {
-    let (pool, evidence) = (node.geometry.pool(), &lease.evidence);
-    let covered = evidence.next_turn();
-    let cas = |word| {
-        let next = Notch::from_word(word, pool).next();
-        // All who ask before a frame leaves share one CAS.
-        let last = &mut *lease.last_notching.borrow_mut();
-        let unsent = lease.link.ticket_if_unsent(&last.1).filter(|_| last.0 == word);
-        let ticket =
-            unsent.unwrap_or_else(|| lease.link.cas(Notch::ADDRESS, word, next.to_word(pool), Flush::Yes));
-        *last = (word, ticket.stub());
-        (next, ticket)
+impl Reading {
+    pub fn verdict(&self) -> Verdict {
+        self.check.conclude(self.series.notch(self.word))
+    }
+}
+
+/// Reads the notes of `witnesses`, and then the notch at `link`. `box_id` must be a member.
+pub async fn check(
+    host: &(dyn Host + 'static),
+    map: &Map,
+    (box_id, link): (BoxId, &Link),
+    witnesses: &[Witness<'_>],
+    patience: Patience,
+) -> Result<Reading, Broken> {
+    let (series, member) = map.series(box_id).zip(map.member(box_id)).expect("it is a member");
+    let mut check = Check::begin(member.witnesses, map.is_serving(box_id, link.greeting().boot));
+    let read = async |&(witness, link): &Witness<'_>| {
+        (witness, link.read(series.note_address(), 8, Flush::Yes).word().await)
     };
-    let mut expected = evidence.note().map_or(0, |note| note.notch.to_word(pool));
-    let mut notch = Notch::default();
-    // The first CAS only guesses. If the second loses, somebody else has raised the notch between the two.
-    for _ in 0..2 {
-        let (next, ticket) = cas(expected);
-        let found = wait(ticket).await?;
-        notch = if found == expected { next } else { Notch::from_word(found, pool) };
-        if std::mem::replace(&mut expected, found) == found {
-            break;
+    let mut reads = FuturesUnordered::from_iter(witnesses.iter().map(read));
+    let (mut notes, mut until) = (BTreeMap::new(), host.now() + patience.for_enough);
+    while let Some(Some((witness, word))) = host.timeout(until.saturating_sub(host.now()), reads.next()).await
+    {
+        let Ok(word) = word else { continue };
+        notes.insert(witness, word);
+        check.hear(witness, series.note(witness, word));
+        if check.is_enough() {
+            until = until.min(host.now() + patience.for_the_rest);
         }
     }
-    let note = NotchNote { of: lease.notched, notch, boot: lease.boot_mark };
-    evidence.note_notch(covered, note, lease.link.greeting().boot);
-    node.want_notches();
-    Ok(note)
+    let word = link.read(Series::NOTCH_ADDRESS, 8, Flush::Yes).word().await?;
+    Ok(Reading { series, check, notes, word })
 }
 
-/// Notches the boxes on which the node has read what a replica may lack, and notes on others what it has notched.
-pub(crate) async fn keep(node: Rc<Node>) {
-    let (host, timing) = (&*node.context.host, &node.context.timing);
-    while !node.is_closed() {
-        if !node.needs_notches.replace(false) {
-            node.notches_wanted.next().await;
-            continue;
-        }
-        let next_round = host.now() + timing.reconnect_every;
-        if host.timeout(timing.hang_up_after, hand_over(&node)).await != Some(true) {
-            node.needs_notches.set(true);
-        }
-        host.sleep(next_round.saturating_sub(host.now())).await;
+/// Why nothing has been secured.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// Too few witnesses have taken the note.
+    Witnesses,
+    /// The connection has broken, or must be checked again.
+    Box,
+}
+
+/// A connection that has passed its check. All that is secured through it must use that very connection.
+pub struct Passed {
+    pub series: Series,
+    pass: Pass,
+    seen: Cell<Notch>,
+    /// The word that each witness last had. It only saves a read.
+    notes: RefCell<BTreeMap<BoxId, u64>>,
+}
+
+impl Passed {
+    pub fn new(series: Series, pass: Pass, notes: BTreeMap<BoxId, u64>) -> Passed {
+        Passed { series, pass, seen: pass.notch().into(), notes: notes.into() }
     }
-}
 
-/// Returns whether all that is in reach has been told.
-pub(crate) async fn hand_over(node: &Node) -> bool {
-    // An era that is held would hold up grace.
-    let (map, leases) = (node.map(), Vec::from_iter(node.era().leases().cloned()));
-    let evidence = Vec::from_iter(node.evidence.borrow().values().cloned());
-    let hand_over = async |evidence: &Rc<Evidence>| {
-        let own = leases.iter().find(|lease| Rc::ptr_eq(&lease.evidence, evidence));
-        if let Some(lease) = own.filter(|lease| evidence.awaits_notch() && lease.is_prompt()) {
-            let _ = raise(node, lease, Ticket::word).await;
+    /// The highest notch that it has had in an answer.
+    pub fn seen(&self) -> Notch {
+        self.seen.get()
+    }
+
+    /// Makes every image from before this call fail its check. `in_reach` are some of `witnesses`.
+    pub async fn secure(
+        &self,
+        link: &Link,
+        witnesses: Witnesses,
+        in_reach: &[Witness<'_>],
+    ) -> Result<Secured, Failure> {
+        self.run(link, Securing::begin(self.pass, witnesses, self.seen()), in_reach).await
+    }
+
+    /// The same, and it turns the page.
+    pub async fn tick(
+        &self,
+        link: &Link,
+        witnesses: Witnesses,
+        in_reach: &[Witness<'_>],
+    ) -> Result<Secured, Failure> {
+        self.run(link, Securing::tick(self.pass, witnesses, self.seen()), in_reach).await
+    }
+
+    async fn run(
+        &self,
+        link: &Link,
+        mut securing: Securing,
+        in_reach: &[Witness<'_>],
+    ) -> Result<Secured, Failure> {
+        loop {
+            let found = match securing.order() {
+                Order::Done(secured) => return Ok(secured),
+                Order::Note(notch) => {
+                    let note = async |&witness| self.note(witness, notch).await.then_some(witness.0);
+                    let mut notes = FuturesUnordered::from_iter(in_reach.iter().map(note));
+                    let mut done = BoxSet::EMPTY;
+                    while !securing.noted(done) {
+                        done = done | notes.next().await.ok_or(Failure::Witnesses)?.into_iter().collect();
+                    }
+                    continue;
+                }
+                Order::Read => link.read(Series::NOTCH_ADDRESS, 8, Flush::Yes).word().await,
+                Order::Raise { from, to } => self.raise(link, from, to).await,
+            };
+            securing.found(found.ok().and_then(|word| self.series.notch(word))).map_err(|_| Failure::Box)?;
+            self.seen.update(|seen| seen.max(securing.seen()));
         }
-        let is_notched = own.is_none() || !evidence.awaits_notch();
-        let Some(note) = evidence.note().filter(|note| Some(note.of) == notched(&map, note.of.box_id)) else {
-            return is_notched;
+    }
+
+    /// Returns the word that the CAS has found. That shows `from` only if it has won.
+    async fn raise(&self, link: &Link, from: Notch, to: Notch) -> Result<u64, Broken> {
+        let [mut expected, new] = [from, to].map(|notch| self.series.word(self.series.box_id, notch));
+        loop {
+            let found = link.cas(Series::NOTCH_ADDRESS, expected, new, Flush::Yes).word().await?;
+            // It may have lost only to a flipped bit.
+            if std::mem::replace(&mut expected, found) == found || self.series.notch(found) != Some(from) {
+                return Ok(found);
+            }
+        }
+    }
+
+    /// Returns whether the witness now has that note, or a higher one. It changes no word that is not a note of this series.
+    async fn note(&self, (witness, link): Witness<'_>, notch: Notch) -> bool {
+        let (address, new) = (self.series.note_address(), self.series.word(witness, notch));
+        let is_lower = |&word: &u64| self.series.note(witness, word).is_some_and(|note| note < notch);
+        let mut expected = self.notes.borrow().get(&witness).copied().filter(is_lower);
+        // Each lost race raises the note, so this ends.
+        loop {
+            let ticket = match expected {
+                Some(word) => link.cas(address, word, new, Flush::Yes),
+                None => link.read(address, 8, Flush::Yes),
+            };
+            // Nobody may wait for the answer of a slow witness, and the next guess must be right all the same.
+            self.notes.borrow_mut().extend(expected.map(|_| (witness, new)));
+            let Ok(found) = ticket.word().await else { return false };
+            if expected == Some(found) {
+                return true;
+            }
+            self.notes.borrow_mut().insert(witness, found);
+            if !is_lower(&found) {
+                return self.series.note(witness, found).is_some();
+            }
+            expected = Some(found);
+        }
+    }
+
+    /// For the mender: brings a witness's note up to the notch of a `reading` on this connection, also if it is missing or
+    /// damaged. Returns whether the witness then has a note.
+    pub async fn fill(&self, (witness, link): Witness<'_>, reading: &Reading) -> bool {
+        let (Some(&word), Some(notch)) = (reading.notes.get(&witness), self.series.notch(reading.word))
+        else {
+            return false;
         };
-        // Each box has its notes on those that follow it.
-        let mut others = Vec::from_iter(leases.iter().filter(|it| it.box_id != note.of.box_id));
-        others.sort_by_key(|it| (!it.is_prompt(), it.box_id.0.wrapping_sub(note.of.box_id.0)));
-        let tell = async |other: &&Rc<Lease>| {
-            let boot = other.link.greeting().boot;
-            let is_told = evidence.told(other.box_id, boot) == Some(note)
-                || (other.is_prompt() && leave_note(&other.link, note, Ticket::word).await == Ok(true));
-            is_told.then(|| evidence.note_told(other.box_id, boot, note)).is_some()
-        };
-        join_all(others.iter().take(NOTES_MAX).map(tell)).await.into_iter().all(|it| it) && is_notched
-    };
-    join_all(evidence.iter().map(hand_over)).await.into_iter().all(|it| it)
-}
-
-/// Returns whether the box at `link` now has that note, or a later one.
-pub(crate) async fn leave_note<E>(
-    link: &Link,
-    note: NotchNote,
-    wait: impl AsyncFn(Ticket) -> Result<u64, E>,
-) -> Result<bool, E> {
-    let address = place_on(link, note.of.box_id);
-    let mut word = wait(link.read(address, 8, Flush::Yes)).await?;
-    for _ in 0..TRIES_MAX {
-        if NotchNote::from_word(word, note.of).is_some_and(|found| found.notch >= note.notch) {
-            return Ok(true);
+        self.notes.borrow_mut().insert(witness, word);
+        match self.series.note(witness, word) {
+            Some(note) => note >= notch || self.note((witness, link), notch).await,
+            None => {
+                let new = self.series.word(witness, notch);
+                self.notes.borrow_mut().insert(witness, new);
+                link.cas(self.series.note_address(), word, new, Flush::Yes).word().await == Ok(word)
+            }
         }
-        let found = wait(link.cas(address, word, note.to_word(), Flush::Yes)).await?;
-        if std::mem::replace(&mut word, found) == found {
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
-
-/// As [`leave_note`], for a call that waits. It guesses the word, and goes on for as long as `wait` does.
-pub(crate) async fn tell_partner<E>(
-    lease: &Lease,
-    other: &Lease,
-    note: NotchNote,
-    wait: impl AsyncFn(Ticket) -> Result<u64, E>,
-) -> Result<(), E> {
-    let boot = other.link.greeting().boot;
-    let mut word = lease.evidence.told(other.box_id, boot).map_or(0, NotchNote::to_word);
-    loop {
-        if let Some(found) = NotchNote::from_word(word, note.of).filter(|found| found.notch >= note.notch) {
-            lease.evidence.note_told(other.box_id, boot, found);
-            return Ok(());
-        }
-        let address = place_on(&other.link, note.of.box_id);
-        let found = wait(other.link.cas(address, word, note.to_word(), Flush::Yes)).await?;
-        word = if found == word { note.to_word() } else { found };
-    }
-}
-
-fn place_on(link: &Link, box_id: BoxId) -> u64 {
-    NotchNote::address(link.greeting().region_bytes, box_id)
-}
-
-pub(crate) fn notched(map: &Map, box_id: BoxId) -> Option<Notched> {
-    Some(Notched { pool: map.pool(), box_id, cleared: map.member(box_id)?.cleared })
-}
-
-/// Comes before a lease is used. Otherwise new notches would hide from a late witness that the box had started with too few.
-pub(crate) async fn record_first(link: &Link, pool: PoolId) -> Result<(), Broken> {
-    let notch = Notch::from_word(link.read(Notch::ADDRESS, 8, Flush::Yes).word().await?, pool);
-    link.cas(Scratch::of(link.greeting()).first_notch, 0, notch.to_word(pool), Flush::No).await.map(drop)
-}
-
-/// The notch with which a box has begun its present boot.
-pub async fn at_boot(link: &Link, pool: PoolId) -> Result<Notch, Broken> {
-    record_first(link, pool).await?;
-    let first = link.read(Scratch::of(link.greeting()).first_notch, 8, Flush::No).word().await?;
-    Ok(Notch::from_word(first, pool))
-}
-
-/// Accuses the box if it lacks the notch. Returns whether it has done so.
-pub(crate) async fn look_for(link: &Link, note: NotchNote, is_of_this_boot: bool) -> Result<bool, Broken> {
-    let word = |address| link.read(address, 8, Flush::No).word();
-    let (now, first) =
-        futures::try_join!(word(Notch::ADDRESS), word(Scratch::of(link.greeting()).first_notch))?;
-    let word = if first == 0 || is_of_this_boot { now } else { first };
-    let is_missing = Notch::from_word(word, note.of.pool) < note.notch;
-    if is_missing {
-        tracing::warn!("a box has come back without a notch that it had flushed");
-        board::accuse(link, note.of.cleared.max(MapVersion(1))).await?;
-    }
-    Ok(is_missing)
-}
-
-/// Looks on the box at `link` for the notch that `other` has a note of. Returns whether it has accused the box.
-pub async fn compare(map: &Map, box_id: BoxId, link: &Link, other: &Link) -> Result<bool, Broken> {
-    let word = other.read(place_on(other, box_id), 8, Flush::No).word().await?;
-    match notched(map, box_id).and_then(|of| NotchNote::from_word(word, of)) {
-        Some(note) => look_for(link, note, Some(note.boot) == map.boot_mark(box_id)).await,
-        None => Ok(false),
     }
 }

@@ -22,11 +22,12 @@ use protocol::Rank;
 
 pub use self::base::{Base, is_unsettled, settle};
 pub use self::known::{Hints, committed_summaries, highest_committed, known_committed};
-pub use self::mend::{forget_stale_history, level, overwrite, raise, resume_overwrite, tend};
+pub use self::mend::{forget_stale_history, overwrite, raise, resume_overwrite, tend};
 pub use self::propose::{Outcome, Won, advance, plan, prepare, propose};
 pub use self::read::{finish, read, read_state, unfinished};
 pub use self::resolve::{InDoubt, resolve};
 use crate::secure;
+pub use crate::secured::secure_boxes;
 use crate::step::{Fault, Step};
 pub use crate::write::{Plan, Prepared, look};
 
@@ -41,7 +42,7 @@ impl Committed {
     }
 
     /// Must come before a call answers from the state, for a replica may lack it and its writer may have died.
-    /// It needs no room on any box. After [`Fault::Raced`] the call must run again.
+    /// After [`Fault::Raced`] the call must run again.
     #[inline]
     pub async fn confirm(self, step: &Step) -> Result<(), Fault> {
         secure::secure_read(step, self.0).await

@@ -10,6 +10,7 @@ use layout::{Bucket, Entry, Fingerprint, Role, State, Summary, Tier, WriteId};
 use protocol::{Frozen, Rank, Taken, View};
 
 use crate::lease::Lease;
+use crate::secure::secure_read;
 use crate::step::{Blobs, Fault, Step};
 use crate::write::{advance, look, plan, reach};
 
@@ -92,6 +93,7 @@ pub async fn freeze(step: &Step, split: &Split) -> Result<Load, Fault> {
         None => Box::pin(reach(step, Rank { view: step.group().generation().first_view(), seq: 0 })).await?,
     };
     let frozen = Frozen::shown_by(&step.heard(), state.rank).ok_or(Fault::Raced)?;
+    secure_read(step, state.rank).await?;
     let is_slow = split.is_slow || step.is_hauling();
     if !split.is_announced {
         let (entries, blobs) = Default::default();
@@ -141,6 +143,7 @@ pub async fn bear(step: &Step, split: &Split, load: &Load, tier: Tier) -> Result
     };
     let is_unborn = step.is_unborn(state.rank, state.unborn);
     let taken = Taken::shown_by(&step.heard(), state.rank, is_unborn).ok_or(Fault::Raced)?;
+    secure_read(step, state.rank).await?;
     let keys = state.entries.iter().map(|entry| entry.fingerprint).collect();
     Ok(Split { taken: Some((taken, keys)), is_slow: load.is_slow, is_announced: true, ..*split })
 }

@@ -17,7 +17,6 @@ use smallvec::SmallVec;
 
 use crate::clock;
 use crate::context::Context;
-use crate::evidence::{Evidence, Sighting};
 use crate::heap::Demand;
 use crate::lease::Lease;
 use crate::node::{Era, Node};
@@ -105,8 +104,6 @@ pub struct Step {
     pub(crate) has_met_twin: Cell<bool>,
     /// Set if it is the author of a state that empties the bucket.
     pub(crate) title: RefCell<Option<Rc<Title>>>,
-    /// What it has committed is being [secured](crate::secure).
-    pub(crate) secures: Cell<bool>,
     heard: RefCell<Heard>,
     pub(crate) sights: RefCell<PerReplica<Sight>>,
 }
@@ -122,24 +119,6 @@ pub struct Haul {
     pub(crate) checked: Vec<(BoxId, Entry)>,
     /// Between two steps, the blobs.
     pub(crate) blobs: Blobs,
-}
-
-/// Of two boxes that are yet to be compared, it leaves out the one that keeps the comparison waiting.
-#[inline]
-fn without_uncompared(mut routes: PerReplica<Option<Route>>) -> PerReplica<Option<Route>> {
-    let delay = |lease: &Lease| (lease.link.broken().is_some(), lease.lateness());
-    for (nth, one) in Replica::ALL.into_iter().enumerate() {
-        for &other in &Replica::ALL[..nth] {
-            if let (Some(Route { lease, .. }), Some(Route { lease: partner, .. })) =
-                (&routes[one], &routes[other])
-                && !lease.is_compared_with(partner)
-            {
-                let later = if delay(lease) < delay(partner) { other } else { one };
-                routes[later] = None;
-            }
-        }
-    }
-    routes
 }
 
 impl Step {
@@ -169,7 +148,7 @@ impl Step {
             deadline: node.begin_step(deadline),
             began: node.context.host.now(),
             last_deadline: deadline,
-            routes: without_uncompared(PerReplica(Replica::ALL.map(route))),
+            routes: PerReplica(Replica::ALL.map(route)),
             roomless: roomless.into(),
             insisted_on: Cell::default(),
             given_up: Cell::default(),
@@ -177,7 +156,6 @@ impl Step {
             awaits_leases: false,
             has_met_twin: Cell::new(false),
             title: RefCell::default(),
-            secures: Cell::new(false),
             heard: RefCell::new(Heard::new(group)),
             sights: RefCell::default(),
             era,
@@ -290,15 +268,6 @@ impl Step {
         self.sights.borrow_mut()[replica].summary = summary;
         self.heard.borrow_mut().answers[replica] =
             summary.map_or(Answer::Silent, |it| Answer::Sound(it.vote));
-    }
-
-    /// That a replica has `rank`, and where the node keeps what it has seen on that box.
-    pub(crate) fn sighting(&self, replica: Replica, rank: Rank) -> Option<(&Evidence, Sighting)> {
-        let (route, site) = (self.routes[replica].as_ref()?, self.partition().site(replica)?);
-        Some((
-            &route.lease.evidence,
-            Sighting { version: self.map().version, site, bucket: self.bucket, rank },
-        ))
     }
 
     /// A replica that has been found damaged stays so for the rest of the step, unless the step mends it.
@@ -414,19 +383,24 @@ impl Step {
         ticket: &Ticket,
         task: &mut task::Context,
     ) -> Poll<Result<(), Fault>> {
-        let in_time = || self.context().tick_at.get() < self.deadline;
-        let is_worth_it =
-            |route: &Route| route.lease.lateness().is_none() || self.willing().contains(replica);
-        match (ticket.peek(), self.route(replica)) {
-            (Some(Ok(_)), _) => return Poll::Ready(Ok(())),
-            (None, Ok(route)) if in_time() && is_worth_it(route) => {
-                route.lease.nudge_by(self.deadline);
+        match ticket.peek() {
+            Some(Ok(_)) => return Poll::Ready(Ok(())),
+            None if self.waits_for(replica) => {
                 ticket.subscribe(task.waker());
                 return Poll::Pending;
             }
             _ => self.given_up.update(|given_up| given_up.with(replica)),
         }
         Poll::Ready(Err(Fault::Silent))
+    }
+
+    /// Whether a replica is still worth waiting for. If so, its lease will nudge its waiters by the deadline.
+    #[inline]
+    pub(crate) fn waits_for(&self, replica: Replica) -> bool {
+        let is_worth_it =
+            |route: &&Route| route.lease.lateness().is_none() || self.willing().contains(replica);
+        let route = self.route(replica).ok().filter(|route| !self.is_over() && is_worth_it(route));
+        route.inspect(|route| route.lease.nudge_by(self.deadline)).is_some()
     }
 
     /// Waits for the answer to a verb that was sent to `replica`.

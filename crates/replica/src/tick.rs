@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use crate::context::{Context, Timing};
 use crate::lease::Lease;
 use crate::node::{Node, Reach};
-use crate::{board, keeper, notch};
+use crate::{board, keeper};
 
 /// A node is idle after this many of its [idle polls](Timing::idle_poll_every) without a step or a new era.
 const IDLE_AFTER_POLLS: u32 = 8;
@@ -23,7 +23,6 @@ pub fn start(host: Rc<dyn Host>, timing: Timing, map: Map) -> Rc<Node> {
     keeper::keep_all(&node);
     node.context.host.spawn(Box::pin(run(node.clone())));
     node.context.host.spawn(Box::pin(compare_clocks(node.clone())));
-    node.context.host.spawn(Box::pin(notch::keep(node.clone())));
     node
 }
 
@@ -60,7 +59,6 @@ impl Node {
         let context = &self.context;
         // Copies that go on behind their acknowledgements get a moment to finish.
         context.host.sleep(context.round_trip.get() * 2 + context.timing.tick).await;
-        context.host.timeout(context.suspect_after() * 8, notch::hand_over(self)).await;
         self.closed.set(true);
         let era = self.era();
         let farewells = era.leases().map(|lease| lease.resign());
@@ -120,6 +118,8 @@ fn tick(node: &Rc<Node>, poll_every: Duration) -> bool {
     let now = context.host.now();
     // A thread that was not running heard nothing, through no fault of the boxes.
     let was_listening = now - context.tick_at.replace(now) < context.suspect_after() / 2;
+    // A connection that has been silent since an image was taken may outlive the return to it.
+    let has_slept = now - node.looked_at.replace(now) > context.timing.hang_up_after.max(poll_every * 4);
     let mut waiting = false;
     let mut round_trips = SmallVec::<[Duration; 32]>::new();
     let mut lags = SmallVec::<[Duration; 32]>::new();
@@ -133,6 +133,10 @@ fn tick(node: &Rc<Node>, poll_every: Duration) -> bool {
         if was_listening {
             lease.judge(now);
         }
+        if has_slept {
+            lease.standing.forget_pass();
+            lease.ended.raise();
+        }
         tend(lease, now, poll_every);
         round_trips.push(lease.slow_round_trip());
         lags.push(lease.lag(now));
@@ -143,6 +147,7 @@ fn tick(node: &Rc<Node>, poll_every: Duration) -> bool {
         context.round_trip.set(*round_trips.select_nth_unstable(middle).1);
         context.lag.set(*lags.select_nth_unstable(middle).1);
     }
+    node.review_witnesses(now);
     if node.map_is_old.get() && !node.fetching_map.replace(true) {
         context.host.spawn(Box::pin(seek_map(node.clone())));
     }

@@ -1,235 +1,117 @@
-//! What a node can tell of an old disk, each time that it connects to a box. The box may have restarted, or have been
-//! put back with its memory and so its boot id.
-//!
-//! A right disk lacks nothing that the node has swapped or read there.
-//! A node that finds something missing [accuses](layout::Pleas) the box. None of this is on the path of a call.
+//! A node's side of the [witnesses](protocol::witness): its connections to them, the check of each lease, and the rounds
+//! that secure what its steps have seen on a box.
 
 use std::rc::Rc;
-use std::time::Duration;
 
-use bytes::Bytes;
-use fabric::{BootId, Broken, Flush, Link, Ticket};
-use futures::future::{join, try_join_all};
-use layout::{Blob, BoxId, Entry, Parsed, PieceList, Scratch, Unstamped};
-use layout::{Bucket, Head, Header, Map, Plan, SERVER_SLOTS_START, SLOT_BYTES, Site, Slot, StampTable};
-use protocol::{BoxSet, Rank, Stamp};
+use fabric::{Broken, Link, Time};
+use layout::BoxId;
+use protocol::{BoxSet, Verdict};
 
-use crate::board;
-use crate::evidence::{Evidence, Sighting};
 use crate::lease::Lease;
 use crate::node::Node;
-use crate::notch;
-use crate::pieces::PieceReader;
-use crate::signal::Signal;
+use crate::notch::{self, Failure, Passed, Patience, Witness};
+use crate::standing::Round;
 
-/// Every box that is up has the stamps of all, so a few are enough besides its partners.
-const BOXES_COMPARED_MAX: usize = 4;
-
-/// A box is [reported](report_if_unstamped) once it has missed more rounds of stamps than this, to so many others.
-const ROUNDS_MISSED_MAX: u64 = 4;
-const BOXES_TOLD_MAX: usize = 2;
-const LOOK_AT_STAMP_EVERY: Duration = Duration::from_secs(1);
-
-/// What a node knows of one box from its earlier leases.
-#[derive(Default)]
-pub(crate) struct Witness {
-    pub evidence: Rc<Evidence>,
-    /// The last boot in which it has been looked for.
-    examined: BootId,
+fn borrow(links: &[(BoxId, Rc<Link>)]) -> Vec<Witness<'_>> {
+    links.iter().map(|(box_id, link)| (*box_id, &**link)).collect()
 }
 
-impl Witness {
-    pub fn has_news_for(&self, boot: BootId) -> bool {
-        self.examined != boot && !self.evidence.is_empty()
-    }
+/// Keeps a connection among the node's witnesses until it is dropped.
+pub(crate) struct Attendance<'a> {
+    node: &'a Node,
+    box_id: BoxId,
+    link: Rc<Link>,
+}
 
-    /// Looks for what it has seen, and accuses the box if any of that is missing. The link must have a pass.
-    pub async fn testify(&mut self, node: &Node, link: &Link) -> Result<(), Broken> {
-        let (map, plan) = (node.map(), node.geometry.plan(link.greeting().region_bytes));
-        let is_placed =
-            |it: &Sighting| map.partition(it.bucket.partition).replicas().any(|(_, site)| site == it.site);
-        let look_for = async |Sighting { version, site, bucket, rank }| {
-            if let Some(plan) = &plan
-                && rank_on(link, plan, site, bucket).await?.is_some_and(|found| found < rank)
-            {
-                tracing::warn!(%bucket, "a box has come back without a write that it had flushed");
-                board::accuse(link, version).await?;
-            }
-            Ok::<_, Broken>(())
-        };
-        try_join_all(self.evidence.sightings().into_iter().filter(is_placed).map(look_for)).await?;
-        if let Some(note) = self.evidence.note() {
-            notch::look_for(link, note, self.evidence.notched_in() == link.greeting().boot).await?;
+impl<'a> Attendance<'a> {
+    pub fn begin(node: &'a Node, box_id: BoxId, link: &Rc<Link>) -> Attendance<'a> {
+        node.witnesses.links.borrow_mut().insert(box_id, link.clone());
+        node.review_witnesses(node.context.host.now());
+        Attendance { node, box_id, link: link.clone() }
+    }
+}
+
+impl Drop for Attendance<'_> {
+    fn drop(&mut self) {
+        // The next review takes note.
+        self.link.close();
+        let mut links = self.node.witnesses.links.borrow_mut();
+        if links.get(&self.box_id).is_some_and(|link| Rc::ptr_eq(link, &self.link)) {
+            links.remove(&self.box_id);
         }
-        self.examined = link.greeting().boot;
-        Ok(())
     }
 }
 
-/// Whether a box has this replica of the bucket. Its array may have been freed, or its disk may be any other.
-pub async fn holds(link: &Link, plan: &Plan, site: Site, bucket: Bucket) -> Result<bool, Broken> {
-    let word = |address| link.read(address, 8, Flush::No).word();
-    let (owner, level) = futures::try_join!(word(plan.array_word(site.array)), word(plan.level_word()))?;
-    Ok(layout::array_owner(owner) == Some(site.owner(bucket.partition))
-        && bucket.index < plan.geometry.buckets_at(layout::level_in(level)))
-}
-
-/// `None` if the replica is not there, or is damaged.
-async fn rank_on(link: &Link, plan: &Plan, site: Site, bucket: Bucket) -> Result<Option<Rank>, Broken> {
-    if !holds(link, plan, site, bucket).await? {
-        return Ok(None);
-    }
-    let slot =
-        Slot::from_bytes(&link.read(plan.slot(site.array, bucket.index), SLOT_BYTES, Flush::Yes).await?);
-    let rank = rank_in(link, plan, bucket, slot).await?;
-    // The array may have been given to another replica meanwhile.
-    Ok(if holds(link, plan, site, bucket).await? { rank } else { None })
-}
-
-/// The rank of the state that a slot names, unless that is damaged.
-pub async fn rank_in(link: &Link, plan: &Plan, bucket: Bucket, slot: Slot) -> Result<Option<Rank>, Broken> {
-    Ok(match slot.summary(&plan.geometry, bucket) {
-        Some(summary) => Some(summary.rank()),
-        None => header_on(link, plan, bucket, slot).await?.map(|header| header.state.rank),
-    })
-}
-
-/// The header that a slot names, read outside any step. `None` if it is damaged.
-pub async fn header_on(
-    link: &Link,
-    plan: &Plan,
-    bucket: Bucket,
-    slot: Slot,
-) -> Result<Option<Header>, Broken> {
-    let geometry = &plan.geometry;
-    let extent = match Head::from_word(slot.head, geometry, bucket) {
-        Some(Head::Folded(rank)) => return Ok(Some(Header::folded(rank))),
-        Some(Head::Record { extent, .. }) if plan.segment_of(extent).is_some() => extent,
-        _ => return Ok(None),
-    };
-    let parse = |bytes: &[u8]| match Header::parse(geometry, bucket, slot.head, bytes) {
-        Parsed::Sound(header) => Some(header),
-        _ => None,
-    };
-    let bytes = link.read(extent.address, extent.bytes as usize, Flush::No).await?;
-    if let Some(header) = parse(&bytes) {
-        return Ok(Some(header));
-    }
-    Ok(parse(&join_pieces(link, plan, &bytes).await?))
-}
-
-/// The same for the key and the value of one of that header's entries.
-pub async fn blob_on(link: &Link, plan: &Plan, entry: &Entry) -> Result<Option<Blob>, Broken> {
-    let bytes = link.read(entry.address, entry.stored_bytes(), Flush::No).await?;
-    let bytes = if entry.is_in_pieces() { join_pieces(link, plan, &bytes).await? } else { bytes };
-    Ok(entry.open(&plan.geometry, bytes, None))
-}
-
-async fn join_pieces(link: &Link, plan: &Plan, list: &[u8]) -> Result<Bytes, Broken> {
-    let wait = async |ticket: Ticket| ticket.await;
-    PieceReader { link, plan, wait, parse: PieceList::parse }.read(list, drop).await
-}
-
-async fn stamps_on(lease: &Lease, map: &Map) -> Option<StampTable> {
-    let place = StampTable::PLACE;
-    let table =
-        board::read_sealed::<StampTable>(&lease.link, place.addresses[0], place.room_bytes, Flush::No);
-    table.await.ok()?.filter(|table| table.pool == map.pool() && table.box_id == lease.box_id)
-}
-
-/// For a box that has just taken a write which only one other has. If others are being stamped and it is not, then the
-/// mender is cut off from it, and would think that it has seen it go. They are told that it has not gone.
-pub(crate) fn report_if_unstamped(node: &Node, lease: &Rc<Lease>) {
-    let now = node.context.host.now();
-    if now < lease.stamp_due_at.get() || !lease.is_prompt() {
-        return;
-    }
-    lease.stamp_due_at.set(now + LOOK_AT_STAMP_EVERY);
-    let era = node.era();
-    let others = era.leases().filter(|it| it.box_id != lease.box_id && it.is_prompt());
-    for other in others.take(BOXES_TOLD_MAX) {
-        let (map, lease, other) = (node.map(), lease.clone(), Rc::clone(other));
-        let report = async move {
-            // In this order, so that the box is known to have answered after the other had its stamp.
-            let (later, own) = (stamps_on(&other, &map).await?.own(), stamps_on(&lease, &map).await?.own());
-            let rounds = ROUNDS_MISSED_MAX * map.boxes.len() as u64;
-            (later > Stamp { round: own.round + rounds, ..own }).then_some(())?;
-            let place = (lease.box_id.index() % Scratch::UNSTAMPED_WORDS) as u64;
-            let address = Scratch::of(other.link.greeting()).unstamped + place * 8;
-            other.link.write(address, &Unstamped::of(lease.box_id, own).0.to_le_bytes(), Flush::No).await.ok()
-        };
-        node.context.host.spawn(Box::pin(async move { _ = report.await }));
-    }
-}
-
-/// Compares a box that has just been reached with each other one. Until that has ended, the two make no quorum.
-pub(crate) async fn compare_with_others(node: &Node, new: &Rc<Lease>) {
-    let mut others: Vec<Rc<Lease>> = {
-        let mut compared = node.compared.borrow_mut();
-        compared.retain(|lease| lease.upgrade().is_some_and(|it| it.link.broken().is_none()));
-        let others = Vec::from_iter(compared.iter().filter_map(|it| it.upgrade()));
-        new.uncompared.replace(compared.clone());
-        compared.push(Rc::downgrade(new));
-        others
-    };
-    others.sort_by_key(|it| !it.is_prompt());
-    let (context, map) = (&node.context, node.map());
-    let (partners, ended) = (partners_of(&map, new.box_id), Rc::new(Signal::default()));
-    for (nth, other) in others.into_iter().enumerate() {
-        let with_stamps = nth < BOXES_COMPARED_MAX || partners.contains(other.box_id);
-        let (map, new, ended) = (map.clone(), new.clone(), ended.clone());
-        // A link that stays silent is closed in the end, and a broken one is of no use to a step.
-        context.host.spawn(Box::pin(async move {
-            join(judge(&map, &other, &new, with_stamps), judge(&map, &new, &other, with_stamps)).await;
-            new.uncompared.borrow_mut().retain(|it| it.as_ptr() != Rc::as_ptr(&other));
-            ended.raise();
-        }));
-    }
-    let all_ended = async {
-        while !new.uncompared.borrow().is_empty() {
-            ended.next().await;
+impl Node {
+    /// Finds out which witnesses are in reach, and so which leases count as one of two.
+    pub(crate) fn review_witnesses(&self, now: Time) {
+        // A write that began without its witnesses would end unknown.
+        let limit = (self.context.timing.step_limit / 2).max(self.context.suspect_after() * 4);
+        let answers =
+            |link: &Link| link.broken().is_none() && link.waiting_since().is_none_or(|at| now < at + limit);
+        let in_reach =
+            self.witnesses.links.borrow().iter().filter(|it| answers(it.1)).map(|it| *it.0).collect();
+        if self.witnesses.in_reach.replace(in_reach) != in_reach {
+            self.witnesses.changed.raise();
         }
-    };
-    // A box that has fallen silent must not keep this one from serving with the others.
-    let limit =
-        (context.suspect_after() * 16).max(new.slow_round_trip() * 8).min(context.timing.hang_up_after / 4);
-    context.host.timeout(limit, all_ended).await;
-}
-
-/// Accuses a box that is behind what another has noted of its stamp or its notch.
-async fn judge(map: &Map, noter: &Lease, noted: &Lease, with_stamps: bool) {
-    let lacks_stamp = async {
-        with_stamps.then_some(())?;
-        // A stamp is noted only after its box has it. So the note is read first.
-        let note = *stamps_on(noter, map).await?.stamps.get(noted.box_id.index())?;
-        (stamps_on(noted, map).await?.own() < note).then_some(())?;
-        tracing::warn!("a box has come back without a stamp that it had flushed");
-        board::accuse(&noted.link, map.version).await.ok()?;
-        board::revoke_from(&noted.link, SERVER_SLOTS_START, None).await.ok()
-    };
-    let lacks_notch = async {
-        // What a box that is set aside knows is for the mender to judge.
-        map.member(noter.box_id).filter(|member| member.aside.is_none())?;
-        notch::compare(map, noted.box_id, &noted.link, &noter.link).await.ok()?.then_some(())?;
-        board::revoke_from(&noted.link, SERVER_SLOTS_START, None).await.ok()
-    };
-    join(lacks_stamp, lacks_notch).await;
-}
-
-/// The other boxes that have a replica of one of this box's partitions.
-pub(crate) fn partners_of(map: &Map, box_id: BoxId) -> BoxSet {
-    let partitions = map.replicas_on(box_id).map(|(id, ..)| map.partition(id));
-    let boxes = partitions.flat_map(|it| it.replicas().map(|(_, site)| site.box_id));
-    boxes.filter(|&it| it != box_id).collect()
-}
-
-/// For a box that runs under another boot than `map` has let in. If it is open all the same, by a map that is no newer,
-/// then the whole pool has been put back to an earlier copy, and `map` is from a future that is gone.
-pub(crate) async fn expose_restore(link: &Link, map: &Map) -> Result<(), Broken> {
-    let is_fork = |shown: Map| shown.pool() == map.pool() && shown.version <= map.version;
-    if board::fetch_map(link).await?.is_some_and(is_fork) {
-        tracing::warn!("the pool has been put back to an earlier copy; waiting for the mender's next map");
-        board::accuse(link, map.version).await?;
+        let era = self.era();
+        if era.unchecked != era.find_unchecked(in_reach) {
+            self.next_era(|_| ());
+        }
     }
-    Ok(())
+
+    /// Checks a lease with the witnesses in reach. Returns false if its disk has gone back.
+    pub(crate) async fn check(&self, lease: &Lease) -> Result<bool, Broken> {
+        let (map, context) = (self.map(), &self.context);
+        // The mender has yet to give a new series its notch.
+        let Some(member) = map.member(lease.box_id).filter(|it| !it.witnesses.is_new()) else {
+            return Ok(true);
+        };
+        let links = self.witnesses.among(member.witnesses.all());
+        let for_enough = context.timing.hang_up_after / 4;
+        let patience = Patience { for_enough, for_the_rest: context.suspect_after().min(for_enough) };
+        let reading =
+            notch::check(&*context.host, &map, (lease.box_id, &lease.link), &borrow(&links), patience)
+                .await?;
+        let verdict = reading.verdict();
+        let unheard = member.witnesses.all().minus(reading.notes.keys().copied().collect());
+        lease.standing.unheard.set(if reading.check.is_complete() { BoxSet::EMPTY } else { unheard });
+        lease
+            .standing
+            .passed
+            .replace(verdict.pass().map(|pass| Passed::new(reading.series, pass, reading.notes).into()));
+        self.review_witnesses(context.host.now());
+        Ok(verdict != Verdict::Failed)
+    }
+
+    /// A round that secures all that has been flushed on a lease so far. The steps that one frame has woken share one.
+    pub(crate) fn next_round(self: &Rc<Node>, lease: &Rc<Lease>) -> Round {
+        let begin = || {
+            let (node, lease) = (self.clone(), lease.clone());
+            self.context.host.spawn(Box::pin(async move {
+                let round = lease.standing.next_round.take().expect("only this task takes it");
+                round.set(Some(node.secure(&lease).await.is_some()));
+                lease.standing.changed.raise();
+            }));
+            Round::default()
+        };
+        lease.standing.next_round.borrow_mut().get_or_insert_with(begin).clone()
+    }
+
+    async fn secure(&self, lease: &Lease) -> Option<()> {
+        // Like a step it keeps its era, so that a change of the list can wait it out.
+        let era = self.era();
+        let witnesses =
+            era.map.member(lease.box_id).filter(|_| !era.unchecked.contains(lease.box_id))?.witnesses;
+        let passed = lease.standing.passed.borrow().clone()?;
+        let links = self.witnesses.among(witnesses.all());
+        let limit = self.begin_step(Time::MAX).saturating_sub(self.context.tick_at.get());
+        let outcome =
+            self.context.host.timeout(limit, passed.secure(&lease.link, witnesses, &borrow(&links))).await?;
+        if outcome == Err(Failure::Box) {
+            lease.standing.forget_pass();
+            lease.ended.raise();
+        }
+        outcome.ok().map(drop)
+    }
 }

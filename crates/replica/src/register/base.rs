@@ -5,7 +5,8 @@ use std::rc::Rc;
 use protocol::{Heard, Rank, Read, Replica, View};
 
 use super::Committed;
-use crate::commit::{confirm_on_second, is_disputed, is_noted, straggler};
+use crate::commit::{confirm_on_second, is_disputed, straggler};
+use crate::commit_note::is_noted;
 use crate::secure::secure_read;
 use crate::step::{Fault, Record, Step};
 use crate::twin::{self, Identity};

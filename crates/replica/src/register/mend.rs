@@ -4,7 +4,7 @@ use layout::{State, Tier};
 use protocol::{Answer, Heard, Rank, Read, ReplicaSet, View};
 
 use crate::step::{Fault, Step};
-use crate::{commit, recover, twin, write};
+use crate::{commit_note, recover, secure, twin, write};
 
 /// Commits the latest state, and raises those of `replicas` that lag.
 pub async fn raise(step: &Step, replicas: ReplicaSet) -> Result<(), Fault> {
@@ -20,21 +20,6 @@ pub async fn raise(step: &Step, replicas: ReplicaSet) -> Result<(), Fault> {
         let vote = step.summary(replica).ok_or(Fault::Silent)?.vote;
         if vote.rank < rank {
             Box::pin(recover::raise(step, replica, vote.raised_to(rank), Tier::Repair, u64::MAX)).await?;
-        }
-    }
-    Ok(())
-}
-
-/// [`raise`] for two replicas whose third is out.
-pub async fn level(step: &Step, pair: ReplicaSet) -> Result<(), Fault> {
-    // A new state might not fit on the box that lags, and would then keep gets out.
-    let rank = match step.heard().read()? {
-        Read::Copy(rank) | Read::ProposeAgain(rank) if commit::is_noted(step, rank).await => rank,
-        _ => write::reach(step, Default::default()).await?.rank,
-    };
-    for replica in pair.iter() {
-        if let Some(behind) = step.summary(replica).filter(|it| it.rank() < rank) {
-            recover::raise(step, replica, behind.vote.raised_to(rank), Tier::Repair, u64::MAX).await?;
         }
     }
     Ok(())
@@ -56,15 +41,18 @@ pub async fn tend(step: &Step) -> Result<(), Fault> {
         return write::advance(step, plan, Tier::Settle, |_| ()).await.map(drop);
     }
     // To commit a state again would take the last reserves of a box that lags, and keep them.
-    if heard.read()? != Read::Committed(latest) && !commit::is_noted(step, latest).await {
+    if heard.read()? != Read::Committed(latest) && !commit_note::is_noted(step, latest).await {
         return write::reach(step, latest).await.map(drop);
     }
     twin::rule_out_second_start(step, &record.header.state).await?;
     for replica in (heard.holding(|vote| vote.rank < latest) & heard.group.active()).iter() {
         let vote = step.summary(replica).filter(|it| it.rank() < latest).ok_or(Fault::Raced)?.vote;
         let raised = recover::raise(step, replica, vote.raised_to(latest), Tier::Repair, u64::MAX).await;
-        // Its writer may have died before it could leave one.
-        raised.inspect_err(|_| commit::leave_note(step, latest))?;
+        if raised.is_err() {
+            // Its writer may have died before it could leave a commit note.
+            let _ = Box::pin(secure::secure_read(step, latest)).await;
+        }
+        raised?;
     }
     Ok(())
 }

@@ -4,7 +4,7 @@ use layout::{State, Tier};
 use protocol::View;
 
 use super::{Committed, InDoubt};
-use crate::secure::commit_securely;
+use crate::secured::commit_securely;
 use crate::step::{Fault, Step};
 use crate::title;
 use crate::write::{self, Plan, Prepared, Proposal};

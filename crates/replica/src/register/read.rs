@@ -4,7 +4,8 @@ use layout::State;
 use protocol::{Heard, Rank, Read};
 
 use super::{Committed, Hints};
-use crate::commit::{await_author, await_second, is_disputed, is_noted, settle, straggler};
+use crate::commit::{await_author, await_second, is_disputed, settle, straggler};
+use crate::commit_note::is_noted;
 use crate::secure::is_secure;
 use crate::step::{Fault, Step};
 use crate::write::{look, reach};
@@ -18,7 +19,7 @@ pub async fn read(
     races: u32,
     ceiling: &mut Option<Rank>,
 ) -> Result<Committed, Fault> {
-    step.glance_at_quorum().await?;
+    step.hear_quorum().await?;
     *ceiling = ceiling.or(step.judge(Heard::ceiling));
     let rank = match read_beside_writers(step, hints).await? {
         Read::Committed(rank) if is_disputed(step, rank) => Box::pin(reach(step, rank)).await?.rank,
@@ -43,7 +44,6 @@ async fn read_beside_writers(step: &Step, hints: &Hints) -> Result<Read, Fault> 
     {
         return Ok(Read::Committed(rank));
     }
-    step.note_holders();
     Ok(step.heard().read()?)
 }
 

@@ -34,7 +34,8 @@ pub async fn resolve<E>(
     proposal.give_up_copying();
     context.stats().doubts += 1;
     let fate = find_out(context, retry, &pause, &proposal, has_met_twin).await?;
-    if fate == Fate::Applied {
+    // A write that was dropped would come back if the state that has replaced it were lost.
+    if fate != Fate::Unknown && proposal.swap.won() != Some(false) {
         secure(retry, &pause, proposal.state.rank).await?;
     }
     Ok(fate)

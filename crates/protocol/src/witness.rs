@@ -1,0 +1,308 @@
+//! Telling a disk that has gone back to an image, while the third replica is out.
+//!
+//! Each box that holds replicas has a rollback counter, its **notch**. The map gives it a list of other boxes, its
+//! **witnesses**, and each of those keeps a **note** of that notch. The aim is that whatever has been answered is on all
+//! three replicas, or the witnesses can expose a holder that lacks it. No clock and no mender takes part.
+//!
+//! 1. **Check.** On each new connection to a box, read the notes and then the notch ([`Check`]). The connection
+//!    **passes** unless a note is higher. A box cannot go back without breaking it, so a [`Pass`] lasts as long as it does.
+//! 2. **Use.** Only a connection that has passed counts as one of two, or changes the notch. Any counts among three.
+//! 3. **Secure.** Before anything is concluded from two boxes, do this on each, once both have flushed what it rests on:
+//!    raise the notch, note it, and get one more reply ([`Securing`]). That reply shows that the box had not gone back,
+//!    and been checked by somebody else, before the notes were made.
+//! 4. **Pages.** The noted notch must be two pages above that at which the connection passed, and a page is turned only
+//!    after a notch of it has been noted. Otherwise a box could go back harmlessly, serve, and then return to the
+//!    abandoned image with its higher notch.
+//! 5. **A missing or damaged note is no answer.** Only the mender fills it, with a notch that it has read after it saw the gap.
+//! 6. **Tick.** Each second the mender turns each box's page, and notes that on all witnesses. This mends a witness that
+//!    has gone back, and exposes any older image, whether or not it lacks an answer.
+//! 7. **A disk that fails** is formatted, once the other replicas have been found whole. The map then begins a new
+//!    **series** for the box, in which all earlier notches and notes count as damaged.
+//! 8. **A list changes** through a joint map: see [`Witnesses::join`].
+//!
+//! Every access to a notch or a note is flushed, and a note is never lowered.
+
+use serde::{Deserialize, Serialize};
+
+use crate::voters::{BoxId, BoxSet};
+
+/// A rollback counter. The default is the first of a series.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Notch {
+    /// It is turned about once a second, so it lasts for a century.
+    pub page: u32,
+    /// The raises since.
+    pub count: u16,
+}
+
+impl Notch {
+    /// A page is full at this count.
+    pub const COUNT_MAX: u16 = (1 << 12) - 1;
+
+    fn turned(self) -> Notch {
+        Notch { page: self.page.saturating_add(1), count: 0 }
+    }
+}
+
+/// The witnesses of one box.
+///
+/// A list of three or five is used by majorities. A list of two is for a pool that has no more to offer. One note is
+/// then enough for an answer, so a box that has restarted needs both to pass.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Witnesses {
+    current: BoxSet,
+    /// The same, unless the map is joint. Empty in a new series.
+    former: BoxSet,
+}
+
+impl Witnesses {
+    /// A list that has its notes.
+    pub fn of(list: BoxSet) -> Witnesses {
+        Witnesses { current: list, former: list }
+    }
+
+    /// The list of a new series, which has no notes yet. The mender takes the disk as it is, and gives it a notch. No
+    /// server counts it as one of two until the list is [settled](Witnesses::settle).
+    pub fn anew(list: BoxSet) -> Witnesses {
+        Witnesses { current: list, former: BoxSet::EMPTY }
+    }
+
+    /// Begins the change to another list, whose notes must have been filled. Both lists then count.
+    pub fn join(self, list: BoxSet) -> Witnesses {
+        assert!(self.is_settled(), "one change at a time");
+        Witnesses { current: list, former: self.current }
+    }
+
+    /// Ends a change. The box must have shown the map with these lists, have been fenced, and then have been `secured`
+    /// with them. So an image that knows only the old list fails by that list, and no step is left that notes only there.
+    pub fn settle(self, secured: Secured) -> Witnesses {
+        assert_eq!(secured.0, self);
+        Witnesses::of(self.current)
+    }
+
+    /// Whether no change is under way.
+    pub fn is_settled(self) -> bool {
+        self.current == self.former
+    }
+
+    /// See [`Witnesses::anew`].
+    pub fn is_new(self) -> bool {
+        self.former.is_empty()
+    }
+
+    /// The list that stays.
+    pub fn current(self) -> BoxSet {
+        self.current
+    }
+
+    /// Those of both lists.
+    pub fn all(self) -> BoxSet {
+        self.current | self.former
+    }
+
+    /// Whether a notch is noted once `boxes` have it.
+    pub fn can_note(self, boxes: BoxSet) -> bool {
+        [self.current, self.former].into_iter().all(|list| (list & boxes).len() * 2 >= list.len())
+    }
+
+    /// Whether `boxes` have one of every set that [can note](Witnesses::can_note).
+    fn can_expose(self, boxes: BoxSet) -> bool {
+        [self.current, self.former].into_iter().all(|list| (list & boxes).len() * 2 > list.len())
+    }
+}
+
+/// Rule 1, for a connection that has been made before any note is read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Check {
+    witnesses: Witnesses,
+    is_serving: bool,
+    answered: BoxSet,
+    highest: Notch,
+}
+
+/// What a [`Check`] has found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Verdict {
+    /// The disk lacks nothing that has been secured on it.
+    Passed(Pass),
+    /// Too few witnesses have answered. Try again.
+    Unknown,
+    /// The disk has gone back.
+    Failed,
+    /// It has no notch of this series.
+    NoNotch,
+}
+
+impl Verdict {
+    /// The proof, if there is one.
+    pub fn pass(self) -> Option<Pass> {
+        if let Verdict::Passed(pass) = self { Some(pass) } else { None }
+    }
+}
+
+impl Check {
+    /// `is_serving` says that the box has an active replica under its present boot. With a list of two it then passes by
+    /// the witnesses in reach, or the loss of any box would stop the pool.
+    pub fn begin(witnesses: Witnesses, is_serving: bool) -> Check {
+        Check { witnesses, is_serving, answered: BoxSet::EMPTY, highest: Notch::default() }
+    }
+
+    /// Takes in a witness's note. A missing or damaged one is no answer.
+    pub fn hear(&mut self, witness: BoxId, note: Option<Notch>) {
+        if let Some(note) = note {
+            self.answered = self.answered.with(witness);
+            self.highest = self.highest.max(note);
+        }
+    }
+
+    /// Whether no other note could turn a pass into a failure, unless a witness has gone back too.
+    pub fn is_complete(&self) -> bool {
+        self.witnesses.can_expose(self.answered)
+    }
+
+    /// Whether enough notes have been heard for a pass.
+    pub fn is_enough(&self) -> bool {
+        self.is_complete()
+            || (self.is_serving && !self.witnesses.is_new() && self.witnesses.can_note(self.answered))
+    }
+
+    /// Judges the `notch`, which must have been read after all the notes.
+    pub fn conclude(self, notch: Option<Notch>) -> Verdict {
+        match notch {
+            None => Verdict::NoNotch,
+            Some(notch) if notch < self.highest => Verdict::Failed,
+            Some(notch) if self.is_enough() => Verdict::Passed(Pass::at(notch)),
+            Some(_) => Verdict::Unknown,
+        }
+    }
+
+    /// The notch that replaces a damaged one, on a connection that had passed before and has last `seen` that one.
+    pub fn mend(self, seen: Notch) -> Option<Notch> {
+        self.is_enough().then(|| seen.max(self.highest))
+    }
+}
+
+/// Proof that a connection has passed its [`Check`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Pass(Notch);
+
+impl Pass {
+    /// Also for the mender, which has just given a disk this notch.
+    pub fn at(notch: Notch) -> Pass {
+        Pass(notch)
+    }
+
+    /// The notch at which it passed.
+    pub fn notch(self) -> Notch {
+        self.0
+    }
+}
+
+/// What a [`Securing`] does next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Order {
+    /// Read the notch, and report what was [found](Securing::found).
+    Read,
+    /// CAS the notch, and report what was [found](Securing::found).
+    Raise {
+        /// What the CAS expects.
+        from: Notch,
+        /// What it leaves.
+        to: Notch,
+    },
+    /// Raise the witnesses' notes to this, and report who has [noted](Securing::noted) it.
+    Note(Notch),
+    /// Nothing.
+    Done(Secured),
+}
+
+/// Proof that every image from before a [`Securing`] began fails its check.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Secured(Witnesses);
+
+/// The notch is lower than this connection has seen it, or is damaged. The connection must be checked again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GoneBack;
+
+/// Rules 3 and 4, on one connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Securing {
+    witnesses: Witnesses,
+    page_needed: u32,
+    seen: Notch,
+    /// `seen` is from after this began.
+    is_fresh: bool,
+    /// The notch has risen since this began, by whose hand does not matter.
+    is_raised: bool,
+    noted: Option<Notch>,
+    is_confirmed: bool,
+}
+
+impl Securing {
+    /// `seen` is the highest notch that the connection has had in an answer.
+    pub fn begin(pass: Pass, witnesses: Witnesses, seen: Notch) -> Securing {
+        Securing {
+            witnesses,
+            page_needed: pass.0.page.saturating_add(2),
+            seen: seen.max(pass.0),
+            is_fresh: false,
+            is_raised: false,
+            noted: None,
+            is_confirmed: false,
+        }
+    }
+
+    /// The same for rule 6.
+    pub fn tick(pass: Pass, witnesses: Witnesses, seen: Notch) -> Securing {
+        let securing = Securing::begin(pass, witnesses, seen);
+        Securing { page_needed: securing.page_needed.max(securing.seen.turned().page), ..securing }
+    }
+
+    /// The highest notch that it has found or made.
+    pub fn seen(&self) -> Notch {
+        self.seen
+    }
+
+    /// What to do next.
+    pub fn order(&self) -> Order {
+        let from = self.seen;
+        if from.page < self.page_needed || (!self.is_raised && from.count == Notch::COUNT_MAX) {
+            return match self.noted {
+                _ if !self.is_fresh => Order::Read,
+                Some(noted) if noted.page == from.page => Order::Raise { from, to: from.turned() },
+                _ => Order::Note(from),
+            };
+        }
+        if !self.is_raised {
+            Order::Raise { from, to: Notch { count: from.count + 1, ..from } }
+        } else if self.noted != Some(from) {
+            Order::Note(from)
+        } else if !self.is_confirmed {
+            Order::Read
+        } else {
+            Order::Done(Secured(self.witnesses))
+        }
+    }
+
+    /// Takes in what the read or the CAS of the last order has found.
+    pub fn found(&mut self, notch: Option<Notch>) -> Result<(), GoneBack> {
+        let notch = notch.filter(|&notch| notch >= self.seen).ok_or(GoneBack)?;
+        match self.order() {
+            Order::Raise { from, to } if notch == from => (self.seen, self.is_raised) = (to, true),
+            Order::Read if self.is_fresh => self.is_confirmed = true,
+            // A CAS that had only guessed may have lost to a raise from before this began.
+            _ => (self.seen, self.is_raised) = (notch, self.is_fresh),
+        }
+        self.is_fresh = true;
+        Ok(())
+    }
+
+    /// Takes in that `boxes` have flushed the note of the last order, or a higher one. Returns whether they are enough.
+    pub fn noted(&mut self, boxes: BoxSet) -> bool {
+        let is_enough = self.witnesses.can_note(boxes);
+        if is_enough {
+            self.noted = Some(self.seen);
+        }
+        is_enough
+    }
+}

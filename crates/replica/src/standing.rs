@@ -1,0 +1,60 @@
+//! What a node and its leases remember of [witnesses](crate::witness).
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use fabric::Link;
+use layout::{BoxId, Series};
+use protocol::BoxSet;
+
+use crate::notch::Passed;
+use crate::signal::Signal;
+
+/// The connections on which a node can use the notes of each box. That box need not be open.
+#[derive(Default)]
+pub(crate) struct WitnessLinks {
+    pub links: RefCell<BTreeMap<BoxId, Rc<Link>>>,
+    /// Those that are neither broken nor long silent, as of the last review.
+    pub in_reach: Cell<BoxSet>,
+    pub changed: Signal,
+}
+
+impl WitnessLinks {
+    pub fn in_reach(&self) -> BoxSet {
+        self.in_reach.get()
+    }
+
+    pub fn among(&self, wanted: BoxSet) -> Vec<(BoxId, Rc<Link>)> {
+        let links = self.links.borrow();
+        (wanted & self.in_reach()).iter().filter_map(|it| Some((it, links.get(&it)?.clone()))).collect()
+    }
+}
+
+/// What a lease knows of its box's disk.
+#[derive(Default)]
+pub(crate) struct Standing {
+    pub passed: RefCell<Option<Rc<Passed>>>,
+    /// The witnesses that the last check has not heard, if their notes could still undo its pass.
+    pub unheard: Cell<BoxSet>,
+    /// A round that has not begun, and that steps may therefore still join.
+    pub next_round: RefCell<Option<Round>>,
+    /// A round has ended, or its steps should look at the time.
+    pub changed: Signal,
+}
+
+/// Whether a round has secured its box, once it has ended.
+pub(crate) type Round = Rc<Cell<Option<bool>>>;
+
+impl Standing {
+    /// The lease must be checked again.
+    pub fn forget_pass(&self) {
+        self.passed.take();
+    }
+
+    /// Whether it has passed in this `series`, as far as the witnesses `in_reach` can tell.
+    pub fn is_checked(&self, series: Option<Series>, in_reach: BoxSet) -> bool {
+        self.passed.borrow().as_ref().is_some_and(|passed| Some(passed.series) == series)
+            && (self.unheard.get() & in_reach).is_empty()
+    }
+}
