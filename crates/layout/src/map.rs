@@ -99,6 +99,16 @@ impl Member {
         self.boot == boot.0
     }
 
+    /// Gives it a new series, in which the mender takes its disk as it is.
+    pub fn begin_series(&mut self, version: MapVersion) {
+        (self.series, self.witnesses) = (version, Witnesses::anew(self.witnesses.current()));
+    }
+
+    /// Whether its series has begun on an operator's word, and has no notes yet.
+    pub fn is_vouched_for(&self) -> bool {
+        self.witnesses.is_new() && self.series != self.formatted
+    }
+
     /// From now on the box must be let in by a mender, as if it had restarted.
     pub fn forget_boot(&mut self) {
         // Any other id will do. This one differs only in its upper half, which is random.

@@ -1,12 +1,15 @@
-//! Finding the boxes, and making out from their labels and stamps where the pool stands. An election begins so,
+//! Finding the boxes, and making out from their labels and witnesses where the pool stands. An election begins so,
 //! and so do the operator's commands that explain or end a deadlock.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
+use fabric::{Host, Link};
 use futures::future::join_all;
-use layout::{BOXES_MAX, BoxId, LabelError, Map, Stamp, StampTable, Term};
+use layout::{BoxId, LabelError, Map, Nameplate, Term, WitnessBox};
 use protocol::{Disk, Roll};
 
+use crate::examine::examine;
 use crate::session::{Identity, Session};
 
 pub const STRANGER: &str =
@@ -15,6 +18,8 @@ pub const STRANGER: &str =
 /// A box that has answered.
 pub trait Answer {
     fn address(&self) -> &str;
+    /// It may use the region.
+    fn link(&self) -> &Link;
     fn identity(&self) -> &Identity;
     fn identity_mut(&mut self) -> &mut Identity;
 }
@@ -22,6 +27,10 @@ pub trait Answer {
 impl Answer for Session {
     fn address(&self) -> &str {
         &self.address
+    }
+
+    fn link(&self) -> &Link {
+        &self.link
     }
 
     fn identity(&self) -> &Identity {
@@ -49,8 +58,7 @@ pub async fn gather<A: Answer>(mut wanted: BTreeSet<String>, ask: impl AsyncFn(&
             join_all(wanted.difference(&tried).map(|address| ask(address))).await.into_iter().flatten(),
         );
         tried.extend(wanted.iter().cloned());
-        let members = newest(&answers).into_iter().flat_map(|map| map.members());
-        wanted.extend(members.map(|(_, member)| member.address.clone()));
+        wanted.extend(newest(&answers).into_iter().flat_map(Map::addresses).map(|it| it.1.clone()));
     }
     answers
 }
@@ -59,7 +67,10 @@ pub async fn gather<A: Answer>(mut wanted: BTreeSet<String>, ask: impl AsyncFn(&
 pub fn belongs(answer: &mut impl Answer, box_id: BoxId, map: &Map) -> bool {
     let address = answer.address().to_string();
     let found = answer.identity_mut();
-    let fits = map.geometry.plan(found.greeting.region_bytes).is_some();
+    let fits = match map.member(box_id) {
+        Some(_) => map.geometry.plan(found.greeting.region_bytes).is_some(),
+        None => found.greeting.region_bytes >= WitnessBox::REGION_BYTES_MIN,
+    };
     // An image from when this box had another place in the map, or was about to get one, is as good as empty.
     // Another box's image names that box in its place.
     if let Ok(label) = &found.label
@@ -68,22 +79,17 @@ pub fn belongs(answer: &mut impl Answer, box_id: BoxId, map: &Map) -> bool {
         && label.map.member(label.box_id).is_none_or(|member| member.address == address)
     {
         found.label = Err(LabelError::Damaged);
-        found.stamps = None;
+        found.nameplate = None;
     }
-    let is_own = |table: &StampTable| table.pool == map.pool() && table.box_id == box_id;
+    let is_own = |it: &Nameplate| it.pool == map.pool() && it.box_id == box_id;
     fits && match &found.label {
         Ok(label) => {
-            found.stamps.take_if(|table| !is_own(table));
+            found.nameplate.take_if(|it| !is_own(it));
             label.box_id == box_id && label.map.pool() == map.pool()
         }
         Err(LabelError::Format(_)) => false,
-        Err(LabelError::Empty | LabelError::Damaged) => found.stamps.as_ref().is_none_or(is_own),
+        Err(LabelError::Empty | LabelError::Damaged) => found.nameplate.as_ref().is_none_or(is_own),
     }
-}
-
-pub fn note_stamps(highest: &mut [Stamp], found: &Identity) {
-    let noted = found.stamps.iter().flat_map(|table| &table.stamps);
-    highest.iter_mut().zip(noted).for_each(|(highest, noted)| *highest = (*highest).max(*noted));
 }
 
 /// What the boxes that answered say together.
@@ -94,50 +100,64 @@ pub struct Canvass<A> {
     pub members: Vec<(BoxId, Disk, A)>,
     /// The addresses of members that run on somebody else's region.
     pub strangers: Vec<String>,
-    /// The highest stamp that each box is known to have flushed.
-    pub stamps: Vec<Stamp>,
+    /// Those of its witness-only boxes that answered.
+    pub witness_only: Vec<(BoxId, A)>,
 }
 
 impl<A: Answer> Canvass<A> {
-    /// `remembered` gives the stamps that are known from elsewhere. The error says why there is no map.
-    pub fn of(
+    /// Examines each member's disk. One that does not answer that in time is left out. The error says why there is no map.
+    pub async fn of(
+        host: &(dyn Host + 'static),
         answers: Vec<A>,
-        remembered: impl FnOnce(&Map) -> Vec<Stamp>,
+        patience: Duration,
     ) -> Result<Canvass<A>, &'static str> {
         let map = newest(&answers).ok_or_else(|| why_no_map(&answers))?.clone();
-        let mut stamps = remembered(&map);
-        stamps.resize(BOXES_MAX, Stamp::default());
-        let mut members = Vec::new();
+        let mut ours = Vec::new();
         let mut strangers = Vec::new();
         for mut answer in answers {
-            match map.find(answer.address()) {
-                Some(box_id) if belongs(&mut answer, box_id, &map) => {
-                    note_stamps(&mut stamps, answer.identity());
-                    members.push((box_id, answer));
-                }
+            match map.find_any(answer.address()) {
+                Some(box_id) if belongs(&mut answer, box_id, &map) => ours.push((box_id, answer)),
                 Some(_) => strangers.push(answer.address().to_string()),
                 None => {}
             }
         }
-        let judge = |(box_id, answer): (BoxId, A)| {
-            Some((box_id, answer.identity().judge(map.member(box_id)?, stamps[box_id.index()]), answer))
+        let witnesses = Vec::from_iter(ours.iter().map(|(box_id, answer)| (*box_id, answer.link())));
+        let examine = async |(box_id, answer): &(BoxId, A)| {
+            map.member(*box_id)?;
+            let examined =
+                examine(host, &map, (*box_id, answer.link()), answer.identity(), &witnesses, patience);
+            host.timeout(patience * 2, examined).await?.ok()
         };
-        let members = members.into_iter().filter_map(judge).collect();
-        Ok(Canvass { map, members, strangers, stamps })
+        let findings = join_all(ours.iter().map(examine)).await;
+        let (mut members, mut witness_only) = (Vec::new(), Vec::new());
+        for ((box_id, mut answer), examined) in ours.into_iter().zip(findings) {
+            if let Some(examined) = examined {
+                answer.identity_mut().examined = examined;
+                members.push((box_id, Disk::judge(answer.identity().found()), answer));
+            } else if map.member(box_id).is_none() {
+                witness_only.push((box_id, answer));
+            }
+        }
+        Ok(Canvass { map, members, strangers, witness_only })
     }
 
     pub fn roll(&self) -> Roll {
-        self.members.iter().map(|&(box_id, disk, _)| (box_id, disk)).collect()
+        self.members.iter().map(|(box_id, _, answer)| (*box_id, answer.identity().found())).collect()
     }
 
     /// Names each voter whose label does not count, and says why.
     pub fn flaws(&self) -> Vec<String> {
+        let passed = self.members.iter().filter(|it| it.2.identity().examined.verdict.pass().is_some());
+        let passed = Vec::from_iter(passed.map(|it| it.0));
         let describe = |box_id| {
             let address = &self.map.member(box_id)?.address;
             let flaw = match self.members.iter().find(|answered| answered.0 == box_id).map(|it| it.1) {
-                Some(Disk::Fresh | Disk::Restarted) => return None,
+                Some(Disk::Fresh | Disk::Restarted) if passed.contains(&box_id) => return None,
+                Some(Disk::Fresh | Disk::Restarted) => {
+                    "may have an old disk, for too few of its witnesses answer"
+                }
                 Some(Disk::Unlabelled) => "has its data, but both copies of its label are damaged",
-                Some(Disk::Unstamped) => "has its label, but both copies of its stamps are damaged",
+                Some(Disk::Unnotched) => "has its label, but its rollback counter is damaged",
                 Some(Disk::Old) => "runs on an old disk",
                 Some(Disk::Empty) => "runs on an empty disk",
                 None if self.strangers.contains(address) => STRANGER,
@@ -151,7 +171,9 @@ impl<A: Answer> Canvass<A> {
     /// The term of the next leader.
     pub fn term(&self) -> Term {
         let promised = self.members.iter().map(|(.., answer)| answer.identity().promised());
-        Term::after(promised.chain(self.stamps.iter().map(|stamp| stamp.term)).chain([self.map.term]))
+        let led =
+            self.members.iter().filter_map(|(.., it)| Some(it.identity().nameplate.as_ref()?.heartbeat.0));
+        Term::after(promised.chain(led).chain([self.map.term]))
     }
 }
 

@@ -9,11 +9,8 @@ use replica::Timing;
 pub struct Config {
     /// How long a box may be away before its replicas are rebuilt on the others.
     pub rebuild_after: Duration,
-    /// How long restarted replicas wait for the third, before their stamps are believed. `None` is for ever.
-    // `None` guards against a disk from a recent image; not measured. It is off, as keys then stay closed without their
-    // third box. See --require-third in ppool/src/nodes.rs for when to choose it, and
-    // journal/bug-old-disk-is-believed.md.
-    pub wait_for_third: Option<Duration>,
+    /// How long restarted replicas wait for a third box that answers too slowly to catch up from.
+    pub wait_for_third: Duration,
     /// Workers share a replica out in ranges of at least this many buckets.
     pub range_buckets: u32,
     /// The index doubles once more than this share of its buckets hold a key, and at most so often.
@@ -29,7 +26,7 @@ pub struct Config {
     pub scrub_rest: Duration,
     /// The same, while nothing is written and the last pass has left nothing to do.
     pub quiet_rest: Duration,
-    /// How often boxes are stamped, absent ones sought, and the map reconsidered.
+    /// How often boxes are polled, absent ones sought, and the map reconsidered.
     pub round_every: Duration,
     /// The same, while all boxes serve and nothing is written.
     pub quiet_round_every: Duration,
@@ -42,6 +39,11 @@ pub struct Config {
 }
 
 impl Config {
+    /// How often the page of each notch is turned.
+    pub fn tick_every(&self) -> Duration {
+        self.round_every * 10
+    }
+
     /// How often a worker looks for a new map, and the leader for finished ranges.
     pub(crate) fn look_every(&self) -> Duration {
         (self.round_every / 10).min(self.timing.poll_every)
@@ -52,7 +54,7 @@ impl Default for Config {
     fn default() -> Config {
         Config {
             rebuild_after: Duration::from_secs(60),
-            wait_for_third: Some(Duration::from_secs(3)),
+            wait_for_third: Duration::from_secs(3),
             range_buckets: 2048,
             // That is about 1.1 keys for each bucket.
             occupied_share_max: 2.0 / 3.0,

@@ -260,7 +260,7 @@ impl Heir {
         let was_incoming = partition.site(Replica::Incoming) == Some(self.site);
         let (membership, leapt) = (&partition.membership, partition.forgotten_from.0 + GENERATIONS_LEAP);
         let unused = membership.members().minus(membership.fenced_at(Generation(leapt)));
-        let is_vacant = unused.contains(self.deed.position) && partition.unheard.is_empty();
+        let is_vacant = unused.contains(self.deed.position);
         (!partition.unsearched.is_empty() || is_vacant)
             && self.level >= partition.growth.level()
             && partition.site(self.deed.position) != Some(self.site)

@@ -19,7 +19,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use layout::Slot;
 use layout::{Array, BoxId, Bucket, Head, Header, Map, Parsed, Partition, PartitionId, PieceList, Plan};
 use meta::sweep;
-use protocol::{Doubt, Generation, Rank, Replica, ReplicaSet};
+use protocol::{Generation, Rank, Replica, ReplicaSet};
 use replica::PieceReader;
 
 use crate::search::{ARRAYS_IN_FLIGHT_MAX, Part, Searcher, Sign};
@@ -56,7 +56,7 @@ pub fn doubt(partition: &mut Partition) {
 pub fn distrust(map: &mut Map, box_id: BoxId) {
     let Some(member) = map.member_mut(box_id) else { return };
     member.forget_boot();
-    member.doubt = Some(Doubt::Superseded);
+    member.is_superseded = true;
     // The doubt about a box whose replicas are all active would be ended before the box has been let in.
     for (id, replica, _) in Vec::from_iter(map.replicas_on(box_id)) {
         map.partition_mut(id).membership.restart(replica);
@@ -195,8 +195,7 @@ impl Traces {
         };
         raise(map, self.box_id, self.box_level);
         for &(id, replica, level) in &self.levels {
-            let is_distrusted =
-                |box_id| map.member(box_id).is_some_and(|it| it.doubt == Some(Doubt::Superseded));
+            let is_distrusted = |box_id| map.member(box_id).is_some_and(|it| it.is_superseded);
             let distrusted = map.partition(id).on(is_distrusted).without(Replica::Incoming);
             let partition = map.partition_mut(id);
             // An heir may have taken the position meanwhile.

@@ -112,7 +112,7 @@ async fn is_room_promised(leader: &Leader<'_>, map: &Map) -> Result<bool, Setbac
     let Some(grace) = leader.config.import_grace else { return Ok(false) };
     let asked_at = leader.host().now();
     let words = read_words(leader, map, |scratch| scratch.level_limit).await;
-    if leader.council.watch.let_in_at.get().is_some_and(|at| asked_at < at + LIMIT_REPEATED_WITHIN) {
+    if leader.memory.let_in_at.get().is_some_and(|at| asked_at < at + LIMIT_REPEATED_WITHIN) {
         // After a setback the mender looks again, also in a pool that has gone quiet.
         return Err(Setback::Changed("a box has just come back, and an import may yet ask for the room"));
     }

@@ -9,7 +9,7 @@ use fabric::Flush;
 use futures::{StreamExt, TryStreamExt, stream};
 use layout::{Array, Bucket, Geometry, Map, Owner, Partition, PartitionId, Plan, SLOT_BYTES, Site, Slot};
 use protocol::{CaughtUp, Generation, Rank, Replica, Ruling};
-use replica::{Error, Step, veto};
+use replica::{Error, Step, register, veto};
 
 use crate::jobs::Jobs;
 use crate::leader::{Handover, Leader};
@@ -82,7 +82,12 @@ async fn make_ready(leader: &Leader<'_>, vetoed: &Vetoed, id: PartitionId, pass:
         }
         // This comes last, for from now on no server can do without the new replica.
         let ask = async |step: &Step| match step.partition().membership.pass() == Some(pass) {
-            true => Ok(veto::obtain(step, Ruling::Consent).await?.is_some()),
+            true => {
+                // An image from before it had caught up would pass for a whole replica.
+                step.insist_on(Replica::Incoming.into());
+                register::secure_boxes(step, Replica::Incoming.into()).await?;
+                Ok(veto::obtain(step, Ruling::Consent).await?.is_some())
+            }
             false => Ok(false),
         };
         leader.retry(Bucket { partition: id, index: 0 }).run(ask).await

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::{Host, Time};
-use layout::{BoxId, Bucket, Map, Partition, PartitionId};
+use layout::{BoxId, Bucket, Map, MapVersion, Partition, PartitionId};
 use protocol::{CaughtUp, Generation, ReplicaSet};
 use replica::{Node, Retry, Signal};
 
@@ -149,10 +149,10 @@ impl<'a> Leader<'a> {
     }
 
     /// The one duty that ends, and with it the term.
-    pub async fn keep_stamping(&self) -> Setback {
+    pub async fn keep_majority(&self) -> Setback {
         while self.catalog.leads() {
             self.council.kept_ms.update(|before| self.node.context.clock.time_for_disks(before));
-            if let Err(setback) = self.council.stamp().await {
+            if let Err(setback) = self.council.poll().await {
                 return setback;
             }
             self.memory.report.borrow_mut().leading = true;
@@ -163,7 +163,7 @@ impl<'a> Leader<'a> {
         Setback::Changed("the catalog names another leader")
     }
 
-    /// A duty of its own, because it waits for silent boxes, and the stamps must not.
+    /// A duty of its own, because it waits for silent boxes, and the polls must not.
     pub async fn keep_labels(&self) -> Setback {
         loop {
             self.host().sleep(self.config.round_every * SCRUB_EVERY_ROUNDS).await;
@@ -173,21 +173,33 @@ impl<'a> Leader<'a> {
 
     pub async fn keep_heeding_pleas(&self) -> Setback {
         loop {
-            futures::join!(self.council.heed_pleas(), self.council.heed_reports());
+            let ahead = self.council.heed_pleas().await;
+            // A node that has outlived a restore of the whole pool takes only a map above its own.
+            if ahead >= self.council.map().version {
+                let leap = |map: &mut Map| {
+                    map.version = map.version.max(MapVersion(ahead.0 + 1));
+                    true
+                };
+                // If this fails, the term is over.
+                let _ = self.publish(leap).await;
+            }
             self.next_beat().await;
         }
     }
 
-    pub async fn store_memo(&self) {
-        self.council.watch.note_outlasted(self.node.outlasted(self.config.round_every / 2));
-        let stored = self.catalog.store(self.memory.note_down(&self.council.map(), self.council.stamps()));
-        self.host().timeout(self.config.round_every, stored).await;
-    }
-
+    /// A store may have failed, so each map is stored again at each tick.
     pub async fn keep_memo(&self) -> Setback {
+        let mut stored = None;
         loop {
-            self.council.note_awake();
-            self.store_memo().await;
+            let (map, now) = (self.council.map(), self.host().now());
+            if stored
+                .is_none_or(|(version, at)| version != map.version || now >= at + self.config.tick_every())
+            {
+                stored = Some((map.version, now));
+                self.host()
+                    .timeout(self.config.round_every, self.catalog.store(self.memory.note_down(&map)))
+                    .await;
+            }
             self.next_beat().await;
         }
     }

@@ -1,15 +1,14 @@
 //! The mender: a compute-side worker that is never on the path of a get or a put.
 //!
-//! One mender leads for a **term**, which begins with an election on the boxes' labels (`council`, `canvass`, `session`).
+//! One mender leads for a **term**, which begins with an election on the boxes' labels (`council`, `canvass`, `examine`, `session`).
 //! It then runs these duties side by side, until it loses its majority:
 //!
 //! | module | duty |
 //! |---|---|
 //! | `admit`, `vet`, `forgotten` | finds boxes that are back, and lets them in |
-//! | `watch` | tells whether a box was being stamped until it went down |
+//! | `tick`, `lists` | turns each notch's page, keeps its notes, and chooses its witnesses |
 //! | `activate` | fences old generations, and activates replicas |
-//! | `slow`, `aside` | finds a third box that is too slow to wait for, and compares one that was not waited for |
-//! | `level` | gives the same states to two replicas that were believed without the third |
+//! | `slow` | finds a third box that is too slow to wait for |
 //! | `tally` | gathers the proofs of the workers, and reports on their progress |
 //! | `relocate`, `placement` | starts and abandons moves, which also rebuild lost replicas, and changes the voters |
 //! | `grow`, `widen` | doubles the index when it gets crowded |
@@ -31,7 +30,6 @@ mod absence;
 mod activate;
 pub mod admin;
 mod admit;
-mod aside;
 mod bear;
 mod canvass;
 pub mod catalog;
@@ -39,13 +37,14 @@ mod catch_up;
 mod config;
 mod council;
 mod deeds;
+mod examine;
 mod forgotten;
 mod grow;
 mod handover;
 mod jobs;
 mod kit;
 mod leader;
-mod level;
+mod lists;
 mod memory;
 mod patrol;
 mod placement;
@@ -61,8 +60,8 @@ mod slow;
 mod stand_in;
 mod tally;
 mod tasks;
+mod tick;
 mod vet;
-mod watch;
 mod widen;
 mod window;
 mod worker;
@@ -75,12 +74,13 @@ use fabric::Host;
 use futures::FutureExt;
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
-use layout::Stamp;
+use layout::Term;
 
 pub use crate::catalog::Catalog;
 pub use crate::config::{Config, Report};
 use crate::council::Council;
 use crate::leader::Leader;
+pub use crate::lists::witness_boxes_needed;
 use crate::memory::Memory;
 use crate::session::Identity;
 use crate::setback::Setback;
@@ -160,7 +160,6 @@ impl Mender {
         let addresses = self.memory.voters();
         let until = self.host.now() + self.config.patience * 10;
         while self.host.now() < until {
-            self.memory.watch.note_waiting(self.host.now(), &self.config);
             let links: FuturesUnordered<_> =
                 addresses.iter().map(|address| self.host.connect(address)).collect();
             let mut majority =
@@ -174,23 +173,25 @@ impl Mender {
     }
 
     /// Two menders with different catalogs would depose each other for ever. So the one that has lost waits for as long
-    /// as the other goes on stamping the boxes, which it can only while it has a majority.
+    /// as the other goes on ticking, which it can only while it has a majority.
     async fn wait_for_rival(&self) {
-        let mut highest = self.highest_stamp().await;
+        let mut highest = self.heartbeat().await;
         while self.catalog.leads() {
-            self.host.sleep(self.config.patience * 2 + self.config.quiet_round_every).await;
-            let stamp = self.highest_stamp().await;
-            if stamp <= std::mem::replace(&mut highest, stamp) {
+            self.host
+                .sleep(self.config.patience * 2 + self.config.quiet_round_every + self.config.tick_every())
+                .await;
+            let beat = self.heartbeat().await;
+            if beat <= std::mem::replace(&mut highest, beat) {
                 return;
             }
         }
     }
 
     /// On the voters that answer. It takes no session, which would depose the leader.
-    async fn highest_stamp(&self) -> Option<Stamp> {
+    async fn heartbeat(&self) -> Option<(Term, u64)> {
         let read = async |address: &str| {
             let link = self.host.connect(address).await.ok()?;
-            Some(admin::visit(&*self.host, &link, Identity::read(&link)).await.ok()?.stamps?.own())
+            Some(admin::visit(&*self.host, &link, Identity::read(&link)).await.ok()?.nameplate?.heartbeat)
         };
         let voters = self.memory.voters();
         let reads = voters.iter().map(|address| self.host.timeout(self.config.patience, read(address)));
@@ -208,7 +209,7 @@ impl Mender {
         let leader = &Leader::new(&self.config, &self.memory, &*self.catalog, council, node);
         let kit = kit::Kit { node: &leader.node, config: &self.config, counts: &self.worker.crew.counts };
         let duties = [
-            leader.keep_stamping().boxed_local(),
+            leader.keep_majority().boxed_local(),
             leader.keep_labels().boxed_local(),
             leader.keep_memo().boxed_local(),
             leader.keep_heeding_pleas().boxed_local(),
@@ -219,8 +220,7 @@ impl Mender {
             activate::run(leader).boxed_local(),
             handover::run(leader).boxed_local(),
             slow::run(leader).boxed_local(),
-            aside::run(leader).boxed_local(),
-            level::run(leader).boxed_local(),
+            tick::run(leader).boxed_local(),
             tally::run(leader).boxed_local(),
             relocate::run(leader).boxed_local(),
             grow::run(leader).boxed_local(),
@@ -232,11 +232,6 @@ impl Mender {
         let setback = duties.next().await.expect("there are duties");
         if leader.council.has_been_deposed() {
             return Err(Setback::Deposed);
-        }
-        // Without a majority it stands aside, and its successor must know which boxes it has seen go.
-        drop(duties);
-        if self.catalog.leads() {
-            leader.store_memo().await;
         }
         Err(setback)
     }

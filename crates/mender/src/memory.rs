@@ -1,17 +1,14 @@
 //! What a mender remembers from one term to the next. Nothing is lost without it but time.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::{BootId, Time};
-use layout::{BoxId, Map, MapVersion, PoolId, Stamp};
-use protocol::Wait;
+use layout::{Map, MapVersion, PoolId};
 
 use crate::absence::{Absence, Attempt};
 use crate::config::Report;
-use crate::watch::Watch;
 
 /// The part that the catalog keeps too.
 #[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
@@ -21,10 +18,6 @@ struct Memo {
     voters: Vec<String>,
     /// Of the latest map that is known to have been agreed.
     version: MapVersion,
-    stamps: Vec<Stamp>,
-    /// See [`Watch`].
-    last_stamps: BTreeMap<BoxId, Stamp>,
-    power_loss: Stamp,
 }
 
 #[derive(Default)]
@@ -34,7 +27,8 @@ pub struct Memory {
     /// When each box's current boot was first seen.
     booted: RefCell<BTreeMap<String, (BootId, Time)>>,
     absent: RefCell<BTreeMap<String, Absence>>,
-    pub watch: Rc<Watch>,
+    /// When a box that had restarted was last let in.
+    pub let_in_at: Cell<Option<Time>>,
     pub report: RefCell<Report>,
 }
 
@@ -54,12 +48,6 @@ impl Memory {
         if known.is_empty() { self.seeds.clone() } else { known.clone() }
     }
 
-    /// The highest stamp that each box of this pool is known to have had.
-    pub fn stamps(&self, pool: PoolId) -> Vec<Stamp> {
-        let memo = self.memo.borrow();
-        if memo.pool == pool { memo.stamps.clone() } else { Vec::new() }
-    }
-
     /// The latest map of this pool that is known to have been agreed.
     pub fn agreed(&self, pool: PoolId) -> MapVersion {
         let memo = self.memo.borrow();
@@ -67,34 +55,17 @@ impl Memory {
     }
 
     /// Returns the bytes for the catalog to keep.
-    pub fn note_down(&self, map: &Map, stamps: Vec<Stamp>) -> Vec<u8> {
-        let addresses = map.members().map(|(_, member)| member.address.clone()).collect();
+    pub fn note_down(&self, map: &Map) -> Vec<u8> {
+        let addresses = map.addresses().map(|(_, address)| address.clone()).collect();
         let voters = map.voters.all().iter().filter_map(|it| Some(map.member(it)?.address.clone())).collect();
-        let last_stamps = self.watch.last_stamps();
-        self.memo.replace(Memo {
-            pool: map.pool(),
-            addresses,
-            voters,
-            version: map.version,
-            stamps,
-            last_stamps,
-            power_loss: self.watch.power_loss.get(),
-        });
-        // The second part may be absent, and is not missed by a mender that does not know it.
-        [layout::seal(&*self.memo.borrow()), layout::seal(&self.watch.outlasted())].concat()
+        self.memo.replace(Memo { pool: map.pool(), addresses, voters, version: map.version });
+        layout::seal(&*self.memo.borrow())
     }
 
     /// Takes in what the catalog has kept, which may be older than what this mender knows.
     pub fn recall(&self, sealed: &[u8]) {
         let Some(mut memo) = layout::unseal::<Memo>(sealed) else { return };
-        let rest = sealed.get(layout::seal(&memo).len()..);
-        self.watch.recall_outlasted(rest.and_then(layout::unseal).unwrap_or_default());
-        for (stamp, known) in memo.stamps.iter_mut().zip(self.stamps(memo.pool)) {
-            *stamp = known.max(*stamp);
-        }
         memo.version = memo.version.max(self.agreed(memo.pool));
-        self.watch.recall(&memo.last_stamps);
-        self.watch.power_loss.update(|known| known.max(memo.power_loss));
         self.memo.replace(memo);
     }
 
@@ -127,21 +98,5 @@ impl Memory {
     /// Whether a box is out now, and has been for `span` in all, counted from no earlier than `from`.
     pub fn has_been_absent(&self, address: &str, from: Time, span: Duration) -> bool {
         self.absent.borrow().get(address).is_some_and(|absence| absence.has_lasted(from, span))
-    }
-
-    /// How the wait stands for the `absent` boxes, which could show that a `restarted` one has an old disk.
-    /// An election and the partitions all go by this one count, so nobody waits twice.
-    pub fn wait<'a>(
-        &self,
-        restarted: impl Iterator<Item = &'a str>,
-        mut absent: impl Iterator<Item = &'a str>,
-        limit: Option<Duration>,
-    ) -> Wait {
-        let from = restarted.map(|address| self.booted_at(address)).max().unwrap_or_default();
-        match limit {
-            None => Wait::ForEver,
-            Some(limit) if absent.all(|address| self.has_been_absent(address, from, limit)) => Wait::IsOver,
-            Some(_) => Wait::GoesOn,
-        }
     }
 }

@@ -1,18 +1,17 @@
 //! What is left for the mender in the boxes' mailboxes: reports of damage, and the requests of operators.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::Flush;
-use futures::future::{join_all, try_join_all};
-use layout::{BOXES_MAX, BoxId, Bucket, Map, Member, Scratch};
-use protocol::ReplicaSet;
+use futures::future::join_all;
+use layout::{BOXES_MAX, BoxId, Bucket, Map, Member, Scratch, WitnessBox};
+use protocol::{ReplicaSet, Witnesses};
 use replica::board;
 use serde::{Deserialize, Serialize};
 
-use crate::aside;
 use crate::leader::Leader;
+use crate::lists;
 use crate::placement::{self, Obstacle};
 use crate::salvage;
 use crate::session::{Session, Standing};
@@ -29,7 +28,12 @@ pub enum Request {
         address: String,
         rack: String,
     },
-    /// Moves every replica off a box, and then takes it out of the map.
+    /// Adds a box that only keeps notes.
+    AddWitness {
+        address: String,
+        rack: String,
+    },
+    /// Moves every replica and every note off a box, and then takes it out of the map.
     Drain {
         address: String,
     },
@@ -41,23 +45,18 @@ pub enum Request {
     WriteOff {
         address: String,
     },
-    /// Gives up the writes that a box is [kept](layout::Aside) for, so that it is formatted and filled again.
-    DropCopy {
-        address: String,
-    },
     /// Caps what all workers together read and copy, or lifts the cap.
     Pace {
         bytes_per_s: Option<u64>,
-    },
-    /// Says that disks whose stamps are damaged are up to date. This goes through [`recover_map`](crate::admin::recover_map).
-    Vouch {
-        addresses: Vec<String>,
     },
 }
 
 impl Request {
     fn accepts_loss(&self) -> bool {
-        !matches!(self, Request::Add { .. } | Request::Drain { .. } | Request::Pace { .. })
+        !matches!(
+            self,
+            Request::Add { .. } | Request::AddWitness { .. } | Request::Drain { .. } | Request::Pace { .. }
+        )
     }
 
     /// `asked` is the map under which the request was made.
@@ -70,31 +69,27 @@ impl Request {
                 let mut old = asked.find(address).into_iter().flat_map(|it| asked.replicas_on(it));
                 !old.any(|(id, _, site)| map.partition(id).replicas().any(|(_, now)| now == site))
             }
-            Request::Add { address, .. } => map.find(address).is_some(),
-            Request::DropCopy { address } => !aside::kept(map).any(|(_, member)| member.address == *address),
-            Request::Vouch { addresses } => {
-                let boot = |map: &Map, address: &str| Some(map.member(map.find(address)?)?.boot);
-                addresses.iter().all(|address| boot(map, address) != boot(asked, address))
+            Request::Add { address, .. } | Request::AddWitness { address, .. } => {
+                map.find_any(address).is_some()
             }
-            Request::Drain { address } => map.members().all(|(_, it)| it.address != *address || it.draining),
+            Request::Drain { address } => {
+                map.members().all(|(_, it)| it.address != *address || it.draining)
+                    && map.witness_boxes.values().all(|it| it.address != *address || it.draining)
+            }
         }
     }
 
     pub(crate) fn objection(&self, map: &Map) -> Option<String> {
         match self {
-            Request::Salvage { .. }
-            | Request::Pace { .. }
-            | Request::Vouch { .. }
-            | Request::DropCopy { .. } => None,
+            Request::Salvage { .. } | Request::Pace { .. } => None,
             Request::WriteOff { address } => {
                 let can_spare =
                     |(id, replica, _)| map.partition(id).membership.can_spare(replica, ReplicaSet::ALL);
                 let reason = "some of its partitions lack another replica too; wait until that one is active";
                 (!map.replicas_on(map.find(address)?).all(can_spare)).then(|| reason.into())
             }
-            Request::Add { .. } => {
-                (map.members().count() >= BOXES_MAX).then(|| format!("a pool has at most {BOXES_MAX} boxes"))
-            }
+            Request::Add { .. } | Request::AddWitness { .. } => (map.addresses().count() >= BOXES_MAX)
+                .then(|| format!("a pool has at most {BOXES_MAX} boxes")),
             Request::Drain { address } => {
                 // A box that is not in the map may have left just now, at an earlier request.
                 let leaving = map.find(address)?;
@@ -118,7 +113,7 @@ pub async fn run(leader: &Leader<'_>) -> Setback {
     loop {
         let sessions: Vec<_> = BoxId::all().filter_map(|box_id| leader.council.serving(box_id)).collect();
         let began = leader.host().now();
-        // These reads leave with the stamps. A box that fails has lost its session, which `admit` sees to.
+        // These reads leave with the polls. A box that fails has lost its session, which `admit` sees to.
         let mail = join_all(sessions.iter().map(|session| read_mail(leader, session))).await;
         let (mut requests, mut written) = (Vec::new(), Vec::new());
         for (session, mail) in sessions.iter().zip(mail) {
@@ -168,6 +163,7 @@ async fn grant(leader: &Leader<'_>, request: Request) -> Result<(), Setback> {
     match &request {
         _ if !is_open(&leader.council.map()) => Ok(()),
         Request::Add { address, rack } => add_box(leader, address, rack).await,
+        Request::AddWitness { address, rack } => add_witness(leader, address, rack).await,
         &Request::Pace { bytes_per_s } => {
             leader
                 .publish(|map| std::mem::replace(&mut map.mending.bytes_per_s, bytes_per_s) != bytes_per_s)
@@ -175,10 +171,6 @@ async fn grant(leader: &Leader<'_>, request: Request) -> Result<(), Setback> {
         }
         Request::Salvage { buckets } => {
             salvage::salvage(leader, buckets.iter().copied().map(Bucket::from_word)).await
-        }
-        Request::DropCopy { address } => aside::drop_copy(leader, address).await,
-        Request::Vouch { addresses } => {
-            try_join_all(addresses.iter().map(|it| vouch(leader, it))).await.map(drop)
         }
         Request::WriteOff { address } => {
             let write_off = |map: &mut Map| {
@@ -195,6 +187,9 @@ async fn grant(leader: &Leader<'_>, request: Request) -> Result<(), Setback> {
         }
         Request::Drain { address } => {
             let drain = |map: &mut Map| {
+                if let Some(leaving) = map.witness_boxes.values_mut().find(|it| it.address == *address) {
+                    return !std::mem::replace(&mut leaving.draining, true);
+                }
                 let leaving = map.find(address).filter(|_| is_open(map));
                 leaving
                     .and_then(|box_id| map.member_mut(box_id))
@@ -206,55 +201,45 @@ async fn grant(leader: &Leader<'_>, request: Request) -> Result<(), Setback> {
     }
 }
 
-/// Gives a stamp to a disk that has none. Its next session then finds an ordinary restart, and its replicas catch up.
-async fn vouch(leader: &Leader<'_>, address: &str) -> Result<(), Setback> {
-    let council = &leader.council;
-    let box_id = council.map().find(address).ok_or(Setback::Changed("the box has left the pool"))?;
-    let is_unstamped = |session: &Rc<Session>| {
-        session.standing.get() == Standing::Unbelieved
-            && session.found.label.is_ok()
-            && session.found.stamps.is_none()
-    };
-    let Some(session) = council.session(box_id).filter(is_unstamped) else { return Ok(()) };
-    council.stamp_newcomer(box_id, &session).await?;
-    session.link.close();
-    tracing::warn!(address, "a disk without stamps is taken to be up to date, as an operator asked");
-    Ok(())
+async fn open_newcomer(leader: &Leader<'_>, address: &str) -> Result<Session, Setback> {
+    let opened = leader.host().timeout(leader.config.patience, Session::open(leader.host(), address)).await;
+    let session = opened.ok_or(Setback::Changed("the new box does not answer"))??;
+    let is_empty = session.found.can_join(&leader.council.map(), address);
+    is_empty.then_some(session).ok_or(Setback::Changed("the new box holds data"))
+}
+
+/// Its first tick gives it its nameplate, and those of the members put it in their lists.
+async fn add_witness(leader: &Leader<'_>, address: &str, rack: &str) -> Result<(), Setback> {
+    open_newcomer(leader, address).await?;
+    let new = WitnessBox { address: address.into(), rack: rack.into(), draining: false };
+    let add =
+        |map: &mut Map| lists::free_id(map).map(|box_id| map.witness_boxes.insert(box_id, new)).is_some();
+    leader.publish(add).await
 }
 
 async fn add_box(leader: &Leader<'_>, address: &str, rack: &str) -> Result<(), Setback> {
     let council = &leader.council;
-    let opened = leader.host().timeout(leader.config.patience, Session::open(leader.host(), address)).await;
-    let session = opened.ok_or(Setback::Changed("the new box does not answer"))??;
+    let session = open_newcomer(leader, address).await?;
     let map = council.map();
-    if !session.found.can_join(&map, address) {
-        return Err(Setback::Changed("the new box holds data"));
-    }
     council.format(&session).await?;
-    let is_free = |&box_id: &BoxId| map.member(box_id).is_none() && council.session(box_id).is_none();
+    let is_free =
+        |&box_id: &BoxId| map.addresses().all(|it| it.0 != box_id) && council.session(box_id).is_none();
     let box_id = BoxId::all().find(is_free).ok_or(Setback::Changed("the map has no free place"))?;
     // It has no vote until it has an active replica.
     session.is_believed.set(true);
     let session = council.seat(box_id, session, |map| map.member(box_id).is_none()).await?;
     let add = async {
-        let lowest_stamp = council.next_stamp();
-        council.stamp_newcomer(box_id, &session).await?;
-        let region_bytes = session.link.greeting().region_bytes;
-        let member = Member {
-            address: address.into(),
-            rack: rack.into(),
-            region_bytes,
-            boot: session.boot().0,
-            draining: false,
-            level: 0,
-            lowest_stamp,
-            doubt: None,
-            cleared: map.version,
-            aside: None,
-        };
-        let add = |map: &mut Map| {
+        let place = |map: &mut Map, member| {
             map.boxes.resize(map.boxes.len().max(box_id.index() + 1), None);
             map.boxes[box_id.index()] = Some(member);
+        };
+        let mut member = Member::new(address, rack, session.link.greeting(), map.version);
+        let mut with_it = Map::clone(&map);
+        place(&mut with_it, member.clone());
+        member.witnesses = Witnesses::anew(lists::choose(&with_it, box_id, |_| true, |_| false));
+        council.write_nameplate(box_id, &session, &with_it).await?;
+        let add = |map: &mut Map| {
+            place(map, member);
             session.standing.set(Standing::Serving);
             true
         };

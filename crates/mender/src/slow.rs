@@ -1,7 +1,7 @@
 //! A third box that answers, but too slowly for a step.
 //!
 //! While fewer than two replicas are active, calls and catching up need the slots of all three. A box that keeps its
-//! session and never gives those in time would keep its keys closed for ever. So it is waited for as long as one that is out.
+//! session and never gives those in time would keep its keys closed for ever. So after a while it counts as out.
 
 use std::collections::BTreeMap;
 
@@ -16,7 +16,7 @@ use crate::setback::Setback;
 
 pub fn is_given_up(leader: &Leader, box_id: BoxId) -> bool {
     let since = leader.slow_since.borrow().get(&box_id).copied();
-    since.zip(leader.config.wait_for_third).is_some_and(|(since, wait)| leader.host().now() >= since + wait)
+    since.is_some_and(|since| leader.host().now() >= since + leader.config.wait_for_third)
 }
 
 pub async fn run(leader: &Leader<'_>) -> Setback {
@@ -26,7 +26,7 @@ pub async fn run(leader: &Leader<'_>) -> Setback {
         let (map, began) = (leader.node.map(), leader.host().now());
         // For each box, one partition that waits for it.
         let mut waiting = BTreeMap::new();
-        for (id, partition) in map.each_partition().filter(|_| leader.config.wait_for_third.is_some()) {
+        for (id, partition) in map.each_partition() {
             if partition.membership.active().len() < 2 && leader.present(partition).includes(positions()) {
                 waiting.extend(positions().iter().filter_map(|it| Some((partition.site(it)?.box_id, id))));
             }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use fabric::{Broken, Flush, Link};
 use layout::{BoxId, Map, Partition, PartitionId, Site, TaskState, TaskTag, WorkBoard};
-use protocol::{CatchUp, Fenced, Group, Replica, ReplicaSet, Stamps};
+use protocol::{CatchUp, Fenced, Group, OwnDisk, Replica, ReplicaSet};
 
 /// One replica of one partition.
 pub type Target = (PartitionId, Replica);
@@ -97,11 +97,11 @@ impl Laggard {
         let length = map.mending.range_buckets.max(buckets.div_ceil(board.ranges_max));
         let row = board.row(self.site.array);
         let words = link.read(row, buckets.div_ceil(length) as usize * 8, Flush::No).await?;
-        let is_doubted = map.member(self.site.box_id).is_some_and(|member| member.doubt.is_some());
-        let stamps = if is_doubted { Stamps::NotEnough } else { map.mending.stamps };
+        let is_superseded = map.member(self.site.box_id).is_some_and(|member| member.is_superseded);
+        let own_disk = if is_superseded { OwnDisk::Superseded } else { OwnDisk::Believed };
         let task = |(index, word): (u32, u64)| {
             let range = index * length..buckets.min((index * length).saturating_add(length));
-            let catch_up = CatchUp::begin(fenced.clone(), stamps, range.clone());
+            let catch_up = CatchUp::begin(fenced.clone(), own_disk, range.clone());
             let tag = TaskTag::of(&map.geometry, partition, &catch_up);
             let passed = range.len() as u64 * u64::from(tag.progress_in(word)) / 256;
             let catch_up = catch_up.resumed_at(range.start + passed as u32);

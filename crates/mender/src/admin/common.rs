@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use fabric::{Broken, ConnectError, Host, Link};
+use fabric::{Broken, ConnectError, Host, Link, Pass};
 use layout::LabelError;
 use replica::board;
 
@@ -30,19 +30,23 @@ impl From<Setback> for Error {
     }
 }
 
-/// Claims a lease for one look at a region, and gives it back.
-pub async fn visit<T>(
-    host: &(dyn Host + 'static),
-    link: &Link,
-    look: impl Future<Output = Result<T, Broken>>,
-) -> Result<T, Error> {
+pub async fn claim(host: &(dyn Host + 'static), link: &Link) -> Result<Pass, Error> {
     let mut pass = board::claim(host, link).await?;
     if pass.is_none() {
         // The dead keep their slots until somebody runs grace.
         board::grace(host, link, PATIENCE / 4).await?;
         pass = board::claim(host, link).await?;
     }
-    let pass = pass.ok_or_else(|| Error::Refused("a box has no free lease slot; try again".into()))?;
+    pass.ok_or_else(|| Error::Refused("a box has no free lease slot; try again".into()))
+}
+
+/// Claims a lease for one look at a region, and gives it back.
+pub async fn visit<T>(
+    host: &(dyn Host + 'static),
+    link: &Link,
+    look: impl Future<Output = Result<T, Broken>>,
+) -> Result<T, Error> {
+    let pass = claim(host, link).await?;
     let seen = look.await?;
     // The box may hang up on a connection that revokes itself.
     let _ = board::revoke(link, [pass]).await;

@@ -1,23 +1,20 @@
-//! When no mender can be elected: saying why, and making a new map from what the boxes hold. The same command serves
-//! a partition that is down because nothing says how old its disks are.
+//! When no mender can be elected: saying why, and making a new map from what the boxes hold.
 
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use fabric::Host;
+use fabric::{Host, Link, Pass};
 use futures::future::{join_all, try_join_all};
 use layout::MAPS_LEAP;
-use layout::{BoxId, Map, MapVersion, Member, Stamp, StampTable, Term};
-use protocol::{Deadlock, Disk, Doubt, Replica, Voters, Wait};
+use layout::{BoxId, Map, MapVersion, Member, Nameplate, Term};
+use protocol::{Deadlock, Disk, Replica, Voters};
 use replica::board;
 
-use super::common::{Error, PATIENCE, visit};
+use super::common::{Error, PATIENCE, claim};
 use super::evidence::Evidence;
-use super::request::request;
 use crate::canvass::{self, Answer, Canvass};
 use crate::forgotten::{self, GENERATIONS_LEAP};
-use crate::requests::Request;
 use crate::search::Searcher;
 use crate::session::{Identity, Session};
 
@@ -30,11 +27,16 @@ const FRUITLESS_MIN: Duration = PATIENCE.saturating_mul(5);
 pub(super) struct Glance {
     address: String,
     identity: Identity,
+    link: Rc<Link>,
 }
 
 impl Answer for Glance {
     fn address(&self) -> &str {
         &self.address
+    }
+
+    fn link(&self) -> &Link {
+        &self.link
     }
 
     fn identity(&self) -> &Identity {
@@ -50,67 +52,41 @@ impl Answer for Glance {
 pub(super) async fn glance_at_all(
     host: &(dyn Host + 'static),
     addresses: &[String],
-) -> (Vec<Glance>, Vec<String>) {
-    let running = RefCell::new(Vec::new());
+) -> (Result<Canvass<Glance>, &'static str>, Vec<String>) {
+    let (running, passes) = (RefCell::new(Vec::new()), RefCell::new(Vec::<(Rc<Link>, Pass)>::new()));
     let glance = async |address: &str| {
-        let link = host.connect(address).await.ok()?;
+        let link = Rc::new(host.connect(address).await.ok()?);
         running.borrow_mut().push(address.to_string());
-        let identity = visit(host, &link, Identity::read(&link)).await.ok()?;
-        Some(Glance { address: address.into(), identity })
+        let pass = claim(host, &link).await.ok()?;
+        passes.borrow_mut().push((link.clone(), pass));
+        Some(Glance { address: address.into(), identity: Identity::read(&link).await.ok()?, link })
     };
     let patiently = async |address: &str| host.timeout(PATIENCE, glance(address)).await.flatten();
-    (canvass::gather(addresses.iter().cloned().collect(), patiently).await, running.take())
+    let glances = canvass::gather(addresses.iter().cloned().collect(), patiently).await;
+    let canvass = Canvass::of(host, glances, PATIENCE / 2).await;
+    let passes = passes.take();
+    host.timeout(PATIENCE, join_all(passes.iter().map(|(link, pass)| board::revoke(link, [*pass])))).await;
+    (canvass, running.take())
 }
 
-/// Why no mender can be elected, or a partition cannot serve, however long it waits, and what to do. `None` if neither is
-/// so, or if no box answers.
+/// Why no mender can be elected, however long it waits, and what to do. `None` if that is not so, or if no box answers.
 pub async fn deadlock(host: Rc<dyn Host>, addresses: &[String]) -> Option<String> {
-    diagnose(glance_at_all(&*host, addresses).await.0)
-}
-
-fn diagnose(answers: Vec<Glance>) -> Option<String> {
-    if answers.is_empty() {
-        return None;
-    }
-    match Canvass::of(answers, |_| Vec::new()) {
-        Ok(canvass) => {
-            if is_deadlocked(&canvass) {
-                Some(explain(&canvass))
-            } else {
-                explain_stranded(&canvass)
-            }
-        }
-        Err(why) => Some(format!("no mender can be elected: {why}")),
+    match glance_at_all(&*host, addresses).await {
+        (_, running) if running.is_empty() => None,
+        (Ok(canvass), _) => is_deadlocked(&canvass).then(|| explain(&canvass)),
+        (Err(why), _) => Some(format!("no mender can be elected: {why}")),
     }
 }
 
 fn is_deadlocked(canvass: &Canvass<impl Answer>) -> bool {
-    canvass.roll().count(canvass.map.voters, Wait::IsOver) == Err(Deadlock::TooFew)
+    canvass.roll().count(canvass.map.voters) == Err(Deadlock::TooFew)
 }
 
-/// The boxes that have lost their stamps, and without which some partition lacks two replicas. No mender lets them in.
-fn stranded(canvass: &Canvass<Glance>) -> Vec<String> {
-    let map = &canvass.map;
-    let is_believed = |box_id| canvass.members.iter().any(|it| it.0 == box_id && it.1.is_believed());
-    let is_down = |id| map.partition(id).on(is_believed).without(Replica::Incoming).len() < 2;
-    let unstamped = canvass.members.iter().filter(|&&(_, disk, _)| disk == Disk::Unstamped);
-    let needed = unstamped.filter(|&&(box_id, ..)| map.replicas_on(box_id).any(|(id, ..)| is_down(id)));
-    needed.map(|(.., glance)| glance.address.clone()).collect()
-}
-
-fn explain_stranded(canvass: &Canvass<Glance>) -> Option<String> {
-    let addresses = Some(stranded(canvass)).filter(|it| !it.is_empty())?.join(" and ");
-    Some(format!(
-        "some keys cannot be served without {addresses}, where both copies of the stamps are damaged, so nothing says how \
-         old the data is.\nStart any box that is out. If that is not enough, `ppool recover-map` takes the data to be up to date."
-    ))
-}
-
-/// The boxes that a new map is made from. The operator's word stands in for stamps that are damaged. But a box
-/// that has no replica is left out, for it may have lost its stamps to a format that was cut short.
+/// The boxes that a new map is made from. The operator's word stands in for a notch that is damaged. But a box
+/// that has no replica is left out, for it may have lost its notch to a format that was cut short.
 fn vouched_for<A>(canvass: &Canvass<A>) -> impl Iterator<Item = &(BoxId, Disk, A)> {
     canvass.members.iter().filter(|&&(box_id, disk, _)| {
-        disk.is_believed() || (disk == Disk::Unstamped && canvass.map.replicas_on(box_id).next().is_some())
+        disk.is_believed() || (disk == Disk::Unnotched && canvass.map.replicas_on(box_id).next().is_some())
     })
 }
 
@@ -129,32 +105,18 @@ fn explain(canvass: &Canvass<Glance>) -> String {
     text
 }
 
-/// What [`recover_map`] has done.
-pub enum Recovery {
-    /// It has made a new map from the one of this version.
-    NewMap(MapVersion),
-    /// The map was sound. The mender has let in these boxes, whose stamps were damaged.
-    Vouched(Vec<String>),
-}
-
 /// Ends a deadlock. The newest map on the boxes that answer gets voters of which they are a majority. Later maps are
 /// forgotten. It refuses while a box cannot be asked what those have moved to it, unless that box is `given_up`.
-///
-/// If a mender can be elected, it only has that mender let in the boxes that some partition needs, and that have no stamps.
+/// Returns the version of the map that it has begun from.
 pub async fn recover_map(
     host: Rc<dyn Host>,
     addresses: &[String],
     given_up: &[String],
-) -> Result<Recovery, Error> {
+) -> Result<MapVersion, Error> {
     // Looking first spares a leader that is at work.
-    let (glances, running) = glance_at_all(&*host, addresses).await;
-    if glances.is_empty() {
+    let (canvass, running) = glance_at_all(&*host, addresses).await;
+    if running.is_empty() || canvass.is_ok_and(|canvass| !is_deadlocked(&canvass)) {
         return Err(Error::Refused(NOT_DEADLOCKED.into()));
-    }
-    if let Ok(canvass) = Canvass::of(glances, |_| Vec::new())
-        && !is_deadlocked(&canvass)
-    {
-        return vouch(host, addresses, stranded(&canvass)).await;
     }
     let mut begun_from = None;
     let searcher = Searcher::new(&*host, PATIENCE);
@@ -164,7 +126,8 @@ pub async fn recover_map(
         // No box that runs may be left out, or it would be given up for no reason.
         let opened = try_join_all(running.iter().map(|address| Session::open(&*host, address)));
         if let Some(Ok(sessions)) = host.timeout(PATIENCE, opened).await {
-            let canvass = Canvass::of(sessions, |_| Vec::new()).map_err(|why| Error::Refused(why.into()))?;
+            let canvass =
+                Canvass::of(&*host, sessions, PATIENCE).await.map_err(|why| Error::Refused(why.into()))?;
             if let Some(outsiders) = open_outsiders(&*host, &canvass, &running).await {
                 let believed = vouched_for(&canvass).map(|it| it.0).collect();
                 let evidence = Evidence {
@@ -177,7 +140,7 @@ pub async fn recover_map(
                     given_up,
                 };
                 if let Some(found) = rewrite_labels(&evidence, &mut begun_from).await? {
-                    return Ok(Recovery::NewMap(found));
+                    return Ok(found);
                 }
             }
         }
@@ -193,15 +156,6 @@ pub async fn recover_map(
     ))
 }
 
-async fn vouch(host: Rc<dyn Host>, addresses: &[String], stranded: Vec<String>) -> Result<Recovery, Error> {
-    if stranded.is_empty() {
-        return Err(Error::Refused(NOT_DEADLOCKED.into()));
-    }
-    // All at once, so that catching up compares every disk before any is found to be spare.
-    request(host, addresses, Request::Vouch { addresses: stranded.clone() }).await?;
-    Ok(Recovery::Vouched(stranded))
-}
-
 const NOT_DEADLOCKED: &str = "a mender can be elected as it is, or no box answers; see `ppool status`";
 
 /// Sessions on the boxes that run, and are no members. `None` if one cannot be opened.
@@ -212,7 +166,14 @@ async fn open_outsiders(
 ) -> Option<Vec<Session>> {
     let is_member =
         |address: &String| canvass.members.iter().any(|(.., session)| session.address == *address);
-    let outsiders = running.iter().filter(|address| !is_member(address));
+    let is_witness = |address: &String| canvass.map.witness_boxes.values().any(|it| it.address == *address);
+    // A member is missing if its session was lost while it was examined.
+    let is_lost =
+        |address: &String| canvass.map.find(address).is_some() && !canvass.strangers.contains(address);
+    if running.iter().any(|address| !is_member(address) && is_lost(address)) {
+        return None;
+    }
+    let outsiders = running.iter().filter(|address| !is_member(address) && !is_witness(address));
     host.timeout(PATIENCE, try_join_all(outsiders.map(|address| Session::open(host, address)))).await?.ok()
 }
 
@@ -226,8 +187,8 @@ async fn rewrite_labels(
     // A box that has not restarted may show a later map than any label that is left.
     let staged = try_join_all(believed().map(|(.., session)| board::fetch_staged_map(&session.link)));
     let Some(Ok(staged)) = host.timeout(PATIENCE, staged).await else { return Ok(None) };
-    // An attempt that was cut short may have written just enough to look sound. A mender that waits for every box
-    // would still never be elected, so what has been begun is finished.
+    // An attempt that was cut short may have written just enough to look sound. A mender might
+    // still never be elected, so what has been begun is finished.
     if !is_deadlocked(canvass) && begun_from.is_none() {
         return Err(Error::Refused(NOT_DEADLOCKED.into()));
     }
@@ -242,8 +203,11 @@ async fn rewrite_labels(
     let term = Term(canvass.term().0 + MAPS_LEAP);
     let mut map = Map { term, version: MapVersion(found.version.0 + MAPS_LEAP), voters, ..found.clone() };
     map.partitions.iter_mut().for_each(forgotten::doubt);
-    // A forgotten map may have let a box in that this one sets aside, and its notes would then be of later boots.
-    map.beliefs.made.clear();
+    // Their witnesses may be among the boxes that are given up.
+    for &(box_id, ..) in believed() {
+        let version = map.version;
+        map.member_mut(box_id).into_iter().for_each(|member| member.begin_series(version));
+    }
     // A box that is only frozen or cut off would otherwise serve again without being searched.
     for box_id in map.members_that(|_, _| true).minus(believed().map(|it| it.0).collect()).iter() {
         map.member_mut(box_id).into_iter().for_each(Member::forget_boot);
@@ -257,7 +221,7 @@ async fn rewrite_labels(
     let (unsure, traces) = futures::join!(evidence.find_strays(&map), try_join_all(searches));
     let (Some(unsure), Ok(mut traces)) = (unsure?, traces) else { return Ok(None) };
     let is_in_doubt = |box_id, member: &Member| {
-        member.doubt == Some(Doubt::Superseded)
+        member.is_superseded
             || map
                 .replicas_on(box_id)
                 .any(|(id, replica, _)| replica != Replica::Incoming && unsure.contains(&id))
@@ -276,11 +240,9 @@ async fn rewrite_labels(
         traces.apply(&mut map);
     }
     begun_from.get_or_insert(found.version);
-    let write = async |&(box_id, disk, ref session): &(BoxId, Disk, Session)| {
-        if disk == Disk::Unstamped {
-            let mut stamps = canvass.stamps[..map.boxes.len()].to_vec();
-            stamps[box_id.index()] = Stamp { term: canvass.term(), round: 0 };
-            session.write_stamps(&StampTable { pool: map.pool(), box_id, stamps, kept_ms: None }).await?;
+    let write = async |&(box_id, _, ref session): &(BoxId, Disk, Session)| {
+        if session.found.nameplate.is_none() {
+            session.write_nameplate(&Nameplate::of(found, box_id, (canvass.term(), 0), None)).await?;
         }
         session.write_label(box_id, term, &map).await
     };

@@ -1,207 +1,134 @@
-//! Keys that wait for their third box because a disk may be old: saying so, and the operator's word that ends the wait.
+//! Keys that wait because a disk is or may be old: saying so, and the operator's word that ends the wait.
 //! Both work without a mender, for none may be electable without that disk.
 
 use std::rc::Rc;
 
-use fabric::{Broken, Flush, Host, Link};
-use layout::{BoxId, Bucket, Entry, Plan, Role, Scratch, Slot};
-use protocol::transaction::Effect;
-use protocol::{Disk, Doubt, Group, Replica, Stamps};
-use replica::{Node, board, witness};
-use serde::Serialize;
+use fabric::{Flush, Host};
+use layout::{BoxId, Scratch};
+use protocol::{Disk, Group, Replica, Verdict};
+use replica::board;
 
-use super::common::{Error, PATIENCE, visit};
+use super::common::{Error, PATIENCE};
 use super::deadlock::{Glance, glance_at_all};
-use crate::aside;
 use crate::canvass::{Answer, Canvass};
+use crate::session::Identity;
 
 /// How often `trust_disk` looks whether the mender has acted, with a tenth of [`PATIENCE`] between.
 const LOOKS_MAX: u32 = 100;
 
-/// What stands for a key or a value that cannot be read.
-const DAMAGED: &str = "(damaged)";
-
-/// A key as a box that is [kept](layout::Aside) has it, in a bucket where the pool has lost a write. Bytes are escaped.
-#[derive(Clone, Debug, Serialize)]
-pub struct KeptKey {
-    pub address: String,
-    pub bucket: String,
-    /// `None` if the bucket is empty there, so that what was lost is a delete.
-    pub key: Option<String>,
-    /// `None` beside a key if a transaction deletes it.
-    pub value: Option<String>,
-    /// This is what a transaction makes of the key. It may have been acknowledged, or aborted.
-    pub is_pending: bool,
+fn found(canvass: &Canvass<Glance>, box_id: BoxId) -> Option<&Identity> {
+    canvass.members.iter().find(|it| it.0 == box_id).map(|it| it.2.identity())
 }
 
-/// Lists whole buckets until it has `listed_max` keys. It also says whether it has left any out.
-pub(super) async fn kept_keys(
-    host: &(dyn Host + 'static),
-    node: &Rc<Node>,
-    box_id: BoxId,
-    address: &str,
-    listed_max: usize,
-) -> Result<(Vec<KeptKey>, bool), Error> {
-    let link = host.connect(address).await?;
-    let plan = node.geometry.plan(link.greeting().region_bytes);
-    let plan = plan.ok_or_else(|| Error::Refused("it runs on another disk".into()))?;
-    let list = async {
-        let mut keys = Vec::new();
-        for (id, unheard) in aside::unheard_on(&node.map(), box_id) {
-            for aside::Surplus { bucket, slot, .. } in
-                aside::compare(node, &link, id, unheard, PATIENCE).await?
-            {
-                if keys.len() >= listed_max {
-                    return Ok((keys, true));
-                }
-                let found = keys_in(&link, &plan, bucket, slot).await?;
-                keys.extend(found.into_iter().map(|(key, value, is_pending)| KeptKey {
-                    address: address.into(),
-                    bucket: bucket.to_string(),
-                    key,
-                    value,
-                    is_pending,
-                }));
-            }
-        }
-        Ok((keys, false))
-    };
-    visit(host, &link, async { Ok(list.await) }).await?
-}
-
-/// The last three fields of each [`KeptKey`] of one bucket. There is at least one.
-async fn keys_in(
-    link: &Link,
-    plan: &Plan,
-    bucket: Bucket,
-    slot: Slot,
-) -> Result<Vec<(Option<String>, Option<String>, bool)>, Broken> {
-    let Some(header) = witness::header_on(link, plan, bucket, slot).await? else {
-        return Ok(vec![(Some(DAMAGED.into()), Some(DAMAGED.into()), false)]);
-    };
-    let entries = header.state.entries;
-    let is_delete = |intent: &Entry| {
-        let is_staged =
-            |it: &Entry| it.role == Role::Staged && it.key_fingerprint() == intent.key_fingerprint();
-        intent.effect() == Some(Effect::Replace) && !entries.iter().any(is_staged)
-    };
-    let mut keys = Vec::new();
-    for parts in entries.chunk_by(|one, next| one.fingerprint == next.fingerprint) {
-        let has_value = matches!(parts[0].role, Role::Value | Role::Staged);
-        if !has_value && !is_delete(&parts[0]) {
-            continue;
-        }
-        let (mut key, mut value) = (None, Some(String::new()));
-        for part in parts {
-            let blob = witness::blob_on(link, plan, part).await?;
-            value = value.zip(blob.as_ref()).map(|(front, it)| front + &it.value.escape_ascii().to_string());
-            key = key.or(blob.map(|it| it.key));
-        }
-        if key.as_ref().is_some_and(|key| plan.geometry.is_alias(key)) {
-            // Only its value has the key's name. If there is none, the delete changes nothing.
-            let Some(held) = entries.iter().find(|it| it.fingerprint == parts[0].key_fingerprint()) else {
-                continue;
-            };
-            key = witness::blob_on(link, plan, held).await?.map(|it| it.key);
-        }
-        let key = key.map(|key| key.escape_ascii().to_string());
-        let [key, value] = [key, value].map(|it| it.unwrap_or(DAMAGED.into()));
-        keys.push((Some(key), has_value.then_some(value), parts[0].role != Role::Value));
-    }
-    if keys.is_empty() {
-        keys.push((None, None, false));
-    }
-    Ok(keys)
-}
-
-async fn canvass(host: &(dyn Host + 'static), addresses: &[String]) -> Option<Canvass<Glance>> {
-    Canvass::of(glance_at_all(host, addresses).await.0, |_| Vec::new()).ok()
-}
-
-/// Why a box's disk does not count, if some partition would serve with it and does not without.
-fn objection(canvass: &Canvass<Glance>, box_id: BoxId) -> Option<&'static str> {
+/// Whether some partition would serve if the box's disk counted as one of two, and does not serve as it is.
+fn is_needed(canvass: &Canvass<Glance>, box_id: BoxId) -> bool {
     let map = &canvass.map;
-    let found = |box_id| canvass.members.iter().find(|it| it.0 == box_id).map(|it| it.2.identity());
+    let is = |box_id, wanted: &dyn Fn(&Identity, &layout::Member) -> bool| {
+        found(canvass, box_id).zip(map.member(box_id)).is_some_and(|(found, member)| wanted(found, member))
+    };
     let serves = |box_id| {
-        found(box_id).zip(map.member(box_id)).is_some_and(|(found, member)| {
-            found.shown.is_open() && member.admits(found.greeting.boot) && !found.pleas.are_open(member)
+        is(box_id, &|found, member| {
+            found.shown.is_open()
+                && member.admits(found.greeting.boot)
+                && Disk::judge(found.found()).is_believed()
         })
     };
+    let has_passed = |box_id| is(box_id, &|found, _| found.examined.verdict.pass().is_some());
     let has_data = |box_id| {
-        let stamp = found(box_id).and_then(|found| Some(found.stamps.as_ref()?.own()));
-        stamp.zip(map.member(box_id)).is_some_and(|(stamp, member)| stamp >= member.lowest_stamp)
+        is(box_id, &|found, member| {
+            found.nameplate.as_ref().map_or(found.label.is_ok(), |it| it.series >= member.formatted)
+        })
     };
-    let is_needed = |(id, replica, _)| {
+    let waits = |(id, replica, _)| {
         let partition = map.partition(id);
-        let is_sure = serves(box_id) && partition.membership.active().contains(replica);
-        !is_sure
+        let group = Group::new(&partition.membership, 0).with_unchecked(partition.on(|it| !has_passed(it)));
+        let counts = serves(box_id) && group.active().contains(replica);
+        !counts
             && partition.on(has_data).without(Replica::Incoming).len() >= 2
-            && !Group::new(&partition.membership, 0).is_quorum(partition.on(serves))
+            && !group.is_quorum(partition.on(serves))
     };
-    (has_data(box_id) && map.replicas_on(box_id).any(is_needed)).then_some(())?;
-    let is_old = canvass.members.iter().any(|it| it.0 == box_id && it.1 == Disk::Old);
+    has_data(box_id) && map.replicas_on(box_id).any(waits)
+}
+
+/// What speaks against a box's disk, and what else than an operator's word would end the wait.
+fn objection(canvass: &Canvass<Glance>, box_id: BoxId) -> Option<(String, &'static str)> {
+    let (map, third) = (&canvass.map, "their third box");
     let member = map.member(box_id)?;
-    Some(match member.doubt {
-        _ if member.aside == Some(layout::Aside::Kept) => {
-            "is kept out, for it has writes that the pool has lost"
+    Some(match found(canvass, box_id)?.examined.verdict {
+        Verdict::Failed => ("has an old disk: it lacks a change that it had flushed".into(), third),
+        Verdict::NoNotch => ("may have an old disk: its rollback counter is damaged".into(), third),
+        Verdict::Unknown if !member.witnesses.is_new() => {
+            let witnesses = map.addresses().filter(|it| member.witnesses.all().contains(it.0));
+            let witnesses = Vec::from_iter(witnesses.map(|it| &**it.1)).join(", ");
+            let why = format!(
+                "may have an old disk: too few of its witnesses ({witnesses}) answer with their notes"
+            );
+            (why, "those, or for their third box")
         }
-        _ if member.aside.is_some() => return None,
-        _ if is_old && !serves(box_id) => "has an old disk: another box knows of a later stamp",
-        doubt if doubt == Some(Doubt::Accused) || found(box_id)?.pleas.accuse(member) => {
-            "has an old disk: it lacks a change that it had flushed"
-        }
-        Some(Doubt::Superseded) => {
-            "is not believed: a map that `recover-map` has given up may have moved keys away from it"
-        }
-        Some(Doubt::Copied) => "may have an old disk: its region has been copied or restored",
-        Some(Doubt::Unwatched) => {
-            "is not believed: it or another box went down while no mender was watching, and may have an old disk"
-        }
-        _ if serves(box_id) => return None,
-        _ => "has not been let in. If the mender's log says that its disk is old, it stays so",
+        _ if member.is_superseded => (
+            "is not believed: a map that `recover-map` has given up may have moved keys away from it".into(),
+            third,
+        ),
+        Verdict::Passed(_) | Verdict::Unknown => return None,
     })
 }
 
 /// What to tell an operator of each disk that keeps some keys waiting.
 pub async fn doubted_disks(host: &(dyn Host + 'static), addresses: &[String]) -> Vec<String> {
-    let Some(canvass) = canvass(host, addresses).await else { return Vec::new() };
-    let flag = match canvass.map.mending.stamps {
-        Stamps::Believed => "",
-        Stamps::NotEnough => ", once the mender runs without --require-third",
-    };
+    let Ok(canvass) = glance_at_all(host, addresses).await.0 else { return Vec::new() };
     let advice = |(box_id, _, glance): &(BoxId, Disk, Glance)| {
-        let (address, objection) = (glance.address(), objection(&canvass, *box_id)?);
+        let (objection, awaited) = objection(&canvass, *box_id).filter(|_| is_needed(&canvass, *box_id))?;
+        let address = glance.address();
         Some(format!(
-            "{address} {objection}. Some keys wait for their third box. If that will not come back, \
-             `ppool trust-disk {address} --accept-loss` serves them from what is left{flag}."
+            "{address} {objection}. Some keys wait for {awaited}. If that is in vain, \
+             `ppool trust-disk {address} --accept-loss` serves them from what is left."
         ))
     };
     canvass.members.iter().filter_map(advice).collect()
 }
 
-/// Has a box let in as after a plain restart, whatever is known against its disk. Returns once a mender has done so.
-pub async fn trust_disk(host: Rc<dyn Host>, addresses: &[String], address: &str) -> Result<(), Error> {
+/// What has come of [`trust_disk`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Trusted {
+    LetIn,
+    /// It is trusted until it restarts, but no mender can be elected unless the disks at these addresses are trusted too.
+    WaitsFor(Vec<String>),
+}
+
+/// Has a box let in as after a plain restart, whatever is known against its disk, and with the witnesses that are in reach.
+pub async fn trust_disk(host: Rc<dyn Host>, addresses: &[String], address: &str) -> Result<Trusted, Error> {
     let refuse = |reason: &str| Error::Refused(format!("{reason}; see `ppool status`"));
-    let canvass = canvass(&*host, addresses).await.ok_or_else(|| refuse("no box with a map answers"))?;
+    let canvass =
+        glance_at_all(&*host, addresses).await.0.map_err(|_| refuse("no box with a map answers"))?;
     let box_id = canvass.map.find(address).ok_or_else(|| refuse("the pool has no box at that address"))?;
+    let member = canvass.map.member(box_id).expect("it has been found");
+    let examined = found(&canvass, box_id).ok_or_else(|| refuse("that box does not answer"))?;
     // A third box may look well from here, and be of no use to the mender.
-    let is_doubted = canvass.map.member(box_id).is_some_and(|member| member.doubt.is_some());
-    if !is_doubted && objection(&canvass, box_id).is_none() {
+    let is_in_doubt = member.is_superseded || examined.examined.verdict == Verdict::Unknown;
+    if !is_in_doubt && !is_needed(&canvass, box_id) {
         return Err(refuse("no key waits because of that disk"));
     }
-    let examined = canvass.members.iter().find(|it| it.0 == box_id).map(|it| it.2.identity().greeting);
     let plead = async {
         let link = host.connect(address).await?;
-        if Some(link.greeting()) != examined {
+        if link.greeting() != examined.greeting {
             return Err(refuse("the box has just restarted"));
         }
-        let version = canvass.map.version;
-        link.write(Scratch::of(link.greeting()).trusted, &version.0.to_le_bytes(), Flush::No).await?;
+        link.write(Scratch::of(link.greeting()).trusted, &member.series.0.to_le_bytes(), Flush::No).await?;
+        if let Ok(after) = glance_at_all(&*host, addresses).await.0
+            && after.roll().count(after.map.voters).is_err()
+        {
+            let others =
+                after.members.iter().filter(|it| objection(&after, it.0).is_some() && it.0 != box_id);
+            let others = Vec::from_iter(others.map(|it| it.2.address().to_string()));
+            if !others.is_empty() {
+                return Ok(Trusted::WaitsFor(others));
+            }
+        }
         for _ in 0..LOOKS_MAX {
             let map = board::fetch_map(&link).await?;
             // A box that was being drained may have left the pool since it was let in.
-            if map.is_some_and(|map| map.member(box_id).is_none_or(|member| member.cleared > version)) {
-                return Ok(());
+            if map.is_some_and(|map| map.member(box_id).is_none_or(|it| it.series > member.series)) {
+                return Ok(Trusted::LetIn);
             }
             host.sleep(PATIENCE / 10).await;
         }

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 
 use fabric::Host;
 use futures::future::try_join_all;
-use layout::{BoxId, Map, PartitionId, Stamp};
+use layout::{BoxId, Map, PartitionId};
 use protocol::{BoxSet, Replica};
 
 use super::common::{Error, PATIENCE};
@@ -73,22 +73,15 @@ impl Evidence<'_> {
         Ok(())
     }
 
-    /// The boxes that lost maps have added, and that have not been reached. Only boxes whose labels are gone have noted
-    /// their stamps.
+    /// The boxes that lost maps have added, and that have not been reached. Only the nameplates of later maps show them.
     fn count_unknown(&self, map: &Map) -> usize {
-        let is_unknown = |&(box_id, &stamp): &(BoxId, &Stamp)| {
-            let knows_it = |(place, session): (Option<BoxId>, &Session)| {
-                let Some(table) = &session.found.stamps else { return false };
-                match place {
-                    Some(_) => {
-                        session.found.label.is_ok() && table.stamps.get(box_id.index()) == Some(&stamp)
-                    }
-                    None => table.pool == map.pool() && table.box_id == box_id,
-                }
-            };
-            map.member(box_id).is_none() && stamp != Stamp::default() && !self.sessions().any(knows_it)
+        let nameplates = |is_member: bool| {
+            let sessions = self.sessions().filter(move |it| it.0.is_some() == is_member);
+            sessions.filter_map(|it| it.1.found.nameplate.as_ref()).filter(|it| it.pool == map.pool())
         };
-        BoxId::all().zip(&self.canvass.stamps).filter(is_unknown).count()
+        let latest = nameplates(true).filter(|it| it.map > self.canvass.map.version).max_by_key(|it| it.map);
+        let unknown = latest.map_or(BoxSet::EMPTY, |it| it.members).minus(map.members_that(|_, _| true));
+        unknown.minus(nameplates(false).map(|it| it.box_id).collect()).len()
     }
 
     /// Gives each position to the replica that was last moved there. `None` if a session was lost.

@@ -3,21 +3,30 @@
 use std::rc::Rc;
 
 use fabric::wire::Refusal;
-use fabric::{BoxEntry, Broken, Host};
+use fabric::{BoxEntry, Broken, Flush, Host};
 use futures::future::try_join_all;
-use layout::{BOXES_MAX, BoxId, Geometry, LabelError, Map, MapVersion, Member, Stamp, StampTable, Term};
+use layout::{
+    BOXES_MAX, BoxId, Geometry, LabelError, Map, MapVersion, Member, Nameplate, Series, Term, WitnessBox,
+};
+use protocol::{Notch, Witnesses};
 
 use super::common::{Error, require_empty};
-use crate::placement;
 use crate::session::Session;
 use crate::setback::Setback;
+use crate::{lists, placement};
 
 /// The index is sized for a key in every so many bytes of usable space, unless the operator knows better.
 const BYTES_PER_KEY: u64 = 2048;
 const BUCKETS_PER_KEY: u64 = 2;
 
 /// Formats running boxes, and opens them. Refuses boxes that hold data. `keys` sizes the index.
-pub async fn init(host: Rc<dyn Host>, boxes: &[BoxEntry], keys: Option<u64>) -> Result<(), Error> {
+/// `witnesses` are further boxes, which only keep notes.
+pub async fn init(
+    host: Rc<dyn Host>,
+    boxes: &[BoxEntry],
+    witnesses: &[BoxEntry],
+    keys: Option<u64>,
+) -> Result<(), Error> {
     let greetings = try_join_all(boxes.iter().map(|entry| require_empty(&*host, &entry.address))).await?;
     let sizes = || greetings.iter().map(|greeting| greeting.region_bytes);
     let keys = keys.unwrap_or(sizes().sum::<u64>() / 3 / BYTES_PER_KEY);
@@ -32,35 +41,32 @@ pub async fn init(host: Rc<dyn Host>, boxes: &[BoxEntry], keys: Option<u64>) -> 
         segment_bytes: (sizes().min().unwrap_or(0) / 16384).next_power_of_two().clamp(128 << 10, 8 << 20)
             as u32,
     };
-    init_with(host, boxes, geometry).await
+    init_with(host, boxes, witnesses, geometry).await
 }
 
 /// The same with a given geometry. If that has no arrays, each box gets room for three times its replicas.
-pub async fn init_with(host: Rc<dyn Host>, boxes: &[BoxEntry], geometry: Geometry) -> Result<(), Error> {
+pub async fn init_with(
+    host: Rc<dyn Host>,
+    boxes: &[BoxEntry],
+    witnesses: &[BoxEntry],
+    geometry: Geometry,
+) -> Result<(), Error> {
     let refuse = |reason: &str| Error::Refused(reason.into());
-    if !(3..=BOXES_MAX).contains(&boxes.len()) {
+    if boxes.len() < 3 || boxes.len() + witnesses.len() > BOXES_MAX {
         return Err(refuse("a pool has from 3 to 128 boxes"));
     }
-    let greetings = try_join_all(boxes.iter().map(|entry| require_empty(&*host, &entry.address))).await?;
-    if (1..boxes.len())
+    let all = boxes.iter().chain(witnesses);
+    let mut greetings = try_join_all(all.map(|entry| require_empty(&*host, &entry.address))).await?;
+    if (1..greetings.len())
         .any(|index| greetings[..index].iter().any(|earlier| earlier.boot == greetings[index].boot))
     {
         return Err(refuse("one box is listed twice"));
     }
-    let member = |(entry, greeting): (&BoxEntry, &fabric::Greeting)| {
-        let (address, rack) = (entry.address.clone(), entry.rack.clone());
-        Some(Member {
-            address,
-            rack,
-            region_bytes: greeting.region_bytes,
-            boot: greeting.boot.0,
-            draining: false,
-            level: 0,
-            lowest_stamp: Stamp::default(),
-            doubt: None,
-            cleared: MapVersion::default(),
-            aside: None,
-        })
+    if greetings.split_off(boxes.len()).iter().any(|it| it.region_bytes < WitnessBox::REGION_BYTES_MIN) {
+        return Err(refuse("a witness-only box is too small; give it 1 MiB"));
+    }
+    let member = |(entry, &greeting): (&BoxEntry, _)| {
+        Some(Member::new(&entry.address, &entry.rack, greeting, MapVersion(1)))
     };
     let members = boxes.iter().zip(&greetings).map(member).collect();
     let voters = protocol::Voters::first(BoxId::all().take(boxes.len()).collect());
@@ -72,8 +78,16 @@ pub async fn init_with(host: Rc<dyn Host>, boxes: &[BoxEntry], geometry: Geometr
         voters,
         mending: Default::default(),
         partitions: Vec::new(),
-        beliefs: Default::default(),
+        witness_boxes: Default::default(),
     };
+    for BoxEntry { address, rack } in witnesses.iter().cloned() {
+        let box_id = lists::free_id(&map).expect("they have been counted");
+        map.witness_boxes.insert(box_id, WitnessBox { address, rack, draining: false });
+    }
+    for box_id in BoxId::all().take(boxes.len()) {
+        let list = lists::choose(&map, box_id, |_| true, |_| false);
+        map.member_mut(box_id).expect("it is a member").witnesses = Witnesses::of(list);
+    }
     let racks = placement::racks(&map);
     map.voters = map.voters.spread_over(&racks);
     let partitions = placement::initial(&map).filter(|_| racks.len() != 2);
@@ -97,7 +111,7 @@ pub async fn init_with(host: Rc<dyn Host>, boxes: &[BoxEntry], geometry: Geometr
         ));
     }
 
-    match write_pool(&*host, boxes, &map).await {
+    match write_pool(&*host, &map).await {
         Err(Setback::Box(Broken::Refused(Refusal::Revoked))) => {
             Err(refuse("a mender took the boxes over; stop the menders, run `init` again, then start them"))
         }
@@ -105,28 +119,41 @@ pub async fn init_with(host: Rc<dyn Host>, boxes: &[BoxEntry], geometry: Geometr
     }
 }
 
-async fn write_pool(host: &dyn Host, boxes: &[BoxEntry], map: &Map) -> Result<(), Setback> {
-    let sessions = try_join_all(boxes.iter().map(|entry| Session::open(host, &entry.address))).await?;
+async fn write_pool(host: &dyn Host, map: &Map) -> Result<(), Setback> {
+    let sessions = try_join_all(map.addresses().map(|(_, address)| Session::open(host, address))).await?;
     // Another init may have ended since the boxes were found empty. Now the sessions keep others out.
     let is_empty =
         |session: &Session| session.found.label == Err(LabelError::Empty) && !session.shown().is_open();
     if !sessions.iter().all(is_empty) {
         return Err(Setback::Changed("a box already holds data, from another `init`; see `ppool status`"));
     }
+    let all = || map.addresses().map(|it| it.0).zip(&sessions);
+    let members = || all().filter(|it| map.member(it.0).is_some());
     let format = async |(box_id, session): (BoxId, &Session)| {
         let plan = session.plan(map)?;
-        session.format(&plan, map.boxes.len()).await?;
+        session.format(&plan).await?;
         let arrays: Vec<_> =
             map.replicas_on(box_id).map(|(id, _, site)| (site.array, site.owner(id))).collect();
-        session.create_arrays(&plan, &arrays).await?;
-        let stamps = vec![Stamp { term: map.term, round: 1 }; boxes.len()];
-        session.write_stamps(&StampTable { pool: map.pool(), box_id, stamps, kept_ms: None }).await
+        session.create_arrays(&plan, &arrays).await
     };
+    let give_notches = async |(keeper, session): (BoxId, &Session)| {
+        let kept = map.members_that(|box_id, it| box_id == keeper || it.witnesses.all().contains(keeper));
+        let write = |series: Series| {
+            let address = if series.box_id == keeper { Series::NOTCH_ADDRESS } else { series.note_address() };
+            session.link.write(address, &series.word(keeper, Notch::default()).to_le_bytes(), Flush::Yes)
+        };
+        try_join_all(kept.iter().filter_map(|box_id| map.series(box_id)).map(write)).await
+    };
+    let name = async |(box_id, session): (BoxId, &Session)| {
+        session.write_nameplate(&Nameplate::of(map, box_id, (map.term, 0), None)).await
+    };
+    try_join_all(members().map(format)).await?;
+    try_join_all(all().map(give_notches)).await?;
+    try_join_all(members().map(name)).await?;
     // Labels come last, so that an init that is cut short can nearly always be run again.
-    let each = || BoxId::all().zip(&sessions);
-    try_join_all(each().map(format)).await?;
-    try_join_all(each().map(|(box_id, session)| session.write_label(box_id, map.term, map))).await?;
-    try_join_all(sessions.iter().map(|session| session.stage(map))).await?;
-    try_join_all(sessions.iter().map(|session| session.show(None))).await?;
+    try_join_all(members().map(|(box_id, session)| session.write_label(box_id, map.term, map))).await?;
+    try_join_all(all().filter(|it| map.member(it.0).is_none()).map(name)).await?;
+    try_join_all(members().map(|(_, session)| session.stage(map))).await?;
+    try_join_all(members().map(|(_, session)| session.show(None))).await?;
     Ok(())
 }

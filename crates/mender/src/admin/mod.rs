@@ -13,18 +13,18 @@ mod request;
 mod salvage;
 mod status;
 
-pub use check::{CheckReport, check, check_listing};
+pub use check::{CheckReport, check};
 pub(crate) use common::visit;
 pub use common::{Error, require_empty};
 pub(crate) use compare::compare_on;
 pub use compare::{Comparison, compare};
-pub use deadlock::{Recovery, deadlock, recover_map};
-pub use disks::{KeptKey, doubted_disks, trust_disk};
+pub use deadlock::{deadlock, recover_map};
+pub use disks::{Trusted, doubted_disks, trust_disk};
 pub use init::{init, init_with};
 pub use jobs::{JobKind, JobStatus};
 pub use request::request;
 pub use salvage::salvage;
-pub use status::{BoxState, BoxStatus, Status, status};
+pub use status::{BoxState, BoxStatus, Status, WitnessStatus, status};
 
 pub use crate::requests::Request;
 pub use crate::salvage::{LostBucket, Survivor};

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use fabric::{Flush, Host};
-use layout::{Map, Scratch};
+use layout::{Map, Scratch, WitnessBox};
 use replica::board;
 
 use super::common::{Error, PATIENCE, holds_data, visit};
@@ -20,7 +20,9 @@ pub async fn request(host: Rc<dyn Host>, addresses: &[String], request: Request)
     if let Some(objection) = request.objection(&map) {
         return Err(Error::Refused(objection));
     }
-    if let (Request::Add { address, .. }, false) = (&request, is_granted(&map)) {
+    if let (Request::Add { address, .. } | Request::AddWitness { address, .. }, false) =
+        (&request, is_granted(&map))
+    {
         let link = host.connect(address).await?;
         let found = visit(&*host, &link, Identity::read(&link)).await?;
         if !found.can_join(&map, address) {
@@ -29,7 +31,11 @@ pub async fn request(host: Rc<dyn Host>, addresses: &[String], request: Request)
                 .then_some(())
                 .ok_or_else(|| holds_data(address));
         }
-        if map.geometry.plan(found.greeting.region_bytes).is_none() || sealed.len() > Scratch::REQUEST_BYTES {
+        let fits = match request {
+            Request::AddWitness { .. } => found.greeting.region_bytes >= WitnessBox::REGION_BYTES_MIN,
+            _ => map.geometry.plan(found.greeting.region_bytes).is_some(),
+        };
+        if !fits || sealed.len() > Scratch::REQUEST_BYTES {
             return Err(Error::Refused(format!(
                 "the box at {address} is too small for this pool; make it as large as the others"
             )));

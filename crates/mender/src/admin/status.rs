@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use fabric::{ConnectError, Host, Link};
 use futures::future::join_all;
-use layout::{BoxId, META_SLOT, Map, Member, Partition, SERVER_SLOTS_START, Segment, Tier};
+use layout::{BoxId, META_SLOT, Map, Member, Partition, SERVER_SLOTS_START, Segment, Tier, WitnessBox};
 use meta::sweep::segment_table;
 use protocol::Replica;
 use replica::{Outlook, board};
@@ -13,7 +13,7 @@ use serde::Serialize;
 
 use super::common::{Error, PATIENCE, visit};
 use super::jobs::{JobStatus, jobs};
-use crate::aside;
+use crate::lists;
 use crate::placement::{self, Presence};
 
 /// Bytes are those on the boxes, so a value counts three times.
@@ -21,8 +21,8 @@ use crate::placement::{self, Presence};
 pub struct Status {
     /// Every partition has three active replicas on boxes that answer. Those may still [lag](super::compare()).
     pub healthy: bool,
-    /// The boxes that are kept as they are, because they hold writes that the pool has lost to an old disk.
-    pub kept_boxes: Vec<String>,
+    /// The pool is small, and needs another witness-only box.
+    pub lacks_witnesses: bool,
     pub capacity_bytes: u64,
     pub free_bytes: u64,
     /// How much more can be written before the first box is full: keys, values and their headers, counted once.
@@ -45,6 +45,18 @@ pub struct Status {
     /// Why calls that depend on the time are refused, while they are.
     pub clock_dispute: Option<String>,
     pub boxes: Vec<BoxStatus>,
+    pub witness_boxes: Vec<WitnessStatus>,
+}
+
+/// A box that only keeps notes of other boxes' rollback counters.
+#[derive(Clone, Debug, Serialize)]
+pub struct WitnessStatus {
+    pub address: String,
+    pub rack: String,
+    pub state: BoxState,
+    pub draining: bool,
+    /// How many boxes have it in their lists.
+    pub witness_of: u32,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -87,8 +99,10 @@ impl fmt::Display for BoxState {
 
 pub async fn status(host: Rc<dyn Host>, addresses: &[String]) -> Result<Status, Error> {
     let map = newest_map(&*host, board::discover(&*host, addresses, PATIENCE).await?).await;
-    let boxes =
-        join_all(map.members().map(|(box_id, member)| box_status(&*host, &map, box_id, member))).await;
+    let (boxes, witness_boxes) = futures::join!(
+        join_all(map.members().map(|(box_id, member)| box_status(&*host, &map, box_id, member))),
+        join_all(map.witness_boxes.iter().map(|(&box_id, it)| witness_status(&*host, &map, box_id, it))),
+    );
     let state = |box_id| map.members().zip(&boxes).find(|((id, _), _)| *id == box_id).map(|(_, it)| it.state);
     let up = |partition: &Partition| partition.on(|box_id| state(box_id) == Some(BoxState::Up));
     let is_whole = |partition: &&Partition| (up(partition) & partition.membership.active()).len() == 3;
@@ -132,8 +146,9 @@ pub async fn status(host: Rc<dyn Host>, addresses: &[String]) -> Result<Status, 
         pace_bytes_per_s: map.mending.bytes_per_s,
         buckets: map.each_partition().map(|(id, _)| u64::from(map.buckets(id))).sum(),
         buckets_to_split: map.partitions.iter().map(to_split).sum(),
-        kept_boxes: aside::kept(&map).map(|(_, member)| member.address.clone()).collect(),
-        healthy: aside::kept(&map).next().is_none() && whole == partitions,
+        lacks_witnesses: lists::lacks_witnesses(&map),
+        witness_boxes,
+        healthy: whole == partitions,
         capacity_bytes: boxes.iter().map(|it| it.capacity_bytes).sum(),
         free_bytes: boxes.iter().map(|it| it.free_bytes).sum(),
         writable_bytes: boxes.iter().filter_map(writable).min().unwrap_or(0),
@@ -157,6 +172,27 @@ pub async fn newest_map(host: &(dyn Host + 'static), first: Map) -> Map {
     };
     let maps = join_all(first.members().map(|member| host.timeout(PATIENCE / 4, newer(member)))).await;
     maps.into_iter().flatten().flatten().max_by_key(|map| map.version).unwrap_or(first)
+}
+
+async fn witness_status(
+    host: &(dyn Host + 'static),
+    map: &Map,
+    box_id: BoxId,
+    it: &WitnessBox,
+) -> WitnessStatus {
+    let state = match host.timeout(PATIENCE, host.connect(&it.address)).await {
+        Some(Ok(_)) => BoxState::Up,
+        Some(Err(ConnectError::Rejected { .. })) => BoxState::Rejected,
+        _ => BoxState::Unreachable,
+    };
+    let witness_of = map.members_that(|_, member| member.witnesses.all().contains(box_id)).len() as u32;
+    WitnessStatus {
+        address: it.address.clone(),
+        rack: it.rack.clone(),
+        state,
+        draining: it.draining,
+        witness_of,
+    }
 }
 
 async fn box_status(host: &(dyn Host + 'static), map: &Map, box_id: BoxId, member: &Member) -> BoxStatus {

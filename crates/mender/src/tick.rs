@@ -1,0 +1,169 @@
+//! The leader's part in the [witnesses](protocol::witness). Each second it checks every box again, fills the notes that
+//! are missing, and turns the page. It also begins new series, and changes lists.
+
+use std::rc::Rc;
+
+use fabric::Flush;
+use futures::future::join_all;
+use layout::{BoxId, Map, Series};
+use protocol::witness::Pass;
+use protocol::{BoxSet, Verdict, Witnesses};
+use replica::board;
+use replica::notch::{self, Passed, Patience, Reading};
+
+use crate::council::links_of;
+use crate::jobs::Jobs;
+use crate::leader::Leader;
+use crate::lists;
+use crate::placement::Presence;
+use crate::relocate::presence;
+use crate::session::{Session, Standing};
+use crate::setback::Setback;
+
+pub async fn run(leader: &Leader<'_>) -> Setback {
+    let mut jobs = Jobs::new();
+    loop {
+        let (map, now) = (leader.council.map(), leader.host().now());
+        // A box that has just come may lack notes, or be the witness that another's check has been waiting for.
+        let company = keepers(leader);
+        for (box_id, session) in leader.council.sessions() {
+            let is_settled = match map.member(box_id) {
+                Some(member) if session.standing.get() == Standing::Serving => {
+                    member.witnesses.is_settled() && session.has_passed(&map, box_id)
+                }
+                None if map.witness_boxes.contains_key(&box_id) => true,
+                _ => continue,
+            };
+            let rest = if is_settled { leader.config.tick_every() } else { leader.config.round_every };
+            let is_due = session.ticked.get().is_none_or(|(at, with)| now >= at + rest || with != company);
+            if is_due && !jobs.has(box_id) {
+                session.ticked.set(Some((now, company)));
+                jobs.start(box_id, async move { tick(leader, box_id, &session).await });
+            }
+        }
+        jobs.run_until(leader.next_round()).await;
+    }
+}
+
+/// The boxes on which notes may be filled in. Any other may run on a disk that is not this pool's to write.
+fn keepers(leader: &Leader) -> BoxSet {
+    let is_ours =
+        |it: &(BoxId, Rc<Session>)| matches!(it.1.standing.get(), Standing::Serving | Standing::Witnessing);
+    leader.council.sessions().into_iter().filter(is_ours).map(|it| it.0).collect()
+}
+
+/// Whatever fails is tried again at the next tick.
+async fn tick(leader: &Leader<'_>, box_id: BoxId, session: &Session) -> Option<()> {
+    let (council, map) = (&leader.council, leader.council.map());
+    council.write_nameplate(box_id, session, &map).await.ok()?;
+    let Some(member) = map.member(box_id) else {
+        if session.standing.replace(Standing::Witnessing) != Standing::Witnessing {
+            leader.changed.raise();
+        }
+        return Some(());
+    };
+    let witnesses = member.witnesses;
+    let wanted = wanted(leader, &map, box_id, witnesses);
+    let filled = leader
+        .host()
+        .timeout(council.patience * 4, turn_page(leader, &map, box_id, session, wanted))
+        .await??;
+    let next = if wanted != witnesses {
+        wanted.can_note(filled).then_some(wanted)?
+    } else if !witnesses.is_settled() {
+        (session.shown().version >= map.version).then_some(())?;
+        if !witnesses.is_new() {
+            council
+                .patiently(session, board::grace(leader.host(), &session.link, council.patience))
+                .await
+                .ok()?;
+        }
+        witnesses.settle(council.secure(box_id, session, &map).await?)
+    } else {
+        return Some(());
+    };
+    let change = |next_map: &mut Map| {
+        let unchanged =
+            next_map.member_mut(box_id).filter(|it| (it.series, it.witnesses) == (member.series, witnesses));
+        unchanged.map(|it| it.witnesses = next).is_some()
+    };
+    leader.publish(change).await.ok()
+}
+
+/// The witnesses of the next map, but for the end of a change.
+fn wanted(leader: &Leader, map: &Map, box_id: BoxId, witnesses: Witnesses) -> Witnesses {
+    let keepers = keepers(leader);
+    let is_coming =
+        |it: BoxId| leader.council.session(it).is_some_and(|it| it.standing.get() == Standing::Arrived);
+    if witnesses.is_new() && !witnesses.can_note(keepers) && !witnesses.all().iter().any(is_coming) {
+        let in_reach = lists::choose(map, box_id, |it| keepers.contains(it), |_| false);
+        return if in_reach.is_empty() { witnesses } else { Witnesses::anew(in_reach) };
+    }
+    let list = lists::choose(map, box_id, |_| true, |it| presence(leader, map, it) == Presence::Gone);
+    let changes = witnesses.is_settled() && list != witnesses.current() && !list.is_empty();
+    if changes { witnesses.join(list) } else { witnesses }
+}
+
+/// Returns the boxes that have a note, among the box's witnesses and those that are `wanted`.
+async fn turn_page(
+    leader: &Leader<'_>,
+    map: &Map,
+    box_id: BoxId,
+    session: &Session,
+    wanted: Witnesses,
+) -> Option<BoxSet> {
+    let (council, witnesses) = (&leader.council, map.member(box_id)?.witnesses);
+    let sessions = council.sessions_among(witnesses.all() | wanted.all());
+    let links = links_of(&sessions);
+    let patience = Patience { for_enough: council.patience, for_the_rest: council.patience };
+    let mut reading =
+        notch::check(leader.host(), map, (box_id, &session.link), &links, patience).await.ok()?;
+    let passed = renew_pass(leader, map, box_id, session, &mut reading).await?;
+    let keepers = keepers(leader);
+    let fill = async |&witness| passed.fill(witness, &reading).await.then_some(witness.0);
+    let filled = join_all(links.iter().filter(|it| keepers.contains(it.0)).map(fill)).await;
+    let _ = passed.tick(&session.link, witnesses, &links).await;
+    Some(filled.into_iter().flatten().collect())
+}
+
+/// The session's pass, after what `reading` has shown. It may give the disk a notch, which `reading` then has too.
+async fn renew_pass(
+    leader: &Leader<'_>,
+    map: &Map,
+    box_id: BoxId,
+    session: &Session,
+    reading: &mut Reading,
+) -> Option<Rc<Passed>> {
+    let (series, is_new) = (reading.series, map.member(box_id)?.witnesses.is_new());
+    let before = session.passed().filter(|passed| passed.series == series);
+    let notch = match (reading.verdict(), before) {
+        (_, Some(passed)) if is_new && series.notch(reading.word).is_some() => return Some(passed),
+        _ if is_new => series.notch(reading.word).unwrap_or_default(),
+        (Verdict::Passed(_) | Verdict::Unknown, Some(passed))
+            if series.notch(reading.word) >= Some(passed.seen()) =>
+        {
+            return Some(passed);
+        }
+        (Verdict::Passed(pass), None) => pass.notch(),
+        (Verdict::Unknown, None) => return None,
+        (Verdict::NoNotch, Some(passed)) => {
+            tracing::warn!(session.address, "rewriting a damaged notch");
+            reading.check.mend(passed.seen())?
+        }
+        _ => {
+            // Its next session judges it anew.
+            session.link.close();
+            return None;
+        }
+    };
+    if series.notch(reading.word).is_none() {
+        let word = series.word(box_id, notch);
+        let found =
+            session.link.cas(Series::NOTCH_ADDRESS, reading.word, word, Flush::Yes).word().await.ok()?;
+        (std::mem::replace(&mut reading.word, word) == found).then_some(())?;
+    }
+    let passed = Rc::new(Passed::new(series, Pass::at(notch), reading.notes.clone()));
+    session.passed.replace(Some(passed.clone()));
+    leader.changed.raise();
+    Some(passed)
+}
