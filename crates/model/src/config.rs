@@ -1,6 +1,6 @@
 //! What a search may vary, and how far.
 
-use protocol::Stamps;
+use protocol::OwnDisk;
 
 use crate::coverage::Branch;
 use crate::ledger::Violation;
@@ -89,7 +89,10 @@ pub struct Config {
     pub budget: Budget,
     pub flaky: Flaky,
     pub remains: &'static [Left],
-    pub stamps: Stamps,
+    pub own_disk: OwnDisk,
+    /// Whether an old disk passes its check if it lacks nothing that had to be secured. Otherwise none passes when it
+    /// might be activated without the third, and each passes when it catches up.
+    pub has_witnesses: bool,
     /// Whether an old disk may bring back what an earlier replica of the partition held on the same box.
     /// The protocol assumes that it cannot.
     pub foreign_images: bool,
@@ -117,7 +120,8 @@ pub const BASE: Config = Config {
     budget: NO_FAULTS,
     flaky: Flaky::None,
     remains: &[Left::Nothing],
-    stamps: Stamps::NotEnough,
+    own_disk: OwnDisk::Superseded,
+    has_witnesses: false,
     foreign_images: false,
     old_rules: None,
     mildest: Violation::Unavailable,

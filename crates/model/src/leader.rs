@@ -3,22 +3,20 @@
 //! A fault and the map that notices it happen at once here. In between, the box only seems dead, and every step
 //! may ignore a box anyway.
 
-use protocol::{
-    Answer, Belief, Doubt, Generation, PerReplica, Rank, Replica, ReplicaSet, Ruling, Stamps, Third, Wait,
-};
+use protocol::{Answer, Belief, Generation, OwnDisk, PerReplica, Rank, Replica, ReplicaSet, Ruling};
 
 use crate::config::Config;
 use crate::coverage::{Branch, Coverage};
 use crate::hearing::remains;
 use crate::ledger::{StateId, StateSet, Violation};
-use crate::map::{Held, Map};
+use crate::map::{DiskId, Held, Map};
 use crate::world::World;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
     /// The box loses power, and comes back with all that was flushed.
     Restart(Replica),
-    /// The box comes back with a state that the replica once held, and with a stamp that looks good.
+    /// The box comes back with a state that the replica once held.
     OldDisk(Replica, StateId),
     /// All boxes lose power, and one map lets them all in again.
     PowerLoss,
@@ -34,7 +32,7 @@ pub enum Change {
     /// Grace, begun under a map of this generation, ends on the replica's box.
     Fence(Replica, Generation),
     Activate(Replica),
-    /// The other two positions are believed by their stamps, because this one stays out.
+    /// The other two positions are believed on their checks, because this one stays out.
     BelieveWithout(Replica),
 }
 
@@ -96,16 +94,19 @@ pub fn changes(world: &World, config: &Config, offer: &mut impl FnMut(Change)) {
     }
 }
 
-/// Somebody in reach knows of each disk that has gone back. Where nobody does, no design is safe.
 fn belief(world: &World, third: Replica) -> Option<Belief> {
     let map = world.newest();
-    let doubt = |replica| world.disks[map.disk(replica)].forgot.then_some(Doubt::Accused);
-    Belief::shown_by(
-        &map.membership,
-        ReplicaSet::ALL.without(third),
-        |_| (Third::Absent, Wait::IsOver),
-        doubt,
-    )
+    let passed = ReplicaSet::of(|it| map.disks[it].is_some_and(|disk| !world.disks[disk].is_exposed()));
+    Belief::shown_by(&map.membership, ReplicaSet::ALL.without(third), passed)
+}
+
+/// Whether an image lacks nothing that was answered with the help of its disk, but for what both others have.
+fn lacks_nothing_secured(world: &World, disk: DiskId, image: StateId) -> bool {
+    let ledger = &world.ledger;
+    let is_lost =
+        |&state: &StateId| ledger.descends(world.disks[disk].state, state) && !ledger.descends(image, state);
+    let mut answered = ledger.states().filter(is_lost).filter(|&it| ledger.descends(ledger.committed(), it));
+    answered.all(|state| world.holders(state).count() >= 3)
 }
 
 /// The protocol's assumption: at most one replica has forgotten something and not caught up.
@@ -113,11 +114,11 @@ fn others_remember(world: &World, config: &Config, replica: Replica) -> bool {
     let map = world.newest();
     let disks = |set: ReplicaSet| set.iter().map(|member| world.disks[map.disk(member)]);
     let members = map.membership.members();
-    // A stamp is believed beside damage, so there the damage must not hide a forgetful replica: one that is
-    // rebuilt from nothing, or one that was itself passed on its stamp.
+    // A disk is believed beside damage, so there the damage must not hide a forgetful replica: one that is
+    // rebuilt from nothing, or one that was itself passed on its own word.
     let is_lost = Replica::POSITIONS.into_iter().any(|position| !members.contains(position));
     let may_hide = is_lost || disks(members).any(|disk| disk.quarantined.is_some());
-    let is_misled = config.stamps == Stamps::Believed && may_hide;
+    let is_misled = config.own_disk == OwnDisk::Believed && may_hide;
     !is_misled && !disks(members.without(replica)).any(|disk| disk.forgot)
 }
 
@@ -131,7 +132,11 @@ pub fn apply(world: &mut World, change: Change, config: &Config, coverage: &Cove
         }
         Change::OldDisk(replica, image) => {
             world.budget.old_disks -= 1;
-            world.roll_back(map.disk(replica), image);
+            let disk = map.disk(replica);
+            world.disks[disk].is_unnoticed = config.has_witnesses
+                && !world.disks[disk].is_exposed()
+                && lacks_nothing_secured(world, disk, image);
+            world.roll_back(disk, image);
             restart(world, &mut map, replica);
         }
         Change::PowerLoss => {
@@ -187,8 +192,10 @@ pub fn apply(world: &mut World, change: Change, config: &Config, coverage: &Cove
         Change::Activate(replica) => activate(world, &mut map, replica, coverage),
         Change::BelieveWithout(third) => {
             world.budget.beliefs -= 1;
-            coverage.note(Branch::StampBelieved);
-            belief(world, third).expect("it was offered").activate(&mut map.membership);
+            let belief = belief(world, third).expect("it was offered");
+            let is_old = belief.replicas().iter().any(|it| world.disks[map.disk(it)].forgot);
+            coverage.note(if is_old { Branch::OldDiskBelieved } else { Branch::DiskBelieved });
+            belief.activate(&mut map.membership);
         }
     }
     map.ruling = map.ruling.filter(|_| map.membership.pass() == pass);
@@ -221,7 +228,8 @@ fn activate(world: &mut World, map: &mut Map, replica: Replica, coverage: &Cover
     let proof = world.caught_up[replica].take().expect("it was offered");
     let moving = map.membership.moving();
     assert!(proof.activate(&mut map.membership), "proofs that no longer hold have been dropped");
-    world.disks[map.disk(replica)].forgot = false;
+    let disk = &mut world.disks[map.disk(replica)];
+    (disk.forgot, disk.is_unnoticed) = (false, false);
     match moving {
         Some(moving) if replica == Replica::Incoming => {
             coverage.note(Branch::MoveEnds);

@@ -25,9 +25,9 @@
 //! - **Other buckets.** A catch-up has one bucket to pass. [`growth`] and [`transaction`] have models of their own, with two.
 //! - **Time.** [`guard`] has a model of its own.
 //! - **Faults beyond the promise.** No second replica forgets before the first is active again. An old disk holds
-//!   what this same replica once held, and never what an earlier replica held on that box. An old disk
-//!   always meets a `Doubt`. Where stamps are believed beside damage, the damage shows its true rank, and no
-//!   disk goes back while a replica is lost or quarantined. Salvage is not here.
+//!   what this same replica once held, and never what an earlier replica held on that box. Unless a
+//!   configuration has witnesses, an old disk is never activated without the third, and where it is believed beside
+//!   damage, that shows its true rank. There no disk goes back while a replica is lost or quarantined. Salvage is not here.
 //! - **Progress.** The model shows that two sound replicas can serve, and that each kind of recovery can end. It
 //!   does not show that rival writers stop outbidding each other, or that every recovery ends.
 //! - **Two kinds of late decision.** A step never acts on a quarantine that has since been repaired. And once the

@@ -65,7 +65,7 @@ impl Steps<'_> {
                 .extend(Fenced::shown_by(&shown.membership, target).filter(|proof| !proofs.contains(proof)));
         }
         for fenced in proofs {
-            let catch_up = CatchUp::begin(fenced, config.stamps, 0..1);
+            let catch_up = CatchUp::begin(fenced, config.own_disk, 0..1);
             // Only a catch-up tells a replica that is damaged from one that is silent.
             Hearing::all(world, map, Some(config), |hearing| self.catch_up(&catch_up, hearing));
         }
@@ -90,7 +90,7 @@ impl Steps<'_> {
     }
 
     fn answer(&mut self, state: StateId, heard: &Heard) {
-        if !self.world.ledger.descends(self.world.ledger.committed(), state) {
+        if !self.world.ledger.descends(self.world.ledger.committed(), state) && self.world.can_secure(state) {
             (self.offer)(Act::Answer(state), heard);
         }
     }
@@ -187,7 +187,10 @@ impl Steps<'_> {
     }
 
     fn catch_up(&mut self, catch_up: &CatchUp, hearing: &Hearing) {
-        let (heard, target) = (&hearing.heard, catch_up.target());
+        let is_exposed = |it| self.map.disks[it].is_some_and(|disk| self.world.disks[disk].is_exposed());
+        let unchecked = ReplicaSet::of(|replica| self.config.has_witnesses && is_exposed(replica));
+        let heard = &Heard { group: hearing.heard.group.with_unchecked(unchecked), ..hearing.heard };
+        let target = catch_up.target();
         let Ok(need) = catch_up.need(&self.map.membership, heard) else { return };
         self.coverage.note(Branch::of_need(&need));
         let can_restore = self.config.has_only_flips() && !heard.restorable().is_empty();

@@ -1,6 +1,6 @@
 //! The configurations that are searched. Each mixes a few faults, because all of them together are too many.
 
-use protocol::Stamps;
+use protocol::OwnDisk;
 
 use crate::config::{BASE, Budget, Config, Flaky, Left, NO_FAULTS, Stale};
 use crate::coverage::Branch::*;
@@ -18,7 +18,8 @@ const ONE_WRITE: Config = Config { writes: 1, writers: 1, ..NARROW };
 const DAMAGE: Config = Config { flaky: Flaky::AnyOne, remains: ANY_REMAINS, ..NARROW };
 /// Every replica may have a flipped bit, at any time.
 const FLIPS: Config = Config { flaky: Flaky::All, remains: &[Left::AllButOneBit, Left::Exactly], ..NARROW };
-const DAMAGE_AND_STAMPS: Config = Config { remains: TRUE_REMAINS, stamps: Stamps::Believed, ..DAMAGE };
+const DAMAGE_AND_BELIEF: Config = Config { remains: TRUE_REMAINS, own_disk: OwnDisk::Believed, ..DAMAGE };
+const DAMAGE_AND_WITNESSES: Config = Config { own_disk: OwnDisk::Believed, has_witnesses: true, ..DAMAGE };
 
 /// What the tests search, quickest first.
 pub const SMALL: &[Config] = &[
@@ -77,41 +78,49 @@ pub const SMALL: &[Config] = &[
         ..DAMAGE
     },
     Config {
-        name: "old-disk-damage-stamps",
+        name: "old-disk-damage-believed",
         budget: OLD_DISK,
         views: 2,
         stale: Stale::States,
-        ..DAMAGE_AND_STAMPS
+        ..DAMAGE_AND_BELIEF
     },
     Config { name: "old-disk-flips", budget: OLD_DISK, must_reach: &[CatchUpRestores], ..FLIPS },
-    Config { name: "old-disk-flips-stamps", budget: OLD_DISK, stamps: Stamps::Believed, ..FLIPS },
+    Config { name: "old-disk-flips-believed", budget: OLD_DISK, own_disk: OwnDisk::Believed, ..FLIPS },
     Config { name: "move-flips", writes: 1, budget: MOVE, ..FLIPS },
     Config { name: "power-loss-damage", budget: Budget { power_losses: 1, ..NO_FAULTS }, ..DAMAGE },
     Config {
         name: "two-old-disks-damage",
         budget: Budget { old_disks: 2, ..NO_FAULTS },
-        ..DAMAGE_AND_STAMPS
+        ..DAMAGE_AND_BELIEF
     },
     Config {
         name: "restart-old-disk-belief",
         writes: 1,
         budget: Budget { restarts: 1, beliefs: 1, ..OLD_DISK },
-        must_reach: &[StampBelieved],
+        must_reach: &[DiskBelieved],
         ..NARROW
     },
+    Config {
+        name: "unnoticed-disk-belief",
+        budget: Budget { beliefs: 1, ..OLD_DISK },
+        must_reach: &[OldDiskBelieved],
+        has_witnesses: true,
+        ..NARROW
+    },
+    Config { name: "unnoticed-disk-damage", budget: OLD_DISK, views: 2, ..DAMAGE_AND_WITNESSES },
     Config { name: "move", budget: MOVE, views: 2, must_reach: &[MoveEnds], ..NARROW },
     Config { name: "veto", budget: VETO, must_reach: &[PassRepeats, MoveEnds], ..ONE_WRITE },
     Config { name: "veto-restart", budget: Budget { restarts: 1, passes: 0, ..VETO }, views: 0, ..ONE_WRITE },
     Config { name: "move-give-up", budget: Budget { give_ups: 1, ..MOVE }, ..NARROW },
     Config { name: "move-damage", writes: 1, budget: MOVE, must_reach: &[CatchUpWaits], ..DAMAGE },
-    Config { name: "rebuild-damage", writes: 1, budget: Budget { give_ups: 2, ..MOVE }, ..DAMAGE_AND_STAMPS },
+    Config { name: "rebuild-damage", writes: 1, budget: Budget { give_ups: 2, ..MOVE }, ..DAMAGE_AND_BELIEF },
     Config { name: "move-old-disk", writes: 1, budget: Budget { old_disks: 1, ..MOVE }, ..NARROW },
     Config { name: "move-new-generation", writes: 1, budget: Budget { generations: 1, ..MOVE }, ..NARROW },
     Config {
-        name: "move-old-disk-damage-stamps",
+        name: "move-old-disk-damage-believed",
         writes: 1,
         budget: Budget { old_disks: 1, ..MOVE },
-        ..DAMAGE_AND_STAMPS
+        ..DAMAGE_AND_BELIEF
     },
 ];
 
@@ -138,13 +147,25 @@ pub const LARGE: &[Config] = &[
     Config {
         name: "restart-old-disk-damage",
         budget: Budget { restarts: 1, beliefs: 1, ..OLD_DISK },
-        ..DAMAGE_AND_STAMPS
+        ..DAMAGE_AND_BELIEF
     },
     Config {
         name: "power-loss-old-disk-damage",
         writes: 1,
         budget: Budget { power_losses: 1, ..OLD_DISK },
-        ..DAMAGE_AND_STAMPS
+        ..DAMAGE_AND_BELIEF
+    },
+    Config {
+        name: "unnoticed-disk-restart",
+        budget: Budget { restarts: 1, beliefs: 2, ..OLD_DISK },
+        has_witnesses: true,
+        ..NARROW
+    },
+    Config {
+        name: "unnoticed-disk-belief-damage",
+        budget: Budget { beliefs: 1, ..OLD_DISK },
+        stale: Stale::States,
+        ..DAMAGE_AND_WITNESSES
     },
     Config { name: "move-large", budget: MOVE, ..BASE },
     Config { name: "move-damage-large", budget: MOVE, ..DAMAGE },
@@ -196,7 +217,7 @@ pub const HUGE: &[Config] = &[
         remains: &[Left::Nothing, Left::Exactly],
         ..LONG
     },
-    Config { name: "walk-stamps", remains: TRUE_REMAINS, stamps: Stamps::Believed, ..LONG },
+    Config { name: "walk-believed", remains: TRUE_REMAINS, own_disk: OwnDisk::Believed, ..LONG },
 ];
 
 #[cfg(test)]
@@ -232,7 +253,7 @@ mod tests {
 
     /// The same faults must do no harm without the one old rule.
     fn assert_is_to_blame(rules: OldRules, budget: Budget) {
-        let config = Config { name: "old rules", budget, ..DAMAGE_AND_STAMPS };
+        let config = Config { name: "old rules", budget, ..DAMAGE_AND_BELIEF };
         assert!(loses_a_write(Config { old_rules: Some(rules), ..config }));
         assert!(!loses_a_write(Config { old_rules: Some(OldRules::Patched), ..config }));
     }
@@ -253,9 +274,9 @@ mod tests {
     }
 
     #[test]
-    fn a_stamp_can_mislead_beside_damage_that_shows_nothing() {
+    fn without_witnesses_an_old_disk_misleads_beside_damage_that_shows_nothing() {
         let remains = &[Left::Nothing];
-        assert!(loses_a_write(Config { name: "no remains", budget: OLD_DISK, remains, ..DAMAGE_AND_STAMPS }));
+        assert!(loses_a_write(Config { name: "no remains", budget: OLD_DISK, remains, ..DAMAGE_AND_BELIEF }));
     }
 
     /// It takes nine million worlds to find this breadth first. One thread walks the same way each time.

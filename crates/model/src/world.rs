@@ -21,8 +21,17 @@ pub struct Disk {
     pub flaky: bool,
     /// It came back as an old image, and has not been activated since.
     pub forgot: bool,
+    /// That image lacks nothing that was secured on it, so its witnesses do not expose it.
+    pub is_unnoticed: bool,
     /// The states that it has ever held, which an old image may bring back.
     pub images: StateSet,
+}
+
+impl Disk {
+    /// Whether its check fails, or has too few notes.
+    pub fn is_exposed(&self) -> bool {
+        self.forgot && !self.is_unnoticed
+    }
 }
 
 /// The writers that are between two swaps. They have no names, so their order does not tell two worlds apart.
@@ -116,8 +125,20 @@ impl World {
         self.ledger.make(rank, base)
     }
 
+    /// The disks that have `state`, or one that descends from it.
+    pub fn holders(&self, state: StateId) -> impl Iterator<Item = DiskId> {
+        (0..self.disks.len()).filter(move |&disk| self.ledger.descends(self.disks[disk].state, state))
+    }
+
+    /// Nobody answers from a state that its primary has lost unnoticed, until two others have it.
+    pub fn can_secure(&self, state: StateId) -> bool {
+        !self.disks.iter().any(|disk| disk.is_unnoticed) || self.holders(state).count() >= 2
+    }
+
     pub fn commit(&mut self, state: StateId) {
-        if let Err(violation) = self.ledger.commit(state) {
+        if self.can_secure(state)
+            && let Err(violation) = self.ledger.commit(state)
+        {
             self.violate(violation);
         }
     }

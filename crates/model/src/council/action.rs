@@ -1,19 +1,23 @@
 //! What leaders do, and what happens to boxes.
 
-use protocol::{Ballot, BoxId, BoxSet, Census, Stamp, Term, Voters, Welcome};
+use protocol::{Ballot, BoxId, BoxSet, Census, Term, Voters, Welcome};
 
 use super::suites::{Changes, Config, OldRule, Wrong};
-use super::world::{Admission, BEHIND, Contents, LEADERS, Label, Leader, LeaderId, Map, Session, Violation};
+use super::world::{
+    Admission, Contents, LEADERS, Label, Leader, LeaderId, Machine, Map, Notes, Session, Violation,
+};
 use super::world::{World, first_boxes};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     /// A new leader takes this place, opens sessions on these boxes, and finds that their labels are enough.
-    Elect(LeaderId, BoxSet),
-    /// It writes its term and its map on a label.
+    Elect(LeaderId, BoxSet, Notes),
+    /// It writes its term and its map on a label, and secures that.
     Write(LeaderId, BoxId),
+    /// The same, but the disk has not passed, or too few witnesses take the note.
+    WriteUnsecured(LeaderId, BoxId),
     /// It opens a session on a box where it has none.
-    Reconnect(LeaderId, BoxId),
+    Reconnect(LeaderId, BoxId, Notes),
     Propose(LeaderId, Change),
     Format(LeaderId, BoxId),
     Restart(BoxId),
@@ -21,11 +25,13 @@ pub enum Action {
     /// The box restarts on an empty disk, and its own is gone.
     LoseDisk(BoxId),
     LoseLabel(BoxId),
-    LoseStamps(BoxId),
+    LoseNotch(BoxId),
     /// A wrong disk is made ready for the box. An image is of its disk as it is now.
     Prepare(BoxId),
     /// The box restarts on its other disk.
     SwapDisk(BoxId),
+    /// The box goes to its other disk without a restart, as a machine does that is put back to a snapshot.
+    Revert(BoxId),
 }
 
 /// How a map differs from the one before.
@@ -54,10 +60,12 @@ pub fn offer_all(world: &World, config: &Config, actions: &mut Vec<Action>) {
         let free = (0..LEADERS as u8).find(|&id| world.leaders[usize::from(id)].is_none());
         for bits in 1..1 << config.boxes {
             let reached: BoxSet = boxes.iter().filter(|it| bits >> it.0 & 1 == 1).collect();
-            let count = |map| world.count(world.map(map), reached, config.wait, config);
-            if world.newest(reached).and_then(count).is_some() {
-                let places = (0..LEADERS as u8).filter(|&id| free.is_none_or(|free| free == id));
-                actions.extend(places.map(|id| Action::Elect(id, reached)));
+            for notes in world.notes_on(reached) {
+                let count = |map| world.count(world.map(map), reached, notes, config);
+                if world.newest(reached).and_then(count).is_some() {
+                    let places = (0..LEADERS as u8).filter(|&id| free.is_none_or(|free| free == id));
+                    actions.extend(places.map(|id| Action::Elect(id, reached, notes)));
+                }
             }
         }
     }
@@ -67,8 +75,9 @@ pub fn offer_all(world: &World, config: &Config, actions: &mut Vec<Action>) {
             (budget.restarts > 0, Action::Restart(box_id)),
             (budget.lost_disks > 0, Action::LoseDisk(box_id)),
             (budget.lost_labels > 0, Action::LoseLabel(box_id)),
-            (budget.lost_labels > 0, Action::LoseStamps(box_id)),
+            (budget.lost_labels > 0, Action::LoseNotch(box_id)),
             (budget.swaps > 0 && has_spare(box_id), Action::SwapDisk(box_id)),
+            (budget.swaps > 0 && has_spare(box_id) && config.wrong != Wrong::Empty, Action::Revert(box_id)),
             // The boxes of a new pool are alike, but for the last.
             (budget.swaps > 0 && box_id == BoxId(0) && !has_spare(box_id), Action::Prepare(box_id)),
         ];
@@ -86,22 +95,35 @@ fn offer_leading(world: &World, config: &Config, id: LeaderId, actions: &mut Vec
     let is_confirmed =
         has_own_map && leader.taken_by.is_none() && world.is_majority(map, world.seated(id), config);
     for box_id in map.members.iter() {
-        let action = match world.admission(id, box_id) {
-            Some(Admission::Seated) if world.disk(box_id).label == Some(label) => continue,
-            Some(Admission::Seated | Admission::Believed) => Action::Write(id, box_id),
-            Some(Admission::Uncounted) if has_own_map => Action::Write(id, box_id),
-            Some(Admission::ToBeFormatted) if is_confirmed => Action::Format(id, box_id),
-            None if has_own_map && world.budget.reconnections > 0 => {
-                let promised = world.disk(box_id).label.map_or(Term::default(), |label| label.promised);
-                match world.judge(map, box_id).welcome(promised, leader.term) {
-                    Welcome::AtOnce => Action::Reconnect(id, box_id),
-                    Welcome::AfterConfirming if is_confirmed => Action::Reconnect(id, box_id),
-                    Welcome::AfterConfirming | Welcome::Resign => continue,
-                }
+        let Machine { disk, spare, .. } = world.boxes[box_id.index()];
+        let is_written = match world.admission(id, box_id) {
+            Some(Admission::Seated) => disk.label != Some(label),
+            Some(Admission::Believed) => true,
+            Some(Admission::Uncounted) => has_own_map,
+            Some(Admission::ToBeFormatted) if is_confirmed => {
+                actions.push(Action::Format(id, box_id));
+                false
             }
-            _ => continue,
+            None if has_own_map && world.budget.reconnections > 0 => {
+                let promised = disk.label.map_or(Term::default(), |label| label.promised);
+                let may_go_on =
+                    |&notes: &Notes| match world.judge(map, box_id, notes).welcome(promised, leader.term) {
+                        Welcome::AtOnce => true,
+                        Welcome::AfterConfirming => is_confirmed,
+                        Welcome::Resign => false,
+                    };
+                let cases = world.notes_on(BoxSet::EMPTY.with(box_id)).filter(may_go_on);
+                actions.extend(cases.map(|notes| Action::Reconnect(id, box_id, notes)));
+                false
+            }
+            _ => false,
         };
-        actions.push(action);
+        if is_written {
+            let may_mislead =
+                spare.is_some_and(|it| it.series.is_some() && !it.is_exposed && world.budget.swaps > 0);
+            actions.extend((!disk.is_exposed).then_some(Action::Write(id, box_id)));
+            actions.extend((disk.is_exposed || may_mislead).then_some(Action::WriteUnsecured(id, box_id)));
+        }
     }
     if leader.taken_by.is_none() && world.budget.maps > 0 {
         let changes = changes(world, config, id, is_confirmed);
@@ -153,7 +175,7 @@ pub fn leave_rival_maps(world: &mut World, config: &Config) {
     let moves: [&dyn Fn(Action) -> bool; 7] = [
         &|it| matches!(it, Action::Propose(0, Change::Voters(voters)) if is_without_box_2(voters)),
         &|it| it == Action::Write(0, BoxId(0)),
-        &|it| it == Action::Elect(1, BoxSet::from_iter([BoxId(1), BoxId(2)])),
+        &|it| it == Action::Elect(1, BoxSet::from_iter([BoxId(1), BoxId(2)]), Notes::Enough),
         &|it| it == Action::Write(1, BoxId(1)),
         &|it| it == Action::Write(1, BoxId(2)),
         &|it| it == Action::Propose(1, Change::Nothing),
@@ -171,21 +193,29 @@ pub fn leave_rival_maps(world: &mut World, config: &Config) {
 
 pub fn apply(world: &mut World, action: Action, config: &Config) {
     match action {
-        Action::Elect(id, reached) => elect(world, id, reached, config),
-        Action::Write(id, box_id) => write(world, id, box_id, config),
-        Action::Reconnect(id, box_id) => {
+        Action::Elect(id, reached, notes) => elect(world, id, reached, notes, config),
+        Action::Write(id, box_id) => {
+            let Machine { disk, spare, .. } = &mut world.boxes[box_id.index()];
+            // A first notch is lower than any other.
+            let same_series = spare.iter_mut().filter(|it| it.series.is_some() && it.series == disk.series);
+            same_series.for_each(|it| it.is_exposed = true);
+            write(world, id, box_id, BoxSet::EMPTY, config);
+        }
+        Action::WriteUnsecured(id, box_id) => write(world, id, box_id, BoxSet::EMPTY.with(box_id), config),
+        Action::Reconnect(id, box_id, notes) => {
             world.budget.reconnections -= 1;
             let leader = world.leaders[usize::from(id)].as_mut().expect("it has been elected");
             if leader.taken_by.is_some() {
                 leader.late = leader.late.with(box_id);
             }
-            let disk = world.judge(world.map(world.leader(id).map), box_id);
+            let disk = world.judge(world.map(world.leader(id).map), box_id, notes);
             let is_believed = disk.is_believed() || config.old_rule == Some(OldRule::WrongDiskVotes);
             open(world, id, box_id, if is_believed { Admission::Believed } else { Admission::Unbelieved });
         }
         Action::Propose(id, change) => propose(world, id, change),
         Action::Format(id, box_id) => {
-            world.boxes[box_id.index()].disk.stamp = None;
+            let disk = &mut world.boxes[box_id.index()].disk;
+            (disk.series, disk.is_exposed) = (None, false);
             open(world, id, box_id, Admission::Believed);
         }
         Action::Restart(box_id) => {
@@ -204,25 +234,22 @@ pub fn apply(world: &mut World, action: Action, config: &Config) {
             world.budget.lost_labels -= 1;
             restart_on(world, box_id, Contents { label: None, ..world.disk(box_id) });
         }
-        Action::LoseStamps(box_id) => {
+        Action::LoseNotch(box_id) => {
             world.budget.lost_labels -= 1;
-            restart_on(world, box_id, Contents { stamp: None, ..world.disk(box_id) });
+            restart_on(world, box_id, Contents { series: None, ..world.disk(box_id) });
         }
         Action::Prepare(box_id) => {
-            let label = world.disk(box_id).label.map(|label| Label { is_of_this_boot: false, ..label });
             world.boxes[box_id.index()].spare = Some(match config.wrong {
                 Wrong::Empty => Contents::default(),
-                Wrong::OldStamp => Contents { label, stamp: Some(BEHIND) },
-                Wrong::GoodStamp => Contents { label, ..world.disk(box_id) },
+                Wrong::OldImage => Contents { is_exposed: true, ..world.disk(box_id) },
+                Wrong::AnyImage => world.disk(box_id),
             });
         }
         Action::SwapDisk(box_id) => {
-            world.budget.swaps -= 1;
+            swap_disk(world, box_id);
             restart(world, box_id);
-            let machine = &mut world.boxes[box_id.index()];
-            let other = machine.spare.replace(machine.disk).expect("it was offered");
-            restart_on(world, box_id, other);
         }
+        Action::Revert(box_id) => swap_disk(world, box_id),
     }
 }
 
@@ -233,7 +260,16 @@ fn open(world: &mut World, leader: LeaderId, box_id: BoxId, admission: Admission
 fn restart(world: &mut World, box_id: BoxId) {
     let machine = &mut world.boxes[box_id.index()];
     machine.session = None;
-    machine.disk.label.iter_mut().for_each(|label| label.is_of_this_boot = false);
+    let labels = machine.spare.iter_mut().chain([&mut machine.disk]).flat_map(|disk| &mut disk.label);
+    labels.for_each(|label| label.is_of_this_boot = false);
+}
+
+fn swap_disk(world: &mut World, box_id: BoxId) {
+    world.budget.swaps -= 1;
+    world.hurt = world.hurt.with(box_id);
+    let machine = &mut world.boxes[box_id.index()];
+    machine.disk = machine.spare.replace(machine.disk).expect("it was offered");
+    machine.session = None;
 }
 
 fn restart_on(world: &mut World, box_id: BoxId, disk: Contents) {
@@ -242,19 +278,19 @@ fn restart_on(world: &mut World, box_id: BoxId, disk: Contents) {
     restart(world, box_id);
 }
 
-fn elect(world: &mut World, id: LeaderId, reached: BoxSet, config: &Config) {
+fn elect(world: &mut World, id: LeaderId, reached: BoxSet, notes: Notes, config: &Config) {
     world.budget.elections -= 1;
     let newest = world.newest(reached).expect("it was offered");
     let map = *world.map(newest);
-    let counted = world.count(&map, reached, config.wait, config).expect("it was offered");
+    let counted = world.count(&map, reached, notes, config).expect("it was offered");
     let promised = (reached & map.members).iter().filter_map(|it| world.disk(it).label).map(|it| it.promised);
     let term = Term::after(promised.chain([map.ballot.term]));
     for (box_id, machine) in BoxId::all().zip(&mut world.boxes) {
         machine.session.take_if(|session| session.leader == id || reached.contains(box_id));
     }
     for box_id in (reached & map.members).iter() {
-        let is_believed =
-            world.judge(&map, box_id).is_believed() || config.old_rule == Some(OldRule::WrongDiskVotes);
+        let is_believed = world.judge(&map, box_id, notes).is_believed()
+            || config.old_rule == Some(OldRule::WrongDiskVotes);
         let admission = match (counted.contains(box_id), is_believed) {
             (true, _) => Admission::Believed,
             (false, true) => Admission::Uncounted,
@@ -262,22 +298,23 @@ fn elect(world: &mut World, id: LeaderId, reached: BoxSet, config: &Config) {
         };
         open(world, id, box_id, admission);
     }
-    world.leaders[usize::from(id)] =
-        Some(Leader { term, map: newest, taken_by: Some(BoxSet::EMPTY), late: BoxSet::EMPTY });
+    world.leaders[usize::from(id)] = Some(Leader::writing(term, newest));
 }
 
-fn write(world: &mut World, id: LeaderId, box_id: BoxId, config: &Config) {
+fn write(world: &mut World, id: LeaderId, box_id: BoxId, unsecured: BoxSet, config: &Config) {
     let mut leader = world.leader(id);
     let map = *world.map(leader.map);
     let disk = &mut world.boxes[box_id.index()].disk;
     disk.label = Some(Label { promised: leader.term, map: leader.map, is_of_this_boot: true });
-    // A box that has been formatted is stamped once it has its label.
-    let lowest = map.lowest_stamps[box_id.index()];
-    disk.stamp = disk.stamp.or((lowest > Stamp::default()).then_some(lowest));
+    // A box that has been formatted gets its notch once it has its label.
+    disk.series.get_or_insert(map.series[box_id.index()]);
     open(world, id, box_id, Admission::Seated);
     leader.taken_by =
         leader.taken_by.map(|boxes| if leader.late.contains(box_id) { boxes } else { boxes.with(box_id) });
-    let has_majority = leader.taken_by.take_if(|boxes| world.is_majority(&map, *boxes, config)).is_some();
+    let unsecured = leader.unsecured | unsecured;
+    let has_majority =
+        leader.taken_by.take_if(|boxes| world.is_firm(&map, *boxes, unsecured, config)).is_some();
+    leader.unsecured = unsecured & leader.taken_by.unwrap_or_default();
     if has_majority && map.ballot.term == leader.term {
         world.agree(leader.map);
     }
@@ -290,19 +327,20 @@ fn propose(world: &mut World, id: LeaderId, change: Change) {
     let before = *world.map(leader.map);
     let ballot = Ballot { term: leader.term, version: before.ballot.version + 1 };
     let mut map = Map { ballot, parent: leader.map, ..before };
-    let next_stamp = Stamp { term: leader.term, round: ballot.version + 1 };
+    let map_id = world.maps.len() as u8;
     match change {
         Change::Nothing => {}
         Change::GiveUp(box_id) => {
             map.holding = map.holding.without(box_id);
-            map.lowest_stamps[box_id.index()] = next_stamp;
+            map.series[box_id.index()] = map_id;
             open(world, id, box_id, Admission::ToBeFormatted);
         }
         Change::Add(box_id) => {
             map.members = map.members.with(box_id);
-            map.lowest_stamps[box_id.index()] = next_stamp;
+            map.series[box_id.index()] = map_id;
             let label = Label { promised: leader.term, map: leader.map, is_of_this_boot: true };
-            world.boxes[box_id.index()].disk = Contents { label: Some(label), stamp: Some(next_stamp) };
+            world.boxes[box_id.index()].disk =
+                Contents { label: Some(label), series: Some(map_id), is_exposed: false };
             open(world, id, box_id, Admission::Seated);
         }
         Change::Activate(box_id) => map.holding = map.holding.with(box_id),
@@ -313,8 +351,6 @@ fn propose(world: &mut World, id: LeaderId, change: Change) {
     if world.maps.iter().any(|other| other.ballot == ballot) {
         world.broken = Some(Violation::BallotGivenTwice);
     }
-    let proposing =
-        Leader { map: world.maps.len() as u8, taken_by: Some(BoxSet::EMPTY), late: BoxSet::EMPTY, ..leader };
-    world.leaders[usize::from(id)] = Some(proposing);
+    world.leaders[usize::from(id)] = Some(Leader::writing(leader.term, map_id));
     world.maps.push(map);
 }

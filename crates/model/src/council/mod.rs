@@ -1,5 +1,6 @@
 //! A model of the agreement on the map. It runs [`protocol::election`] and [`protocol::voters`] with two leaders at a
-//! time, boxes that join and leave, and disks that come back old, empty, or empty and then right.
+//! time, boxes that join and leave, and disks that come back empty, or as any earlier image with or without a restart,
+//! and then right.
 //!
 //! [`Violation`] lists what is checked, and [`suites`] the bounds.
 //!
@@ -7,8 +8,9 @@
 //!
 //! - **The code that drives the rules.** An election opens its sessions in one step. The mender gets the same by
 //!   asking each box again at the end. A box that is down or cut off is one that nobody happens to write to.
-//! - **Notes of stamps.** A disk is either behind every note, or no note exposes it. A formatted disk's stamp is
-//!   never noted, so only the map can disown the disk before it.
+//! - **Notches and notes.** To secure a label on a disk exposes every other disk of that box and series. An exposed disk
+//!   fails its check or is unchecked, and any other passes. A label that is to be secured is so at once. Only the box that
+//!   has a second disk is ever unchecked or left unsecured, since on any other that would only hold a leader back.
 //! - **Partitions.** The map has only the set of boxes that hold an active replica.
 //! - **What a rescue costs.** It is checked to end a deadlock, and no run goes on after one. The simulator has scripts
 //!   for that.

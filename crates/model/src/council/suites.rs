@@ -1,7 +1,5 @@
 //! What a search may vary, and the configurations that are searched.
 
-use protocol::Wait;
-
 /// How often each thing may happen. Labels are written without a bound.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Budget {
@@ -11,7 +9,7 @@ pub struct Budget {
     pub restarts: u8,
     pub power_losses: u8,
     pub lost_disks: u8,
-    /// Or tables of stamps.
+    /// Or notches.
     pub lost_labels: u8,
     /// The first takes a box to its wrong disk, and the second back to its right one.
     pub swaps: u8,
@@ -21,9 +19,10 @@ pub struct Budget {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wrong {
     Empty,
-    OldStamp,
-    /// An image from after the last stamp.
-    GoodStamp,
+    /// An image from before a tick.
+    OldImage,
+    /// One that is exposed only by what leaders secure later.
+    AnyImage,
 }
 
 /// Rules that the mender once had, in place of those of the protocol crate.
@@ -33,6 +32,8 @@ pub enum OldRule {
     WrongDiskVotes,
     /// A box votes from the map that adds it.
     EveryMemberVotes,
+    /// Any majority agrees on a map, secured or not.
+    NothingIsSecured,
 }
 
 /// What maps may change, besides giving up a disk that is not believed.
@@ -66,7 +67,6 @@ pub struct Config {
     pub changes: Changes,
     pub budget: Budget,
     pub wrong: Wrong,
-    pub wait: Wait,
     pub old_rule: Option<OldRule>,
     /// The search begins where two leaders have each left a map on one label, and the first was to change the voters.
     pub has_rival_maps: bool,
@@ -91,7 +91,6 @@ const THREE: Config = Config {
     changes: Changes::Nothing,
     budget: CALM,
     wrong: Wrong::Empty,
-    wait: Wait::IsOver,
     old_rule: None,
     has_rival_maps: false,
     goal: Goal::ThirdTerm,
@@ -104,6 +103,12 @@ const EMPTY_THEN_RIGHT: Config = Config {
     name: "map-empty-then-right",
     budget: Budget { swaps: 2, ..CALM },
     goal: Goal::Formatted,
+    ..THREE
+};
+const IMAGE_THEN_RIGHT: Config = Config {
+    name: "map-image-then-right",
+    budget: Budget { swaps: 2, maps: 2, ..CALM },
+    wrong: Wrong::AnyImage,
     ..THREE
 };
 const REPLACEMENT: Config = Config {
@@ -119,14 +124,14 @@ const REPLACEMENT: Config = Config {
 pub const SMALL: &[Config] = &[
     Config { name: "map-two-leaders", budget: Budget { restarts: 1, power_losses: 1, ..CALM }, ..THREE },
     EMPTY_THEN_RIGHT,
-    Config { name: "map-old-then-right", wrong: Wrong::OldStamp, ..EMPTY_THEN_RIGHT },
+    Config { name: "map-old-then-right", wrong: Wrong::OldImage, ..EMPTY_THEN_RIGHT },
     Config {
-        name: "map-good-stamp",
+        name: "map-any-image",
         budget: Budget { swaps: 1, restarts: 1, maps: 2, ..CALM },
-        wrong: Wrong::GoodStamp,
-        wait: Wait::ForEver,
+        wrong: Wrong::AnyImage,
         ..THREE
     },
+    IMAGE_THEN_RIGHT,
     Config { name: "map-lost-labels", budget: Budget { lost_labels: 2, maps: 2, ..CALM }, ..THREE },
     REPLACEMENT,
     Config { name: "map-new-voters", budget: Budget { maps: 2, reconnections: 0, ..CALM }, ..FOUR },
@@ -167,10 +172,9 @@ pub const LARGE: &[Config] = &[
     Config { name: "map-new-voters-four-maps", budget: Budget { maps: 4, reconnections: 0, ..CALM }, ..FOUR },
     Config { name: "map-new-voters-empty", budget: Budget { swaps: 2, ..CALM }, ..FOUR },
     Config {
-        name: "map-new-voters-good-stamp",
+        name: "map-new-voters-any-image",
         budget: Budget { swaps: 1, elections: 1, ..CALM },
-        wrong: Wrong::GoodStamp,
-        wait: Wait::ForEver,
+        wrong: Wrong::AnyImage,
         ..FOUR
     },
     Config {
@@ -180,11 +184,10 @@ pub const LARGE: &[Config] = &[
         ..FIVE
     },
     Config {
-        name: "map-five-good-stamp",
+        name: "map-five-any-image",
         changes: Changes::Nothing,
         budget: Budget { elections: 1, maps: 2, swaps: 1, power_losses: 1, ..CALM },
-        wrong: Wrong::GoodStamp,
-        wait: Wait::ForEver,
+        wrong: Wrong::AnyImage,
         goal: Goal::SecondTerm,
         ..FIVE
     },
@@ -218,11 +221,9 @@ mod tests {
         assert_eq!(verdict, Verdict::Broken(Violation::NoElection));
     }
 
-    /// The limit that the guarantees state.
     #[test]
-    fn an_image_from_after_the_last_stamp_misleads_an_election_that_does_not_wait() {
-        let budget = Budget { swaps: 1, ..CALM };
-        let verdict = search(Config { name: "no waiting", budget, wrong: Wrong::GoodStamp, ..THREE });
+    fn an_image_from_the_last_moment_misleads_an_election_if_nothing_is_secured() {
+        let verdict = search(Config { old_rule: Some(OldRule::NothingIsSecured), ..IMAGE_THEN_RIGHT });
         assert!(matches!(verdict, Verdict::Broken(Violation::MapForgotten | Violation::BallotGivenTwice)));
     }
 }

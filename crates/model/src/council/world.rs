@@ -1,14 +1,13 @@
 //! The boxes, the leaders and every map that has been made, and what must hold of them.
 
-use protocol::{Ballot, BoxId, BoxSet, Disk, Found, Labelled, Roll, Stamp, Term, Voters, Wait};
+use protocol::election::is_firm;
+use protocol::witness::Pass;
+use protocol::{Ballot, BoxId, BoxSet, Disk, Found, Labelled, Notch, Roll, Term, Verdict, Voters};
 
 use super::suites::{Budget, Config, Goal, OldRule};
 
 pub const BOXES_MAX: usize = 5;
 pub const LEADERS: usize = 2;
-/// The stamp that every box has at the start, and that the others have noted.
-pub const NOTED: Stamp = Stamp { term: Term(1), round: 2 };
-pub const BEHIND: Stamp = Stamp { term: Term(1), round: 1 };
 
 /// An index into the world's maps.
 pub type MapId = u8;
@@ -35,7 +34,8 @@ pub struct Map {
     pub members: BoxSet,
     /// The members that have an active replica.
     pub holding: BoxSet,
-    pub lowest_stamps: [Stamp; BOXES_MAX],
+    /// For each box, the map that began its series of notches.
+    pub series: [MapId; BOXES_MAX],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -49,7 +49,17 @@ pub struct Label {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Contents {
     pub label: Option<Label>,
-    pub stamp: Option<Stamp>,
+    /// The series of its notch, if it has one.
+    pub series: Option<MapId>,
+    /// The witnesses have a higher notch.
+    pub is_exposed: bool,
+}
+
+/// How many witnesses answer when an exposed disk is checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Notes {
+    Enough,
+    TooFew,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -88,6 +98,15 @@ pub struct Leader {
     pub taken_by: Option<BoxSet>,
     /// The boxes on which it has opened a session since it began to write that map. They do not count for it.
     pub late: BoxSet,
+    /// The boxes that have taken it, and on which it has not been secured.
+    pub unsecured: BoxSet,
+}
+
+impl Leader {
+    /// One that begins to write `map`.
+    pub fn writing(term: Term, map: MapId) -> Leader {
+        Leader { term, map, taken_by: Some(BoxSet::EMPTY), late: BoxSet::EMPTY, unsecured: BoxSet::EMPTY }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -113,16 +132,15 @@ impl World {
         let members = first_boxes(config.members);
         let ballot = Ballot { term: Term(1), version: 1 };
         let voters = Voters::first(members);
-        let map =
-            Map { ballot, parent: 0, voters, members, holding: members, lowest_stamps: Default::default() };
+        let map = Map { ballot, parent: 0, voters, members, holding: members, series: Default::default() };
         let label = Label { promised: ballot.term, map: 0, is_of_this_boot: true };
         let mut boxes = [Machine::default(); BOXES_MAX];
         boxes[..config.members].fill(Machine {
-            disk: Contents { label: Some(label), stamp: Some(NOTED) },
+            disk: Contents { label: Some(label), series: Some(0), is_exposed: false },
             spare: None,
             session: Some(Session { leader: 0, admission: Admission::Seated }),
         });
-        let leaders = [Some(Leader { term: ballot.term, map: 0, taken_by: None, late: BoxSet::EMPTY }), None];
+        let leaders = [Some(Leader { taken_by: None, ..Leader::writing(ballot.term, 0) }), None];
         let (hurt, budget) = (BoxSet::EMPTY, config.budget);
         World { boxes, leaders, maps: vec![map], agreed: 0, hurt, budget, broken: None }
     }
@@ -156,27 +174,53 @@ impl World {
         maps.max_by_key(|&id| self.map(id).ballot)
     }
 
-    pub fn judge(&self, map: &Map, box_id: BoxId) -> Disk {
-        let Contents { label, stamp } = self.disk(box_id);
+    pub fn find(&self, map: &Map, box_id: BoxId, notes: Notes) -> Found {
+        let Contents { label, series, is_exposed } = self.disk(box_id);
         let labelled = match label {
             Some(label) if label.is_of_this_boot => Labelled::ThisBoot,
             Some(_) => Labelled::EarlierBoot,
             None => Labelled::Never,
         };
-        Disk::judge(Found { labelled, has_served: false, stamp }, NOTED, map.lowest_stamps[box_id.index()])
+        let verdict = match notes {
+            _ if series != Some(map.series[box_id.index()]) => Verdict::NoNotch,
+            _ if !is_exposed => Verdict::Passed(Pass::at(Notch::default())),
+            Notes::Enough => Verdict::Failed,
+            Notes::TooFew => Verdict::Unknown,
+        };
+        Found { labelled, verdict }
     }
 
-    pub fn roll(&self, map: &Map, boxes: BoxSet) -> Roll {
-        (boxes & map.members).iter().map(|box_id| (box_id, self.judge(map, box_id))).collect()
+    pub fn judge(&self, map: &Map, box_id: BoxId, notes: Notes) -> Disk {
+        Disk::judge(self.find(map, box_id, notes))
+    }
+
+    /// The cases that differ for a check of `boxes`.
+    pub fn notes_on(&self, boxes: BoxSet) -> impl Iterator<Item = Notes> + use<> {
+        let is_any_exposed = boxes.iter().any(|it| self.disk(it).is_exposed);
+        [Notes::Enough].into_iter().chain(is_any_exposed.then_some(Notes::TooFew))
+    }
+
+    pub fn roll(&self, map: &Map, boxes: BoxSet, notes: Notes) -> Roll {
+        (boxes & map.members).iter().map(|box_id| (box_id, self.find(map, box_id, notes))).collect()
     }
 
     /// The labels that count in an election among `boxes`, if they are enough.
-    pub fn count(&self, map: &Map, boxes: BoxSet, wait: Wait, config: &Config) -> Option<BoxSet> {
+    pub fn count(&self, map: &Map, boxes: BoxSet, notes: Notes, config: &Config) -> Option<BoxSet> {
         if config.old_rule == Some(OldRule::EveryMemberVotes) {
-            let counted = self.roll(map, boxes).believed();
+            let counted = self.roll(map, boxes, notes).believed();
             return (counted.len() * 2 > map.members.len()).then_some(counted);
         }
-        self.roll(map, boxes).count(map.voters, wait).ok()
+        self.roll(map, boxes, notes).count(map.voters).ok()
+    }
+
+    /// Whether `map` counts, once `boxes` have taken it.
+    pub fn is_firm(&self, map: &Map, boxes: BoxSet, unsecured: BoxSet, config: &Config) -> bool {
+        match config.old_rule {
+            Some(OldRule::EveryMemberVotes | OldRule::NothingIsSecured) => {
+                self.is_majority(map, boxes, config)
+            }
+            _ => is_firm(map.voters, boxes, boxes.minus(unsecured)),
+        }
     }
 
     pub fn is_majority(&self, map: &Map, boxes: BoxSet, config: &Config) -> bool {
@@ -212,10 +256,10 @@ impl World {
         self.broken.or_else(|| running.find_map(|running| self.deadlock(running, config)))
     }
 
-    /// Progress: what goes wrong if exactly these boxes run from now on, and the wait for the others ends.
+    /// Progress: what goes wrong if exactly these boxes run from now on, and their witnesses answer.
     fn deadlock(&self, running: BoxSet, config: &Config) -> Option<Violation> {
         let map = self.map(self.newest(running)?);
-        if self.count(map, running, Wait::IsOver, config).is_some() {
+        if self.count(map, running, Notes::Enough, config).is_some() {
             return None;
         }
         let sound = running.minus(self.hurt);
@@ -223,10 +267,11 @@ impl World {
         if have_held.minus(sound).len() <= 1 {
             return Some(Violation::NoElection);
         }
-        let believed = self.roll(map, running).believed();
-        let rewritten: Roll = believed.iter().map(|box_id| (box_id, Disk::Fresh)).collect();
+        let believed = self.roll(map, running, Notes::Enough).believed();
+        let rewrite = |it| (it, Found { labelled: Labelled::ThisBoot, ..self.find(map, it, Notes::Enough) });
+        let rewritten: Roll = believed.iter().map(rewrite).collect();
         let rescue = Voters::rescue(believed, map.members);
-        let is_rescued = rescue.is_some_and(|voters| rewritten.count(voters, Wait::ForEver).is_ok());
+        let is_rescued = rescue.is_some_and(|voters| rewritten.count(voters).is_ok());
         ((sound & map.members).len() >= 2 && !is_rescued).then_some(Violation::NoRescue)
     }
 
@@ -235,7 +280,7 @@ impl World {
         match goal {
             Goal::SecondTerm => agreed.ballot.term > first.ballot.term,
             Goal::ThirdTerm => agreed.ballot.term.0 > first.ballot.term.0 + 1,
-            Goal::Formatted => self.boxes.iter().any(|it| it.disk.stamp > Some(NOTED) && it.spare.is_some()),
+            Goal::Formatted => self.boxes.iter().any(|it| it.disk.series > Some(0) && it.spare.is_some()),
             Goal::NewcomerVotes => !agreed.voters.all().minus(first.members).is_empty(),
             Goal::VotersChanged => {
                 agreed.voters.all().len() == agreed.voters.lists()[0].len() && agreed.voters != first.voters
