@@ -9,9 +9,10 @@ use crate::{commit_note, recover, secure, twin, write};
 /// Commits the latest state, and raises those of `replicas` that lag.
 pub async fn raise(step: &Step, replicas: ReplicaSet) -> Result<(), Fault> {
     let rank = match step.heard().read()? {
-        Read::Committed(rank) => rank,
-        _ => {
-            let rank = Box::pin(write::reach(step, step.heard().latest()?)).await?.rank;
+        Read::Committed(rank) if step.heard().may_raise_to(rank) => rank,
+        read => {
+            let first = Rank { view: step.group().generation().first_view(), seq: 0 };
+            let rank = Box::pin(write::reach(step, read.rank().max(first))).await?.rank;
             step.hear(step.asked()).await;
             rank
         }
@@ -35,8 +36,12 @@ pub async fn tend(step: &Step) -> Result<(), Fault> {
     let latest = heard.latest()?;
     // A view change that nobody finished would keep that follower from taking copies.
     let has_open_promise = !heard.holding(|vote| vote.promised > latest.view).is_empty();
+    let lagging = heard.holding(|vote| vote.rank < latest) & heard.group.active();
+    let is_lone =
+        !lagging.is_empty() && !heard.may_raise_to(latest) && !commit_note::is_noted(step, latest).await;
     let (_, record) = step.record_at(latest, false).await?;
-    if has_open_promise || record.header.state.entries.iter().any(|entry| step.is_left_over(entry)) {
+    if has_open_promise || is_lone || record.header.state.entries.iter().any(|entry| step.is_left_over(entry))
+    {
         let plan = write::plan(step, Default::default())?;
         return write::advance(step, plan, Tier::Settle, |_| ()).await.map(drop);
     }
@@ -45,7 +50,7 @@ pub async fn tend(step: &Step) -> Result<(), Fault> {
         return write::reach(step, latest).await.map(drop);
     }
     twin::rule_out_second_start(step, &record.header.state).await?;
-    for replica in (heard.holding(|vote| vote.rank < latest) & heard.group.active()).iter() {
+    for replica in lagging.iter() {
         let vote = step.summary(replica).filter(|it| it.rank() < latest).ok_or(Fault::Raced)?.vote;
         let raised = recover::raise(step, replica, vote.raised_to(latest), Tier::Repair, u64::MAX).await;
         if raised.is_err() {
