@@ -228,8 +228,7 @@ fn activate(world: &mut World, map: &mut Map, replica: Replica, coverage: &Cover
     let proof = world.caught_up[replica].take().expect("it was offered");
     let moving = map.membership.moving();
     assert!(proof.activate(&mut map.membership), "proofs that no longer hold have been dropped");
-    let disk = &mut world.disks[map.disk(replica)];
-    (disk.forgot, disk.is_unnoticed) = (false, false);
+    world.disks[map.disk(replica)].forgot = false;
     match moving {
         Some(moving) if replica == Replica::Incoming => {
             coverage.note(Branch::MoveEnds);

@@ -128,6 +128,9 @@ impl Steps<'_> {
     fn scrub(&mut self, hearing: &Hearing) {
         let heard = &hearing.heard;
         let Some(committed) = heard.watermark().filter(|_| self.config.old_rules.is_none()) else { return };
+        if self.config.has_witnesses && !heard.may_raise_to(committed) {
+            return;
+        }
         for lagging in (heard.holding(|vote| vote.rank < committed) & hearing.unchanged).iter() {
             let vote = heard.vote(lagging).expect("it is sound").raised_to(committed);
             (self.offer)(

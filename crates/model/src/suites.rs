@@ -167,6 +167,13 @@ pub const LARGE: &[Config] = &[
         stale: Stale::States,
         ..DAMAGE_AND_WITNESSES
     },
+    Config {
+        name: "unnoticed-disk-move",
+        budget: Budget { beliefs: 1, old_disks: 1, ..MOVE },
+        has_witnesses: true,
+        writers: 1,
+        ..NARROW
+    },
     Config { name: "move-large", budget: MOVE, ..BASE },
     Config { name: "move-damage-large", budget: MOVE, ..DAMAGE },
     Config { name: "move-old-disk-large", budget: Budget { old_disks: 1, ..MOVE }, ..NARROW },

@@ -21,7 +21,7 @@ pub struct Disk {
     pub flaky: bool,
     /// It came back as an old image, and has not been activated since.
     pub forgot: bool,
-    /// That image lacks nothing that was secured on it, so its witnesses do not expose it.
+    /// The last image that it came back as lacked nothing that was secured on it, so its witnesses did not expose it.
     pub is_unnoticed: bool,
     /// The states that it has ever held, which an old image may bring back.
     pub images: StateSet,
