@@ -22,6 +22,7 @@
 //!   on its rank alone, but it cannot come again either, because no replica goes back, which is checked.
 //! - **Agreement on the map, and grace.** The map is one linearizable register, and a fence always holds.
 //!   [`council`] is a model of its own, which shows the first.
+//! - **Witnesses.** They expose an image that lacks what was secured. [`notch`] is a model of its own, which shows that.
 //! - **Other buckets.** A catch-up has one bucket to pass. [`growth`] and [`transaction`] have models of their own, with two.
 //! - **Time.** [`guard`] has a model of its own.
 //! - **Faults beyond the promise.** No second replica forgets before the first is active again. An old disk holds
@@ -44,6 +45,7 @@ mod hearing;
 mod leader;
 mod ledger;
 mod map;
+pub mod notch;
 mod observe;
 mod old_rules;
 pub mod planted;
@@ -55,6 +57,7 @@ mod swaps;
 mod trace;
 pub mod transaction;
 pub mod twins;
+mod verdict;
 mod world;
 mod writer;
 

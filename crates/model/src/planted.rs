@@ -14,6 +14,7 @@ fn nearest_model(bug: &Bug) -> &'static str {
         Some("growth") => "growth",
         Some("transaction") => "transactions",
         Some("election" | "term" | "voters") => "map",
+        Some("witness") => "notch",
         _ => "bucket",
     }
 }

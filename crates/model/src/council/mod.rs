@@ -19,18 +19,15 @@ mod action;
 pub mod suites;
 mod world;
 
-use std::fmt::Write as _;
-use std::time::Instant;
-
-use stateright::{Checker, HasDiscoveries, Model, Property};
+use stateright::{Model, Property};
 
 use self::action::Action;
 pub use self::suites::Config;
 pub use self::world::Violation;
 use self::world::World;
+use crate::verdict::{self, GOAL, SAFE};
 
-const SAFE: &str = "no promise is broken";
-const GOAL: &str = "the configuration's goal is reached";
+pub type Verdict = verdict::Verdict<Violation>;
 
 impl Model for Config {
     type State = World;
@@ -63,38 +60,7 @@ impl Model for Config {
     }
 }
 
-/// What a search has found.
-#[derive(Debug, PartialEq, Eq)]
-pub enum Verdict {
-    Passed,
-    /// A search that never gets there shows little.
-    GoalNotReached,
-    Broken(Violation),
-}
-
 /// Visits every world within the bounds, and prints the outcome.
 pub fn exhaust(config: &Config, threads: usize) -> Verdict {
-    let start = Instant::now();
-    let checker =
-        config.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
-    let (worlds, seconds) = (checker.unique_state_count(), start.elapsed().as_secs_f64());
-    let mut text = format!("{:<28} {worlds:>11} worlds {seconds:>7.1} s  ", config.name);
-    let verdict = match checker.discovery(SAFE) {
-        Some(path) => {
-            let violation = path.last_state().violation(config).expect("the path ends in a violation");
-            write!(text, "FAILED: {violation:?}").expect("a string has room");
-            text.extend(path.into_actions().iter().map(|action| format!("\n    {action:?}")));
-            Verdict::Broken(violation)
-        }
-        None if checker.discovery(GOAL).is_none() => {
-            write!(text, "FAILED: never reached {:?}", config.goal).expect("a string has room");
-            Verdict::GoalNotReached
-        }
-        None => {
-            text += "passed";
-            Verdict::Passed
-        }
-    };
-    println!("{text}");
-    verdict
+    verdict::exhaust(*config, (config.name, config.goal), threads, |world| world.violation(config))
 }

@@ -1,0 +1,222 @@
+//! What a search may vary, and the configurations that are searched.
+
+use protocol::Notch;
+
+use super::world::MENDER;
+
+/// How often each thing may happen. Notes are filled without a bound.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Budget {
+    pub writes: u8,
+    /// New connections of servers.
+    pub leases: u8,
+    /// Those of the mender.
+    pub sessions: u8,
+    pub ticks: u8,
+    pub series: u8,
+    pub backs: u8,
+    pub power_losses: u8,
+    pub damaged_notches: u8,
+    pub emptied_witnesses: u8,
+    pub witness_backs: u8,
+}
+
+/// A mistake of the code that carries out the rules, or a fault that they do not withstand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    NotesBeforeConnecting,
+    NotchBeforeNotes,
+    SecuresBeforeWriting,
+    WriteIsNotFlushed,
+    NotchIsNotFlushed,
+    NoteIsNotFlushed,
+    NoteIsOverwritten,
+    /// A securing writes its note over a missing one.
+    AnybodyFills,
+    /// A fill reads the notch before the witness's word.
+    NotchBeforeGap,
+    WitnessIsNotMended,
+    MapIsNotShown,
+    NoGrace,
+    /// A new session goes on with a series that another has begun, and takes the disk as it is.
+    SeedsAgain,
+    /// The box goes back without breaking its connections.
+    ConnectionSurvives,
+}
+
+/// What some run of a search must get to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Goal {
+    /// The disk lacks an answered write.
+    Exposed,
+    AnswerOnOldDisk,
+    /// Or in a new series.
+    AnswerByNewList,
+}
+
+/// The bounds of one search.
+#[derive(Clone, Copy, Debug)]
+pub struct Config {
+    pub name: &'static str,
+    pub servers: usize,
+    /// The nodes that passed long before the search begins, and so need turn no page.
+    pub connected: &'static [usize],
+    pub first_notch: Notch,
+    pub list: &'static [u8],
+    /// The list that the mender changes to, if any.
+    pub next_list: &'static [u8],
+    /// Whether the box restarts when it goes back.
+    pub restarts: bool,
+    pub budget: Budget,
+    pub flaw: Option<Flaw>,
+    pub goal: Goal,
+}
+
+impl Config {
+    pub fn has(&self, flaw: Flaw) -> bool {
+        self.flaw == Some(flaw)
+    }
+}
+
+const ONE_BACK: Budget = Budget {
+    writes: 2,
+    leases: 1,
+    sessions: 0,
+    ticks: 0,
+    series: 0,
+    backs: 1,
+    power_losses: 0,
+    damaged_notches: 0,
+    emptied_witnesses: 0,
+    witness_backs: 0,
+};
+const TWO_BACKS: Budget = Budget { backs: 2, ..ONE_BACK };
+const ONE_WRITE: Budget = Budget { writes: 1, ..ONE_BACK };
+
+const BASE: Config = Config {
+    name: "",
+    servers: 2,
+    connected: &[1],
+    first_notch: Notch { page: 2, count: 0 },
+    list: &[0, 1, 2],
+    next_list: &[],
+    restarts: false,
+    budget: ONE_BACK,
+    flaw: None,
+    goal: Goal::AnswerOnOldDisk,
+};
+const WITH_MENDER: Config = Config { servers: 1, connected: &[MENDER, 1], ..BASE };
+
+const NEW_LEASES: Config =
+    Config { name: "notch-new-leases", connected: &[], budget: Budget { leases: 2, ..TWO_BACKS }, ..BASE };
+const OLD_LEASES: Config =
+    Config { name: "notch-old-leases", connected: &[1, 2], budget: Budget { writes: 3, ..ONE_BACK }, ..BASE };
+const POWER_LOSS: Config =
+    Config { name: "notch-power-loss", budget: Budget { power_losses: 1, ..ONE_BACK }, ..BASE };
+const EMPTIED: Config = Config {
+    name: "notch-emptied-witness",
+    servers: 2,
+    connected: &[MENDER, 1, 2],
+    budget: Budget { emptied_witnesses: 1, leases: 0, sessions: 1, ..ONE_BACK },
+    goal: Goal::Exposed,
+    ..BASE
+};
+const OLD_WITNESS: Config =
+    Config { name: "notch-old-witness", budget: Budget { witness_backs: 1, ..ONE_BACK }, ..WITH_MENDER };
+const NEW_LIST: Config = Config {
+    name: "notch-new-list",
+    next_list: &[1, 2, 3],
+    budget: ONE_WRITE,
+    goal: Goal::AnswerByNewList,
+    ..WITH_MENDER
+};
+const NEW_SERIES: Config = Config {
+    name: "notch-new-series",
+    connected: &[MENDER],
+    budget: Budget { series: 1, sessions: 1, backs: 2, ..ONE_WRITE },
+    goal: Goal::AnswerByNewList,
+    ..WITH_MENDER
+};
+const LIST_OF_TWO: Config = Config {
+    name: "notch-list-of-two",
+    list: &[0, 1],
+    restarts: true,
+    budget: Budget { sessions: 1, emptied_witnesses: 1, ..TWO_BACKS },
+    ..BASE
+};
+const DAMAGE: Config =
+    Config { name: "notch-damage", budget: Budget { damaged_notches: 1, ..ONE_BACK }, ..WITH_MENDER };
+
+/// What the tests search.
+pub const SMALL: &[Config] = &[
+    OLD_LEASES,
+    NEW_LEASES,
+    Config {
+        name: "notch-full-page",
+        first_notch: Notch { page: 2, count: Notch::COUNT_MAX - 1 },
+        budget: TWO_BACKS,
+        ..BASE
+    },
+    Config { name: "notch-ticks", budget: Budget { ticks: 2, backs: 2, ..ONE_WRITE }, ..WITH_MENDER },
+    POWER_LOSS,
+    EMPTIED,
+    OLD_WITNESS,
+    NEW_LIST,
+    NEW_SERIES,
+    LIST_OF_TWO,
+    DAMAGE,
+];
+
+/// Searched to the end as well, outside the tests.
+pub const LARGE: &[Config] = &[];
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::notch::{Verdict, Violation, exhaust};
+
+    fn search(config: Config) -> Verdict {
+        exhaust(&config, std::thread::available_parallelism().map_or(1, usize::from))
+    }
+
+    #[test]
+    fn the_rules_of_the_notch_hold_at_small_bounds() {
+        for &config in SMALL {
+            assert_eq!(search(config), Verdict::Passed);
+        }
+    }
+
+    #[test]
+    fn each_flaw_breaks_a_promise() {
+        use {Flaw::*, Violation::*};
+        let mut bad = Vec::new();
+        for (flaw, config, violation) in [
+            (NotesBeforeConnecting, OLD_LEASES, WriteLost),
+            (NotchBeforeNotes, POWER_LOSS, IntactDiskFails),
+            (SecuresBeforeWriting, OLD_LEASES, WriteLost),
+            (WriteIsNotFlushed, POWER_LOSS, WriteLost),
+            (NotchIsNotFlushed, POWER_LOSS, IntactDiskFails),
+            (NoteIsNotFlushed, POWER_LOSS, WriteLost),
+            (NoteIsOverwritten, OLD_LEASES, WriteLost),
+            (AnybodyFills, EMPTIED, WriteLost),
+            (NotchBeforeGap, EMPTIED, WriteLost),
+            (WitnessIsNotMended, OLD_WITNESS, WriteLost),
+            (MapIsNotShown, NEW_LIST, WriteLost),
+            (NoGrace, NEW_LIST, WriteLost),
+            (SeedsAgain, NEW_SERIES, WriteLost),
+            (ConnectionSurvives, OLD_LEASES, WriteLost),
+        ] {
+            println!("{flaw:?}");
+            if search(Config { flaw: Some(flaw), ..config }) != Verdict::Broken(violation) {
+                bad.push(flaw)
+            }
+        }
+        assert_eq!(bad, []);
+    }
+
+    /// The limit that the guarantees state.
+    #[test]
+    fn a_list_of_two_misses_a_box_that_goes_back_without_a_restart() {
+        assert_eq!(search(Config { restarts: false, ..LIST_OF_TWO }), Verdict::Broken(Violation::WriteLost));
+    }
+}
