@@ -9,7 +9,7 @@ use layout::{BoxId, Map, Series};
 use protocol::witness::Pass;
 use protocol::{BoxSet, Verdict, Witnesses};
 use replica::board;
-use replica::notch::{self, Passed, Patience, Reading};
+use replica::notch::{self, Passed, Patience, Reading, Witness};
 
 use crate::council::links_of;
 use crate::jobs::Jobs;
@@ -71,7 +71,7 @@ async fn tick(leader: &Leader<'_>, box_id: BoxId, session: &Session) -> Option<(
     let next = if wanted != witnesses {
         wanted.can_note(filled).then_some(wanted)?
     } else if !witnesses.is_settled() {
-        (session.shown().version >= map.version).then_some(())?;
+        (session.shown().version >= map.version && witnesses.can_note(filled)).then_some(())?;
         if !witnesses.is_new() {
             council
                 .patiently(session, board::grace(leader.host(), &session.link, council.patience))
@@ -118,7 +118,7 @@ async fn turn_page(
     let patience = Patience { for_enough: council.patience, for_the_rest: council.patience };
     let mut reading =
         notch::check(leader.host(), map, (box_id, &session.link), &links, patience).await.ok()?;
-    let passed = renew_pass(leader, map, box_id, session, &mut reading).await?;
+    let passed = renew_pass(leader, map, (box_id, session), &links, &mut reading).await?;
     let keepers = keepers(leader);
     let fill = async |&witness| passed.fill(witness, &reading).await.then_some(witness.0);
     let filled = join_all(links.iter().filter(|it| keepers.contains(it.0)).map(fill)).await;
@@ -130,15 +130,15 @@ async fn turn_page(
 async fn renew_pass(
     leader: &Leader<'_>,
     map: &Map,
-    box_id: BoxId,
-    session: &Session,
+    (box_id, session): (BoxId, &Session),
+    links: &[Witness<'_>],
     reading: &mut Reading,
 ) -> Option<Rc<Passed>> {
-    let (series, is_new) = (reading.series, map.member(box_id)?.witnesses.is_new());
+    let (series, witnesses) = (reading.series, map.member(box_id)?.witnesses);
     let before = session.passed().filter(|passed| passed.series == series);
     let notch = match (reading.verdict(), before) {
-        (_, Some(passed)) if is_new && series.notch(reading.word).is_some() => return Some(passed),
-        _ if is_new => series.notch(reading.word).unwrap_or_default(),
+        (Verdict::Unknown, Some(passed)) if witnesses.is_new() => return Some(passed),
+        _ if witnesses.is_new() => reading.check.adopt(series.notch(reading.word)),
         (Verdict::Passed(_) | Verdict::Unknown, Some(passed))
             if series.notch(reading.word) >= Some(passed.seen()) =>
         {
@@ -148,7 +148,7 @@ async fn renew_pass(
         (Verdict::Unknown, None) => return None,
         (Verdict::NoNotch, Some(passed)) => {
             tracing::warn!(session.address, "rewriting a damaged notch");
-            reading.check.mend(passed.seen())?
+            passed.mend(reading, witnesses, links).await?
         }
         _ => {
             // Its next session judges it anew.
@@ -156,7 +156,7 @@ async fn renew_pass(
             return None;
         }
     };
-    if series.notch(reading.word).is_none() {
+    if series.notch(reading.word) != Some(notch) {
         let word = series.word(box_id, notch);
         let found =
             session.link.cas(Series::NOTCH_ADDRESS, reading.word, word, Flush::Yes).word().await.ok()?;

@@ -39,6 +39,11 @@ impl Notch {
     /// A page is full at this count.
     pub const COUNT_MAX: u16 = (1 << 12) - 1;
 
+    /// The highest notch that a box can have reached, if no later page than this one's has been noted.
+    pub fn ceiling(self) -> Notch {
+        Notch { count: Notch::COUNT_MAX, ..self.turned() }
+    }
+
     fn turned(self) -> Notch {
         Notch { page: self.page.saturating_add(1), count: 0 }
     }
@@ -176,9 +181,16 @@ impl Check {
         }
     }
 
-    /// The notch that replaces a damaged one, on a connection that had passed before and has last `seen` that one.
+    /// For a damaged notch, on a connection that had passed before and has last `seen` that one. The result must be noted,
+    /// and then its [ceiling](Notch::ceiling) replaces the notch, which may have been raised beyond all notes.
     pub fn mend(self, seen: Notch) -> Option<Notch> {
         self.is_enough().then(|| seen.max(self.highest))
+    }
+
+    /// The notch for a disk that is taken as it is in a [new series](Witnesses::anew). An earlier session may have begun
+    /// that series before the box went back. So it is settled only after a check to which enough witnesses have replied.
+    pub fn adopt(self, notch: Option<Notch>) -> Notch {
+        notch.unwrap_or_default().max(self.highest)
     }
 }
 

@@ -124,12 +124,7 @@ impl Passed {
             let found = match securing.order() {
                 Order::Done(secured) => return Ok(secured),
                 Order::Note(notch) => {
-                    let note = async |&witness| self.note(witness, notch).await.then_some(witness.0);
-                    let mut notes = FuturesUnordered::from_iter(in_reach.iter().map(note));
-                    let mut done = BoxSet::EMPTY;
-                    while !securing.noted(done) {
-                        done = done | notes.next().await.ok_or(Failure::Witnesses)?.into_iter().collect();
-                    }
+                    self.note_on(in_reach, notch, |boxes| securing.noted(boxes)).await?;
                     continue;
                 }
                 Order::Read => link.read(Series::NOTCH_ADDRESS, 8, Flush::Yes).word().await,
@@ -138,6 +133,33 @@ impl Passed {
             securing.found(found.ok().and_then(|word| self.series.notch(word))).map_err(|_| Failure::Box)?;
             self.seen.update(|seen| seen.max(securing.seen()));
         }
+    }
+
+    /// For the mender: the notch that is to replace one that a `reading` on this connection has found damaged.
+    pub async fn mend(
+        &self,
+        reading: &Reading,
+        witnesses: Witnesses,
+        in_reach: &[Witness<'_>],
+    ) -> Option<Notch> {
+        let known = reading.check.mend(self.seen())?;
+        self.note_on(in_reach, known, |boxes| witnesses.can_note(boxes)).await.ok()?;
+        Some(known.ceiling())
+    }
+
+    async fn note_on(
+        &self,
+        in_reach: &[Witness<'_>],
+        notch: Notch,
+        mut is_enough: impl FnMut(BoxSet) -> bool,
+    ) -> Result<(), Failure> {
+        let note = async |&witness| self.note(witness, notch).await.then_some(witness.0);
+        let mut notes = FuturesUnordered::from_iter(in_reach.iter().map(note));
+        let mut done = BoxSet::EMPTY;
+        while !is_enough(done) {
+            done = done | notes.next().await.ok_or(Failure::Witnesses)?.into_iter().collect();
+        }
+        Ok(())
     }
 
     /// Returns the word that the CAS has found. That shows `from` only if it has won.
