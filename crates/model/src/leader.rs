@@ -106,7 +106,7 @@ fn lacks_nothing_secured(world: &World, disk: DiskId, image: StateId) -> bool {
     let is_lost =
         |&state: &StateId| ledger.descends(world.disks[disk].state, state) && !ledger.descends(image, state);
     let mut answered = ledger.states().filter(is_lost).filter(|&it| ledger.descends(ledger.committed(), it));
-    answered.all(|state| world.holders(state).count() >= 3)
+    answered.all(|state| world.holders(state) == 3)
 }
 
 /// The protocol's assumption: at most one replica has forgotten something and not caught up.

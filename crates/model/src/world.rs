@@ -125,14 +125,17 @@ impl World {
         self.ledger.make(rank, base)
     }
 
-    /// The disks that have `state`, or one that descends from it.
-    pub fn holders(&self, state: StateId) -> impl Iterator<Item = DiskId> {
-        (0..self.disks.len()).filter(move |&disk| self.ledger.descends(self.disks[disk].state, state))
+    /// How many positions have `state`, or one that descends from it.
+    pub fn holders(&self, state: StateId) -> usize {
+        let map = self.newest();
+        let holds =
+            |it| map.disks[it].is_some_and(|disk| self.ledger.descends(self.disks[disk].state, state));
+        map.group().positions_in(ReplicaSet::of(holds)).len()
     }
 
     /// Nobody answers from a state that its primary has lost unnoticed, until two others have it.
     pub fn can_secure(&self, state: StateId) -> bool {
-        !self.disks.iter().any(|disk| disk.is_unnoticed) || self.holders(state).count() >= 2
+        !self.disks.iter().any(|disk| disk.is_unnoticed) || self.holders(state) >= 2
     }
 
     pub fn commit(&mut self, state: StateId) {

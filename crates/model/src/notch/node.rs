@@ -38,6 +38,11 @@ pub enum Stage {
         found: Option<Word>,
         notch: Option<Notch>,
     },
+    /// It notes the highest notch that it knows, before it replaces a damaged one.
+    Mending {
+        known: Notch,
+        noted: BoxSet,
+    },
     /// The box shows a map that is not settled.
     Shown,
 }
@@ -62,6 +67,8 @@ pub enum Verb {
     /// It carries out an order on the box.
     Obey(Order),
     Note(BoxId, Notch),
+    /// Too few witnesses take its note in time. Its connection stays.
+    GiveUp,
     Tick,
     BeginFill(BoxId),
     /// The next of: read the witness's word, read the notch, and CAS that word.
@@ -70,13 +77,14 @@ pub enum Verb {
     Join,
     /// It agrees on a new series for the disk as it is.
     BeginSeries,
-    /// It gives the disk the first notch of a new series.
+    /// It takes the disk as it is, and gives it a notch of the new series.
     Seed,
     Show,
     /// Grace ends on the box, and it begins to secure.
     Fence,
     /// It finds the notch damaged, and checks again.
     FindDamage,
+    ReplaceNotch,
 }
 
 impl Node {
@@ -111,24 +119,29 @@ pub fn offer_all(world: &World, config: &Config, index: usize, offer: &mut impl 
         Stage::Away => {}
         // More notes could only make it fail, and the world's own check hears them all.
         Stage::Checking { check, .. } if check.is_enough() => offer(Verb::Conclude),
-        Stage::Checking { heard, .. } if !map.witnesses.is_new() => {
+        Stage::Checking { heard, .. } if map.witnesses.is_new() && map.witnesses.can_note(heard) => {
+            offer(Verb::Seed)
+        }
+        Stage::Checking { heard, .. } => {
             map.witnesses.all().minus(heard).iter().for_each(|witness| offer(Verb::ReadNote(witness)));
         }
-        Stage::Checking { .. } => offer(Verb::Seed),
         Stage::Ready if index == MENDER => offer_mending(world, config, offer),
         Stage::Ready => {
             offer(Verb::Write);
             let later = node.map + 1..=world.newest();
             later.filter(|&it| world.map(it).series == map.series).for_each(|it| offer(Verb::Adopt(it)));
         }
-        Stage::Securing { securing, noted, .. } => match securing.order() {
+        Stage::Mending { noted, .. } if map.witnesses.can_note(noted) || config.has(Flaw::MendsUnnoted) => {
+            offer(Verb::ReplaceNotch)
+        }
+        Stage::Mending { known, noted } => offer_notes(world, config, map, (known, noted), offer),
+        Stage::Securing { purpose, securing, noted } => match securing.order() {
             Order::Note(notch) => {
-                let may_take = |witness: &BoxId| {
-                    world.notes[witness.index()].in_series(map.series).is_some()
-                        || config.has(Flaw::AnybodyFills)
-                };
-                let witnesses = map.witnesses.all().minus(noted).iter().filter(may_take);
-                witnesses.for_each(|witness| offer(Verb::Note(witness, notch)));
+                offer_notes(world, config, map, (notch, noted), offer);
+                // That one could be begun again without end.
+                if purpose != Purpose::Settle {
+                    offer(Verb::GiveUp);
+                }
             }
             order => offer(Verb::Obey(order)),
         },
@@ -139,6 +152,20 @@ pub fn offer_all(world: &World, config: &Config, index: usize, offer: &mut impl 
     if index == MENDER && is_between_jobs && world.budget.series > 0 {
         offer(Verb::BeginSeries);
     }
+}
+
+fn offer_notes(
+    world: &World,
+    config: &Config,
+    map: Map,
+    (notch, noted): (Notch, BoxSet),
+    offer: &mut impl FnMut(Verb),
+) {
+    let may_take = |witness: &BoxId| {
+        world.notes[witness.index()].in_series(map.series).is_some() || config.has(Flaw::AnybodyFills)
+    };
+    let witnesses = map.witnesses.all().minus(noted).iter().filter(may_take);
+    witnesses.for_each(|witness| offer(Verb::Note(witness, notch)));
 }
 
 fn offer_mending(world: &World, config: &Config, offer: &mut impl FnMut(Verb)) {
@@ -177,10 +204,14 @@ pub fn apply(world: &mut World, config: &Config, index: usize, verb: Verb) {
             node.stage = Stage::Checking { check, heard: heard.with(witness) };
         }
         (Verb::Conclude, Stage::Checking { check, .. }) if node.pass.is_some() => {
-            let mended = check.mend(node.seen).expect("it has heard enough");
-            world.disk.notch = Word::new(map.series, mended);
-            node = Node { stage: Stage::Ready, pass: Some(Pass::at(mended)), seen: mended, ..node };
+            let known = check.mend(node.seen).expect("it has heard enough");
+            node.stage = Stage::Mending { known, noted: BoxSet::EMPTY };
         }
+        (Verb::Note(witness, notch), Stage::Mending { known, noted }) => {
+            raise_note(world, config, witness, Word::new(map.series, notch));
+            node.stage = Stage::Mending { known, noted: noted.with(witness) };
+        }
+        (Verb::ReplaceNotch, Stage::Mending { known, .. }) => node = give_notch(world, node, known.ceiling()),
         (Verb::Conclude, Stage::Checking { check, .. }) => {
             let verdict =
                 check.conclude(if config.has(Flaw::NotchBeforeNotes) { Some(node.seen) } else { notch });
@@ -217,6 +248,7 @@ pub fn apply(world: &mut World, config: &Config, index: usize, verb: Verb) {
             let noted = if securing.noted(noted.with(witness)) { BoxSet::EMPTY } else { noted.with(witness) };
             node.stage = Stage::Securing { purpose, securing, noted };
         }
+        (Verb::GiveUp, _) => node.stage = Stage::Ready,
         (Verb::Tick, _) => {
             world.budget.ticks -= 1;
             node.stage = begin(Purpose::Tick, Securing::tick, node);
@@ -231,12 +263,13 @@ pub fn apply(world: &mut World, config: &Config, index: usize, verb: Verb) {
             world.budget.series -= 1;
             let witnesses = Witnesses::anew(map.witnesses.current());
             world.publish(Map { witnesses, series: world.newest() + 1 });
+            node = checking(world, world.newest());
+        }
+        (Verb::Seed, Stage::Checking { check, .. }) => {
             // What it lacks is given up, or is restored from the other replicas.
             (world.answered, world.has_gone_back) = (0, false);
-            node = seed(world, world.newest());
+            node = give_notch(world, node, check.adopt(notch));
         }
-        (Verb::Seed, _) if config.has(Flaw::SeedsAgain) => node = seed(world, node.map),
-        (Verb::Seed, _) => node = Node::default(),
         (Verb::Show, _) => {
             if !config.has(Flaw::MapIsNotShown) {
                 world.disk.shown = node.map;
@@ -248,32 +281,27 @@ pub fn apply(world: &mut World, config: &Config, index: usize, verb: Verb) {
             older.for_each(|it| it.is_connected = false);
             node.stage = begin(Purpose::Settle, Securing::begin, node);
         }
-        (Verb::FindDamage, _) => {
-            node.stage = Stage::Checking {
-                check: Check::begin(map.witnesses, world.is_serving),
-                heard: BoxSet::EMPTY,
-            };
-        }
+        (Verb::FindDamage, _) => node.stage = checking(world, node.map).stage,
         _ => unreachable!("{verb:?} was offered"),
     }
     world.nodes[index] = finish(world, config, node);
 }
 
-fn connect(world: &mut World, config: &Config, index: usize, map_id: MapId) -> Node {
+fn connect(world: &mut World, config: &Config, index: usize, map: MapId) -> Node {
     *(if index == MENDER { &mut world.budget.sessions } else { &mut world.budget.leases }) -= 1;
-    let map = world.map(map_id);
-    let stage =
-        Stage::Checking { check: Check::begin(map.witnesses, world.is_serving), heard: BoxSet::EMPTY };
-    let notch = world.disk.notch.in_series(map.series).unwrap_or_default();
-    let seen = if config.has(Flaw::NotchBeforeNotes) { notch } else { Notch::default() };
-    Node { stage, seen, ..Node::connected(map_id) }
+    let notch =
+        world.disk.notch.in_series(world.map(map).series).filter(|_| config.has(Flaw::NotchBeforeNotes));
+    Node { seen: notch.unwrap_or_default(), ..checking(world, map) }
 }
 
-fn seed(world: &mut World, map: MapId) -> Node {
-    let series = world.map(map).series;
-    let notch = world.disk.notch.in_series(series).unwrap_or_default();
-    world.disk.notch = Word::new(series, notch);
-    Node { stage: Stage::Ready, pass: Some(Pass::at(notch)), seen: notch, ..Node::connected(map) }
+fn checking(world: &World, map: MapId) -> Node {
+    let check = Check::begin(world.map(map).witnesses, world.is_serving);
+    Node { stage: Stage::Checking { check, heard: BoxSet::EMPTY }, ..Node::connected(map) }
+}
+
+fn give_notch(world: &mut World, node: Node, notch: Notch) -> Node {
+    world.disk.notch = Word::new(world.map(node.map).series, notch);
+    Node { stage: Stage::Ready, pass: Some(Pass::at(notch)), seen: notch, ..node }
 }
 
 fn raise_note(world: &mut World, config: &Config, witness: BoxId, word: Word) {

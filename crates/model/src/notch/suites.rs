@@ -38,8 +38,8 @@ pub enum Flaw {
     WitnessIsNotMended,
     MapIsNotShown,
     NoGrace,
-    /// A new session goes on with a series that another has begun, and takes the disk as it is.
-    SeedsAgain,
+    /// A damaged notch is replaced before the page below has been noted.
+    MendsUnnoted,
     /// The box goes back without breaking its connections.
     ConnectionSurvives,
 }
@@ -144,8 +144,11 @@ const LIST_OF_TWO: Config = Config {
     budget: Budget { sessions: 1, emptied_witnesses: 1, ..TWO_BACKS },
     ..BASE
 };
-const DAMAGE: Config =
-    Config { name: "notch-damage", budget: Budget { damaged_notches: 1, ..ONE_BACK }, ..WITH_MENDER };
+const DAMAGE: Config = Config {
+    name: "notch-damage",
+    budget: Budget { damaged_notches: 1, ticks: 1, writes: 1, ..TWO_BACKS },
+    ..WITH_MENDER
+};
 
 /// What the tests search.
 pub const SMALL: &[Config] = &[
@@ -168,7 +171,38 @@ pub const SMALL: &[Config] = &[
 ];
 
 /// Searched to the end as well, outside the tests.
-pub const LARGE: &[Config] = &[];
+pub const LARGE: &[Config] = &[
+    Config {
+        name: "notch-three-backs",
+        budget: Budget { backs: 3, leases: 2, writes: 3, ..ONE_BACK },
+        ..BASE
+    },
+    Config { name: "notch-three-servers", servers: 3, budget: Budget { leases: 2, ..TWO_BACKS }, ..BASE },
+    Config { name: "notch-list-of-five", list: &[0, 1, 2, 3, 4], budget: TWO_BACKS, ..BASE },
+    Config {
+        name: "notch-emptied-twice",
+        budget: Budget { emptied_witnesses: 2, sessions: 1, ..TWO_BACKS },
+        ..WITH_MENDER
+    },
+    Config {
+        name: "notch-old-witness-ticks",
+        budget: Budget { witness_backs: 1, ticks: 1, power_losses: 1, sessions: 1, ..TWO_BACKS },
+        ..WITH_MENDER
+    },
+    Config {
+        name: "notch-new-list-large",
+        budget: Budget { sessions: 1, backs: 2, ..ONE_WRITE },
+        ..NEW_LIST
+    },
+    Config { name: "notch-two-to-three", list: &[0, 1], next_list: &[0, 1, 2], restarts: true, ..NEW_LIST },
+    Config {
+        name: "notch-new-series-large",
+        connected: &[MENDER, 1],
+        budget: Budget { writes: 2, ..NEW_SERIES.budget },
+        ..NEW_SERIES
+    },
+    Config { name: "notch-damage-large", budget: Budget { writes: 2, ..DAMAGE.budget }, ..DAMAGE },
+];
 
 #[cfg(test)]
 mod tests {
@@ -189,9 +223,8 @@ mod tests {
     #[test]
     fn each_flaw_breaks_a_promise() {
         use {Flaw::*, Violation::*};
-        let mut bad = Vec::new();
         for (flaw, config, violation) in [
-            (NotesBeforeConnecting, OLD_LEASES, WriteLost),
+            (NotesBeforeConnecting, NEW_LEASES, WriteLost),
             (NotchBeforeNotes, POWER_LOSS, IntactDiskFails),
             (SecuresBeforeWriting, OLD_LEASES, WriteLost),
             (WriteIsNotFlushed, POWER_LOSS, WriteLost),
@@ -203,15 +236,12 @@ mod tests {
             (WitnessIsNotMended, OLD_WITNESS, WriteLost),
             (MapIsNotShown, NEW_LIST, WriteLost),
             (NoGrace, NEW_LIST, WriteLost),
-            (SeedsAgain, NEW_SERIES, WriteLost),
+            (MendsUnnoted, DAMAGE, WriteLost),
             (ConnectionSurvives, OLD_LEASES, WriteLost),
         ] {
-            println!("{flaw:?}");
-            if search(Config { flaw: Some(flaw), ..config }) != Verdict::Broken(violation) {
-                bad.push(flaw)
-            }
+            let verdict = search(Config { flaw: Some(flaw), ..config });
+            assert_eq!(verdict, Verdict::Broken(violation), "{flaw:?}");
         }
-        assert_eq!(bad, []);
     }
 
     /// The limit that the guarantees state.

@@ -164,8 +164,12 @@ impl World {
         if self.answered & !self.disk.writes != 0 && self.passes() {
             return Some(Violation::WriteLost);
         }
-        let would_fail =
-            || !self.has_gone_back && self.check(self.map(self.newest()), |_, _| true) == Verdict::Failed;
+        let is_settled = !self.map(self.newest()).witnesses.is_new();
+        let would_fail = || {
+            !self.has_gone_back
+                && is_settled
+                && self.check(self.map(self.newest()), |_, _| true) == Verdict::Failed
+        };
         (self.has_refused_intact_disk || would_fail()).then_some(Violation::IntactDiskFails)
     }
 
