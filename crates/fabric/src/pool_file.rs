@@ -69,13 +69,24 @@ pub struct PoolFile {
     pub tls: Option<TlsFiles>,
     #[serde(default)]
     pub boxes: Vec<BoxEntry>,
+    /// The boxes that hold no replicas. Only `init` and `up` go by this list: all others find them in the map.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub witnesses: Vec<BoxEntry>,
 }
 
 impl PoolFile {
     /// A new pool, with a random id and secret.
     pub fn generate(boxes: Vec<BoxEntry>) -> PoolFile {
         let id = hex::encode(rand::random::<[u8; 16]>());
-        PoolFile { id, secret: Secret::generate(), former_secret: None, volatile: false, tls: None, boxes }
+        PoolFile {
+            id,
+            secret: Secret::generate(),
+            former_secret: None,
+            volatile: false,
+            tls: None,
+            boxes,
+            witnesses: Vec::new(),
+        }
     }
 
     /// Relative paths in the file start from its directory.

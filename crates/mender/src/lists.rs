@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use layout::{BoxId, Map};
-use protocol::BoxSet;
+use protocol::{BoxSet, Witnesses};
 
 /// How many witness-only boxes a pool of so many boxes needs, each in a rack of its own.
 pub fn witness_boxes_needed(boxes: usize) -> usize {
@@ -23,6 +23,11 @@ pub fn lacks_witnesses(map: &Map) -> bool {
         let outlasts_two = list.len() == 5 || members.len() <= 3 || (list & members).len() <= 1;
         list.len() < 3 || !outlasts_two
     })
+}
+
+/// Whether a box's list is changing, or would be if no box were gone.
+pub fn is_to_change(map: &Map, box_id: BoxId, witnesses: Witnesses) -> bool {
+    !witnesses.is_settled() || choose(map, box_id, |_| true, |_| false) != witnesses.current()
 }
 
 /// The longest list of `eligible` boxes that the loss of no other rack leaves without a majority. It keeps the witnesses

@@ -10,6 +10,7 @@ use indicatif::HumanBytes;
 use mender::admin::{self, CheckReport, Comparison, Status};
 
 use crate::diagnosis::{self, Trouble};
+use crate::membership::WITNESS_ADVICE;
 use crate::options::PoolPath;
 use crate::traffic::Traffic;
 
@@ -42,7 +43,7 @@ pub struct CheckArgs {
     #[command(flatten)]
     pool: PoolPath,
     /// Print one JSON object
-    // For scripts, and to save a kept box's keys; off, as the plain form is for people. No gain was measured. No
+    // For scripts; off, as the plain form is for people. No gain was measured. No
     // journal entry covers the flag; docs/operations.md does.
     #[arg(long)]
     json: bool,
@@ -141,7 +142,6 @@ fn status_as_json(
 
 fn write_status(output: &mut impl Write, status: &Status, comparison: Comparison) -> io::Result<()> {
     let Status { partitions, partitions_down, partitions_at_risk, replicas_active, moves_left, .. } = status;
-    status.kept_boxes.iter().try_for_each(|address| write_kept_box(output, address))?;
     let Comparison { buckets_compared, buckets_behind, is_finished } = comparison;
     if buckets_behind > 0 {
         writeln!(
@@ -178,6 +178,17 @@ fn write_status(output: &mut impl Write, status: &Status, comparison: Comparison
         writeln!(
             output,
             "RACKS     {sharing} in {partitions} keys have two or three copies in one rack; they move apart once three racks have room"
+        )?;
+    }
+    if status.lacks_witnesses {
+        writeln!(output, "WITNESS   {WITNESS_ADVICE}")?;
+    }
+    for admin::WitnessStatus { address, state, .. } in
+        status.witness_boxes.iter().filter(|it| it.state != admin::BoxState::Up)
+    {
+        writeln!(
+            output,
+            "WITNESS   {address} is {state}; start it, if need be on a new file. Until then the loss of another box may stop its keys"
         )?;
     }
     status.jobs.iter().try_for_each(|job| write_job(output, job))?;
@@ -228,6 +239,10 @@ fn write_status(output: &mut impl Write, status: &Status, comparison: Comparison
             entry.leases.to_string(),
         ]
     }));
+    rows.extend(status.witness_boxes.iter().map(|entry| {
+        let state = format!("{}{}", entry.state, if entry.draining { ", draining" } else { "" });
+        [&*entry.address, &entry.rack, &state, "witness", "", "", "", ""].map(String::from)
+    }));
     let widths: [usize; 8] =
         std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
     for row in &rows {
@@ -235,14 +250,6 @@ fn write_status(output: &mut impl Write, status: &Status, comparison: Comparison
         writeln!(output, "{}", line.trim_end())?;
     }
     Ok(())
-}
-
-fn write_kept_box(output: &mut impl Write, address: &str) -> io::Result<()> {
-    writeln!(
-        output,
-        "LOST      an old disk was believed while {address} was out, and writes were lost. That box has them, and is kept as \
-         it is. `ppool check` lists them, and `ppool drop-copy {address}` gives them up"
-    )
 }
 
 fn write_job(output: &mut impl Write, job: &admin::JobStatus) -> io::Result<()> {
@@ -289,20 +296,6 @@ fn write_report(output: &mut impl Write, report: &CheckReport) -> io::Result<()>
     for problem in &report.problems {
         writeln!(output, "{problem}")?;
     }
-    for admin::KeptKey { address, bucket, key, value, is_pending } in &report.kept_keys {
-        let Some(key) = key else {
-            writeln!(output, "KEPT bucket {bucket} is empty on {address}")?;
-            continue;
-        };
-        let value = match value {
-            Some(value) if value.len() > 200 => format!("\"{value:.200}\" and more (see --json)"),
-            Some(value) => format!("\"{value}\""),
-            None => "deleted".into(),
-        };
-        let condition = if *is_pending { ", if its transaction has committed" } else { "" };
-        writeln!(output, "KEPT {key} is {value} on {address}, in bucket {bucket}{condition}")?;
-    }
-    report.kept_boxes.iter().try_for_each(|address| write_kept_box(output, address))?;
     for lost in &report.lost_buckets {
         writeln!(output, "LOST {lost}")?;
     }

@@ -138,16 +138,9 @@ pub struct MenderArgs {
     /// Rebuild a box's replicas elsewhere once it has been away this long [default: 60]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     rebuild_after: Option<Duration>,
-    /// When a partition has lost its majority, wait this long for its third box before two serve [default: 3]
+    /// After two boxes of a partition have restarted, wait this long for a third that answers too slowly [default: 3]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     wait_for_third: Option<Duration>,
-    /// Never serve such a partition without its third box
-    // Gain, not measured: a disk from an image too recent to be known as old is not believed without the third box, so
-    // it loses no writes. Off, because two boxes should serve: with it, keys stay closed until the third is back. Turn
-    // it on if disks may be restored from snapshots, and lost writes are worse than an outage. See
-    // journal/bug-old-disk-is-believed.md, and docs/guarantees.md for its limits.
-    #[arg(long, conflicts_with = "wait_for_third")]
-    require_third: bool,
     /// Threads for catching up, moves, rebuilds, expiry and the scrub. Those of all menders share the work
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=64))]
     threads: u16,
@@ -244,7 +237,7 @@ pub fn run_mender(args: MenderArgs) -> Result<()> {
     };
     let mut config = mender::Config::default();
     config.rebuild_after = args.rebuild_after.unwrap_or(config.rebuild_after);
-    config.wait_for_third = args.wait_for_third.or(config.wait_for_third).filter(|_| !args.require_third);
+    config.wait_for_third = args.wait_for_third.unwrap_or(config.wait_for_third);
     config.scrub_bytes_per_s = args.scrub_rate.unwrap_or(config.scrub_bytes_per_s);
     config.threads = args.threads;
     args.pool.with_host(async |host, addresses| {

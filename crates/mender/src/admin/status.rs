@@ -23,6 +23,8 @@ pub struct Status {
     pub healthy: bool,
     /// The pool is small, and needs another witness-only box.
     pub lacks_witnesses: bool,
+    /// The boxes that serve, and whose lists of witnesses are changing or are about to.
+    pub lists_to_change: u32,
     pub capacity_bytes: u64,
     pub free_bytes: u64,
     /// How much more can be written before the first box is full: keys, values and their headers, counted once.
@@ -146,6 +148,11 @@ pub async fn status(host: Rc<dyn Host>, addresses: &[String]) -> Result<Status, 
         pace_bytes_per_s: map.mending.bytes_per_s,
         buckets: map.each_partition().map(|(id, _)| u64::from(map.buckets(id))).sum(),
         buckets_to_split: map.partitions.iter().map(to_split).sum(),
+        lists_to_change: map
+            .members_that(|box_id, member| {
+                state(box_id) == Some(BoxState::Up) && lists::is_to_change(&map, box_id, member.witnesses)
+            })
+            .len() as u32,
         lacks_witnesses: lists::lacks_witnesses(&map),
         witness_boxes,
         healthy: whole == partitions,

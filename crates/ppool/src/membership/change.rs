@@ -11,6 +11,7 @@ use indicatif::HumanBytes;
 use mender::admin::{self, BoxState, BoxStatus, Request, Status};
 
 use super::names::{parse_box, same_box};
+use super::witness;
 use crate::options::{PoolPath, parse_seconds, progress};
 
 const POLL: Duration = Duration::from_millis(200);
@@ -33,6 +34,9 @@ pub struct AddArgs {
     /// A box that was started with this pool's file
     #[arg(value_name = "HOST:PORT[@RACK]", value_parser = parse_box)]
     new: BoxEntry,
+    /// It holds no replicas, and only tells whether another box's disk is old. 1 MiB is enough
+    #[arg(long)]
+    witness: bool,
 }
 
 #[derive(clap::Args)]
@@ -60,6 +64,9 @@ pub struct ReplaceArgs {
 }
 
 pub fn add(args: AddArgs) -> Result<()> {
+    if args.witness {
+        return witness::change(&args.common.pool, Some(args.new), None, args.common.wait);
+    }
     change(&args.common, Some(args.new), None, false)
 }
 
@@ -77,6 +84,11 @@ pub fn replace(args: ReplaceArgs) -> Result<()> {
 
 fn change(common: &Common, new: Option<BoxEntry>, old: Option<String>, lost: bool) -> Result<()> {
     let file = &common.pool;
+    if let Some(old) = &old
+        && witness::is_witness_only(file, old)?
+    {
+        return witness::change(file, new, Some(old), common.wait);
+    }
     file.operate(async |host, addresses| {
         let before = admin::status(host.clone(), addresses).await?;
         if before.boxes.iter().any(|entry| entry.state != BoxState::Up)
@@ -90,6 +102,8 @@ fn change(common: &Common, new: Option<BoxEntry>, old: Option<String>, lost: boo
             old_in_file = same_box(&host, old, &Vec::from_iter(addresses.iter().map(String::as_str))).await;
         }
         if let Some(new) = &new {
+            let is_witness = before.witness_boxes.iter().any(|it| it.address == new.address);
+            ensure!(!is_witness, "{} is in the pool as a witness-only box; drain it first", new.address);
             if find(&before, &new.address).is_none() {
                 refuse_other_name(&host, &before, &new.address).await?;
                 let request = Request::Add { address: new.address.clone(), rack: new.rack.clone() };

@@ -8,9 +8,12 @@ mod init;
 mod names;
 mod recover;
 mod secret;
+mod witness;
 
 pub use self::change::{AddArgs, DrainArgs, ReplaceArgs, add, drain, replace};
-pub use self::disks::{DropArgs, TrustArgs, drop_copy, trust_disk};
-pub use self::init::{BOXES_MAX, BOXES_MIN, CERTIFICATES, InitArgs, init, wait_for_boxes, write_pool_file};
+pub use self::disks::{TrustArgs, trust_disk};
+pub use self::init::{
+    BOXES_MAX, BOXES_MIN, CERTIFICATES, InitArgs, WITNESS_ADVICE, init, wait_for_boxes, write_pool_file,
+};
 pub use self::recover::{RecoverArgs, recover_map};
 pub use self::secret::{SecretArgs, change_secret};

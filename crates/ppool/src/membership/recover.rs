@@ -1,7 +1,7 @@
 //! `recover-map`.
 
 use anyhow::{Result, bail};
-use mender::admin::{self, Recovery};
+use mender::admin;
 
 use crate::options::PoolPath;
 
@@ -10,8 +10,7 @@ The new map is made from the newest one that the boxes which answer still have. 
 that does not answer, so the command refuses until each such box is started, or given up with --lost. That may lose writes, and gets \
 then answer with what was before them.
 The boxes that do not answer must be down, and not merely cut off: with a mender of their own they would be a second pool. \
-Later, start them only while the others are up, or on empty disks. A disk whose stamps are damaged is taken to be up to date. \
-If a mender can be elected, that is all that is done, and the map is kept.";
+Later, start them only while the others are up, or on empty disks. A disk that no witness in reach knows to be old is taken to be up to date.";
 
 #[derive(clap::Args)]
 #[command(after_long_help = COST)]
@@ -41,14 +40,8 @@ pub fn recover_map(args: RecoverArgs) -> Result<()> {
             args.accept_loss,
             "a mender can be elected as it is, or no box answers; see `ppool status`"
         );
-        match admin::recover_map(host, addresses, &args.lost).await? {
-            Recovery::NewMap(version) => {
-                println!("made a new map from map {version}; a mender can now be elected")
-            }
-            Recovery::Vouched(boxes) => {
-                println!("the map was sound, and the mender has let in {}", boxes.join(" and "))
-            }
-        }
+        let version = admin::recover_map(host, addresses, &args.lost).await?;
+        println!("made a new map from map {version}; a mender can now be elected");
         println!("run `ppool check` once the pool serves");
         Ok(())
     })

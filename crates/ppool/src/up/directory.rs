@@ -81,6 +81,10 @@ impl Directory {
         self.join(&format!("box{index}.region"))
     }
 
+    pub fn witness_region(&self, index: usize) -> PathBuf {
+        self.join(&format!("witness{index}.region"))
+    }
+
     pub fn log(&self, name: &str) -> PathBuf {
         self.join(LOGS).join(format!("{name}.log"))
     }
@@ -153,7 +157,9 @@ impl Directory {
 
     fn files_of_new_pool(&self, boxes: u16) -> impl Iterator<Item = PathBuf> {
         let others = [POOL, NODES, CERTIFICATES, LOGS].map(|name| self.join(name));
-        (0..boxes).map(|index| self.region(index)).chain(others)
+        let witnesses =
+            (0..mender::witness_boxes_needed(boxes.into())).map(|index| self.witness_region(index));
+        (0..boxes).map(|index| self.region(index)).chain(witnesses).chain(others)
     }
 
     /// All but the regions is moved `aside`, if that is given.

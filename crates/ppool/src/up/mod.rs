@@ -169,11 +169,12 @@ async fn serve(args: &Args, directory: &Directory, supervisor: &Supervisor<'_>) 
 
 async fn start(args: &Args, directory: &Directory, plan: &Plan, supervisor: &Supervisor<'_>) -> Result<()> {
     let host = tcp::host(&plan.pool)?;
-    supervisor.start(plan.nodes(Role::Box))?;
-    let own_boxes: Vec<_> = plan.nodes(Role::Box).map(|node| node.addr.to_string()).collect();
+    let boxes = || plan.nodes(Role::Box).chain(plan.nodes(Role::Witness));
+    supervisor.start(boxes())?;
+    let own_boxes: Vec<_> = boxes().map(|node| node.addr.to_string()).collect();
     membership::wait_for_boxes(&host, &own_boxes, args.wait).await?;
     if plan.is_new {
-        admin::init(host.clone(), &plan.pool.boxes, args.keys).await?;
+        admin::init(host.clone(), &plan.pool.boxes, &plan.pool.witnesses, args.keys).await?;
         directory.mark_formatted()?;
     }
     supervisor.start(plan.nodes(Role::Meta).chain(plan.nodes(Role::Mender)))?;

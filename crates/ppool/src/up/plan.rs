@@ -19,7 +19,8 @@ use crate::membership::{self, BOXES_MIN};
 
 const BOX_BYTES_DEFAULT: u64 = 1 << 30;
 const BOX_BYTES_MIN: u64 = 16 << 20;
-/// For the catalog and the logs.
+const WITNESS_BYTES: u64 = 1 << 20;
+/// For the catalog, the logs and the witness-only boxes.
 pub const SPARE_DISK_BYTES: u64 = 8 << 20;
 /// Below the ports of outgoing connections, one of which could otherwise take a dead node's port.
 const NODE_PORTS: Range<u16> = 10_000..32_000;
@@ -30,6 +31,8 @@ const PORT_RELEASE_WAIT: Duration = Duration::from_secs(2);
 #[serde(rename_all = "lowercase")]
 pub enum Role {
     Box,
+    /// A box that holds no replicas.
+    Witness,
     Meta,
     Mender,
     Gateway,
@@ -70,9 +73,12 @@ impl Plan {
         let mut planner =
             Planner { args, directory, volatile, ports: state.ports.clone(), claims: Vec::new() };
         let mut nodes = planner.nodes(&state)?;
-        if let Some(listed) = existing.as_ref().map(PoolFile::addresses) {
+        if let Some(pool) = &existing {
+            let is_listed = |node: &Node| {
+                pool.boxes.iter().chain(&pool.witnesses).any(|it| it.address == node.addr.to_string())
+            };
             // A drained box stays off.
-            nodes.retain(|node| node.role != Role::Box || listed.contains(&node.addr.to_string()));
+            nodes.retain(|node| node.file.is_none() || is_listed(node));
         }
         check_disk(directory, &nodes, state.box_size_bytes)?;
         check_ports(&nodes).await?;
@@ -85,7 +91,16 @@ impl Plan {
                 let racks = (0..args.racks.unwrap_or(state.boxes)).cycle().map(|rack| format!("rack{rack}"));
                 let boxes = nodes.iter().filter(|node| node.role == Role::Box).zip(racks);
                 let boxes = boxes.map(|(node, rack)| BoxEntry { address: node.addr.to_string(), rack });
-                membership::write_pool_file(&directory.pool_file(), boxes.collect(), args.tls, volatile)?
+                let witnesses = nodes.iter().filter(|node| node.role == Role::Witness);
+                let witnesses = witnesses
+                    .map(|node| BoxEntry { address: node.addr.to_string(), rack: node.name.clone() });
+                membership::write_pool_file(
+                    &directory.pool_file(),
+                    boxes.collect(),
+                    witnesses.collect(),
+                    args.tls,
+                    volatile,
+                )?
             }
         };
         Ok(Plan { pool, is_new: !state.formatted, nodes, _claims: planner.claims })
@@ -136,7 +151,12 @@ fn needs_stand_in(args: &Args, directory: &Directory) -> Result<bool> {
 fn check_disk(directory: &Directory, nodes: &[Node], box_size_bytes: u64) -> Result<()> {
     let lacking =
         |file: &PathBuf| box_size_bytes.saturating_sub(file.metadata().map_or(0, |file| file.blocks() * 512));
-    let regions_bytes: u64 = nodes.iter().filter_map(|node| node.file.as_ref()).map(lacking).sum();
+    let regions_bytes: u64 = nodes
+        .iter()
+        .filter(|node| node.role == Role::Box)
+        .filter_map(|node| node.file.as_ref())
+        .map(lacking)
+        .sum();
     let (needed, free) = (regions_bytes + SPARE_DISK_BYTES, directory.free_bytes()?);
     ensure!(
         regions_bytes == 0 || needed <= free,
@@ -195,6 +215,14 @@ impl Planner<'_> {
             give_threads(&mut node, args.box_threads.unwrap_or_else(|| share_of_cores(2 * state.boxes)));
             node.argv.extend(args.populate.then(|| "--populate".into()));
             node.argv.extend(args.boxes_share_cores.then(|| "--shared-core".into()));
+            node.argv.extend(self.volatile.then(|| "--volatile".into()));
+            node.argv.extend(args.rdma.iter().flat_map(|card| ["--rdma".into(), card.clone()]));
+            nodes.push(Node { file: Some(file), ..node });
+        }
+        for index in 0..mender::witness_boxes_needed(state.boxes.into()) {
+            let file = self.directory.witness_region(index);
+            let mut node = self.node(Role::Witness, "box", format!("witness{index}"), None)?;
+            node.flag("--file", file.display()).flag("--size", WITNESS_BYTES).flag("--threads", 1).listen();
             node.argv.extend(self.volatile.then(|| "--volatile".into()));
             node.argv.extend(args.rdma.iter().flat_map(|card| ["--rdma".into(), card.clone()]));
             nodes.push(Node { file: Some(file), ..node });

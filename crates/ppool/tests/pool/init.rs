@@ -62,7 +62,7 @@ fn the_slower_of_two_inits_leaves_the_pool_alone() {
     let slower = tcp::block_on(async {
         // By then it has found each box empty, twice.
         let host = Pausing { host: tcp::host(&file).unwrap(), connections_left: 6.into(), meanwhile };
-        mender::admin::init(Rc::new(host), &file.boxes, None).await
+        mender::admin::init(Rc::new(host), &file.boxes, &[], None).await
     });
     assert_eq!(pool.run(&["get", "seat"]), "held");
     assert!(slower.unwrap_err().to_string().contains("already holds data"));

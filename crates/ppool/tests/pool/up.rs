@@ -65,7 +65,7 @@ fn a_signal_stops_every_node_even_a_frozen_one() {
         signal(up.id(), stop);
         assert!(up.wait().unwrap().success());
         let roles = Vec::from_iter(pool.nodes().into_iter().map(|node| node.role));
-        assert_eq!(roles, ["box", "box", "box", "meta", "mender", "gateway", "gateway"]);
+        assert_eq!(roles, ["box", "box", "box", "witness", "meta", "mender", "gateway", "gateway"]);
         assert!(pool.nodes().iter().all(|node| !is_running(node.pid)));
         pool.kill_everything();
     }
