@@ -14,8 +14,7 @@ key to one gateway, if the gateways agree on who has which hash slots. But they 
 
 ## Nobody agrees on anything
 
-Any gateway can serve any key, so a wrong map costs only time. Each gateway's card says where its own run of hash slots begins, and each reads the map off the cards. A dead gateway's run
-falls to its neighbour after 750 ms, and then all spread out again.
+Any gateway can serve any key, so a wrong map costs only time. Each gateway works the map out from the addresses and threads on the cards. A gateway counts as dead after 750 ms, and all then spread out again.
 
 The one danger is a client that is sent back and forth until it gives up, which would be a failed call with no fault. Our first idea was to redirect only once the map had
 been the same for a second. That fails if two gateways see different boxes for longer. Instead a card carries a digest of its gateway's map, and a client is sent only to a gateway whose digest
@@ -25,13 +24,26 @@ A second trap: if `SET k 1` is redirected and the `SET k 2` behind it is served,
 took a new map only when it had no command waiting. A reader showed that this is not enough, since the rest of a pipeline may still be on its way. Now a gateway stops redirecting a hash slot only when it
 becomes that slot's home, or the other has died. Redis Cluster has that much too.
 
-A third, which a reader found. Cluster clients send `SCAN` and `DBSIZE` to every node and add up the answers. We let only the first gateway answer, and the others find nothing. But a client
-whose map is old, or lacks that gateway, then finds an empty pool. Any rule that leaves keys to another gateway has that fault, so now each answers for all. Repeats are allowed by `SCAN`, and gaps are not.
+A third is in `SCAN` and `DBSIZE`, which cluster clients send to every node: see [listings](bug-cluster-listings-repeat.md).
 
-## Load
+## Load: built, and taken out
 
-A card also has the 24 quantiles of its gateway's load. From all cards each gateway works out where its own run should begin, and moves that boundary if it is off by 15% of its share.
-It does so at most every 2.4 s, since each move makes every client fetch the map.
+A card had the 24 quantiles of its gateway's load. From all cards each gateway worked out where its own run should begin, and moved that boundary if it was off by 15% of its share,
+at most every 2.4 s, and only above some 16,000 calls a second for each gateway. The code is in `slot_map.rs` of 0f18815.
+
+**It failed calls with no fault.** ioredis's automatic pipelines send again only if every command of the batch got the same `MOVED`, and otherwise hand the errors to the program. With two gateways and a hot key,
+four runs of four had 23 to 87 errors in 55,000 to 76,000 calls. Redis moves a slot only when an operator does, and clients lean on that.
+
+| option | verdict |
+|---|---|
+| Serve a slot that has moved by load, with no `MOVED` | Clients fetch the map only on `MOVED`, so none would follow, and nothing is gained. |
+| The same for a while, and then `MOVED` | It only puts the errors off. |
+| A flag that is off by default | It keeps the code, for a gain that nobody has measured. |
+| **No balancing** (chosen) | Shares go by threads alone. It deletes the quantiles, and the boundary that each gateway chose for itself. |
+
+**What it gained** was never measured by itself, in calls a second or in latency. It could do no more than even the calls out. Under Zipf 0.99 the hottest of 8 equal runs has about 18% of the calls, where 12.5% is fair,
+and between the threads of one gateway, evening that out [gained nothing](homes.md#the-hottest-home): a hot key's calls are cheap ones. What is lost is the case of one very hot tag.
+With 40% of all calls on it and two gateways, one has 70% of the calls, which balancing could bring to half. Give such a cluster larger gateways.
 
 We do not list other gateways as a hash slot's replicas. `CLUSTER NODES` cannot say that a node is both a primary and a replica, and few clients read from replicas unless told to.
 

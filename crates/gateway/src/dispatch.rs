@@ -36,6 +36,6 @@ pub async fn run(
         Action::Keyed { .. } => execute::alone(&session.store, &request).await,
         Action::Local(_) if name == "info" => info::with_fresh_key_count(session, &request.words).await,
         Action::Local(run) => run(session, &request.words),
-        Action::Keyspace(walk) => keyspace::walk(&session.store, walk, &request.words).await,
+        Action::Keyspace(walk) => keyspace::walk(session, walk, &request.words).await,
     }
 }

@@ -18,7 +18,7 @@ pub const SAMPLE_ONE_IN: u32 = 32;
 /// What a counted call adds to the load of its hash slot. Loads fade by a quarter at each [`Homes::balance`].
 const CALL_LOAD: u32 = 256;
 /// With less load for each home, an imbalance may be chance, and the gateway is not busy anyway.
-pub const LOAD_PER_HOME_MIN: u64 = 512 * CALL_LOAD as u64;
+const LOAD_PER_HOME_MIN: u64 = 512 * CALL_LOAD as u64;
 /// A cut by load makes most homes talk to twice as many boxes. So it must take this share off the busiest home.
 const GAIN_MIN: f64 = 0.4;
 
@@ -62,8 +62,8 @@ impl Homes {
         self.loads[slot.index()].fetch_add(CALL_LOAD, Relaxed);
     }
 
-    /// How many calls each hash slot has had lately, in a unit that all gateways share.
-    pub fn loads(&self) -> Vec<u64> {
+    /// How many calls each hash slot has had lately.
+    fn loads(&self) -> Vec<u64> {
         self.loads.iter().map(|load| load.load(Relaxed).into()).collect()
     }
 

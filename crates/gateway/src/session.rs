@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use crate::activity::{Client, Registration};
+use crate::cluster::KnownMap;
 use crate::reply::Protocol;
 use crate::shared::Shared;
 use crate::store::Store;
@@ -14,11 +15,14 @@ pub struct Session {
     /// False until the command that the lobby checked has run, and after a RESET.
     pub authenticated: bool,
     pub quitting: bool,
+    pub known_map: KnownMap,
 }
 
 impl Session {
     pub fn new(store: Store, registration: Registration) -> Session {
+        let cluster = store.worker.shared.cluster.as_ref();
         Session {
+            known_map: cluster.map(|cluster| KnownMap::new(&cluster.map())).unwrap_or_default(),
             authenticated: store.worker.shared.password.is_none(),
             store,
             registration,

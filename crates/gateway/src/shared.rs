@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use client::internal::Share;
+
 use crate::activity::Activity;
 use crate::args::Order;
 use crate::cluster::Cluster;
@@ -63,6 +65,11 @@ impl Shared {
 
     pub fn stop(&self) {
         self.stopping.store(true, Ordering::Relaxed);
+    }
+
+    /// The hash slots that clients are expected to ask this gateway for.
+    pub fn own_share(&self) -> Share {
+        self.cluster.as_ref().map_or(Share::ALL, |cluster| cluster.map().own_share())
     }
 
     /// As Redis names it.

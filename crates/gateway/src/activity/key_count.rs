@@ -1,10 +1,10 @@
-//! The latest estimate of the pool's keys, which all threads share so that frequent INFOs cost the pool little.
+//! The latest estimate of the gateway's keys, which all threads share so that frequent INFOs cost the pool little.
 
 use std::sync::Mutex;
 use std::time::Duration;
 
 use client::Server;
-use client::internal::Census;
+use client::internal::{Census, Share};
 use fabric::{Host, Time};
 
 use super::lock;
@@ -36,9 +36,9 @@ impl KeyCount {
     }
 
     /// If the pool does not answer, the last count stays.
-    pub async fn count(&self, server: &Server, host: &dyn Host) {
+    pub async fn count(&self, server: &Server, share: Share, host: &dyn Host) {
         let began_at = host.now();
-        if let Ok(census) = server.census().await {
+        if let Ok(census) = server.census(share).await {
             *lock(&self.latest) = Some(census);
         }
         let pause = PAUSE_MIN.max((host.now() - began_at) * PAUSE_FACTOR);

@@ -1,48 +1,103 @@
 //! Redis Cluster's protocol, by which clients send each key to the gateway that is its home.
 //!
 //! Gateways hold no data, so a hash slot moves from one to another at no cost, and nobody has to agree on anything.
-//! Each gateway shows the others a [`Card`] that says where its run of hash slots begins. From the cards each makes
-//! a [`SlotMap`] for its clients. A gateway goes on serving a hash slot until its new home has the same map.
+//! Each gateway shows the others a [`Card`]. From the cards each makes a [`SlotMap`] for its clients. A gateway goes on
+//! serving a hash slot until its new home has the same map. Hash slots move only when gateways come or go, since some
+//! clients fail calls that meet a move.
 
+mod listing;
 mod slot_map;
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use client::internal::Roster;
+use client::internal::{Roster, Share};
 use client::{Error, HashSlot, Server};
 use fabric::{Host, Time};
 
+pub use self::listing::KnownMap;
+use self::listing::Overlap;
 pub use self::slot_map::{Card, SlotMap};
-use crate::homes::Homes;
 use crate::reply::Reply;
 
-/// The beats between two moves of a boundary by load. Each move makes every client fetch the map again.
-const BEATS_PER_BALANCE: u64 = 16;
 /// A connection keeps its map this long, so that threads do not meet at the lock for every command.
 const MAP_AGE_MAX: Duration = Duration::from_millis(20);
 /// It has to fit on a card.
 pub const HOST_BYTES_MAX: usize = 100;
 /// A gateway says that partitions are out once they have been for this many beats. A new lease takes less.
 const BEATS_UNTIL_SAID: u32 = 3;
+/// A gateway that is cut off tells clients so after this many beats more. By then the others have read its card, or
+/// missed it. Until then they would not list its keys.
+const BEATS_UNTIL_TOLD: u32 = 5;
 
 const CLUSTER_DOWN: Reply = Reply::fixed_error(
     "CLUSTERDOWN this gateway is cut off from the key's boxes; nothing was changed, try another",
 );
 
 pub struct Cluster {
-    latest: Mutex<Arc<SlotMap>>,
+    state: Mutex<State>,
+}
+
+struct State {
+    map: Arc<SlotMap>,
+    /// The same, except just after this gateway has been cut off.
+    map_for_clients: Arc<SlotMap>,
+    beats_cut_off: u32,
+    overlap: Overlap,
+}
+
+impl State {
+    fn follow(&mut self, map: Arc<SlotMap>) {
+        self.overlap.follow(&self.map, &map);
+        self.beats_cut_off = if map.is_cut_off(map.own()) { self.beats_cut_off.saturating_add(1) } else { 0 };
+        if !(1..=BEATS_UNTIL_TOLD).contains(&self.beats_cut_off) {
+            self.map_for_clients = map.clone();
+        }
+        self.map = map;
+    }
 }
 
 impl Cluster {
     /// Until it has found the others, a gateway has every hash slot.
     pub fn new(host: String, port: u16, threads: u16) -> Cluster {
-        let alone = SlotMap::new(Card { host, port, threads, ..Card::default() }, []);
-        Cluster { latest: Mutex::new(Arc::new(alone)) }
+        let map = Arc::new(SlotMap::new(Card { host, port, threads, ..Card::default() }, []));
+        let state =
+            State { map_for_clients: map.clone(), map, beats_cut_off: 0, overlap: Overlap::default() };
+        Cluster { state: Mutex::new(state) }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("not poisoned")
     }
 
     pub fn map(&self) -> Arc<SlotMap> {
-        self.latest.lock().expect("not poisoned").clone()
+        self.state().map.clone()
+    }
+
+    /// The map to tell a client of.
+    pub fn map_for_client(&self) -> Arc<SlotMap> {
+        let mut state = self.state();
+        state.overlap.note_client();
+        state.map_for_clients.clone()
+    }
+
+    /// Whether a listing on a new connection is of this gateway's share.
+    pub fn lists_shares(&self) -> bool {
+        let state = self.state();
+        state.overlap.is_over(&state.map)
+    }
+
+    /// What a listing is of that begins at this moment. See [`listing`].
+    pub fn share_to_list(&self, known: KnownMap) -> Share {
+        let State { map, overlap, .. } = &mut *self.state();
+        overlap.note_client();
+        if overlap.is_over(map) && known.is(map) { map.own_share() } else { Share::ALL }
+    }
+
+    /// A scan of `share` goes on.
+    pub fn note_page(&self, share: Share) {
+        let State { map, overlap, .. } = &mut *self.state();
+        overlap.note_page(map, share);
     }
 
     /// Shows this gateway to the others, and keeps its map up to date, until it is told to stop. It takes no new
@@ -51,40 +106,28 @@ impl Cluster {
         &self,
         host: &(dyn Host + 'static),
         server: Server,
-        homes: &Homes,
         is_stopping: impl Fn() -> bool,
     ) {
         let mut roster = Roster::new(server);
         let mut card = self.map().own().clone();
-        let mut steady_beats = 0;
         let mut beats_out = 0;
         while !is_stopping() {
             let partitions_out = roster.partitions_out_of_reach();
             beats_out = if partitions_out > 0 { BEATS_UNTIL_SAID.min(beats_out + 1) } else { 0 };
             card.partitions_out = if beats_out == BEATS_UNTIL_SAID { partitions_out } else { 0 };
+            self.state().overlap.show(&mut card);
             let others: Option<Vec<Card>> = match roster.beat(&card).await {
                 Some(others) => Some(others.into_iter().cloned().collect()),
                 // It reaches no box. Its clients can do no worse with the gateways that it last knew.
-                None if card.partitions_out > 0 => {
-                    Some(self.map().gateways().map(|(it, _)| it.clone()).collect())
-                }
+                None if card.partitions_out > 0 => Some(self.map().others().cloned().collect()),
                 None => None,
             };
             if let Some(others) = others {
-                let seen = SlotMap::new(card.clone(), others.clone());
-                steady_beats = if seen.has_same_gateways(&self.map()) { steady_beats + 1 } else { 0 };
-                match steady_beats % BEATS_PER_BALANCE {
-                    0 if steady_beats == 0 => {
-                        tracing::info!(gateways = seen.gateways().len(), "the cluster has changed");
-                        card.first_slot = seen.start_by_threads();
-                    }
-                    0 => card.first_slot = seen.start_by_load(),
-                    _ => {}
-                }
-                card.describe_load(&homes.loads());
                 let map = SlotMap::new(card.clone(), others).succeeding(&self.map());
-                card.map_digest = map.digest();
-                *self.latest.lock().expect("not poisoned") = Arc::new(map);
+                if std::mem::replace(&mut card.map_digest, map.digest()) != map.digest() {
+                    tracing::info!(gateways = map.gateways().len(), "the cluster has changed");
+                }
+                self.state().follow(Arc::new(map));
             }
             host.sleep(Roster::<Card>::BEAT).await;
         }
@@ -133,10 +176,16 @@ impl Redirector {
     }
 
     /// The error that sends a command on `keys` elsewhere. One that spans hash slots is served here.
-    pub fn redirect<'a>(&self, mut keys: impl Iterator<Item = &'a [u8]>, writes: bool) -> Option<String> {
+    pub fn redirect<'a>(
+        &self,
+        mut keys: impl Iterator<Item = &'a [u8]>,
+        writes: bool,
+        known: &mut KnownMap,
+    ) -> Option<String> {
         let stays = self.is_watching || self.is_queueing || self.reads_anything && !writes;
         let map = self.map.as_ref().filter(|_| !stays)?;
         let slot = HashSlot::of(keys.next()?);
+        known.note_call(map, map.own_share().slots().contains(&slot.index()));
         let home = map.redirect(slot).filter(|_| keys.all(|key| HashSlot::of(key) == slot))?;
         Some(format!("MOVED {} {}:{}", slot.0, home.host, home.port))
     }

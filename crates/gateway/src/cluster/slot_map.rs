@@ -4,15 +4,9 @@ use std::hash::BuildHasher;
 use std::ops::Range;
 
 use client::HashSlot;
+use client::internal::Share;
 use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
-
-use crate::homes::LOAD_PER_HOME_MIN;
-
-/// A card describes its gateway's load in this many equal parts.
-const LOAD_PARTS: usize = 24;
-/// A boundary moves only if it comes nearer its right place by this much of a gateway's share of the load.
-const GAIN_MIN: f64 = 0.15;
 
 /// What a gateway tells the others.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -21,14 +15,11 @@ pub struct Card {
     pub host: String,
     pub port: u16,
     pub threads: u16,
-    /// Its run begins here, and ends where the next gateway's begins.
-    pub first_slot: u16,
     /// Of the map that it goes by.
     pub map_digest: u64,
-    /// Its recent calls, in the unit of [`Homes::loads`](crate::homes::Homes::loads).
-    pub load: u64,
-    /// The hash slots that cut its load into equal parts, from the first that had a call to the last.
-    pub load_cuts: Vec<u16>,
+    /// These two are its part in the [overlap](super::listing).
+    pub has_clients: bool,
+    pub overlaps: bool,
     /// How many partitions it cannot serve. If another gateway has fewer, it is **cut off**, and gets no hash slots.
     pub partitions_out: u32,
 }
@@ -44,25 +35,13 @@ impl Card {
             .map(|seed| format!("{:08x}", FixedState::with_seed(seed).hash_one(self.address()) as u32))
             .collect()
     }
-
-    /// `loads` has the load of each hash slot.
-    pub fn describe_load(&mut self, loads: &[u64]) {
-        self.load = loads.iter().sum();
-        self.load_cuts.clear();
-        let mut so_far = 0;
-        for (slot, &load) in (0..).zip(loads).filter(|&(_, &load)| load > 0) {
-            so_far += load;
-            let parts_done = (so_far * LOAD_PARTS as u64 / self.load) as usize;
-            self.load_cuts.resize(parts_done + 1, slot);
-        }
-    }
 }
 
 /// The gateways that one of them knows to be alive, in the order of their runs.
 #[derive(Debug)]
 pub struct SlotMap {
     cards: Vec<Card>,
-    /// The first hash slot of each, and then the count of hash slots.
+    /// The first grain of each, and then the count of grains.
     starts: Vec<usize>,
     own_index: usize,
     /// The least that any card has. Boxes that are really down are out for all.
@@ -79,16 +58,7 @@ impl SlotMap {
         cards.sort_by(|one, other| one.address().cmp(&other.address()));
         cards.dedup_by(|one, other| one.address() == other.address());
         let partitions_out = cards.iter().map(|card| card.partitions_out).min().expect("there is one");
-        let mut starts: Vec<usize> = Vec::new();
-        for (index, card) in
-            cards.iter().enumerate().filter(|(_, card)| card.partitions_out == partitions_out)
-        {
-            let start =
-                starts.last().map_or(0, |&last| usize::from(card.first_slot).clamp(last, HashSlot::COUNT));
-            // Those before it that are cut off begin there too, so their runs are empty.
-            starts.resize(index + 1, start);
-        }
-        starts.resize(cards.len() + 1, HashSlot::COUNT);
+        let starts = starts_by_threads(&cards, |card| card.partitions_out == partitions_out);
         let own_index = cards.iter().position(|card| card.address() == own.address()).expect("it was put in");
         let digest =
             FixedState::default().hash_one((Vec::from_iter(cards.iter().map(Card::address)), &starts));
@@ -103,25 +73,30 @@ impl SlotMap {
         card.partitions_out > self.partitions_out
     }
 
-    pub fn own_run(&self) -> Range<usize> {
-        self.starts[self.own_index]..self.starts[self.own_index + 1]
+    pub fn own_share(&self) -> Share {
+        self.share(self.own_index)
+    }
+
+    fn share(&self, index: usize) -> Share {
+        Share::of_grains(self.starts[index]..self.starts[index + 1])
     }
 
     /// Each gateway, and its hash slots. It may have none.
     pub fn gateways(&self) -> impl ExactSizeIterator<Item = (&Card, Range<usize>)> {
-        self.cards.iter().zip(self.starts.windows(2).map(|pair| pair[0]..pair[1]))
+        self.cards.iter().enumerate().map(|(index, card)| (card, self.share(index).slots()))
+    }
+
+    pub fn others(&self) -> impl Iterator<Item = &Card> {
+        self.cards[..self.own_index].iter().chain(&self.cards[self.own_index + 1..])
     }
 
     pub fn digest(&self) -> u64 {
         self.digest
     }
 
-    pub fn has_same_gateways(&self, other: &SlotMap) -> bool {
-        self.serving().map(Card::address).eq(other.serving().map(Card::address))
-    }
-
-    fn serving(&self) -> impl Iterator<Item = &Card> {
-        self.cards.iter().filter(|card| !self.is_cut_off(card))
+    /// Whether all other gateways have shown that they go by this map.
+    pub fn is_agreed(&self) -> bool {
+        self.others().all(|card| card.map_digest == self.digest)
     }
 
     /// Decides where clients are sent, now that this map follows `previous`.
@@ -152,86 +127,39 @@ impl SlotMap {
     pub fn redirect(&self, slot: HashSlot) -> Option<&Card> {
         Some(&self.cards[usize::from((*self.redirects.get(slot.index())?)?)])
     }
+}
 
-    /// The share of all threads that the gateways before the one at `index` have.
-    fn share_before(&self, index: usize) -> f64 {
-        let threads = |cards: &[Card]| {
-            cards
-                .iter()
-                .filter(|card| !self.is_cut_off(card))
-                .map(|card| f64::from(card.threads))
-                .sum::<f64>()
-        };
-        threads(&self.cards[..index]) / threads(&self.cards)
-    }
-
-    /// Where this gateway's run begins if every thread has as many hash slots.
-    pub fn start_by_threads(&self) -> u16 {
-        (self.share_before(self.own_index) * HashSlot::COUNT as f64).round() as u16
-    }
-
-    /// Where it begins if every thread has as many calls. That is where it begins now, unless that is far off.
-    pub fn start_by_load(&self) -> u16 {
-        let present = self.starts[self.own_index];
-        let load: u64 = self.cards.iter().map(|card| card.load).sum();
-        if self.own_index == 0 || load < LOAD_PER_HOME_MIN * self.cards.len() as u64 {
-            return present as u16;
-        }
-        let wanted = self.share_before(self.own_index);
-        let own_share = self.share_before(self.own_index + 1) - wanted;
-        let mut loads_before = vec![0.0];
-        for slot_load in self.loads() {
-            loads_before.push(loads_before[loads_before.len() - 1] + slot_load);
-        }
-        let error = |start: usize| (loads_before[start] / load as f64 - wanted).abs();
-        let best = (0..HashSlot::COUNT).min_by(|&one, &other| error(one).total_cmp(&error(other)));
-        best.filter(|&best| error(present) - error(best) > GAIN_MIN * own_share).unwrap_or(present) as u16
-    }
-
-    /// The load of each hash slot, as far as the cards tell.
-    fn loads(&self) -> Vec<f64> {
-        let mut loads = vec![0.0; HashSlot::COUNT];
-        for card in &self.cards {
-            for part in card.load_cuts.windows(2) {
-                let Some(slots) = loads.get_mut(usize::from(part[0])..=usize::from(part[1])) else {
-                    continue;
-                };
-                let each = card.load as f64 / (LOAD_PARTS * slots.len()) as f64;
-                slots.iter_mut().for_each(|load| *load += each);
-            }
-        }
-        loads
-    }
+/// Gives each gateway that `serves` one grain, and shares the rest out by threads.
+fn starts_by_threads(cards: &[Card], serves: impl Fn(&Card) -> bool) -> Vec<usize> {
+    let weigh = |cards: &[Card]| {
+        let serving = cards.iter().filter(|card| serves(card));
+        serving.fold((0, 0), |(count, threads), card| (count + 1, threads + usize::from(card.threads.max(1))))
+    };
+    let (count, threads) = weigh(cards);
+    let start = |index: usize| {
+        let (count_before, threads_before) = weigh(&cards[..index]);
+        Share::GRAINS.min(count_before + Share::GRAINS.saturating_sub(count) * threads_before / threads)
+    };
+    (0..=cards.len()).map(start).collect()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn cards(first_slots: &[u16]) -> Vec<Card> {
-        let card = |(port, &first_slot)| Card { port, threads: 1, first_slot, ..Card::default() };
-        (0..).zip(first_slots).map(card).collect()
+    fn cards(threads: &[u16]) -> Vec<Card> {
+        (0..).zip(threads).map(|(port, &threads)| Card { port, threads, ..Card::default() }).collect()
     }
 
     fn map_of(cards: &[Card], own: usize) -> SlotMap {
         SlotMap::new(cards[own].clone(), cards.to_vec())
     }
 
-    /// Gives each card its part of `loads`, and returns where each gateway would then begin.
-    fn balance(cards: &mut [Card], loads: &[u64]) -> Vec<u16> {
-        let runs: Vec<_> = map_of(cards, 0).gateways().map(|(_, run)| run).collect();
-        for (card, run) in cards.iter_mut().zip(runs) {
-            let own = |(slot, &load): (usize, &u64)| if run.contains(&slot) { load } else { 0 };
-            card.describe_load(&Vec::from_iter(loads.iter().enumerate().map(own)));
-        }
-        (0..cards.len()).map(|own| map_of(cards, own).start_by_load()).collect()
-    }
-
     #[test]
     fn every_hash_slot_has_one_gateway_whatever_the_cards_say() {
-        let map = map_of(&cards(&[500, 9000, 100, 60_000]), 0);
-        let runs: Vec<_> = map.gateways().map(|(_, run)| run).collect();
-        assert_eq!(runs, [0..9000, 9000..9000, 9000..16_384, 16_384..16_384]);
+        let runs = |threads| Vec::from_iter(map_of(&cards(threads), 0).gateways().map(|(_, run)| run));
+        assert_eq!(runs(&[2, 6]), [0..4096, 4096..16_384]);
+        assert_eq!(runs(&[0, 60_000, 1]), [0..32, 32..16_320, 16_320..16_384]);
     }
 
     fn ports_for(map: &SlotMap, slots: [u16; 2]) -> [Option<u16>; 2] {
@@ -247,7 +175,7 @@ mod tests {
 
     #[test]
     fn a_client_is_sent_only_to_a_gateway_that_has_the_same_map() {
-        let mut cards = cards(&[0, 8192]);
+        let mut cards = cards(&[1, 1]);
         let first = map_of(&cards, 0).succeeding(&map_of(&cards[..1], 0));
         assert_eq!(ports_for(&first, [8191, 8192]), [None, None]);
         assert_eq!(ports_for(&agreed(&mut cards, &first), [8191, 8192]), [None, Some(1)]);
@@ -255,8 +183,8 @@ mod tests {
 
     #[test]
     fn while_maps_differ_clients_are_treated_as_before() {
-        let before = agreed(&mut cards(&[0, 8192]), &map_of(&cards(&[0]), 0));
-        let mut joined = cards(&[0, 5461, 10_923]);
+        let before = agreed(&mut cards(&[1, 1]), &map_of(&cards(&[1]), 0));
+        let mut joined = cards(&[1, 1, 1]);
         let meanwhile = map_of(&joined, 0).succeeding(&before);
         assert_eq!(ports_for(&meanwhile, [6000, 12_000]), [None, Some(1)]);
         assert_eq!(ports_for(&agreed(&mut joined, &meanwhile), [6000, 12_000]), [Some(1), Some(2)]);
@@ -264,8 +192,8 @@ mod tests {
 
     #[test]
     fn nobody_is_sent_to_a_gateway_that_has_died() {
-        let mut cards = cards(&[0, 5461, 10_923]);
-        let before = agreed(&mut cards, &map_of(&self::cards(&[0]), 0));
+        let mut cards = cards(&[1, 1, 1]);
+        let before = agreed(&mut cards, &map_of(&self::cards(&[1]), 0));
         cards.pop();
         assert_eq!(ports_for(&map_of(&cards, 0).succeeding(&before), [6000, 12_000]), [Some(1), None]);
     }
@@ -273,27 +201,13 @@ mod tests {
     #[test]
     fn a_gateway_that_is_cut_off_has_no_hash_slots_unless_all_are() {
         let runs = |partitions_out: [u32; 3]| {
-            let mut cards = cards(&[0, 5000, 9000]);
+            let mut cards = cards(&[1, 1, 1]);
             cards.iter_mut().zip(partitions_out).for_each(|(card, out)| card.partitions_out = out);
             Vec::from_iter(map_of(&cards, 0).gateways().map(|(_, run)| run))
         };
-        assert_eq!(runs([1, 0, 0]), [0..0, 0..9000, 9000..16_384]);
-        assert_eq!(runs([1, 2, 1]), [0..9000, 9000..9000, 9000..16_384]);
+        assert_eq!(runs([1, 0, 0]), [0..0, 0..8192, 8192..16_384]);
+        assert_eq!(runs([1, 2, 1]), [0..8192, 8192..8192, 8192..16_384]);
         assert_eq!(runs([0, 1, 1]), [0..16_384, 16_384..16_384, 16_384..16_384]);
         assert_eq!(runs([1, 1, 1]), runs([0, 0, 0]));
-    }
-
-    #[test]
-    fn an_even_load_moves_no_boundary() {
-        let starts = [0, 4096, 8192, 12_288];
-        assert_eq!(balance(&mut cards(&starts), &[1000; HashSlot::COUNT]), starts);
-    }
-
-    #[test]
-    fn the_gateway_of_a_hot_key_gives_up_other_hash_slots() {
-        let mut loads = [1000; HashSlot::COUNT];
-        loads[100] = 4_000_000;
-        let starts = balance(&mut cards(&[0, 4096, 8192, 12_288]), &loads);
-        assert!((900..1300).contains(&starts[1]) && (6000..6400).contains(&starts[2]), "{starts:?}");
     }
 }

@@ -1,12 +1,13 @@
 //! What cluster clients ask to learn which gateway has which hash slots. Every gateway is a primary with no replica.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use client::HashSlot;
 
 use super::subcommand::bad_subcommand;
-use crate::cluster::{Card, Cluster, SlotMap};
+use crate::cluster::{Card, Cluster, KnownMap, SlotMap};
 use crate::reply::{Answer, Reply};
 use crate::session::Session;
 use crate::words::lowercase;
@@ -23,16 +24,16 @@ pub fn acknowledge(session: &mut Session, _: &[Bytes]) -> Answer {
 }
 
 pub fn cluster(session: &mut Session, words: &[Bytes]) -> Answer {
-    let map = cluster_of(session)?.map();
-    let serving = || map.gateways().filter(|(_, run)| !run.is_empty());
+    let cluster = cluster_of(session)?;
     match (&lowercase(&words[1])[..], &words[2..]) {
-        (b"slots", []) => Ok(Reply::Array(serving().map(describe_run).collect())),
-        (b"shards", []) => Ok(Reply::Array(serving().map(describe_shard).collect())),
+        (b"slots", []) => Ok(Reply::Array(serving(&*tell(session)?).map(describe_run).collect())),
+        (b"shards", []) => Ok(Reply::Array(serving(&*tell(session)?).map(describe_shard).collect())),
         (b"nodes", []) => {
+            let map = tell(session)?;
             Ok(Reply::Text(map.gateways().map(|gateway| describe_node(&map, gateway)).collect()))
         }
-        (b"info", []) => Ok(Reply::Text(describe_cluster(&map, serving().count()))),
-        (b"myid", []) => Ok(Reply::bulk(map.own().name())),
+        (b"info", []) => Ok(Reply::Text(describe_cluster(cluster))),
+        (b"myid", []) => Ok(Reply::bulk(cluster.map().own().name())),
         (b"keyslot", [key]) => Ok(Reply::Integer(HashSlot::of(key).0.into())),
         _ => Err(bad_subcommand(
             "cluster",
@@ -40,6 +41,16 @@ pub fn cluster(session: &mut Session, words: &[Bytes]) -> Answer {
             &["slots", "shards", "nodes", "info", "myid", "keyslot"],
         )),
     }
+}
+
+fn tell(session: &mut Session) -> Result<Arc<SlotMap>, Reply> {
+    let map = cluster_of(session)?.map_for_client();
+    session.known_map = KnownMap::new(&map);
+    Ok(map)
+}
+
+fn serving(map: &SlotMap) -> impl Iterator<Item = (&Card, Range<usize>)> {
+    map.gateways().filter(|(_, run)| !run.is_empty())
 }
 
 fn first_and_last(run: Range<usize>) -> Vec<Reply> {
@@ -73,11 +84,15 @@ fn describe_node(map: &SlotMap, (card, run): (&Card, Range<usize>)) -> String {
     format!("{} {}:{}@0 {flags} - 0 0 0 connected{slots}\n", card.name(), card.host, card.port)
 }
 
-fn describe_cluster(map: &SlotMap, serving: usize) -> String {
-    let (slots, known) = (HashSlot::COUNT, map.gateways().len());
+fn describe_cluster(cluster: &Cluster) -> String {
+    let map = cluster.map();
+    let (slots, known, serving) = (HashSlot::COUNT, map.gateways().len(), serving(&map).count());
+    let maps = if map.is_agreed() { "agree" } else { "differ" };
+    let lists = if cluster.lists_shares() { "share" } else { "all" };
     let state = if map.is_cut_off(map.own()) { "fail" } else { "ok" };
     format!(
         "cluster_state:{state}\r\ncluster_slots_assigned:{slots}\r\ncluster_slots_ok:{slots}\r\ncluster_slots_pfail:0\r\n\
-         cluster_slots_fail:0\r\ncluster_known_nodes:{known}\r\ncluster_size:{serving}\r\n"
+         cluster_slots_fail:0\r\ncluster_known_nodes:{known}\r\ncluster_size:{serving}\r\n\
+         cluster_maps:{maps}\r\ncluster_lists:{lists}\r\n"
     )
 }

@@ -1,4 +1,5 @@
-//! INFO. But for the count of keys, it speaks of this gateway and not of the pool. It leaves out what it would have to make up.
+//! INFO. It speaks of this gateway and its keys, which outside a cluster are all of the pool's.
+//! It leaves out what it would have to make up.
 
 use std::time::Duration;
 
@@ -46,7 +47,12 @@ pub async fn with_fresh_key_count(session: &mut Session, words: &[Bytes]) -> Ans
     {
         let (counter, (done, counted)) = (worker.clone(), oneshot::channel());
         worker.host.spawn(Box::pin(async move {
-            counter.shared.activity.key_count.count(&server, &*counter.host).await;
+            counter
+                .shared
+                .activity
+                .key_count
+                .count(&server, counter.shared.own_share(), &*counter.host)
+                .await;
             let _ = done.send(());
         }));
         worker.host.timeout(COUNT_WAIT_MAX, counted).await;

@@ -5,7 +5,6 @@ mod plan;
 mod supervisor;
 mod upgrade;
 
-use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -256,15 +255,15 @@ async fn probe_gateway(address: SocketAddr, key: &str) -> Result<()> {
 }
 
 /// Succeeds once all gateways have the same map of hash slots, in which each of them has some.
+///
+/// It does not ask for the map, or the gateways would take it for a client, and list all keys for a while.
 async fn probe_cluster(gateways: &[SocketAddr]) -> Result<()> {
-    let mut maps = BTreeSet::new();
     for &address in gateways {
-        let map = ask_gateway(address, "CLUSTER SLOTS").await?;
-        let has_all = map.starts_with(&format!("*{}\r\n", gateways.len())) || map.starts_with("-NOAUTH");
-        ensure!(has_all, "{address} does not know them all");
-        maps.insert(map);
+        let info = ask_gateway(address, "CLUSTER INFO").await?;
+        let has_all = info.contains(&format!("cluster_size:{}\r\n", gateways.len()));
+        ensure!(has_all || info.starts_with("-NOAUTH"), "{address} does not know them all");
+        ensure!(!info.contains("cluster_maps:differ"), "their maps differ");
     }
-    ensure!(maps.len() <= 1, "their maps differ");
     Ok(())
 }
 

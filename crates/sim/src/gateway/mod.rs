@@ -7,6 +7,7 @@ mod backlogs;
 mod cut_off;
 mod deadlines;
 mod handover;
+mod listings;
 mod order;
 mod slow_scripts;
 

@@ -12,7 +12,11 @@ use crate::common::{Pool, eventually, succeeds};
 const KEYS: [&str; 3] = ["hello", "c", "foo"];
 
 fn start() -> (Pool, Vec<String>) {
-    let pool = Pool::start(&["--cluster", "--gateways", "3", "--gateway-threads", "4"]);
+    start_with(&[])
+}
+
+fn start_with(flags: &[&str]) -> (Pool, Vec<String>) {
+    let pool = Pool::start(&[&["--cluster", "--gateways", "3", "--gateway-threads", "4"], flags].concat());
     let mut addresses: Vec<_> = (0..3).map(|index| pool.node(&format!("gateway{index}")).addr).collect();
     addresses.sort_by_key(|address| port(address).parse::<u16>().unwrap());
     (pool, addresses)
@@ -44,42 +48,31 @@ fn a_client_is_sent_to_the_home_of_its_key() {
 }
 
 /// Three gateways that know each other, with one key at home in each.
-fn start_with_keys() -> (Pool, Vec<String>) {
-    let (pool, addresses) = start();
+fn start_with_keys(flags: &[&str]) -> (Pool, Vec<String>) {
+    let (pool, addresses) = start_with(flags);
     eventually("each gateway lists all", || addresses.iter().all(|address| serving(address).len() == 3));
     assert_eq!(Wire::connect(&addresses[0]).call("MSET hello 1 c 1 foo 1"), "+OK");
     (pool, addresses)
 }
 
-/// What `KEYS` and `DBSIZE` come to for a client that asks these gateways, and joins their answers.
-fn listed_by(addresses: &[String]) -> (Vec<String>, usize) {
-    let (mut keys, mut count) = (Vec::new(), 0);
-    for mut wire in addresses.iter().map(|address| Wire::connect(address)) {
-        keys.extend(wire.call("KEYS *").split(' ').skip(2).step_by(2).map(String::from));
-        count += wire.call("DBSIZE")[1..].parse::<usize>().unwrap();
-    }
-    keys.sort();
-    (keys, count)
-}
-
-fn each_key_once() -> (Vec<String>, usize) {
-    (["c", "foo", "hello"].map(String::from).into(), 3)
-}
-
 #[test]
-fn a_client_that_asks_any_one_gateway_gets_each_key_once() {
-    let (_pool, addresses) = start_with_keys();
-    for one in addresses.chunks(1) {
-        assert_eq!(listed_by(one), each_key_once(), "a gateway hides keys");
+fn each_gateway_lists_and_counts_the_keys_of_its_hash_slots() {
+    let (_pool, addresses) = start_with_keys(&[]);
+    for (address, key) in addresses.iter().zip(KEYS) {
+        let mut wire = Wire::connect(address);
+        assert_eq!(wire.call("KEYS *"), format!("*1 ${} {key}", key.len()));
+        assert_eq!(wire.call("DBSIZE"), ":1");
+        eventually("INFO has counted", || wire.call("INFO keyspace").contains("db0:keys=1,expires=0"));
     }
 }
 
-/// A known issue. journal/bug-cluster-listings-repeat.md shows that this test and the one above cannot both pass.
 #[test]
-#[should_panic(expected = "a key is listed once for each gateway")]
-fn a_client_that_asks_every_gateway_gets_each_key_once() {
-    let (_pool, addresses) = start_with_keys();
-    assert_eq!(listed_by(&addresses), each_key_once(), "a key is listed once for each gateway");
+fn a_gateway_outside_the_cluster_lists_all_keys_and_any_gateway_flushes_all() {
+    let (mut pool, addresses) = start_with_keys(&["--allow-flush"]);
+    let mut plain = Wire::connect(&spawn_gateway(&mut pool, &[]));
+    eventually("it has reached the pool", || plain.call("DBSIZE") == ":3");
+    assert_eq!(Wire::connect(&addresses[1]).call("FLUSHALL"), "+OK");
+    assert_eq!(plain.call("DBSIZE"), ":0");
 }
 
 #[test]

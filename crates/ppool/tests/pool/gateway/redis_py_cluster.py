@@ -12,9 +12,10 @@ pipeline = client.pipeline()
 for key in keys:
     pipeline.set(key, 0)
 assert pipeline.execute() == [True] * len(keys)
-assert set(client.scan_iter("counter:*")) == {key.encode() for key in keys}
-# This goes to one gateway only.
-assert sorted(client.keys("counter:*")) == sorted(key.encode() for key in keys)
+each_once = sorted(key.encode() for key in keys)
+assert sorted(client.scan_iter("counter:*")) == each_once
+assert sorted(client.keys("counter:*", target_nodes="primaries")) == each_once
+assert client.dbsize(target_nodes="primaries") == len(keys)
 assert client.mget_nonatomic(keys) == [b"0"] * len(keys)
 
 
