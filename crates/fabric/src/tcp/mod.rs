@@ -19,6 +19,7 @@ mod host;
 mod inbox;
 mod mac;
 mod poll_report;
+mod quota;
 mod rounds;
 mod runtime;
 mod strangers;
