@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use crate::durability::Doubt;
 use crate::header;
@@ -36,6 +36,10 @@ pub enum Error {
     NoSpace { path: PathBuf, needed_bytes: u64, free_bytes: u64 },
     #[error("cannot sync the region file: {0}; check the disk, then restart the box with a new file")]
     Sync(io::Error),
+    #[error(
+        "the region file's disk is full: {0}; make room, then restart the box on the same file, which is sound"
+    )]
+    DiskFull(io::Error),
     #[error("the region has been put back to an earlier copy while the box ran; start the box again")]
     WentBack,
     #[error("cannot start a thread: {0}; ask for fewer threads, or raise the limit on processes")]
@@ -66,4 +70,18 @@ fn advice_for(format: u64) -> &'static str {
         }
         _ => "run the release that wrote it, or `export` with that and `import` into a new pool",
     }
+}
+
+impl Error {
+    pub(crate) fn of_file(path: &Path, error: io::Error) -> Error {
+        if is_for_want_of_room(&error) { Error::DiskFull(error) } else { Error::File(path.into(), error) }
+    }
+
+    pub(crate) fn of_sync(error: io::Error) -> Error {
+        if is_for_want_of_room(&error) { Error::DiskFull(error) } else { Error::Sync(error) }
+    }
+}
+
+fn is_for_want_of_room(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }

@@ -16,6 +16,7 @@ use crate::error::Error;
 use crate::header::{self, HEADER_BYTES, Header, Unreadable};
 use crate::mapping::Mapping;
 use crate::medium::{self, Medium};
+use crate::reservation::{self, Unreserved};
 
 const SIZE_BYTES_MAX: u64 = 1 << 46;
 const LOCK_TRIES: u32 = 100;
@@ -28,12 +29,13 @@ pub struct RegionFile {
     pub medium: Medium,
     pub durability: Durability,
     pub learned_address: Option<String>,
+    pub unreserved: Option<Unreserved>,
 }
 
 impl RegionFile {
     pub fn open(config: &Config) -> Result<RegionFile, Error> {
         let path = &config.file;
-        let failed = |error| Error::File(path.clone(), error);
+        let failed = |error| Error::of_file(path, error);
         let existed = path.symlink_metadata().is_ok();
         let file = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path);
         let file = file.map_err(failed)?;
@@ -58,7 +60,9 @@ impl RegionFile {
                 let _ = if existed { opening.file.set_len(0) } else { fs::remove_file(path) };
             }
         })?;
+        let unreserved = if is_device || config.sparse { None } else { opening.complete_reservation()? };
         Ok(RegionFile {
+            unreserved,
             file: opening.file.into(),
             mapping: mapping.into(),
             medium,
@@ -84,7 +88,7 @@ fn is_valid_size(size_bytes: u64) -> bool {
 
 impl Opening<'_> {
     fn failed(&self, error: impl Into<io::Error>) -> Error {
-        Error::File(self.config.file.clone(), error.into())
+        Error::of_file(&self.config.file, error.into())
     }
 
     /// The kernel can release a killed box's lock a moment after it has reported the death.
@@ -107,6 +111,7 @@ impl Opening<'_> {
         let header = Header { pool: self.config.pool.id_digest(), size_bytes, learned_address: None };
         // The header is durable before the file grows, so a crash leaves nothing that we cannot finish.
         let write = || {
+            reservation::write_in_place(&self.file)?;
             self.file.write_all_at(&header.encode(), 0)?;
             self.file.sync_all()?;
             File::open(self.config.file.canonicalize()?.with_file_name(""))?.sync_all()
@@ -189,8 +194,17 @@ impl Opening<'_> {
     /// The kernel keeps pages that another process has mapped, so nothing else may map a region file.
     fn drop_cached_pages(&self) -> Result<(), Error> {
         // The last run may have died between a change and its sync, and dirty pages are not dropped.
-        self.file.sync_all().map_err(Error::Sync)?;
+        self.file.sync_all().map_err(Error::of_sync)?;
         rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed).map_err(|error| self.failed(error))
+    }
+
+    fn complete_reservation(&self) -> Result<Option<Unreserved>, Error> {
+        let unreserved = reservation::complete(&self.file).map_err(|error| self.failed(error))?;
+        if let Some(reason) = unreserved {
+            let file = self.config.file.display();
+            tracing::warn!(%file, "the region's space is not reserved, so a full disk stops this box: {reason}");
+        }
+        Ok(unreserved)
     }
 
     /// Gives the file its size and its space, and maps it.
@@ -223,7 +237,7 @@ impl Opening<'_> {
         if self.config.populate {
             mapping.populate();
         }
-        self.file.sync_all().map_err(Error::Sync)?;
+        self.file.sync_all().map_err(Error::of_sync)?;
         Ok(mapping)
     }
 }

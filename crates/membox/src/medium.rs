@@ -10,8 +10,12 @@ use crate::mapping::Mapping;
 
 /// The magic numbers of `statfs`: tmpfs, ramfs and hugetlbfs.
 const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
-/// ext2 to ext4, XFS, Btrfs, ZFS, F2FS and bcachefs.
-const ON_LOCAL_DISKS: [u32; 6] = [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0xf2f5_2010, 0xca45_1a4e];
+pub const XFS: u32 = 0x5846_5342;
+pub const BTRFS: u32 = 0x9123_683e;
+pub const ZFS: u32 = 0x2fc1_2fc1;
+pub const BCACHEFS: u32 = 0xca45_1a4e;
+/// The first two are ext2 to ext4, and F2FS.
+const ON_LOCAL_DISKS: [u32; 6] = [0xef53, 0xf2f5_2010, XFS, BTRFS, ZFS, BCACHEFS];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Medium {

@@ -235,3 +235,12 @@ fn after_a_failed_sync_nothing_is_acknowledged() {
     }
     assert!(matches!(disk.fatal.recv(), Ok(Error::Sync(_))));
 }
+
+#[test]
+fn a_box_whose_disk_is_full_advises_room_and_not_a_new_file() {
+    let (rig, disk) = Disk::new();
+    disk.end.send(Err(rustix::io::Errno::NOSPC.into())).unwrap();
+    assert_eq!(tcp::block_on(rig.run(&[record(0)])), Err(Refusal::Medium));
+    let advice = disk.fatal.recv().unwrap().to_string();
+    assert!(advice.contains("make room") && !advice.contains("new file"), "{advice}");
+}

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 
 use crate::options::{PoolPath, parse_seconds};
+use crate::say::complain;
 
 #[derive(clap::Args)]
 pub struct KeyArgs {
@@ -31,7 +32,7 @@ pub struct PutArgs {
 
 pub fn get(KeyArgs { pool, key }: KeyArgs) -> Result<ExitCode> {
     let Some(item) = pool.with_server(async |server| Ok(server.get(&key.into_vec()).await?))? else {
-        eprintln!("no such key");
+        complain("no such key");
         return Ok(ExitCode::FAILURE);
     };
     let mut output = io::stdout();

@@ -7,6 +7,7 @@ use layout::Bucket;
 use mender::admin;
 
 use crate::options::PoolPath;
+use crate::say::say;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -50,14 +51,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
             unlisted = report.lost - buckets.len() as u64;
             is_all_judged = admin::status(host.clone(), addresses).await?.healthy && report.has_read_all();
         }
+        let mut unsaid = None;
         let announce = |lost: admin::LostBucket| {
             salvaged += 1;
-            println!("salvaging {lost}");
+            unsaid = unsaid.take().or(say!("salvaging {lost}").err());
         };
         admin::salvage(host, addresses, &buckets, announce).await?;
-        println!("{salvaged} salvaged, {} not lost and left alone", buckets.len() - salvaged);
+        unsaid.map_or(Ok(()), Err)?;
+        say!("{salvaged} salvaged, {} not lost and left alone", buckets.len() - salvaged)?;
         if unlisted > 0 {
-            println!("{unlisted} more are lost; run this again");
+            say!("{unlisted} more are lost; run this again")?;
         }
         ensure!(is_all_judged, "buckets that lack a box were not judged, and may be lost too; run this again once `ppool status` says healthy");
         Ok(if unlisted > 0 { ExitCode::FAILURE } else { ExitCode::SUCCESS })

@@ -7,6 +7,7 @@ use client::Server;
 
 use crate::backup;
 use crate::options::{PoolPath, patiently};
+use crate::say::say;
 use crate::transfer::{Options, Transfer, former_header};
 use crate::up;
 
@@ -43,10 +44,7 @@ pub fn run(args: Args) -> Result<()> {
         Some(directory) => up::upgrade(&directory, &args.regions, &args.options)?,
         None => Some(into_running_pool(&args)?),
     };
-    println!(
-        "{}",
-        outcome.unwrap_or(format!("the pool has region format {} already", layout::FORMAT_VERSION))
-    );
+    say!("{}", outcome.unwrap_or(format!("the pool has region format {} already", layout::FORMAT_VERSION)))?;
     Ok(())
 }
 

@@ -4,6 +4,7 @@ mod card;
 mod connections;
 mod failing_disk;
 mod files;
+mod full_disk;
 mod relays;
 mod verbs;
 

@@ -22,6 +22,7 @@ use self::file::Writer;
 use self::source::Source;
 pub use self::survey::await_level;
 use crate::options::{PoolPath, patiently, progress};
+use crate::say::say;
 
 /// A page of an export may hold many large values, and a put of an import waits behind as many.
 const CALL_TIME_MAX: Duration = Duration::from_secs(10);
@@ -91,7 +92,7 @@ pub fn export(args: Args) -> Result<()> {
     partial.persist_noclobber(&path)?;
     File::open(directory)?.sync_all()?;
     bar.finish_and_clear();
-    println!("exported {count} keys to {}", args.file.display());
+    say!("exported {count} keys to {}", args.file.display())?;
     Ok(())
 }
 
@@ -135,12 +136,12 @@ pub fn import(ImportArgs { args, leave_out_unfit }: ImportArgs) -> Result<()> {
         bar.finish_and_clear();
         Ok((count, imported))
     })?;
-    println!("imported {imported} keys; {} had expired", count - imported);
+    say!("imported {imported} keys; {} had expired", count - imported)?;
     for tag in overgrown.into_inner() {
         let tag = tag.escape_ascii();
-        println!(
+        say!(
             "the tag {{{tag}}} has more than 256 keys or 8 MiB; all are there, but it takes no puts until some are deleted"
-        );
+        )?;
     }
     Ok(())
 }

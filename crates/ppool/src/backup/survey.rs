@@ -18,6 +18,7 @@ use replica::Lease;
 use super::file::Entry;
 use super::source::Source;
 use crate::options::patiently;
+use crate::say::say;
 
 /// An index that has not changed for so long is not going to.
 pub const GROWTH_PATIENCE: Duration = Duration::from_secs(30);
@@ -98,11 +99,15 @@ pub fn name_unfit_keys(server: &Server, source: &mut Source, may_leave_out: bool
         source.crowded_tags = crowded_tags(server, source)?;
     }
     let counts = RefCell::new(BTreeMap::<&str, u64>::new());
+    let unsaid = std::cell::Cell::new(None);
     let leave = |key: &[u8], kind| {
-        println!("cannot take \"{}\" ({kind})", key.escape_ascii());
+        if let Err(error) = say!("cannot take \"{}\" ({kind})", key.escape_ascii()) {
+            unsaid.set(Some(error));
+        }
         *counts.borrow_mut().entry(kind).or_default() += 1;
     };
     let count = source.sift(&leave)?.try_fold(0, |count, entry| entry.map(|_| count + 1))?;
+    unsaid.take().map_or(Ok(()), Err)?;
     let counts = Vec::from_iter(counts.take().into_iter().map(|(kind, count)| format!("{kind}: {count}")));
     ensure!(
         counts.is_empty() || may_leave_out,
@@ -110,7 +115,7 @@ pub fn name_unfit_keys(server: &Server, source: &mut Source, may_leave_out: bool
          another snapshot, or import the others with --leave-out-unfit",
         counts.join("; ")
     );
-    counts.iter().for_each(|count| println!("leaving out {count}"));
+    counts.iter().try_for_each(|count| say!("leaving out {count}"))?;
     Ok(count)
 }
 

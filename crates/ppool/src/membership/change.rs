@@ -12,6 +12,7 @@ use mender::admin::{self, BoxState, BoxStatus, Request, Status};
 
 use super::names::{parse_box, same_box};
 use crate::options::{PoolPath, parse_seconds, progress};
+use crate::say::say;
 
 const POLL: Duration = Duration::from_millis(200);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(20);
@@ -108,13 +109,13 @@ fn change(common: &Common, new: Option<BoxEntry>, old: Option<String>, lost: boo
         let goal = Goal { joining: new.as_ref().map(|new| new.address.as_str()), leaving: old.as_deref() };
         follow_moves(&host, &file.load()?.addresses(), goal, common.wait).await?;
         if let Some(new) = new {
-            println!("{} has its share of the replicas", new.address);
+            say!("{} has its share of the replicas", new.address)?;
         }
         if let Some(old) = old {
             edit_boxes(file, |boxes| boxes.retain(|entry| !old_in_file.contains(&entry.address.as_str())))?;
-            println!("{old} has left the pool and can be switched off");
+            say!("{old} has left the pool and can be switched off")?;
         }
-        println!("updated {}; copy it to the other machines when convenient", file.path.display());
+        say!("updated {}; copy it to the other machines when convenient", file.path.display())?;
         Ok(())
     })
 }

@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use mender::admin::{self, Request};
 
 use crate::options::PoolPath;
+use crate::say::say;
 
 const TRUST_COST: &str = "\
 If the disk is old, the writes that only it and the missing box had are lost, and gets answer with what was before them. \
@@ -31,7 +32,7 @@ pub fn trust_disk(args: TrustArgs) -> Result<()> {
     ensure!(args.accept_loss, "{TRUST_COST}\nTo go ahead, add --accept-loss.");
     args.pool.with_host(async |host, addresses| {
         admin::trust_disk(host, addresses, &args.address).await?;
-        println!("{} is let in; its keys serve once the mender has waited for the third box", args.address);
+        say!("{} is let in; its keys serve once the mender has waited for the third box", args.address)?;
         Ok(())
     })
 }
@@ -56,7 +57,7 @@ pub fn drop_copy(args: DropArgs) -> Result<()> {
         let is_kept = admin::status(host.clone(), addresses).await?.kept_boxes.contains(&args.address);
         ensure!(is_kept, "no box at {} is kept for lost writes; see `ppool status`", args.address);
         admin::request(host, addresses, Request::DropCopy { address: args.address.clone() }).await?;
-        println!("{} is formatted and filled again once the other boxes have been read", args.address);
+        say!("{} is formatted and filled again once the other boxes have been read", args.address)?;
         Ok(())
     })
 }

@@ -4,6 +4,7 @@ use anyhow::{Result, bail};
 use mender::admin::{self, Recovery};
 
 use crate::options::PoolPath;
+use crate::say::say;
 
 const COST: &str = "\
 The new map is made from the newest one that the boxes which answer still have. A later map may have moved replicas to a box \
@@ -43,13 +44,13 @@ pub fn recover_map(args: RecoverArgs) -> Result<()> {
         );
         match admin::recover_map(host, addresses, &args.lost).await? {
             Recovery::NewMap(version) => {
-                println!("made a new map from map {version}; a mender can now be elected")
+                say!("made a new map from map {version}; a mender can now be elected")?
             }
             Recovery::Vouched(boxes) => {
-                println!("the map was sound, and the mender has let in {}", boxes.join(" and "))
+                say!("the map was sound, and the mender has let in {}", boxes.join(" and "))?
             }
         }
-        println!("run `ppool check` once the pool serves");
+        say!("run `ppool check` once the pool serves")?;
         Ok(())
     })
 }

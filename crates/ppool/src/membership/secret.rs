@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use fabric::{PoolFile, Secret};
 
 use crate::options::PoolPath;
+use crate::say::say;
 
 const ROLL_OUT: &str = "Copy the pool file to every machine. Then restart every node and every program that uses the \
                         library, one at a time,\nand after each box wait until `ppool status` says healthy.";
@@ -31,6 +32,6 @@ pub fn change_secret(SecretArgs { pool: file, finish }: SecretArgs) -> Result<()
         "Both secrets work meanwhile. Afterwards run `ppool change-secret --finish`."
     };
     pool.save(&file.path)?;
-    println!("{ROLL_OUT}\n{next}");
+    say!("{ROLL_OUT}\n{next}")?;
     Ok(())
 }

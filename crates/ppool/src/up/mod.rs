@@ -171,6 +171,15 @@ async fn start(args: &Args, directory: &Directory, plan: &Plan, supervisor: &Sup
     supervisor.start(plan.nodes(Role::Box))?;
     let own_boxes: Vec<_> = plan.nodes(Role::Box).map(|node| node.addr.to_string()).collect();
     membership::wait_for_boxes(&host, &own_boxes, args.wait).await?;
+    for file in plan.nodes(Role::Box).filter_map(|node| node.file.as_ref()) {
+        // The box says so too, but in a log that nobody reads until it has died.
+        if let Some(reason) = membox::Unreserved::of(&std::fs::File::open(file)?)? {
+            tracing::warn!(
+                "the space of {} is not reserved, so a full disk stops its box: {reason}",
+                file.display()
+            );
+        }
+    }
     if plan.is_new {
         admin::init(host.clone(), &plan.pool.boxes, args.keys).await?;
         directory.mark_formatted()?;

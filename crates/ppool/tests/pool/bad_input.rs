@@ -103,3 +103,19 @@ fn a_missing_pool_file_or_a_wrong_secret_is_explained() {
     refuses(&mut stranger.command(&["put", "seat", "mine"]), "secret");
     assert_eq!(pool.check()["keys"], 0);
 }
+
+#[test]
+fn a_command_whose_output_is_on_a_full_disk_ends_with_its_own_status() {
+    let pool = Pool::start(&[]);
+    let full = || File::options().write(true).open("/dev/full").unwrap();
+    let status = |mut command: std::process::Command| command.stderr(full()).status().unwrap().code();
+    assert_eq!(status(ppool(&["status", "--pool", "none"])), Some(2));
+    assert_eq!(status(pool.command(&["get", "absent"])), Some(1));
+
+    let mut export = pool.command(&["export", &pool.path("export")]);
+    let output = export.stdout(full()).stderr(std::process::Stdio::piped()).output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(
+        String::from_utf8_lossy(&output.stderr).contains("cannot write to the standard output: No space")
+    );
+}
