@@ -12,6 +12,7 @@ use fabric::Time;
 use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
 use layout::{TransactionId, Version};
+use protocol::Timeline;
 use protocol::transaction::{Decision, Effect, Verdict};
 use replica::Node;
 
@@ -22,7 +23,7 @@ use crate::once::{Terms, once, with_result};
 use crate::recall::Recall;
 use crate::shared::Shared;
 use crate::types::Found;
-use crate::update::{BLOCKED, CROWDED, Needs, Noted, Update};
+use crate::update::{BLOCKED, CROWDED, LAPSED, Needs, Noted, Update};
 
 /// The least that a transaction that has intents of its own waits for a younger one. Each may be waiting for the other.
 const YOUNGER_ROUND_TRIPS: u32 = 16;
@@ -110,6 +111,8 @@ pub struct Errand<'a> {
     /// While it tidies up, it has at least this long after each tag that is done.
     renewal: Duration,
     recall: Option<&'a Recall>,
+    /// Present if its calls rest on each other. In any other timeline they fail as [`LAPSED`].
+    timeline: Option<Timeline>,
 }
 
 impl<'a> Errand<'a> {
@@ -122,6 +125,7 @@ impl<'a> Errand<'a> {
             is_slow: false,
             renewal: Duration::ZERO,
             recall: None,
+            timeline: None,
         }
     }
 
@@ -139,22 +143,41 @@ impl<'a> Errand<'a> {
         Errand { recall, ..self }
     }
 
+    pub fn within(self, timeline: Timeline) -> Errand<'a> {
+        Errand { timeline: Some(timeline), ..self }
+    }
+
+    /// Does `work` from its start to its end with no restore in between.
+    async fn in_one_timeline<T>(
+        self,
+        work: impl AsyncFn(Errand<'a>) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        loop {
+            match work(self.within(self.shared.node.map().timeline)).await {
+                Err(LAPSED) => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
     /// It fails as [`BLOCKED`] or [`CROWDED`] if intents are in its way.
     pub async fn call<T: 'static>(
         self,
         keys: impl IntoIterator<Item = Bytes>,
         needs: Needs,
         trail: Option<Trail>,
-        change: impl FnMut(&mut Update) -> T + 'static,
+        mut change: impl FnMut(&mut Update) -> T + 'static,
     ) -> Result<T, Error> {
         let terms = Terms { needs, origin: self.origin, deadline: self.deadline, recall: self.recall };
-        let (change, result) = with_result(change);
+        let timeline = self.timeline;
+        let (change, result) =
+            with_result(move |update| timeline.is_none_or(|it| update.require(it)).then(|| change(update)));
         let outcome = once(self.shared, keys, terms, trail, change).await;
         if let Some(progress) = self.progress {
             progress.moves.update(|count| count + 1);
             progress.was_held_up.update(|was| was || matches!(outcome, Err(Error::Full)));
         }
-        outcome?.map_or_else(|| Ok(result()), |blocked| Err(blocked.obstacle))
+        outcome?.map_or_else(|| result().ok_or(LAPSED), |blocked| Err(blocked.obstacle))
     }
 
     /// Like [`Errand::call`], but it waits out the intents in its way, as `change` may ask by failing as [`BLOCKED`].
@@ -258,7 +281,11 @@ impl<'a> Errand<'a> {
     }
 
     /// The decision of a receipt, if that is still to be tidied up. If not, it deals with the receipt.
-    async fn trace(self, &Noted { id, ref key, ref note, .. }: &Noted) -> Result<Option<Noted>, Error> {
+    async fn trace(self, receipt: &Noted) -> Result<Option<Noted>, Error> {
+        self.in_one_timeline(async |errand| errand.trace_once(receipt).await).await
+    }
+
+    async fn trace_once(self, &Noted { id, ref key, ref note, .. }: &Noted) -> Result<Option<Noted>, Error> {
         let anchor = note.keys.get(..1).ok_or(Error::Corrupt)?;
         let is_wanted = move |noted: &Noted| noted.id == id && !noted.is_receipt;
         let look =
@@ -276,6 +303,10 @@ impl<'a> Errand<'a> {
 
     /// Does with an intent as its decision says.
     async fn settle(self, intent: &Noted, aborts: bool) -> Result<(Verdict, Pulse), Error> {
+        self.in_one_timeline(async |errand| errand.settle_once(intent, aborts).await).await
+    }
+
+    async fn settle_once(self, intent: &Noted, aborts: bool) -> Result<(Verdict, Pulse), Error> {
         let anchor = intent.note.keys.first().ok_or(Error::Corrupt)?;
         let decision = self.decision(intent.id, anchor, aborts);
         let geometry = &self.shared.node.geometry;
@@ -306,7 +337,7 @@ impl<'a> Errand<'a> {
         let pause = self.time_left().unwrap_or_default() / 8;
         self.shared.host().sleep(pause.max(self.shared.context().timing.tick)).await;
         let look = move |update: &mut Update| update.has_intent_of(id);
-        let (errand, keys) = (Errand { progress: None, ..self }, std::slice::from_ref(key));
+        let (errand, keys) = (Errand { progress: None, timeline: None, ..self }, std::slice::from_ref(key));
         errand.repeatable(keys, Needs::HEADER_ONLY, None, look).await == Ok(false)
     }
 
@@ -429,9 +460,10 @@ impl<'a> Errand<'a> {
     pub async fn read_past(self, key: Bytes) -> Result<Found, Error> {
         let keys = [key.clone()];
         let look = move |update: &mut Update| {
-            let found = update.get(&key).map_or(Found::Absent(update.witness(&key)), Found::Present);
+            let seq = update.sight(&key).seq;
+            let found = update.get(&key).map_or(Found::Absent(seq), |item| Found::Present(item, seq));
             let has_expired =
-                matches!(&found, Found::Present(item) if update.has_passed(item.expires_at_ms()));
+                matches!(&found, Found::Present(item, _) if update.has_passed(item.expires_at_ms()));
             (found, has_expired, update.effect_on_keys().map(|effect| (effect, update.intents())))
         };
         let needs = Needs::Intents { values: true, notes: true };
@@ -451,24 +483,40 @@ impl<'a> Errand<'a> {
 
     /// Ends a transaction, by an abort if it is still pending, and removes all that it has left.
     pub async fn conclude(self, id: TransactionId, anchor: Bytes, others: Vec<Place>) -> Result<(), Error> {
-        let (decision, _) = self.decision(id, &anchor, true).await?;
-        self.tidy_up(id, decision, (anchor, None), others).await
+        let conclude = async |errand: Errand| {
+            let (decision, _) = errand.decision(id, &anchor, true).await?;
+            errand.tidy_up(id, decision, (anchor.clone(), None), &others).await
+        };
+        self.in_one_timeline(conclude).await
+    }
+
+    /// The same, for a coordinator that has committed in this `timeline`.
+    pub async fn follow_commit(
+        self,
+        (id, timeline): (TransactionId, Timeline),
+        anchor: Place,
+        others: Vec<Place>,
+    ) -> Result<(), Error> {
+        match self.within(timeline).tidy_up(id, Decision::Committed, anchor.clone(), &others).await {
+            Err(LAPSED) => self.conclude(id, anchor.0, others).await,
+            outcome => outcome,
+        }
     }
 
     /// The same, for a coordinator that knows that no commit can take effect. Its other keys need not wait for the anchor's boxes.
     pub async fn give_up(self, id: TransactionId, anchor: Bytes, others: Vec<Place>) -> Result<(), Error> {
-        let discards = self.tidy_up(id, Decision::Absent, (anchor.clone(), None), others);
+        let discards = self.tidy_up(id, Decision::Absent, (anchor.clone(), None), &others);
         let (aborted, discarded) = futures::future::join(self.decision(id, &anchor, true), discards).await;
         aborted.and(discarded)
     }
 
     /// Removes all that a transaction has left, once it has ended as `decision` says. What fails is left to the mender.
-    pub async fn tidy_up(
+    async fn tidy_up(
         self,
         id: TransactionId,
         decision: Decision,
         (anchor, trail): Place,
-        others: Vec<Place>,
+        others: &[Place],
     ) -> Result<(), Error> {
         let deadline = Cell::new(self.deadline);
         let renewed = || Errand { deadline: deadline.get(), ..self };
@@ -487,7 +535,7 @@ impl<'a> Errand<'a> {
                 deadline.update(|it| it.max(self.shared.host().now() + self.renewal));
                 Ok(())
             };
-            let calls = stream::iter(&others).map(call).buffer_unordered(calls_at_once(self.shared));
+            let calls = stream::iter(others).map(call).buffer_unordered(calls_at_once(self.shared));
             calls.collect::<Vec<_>>().await.into_iter().collect::<Result<(), Error>>()
         };
         // A committed decision and its receipts must outlive the last of its intents.

@@ -29,6 +29,7 @@ use fabric::Time;
 use futures::channel::oneshot;
 use futures::future::{Either, select};
 use futures::{StreamExt, stream};
+use protocol::Timeline;
 use replica::PoolTime;
 
 pub use self::slow::run_slowly;
@@ -40,7 +41,7 @@ use crate::once::check_key;
 use crate::recall::Recall;
 use crate::shared::Shared;
 use crate::types::{TAG_KEYS_MAX, UPDATE_BYTES_MAX, UPDATE_KEYS_MAX};
-use crate::update::{Changes, Directory, Excerpt, KeyChange, Needs, PARTED, Update};
+use crate::update::{Changes, Directory, Excerpt, KeyChange, LAPSED, Needs, PARTED, Update};
 
 /// Others wait for a transaction this many times as long as they would for a silent box, and as its call has lasted.
 const PATIENCE_FACTOR: u32 = 4;
@@ -116,6 +117,8 @@ struct Coordinator {
     /// When it had done waiting in line.
     began_work: Cell<Time>,
     began_ms: u64,
+    /// That of the present attempt, and of all that it has read.
+    timeline: Cell<Timeline>,
     /// The first has the anchor. They are sorted, so transactions on the same two tags queue at the first of them.
     tags: Vec<Tag>,
     directory: Rc<Directory>,
@@ -201,6 +204,7 @@ impl Coordinator {
             began: shared.host().now(),
             began_work: shared.host().now().into(),
             began_ms: shared.context().clock.now().unix_ms(),
+            timeline: shared.node.map().timeline.into(),
             tags: tags.into_iter().map(tag).collect(),
             directory,
             meter: Rc::new(Meter { reading, total_bytes: Cell::new(0) }),
@@ -213,7 +217,9 @@ impl Coordinator {
     }
 
     fn errand(&self) -> Errand<'_> {
-        Errand::new(&self.shared, self.deadline).of_coordinator(&self.progress, self.is_slow)
+        Errand::new(&self.shared, self.deadline)
+            .of_coordinator(&self.progress, self.is_slow)
+            .within(self.timeline.get())
     }
 
     /// In a full pool a writer's time goes in waiting for room, and for rivals that do. Whichever of its calls then has too
@@ -232,7 +238,7 @@ impl Coordinator {
             match self.read_and_run(change).await {
                 Ok(ControlFlow::Break(output)) => return output,
                 Ok(ControlFlow::Continue(run)) => first_run = Some(run),
-                Err(Error::Unknown) => {}
+                Err(Error::Unknown | LAPSED) => {}
                 Err(error) => return Err(error),
             }
         }
@@ -278,10 +284,13 @@ impl Coordinator {
             let attempt = async {
                 let (excerpts, run) = match first_run.take() {
                     Some(run) => run,
-                    None => match self.read_and_run(change).await? {
-                        ControlFlow::Break(output) => return Ok(Some(output)),
-                        ControlFlow::Continue(run) => run,
-                    },
+                    None => {
+                        self.timeline.set(self.shared.node.map().timeline);
+                        match self.read_and_run(change).await? {
+                            ControlFlow::Break(output) => return Ok(Some(output)),
+                            ControlFlow::Continue(run) => run,
+                        }
+                    }
                 };
                 if run.changes.is_some() {
                     places.note_write();
@@ -291,7 +300,7 @@ impl Coordinator {
             match attempt.await {
                 Ok(Some(outcome)) => return outcome,
                 // No commit has been sent, so whatever became of that write, the transaction has not happened.
-                Ok(None) | Err(Error::Unknown | PARTED) => {
+                Ok(None) | Err(Error::Unknown | PARTED | LAPSED) => {
                     self.shared.context().stats().transactions_repeated += 1
                 }
                 Err(error) => return Err(error),
@@ -380,7 +389,7 @@ impl Coordinator {
         let look = |update: &mut Update| Ok(update.witnesses());
         let keys = &self.tags[number].keys;
         let witnesses = self.errand().call_past_rivals(keys, Needs::Versions, None, None, look).await?;
-        if witnesses.are_unchanged_since(&read.witnesses()) {
+        if witnesses == read.witnesses() {
             return Ok(None);
         }
         Ok(Some((number, Box::new(self.read(number).await?))))
@@ -392,7 +401,7 @@ impl Coordinator {
         let measure_tag = async |tag: &Tag| {
             let look = |update: &mut Update| Ok((update.versions(), update.bytes_of_keys()));
             match self.errand().call_past_rivals(&tag.keys, Needs::Entries, None, None, look).await {
-                Err(Error::Unknown) => Err(Error::Unavailable),
+                Err(Error::Unknown | LAPSED) => Err(Error::Unavailable),
                 measured => measured,
             }
         };

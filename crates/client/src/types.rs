@@ -7,6 +7,7 @@ use layout::{Entry, ValueKind, Version};
 use protocol::Rank;
 
 use crate::expiry::{from_unix_ms, to_unix_ms};
+use crate::watermark::Sight;
 
 /// The length of the longest key.
 pub const KEY_BYTES_MAX: usize = 1024;
@@ -51,34 +52,35 @@ impl Item {
     }
 }
 
-/// What a get found. An absent key has a witness (see `Update::witness`) too.
+/// What a get found, and the seq of the state in which it did.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Found {
     /// The key has a value.
-    Present(Item),
-    /// It has none, and this is its witness.
-    Absent(Version),
+    Present(Item, u64),
+    /// It has none.
+    Absent(u64),
 }
 
 impl Found {
-    pub(crate) fn present(entry: &Entry, value: Bytes) -> Found {
-        Found::Present(Item::new(entry, value))
+    pub(crate) fn present(entry: &Entry, value: Bytes, rank: Rank) -> Found {
+        Found::Present(Item::new(entry, value), rank.seq)
     }
 
     pub(crate) fn absent_at(rank: Rank) -> Found {
-        Found::Absent(absent_after(last_version_of(rank.seq)))
+        Found::Absent(rank.seq)
     }
 
-    /// Differs between two gets if the key has changed in between.
-    pub fn witness(&self) -> Version {
+    /// What a watermark is asked to cover.
+    pub fn sight(&self) -> Sight {
         match *self {
-            Found::Present(Item { version, .. }) | Found::Absent(version) => version,
+            Found::Present(Item { version, .. }, seq) => Sight { seq, version: Some(version) },
+            Found::Absent(seq) => Sight { seq, version: None },
         }
     }
 
     /// The item, if the key is present.
     pub fn item(self) -> Option<Item> {
-        if let Found::Present(item) = self { Some(item) } else { None }
+        if let Found::Present(item, _) = self { Some(item) } else { None }
     }
 }
 
@@ -89,8 +91,7 @@ pub enum Condition {
     Absent,
     /// The key has a value.
     Present,
-    /// The key has a value, and has not been written since it got this version. Use no version from before a restore
-    /// of the pool: a later write may have got it again.
+    /// The key has a value, and has not been written since it got this version.
     At(Version),
 }
 
@@ -113,16 +114,4 @@ pub enum Increment {
     OutOfBounds(i64),
     /// The value is not the decimal text of an `i64`.
     NotANumber,
-}
-
-/// Sets the witness of an absent key apart from every version.
-pub(crate) const ABSENT: u64 = 1 << 63;
-
-/// The witness of a key that is absent after the change with this version.
-pub(crate) fn absent_after(last_change: Version) -> Version {
-    Version(ABSENT | last_change.0)
-}
-
-pub(crate) fn last_version_of(seq: u64) -> Version {
-    Version(Version::first_of(seq + 1).0 - 1)
 }

@@ -5,7 +5,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use client::{Expiry, Increment, ValueKind, Version};
+use client::internal::Sight;
+use client::{Expiry, Increment, ValueKind};
 use fabric::Time;
 
 use smallvec::SmallVec;
@@ -158,10 +159,10 @@ async fn gets_and_sets(store: &Store, requests: &[Request]) -> Result<Vec<Reply>
     Ok(requests.iter().map(reply_to).collect())
 }
 
-/// The reply to a read of one key, and the key's witness at that instant.
+/// The reply to a read of one key, and where it was found.
 pub struct Witnessed {
     pub reply: Reply,
-    pub witness: Version,
+    pub sight: Sight,
 }
 
 impl Footprint for Witnessed {
@@ -173,12 +174,10 @@ impl Footprint for Witnessed {
 pub async fn read(store: &Store, request: &Request) -> Result<Witnessed, Reply> {
     if request.command.name == "get" {
         let found = store.find(&request.words[1]).await?;
-        return Ok(Witnessed { witness: found.witness(), reply: found.item().into() });
+        return Ok(Witnessed { sight: found.sight(), reply: found.item().into() });
     }
     let owned = request.clone();
-    let read = move |draft: &mut Draft| Witnessed {
-        reply: owned.apply(draft),
-        witness: draft.witness(&owned.words[1]),
-    };
+    let read =
+        move |draft: &mut Draft| Witnessed { reply: owned.apply(draft), sight: draft.sight(&owned.words[1]) };
     Box::pin(store.update(Access::Read.into(), request.keys(), read)).await
 }

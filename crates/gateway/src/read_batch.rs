@@ -39,7 +39,7 @@ impl Read<'_> {
 
     /// Whether the read found something newer than the reads after it have relied on.
     fn is_beyond_watermark(&self, found: &Witnessed) -> bool {
-        self.watermark.get().is_some_and(|watermark| !watermark.covers(found.witness))
+        self.watermark.get().is_some_and(|watermark| !watermark.covers(found.sight))
     }
 }
 
@@ -149,6 +149,7 @@ mod tests {
     use std::task::Waker;
 
     use client::Version;
+    use client::internal::Sight;
     use proptest::collection::vec;
     use proptest::prelude::*;
 
@@ -189,12 +190,16 @@ mod tests {
 
     impl Source for Model {
         async fn read(&self, request: &Request) -> Result<Witnessed, Reply> {
-            let witness = self.ask(&request.words[1]).await;
-            Ok(Witnessed { reply: Reply::Integer(witness.0 as i64), witness })
+            let version = self.ask(&request.words[1]).await;
+            Ok(Witnessed {
+                reply: Reply::Integer(version.0 as i64),
+                sight: Sight { seq: u64::MAX, version: Some(version) },
+            })
         }
 
         fn watermark(&self, key: &[u8], _: Recency) -> impl Future<Output = Option<Watermark>> + Unpin {
-            self.ask(key).map(|version| (version.0 % 7 != 1).then_some(Watermark(version)))
+            self.ask(key)
+                .map(|version| (version.0 % 7 != 1).then_some(Watermark { seq: 0, version: Some(version) }))
         }
 
         fn hot_keys(&self) -> &HotKeys {

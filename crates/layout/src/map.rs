@@ -5,7 +5,7 @@ use std::fmt;
 
 use fabric::BootId;
 use protocol::{Ballot, BoxId, BoxSet, CaughtUp, Group, Growth, Membership, PerReplica, Replica, ReplicaSet};
-use protocol::{Doubt, Generation, Stamp, Stamps, Term, Voters};
+use protocol::{Doubt, Floor, Generation, Stamp, Stamps, Term, Timeline, Voters};
 use serde::{Deserialize, Serialize};
 
 use crate::deed::Deed;
@@ -32,6 +32,7 @@ pub struct Map {
     pub voters: Voters,
     pub mending: Mending,
     pub partitions: Vec<Partition>,
+    pub timeline: Timeline,
     /// It comes last, and takes no bytes while it is empty.
     #[serde(default, skip_serializing_if = "Beliefs::is_empty", deserialize_with = "empty_at_the_end")]
     pub beliefs: Beliefs,
@@ -172,6 +173,7 @@ impl Site {
 pub struct Partition {
     pub membership: Membership,
     pub growth: Growth,
+    pub floor: Floor,
     /// After `recover-map`, the positions that have yet to be searched for buckets that this map does not name.
     /// Empty once all have been, or two that are not [in doubt](Doubt::Superseded).
     pub unsearched: ReplicaSet,
@@ -189,6 +191,7 @@ impl Partition {
         Partition {
             membership: Membership::new(Default::default()),
             growth: Growth::default(),
+            floor: Floor::default(),
             unsearched: ReplicaSet::EMPTY,
             forgotten_from: Generation::default(),
             followed: Vec::new(),

@@ -21,7 +21,7 @@ use protocol::{Answer, Rank, Remains, Replica, Vote};
 use crate::bits::{RankPacking, bits, checksum_words, class_bytes};
 use crate::geometry::{Array, Bucket, Extent, Fingerprint, Geometry, PartitionId, SLOT_BYTES};
 use crate::head::{CHECK_BITS, Head};
-use crate::record::{Entry, Header, Role, Version};
+use crate::record::{Entry, Header, Role};
 
 /// A state whose rank fits none of these has no summary, and costs one more round trip.
 const SUMMARY_RANK: RankPacking<4> = RankPacking([[8, 6, 43], [14, 6, 37], [12, 14, 31], [26, 6, 25]]);
@@ -57,9 +57,7 @@ impl Summary {
             vote: header.vote(),
             subject,
             neighbours: state.guarded || state.entries.iter().any(is_neighbour),
-            plain: state.entries.first().is_some_and(|entry| {
-                entry.version == Version::first_of(state.rank.seq) && entry.expires_at_ms.is_none()
-            }),
+            plain: state.plain,
             blind: state.blind,
             unborn: state.unborn,
             read_record: !state.history.marks.is_empty() || (state.blind && state.guarded),

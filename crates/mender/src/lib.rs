@@ -62,6 +62,7 @@ mod stand_in;
 mod tally;
 mod tasks;
 mod vet;
+mod wall;
 mod watch;
 mod widen;
 mod window;

@@ -205,7 +205,7 @@ async fn restart(step: &Step) -> Result<(), Fault> {
         .filter(|_| !step.is_void(kept.rank))
         // It may have been made in a state that is gone.
         .filter(|entry| entry.decision() != Some(Decision::Pending))
-        .map(|&entry| Entry { version: Version::first_of(seq), ..entry })
+        .map(|&entry| Entry { version: Version::first_of(step.partition().floor, seq), ..entry })
         .collect();
     // A child that may never have had its keys gets them from its parent.
     let unborn = step.is_unborn(kept.rank, kept.unborn);

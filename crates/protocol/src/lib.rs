@@ -15,6 +15,7 @@
 //! 6. [`recovery`]: catching up, activation and repair.
 //! 7. [`growth`]: how a bucket is split in two.
 //! 8. [`transaction`]: how keys of several buckets change together.
+//! 9. [`floor`]: why versions do not repeat after a restore.
 //!
 //! The map itself is agreed on by the rules of [`term`], [`voters`] and [`election`]. [`belief`] says when a stamp
 //! stands in for catching up.
@@ -42,6 +43,7 @@ pub mod agreement;
 pub mod belief;
 pub mod doubt;
 pub mod election;
+pub mod floor;
 pub mod group;
 pub mod growth;
 pub mod membership;
@@ -56,6 +58,7 @@ pub use agreement::{Answer, Copying, Heard, Read, Remains, Stuck, Vote, Write};
 pub use belief::{Belief, Doubt, Third};
 pub use doubt::Fate;
 pub use election::{Deadlock, Disk, Found, Labelled, Roll, Wait, Welcome};
+pub use floor::{Floor, Timeline};
 pub use group::Group;
 pub use growth::{Frozen, Growth, Taken};
 pub use membership::{Membership, Move, Ruling, Status};

@@ -139,9 +139,9 @@ impl Membership {
     /// Begins the generation in which lost buckets get new states. Those are then above whatever may turn up later.
     pub fn begin_salvage(&mut self, unix_ms: u64) {
         self.begin_generation();
-        // Both are bounded, so that a version still fits its 64 bits. The second lasts until the year 2500.
-        self.salvages = (self.salvages + 1).min(1 << 15);
-        self.salvaged_at_ms = self.salvaged_at_ms.max(unix_ms).min(1 << 44);
+        // Both are bounded, so that a version still fits its 63 bits. The second lasts until the year 2248.
+        self.salvages = (self.salvages + 1).min(1 << 12);
+        self.salvaged_at_ms = self.salvaged_at_ms.max(unix_ms).min(1 << 43);
     }
 
     /// The seq of a salvaged state, given that of the highest state that can still be read. It leaps, so that no

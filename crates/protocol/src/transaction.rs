@@ -25,6 +25,13 @@
 //! **A committed decision is removed only after all its intents.** So if somebody sees an intent, and later finds no
 //! decision, either the transaction was aborted or that intent is gone. Removing that very intent is right in both cases.
 //!
+//! # If all boxes are restored
+//!
+//! A restore leaves the buckets as they were at one instant, so the argument holds for them. But what a server has
+//! learnt since that instant is no longer true: that an intent is in, what a decision says, that a tag has applied.
+//! So a write that rests on another call is made only in that call's [`Timeline`](crate::Timeline). Otherwise a
+//! coordinator begins a new attempt, and whoever tidies up reads the decision again.
+//!
 //! # If the anchor's bucket is lost
 //!
 //! A salvage may bring it back without a decision, or with an old one. The other buckets must still end alike.

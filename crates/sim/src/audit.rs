@@ -19,7 +19,7 @@ use std::rc::Rc;
 
 use fabric::BootId;
 use fabric::wire::Verb;
-use layout::{Bucket, Map, Notch, Plan, Segment, Version};
+use layout::{Bucket, Map, Notch, PartitionId, Plan, Segment, Version};
 
 use self::boards::Boards;
 pub use self::generations::GenerationAudit;
@@ -57,6 +57,8 @@ pub struct Auditor {
     lost_seqs: RefCell<BTreeMap<(Bucket, String), u64>>,
     /// The lowest seq of a state in which a child has its keys.
     birth_seqs: RefCell<BTreeMap<Bucket, u64>>,
+    /// The floors that each partition has had.
+    floors: RefCell<BTreeSet<(PartitionId, u64)>>,
     pub boxes: Vec<Rc<ModelBox>>,
     /// Every map that servers have been shown, by version.
     pub shown: RefCell<BTreeMap<u64, Map>>,
@@ -90,6 +92,7 @@ impl Auditor {
             changed_disks: RefCell::default(),
             lost_seqs: RefCell::default(),
             birth_seqs: RefCell::default(),
+            floors: RefCell::default(),
             boxes,
             shown: RefCell::default(),
             announced: RefCell::default(),
@@ -126,8 +129,32 @@ impl Auditor {
 
     /// Forgets the maps so far, for a pool whose counters have been planted.
     pub fn begin_with(&self, map: Map) {
+        self.floors.take();
+        self.note_floors(&map);
         self.newest.replace(Some(Rc::new(map.clone())));
         self.shown.replace([(map.version.0, map)].into());
+    }
+
+    fn note_floors(&self, map: &Map) {
+        self.floors.borrow_mut().extend(map.each_partition().map(|(id, it)| (id, it.floor.plus(0))));
+    }
+
+    /// The seq of the state that gave a key this version. In an aged pool several floors may be below it. One that is too
+    /// low gives a seq that no box has come near.
+    fn seq_of(&self, key: &[u8], version: u64) -> u64 {
+        let (homes, count, floors) = (self.homes(key), version / Version::POSITIONS, self.floors.borrow());
+        let below = floors.range((homes[0].partition, 0)..=(homes[0].partition, count));
+        let seqs = Vec::from_iter(below.map(|&(_, floor)| count - floor));
+        let is_reached = |&&seq: &&u64| {
+            let has_it = |anatomy: Anatomy, bucket| {
+                anatomy
+                    .slots_of(bucket)
+                    .any(|slot| anatomy.has_reached(bucket, slot, anatomy.model.word(slot), seq))
+            };
+            self.boxes.iter().any(|model| homes.iter().any(|&bucket| has_it(self.anatomy(model), bucket)))
+        };
+        let Some((lowest, others)) = seqs.split_last() else { return count };
+        *others.iter().find(is_reached).unwrap_or(lowest)
     }
 
     fn newest_map(&self) -> Option<Rc<Map>> {
@@ -136,6 +163,7 @@ impl Auditor {
 
     fn stages(&self, map: Map) -> Result<(), String> {
         self.is_on_a_majority(&map)?;
+        self.note_floors(&map);
         if self.newest_map().is_none_or(|newest| newest.version < map.version) {
             self.newest.replace(Some(Rc::new(self.vetoes.applied_to(map))));
         }
@@ -243,30 +271,35 @@ impl Auditor {
 
     /// Whatever a caller is told would survive a power loss on all boxes at this moment, on two of them.
     pub fn require_durable(&self, key: &[u8], version: u64) {
-        if let Err(breach) = self.is_key_durable(key, version) {
-            self.world.fail(breach);
-        }
+        self.is_key_durable(key, version).unwrap_or_else(|breach| self.world.fail(breach));
+    }
+
+    pub fn require_durable_at(&self, key: &[u8], seq: u64) {
+        self.is_key_durable_at(key, seq).unwrap_or_else(|breach| self.world.fail(breach));
+    }
+
+    pub fn is_key_durable(&self, key: &[u8], version: u64) -> Result<(), String> {
+        self.is_key_durable_at(key, self.seq_of(key, version))
     }
 
     /// Once a child has been born, its parent goes on with other keys. So it vouches only for earlier versions.
-    pub fn is_key_durable(&self, key: &[u8], version: u64) -> Result<(), String> {
+    fn is_key_durable_at(&self, key: &[u8], seq: u64) -> Result<(), String> {
         let homes = self.homes(key);
-        let is_born_by_then = |child: &Bucket| {
-            self.birth_seqs.borrow().get(child).is_some_and(|&seq| seq <= version / Version::POSITIONS)
-        };
+        let is_born_by_then =
+            |child: &Bucket| self.birth_seqs.borrow().get(child).is_some_and(|&birth| birth <= seq);
         let made_in = homes.iter().rposition(is_born_by_then).unwrap_or(0);
-        let verdicts = homes[made_in..].iter().map(|&bucket| self.is_durable(bucket, version));
+        let verdicts = homes[made_in..].iter().map(|&bucket| self.is_durable(bucket, seq));
         verdicts.reduce(Result::or).expect("a key has a home")
     }
 
-    fn is_durable(&self, bucket: Bucket, version: u64) -> Result<(), String> {
+    fn is_durable(&self, bucket: Bucket, seq: u64) -> Result<(), String> {
         let keeps = |model: &&Rc<ModelBox>| {
             let anatomy = self.anatomy(model);
             let has_it = |slot| {
                 anatomy
                     .possible_heads(slot)
                     .into_iter()
-                    .all(|head| anatomy.has_reached(bucket, slot, head, version))
+                    .all(|head| anatomy.has_reached(bucket, slot, head, seq))
             };
             anatomy.slots_of(bucket).any(has_it)
                 || self.damaged.borrow().contains(&model.address)
@@ -281,16 +314,16 @@ impl Auditor {
         // A lost disk has not been made good in a bucket where its successor is quarantined, on whichever box.
         let still_lacks_it = |model: &Rc<ModelBox>| {
             let lost_seq = self.lost_seqs.borrow().get(&(bucket, model.address.clone())).copied();
-            lost_seq >= Some(version / Version::POSITIONS)
+            lost_seq >= Some(seq)
                 && !keeps(&model)
                 && self.boxes.iter().any(|it| is_quarantined(it) && !keeps(&it))
         };
         let one_lost = self.one_lost.get() || self.boxes.iter().any(still_lacks_it);
         let copies = self.boxes.iter().filter(keeps).count();
         if copies + usize::from(one_lost) < 2 {
-            Err(format!("a caller saw version {version} of {bucket:?}, durable on {copies} boxes"))
-        } else if self.rests_on_half_a_move(bucket, version) {
-            Err(format!("a caller saw version {version} of {bucket:?}, which half of a move lacks"))
+            Err(format!("a caller saw seq {seq} of {bucket:?}, durable on {copies} boxes"))
+        } else if self.rests_on_half_a_move(bucket, seq) {
+            Err(format!("a caller saw seq {seq} of {bucket:?}, which half of a move lacks"))
         } else {
             Ok(())
         }

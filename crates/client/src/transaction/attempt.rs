@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fabric::Time;
 use futures::future::select;
-use layout::{Note, TransactionId};
+use layout::{Note, TransactionId, Version};
 use protocol::Fate;
 use protocol::transaction::Decision;
 
@@ -17,7 +17,7 @@ use crate::error::Error;
 use crate::meet::{Errand, Place, Seniority};
 use crate::notices;
 use crate::types::VALUE_BYTES_MAX;
-use crate::update::{BLOCKED, Changes, Excerpt, KeyChange, Needs, PARTED, Update, Witnesses, Wording};
+use crate::update::{BLOCKED, Changes, Excerpt, KeyChange, LAPSED, Needs, PARTED, Update, Wording};
 
 const NAMES_TOO_LONG: Error =
     Error::Invalid("the keys of an update across tags are too long together; split it into several");
@@ -44,7 +44,7 @@ pub(super) struct Attempt {
 /// One tag's part in a write of intents.
 struct Part {
     number: usize,
-    witnesses: Option<Witnesses>,
+    witnesses: Option<Vec<Version>>,
     changes: Rc<[KeyChange]>,
     kept_bytes: Rc<Cell<usize>>,
 }
@@ -67,7 +67,7 @@ impl Tag {
 
 /// Whether a write was refused for what it would have stored. That depends on what the change has read.
 fn is_refusal(error: Error) -> bool {
-    matches!(error, Error::Invalid(_) | Error::Full) && !matches!(error, PARTED | Reading::REFUSED)
+    matches!(error, Error::Invalid(_) | Error::Full) && !matches!(error, PARTED | LAPSED | Reading::REFUSED)
 }
 
 impl Coordinator {
@@ -121,7 +121,7 @@ impl Coordinator {
         self.tidy_up(attempt, fate);
         Ok(match ending? {
             (output, Ok(Ending::Committed | Ending::OnlyRead)) => Some(output),
-            (_, Ok(Ending::Aborted)) => None,
+            (_, Ok(Ending::Aborted) | Err(LAPSED)) => None,
             (_, Err(error)) => Some(Err(error)),
         })
     }
@@ -295,8 +295,7 @@ impl Coordinator {
             }
             let newer = update.for_each_tag(|index, update| {
                 let Part { number, witnesses, kept_bytes, .. } = &parts[index];
-                let has_changed =
-                    witnesses.as_ref().is_some_and(|before| !update.witnesses().are_unchanged_since(before));
+                let has_changed = witnesses.as_ref().is_some_and(|before| update.witnesses() != *before);
                 has_changed.then(|| Ok((*number, Box::new(meter.excerpt(update, kept_bytes)?)))).transpose()
             });
             let newer = newer.into_iter().collect::<Result<Vec<_>, Error>>()?;
@@ -350,9 +349,25 @@ impl Coordinator {
                     Fate::Dropped => return Ok(Ending::Aborted),
                     Fate::Unknown => return Err(Error::Unknown),
                 },
+                Err(LAPSED) if in_doubt => return self.withdraw(id).await,
                 Err(Error::Unknown) if self.errand().time_left().is_ok() => in_doubt = true,
                 Err(error) => return Err(if in_doubt { Error::Unknown } else { error }),
             }
+        }
+    }
+
+    /// For a commit that is in doubt, and may not be sent again, because a restore may have undone some of its intents.
+    async fn withdraw(&self, id: TransactionId) -> Result<Ending, Error> {
+        let abort = move |update: &mut Update| {
+            let found = update.decision(id);
+            update.decide(id, found.after_abort());
+            found
+        };
+        let (errand, anchor) = (Errand::new(&self.shared, self.deadline), &self.tags[0].keys[..1]);
+        match errand.repeatable(anchor, Needs::HEADER_ONLY, None, abort).await {
+            Ok(Decision::Committed) => Ok(Ending::Committed),
+            Ok(Decision::Pending) => Ok(Ending::Aborted),
+            Ok(Decision::Absent) | Err(_) => Err(Error::Unknown),
         }
     }
 
@@ -365,7 +380,7 @@ impl Coordinator {
 
     /// Starts a task that removes all that an attempt has left. It has a timeout of its own.
     fn tidy_up(&self, &Attempt { id, ref staged, .. }: &Attempt, fate: Fate) {
-        let shared = self.shared.clone();
+        let (shared, timeline) = (self.shared.clone(), self.timeline.get());
         let anchor = self.tags[0].place();
         let touched = (1..self.tags.len()).filter(|&number| staged.borrow()[number].is_some());
         let others = touched.map(|number| self.tags[number].place()).collect();
@@ -373,7 +388,7 @@ impl Coordinator {
         self.shared.spawn_awaited(async move {
             let errand = Errand::new(&shared, deadline);
             _ = match fate {
-                Fate::Applied => errand.tidy_up(id, Decision::Committed, anchor, others).await,
+                Fate::Applied => errand.follow_commit((id, timeline), anchor, others).await,
                 Fate::Dropped => errand.give_up(id, anchor.0, others).await,
                 Fate::Unknown => errand.conclude(id, anchor.0, others).await,
             };

@@ -15,7 +15,7 @@ use crate::error::Error;
 use crate::meet::SLOW_PATIENCE;
 use crate::notices;
 use crate::shared::Shared;
-use crate::update::{Excerpt, Needs, PARTED, Update};
+use crate::update::{Excerpt, LAPSED, Needs, PARTED, Update};
 
 const BEAT_EVERY: Duration = Duration::from_millis(40);
 
@@ -50,7 +50,7 @@ pub async fn run_slowly<Seen, Thought, T>(
     match outcome.await {
         Ok(outcome) => outcome.transpose(),
         // No commit has been sent.
-        Err(Error::Unknown | PARTED) => Ok(None),
+        Err(Error::Unknown | PARTED | LAPSED) => Ok(None),
         Err(Reading::REFUSED) => coordinator.check_length().await.map(|()| None),
         Err(error) => Err(error),
     }
@@ -99,7 +99,7 @@ impl Coordinator {
             self.shared.host().sleep(BEAT_EVERY).await;
             let anchor = [self.tags[0].keys[0].clone()];
             match self.errand().call(anchor, Needs::HEADER_ONLY, None, move |update| update.beat(id)).await {
-                Ok(false) => return Error::Unknown,
+                Ok(false) | Err(LAPSED) => return Error::Unknown,
                 Err(Error::Unavailable) => return Error::Unavailable,
                 // A beat that is missed costs nothing unless somebody waits.
                 Ok(true) | Err(_) => {}

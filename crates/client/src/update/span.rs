@@ -11,7 +11,7 @@ use layout::{Blob, Entry, ValueKind, Version};
 use replica::PoolTime;
 use smallvec::SmallVec;
 
-use super::{Keys, PANICKED, Update, Witnesses};
+use super::{Keys, PANICKED, Update};
 use crate::error::Error;
 
 /// The number of the excerpt that has each key.
@@ -153,7 +153,7 @@ impl Span {
 }
 
 impl Excerpt {
-    pub fn witnesses(&self) -> Witnesses {
+    pub fn witnesses(&self) -> Vec<Version> {
         self.0.witnesses()
     }
 

@@ -135,6 +135,7 @@ pub fn header() -> impl Strategy<Value = Header> {
         .prop_map(|(promised, rank, author, blind, combined, history, entries)| Header {
             promised: promised.view,
             state: State {
+                plain: true,
                 rank,
                 author,
                 blind,
@@ -189,6 +190,7 @@ pub fn label() -> Label {
         version: MapVersion(8),
         geometry: GEOMETRY,
         boxes: vec![Some(member(1)), None, Some(member(2)), Some(member(3))],
+        timeline: protocol::Timeline(5),
         mending: layout::Mending { bytes_per_s: Some(9), ..Default::default() },
         voters: protocol::Voters::first([0, 2, 3].map(BoxId).into_iter().collect()),
         partitions,

@@ -20,6 +20,7 @@ use crate::forgotten::{self, GENERATIONS_LEAP};
 use crate::requests::Request;
 use crate::search::Searcher;
 use crate::session::{Identity, Session};
+use crate::wall::time_for_floors;
 
 /// A mender that runs keeps opening sessions of its own, which ends ours. So many attempts in a row may get no search further.
 const ATTEMPTS_MAX: u32 = 20;
@@ -275,6 +276,8 @@ async fn rewrite_labels(
         }
         traces.apply(&mut map);
     }
+    map.raise_all_floors(time_for_floors(host));
+    map.partitions.iter_mut().for_each(|partition| partition.floor = partition.floor.above_forgotten());
     begun_from.get_or_insert(found.version);
     let write = async |&(box_id, disk, ref session): &(BoxId, Disk, Session)| {
         if disk == Disk::Unstamped {

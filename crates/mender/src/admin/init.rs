@@ -11,6 +11,7 @@ use super::common::{Error, require_empty};
 use crate::placement;
 use crate::session::Session;
 use crate::setback::Setback;
+use crate::wall::time_for_floors;
 
 /// The index is sized for a key in every so many bytes of usable space, unless the operator knows better.
 const BYTES_PER_KEY: u64 = 2048;
@@ -72,6 +73,7 @@ pub async fn init_with(host: Rc<dyn Host>, boxes: &[BoxEntry], geometry: Geometr
         voters,
         mending: Default::default(),
         partitions: Vec::new(),
+        timeline: Default::default(),
         beliefs: Default::default(),
     };
     let racks = placement::racks(&map);
@@ -79,6 +81,7 @@ pub async fn init_with(host: Rc<dyn Host>, boxes: &[BoxEntry], geometry: Geometr
     let partitions = placement::initial(&map).filter(|_| racks.len() != 2);
     map.partitions =
         partitions.ok_or_else(|| refuse("the boxes must be in at least three racks, or name none"))?;
+    map.raise_all_floors(time_for_floors(&*host));
     let busiest = map
         .partitions
         .iter()

@@ -1,4 +1,4 @@
-//! All boxes are put back to an earlier copy, as docs/operations.md says. Versions then come a second time.
+//! All boxes are put back to an earlier copy, as docs/operations.md says.
 
 use std::fs;
 
@@ -107,9 +107,7 @@ fn a_watch_outlives_a_restart_of_all_boxes() {
     assert_ne!(exec(&mut wire, "key:0"), "*-1");
 }
 
-/// A known issue: a version is a bare number, which the restored bucket counts up to again.
 #[test]
-#[should_panic(expected = "a version from before the restore holds for a later write")]
 fn a_version_from_before_a_restore_holds_for_no_later_write() {
     let mut pool = Pool::start(&["--box-size", "16M"]);
     copy(&mut pool);

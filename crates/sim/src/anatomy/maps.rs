@@ -166,6 +166,9 @@ impl MapFacts for Map {
             if partition.membership.generation() < generation_before {
                 return Some("goes back to an earlier generation");
             }
+            if partition.floor < before.partition(id).floor {
+                return Some("lowers a floor");
+            }
             let is_known = |new: &ReplicaFacts| {
                 before.replicas(id).any(|old| old.has_site_of(new) && old.boot == new.boot)
             };

@@ -1,6 +1,6 @@
 //! What the audit needs to know of a bucket's states, with the layout left behind.
 
-use layout::{Bucket, Fingerprint, Head, Header, Piece, Slot, Summary, Version};
+use layout::{Bucket, Fingerprint, Head, Header, Piece, Slot, Summary};
 use protocol::Rank;
 
 use super::{Anatomy, Behind};
@@ -108,10 +108,10 @@ impl Anatomy<'_> {
             && header.is_some_and(|header| header.state.entries.iter().all(opens))
     }
 
-    /// Whether `head` names the state that made `version`, or a later one.
-    pub fn has_reached(self, bucket: Bucket, slot: u64, head: u64, version: u64) -> bool {
+    /// Whether `head` names the state with this `seq`, or a later one.
+    pub fn has_reached(self, bucket: Bucket, slot: u64, head: u64, seq: u64) -> bool {
         let header = self.readable_head(bucket, slot, head).and_then(|head| self.header(bucket, head));
-        header.is_some_and(|header| header.state.rank.seq >= version / Version::POSITIONS)
+        header.is_some_and(|header| header.state.rank.seq >= seq)
     }
 
     /// All that a new head reaches is sound, and durable already. Bytes that a fault has damaged are excused.

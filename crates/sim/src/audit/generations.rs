@@ -4,7 +4,7 @@
 use std::rc::Rc;
 
 use fabric::wire::{Flush, Verb};
-use layout::{Bucket, Head, Header, Map, Version};
+use layout::{Bucket, Head, Header, Map};
 use protocol::{Replica, View};
 
 use super::Auditor;
@@ -21,10 +21,9 @@ impl Auditor {
     }
 
     /// Whether a state that was made during the present move lacks two whole positions, and so is not committed.
-    pub(super) fn rests_on_half_a_move(&self, bucket: Bucket, version: u64) -> bool {
+    pub(super) fn rests_on_half_a_move(&self, bucket: Bucket, seq: u64) -> bool {
         let Some(map) = self.newest_map().filter(|_| !self.has_seen_damage()) else { return false };
         let membership = &map.partition(bucket.partition).membership;
-        let seq = version / Version::POSITIONS;
         let replicas = || map.replicas(bucket.partition);
         let rank_on = |replica: ReplicaFacts| Some(self.header_of(&replica, bucket)?.state.rank);
         let is_whole = |&position: &Replica| {

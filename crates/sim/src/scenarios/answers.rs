@@ -110,7 +110,7 @@ fn a_key_that_comes_and_goes_beside_another_tag_of_the_transaction_is_noticed() 
         kill_all(pool, Role::Mender);
         for (nth, is_disturbed) in (1..=3).flat_map(|nth| [(nth, false), (nth, true)]) {
             said(server.delete("sold").await)?;
-            let watched = said(server.find(b"zhold").await)?.witness();
+            let watched = said(server.update(["zhold"], |update| update.witness(b"zhold")).await)?;
             let sell = move |update: &mut Update| {
                 (update.witness(b"zhold") == watched).then(|| update.put("sold", "1")).is_some()
             };

@@ -131,16 +131,16 @@ fn a_watermark_covers_what_is_committed_and_nothing_else() {
     play(async |pool, caller| {
         let (server, name) = (&caller.server, pool.workload.name(0));
         let (bucket, ..) = lone_key(pool, &caller).await;
-        let witness = async || server.find(&name).await.unwrap().witness();
+        let sight = async || server.find(&name).await.unwrap().sight();
         let (delete, mut covered) = (Request::Delete { key: 0, condition: Condition::Present }, 0);
         // The second time round, the key is absent before and after.
         for _ in 0..2 {
             let Some(watermark) = server.known_committed(&name, Recency::Cheapest).await else { continue };
-            covered += usize::from(watermark.covers(witness().await));
+            covered += usize::from(watermark.covers(sight().await));
             put(pool, &caller, 0).await;
-            assert!(!watermark.covers(witness().await));
+            assert!(!watermark.covers(sight().await));
             pool.workload.call(&caller, delete.clone()).await;
-            assert!(!watermark.covers(witness().await));
+            assert!(!watermark.covers(sight().await));
             pool.world.sleep(ms(100)).await;
         }
         // Whichever replica is asked, it is the primary of one of these views, and alone in having its state.
@@ -151,7 +151,10 @@ fn a_watermark_covers_what_is_committed_and_nothing_else() {
             };
             tamper(&caller, bucket, server.node().map().group(bucket).primary(view), swap).await;
             let watermark = server.known_committed(&name, Recency::Latest).await;
-            assert!(!watermark.is_some_and(|it| it.covers(Version::first_of(uncommitted))));
+            let version =
+                Version::first_of(server.node().map().partition(bucket.partition).floor, uncommitted);
+            let sight = client::internal::Sight { seq: uncommitted, version: Some(version) };
+            assert!(!watermark.is_some_and(|it| it.covers(sight)));
         }
         (covered == 2).then_some(()).ok_or("a glance did not cover a key at rest".into())
     });

@@ -222,7 +222,7 @@ fn an_interrupted_salvage_has_named_its_keys() {
 fn versions_go_on_rising_after_the_loss_of_a_busy_bucket() {
     play_on(one_partition, async |pool, caller| {
         let (bucket, primary, [first, second]) = lone_key(pool, &caller).await;
-        let seq = 1 << 41;
+        let (seq, floor) = (1 << 41, caller.server.node().map().partition(bucket.partition).floor);
         for replica in [primary, first, second] {
             tamper(&caller, bucket, replica, |header| header.state.rank.seq = seq).await;
         }
@@ -235,7 +235,7 @@ fn versions_go_on_rising_after_the_loss_of_a_busy_bucket() {
         caller.server.put(name.clone(), "new").await.map_err(|error| error.to_string())?;
         let item = caller.server.get(&name).await.map_err(|error| error.to_string())?;
         require(
-            item.is_some_and(|item| item.version > layout::Version::first_of(seq)),
+            item.is_some_and(|item| item.version > layout::Version::first_of(floor, seq)),
             "a version has gone back",
         )
     });
