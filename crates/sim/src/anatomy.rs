@@ -12,12 +12,12 @@ use std::ops::Range;
 
 use fabric::wire::{Flush, LEASE_SLOT_BYTES, SCRATCH, Verb};
 use layout::{
-    Array, Bucket, Entry, Extent, Head, Header, LevelPlace, Parsed, Piece, PieceList, Plan, SLOT_BYTES,
-    Scratch, Segment, Shown, Slot, StampTable, Tier,
+    Array, Bucket, Entry, Extent, Head, Header, LevelPlace, Nameplate, Parsed, Piece, PieceList, Plan,
+    SLOT_BYTES, Scratch, Segment, Shown, Slot, Tier,
 };
 
 pub use self::chances::Chances;
-pub use self::labels::{has_request_at, stamp_in, stamp_in_image};
+pub use self::labels::{has_request_at, notch_in_image};
 pub use self::maps::{MapFacts, ReplicaFacts, describe_label};
 pub use self::plant::{Age, Organ, checksum_blinder};
 pub use self::states::StateFacts;
@@ -29,7 +29,7 @@ pub enum Place {
     Magic,
     /// The box's own, or a note of another's.
     Notch,
-    Stamps,
+    Nameplate,
     Label,
     ArrayWord {
         array: Array,
@@ -155,13 +155,13 @@ impl Anatomy<'_> {
             Place::ArrayWord { array: Array(divide(plan.array_table, 8).0) }
         } else if address >= self.label_place().addresses[0] {
             Place::Label
-        } else if StampTable::PLACE
+        } else if Nameplate::PLACE
             .addresses
             .iter()
-            .any(|&it| (it..it + StampTable::PLACE.room_bytes).contains(&address))
+            .any(|&it| (it..it + Nameplate::PLACE.room_bytes).contains(&address))
         {
-            Place::Stamps
-        } else if address >= layout::Notch::ADDRESS {
+            Place::Nameplate
+        } else if address >= layout::Series::NOTCH_ADDRESS {
             Place::Notch
         } else {
             Place::Magic

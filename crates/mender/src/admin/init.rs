@@ -13,6 +13,7 @@ use protocol::{Notch, Witnesses};
 use super::common::{Error, require_empty};
 use crate::session::Session;
 use crate::setback::Setback;
+use crate::wall::time_for_floors;
 use crate::{lists, placement};
 
 /// The index is sized for a key in every so many bytes of usable space, unless the operator knows better.
@@ -78,6 +79,7 @@ pub async fn init_with(
         voters,
         mending: Default::default(),
         partitions: Vec::new(),
+        timeline: Default::default(),
         witness_boxes: Default::default(),
     };
     for BoxEntry { address, rack } in witnesses.iter().cloned() {
@@ -93,6 +95,7 @@ pub async fn init_with(
     let partitions = placement::initial(&map).filter(|_| racks.len() != 2);
     map.partitions =
         partitions.ok_or_else(|| refuse("the boxes must be in at least three racks, or name none"))?;
+    map.raise_all_floors(time_for_floors(&*host));
     let busiest = map
         .partitions
         .iter()

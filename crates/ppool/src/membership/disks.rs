@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use mender::admin::{self, Trusted};
 
 use crate::options::PoolPath;
+use crate::say::say;
 
 const TRUST_COST: &str = "\
 If the disk is old, the writes that only it and the missing box had are lost, and gets answer with what was before them. \
@@ -28,11 +29,11 @@ pub fn trust_disk(args: TrustArgs) -> Result<()> {
     args.pool.with_host(async |host, addresses| {
         let address = &args.address;
         match admin::trust_disk(host, addresses, address).await? {
-            Trusted::LetIn => println!("{address} is let in, and its keys serve in a moment"),
-            Trusted::WaitsFor(others) => println!(
+            Trusted::LetIn => say!("{address} is let in, and its keys serve in a moment")?,
+            Trusted::WaitsFor(others) => say!(
                 "{address} is trusted until it restarts, but no mender can be elected without {}; see `ppool status`",
                 others.join(" or ")
-            ),
+            )?,
         }
         Ok(())
     })

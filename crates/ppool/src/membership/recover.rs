@@ -4,6 +4,7 @@ use anyhow::{Result, bail};
 use mender::admin;
 
 use crate::options::PoolPath;
+use crate::say::say;
 
 const COST: &str = "\
 The new map is made from the newest one that the boxes which answer still have. A later map may have moved replicas to a box \
@@ -41,8 +42,8 @@ pub fn recover_map(args: RecoverArgs) -> Result<()> {
             "a mender can be elected as it is, or no box answers; see `ppool status`"
         );
         let version = admin::recover_map(host, addresses, &args.lost).await?;
-        println!("made a new map from map {version}; a mender can now be elected");
-        println!("run `ppool check` once the pool serves");
+        say!("made a new map from map {version}; a mender can now be elected")?;
+        say!("run `ppool check` once the pool serves")?;
         Ok(())
     })
 }

@@ -7,6 +7,7 @@ use fabric::{BoxEntry, PoolFile};
 use mender::admin::{self, Request, Status, WitnessStatus};
 
 use crate::options::PoolPath;
+use crate::say::say;
 
 const POLL: Duration = Duration::from_millis(200);
 
@@ -52,12 +53,12 @@ pub fn change(file: &PoolPath, new: Option<BoxEntry>, old: Option<&str>, wait: D
         pool.witnesses = status.witness_boxes.iter().map(entry).collect();
         pool.save(&file.path)?;
         if let Some(new) = new.and_then(|new| find(&status, &new.address)) {
-            println!("{} is a witness of {} boxes", new.address, new.witness_of);
+            say!("{} is a witness of {} boxes", new.address, new.witness_of)?;
         }
         if let Some(old) = old {
-            println!("{old} has left the pool and can be switched off");
+            say!("{old} has left the pool and can be switched off")?;
         }
-        println!("updated {}; copy it to the other machines when convenient", file.path.display());
+        say!("updated {}; copy it to the other machines when convenient", file.path.display())?;
         Ok(())
     })
 }

@@ -1,21 +1,16 @@
-//! Labels, stamps and the map that a box shows. Labels and stamps are twins, of which the first sound copy counts.
+//! Labels, nameplates, notches and the map that a box shows. Labels and nameplates are twins, of which the first sound copy counts.
 
 use fabric::wire::Verb;
-use layout::{BoxId, Label, Map, Scratch, Shown, Stamp, StampTable, Twin};
+use layout::{BoxId, Label, Map, Nameplate, Scratch, Series, Shown, Twin};
+use protocol::Notch;
 use serde::de::DeserializeOwned;
 
 use super::Anatomy;
 use crate::machine::{Access, ModelBox};
 
-/// The stamp that a table has for `box_id`. Without a table there is none.
-pub fn stamp_in(table: Option<&StampTable>, box_id: BoxId) -> Stamp {
-    table.and_then(|table| table.stamps.get(box_id.index())).copied().unwrap_or_default()
-}
-
-/// The stamp for `box_id` in a copy of a whole disk.
-pub fn stamp_in_image(image: &[u8], box_id: BoxId) -> Stamp {
-    let mut copies = StampTable::PLACE.addresses.into_iter();
-    stamp_in(copies.find_map(|address| layout::unseal(&image[address as usize..])).as_ref(), box_id)
+/// The notch in a copy of a whole disk.
+pub fn notch_in_image(image: &[u8], series: Series) -> Option<Notch> {
+    series.notch(layout::words(&image[Series::NOTCH_ADDRESS as usize..]).next()?)
 }
 
 /// Whether a verb at `address` finds an operator's request waiting there.
@@ -62,7 +57,7 @@ impl Anatomy<'_> {
         self.model.is_damaged(first..second)
     }
 
-    /// Whether a write of a label or of stamps goes over a sound copy while the other is torn. Ask before any piece of it
+    /// Whether a write of a label or a nameplate goes over a sound copy while the other is torn. Ask before any piece of it
     /// has landed: together with what a torn write has left, some pieces may make this very copy whole.
     pub fn overwrites_only_sound_copy(self, access: &Access) -> bool {
         fn is_only_copy<T: DeserializeOwned>(model: &ModelBox, place: Twin, address: u64) -> bool {
@@ -79,38 +74,31 @@ impl Anatomy<'_> {
         !erases
             && !changes_nothing
             && (is_only_copy::<Label>(self.model, self.label_place(), address)
-                || is_only_copy::<StampTable>(self.model, StampTable::PLACE, address))
+                || is_only_copy::<Nameplate>(self.model, Nameplate::PLACE, address))
     }
 
     pub fn label_written_by(self, access: &Access) -> Option<Label> {
         self.completed_by(access)
     }
 
-    pub fn stamps(self) -> Option<StampTable> {
-        self.read_twin(StampTable::PLACE)
+    pub fn nameplate(self) -> Option<Nameplate> {
+        self.read_twin(Nameplate::PLACE)
     }
 
-    pub fn stamps_were_harmed(self) -> bool {
-        let Twin { addresses, room_bytes } = StampTable::PLACE;
+    pub fn nameplate_was_harmed(self) -> bool {
+        let Twin { addresses, room_bytes } = Nameplate::PLACE;
         addresses.into_iter().any(|start| self.model.was_harmed_in(start..start + room_bytes))
     }
 
-    pub fn stamps_written_by(self, access: &Access) -> Option<StampTable> {
-        self.completed_by(access)
+    /// The box's own notch.
+    pub fn notch(self, series: Series) -> Option<Notch> {
+        series.notch(self.model.word(Series::NOTCH_ADDRESS))
     }
 
-    /// The stamp that this box has for `box_id`.
-    pub fn stamp(self, box_id: BoxId) -> Stamp {
-        stamp_in(self.stamps().as_ref(), box_id)
-    }
-
-    /// The lowest that a power loss could leave of it.
-    pub fn durable_stamp(self, box_id: BoxId) -> Stamp {
-        let medium = self.model.medium.borrow();
-        let place = StampTable::PLACE;
-        let rooms = place.addresses.map(|start| start as usize..(start + place.room_bytes) as usize);
-        let sound = rooms.into_iter().filter_map(|room| layout::unseal(&medium.durable(room)));
-        sound.map(|table| stamp_in(Some(&table), box_id)).min().unwrap_or_default()
+    /// The lowest that a power loss could leave of this box's note of another's notch. `keeper` is its own id.
+    pub fn durable_note(self, keeper: BoxId, series: Series) -> Option<Notch> {
+        let address = series.note_address() as usize;
+        series.note(keeper, layout::words(&self.model.medium.borrow().durable(address..address + 8)).next()?)
     }
 
     pub fn shown(self) -> Shown {
@@ -140,16 +128,8 @@ impl Anatomy<'_> {
     pub fn newly_shown(self, verb: Verb) -> Result<Option<Map>, String> {
         let Verb::Write { bytes, .. } = verb else { return Ok(None) };
         let shown = Shown::from_word(layout::words(bytes).next().unwrap_or(0));
-        let scratch = Scratch::of(self.model.greeting());
-        // A box is shut only to be let in anew, after the map has disowned its disk or its boot, or somebody has spoken of its disk.
-        let is_disowned = self.label().is_some_and(|Label { box_id, map, .. }| {
-            let boot = self.model.greeting().boot;
-            map.member(box_id).is_some_and(|it| it.lowest_stamp > self.stamp(box_id) || !it.admits(boot))
-        });
-        if !shown.is_open() && is_disowned {
-            return Ok(None);
-        }
-        if !shown.is_open() && self.model.word(scratch.accused) | self.model.word(scratch.trusted) != 0 {
+        // A box is shut only to be let in anew.
+        if !shown.is_open() {
             return Ok(None);
         }
         if shown.version < self.shown().version {

@@ -40,7 +40,7 @@ pub trait MapFacts {
     /// The map's term and version. Of two maps, an election prefers the one for which this is higher.
     fn ballot(&self) -> (u64, u64);
     fn admits(&self, address: &str, boot: BootId) -> bool;
-    fn addresses(&self) -> impl Iterator<Item = &str>;
+    fn member_addresses(&self) -> impl Iterator<Item = &str>;
     /// The address of a box that is still being drained.
     fn draining(&self) -> Option<&str>;
     /// The addresses of its voters and of the former ones. Most of each must hold this map before it is shown.
@@ -91,7 +91,7 @@ impl MapFacts for Map {
         self.members().any(|(_, member)| member.address == address && member.boot == boot.0)
     }
 
-    fn addresses(&self) -> impl Iterator<Item = &str> {
+    fn member_addresses(&self) -> impl Iterator<Item = &str> {
         self.members().map(|(_, member)| &*member.address)
     }
 
@@ -165,6 +165,9 @@ impl MapFacts for Map {
             let generation_before = before.partition(id).membership.generation();
             if partition.membership.generation() < generation_before {
                 return Some("goes back to an earlier generation");
+            }
+            if partition.floor < before.partition(id).floor {
+                return Some("lowers a floor");
             }
             let is_known = |new: &ReplicaFacts| {
                 before.replicas(id).any(|old| old.has_site_of(new) && old.boot == new.boot)

@@ -6,7 +6,7 @@
 use std::rc::Rc;
 
 use super::{Fault, Saboteur};
-use crate::anatomy::{MapFacts, Organ, stamp_in_image};
+use crate::anatomy::{MapFacts, Organ, notch_in_image};
 use crate::demands::Demand;
 use crate::machine::{Medium, ModelBox};
 
@@ -72,7 +72,7 @@ impl Saboteur {
             pool.count("lost disks beside damage", 1);
             self.beyond_repair.set(true);
         }
-        let alone = passes_for_good && pool.recipe.mender.wait_for_third.is_some();
+        let alone = passes_for_good && pool.recipe.is_bare();
         let passes_for_good = passes_for_good || self.loss.take().is_some_and(|loss| loss.passes_for_good);
         self.loss.replace(Some(Loss { model: model.clone(), passes_for_good, alone }));
         pool.auditor.note_lost_disk(model);
@@ -102,16 +102,16 @@ impl Saboteur {
         let Some((model, image)) = images.iter().nth_back(age) else { return };
         let Some(map) = pool.map() else { return };
         let Some(box_id) = map.find(&model.address) else { return };
-        let own = stamp_in_image(image, box_id);
+        let Some(series) = map.series(box_id) else { return };
         let is_other =
             |other: &&Rc<ModelBox>| !Rc::ptr_eq(other, model) && map.find(&other.address).is_some();
         let others: Vec<_> = pool.network.boxes.iter().filter(is_other).collect();
-        let is_exposed = others.iter().all(|other| pool.anatomy(other).durable_stamp(box_id) > own);
+        let is_exposed = pool.auditor.is_exposed(series, notch_in_image(image, series));
         let others_are_up = self.calm_at.get() < pool.world.now()
             && pool.network.weather().lag < pool.recipe.mender.patience / 2
             && map.is_complete()
             && others.iter().all(|other| pool.map_on(other).is_some() && self.shows_every_rank(other));
-        if is_exposed || pool.recipe.mender.wait_for_third.is_none() || others_are_up {
+        if is_exposed || !pool.recipe.is_bare() || others_are_up {
             self.replace_disk(model, image.clone(), !is_exposed);
         }
     }
@@ -128,9 +128,9 @@ impl Saboteur {
         let organ = match fault {
             Fault::DamageHead => dice.pick(&[Head, Head, Header]),
             Fault::DamageSegment => SegmentWord,
-            Fault::DamageLabel => dice.pick(&[Label, Label, Stamps]),
+            Fault::DamageLabel => dice.pick(&[Label, Label, Nameplate]),
             _ if dice.one_in(3) => {
-                dice.pick(&[SegmentWord, SegmentWord, SegmentWord, Holes, ArrayWord, Label, Stamps])
+                dice.pick(&[SegmentWord, SegmentWord, SegmentWord, Holes, ArrayWord, Label, Nameplate])
             }
             _ => dice.pick(&[Head, Head, Summary, Header, Record, Record]),
         };

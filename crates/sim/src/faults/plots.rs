@@ -26,12 +26,7 @@ const AFTER_DAMAGE: FollowUp = FollowUp {
 };
 
 const AFTER_RESTART: FollowUp = FollowUp {
-    baits: &[
-        trap::mender_swaps_head,
-        trap::mender_meets_head,
-        trap::mender_writes_label,
-        trap::mender_stamps,
-    ],
+    baits: &[trap::mender_swaps_head, trap::mender_meets_head, trap::mender_writes_label, trap::mender_ticks],
     faults: &[DamageHead, Pause, Crash, Unseat, RecentDisk, Restart, RestartOthers, Depose, PowerLoss],
 };
 

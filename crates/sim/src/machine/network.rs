@@ -80,6 +80,8 @@ struct End {
 pub struct Network {
     pub world: Rc<World>,
     pub boxes: Vec<Rc<ModelBox>>,
+    /// The witness-only boxes.
+    pub witnesses: Vec<Rc<ModelBox>>,
     weather: Cell<Weather>,
     cuts: RefCell<Vec<Cut>>,
     stall: RefCell<Option<(Rc<Process>, Time)>>,
@@ -162,12 +164,13 @@ impl Drop for End {
 }
 
 impl Network {
-    pub fn new(world: Rc<World>, boxes: Vec<Rc<ModelBox>>) -> Rc<Network> {
+    pub fn new(world: Rc<World>, boxes: Vec<Rc<ModelBox>>, witnesses: Vec<Rc<ModelBox>>) -> Rc<Network> {
         let (cuts, stall, connections, observers, frames, refused_frames, reply_bytes) = Default::default();
         let weather = Cell::new(Weather::CALM);
         Rc::new(Network {
             world,
             boxes,
+            witnesses,
             weather,
             cuts,
             stall,
@@ -290,7 +293,7 @@ impl Network {
     async fn connect(self: Rc<Self>, node: Rc<Process>, address: String) -> Result<Link, ConnectError> {
         let unreachable =
             |reason: &str| ConnectError::Unreachable { address: address.clone(), reason: reason.into() };
-        let target = self.boxes.iter().find(|model| model.address == address);
+        let target = self.boxes.iter().chain(&self.witnesses).find(|model| model.address == address);
         let Some(target) = target.filter(|model| model.process().is_alive()) else {
             self.world.sleep(self.weather().delay + self.world.dice.any_scale(CONNECT_LIMIT)).await;
             return Err(unreachable("connection refused"));

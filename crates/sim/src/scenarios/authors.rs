@@ -65,7 +65,7 @@ impl Scene {
     }
 
     fn notches(&self) -> [u64; 3] {
-        self.boxes.each_ref().map(|model| model.word(Notch::ADDRESS))
+        self.boxes.each_ref().map(|model| model.word(layout::Series::NOTCH_ADDRESS))
     }
 }
 

@@ -154,7 +154,10 @@ fn serves_after(damage: fn(&Pool, &ModelBox)) {
 #[test]
 fn a_flipped_bit_in_a_notch_keeps_no_box_out() {
     serves_after(|pool, model| {
-        model.damage(Notch::ADDRESS, model.word(Notch::ADDRESS) ^ 1 << pool.world.dice.below(64))
+        model.damage(
+            layout::Series::NOTCH_ADDRESS,
+            model.word(layout::Series::NOTCH_ADDRESS) ^ 1 << pool.world.dice.below(64),
+        )
     });
 }
 
@@ -168,7 +171,7 @@ fn noise_in_a_notch_fails_no_call_while_the_others_are_up() {
         boxes[0].boot(world);
         world.sleep(ms(2000)).await;
         all_active(pool).await?;
-        boxes[1].damage(Notch::ADDRESS, world.dice.word());
+        boxes[1].damage(layout::Series::NOTCH_ADDRESS, world.dice.word());
         under_load(pool, &servers(pool, 2).await?, world.sleep(ms(2000))).await?;
         all_active(pool).await?;
         boxes[0].lose_power(world);
@@ -230,7 +233,7 @@ fn gets_of_one_state_share_its_notches_while_a_box_is_out() {
         let (reader, name) = (servers(pool, 1).await?.remove(0).server, pool.workload.name(0));
         let notches = || {
             let notch = |model: &Rc<ModelBox>| {
-                Notch::from_word(model.word(Notch::ADDRESS), pool.plan.geometry.pool())
+                Notch::from_word(model.word(layout::Series::NOTCH_ADDRESS), pool.plan.geometry.pool())
             };
             pool.network.boxes.iter().map(|model| notch(model).0).sum::<u64>()
         };

@@ -1382,8 +1382,9 @@ fn the_two_holders_of_a_write_have_notes_of_each_other_when_it_is_acknowledged()
         lose_the_second_box(pool, &caller).await?;
         let [one, other] = [Replica::A, Replica::C].map(|it| box_of(pool, Bucket::default(), it));
         let map = pool.map().ok_or("there is no map")?;
-        let notch =
-            |model: &ModelBox| layout::Notch::from_word(model.word(layout::Notch::ADDRESS), map.pool());
+        let notch = |model: &ModelBox| {
+            layout::Notch::from_word(model.word(layout::Series::NOTCH_ADDRESS), map.pool())
+        };
         for (noted, noter) in [(&one, &other), (&other, &one)].repeat(4) {
             let (before, box_id) = (notch(noted), map.find(&noted.address).ok_or("the box is no member")?);
             done(put(pool, &caller, 0).await)?;
@@ -2280,7 +2281,7 @@ fn a_stall_is_no_end_if_another_box_went_unseen_though_its_stamp_is_answered() {
         pool.network.reset(ms(0), |from, to| Rc::ptr_eq(from, &mender) && Rc::ptr_eq(to, &old.process()));
         let end = world.now() + ms(7000);
         upon(pool, move |_, access, _| {
-            let is_second = access.verb.span().0 == layout::StampTable::PLACE.addresses[0];
+            let is_second = access.verb.span().0 == layout::Nameplate::PLACE.addresses[0];
             let strikes = writes_stamps(access) && is_second && Rc::ptr_eq(access.target, &third);
             strikes.then(|| access.sender.pause_until(end)).is_some()
         })

@@ -1,6 +1,6 @@
 //! Who has a vote on the map, how long an election waits, and what an operator can do when there is none.
 
-use layout::{Label, StampTable, Twin};
+use layout::{Label, Nameplate, Twin};
 
 use super::*;
 
@@ -208,7 +208,7 @@ fn one_command_ends_the_loss_of_most_labels() {
 
 #[test]
 fn one_command_ends_the_loss_of_most_stamps() {
-    loses_twins(|_| StampTable::PLACE, "stamps are damaged");
+    loses_twins(|_| Nameplate::PLACE, "stamps are damaged");
 }
 
 /// Three boxes of five are gone, and the other two have the only partition.
@@ -265,10 +265,7 @@ fn a_partition_whose_boxes_have_lost_their_stamps_serves_after_one_command() {
             for model in &unstamped {
                 model.lose_power(&pool.world);
                 pool.auditor.damaged.borrow_mut().push(model.address.clone());
-                StampTable::PLACE
-                    .addresses
-                    .into_iter()
-                    .for_each(|address| flip_two_bits(model, address + 20));
+                Nameplate::PLACE.addresses.into_iter().for_each(|address| flip_two_bits(model, address + 20));
             }
             let is_down = |model: &&Rc<ModelBox>| !model.process().is_alive();
             pool.network.boxes.iter().filter(is_down).for_each(|model| model.boot(&pool.world));
