@@ -5,7 +5,7 @@ use std::fmt;
 
 use fabric::{BootId, Greeting};
 use protocol::{Ballot, BoxId, BoxSet, CaughtUp, Group, Growth, Membership, PerReplica, Replica, ReplicaSet};
-use protocol::{Generation, Term, Voters, Witnesses};
+use protocol::{Floor, Generation, Term, Timeline, Voters, Witnesses};
 use serde::{Deserialize, Serialize};
 
 use crate::deed::Deed;
@@ -33,6 +33,7 @@ pub struct Map {
     pub voters: Voters,
     pub mending: Mending,
     pub partitions: Vec<Partition>,
+    pub timeline: Timeline,
     /// The boxes that only keep notes. They are no members: they have no label, and are never opened.
     pub witness_boxes: BTreeMap<BoxId, WitnessBox>,
 }
@@ -141,6 +142,7 @@ impl Site {
 pub struct Partition {
     pub membership: Membership,
     pub growth: Growth,
+    pub floor: Floor,
     /// After `recover-map`, the positions that have yet to be searched for buckets that this map does not name.
     /// Empty once all have been, or two that are not [superseded](Member::is_superseded).
     pub unsearched: ReplicaSet,
@@ -157,6 +159,7 @@ impl Partition {
         Partition {
             membership: Membership::new(Default::default()),
             growth: Growth::default(),
+            floor: Floor::default(),
             unsearched: ReplicaSet::EMPTY,
             forgotten_from: Generation::default(),
             followed: Vec::new(),

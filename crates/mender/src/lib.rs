@@ -62,6 +62,7 @@ mod tally;
 mod tasks;
 mod tick;
 mod vet;
+mod wall;
 mod widen;
 mod window;
 mod worker;

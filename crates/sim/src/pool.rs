@@ -70,12 +70,16 @@ impl Pool {
         let greeting =
             Greeting { boot: BootId::default(), region_bytes, scratch_bytes, lease_slots, on_disk };
         let model = |index| ModelBox::new(&world, format!("box{index}"), greeting, recipe.card);
-        let network = Network::new(world.clone(), (0..recipe.boxes + recipe.spares).map(model).collect());
+        let witness = |index| ModelBox::new(&world, format!("witness{index}"), greeting, recipe.card);
+        let (boxes, witnesses) =
+            ((0..recipe.boxes + recipe.spares).map(model), (0..recipe.witness_boxes()).map(witness));
+        let network = Network::new(world.clone(), boxes.collect(), witnesses.collect());
         let plan = recipe.geometry.plan(region_bytes).expect("a recipe leaves room for a heap");
         if world.is_traced() {
             network.add_observer(Rc::new(Tracer { world: world.clone(), plan }));
         }
-        let auditor = Rc::new(Auditor::new(world.clone(), plan, network.boxes.clone()));
+        let auditor =
+            Rc::new(Auditor::new(world.clone(), plan, network.boxes.clone(), network.witnesses.clone()));
         Rc::new(Pool {
             catalog: SharedCatalog::new(world.clone()),
             workload: Workload::new(auditor.clone(), recipe.mix.clone(), recipe.client.timeout),
@@ -96,7 +100,9 @@ impl Pool {
     pub async fn init(self: &Rc<Self>) -> Result<(), String> {
         let entry = |address: &String| BoxEntry { address: address.clone(), rack: self.rack_of(address) };
         let entries: Vec<_> = self.addresses()[..self.recipe.boxes].iter().map(entry).collect();
-        let formatted = mender::admin::init_with(self.operator(), &entries, self.recipe.geometry).await;
+        let witnesses = Vec::from_iter(self.network.witnesses.iter().map(|model| entry(&model.address)));
+        let formatted =
+            mender::admin::init_with(self.operator(), &entries, &witnesses, self.recipe.geometry).await;
         formatted.map_err(|error| format!("init failed: {error}"))?;
         if let Some(age) = self.recipe.age {
             self.network.boxes[..self.recipe.boxes]

@@ -24,6 +24,8 @@ pub struct Recipe {
     pub boxes: usize,
     /// Empty boxes that can be added.
     pub spares: usize,
+    /// The pool gets the witness-only boxes that one of its size needs.
+    pub has_witness_boxes: bool,
     pub region_bytes: u64,
     pub scratch_bytes: u64,
     pub lease_slots: u32,
@@ -163,7 +165,7 @@ impl Recipe {
         };
         let mender = mender::Config {
             rebuild_after: ms(dice.pick(&[30, 200, 60_000, 60_000])),
-            wait_for_third: dice.pick(&[None, Some(ms(10)), Some(ms(80))]),
+            wait_for_third: ms(dice.pick(&[500, 10, 80])),
             range_buckets: [1, 4, 2048][(geometry.seed % 3) as usize],
             occupied_share_max: 0.0,
             levels_max: 0,
@@ -197,6 +199,7 @@ impl Recipe {
                 0
             },
             region_bytes: (28 << 10) + segments * u64::from(geometry.segment_bytes + 136),
+            has_witness_boxes: true,
             scratch_bytes: 64 << 10,
             // With the fewest, dead servers' leases must be revoked before new ones can be had.
             lease_slots: servers as u32 + dice.pick(&[6, 12]),
@@ -253,7 +256,7 @@ impl Recipe {
         recipe.mix.repeat_one_in = dice.pick(&[0, 0, 0, 2]);
         if dice.one_in(8) {
             // Longer than it takes to let a box in.
-            recipe.mender.wait_for_third = Some(ms(200));
+            recipe.mender.wait_for_third = ms(200);
         }
         match dice.below(40) {
             0..16 => recipe.aim_at_one_bucket(dice),
@@ -336,7 +339,7 @@ impl Recipe {
         }
         self.client.timeout = ms(dice.pick(&[600, 3000]));
         self.client.timing.history_lifetime = ms(5000);
-        self.mender.wait_for_third = dice.pick(&[None, None, None, Some(ms(10))]);
+        self.mender.wait_for_third = ms(dice.pick(&[500, 500, 500, 10]));
         self.mender.round_every = ms(dice.pick(&[15, 100, 400]));
         self.mender.scrub_rest = ms(dice.pick(&[30, 150]));
         self.mender.timeout = ms(dice.pick(&[300, 2000]));
@@ -487,6 +490,15 @@ impl Recipe {
         self.meta.idle_sweep_every = ms(300);
         self.mender.scrub_rest = ms(600);
         self.storm = ms(300);
+    }
+
+    pub fn witness_boxes(&self) -> usize {
+        if self.has_witness_boxes { mender::witness_boxes_needed(self.boxes) } else { 0 }
+    }
+
+    /// Three boxes, which have only each other for witnesses.
+    pub fn is_bare(&self) -> bool {
+        self.boxes == 3 && !self.has_witness_boxes
     }
 
     pub fn demands(&self, demand: Demand) -> bool {

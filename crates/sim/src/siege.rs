@@ -1,11 +1,9 @@
 //! The storm's last act: one box stays out of order, and perhaps meta and the mender stay dead. Every key that has
 //! two sound replicas elsewhere must be served all the same.
 
-use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::{Either, select};
 use history::{Key, Outcome, Refusal, Request};
 use layout::{Tier, intent_on};
 
@@ -15,7 +13,7 @@ use crate::faults::Saboteur;
 use crate::machine::{Hang, ModelBox, Weather};
 use crate::pool::{Pool, Role};
 use crate::recipe::ms;
-use crate::{doubts, trap};
+use crate::trap;
 
 /// How long two replicas may take to serve, once all other faults are over.
 const SERVICE_LIMIT: Duration = Duration::from_secs(8);
@@ -80,10 +78,7 @@ async fn demand_service(
 
     let is_waived = plight == Plight::DiskHangs && !pool.recipe.demands(Demand::HungRestart);
     // A third box that answers is waited for, so a restarted one cannot get in until that has room for a promise.
-    let lets_boxes_in = has_mender
-        && pool.recipe.mender.wait_for_third.is_some()
-        && !is_waived
-        && plight != Plight::HasNoRoom;
+    let lets_boxes_in = has_mender && !pool.recipe.is_bare() && !is_waived && plight != Plight::HasNoRoom;
     let is_served = async |key: Key| {
         let attempt = async || {
             let is_owed = |key| is_owed(pool, key, third, has_mender, lets_boxes_in);
@@ -95,10 +90,7 @@ async fn demand_service(
         pool.eventually(SERVICE_LIMIT, attempt).await
     };
     let served = futures::future::try_join_all((0..pool.recipe.mix.keys as Key).map(is_served));
-    match select(pin!(served), pin!(doubts::answer(pool, &saboteur.vigil, Some(&third.address)))).await {
-        Either::Left((served, _)) => served.map(drop),
-        Either::Right((complaint, _)) => Err(complaint),
-    }
+    served.await.map(drop)
 }
 
 fn draw_plight(pool: &Pool) -> Plight {
@@ -165,7 +157,7 @@ fn is_owed(pool: &Pool, key: Key, third: &ModelBox, has_mender: bool, lets_boxes
     maps.all(|map| {
         // The two ends of a move that is about to end are one replica. It is out with either, until a mender abandons the move.
         let others_are_open =
-            map.addresses().all(|address| address == third.address || is_open(pool, address));
+            map.member_addresses().all(|address| address == third.address || is_open(pool, address));
         let abandons_moves = lets_boxes_in || (has_mender && others_are_open);
         let is_out = |replica: &ReplicaFacts| {
             let mut ends = map.replicas(bucket.partition).filter(|it| it.position == replica.position);
@@ -176,10 +168,7 @@ fn is_owed(pool: &Pool, key: Key, third: &ModelBox, has_mender: bool, lets_boxes
             replica.address == third.address || (is_ending && !abandons_moves && ends.any(holds_up))
         };
         let sound = map.replicas(bucket.partition).filter(|it| !it.is_incoming && !is_out(it));
-        // A box without which others were believed must be compared by a mender.
-        let is_aside =
-            |it: &ReplicaFacts| map.members().any(|(_, of)| of.address == it.address && of.aside.is_some());
-        sound.filter(|it| lets_boxes_in || (is_caught_up(it, map.version.0) && !is_aside(it))).count() >= 2
+        sound.filter(|it| lets_boxes_in || is_caught_up(it, map.version.0)).count() >= 2
     })
 }
 

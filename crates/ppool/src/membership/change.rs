@@ -11,7 +11,9 @@ use indicatif::HumanBytes;
 use mender::admin::{self, BoxState, BoxStatus, Request, Status};
 
 use super::names::{parse_box, same_box};
+use super::witness;
 use crate::options::{PoolPath, parse_seconds, progress};
+use crate::say::say;
 
 const POLL: Duration = Duration::from_millis(200);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(20);
@@ -33,6 +35,9 @@ pub struct AddArgs {
     /// A box that was started with this pool's file
     #[arg(value_name = "HOST:PORT[@RACK]", value_parser = parse_box)]
     new: BoxEntry,
+    /// It holds no replicas, and only tells whether another box's disk is old. 1 MiB is enough
+    #[arg(long)]
+    witness: bool,
 }
 
 #[derive(clap::Args)]
@@ -60,6 +65,9 @@ pub struct ReplaceArgs {
 }
 
 pub fn add(args: AddArgs) -> Result<()> {
+    if args.witness {
+        return witness::change(&args.common.pool, Some(args.new), None, args.common.wait);
+    }
     change(&args.common, Some(args.new), None, false)
 }
 
@@ -77,6 +85,11 @@ pub fn replace(args: ReplaceArgs) -> Result<()> {
 
 fn change(common: &Common, new: Option<BoxEntry>, old: Option<String>, lost: bool) -> Result<()> {
     let file = &common.pool;
+    if let Some(old) = &old
+        && witness::is_witness_only(file, old)?
+    {
+        return witness::change(file, new, Some(old), common.wait);
+    }
     file.operate(async |host, addresses| {
         let before = admin::status(host.clone(), addresses).await?;
         if before.boxes.iter().any(|entry| entry.state != BoxState::Up)
@@ -90,6 +103,8 @@ fn change(common: &Common, new: Option<BoxEntry>, old: Option<String>, lost: boo
             old_in_file = same_box(&host, old, &Vec::from_iter(addresses.iter().map(String::as_str))).await;
         }
         if let Some(new) = &new {
+            let is_witness = before.witness_boxes.iter().any(|it| it.address == new.address);
+            ensure!(!is_witness, "{} is in the pool as a witness-only box; drain it first", new.address);
             if find(&before, &new.address).is_none() {
                 refuse_other_name(&host, &before, &new.address).await?;
                 let request = Request::Add { address: new.address.clone(), rack: new.rack.clone() };
@@ -108,13 +123,13 @@ fn change(common: &Common, new: Option<BoxEntry>, old: Option<String>, lost: boo
         let goal = Goal { joining: new.as_ref().map(|new| new.address.as_str()), leaving: old.as_deref() };
         follow_moves(&host, &file.load()?.addresses(), goal, common.wait).await?;
         if let Some(new) = new {
-            println!("{} has its share of the replicas", new.address);
+            say!("{} has its share of the replicas", new.address)?;
         }
         if let Some(old) = old {
             edit_boxes(file, |boxes| boxes.retain(|entry| !old_in_file.contains(&entry.address.as_str())))?;
-            println!("{old} has left the pool and can be switched off");
+            say!("{old} has left the pool and can be switched off")?;
         }
-        println!("updated {}; copy it to the other machines when convenient", file.path.display());
+        say!("updated {}; copy it to the other machines when convenient", file.path.display())?;
         Ok(())
     })
 }

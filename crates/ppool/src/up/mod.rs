@@ -5,7 +5,6 @@ mod plan;
 mod supervisor;
 mod upgrade;
 
-use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -169,11 +168,21 @@ async fn serve(args: &Args, directory: &Directory, supervisor: &Supervisor<'_>) 
 
 async fn start(args: &Args, directory: &Directory, plan: &Plan, supervisor: &Supervisor<'_>) -> Result<()> {
     let host = tcp::host(&plan.pool)?;
-    supervisor.start(plan.nodes(Role::Box))?;
-    let own_boxes: Vec<_> = plan.nodes(Role::Box).map(|node| node.addr.to_string()).collect();
+    let boxes = || plan.nodes(Role::Box).chain(plan.nodes(Role::Witness));
+    supervisor.start(boxes())?;
+    let own_boxes: Vec<_> = boxes().map(|node| node.addr.to_string()).collect();
     membership::wait_for_boxes(&host, &own_boxes, args.wait).await?;
+    for file in plan.nodes(Role::Box).filter_map(|node| node.file.as_ref()) {
+        // The box says so too, but in a log that nobody reads until it has died.
+        if let Some(reason) = membox::Unreserved::of(&std::fs::File::open(file)?)? {
+            tracing::warn!(
+                "the space of {} is not reserved, so a full disk stops its box: {reason}",
+                file.display()
+            );
+        }
+    }
     if plan.is_new {
-        admin::init(host.clone(), &plan.pool.boxes, args.keys).await?;
+        admin::init(host.clone(), &plan.pool.boxes, &plan.pool.witnesses, args.keys).await?;
         directory.mark_formatted()?;
     }
     supervisor.start(plan.nodes(Role::Meta).chain(plan.nodes(Role::Mender)))?;
@@ -256,15 +265,15 @@ async fn probe_gateway(address: SocketAddr, key: &str) -> Result<()> {
 }
 
 /// Succeeds once all gateways have the same map of hash slots, in which each of them has some.
+///
+/// It does not ask for the map, or the gateways would take it for a client, and list all keys for a while.
 async fn probe_cluster(gateways: &[SocketAddr]) -> Result<()> {
-    let mut maps = BTreeSet::new();
     for &address in gateways {
-        let map = ask_gateway(address, "CLUSTER SLOTS").await?;
-        let has_all = map.starts_with(&format!("*{}\r\n", gateways.len())) || map.starts_with("-NOAUTH");
-        ensure!(has_all, "{address} does not know them all");
-        maps.insert(map);
+        let info = ask_gateway(address, "CLUSTER INFO").await?;
+        let has_all = info.contains(&format!("cluster_size:{}\r\n", gateways.len()));
+        ensure!(has_all || info.starts_with("-NOAUTH"), "{address} does not know them all");
+        ensure!(!info.contains("cluster_maps:differ"), "their maps differ");
     }
-    ensure!(maps.len() <= 1, "their maps differ");
     Ok(())
 }
 

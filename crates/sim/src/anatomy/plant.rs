@@ -7,8 +7,8 @@ use std::time::Duration;
 use fabric::wire::lease_address;
 use futures::future::select;
 use layout::{
-    Bucket, Epoch, Extent, Geometry, Head, Header, Hole, MENDER_SLOT, META_SLOT, MapVersion,
-    SERVER_SLOTS_START, SLOT_BYTES, Scratch, Segment, Stamp, StampTable, Term,
+    Bucket, Epoch, Extent, Geometry, Head, Header, Hole, MENDER_SLOT, META_SLOT, MapVersion, Nameplate,
+    SERVER_SLOTS_START, SLOT_BYTES, Scratch, Segment, Term,
 };
 use protocol::{Generation, Membership, Rank, View};
 
@@ -69,7 +69,7 @@ pub enum Organ {
     Holes,
     ArrayWord,
     Label,
-    Stamps,
+    Nameplate,
 }
 
 impl Organ {
@@ -79,7 +79,7 @@ impl Organ {
 
     /// Damage here may cost a box all of its replicas.
     pub fn vouches_for_the_box(self) -> bool {
-        matches!(self, Organ::Label | Organ::Stamps)
+        matches!(self, Organ::Label | Organ::Nameplate)
     }
 }
 
@@ -98,11 +98,11 @@ impl Anatomy<'_> {
         for partition in &mut label.map.partitions {
             partition.membership = Membership::new(age.rank.view.generation);
         }
-        let mut table = self.stamps().expect("the box is formatted");
-        table.stamps.fill(Stamp { term: age.term, round: 1 });
+        let mut table = self.nameplate().expect("the box is formatted");
+        table.heartbeat.0 = age.term;
         for copy in 0..2 {
             self.store_durably(self.label_place().addresses[copy], &layout::seal(&label));
-            self.store_durably(StampTable::PLACE.addresses[copy], &layout::seal(&table));
+            self.store_durably(Nameplate::PLACE.addresses[copy], &layout::seal(&table));
         }
 
         let scratch = Scratch::of(self.model.greeting());
@@ -213,7 +213,7 @@ impl Anatomy<'_> {
             Some(extents.filter(|&extent| plan.segment_of(extent).is_some()).map(span).collect())
         };
         let label = dice.pick(&self.label_place().addresses);
-        let stamps = dice.pick(&StampTable::PLACE.addresses);
+        let nameplate = dice.pick(&Nameplate::PLACE.addresses);
         let segment_word = |segment| plan.segment_word(segment)..plan.segment_word(segment + 1);
         let held = (0..).zip(self.segments()).filter(|(_, word)| matches!(word, Segment::Held(_)));
         let held: Vec<_> = held.map(|(segment, _)| segment_word(segment)).collect();
@@ -229,7 +229,7 @@ impl Anatomy<'_> {
             Organ::Holes => plan.holes(0)..plan.holes(plan.segments),
             Organ::ArrayWord => plan.array_table..plan.level_word() + 8,
             Organ::Label => dice.pick(&[0..8, label..label + 64, label..label + 64]),
-            Organ::Stamps => stamps..stamps + 40,
+            Organ::Nameplate => nameplate..nameplate + 40,
         })
     }
 }

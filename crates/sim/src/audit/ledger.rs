@@ -19,7 +19,7 @@ use std::rc::Rc;
 
 use fabric::wire::Verb;
 use fabric::{BootId, Time};
-use layout::{Array, BoxId, Bucket, Stamp};
+use layout::{Array, Bucket, Series};
 use protocol::{Rank, View};
 
 use super::Auditor;
@@ -41,8 +41,8 @@ struct Unflushed {
 /// rolling the box back.
 struct Image {
     address: String,
-    box_id: BoxId,
-    stamp: Stamp,
+    series: Series,
+    notch: protocol::Notch,
     /// Each with the address of its slot.
     states: Vec<(Bucket, u64, StateId)>,
 }
@@ -129,7 +129,10 @@ impl Ledger {
     /// To be called just before a box is damaged.
     pub fn note_harm(&self, model: &ModelBox) {
         let anatomy = self.auditor.anatomy(model);
-        let Some(table) = anatomy.stamps() else { return };
+        let series = self.auditor.newest_map().and_then(|map| map.series(map.find(&model.address)?));
+        let Some((series, notch)) = series.and_then(|series| Some((series, anatomy.notch(series)?))) else {
+            return;
+        };
         let lineages = self.lineages.borrow();
         let held = |(bucket, slot)| {
             let state = anatomy.state(bucket, model.word(slot))?;
@@ -137,8 +140,8 @@ impl Ledger {
         };
         self.images.borrow_mut().push(Image {
             address: model.address.clone(),
-            box_id: table.box_id,
-            stamp: table.own(),
+            series,
+            notch,
             states: anatomy.slots().filter_map(held).collect(),
         });
     }
@@ -295,7 +298,7 @@ impl Ledger {
             };
             if image.states.iter().any(is_rival) {
                 return Err(format!(
-                    "an image of {} that has a good stamp would undo a commit",
+                    "an image of {} that passes its check would undo a commit",
                     image.address
                 ));
             }
@@ -312,9 +315,7 @@ impl Ledger {
     }
 
     fn is_exposed(&self, image: &Image) -> bool {
-        let mut others = self.auditor.boxes.iter().filter(|model| model.address != image.address);
-        self.auditor.has_damaged_labels()
-            || others.any(|model| self.auditor.anatomy(model).stamp(image.box_id) > image.stamp)
+        self.auditor.has_damaged_labels() || self.auditor.is_exposed(image.series, Some(image.notch))
     }
 
     /// A quorum is two active positions, or all three. A damaged replica is part of none.

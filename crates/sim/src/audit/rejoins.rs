@@ -55,7 +55,6 @@ struct Showing {
 pub struct RejoinAudit {
     auditor: Rc<Auditor>,
     catalog: Rc<SharedCatalog>,
-    wait_for_third: Option<Duration>,
     menders: RefCell<BTreeMap<String, Mender>>,
     showings: RefCell<Vec<Showing>>,
 }
@@ -77,18 +76,8 @@ impl Mender {
 }
 
 impl RejoinAudit {
-    pub fn new(
-        auditor: Rc<Auditor>,
-        catalog: Rc<SharedCatalog>,
-        wait_for_third: Option<Duration>,
-    ) -> RejoinAudit {
-        RejoinAudit {
-            auditor,
-            catalog,
-            wait_for_third,
-            menders: RefCell::default(),
-            showings: RefCell::default(),
-        }
+    pub fn new(auditor: Rc<Auditor>, catalog: Rc<SharedCatalog>) -> RejoinAudit {
+        RejoinAudit { auditor, catalog, menders: RefCell::default(), showings: RefCell::default() }
     }
 
     fn writes_label(&self, mender: &mut Mender, anatomy: Anatomy, new: &Label) -> Result<(), String> {
@@ -131,7 +120,7 @@ impl RejoinAudit {
     }
 
     /// A disk keeps its replicas only if nothing shows it to be old.
-    fn lets_in(&self, anatomy: Anatomy, Label { box_id, map, .. }: &Label) -> Result<(), String> {
+    fn lets_in(&self, anatomy: Anatomy, Label { map, .. }: &Label) -> Result<(), String> {
         let address = &anatomy.model.address;
         let kept: Vec<_> = map.all_replicas().filter(|it| it.address == address).collect();
         if kept.is_empty() || self.auditor.has_damaged_labels() || anatomy.model.was_ever_damaged() {
@@ -139,11 +128,6 @@ impl RejoinAudit {
         }
         if kept.iter().any(|it| anatomy.owner(it.array) != Some(it.owner)) {
             return Err("believes a disk that lacks one of its replicas".into());
-        }
-        let mut others =
-            self.auditor.boxes.iter().filter(|it| it.address != *address && map.find(&it.address).is_some());
-        if others.all(|other| self.auditor.anatomy(other).durable_stamp(*box_id) > anatomy.stamp(*box_id)) {
-            return Err("believes a disk whose stamp every other box knows to be old".into());
         }
         Ok(())
     }
@@ -229,18 +213,6 @@ impl RejoinAudit {
         if !others().any(is_heard) {
             return Err("activates a restarted replica without having heard any other".into());
         }
-        // An old disk that answers is not waited for, so any boot will do. A node's clock may run fast.
-        let has_answered = |other: ReplicaFacts| {
-            let model = self.auditor.boxes.iter().find(|model| model.address == other.address);
-            is_heard(other)
-                || model.is_some_and(|it| {
-                    it.booted_at.get() > booted_at || mender.has_reached(it.greeting().boot, booted_at)
-                })
-        };
-        let is_early = |wait: Duration| self.auditor.world.now() < booted_at + wait / 2;
-        if self.wait_for_third.is_some_and(is_early) && !others().all(has_answered) {
-            return Err("believes a stamp before it has waited for the third box".into());
-        }
         Ok(())
     }
 
@@ -266,7 +238,7 @@ impl RejoinAudit {
         let contact = mender.contacts.entry(target.greeting().boot.0).or_default();
         contact.reached_at = now;
         let place = anatomy.place(verb.span().0);
-        if let (Verb::Write { bytes, .. }, Place::Label | Place::Stamps) = (verb, place) {
+        if let (Verb::Write { bytes, .. }, Place::Label | Place::Nameplate) = (verb, place) {
             if contact.twin_bytes_left == 0 {
                 contact.twin_bytes_left = access.whole.span().1;
                 if anatomy.overwrites_only_sound_copy(access) {
@@ -286,8 +258,8 @@ impl RejoinAudit {
                 .map_or(Ok(()), |label| self.writes_label(mender, anatomy, &label))?,
             // Only a format writes the table. All else changes it by CAS.
             (Verb::Write { .. }, Place::SegmentWord { .. }) => {
-                let has_old_stamps = target.mishandles_sectors.get() && anatomy.stamps_were_harmed();
-                if anatomy.stamps().is_some() && !has_old_stamps {
+                let has_old_stamps = target.mishandles_sectors.get() && anatomy.nameplate_was_harmed();
+                if anatomy.nameplate().is_some() && !has_old_stamps {
                     return Err("formats a disk that still has a stamp".into());
                 } else if mender.witnesses(target) == 0 {
                     return Err("formats a disk before any other box has confirmed the term".into());

@@ -8,7 +8,7 @@ use crate::anatomy::Organ::{self, *};
 use crate::machine::{ModelBox, Slip, Weather};
 
 const ORGANS: [Organ; 11] =
-    [Head, Head, Head, Summary, Header, Record, SegmentWord, Holes, ArrayWord, Label, Stamps];
+    [Head, Head, Head, Summary, Header, Record, SegmentWord, Holes, ArrayWord, Label, Nameplate];
 
 impl Saboteur {
     pub(super) fn mishandle_sector(&self, fault: Fault) {

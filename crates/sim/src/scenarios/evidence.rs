@@ -1,6 +1,6 @@
 //! What a sweep, a format or a catch-up must leave alone, because it may be all that is left of a write.
 
-use layout::{Array, Owner, StampTable};
+use layout::{Array, Nameplate, Owner};
 
 use super::*;
 use crate::anatomy::{MapFacts, span};
@@ -149,7 +149,7 @@ fn a_disk_is_not_blank_while_its_table_names_any_array() {
         let owner = pool.anatomy(&boxes[0]).owner(Array(0)).ok_or("no array")?;
         let earlier = Owner { birth: owner.birth.wrapping_sub(1), ..owner };
         boxes[0].damage(pool.plan.array_word(Array(0)), layout::array_word(Some(earlier)));
-        StampTable::PLACE.addresses.into_iter().for_each(|address| spoil(&boxes[0], address));
+        Nameplate::PLACE.addresses.into_iter().for_each(|address| spoil(&boxes[0], address));
         for model in &boxes[1..] {
             spoil(
                 model,

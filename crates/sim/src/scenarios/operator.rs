@@ -219,7 +219,7 @@ fn add_box_is_run_again(is_cut_off_first: bool) {
         let struck = upon(pool, move |pool, access, place| {
             let writes = Rc::ptr_eq(access.target, &new) && matches!(access.verb, Verb::Write { .. });
             is_labelled.update(|before| before || (writes && place == Place::Label));
-            let strikes = writes && is_labelled.get() && place == Place::Stamps;
+            let strikes = writes && is_labelled.get() && place == Place::Nameplate;
             let lost = if is_cut_off_first { &pool.network.boxes[..3] } else { &pool.network.boxes[..] };
             for model in lost.iter().filter(|_| strikes) {
                 pool.network.cut(Some(access.sender.clone()), Some(model.process()), ms(600_000));

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use fabric::wire::Verb;
-use layout::{Label, Map, Scratch, StampTable};
+use layout::{Label, Map, Nameplate, Scratch};
 
 use crate::anatomy::Place;
 use crate::machine::{Access, Observer};
@@ -91,7 +91,7 @@ pub fn shows_map(access: &Access) -> bool {
 }
 
 pub fn writes_stamps(access: &Access) -> bool {
-    bytes_written(access, &StampTable::PLACE.addresses).is_some()
+    bytes_written(access, &Nameplate::PLACE.addresses).is_some()
 }
 
 /// The map in the label that a verb writes.
