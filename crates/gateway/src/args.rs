@@ -68,7 +68,7 @@ pub struct Args {
     /// Clients beyond this many are refused. Connections count once they have given the password
     #[arg(long, default_value_t = 10_000)]
     pub clients_max: usize,
-    /// Memory for all clients' commands and replies. Beyond it, the client that holds most is closed
+    /// Memory for all clients' commands and replies. Beyond it, the client that holds most is answered with errors
     #[arg(long, default_value_t = 1024)]
     pub memory_mib: usize,
     /// Memory for the threads' caches of the pool

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use crate::commands::{Request, needs_of, strings};
 use crate::draft::Draft;
-use crate::reply::{Answer, Reply};
+use crate::reply::{Answer, Reply, TURN_REPLY_BYTES_MAX};
 use crate::slow_lane;
 use crate::store::{Access, Footprint, Store, distinct};
 
@@ -82,10 +82,10 @@ async fn in_slow_lane(store: &Store, request: &Request, began_at: Time) -> Answe
     Ok(slow_lane::run(store, &requests, &keys, Some(began_at), |_| Ok(())).await?.remove(0))
 }
 
-/// Runs commands on one tag in their order, in as few calls as it can.
-pub async fn folded(store: &Store, requests: Vec<Request>) -> Vec<Reply> {
+/// Runs commands on one tag in their order, in as few calls as it can. It begins none once the replies have `bytes_max`.
+pub async fn folded(store: &Store, requests: &[Request], bytes_max: usize) -> Vec<Reply> {
     let mut replies = Vec::with_capacity(requests.len());
-    while requests.len() - replies.len() > 1 {
+    while requests.len() - replies.len() > 1 && replies.footprint_bytes() < bytes_max {
         let (rest, began_at) = (&requests[replies.len()..], store.worker.now());
         let leading = if are_gets_and_sets(rest) {
             Box::pin(gets_and_sets(store, rest)).await
@@ -104,7 +104,9 @@ pub async fn folded(store: &Store, requests: Vec<Request>) -> Vec<Reply> {
             Err(_) => break,
         }
     }
-    for request in &requests[replies.len()..] {
+    while let Some(request) = requests.get(replies.len())
+        && replies.footprint_bytes() < bytes_max
+    {
         replies.push(Reply::of(alone(store, request).await));
     }
     replies
@@ -144,7 +146,9 @@ async fn gets_and_sets(store: &Store, requests: &[Request]) -> Result<Vec<Reply>
     let value_set_by = |request: &Request| request.words.get(2).cloned();
     let leading_gets = requests.iter().take_while(|request| value_set_by(request).is_none()).count();
     if leading_gets > 0 {
-        return Ok(vec![store.find(key).await?.item().into(); leading_gets]);
+        let reply = Reply::from(store.find(key).await?.item());
+        let fitting = TURN_REPLY_BYTES_MAX.div_ceil(reply.footprint_bytes());
+        return Ok(vec![reply; leading_gets.min(fitting)]);
     }
     let last_value = requests.iter().rev().find_map(value_set_by).expect("the first is a SET");
     store.put(key, last_value, Expiry::Never).await?;

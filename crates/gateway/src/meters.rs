@@ -75,7 +75,11 @@ impl Meters {
         registry.register("clock_disagrees", help, meters.clock_disagrees.clone());
         let gateway = registry.sub_registry_with_prefix("gateway");
         gateway.register("clients", "Connections that are authenticated", meters.clients.clone());
-        gateway.register("evictions", "Connections closed for their memory", meters.evictions.clone());
+        gateway.register(
+            "evictions",
+            "Times that a connection had to give memory back",
+            meters.evictions.clone(),
+        );
         gateway.register("wrong_passwords", "Wrong passwords of strangers", meters.wrong_passwords.clone());
         gateway.register(
             "slow_scripts",

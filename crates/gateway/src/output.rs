@@ -10,6 +10,7 @@ use bytes::Bytes;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use crate::reply::{Protocol, Reply, put_map_header, put_number};
+use crate::store::Access;
 
 /// Encoding stops while this much waits to be written.
 pub const WRITE_BYTES: usize = 128 << 10;
@@ -23,6 +24,8 @@ struct Queued {
     pieces: Vec<Piece>,
     protocol: Protocol,
     footprint_bytes: usize,
+    /// What its command can have done, until it is begun. From then on it has to be sent whole.
+    access: Option<Access>,
 }
 
 enum Piece {
@@ -38,6 +41,8 @@ pub struct Output<W> {
     start: usize,
     queue: VecDeque<Queued>,
     queued_bytes: usize,
+    /// Counted from the start of the connection.
+    pub written_bytes: u64,
     /// TLS keeps what the socket did not take, until it is flushed.
     unflushed: bool,
 }
@@ -50,6 +55,7 @@ impl<W: AsyncWrite + Unpin> Output<W> {
             start: 0,
             queue: VecDeque::new(),
             queued_bytes: 0,
+            written_bytes: 0,
             unflushed: false,
         }
     }
@@ -66,7 +72,7 @@ impl<W: AsyncWrite + Unpin> Output<W> {
         self.unflushed || self.unsent_bytes() > 0
     }
 
-    pub fn push(&mut self, reply: Reply, protocol: Protocol) {
+    pub fn push(&mut self, reply: Reply, protocol: Protocol, access: Access) {
         let reply_bytes = reply.footprint_bytes();
         if self.queue.is_empty() && self.buffer.len() < WRITE_BYTES && reply_bytes <= PIECE_BYTES {
             reply.encode(protocol, &mut self.buffer);
@@ -74,7 +80,27 @@ impl<W: AsyncWrite + Unpin> Output<W> {
         }
         let footprint_bytes = reply_bytes + 2 * size_of::<Queued>() + size_of::<Piece>();
         self.queued_bytes += footprint_bytes;
-        self.queue.push_back(Queued { pieces: vec![Piece::Reply(reply)], protocol, footprint_bytes });
+        self.queue.push_back(Queued {
+            pieces: vec![Piece::Reply(reply)],
+            protocol,
+            footprint_bytes,
+            access: Some(access),
+        });
+    }
+
+    /// Puts an error in the place of each large reply to a command with this `access`, unless it has been begun.
+    pub fn drop_replies(&mut self, access: Access) {
+        let error = if access == Access::Read { Reply::NO_MEMORY } else { Reply::DROPPED };
+        for queued in self.queue.iter_mut().filter(|queued| queued.access == Some(access)) {
+            if let [Piece::Reply(reply)] = &mut queued.pieces[..]
+                && !reply.is_small()
+            {
+                let freed_bytes =
+                    std::mem::replace(reply, error.clone()).footprint_bytes() - error.footprint_bytes();
+                queued.footprint_bytes -= freed_bytes;
+                self.queued_bytes -= freed_bytes;
+            }
+        }
     }
 
     /// Makes some progress. Safe to cancel.
@@ -86,6 +112,7 @@ impl<W: AsyncWrite + Unpin> Output<W> {
                 return Err(io::ErrorKind::WriteZero.into());
             }
             self.start += count;
+            self.written_bytes += count as u64;
             self.unflushed = true;
         }
         if self.start == self.buffer.len() {
@@ -108,9 +135,10 @@ impl<W: AsyncWrite + Unpin> Output<W> {
     }
 
     fn encode_queued(&mut self) {
-        while let Some(Queued { pieces, protocol, footprint_bytes }) = self.queue.front_mut()
+        while let Some(Queued { pieces, protocol, footprint_bytes, access }) = self.queue.front_mut()
             && self.buffer.len() < WRITE_BYTES
         {
+            *access = None;
             match pieces.pop() {
                 None => {}
                 Some(Piece::Reply(Reply::Array(items))) => {
@@ -156,7 +184,7 @@ fn a_large_reply_comes_out_whole_through_a_small_buffer() {
         [(nested, Protocol::Resp3), (Reply::Nil, Protocol::Resp2), (value, Protocol::Resp2)]
     {
         reply.encode(protocol, &mut expected);
-        output.push(reply, protocol);
+        output.push(reply, protocol, Access::Read);
     }
     while output.is_pending() {
         output.write().now_or_never().unwrap().unwrap();

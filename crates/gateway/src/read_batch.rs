@@ -23,7 +23,7 @@ use futures::future::{MaybeDone, maybe_done};
 use crate::commands::Request;
 use crate::execute::{self, Witnessed};
 use crate::hot_keys::HotKeys;
-use crate::reply::Reply;
+use crate::reply::{Reply, TURN_REPLY_BYTES_MAX};
 use crate::store::Store;
 
 #[derive(Clone, Copy)]
@@ -71,9 +71,22 @@ pub async fn run(source: &impl Source, reads: &[Read<'_>]) -> Vec<Reply> {
     let mut queries = Vec::new();
     // How many of the first reads have had their watermarks asked for.
     let mut queried = 0;
+    let (mut count, mut answered_bytes) = (reads.len(), 0);
     poll_fn(|context| {
         collect_watermarks(&mut queries, context);
-        running.iter_mut().for_each(|read: &mut MaybeDone<_>| _ = read.poll_unpin(context));
+        // Once the values fill a turn, the batch ends. The reads after that run again.
+        let mut bytes = answered_bytes;
+        let filling = running.iter_mut().position(|read: &mut MaybeDone<_>| {
+            _ = read.poll_unpin(context);
+            if let Some(Ok::<Witnessed, _>(found)) = Pin::new(read).output_mut() {
+                bytes += found.reply.footprint_bytes();
+            }
+            bytes >= TURN_REPLY_BYTES_MAX
+        });
+        if let Some(place) = filling {
+            running.truncate(place + 1);
+            count = replies.len() + running.len();
+        }
         loop {
             let begun = replies.len() + running.len();
             if let Some(outcome) = running.front_mut().and_then(|read| Pin::new(read).take_output()) {
@@ -82,20 +95,20 @@ pub async fn run(source: &impl Source, reads: &[Read<'_>]) -> Vec<Reply> {
                 // A read that failed saw nothing, so it fits in anywhere.
                 let changed = outcome.as_ref().is_ok_and(|found| read.is_beyond_watermark(found));
                 running.pop_front();
-                replies.push(Reply::of(outcome.map(|found| found.reply)));
+                let reply = Reply::of(outcome.map(|found| found.reply));
+                answered_bytes += reply.footprint_bytes();
+                replies.push(reply);
                 if changed {
                     source.hot_keys().note_change(read.key());
                 }
-                if changed || replies.len() == reads.len() {
+                if changed || replies.len() == count || answered_bytes >= TURN_REPLY_BYTES_MAX {
                     return Poll::Ready(());
                 }
-            } else if begun < reads.len()
-                && (running.is_empty() || reads[begun - 1].watermark.get().is_some())
-            {
+            } else if begun < count && (running.is_empty() || reads[begun - 1].watermark.get().is_some()) {
                 let mut read = maybe_done(Box::pin(source.read(reads[begun].request)));
                 _ = read.poll_unpin(context);
                 running.push_back(read);
-            } else if begun < reads.len() && queried < begun {
+            } else if begun < count && queried < begun {
                 let last_begun = &reads[begun - 1];
                 let cold = leading_cold(source, &reads[begun..]);
                 queries.push((*last_begun, source.watermark(last_begun.key(), Recency::Latest)));

@@ -9,6 +9,8 @@ use crate::words::parse_integer;
 
 /// The most that MGET, KEYS or EXEC may answer.
 pub const REPLY_BYTES_MAX: usize = 64 << 20;
+/// A turn of a pipeline takes no further command once its replies have this much.
+pub const TURN_REPLY_BYTES_MAX: usize = 4 << 20;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Protocol {
@@ -53,6 +55,11 @@ impl Reply {
     pub const WRONG_TYPE: Reply =
         Reply::fixed_error("WRONGTYPE Operation against a key holding the wrong kind of value");
     pub const TOO_LARGE: Reply = Reply::fixed_error("ERR reply exceeds 64 MiB; ask for less at a time");
+    pub const NO_MEMORY: Reply = Reply::fixed_error(
+        "UNAVAILABLE this connection holds more memory than the gateway can spare; nothing was changed, try again",
+    );
+    pub const DROPPED: Reply =
+        Reply::fixed_error("UNKNOWN the command has run, but the gateway had no memory to keep its reply");
 
     pub const fn fixed_error(text: &'static str) -> Reply {
         Reply::Error(Cow::Borrowed(text))
@@ -90,6 +97,11 @@ impl Reply {
         let Reply::Error(cause) = self else { return self };
         let cause = cause.strip_prefix("ERR ").unwrap_or(&cause);
         Reply::error(format!("EXECABORT Transaction discarded because of: {cause}"))
+    }
+
+    /// Whether an error in its place would save no memory to speak of.
+    pub fn is_small(&self) -> bool {
+        self.footprint_bytes() <= 1 << 10
     }
 
     /// At least the reply's size, in memory or on the wire.

@@ -7,6 +7,7 @@ use client::internal::Share;
 
 use crate::activity::Activity;
 use crate::args::Order;
+use crate::backlog::BacklogMemory;
 use crate::cluster::Cluster;
 use crate::helpers::Helpers;
 use crate::homes::Homes;
@@ -28,6 +29,9 @@ pub struct ThreadMemory {
     pub budget_bytes: usize,
     /// The most that goes to a helper process, or comes back. On its way that is copied, and charged to nobody.
     pub job_bytes: usize,
+    /// The most that all backlogs hold together. The budgets of the `fronts` pay for it.
+    pub backlogs_bytes: usize,
+    pub fronts: usize,
 }
 
 impl ThreadMemory {
@@ -36,7 +40,14 @@ impl ThreadMemory {
         let each_bytes = (total_bytes / threads).max(THREAD_MEMORY_BYTES_MIN);
         let workspace_bytes = (each_bytes / 3).clamp(WORKSPACE_BYTES_MIN, WORKSPACE_BYTES_MAX);
         let budget_bytes = (each_bytes - workspace_bytes) * threads / fronts;
-        ThreadMemory { workspace_bytes, budget_bytes, job_bytes: (total_bytes / 16).max(JOB_BYTES_MIN) }
+        let job_bytes = (total_bytes / 16).max(JOB_BYTES_MIN);
+        ThreadMemory {
+            workspace_bytes,
+            budget_bytes,
+            job_bytes,
+            backlogs_bytes: each_bytes * threads / 4,
+            fronts,
+        }
     }
 }
 
@@ -47,6 +58,7 @@ pub struct Shared {
     pub port: u16,
     pub clients_max: usize,
     pub thread_memory: ThreadMemory,
+    pub backlogs: Arc<BacklogMemory>,
     pub meters: Meters,
     pub activity: Activity,
     /// Set once the gateway has been told to stop. Connections then answer what they have been sent, and close.

@@ -83,7 +83,7 @@ pub async fn run(
         FirstTry::TooSlow(Some(snapshot)) => {
             let turn = store.wait(began_at, helpers.turn(), NO_TURN).await?;
             let (replies, _) = run_helper(store, began_at, turn, job(snapshot)?).await?;
-            return store.charge(replies.footprint_bytes()).map(|()| replies);
+            return store.keep(Access::Read, replies);
         }
         FirstTry::TooSlow(None) => {}
     }

@@ -14,20 +14,18 @@ use fabric::Time;
 const TIME_SLICE: Duration = Duration::from_millis(1);
 const STEPS_PER_SLICE: usize = 128;
 
-/// Why the gateway closed a connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Closed {
-    #[error("it held most memory")]
-    Memory,
-    #[error("it took no replies in time")]
-    Deadline,
-}
+/// The gateway has closed a connection, because it took no replies in time.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Closed;
 
 #[derive(Default)]
 pub struct Task {
     /// The task is closed if this time passes.
     pub deadline: Cell<Option<Time>>,
-    closed: Cell<Option<Closed>>,
+    /// Whether the thread's ticks wake it.
+    pub is_busy: Cell<bool>,
+    has_tick: Cell<bool>,
+    closed: Cell<bool>,
     waker: RefCell<Option<Waker>>,
     writes_in_flight: Cell<usize>,
     slice_began_at: Cell<Option<Time>>,
@@ -38,32 +36,41 @@ impl Task {
     /// Runs `work` until it ends or the task is closed.
     pub async fn run<T>(&self, work: impl Future<Output = T>) -> Result<T, Closed> {
         let mut work = pin!(work);
-        let ending = || self.closed.get().filter(|_| self.writes_in_flight.get() == 0);
+        let is_ending = || self.closed.get() && self.writes_in_flight.get() == 0;
         poll_fn(|context| {
             self.waker.borrow_mut().get_or_insert_with(|| context.waker().clone());
             self.slice_began_at.set(None);
             self.slice_steps.set(0);
-            if ending().is_none()
+            if !is_ending()
                 && let Poll::Ready(output) = work.as_mut().poll(context)
             {
-                return Poll::Ready(self.closed.get().map_or(Ok(output), Err));
+                return Poll::Ready(Ok(output));
             }
-            ending().map_or(Poll::Pending, |reason| Poll::Ready(Err(reason)))
+            if is_ending() { Poll::Ready(Err(Closed)) } else { Poll::Pending }
         })
         .await
     }
 
-    pub fn close(&self, reason: Closed) {
-        self.closed.update(|earlier| earlier.or(Some(reason)));
+    fn close(&self) {
+        self.closed.set(true);
         self.wake();
     }
 
-    fn wake(&self) {
+    pub fn wake(&self) {
         self.waker.take().into_iter().for_each(Waker::wake);
     }
 
     pub fn is_closed(&self) -> bool {
-        self.closed.get().is_some()
+        self.closed.get()
+    }
+
+    /// Waits until there is a tick to [take](Task::take_tick).
+    pub async fn tick(&self) {
+        until(|| self.has_tick.get()).await;
+    }
+
+    pub fn take_tick(&self) -> bool {
+        self.has_tick.take()
     }
 
     /// A write cannot be called off, and holds its values until it ends. So a task that is closed lives on,
@@ -82,6 +89,11 @@ impl Task {
             tokio::task::yield_now().await;
         }
     }
+}
+
+/// Waits for a `condition` whose change [wakes](Task::wake) the whole task.
+pub async fn until(condition: impl Fn() -> bool) {
+    poll_fn(|_| if condition() { Poll::Ready(()) } else { Poll::Pending }).await;
 }
 
 pub struct WriteInFlight<'a>(&'a Task);
@@ -107,14 +119,22 @@ impl Tasks {
         self.all.borrow_mut().remove(&id);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.all.borrow().is_empty()
+    }
+
     pub fn wake_all(&self) {
         self.all.borrow().values().for_each(|task| task.wake());
     }
 
-    pub fn close_those_past_deadline(&self, now: Time) {
+    /// Closes those that are past their deadline, and gives the busy ones a tick.
+    pub fn tick(&self, now: Time) {
         for task in self.all.borrow().values() {
             if task.deadline.get().is_some_and(|deadline| deadline <= now) {
-                task.close(Closed::Deadline);
+                task.close();
+            } else if task.is_busy.get() {
+                task.has_tick.set(true);
+                task.wake();
             }
         }
     }
@@ -139,9 +159,9 @@ mod tests {
         let task = Task::default();
         let write = task.begin_write();
         let mut running = pin!(task.run(std::future::pending::<()>()));
-        task.close(Closed::Memory);
+        task.close();
         assert_eq!(running.as_mut().now_or_never(), None);
         drop(write);
-        assert_eq!(running.now_or_never(), Some(Err(Closed::Memory)));
+        assert_eq!(running.now_or_never(), Some(Err(Closed)));
     }
 }

@@ -164,9 +164,7 @@ fn a_client_is_not_kept_from_sending_while_its_pipeline_runs() {
     play(async |scene, client| keep_sending(scene, client, 40).await);
 }
 
-/// README.md, Known issues.
 #[test]
-#[should_panic(expected = "a send has timed out")]
 fn a_client_is_not_kept_from_sending_however_long_its_pipeline_is() {
     play(async |scene, client| keep_sending(scene, client, 1000).await);
 }

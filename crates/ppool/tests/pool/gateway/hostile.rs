@@ -37,13 +37,13 @@ fn garbage_gets_an_error_after_the_earlier_replies_and_ends_the_connection() {
 }
 
 #[test]
-fn hoarders_are_closed_and_others_served() {
+fn hoarders_are_evicted_and_others_served() {
     let (mut pool, metrics) = (Pool::start(&["--gateways", "0"]), free_address());
     let address = spawn_gateway(&mut pool, &["--memory-mib", "32", "--metrics", &metrics]);
     let (mut modest, value) = (Wire::connect(&address), "v".repeat(256 << 10));
     modest.expect(&format!("SET big {value} => +OK"));
 
-    let never_read = "GET big\r\n".repeat(10_000);
+    let never_read = format!("MGET{}\r\n", " big".repeat(32)).repeat(300);
     let never_finished = format!("*99\r\n{}", format!("${}\r\n{value}\r\n", value.len()).repeat(32));
     let never_executed = format!("MULTI\r\n{}", encode(&["SET", "k", &value]).repeat(32));
     let mut hoarders = Vec::new();
@@ -55,7 +55,7 @@ fn hoarders_are_closed_and_others_served() {
         modest.expect(&format!("INCR served => :{count} \n STRLEN big => :{}", value.len()));
     }
     // Each holds at least 4 MiB.
-    eventually("most are closed", || metric(&metrics, "ppool_gateway_evictions_total") >= Some(40.0));
+    eventually("most are evicted", || metric(&metrics, "ppool_gateway_evictions_total") >= Some(40.0));
     modest.expect("PING => +PONG");
 }
 
@@ -71,7 +71,7 @@ fn folds_of_large_values_are_charged_as_they_go() {
 
     let mut hoarders = Vec::from_iter((0..64).map(|_| Wire::connect(&address)));
     hoarders.iter_mut().for_each(|hoarder| hoarder.send(&"GETRANGE big 0 -1\r\n".repeat(64)).unwrap());
-    eventually("most are closed", || metric(&metrics, "ppool_gateway_evictions_total") >= Some(48.0));
+    eventually("most are evicted", || metric(&metrics, "ppool_gateway_evictions_total") >= Some(48.0));
     let pid = pool.pid(&format!("gateway-{}", port(&address)));
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let peak_kib = status.split_whitespace().skip_while(|&word| word != "VmHWM:").nth(1).unwrap();

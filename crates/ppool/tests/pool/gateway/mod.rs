@@ -9,6 +9,7 @@ mod hostile;
 mod memory;
 mod operators;
 mod order;
+mod pipelines;
 mod scripts;
 mod security;
 mod stops;
