@@ -93,3 +93,10 @@ impl KnownMap {
         }
     }
 }
+
+#[test]
+fn a_gateway_lists_everything_while_another_has_another_map() {
+    let map = |map_digest| SlotMap::new(Card::default(), [Card { port: 1, map_digest, ..Card::default() }]);
+    assert!(!Overlap::default().is_over(&map(0)));
+    assert!(Overlap::default().is_over(&map(map(0).digest())));
+}

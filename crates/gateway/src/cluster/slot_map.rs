@@ -195,7 +195,7 @@ mod tests {
         let mut cards = cards(&[1, 1, 1]);
         let before = agreed(&mut cards, &map_of(&self::cards(&[1]), 0));
         cards.pop();
-        assert_eq!(ports_for(&map_of(&cards, 0).succeeding(&before), [6000, 12_000]), [Some(1), None]);
+        assert_eq!(ports_for(&map_of(&cards, 0).succeeding(&before), [9000, 12_000]), [Some(1), None]);
     }
 
     #[test]
