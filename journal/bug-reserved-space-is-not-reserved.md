@@ -13,6 +13,10 @@ On XFS the same followed a `cp --reflink`, once another program had filled the d
 | shared blocks on Btrfs | It warns. | Btrfs has no call to unshare, and the next snapshot would undo it. |
 | ZFS, bcachefs, or no `fallocate` | It warns. | ZFS and bcachefs are judged by their design, and were not run. |
 
+**Runs,** on a machine with far more work than cores. The overwrites on Btrfs all went through, 572 MiB. With another program filling it, no write failed, but the kernel waits for room for its own records:
+a test of 32 MiB of flushed writes took under 15 s once, and was stopped after 50 to 100 s three times, going at about 120 KB a second.
+A reflink copy of a running pool on XFS, and then a full disk, still stopped the pool. It served 2 s after there was room, with nothing lost.
+
 **Why a warning, and no refusal.** The box may hold the last copy of a key, and serves well while there is room. `up` repeats the warning, for nobody reads a box's log before it has died.
 
 **What is left.** A copy or snapshot that is made while the box runs takes the reservation away, and Linux has no way to forbid that. The box notices at its next start. If the disk fills before that, the box dies,
