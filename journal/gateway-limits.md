@@ -79,6 +79,15 @@ one-letter commands, each with a write of its own. 1,000 such strangers stalled 
 A further limit would have closed only those two ways. Now a gateway does as a box does, with the same code: strangers have a
 thread of their own. The serving threads lost all their rules about strangers.
 
+**Wrong guess.** That 1,024 places are enough, since a client logs in at once. When 4,000 TLS clients came back together and were short of processor time, each displaced another, and 202 were in after 20 s.
+
+| for a crowd | fault |
+|---|---|
+| Spare young strangers, and leave the rest in the kernel's queue (not built) | That queue is first come, first served. A flood of silent connections would then delay every client. |
+| Lend strangers the places of absent clients (kept) | They can hold more memory: by default 160 MiB more, and with TLS 256. A crowd of over 5,120 with TLS can still displace itself, unless `--memory-mib` is raised. |
+
+A client that has closed its connection frees its seat when its thread next looks, which is within a tick. So a newcomer waits two ticks for a seat.
+
 | against guessing | fault |
 |---|---|
 | Delay the answer to a wrong guess | The guesser takes silence for "wrong", and opens more connections. |

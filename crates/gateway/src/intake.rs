@@ -13,6 +13,7 @@ use tokio::io::AsyncRead;
 use crate::backlog::{Backlog, Sent};
 use crate::budget::Account;
 use crate::input::Input;
+use crate::shared::Departure;
 use crate::store::Store;
 use crate::task::Task;
 use crate::worker::Worker;
@@ -46,6 +47,7 @@ pub struct Intake<R> {
     /// What had been written when the backlog was last seen empty.
     written_before_bytes: u64,
     failure: Option<io::Error>,
+    departure: Option<Departure>,
 }
 
 impl<R: AsyncRead + Unpin> Intake<R> {
@@ -61,6 +63,7 @@ impl<R: AsyncRead + Unpin> Intake<R> {
             last_tick: (store.worker.now(), 0),
             written_before_bytes: 0,
             failure: None,
+            departure: None,
         }
     }
 
@@ -118,7 +121,7 @@ impl<R: AsyncRead + Unpin> Intake<R> {
                 continue;
             }
             Box::pin(self.read_once()).await?;
-            if self.input.received_bytes > received_bytes {
+            if self.input.received_bytes > received_bytes || self.input.ended {
                 return Ok(());
             }
         }
@@ -129,12 +132,21 @@ impl<R: AsyncRead + Unpin> Intake<R> {
         if self.account.set_input(self.input.prepare_read()).is_ok() && !self.input.ended {
             tokio::select! {
                 biased;
-                read = self.input.read() => read?,
+                read = self.input.read() => {
+                    if read.is_err() || self.input.ended {
+                        self.note_departure();
+                    }
+                    read?;
+                }
                 () = self.task.tick() => {}
             }
         }
         self.task.yield_if_due(self.worker.now()).await;
         Ok(())
+    }
+
+    fn note_departure(&mut self) {
+        self.departure = Some(Departure::new(&self.worker.shared));
     }
 
     fn set_pace(&mut self, replies: Replies) {

@@ -28,10 +28,17 @@ pub const STRANGER_TIME_MAX: Duration = Duration::from_secs(10);
 pub const STRANGER_BYTES_MAX: usize = 8 << 10;
 /// A stranger is closed once this many of its commands have been refused.
 const REFUSALS_MAX: usize = 32;
+/// How long a client waits for a seat, and how often it looks.
+const SEAT_WAIT_MAX: Duration = Duration::from_millis(500);
+const SEAT_PAUSE: Duration = Duration::from_millis(50);
+/// The most memory that a stranger can make the gateway hold, without TLS and with it.
+const PLAIN_PLACE_BYTES: usize = 2 * STRANGER_BYTES_MAX;
+const TLS_PLACE_BYTES: usize = 64 << 10;
 
 pub struct Lobby {
     shared: Arc<Shared>,
     tls: Option<TlsAcceptor>,
+    spare_places_max: usize,
     guesses: Guesses,
 }
 
@@ -52,8 +59,17 @@ enum Verdict {
 }
 
 impl Lobby {
-    pub fn new(shared: Arc<Shared>, tls: Option<TlsAcceptor>) -> Lobby {
-        Lobby { guesses: Guesses::new(shared.meters.wrong_passwords.clone()), shared, tls }
+    /// Strangers in spare places may hold a quarter as much as `memory_bytes`.
+    pub fn new(shared: Arc<Shared>, tls: Option<TlsAcceptor>, memory_bytes: usize) -> Lobby {
+        let place_bytes = if tls.is_some() { TLS_PLACE_BYTES } else { PLAIN_PLACE_BYTES };
+        let guesses = Guesses::new(shared.meters.wrong_passwords.clone());
+        Lobby { shared, tls, spare_places_max: memory_bytes / 4 / place_bytes, guesses }
+    }
+
+    /// The places of absent clients. After a restart all of those come back at once, and each is a stranger first.
+    pub fn spare_places(&self) -> usize {
+        let absent = self.shared.clients_max.saturating_sub(self.shared.meters.clients.get() as usize);
+        absent.min(self.spare_places_max)
     }
 
     /// Ends with an error for all but a client. The caller sets the time limit.
@@ -63,11 +79,23 @@ impl Lobby {
             Some(_) => self.await_password(socket.stream(), peer).await?,
             None => (Vec::new(), Instant::now()),
         };
-        let Some(seat) = Seat::take(&self.shared) else {
+        let Some(seat) = self.await_seat().await else {
             send(socket.stream(), &Reply::fixed_error("ERR max number of clients reached")).await?;
             return Err(io::Error::other("there are too many clients"));
         };
         Ok(Admitted { socket, unanswered, waiting_since, seat })
+    }
+
+    /// Its client may be the one that has just left a seat, which that seat's thread sees only at its next tick.
+    async fn await_seat(&self) -> Option<Seat> {
+        let until = Instant::now() + SEAT_WAIT_MAX;
+        loop {
+            let seat = Seat::take(&self.shared);
+            if seat.is_some() || Instant::now() >= until {
+                return seat;
+            }
+            tokio::time::sleep(SEAT_PAUSE).await;
+        }
     }
 
     /// Refuses commands until one has the password. Returns the bytes from that command on, and when they were read.

@@ -61,7 +61,7 @@ async fn accept(listener: TcpListener, registry: Registry) {
             }
         }
     };
-    accept_strangers(listener, SCRAPERS, attend).await;
+    accept_strangers(listener, SCRAPERS, || 0, attend).await;
 }
 
 async fn answer(mut stream: TcpStream, registry: &Registry) -> io::Result<()> {

@@ -1,7 +1,7 @@
 //! What the threads of a gateway share: settings, metrics and the count of clients.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use client::internal::Share;
 
@@ -57,6 +57,9 @@ pub struct Shared {
     pub order: Order,
     pub port: u16,
     pub clients_max: usize,
+    /// How many of the clients have [left](Departure), and how many of those count against no limit.
+    pub departed: AtomicUsize,
+    pub departed_max: usize,
     pub thread_memory: ThreadMemory,
     pub backlogs: Arc<BacklogMemory>,
     pub meters: Meters,
@@ -97,12 +100,29 @@ impl Seat {
     pub fn take(shared: &Arc<Shared>) -> Option<Seat> {
         let taken_before = shared.meters.clients.inc();
         let seat = Seat(shared.clone());
-        (taken_before < shared.clients_max as i64).then_some(seat)
+        let departed = shared.departed.load(Ordering::Relaxed).min(shared.departed_max);
+        (taken_before < (shared.clients_max + departed) as i64).then_some(seat)
     }
 }
 
 impl Drop for Seat {
     fn drop(&mut self) {
         self.0.meters.clients.dec();
+    }
+}
+
+/// Frees the seat of a client that has closed its connection, while its commands still run.
+pub struct Departure(Arc<Shared>);
+
+impl Departure {
+    pub fn new(shared: &Arc<Shared>) -> Departure {
+        shared.departed.fetch_add(1, Ordering::Relaxed);
+        Departure(shared.clone())
+    }
+}
+
+impl Drop for Departure {
+    fn drop(&mut self) {
+        self.0.departed.fetch_sub(1, Ordering::Relaxed);
     }
 }

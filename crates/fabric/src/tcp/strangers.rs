@@ -3,6 +3,9 @@
 //! When the budget is used up, a new connection displaces an old one. Refusing the new one would let a few
 //! silent sockets lock everybody out. The one displaced is the oldest from the address that has the most, so
 //! a flood from one machine displaces only itself.
+//!
+//! A crowd of real peers that is larger than the budget displaces itself too, and each one that is closed comes back.
+//! So a listener that expects a crowd lends it the places of the peers that are not connected.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap};
@@ -68,10 +71,13 @@ impl Strangers {
 /// Runs `attend` for each connection to `listener`, on this thread, and cancels it when its time is up or it
 /// is displaced. To keep a connection that has proved itself, `attend` passes it on and returns.
 ///
+/// `spare_places` are those beyond the budget, for which the caller has descriptors.
+///
 /// Call it inside [`block_on`](super::block_on).
 pub async fn accept_strangers<Attend: Future<Output = ()> + 'static>(
     listener: TcpListener,
     budget: StrangerBudget,
+    spare_places: impl Fn() -> usize,
     attend: impl Fn(TcpStream, SocketAddr) -> Attend,
 ) -> Infallible {
     let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
@@ -96,7 +102,7 @@ pub async fn accept_strangers<Attend: Future<Output = ()> + 'static>(
         });
         strangers.borrow_mut().insert(peer.ip(), arrival, task);
 
-        let displaced = strangers.borrow_mut().remove_surplus(limit);
+        let displaced = strangers.borrow_mut().remove_surplus(limit + spare_places());
         if let Some(task) = displaced {
             task.abort();
             // Its socket is closed before the next one is accepted.
@@ -121,13 +127,18 @@ mod tests {
     async fn listen() -> SocketAddr {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        tokio::task::spawn_local(accept_strangers(listener, BUDGET, |mut socket, _| async move {
-            while let Ok(byte) = socket.read_u8().await {
-                if socket.write_u8(byte).await.is_err() || byte == 0 {
-                    break;
+        tokio::task::spawn_local(accept_strangers(
+            listener,
+            BUDGET,
+            || 0,
+            |mut socket, _| async move {
+                while let Ok(byte) = socket.read_u8().await {
+                    if socket.write_u8(byte).await.is_err() || byte == 0 {
+                        break;
+                    }
                 }
-            }
-        }));
+            },
+        ));
         address
     }
 

@@ -1,4 +1,4 @@
-//! Every command is answered, and no write starts long after it was sent.
+//! Every command is answered, and a write that is known to be overdue is not started.
 
 use std::fs;
 use std::net::Shutdown;

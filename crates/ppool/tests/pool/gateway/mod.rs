@@ -30,3 +30,9 @@ fn spawn_gateway(pool: &mut Pool, flags: &[&str]) -> String {
 fn port(address: &str) -> &str {
     address.rsplit(':').next().unwrap()
 }
+
+fn allow_many_files() {
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+    let raised = rustix::process::Rlimit { current: limit.maximum, ..limit };
+    rustix::process::setrlimit(rustix::process::Resource::Nofile, raised).unwrap();
+}

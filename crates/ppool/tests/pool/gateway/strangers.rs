@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use testkit::redis::encode;
 use testkit::{Pool, Wire, eventually, free_address, metric, refuses};
 
-use super::{port, spawn_gateway};
+use super::{allow_many_files, port, spawn_gateway};
 
 fn spawn_with_password(pool: &mut Pool, flags: &[&str]) -> String {
     let file = pool.path("password");
@@ -86,9 +86,7 @@ fn strangers_take_no_seats_from_clients() {
     let mut pool = Pool::start(&["--gateways", "0"]);
     let address = spawn_with_password(&mut pool, &["--clients-max", "2", "--threads", "16"]);
     let mut first = log_in(&address);
-    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
-    let raised = rustix::process::Rlimit { current: limit.maximum, ..limit };
-    rustix::process::setrlimit(rustix::process::Resource::Nofile, raised).unwrap();
+    allow_many_files();
     let mut strangers = Vec::from_iter((0..1500).map(|_| Wire::connect(&address)));
 
     let mut second = log_in(&address);
@@ -96,6 +94,28 @@ fn strangers_take_no_seats_from_clients() {
     first.expect("PING => +PONG");
     second.expect("PING => +PONG");
     Wire::connect(&address).expect("AUTH sesame => -ERR max number of clients reached");
+}
+
+#[test]
+fn a_crowd_of_clients_that_are_slow_to_log_in_does_not_displace_itself() {
+    let mut pool = Pool::start(&["--gateways", "0"]);
+    let address = spawn_with_password(&mut pool, &[]);
+    allow_many_files();
+    let mut crowd = Vec::from_iter((0..1500).map(|_| Wire::connect(&address)));
+    // They are accepted in order.
+    log_in(&address);
+    crowd.iter_mut().for_each(|wire| wire.send("AUTH sesame\r\n").unwrap());
+    assert!(crowd.iter_mut().all(|wire| wire.reply() == "+OK"));
+}
+
+#[test]
+fn a_client_that_has_left_frees_its_seat_while_its_command_still_runs() {
+    let mut pool = Pool::start(&["--gateways", "0"]);
+    // No command ends before the gateway has reached the pool.
+    ["box0", "box1", "box2"].iter().for_each(|name| pool.kill(name));
+    let address = spawn_with_password(&mut pool, &["--clients-max", "1", "--timeout-ms", "600000"]);
+    log_in(&address).send("GET k\r\n").unwrap();
+    eventually("the next is let in", || Wire::connect(&address).call("AUTH sesame") == "+OK");
 }
 
 #[test]
