@@ -1,7 +1,7 @@
 //! Making what only two boxes have outlive the node that knows of it.
 //!
 //! If one of the two goes back to an image while the other is out, only a witness can tell. So a node that has seen such
-//! a state raises the [`Notch`] on both, and notes each new count on other boxes. A call [waits](crate::secure) for the notch,
+//! a state raises the [`Notch`] on both, and notes each new count on other boxes. A call waits for the notch,
 //! and any other read is remembered until the next one.
 
 use std::rc::Rc;
