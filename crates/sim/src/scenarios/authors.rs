@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use layout::Notch;
-
 use super::*;
 use crate::machine::{Hang, Weather};
 
@@ -85,6 +83,8 @@ pub async fn run_into_a_write(pool: &Rc<Pool>, reader: &Caller, writer: &Caller)
 fn a_get_notches_nothing_that_its_author_brings_to_all_three_boxes() {
     for index in [0, 1] {
         Scene::play(async move |scene| {
+            kill_all(&scene.pool, Role::Mender);
+            scene.pool.world.sleep(ms(50)).await;
             let before = scene.notches();
             scene.beside_late_put(index, ms(4), scene.get()).await?;
             scene.pool.world.sleep(ms(200)).await;
@@ -101,6 +101,8 @@ fn a_get_that_has_waited_notches_what_only_the_second_follower_has_come_by() {
         pool.network.cut(Some(writer), Some(first), ms(600_000));
         done(put(pool, &scene.writer, 0).await)?;
         pool.world.sleep(ms(200)).await;
+        // Its ticks would raise the notches too.
+        kill_all(pool, Role::Mender);
         let read = async {
             let before = scene.notches();
             scene.get().await?;

@@ -12,7 +12,7 @@ fn with_hung_disk(
 ) {
     for spares_clean_bytes in [false, true] {
         let script = script.clone();
-        let adjust = |recipe: &mut Recipe| recipe.mender.wait_for_third = Some(ms(10));
+        let adjust = |recipe: &mut Recipe| recipe.mender.wait_for_third = ms(10);
         play_on(adjust, async move |pool, caller| {
             let boxes = &pool.network.boxes;
             done(put(pool, &caller, 0).await)?;
@@ -193,7 +193,7 @@ fn disturb_catch_up(disturbed: usize, restarts: bool) {
         make_roomy(recipe, 3, 1);
         recipe.geometry.buckets_per_partition = 8 * SURVEY_BUCKETS;
         recipe.mender.range_buckets = 8 * SURVEY_BUCKETS;
-        recipe.mender.wait_for_third = None;
+        recipe.mender.wait_for_third = ms(60_000);
     };
     play_on(adjust, async move |pool, caller| {
         let (world, boxes) = (&pool.world, &pool.network.boxes);

@@ -5,7 +5,7 @@ use history::Refusal;
 use super::*;
 
 /// A repair makes a primary forget a state that only it had, and an increment follows. Before the next
-/// round of stamps that box comes back with a disk from just before the damage.
+/// tick that box comes back with a disk from just before the damage.
 #[test]
 fn a_disk_from_before_a_repair_is_old() {
     play(async |pool, caller| {
@@ -103,9 +103,9 @@ fn a_repair_that_is_tried_again_gives_no_rank_twice() {
 
 /// The followers restart, and perhaps the primary, whose head is damaged just as catching up begins. Later it comes
 /// back with an image from before the damage.
-fn disk_from_before_a_rejoin(primary_restarts: bool, misses_stamps: bool, is_ahead: bool) {
-    for wait_for_third in [None, Some(ms(10))] {
-        let adjust = |recipe: &mut Recipe| recipe.mender.wait_for_third = wait_for_third;
+fn disk_from_before_a_rejoin(primary_restarts: bool, misses_ticks: bool, is_ahead: bool) {
+    for has_witness_boxes in [false, true] {
+        let adjust = |recipe: &mut Recipe| recipe.has_witness_boxes = has_witness_boxes;
         play_on(adjust, async move |pool, caller| {
             let (world, (bucket, primary, followers)) = (&pool.world, lone_key(pool, &caller).await);
             let (target, image) = (box_of(pool, bucket, primary), Rc::new(Cell::new(Vec::new())));
@@ -123,7 +123,7 @@ fn disk_from_before_a_rejoin(primary_restarts: bool, misses_stamps: bool, is_ahe
                     taken.set(image_of(&flipped));
                     spoil_head(pool, &flipped, bucket);
                 }
-                if surveys && misses_stamps {
+                if surveys && misses_ticks {
                     pool.anatomy(&flipped).revoke_mender();
                 }
                 surveys
@@ -153,21 +153,21 @@ fn a_disk_from_before_a_rejoin_loses_no_write() {
 }
 
 #[test]
-fn a_restarted_replica_that_missed_its_stamp_loses_no_write() {
+fn a_restarted_replica_that_missed_its_tick_loses_no_write() {
     [false, true].into_iter().for_each(|is_ahead| disk_from_before_a_rejoin(true, true, is_ahead));
 }
 
 #[test]
-fn an_active_replica_that_missed_its_stamp_loses_no_write() {
+fn an_active_replica_that_missed_its_tick_loses_no_write() {
     [false, true].into_iter().for_each(|is_ahead| disk_from_before_a_rejoin(false, true, is_ahead));
 }
 
-/// A put is on two replicas. One comes back with an old disk and a good stamp, and the other's record is damaged.
+/// A put is on two replicas. One comes back with an old disk, and the other's record is damaged.
 /// Its summary still shows the put, so the two that agree on the state before must not overrule it.
 #[test]
 fn a_sound_summary_of_a_later_state_is_not_overruled() {
-    for (wait_for_third, is_trusted) in [(None, false), (Some(ms(10)), false), (Some(ms(10)), true)] {
-        let adjust = |recipe: &mut Recipe| recipe.mender.wait_for_third = wait_for_third;
+    for (has_witness_boxes, is_trusted) in [(false, false), (true, false), (true, true)] {
+        let adjust = |recipe: &mut Recipe| recipe.has_witness_boxes = has_witness_boxes;
         play_on(adjust, async move |pool, mut caller| {
             let (world, (bucket, primary, [first, second])) = (&pool.world, lone_key(pool, &caller).await);
             let [old, witness, lagging] = [primary, first, second].map(|it| box_of(pool, bucket, it));
@@ -181,7 +181,7 @@ fn a_sound_summary_of_a_later_state_is_not_overruled() {
             roll_back(pool, &old, image);
             [&old, &lagging].iter().for_each(|model| model.boot(world));
             if is_trusted {
-                // Otherwise no stamp is believed: no mender has watched, and the writer knows better.
+                // Otherwise its witnesses expose the old disk.
                 kill_all(pool, Role::Server);
                 [old, lagging].iter().for_each(|model| trust(pool, model));
             }
@@ -201,7 +201,7 @@ fn a_sound_summary_of_a_later_state_is_not_overruled() {
     }
 }
 
-/// All three slots show the same rank, so the bucket can be shown safe without a stamp, whichever replica catches
+/// All three slots show the same rank, so the bucket can be shown safe without a witness, whichever replica catches
 /// up first.
 #[test]
 fn one_damaged_replica_costs_no_bucket_in_a_power_loss_on_all() {

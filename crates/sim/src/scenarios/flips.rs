@@ -43,8 +43,8 @@ fn is_not_freed(pool: &Pool, model: &ModelBox, kept: &[Extent]) -> Result<(), St
 /// and no longer names the head. Sweeps run, and then a follower restarts.
 #[test]
 fn a_swap_that_loses_to_a_flipped_head_costs_no_bucket() {
-    for wait_for_third in [None, Some(ms(10))] {
-        let adjust = |recipe: &mut Recipe| recipe.mender.wait_for_third = wait_for_third;
+    for has_witness_boxes in [false, true] {
+        let adjust = |recipe: &mut Recipe| recipe.has_witness_boxes = has_witness_boxes;
         play_on(adjust, async |pool, caller| {
             let (bucket, _, [follower, _]) = lone_key(pool, &caller).await;
             let flipped = upon(pool, move |pool, access, place| {

@@ -213,13 +213,13 @@ enum Harm {
 /// The only bucket that has been split has its child on two replicas, one of which is down when the map is recovered.
 /// If `is_late`, so is the other.
 fn recovers_a_map_from_before_one_split(harm: Harm, is_late: bool) {
-    recovers_one_split_with(None, harm, is_late);
+    recovers_one_split_with(true, harm, is_late);
     if harm != Harm::None {
-        recovers_one_split_with(Some(ms(10)), harm, is_late);
+        recovers_one_split_with(false, harm, is_late);
     }
 }
 
-fn recovers_one_split_with(wait_for_third: Option<std::time::Duration>, harm: Harm, is_late: bool) {
+fn recovers_one_split_with(may_refuse: bool, harm: Harm, is_late: bool) {
     play_on(with_two_idle_boxes, async move |pool, caller| {
         let key = first_key_in(pool, 1);
         done(put(pool, &caller, key).await)?;
@@ -248,21 +248,21 @@ fn recovers_one_split_with(wait_for_third: Option<std::time::Duration>, harm: Ha
             stop(pool, &holders[2]);
         }
         recover_map(pool, &idle).await?;
-        start_dogged_mender(pool, |config| config.wait_for_third = wait_for_third);
+        start_dogged_mender(pool, |config| config.wait_for_third = ms(if may_refuse { 60_000 } else { 10 }));
         if is_late {
             pool.world.sleep(ms(500)).await;
             holders[2].boot(&pool.world);
         }
         pool.world.sleep(ms(1000)).await;
         holders[1].boot(&pool.world);
-        // After a power loss, a mender that believes no stamp needs all three replicas. A box without its level stays out.
+        // After a power loss, a box without its level stays out.
         let refusal = match harm {
             Harm::None => None,
             Harm::ToChild => Some(client::Error::Corrupt.to_string()),
             Harm::ToLevelWord(_) => Some(client::Error::Unavailable.to_string()),
         };
         let found = match value_of(pool, &caller, key).await {
-            Err(error) if wait_for_third.is_none() && refusal.as_ref() == Some(&error) => return Ok(()),
+            Err(error) if may_refuse && refusal.as_ref() == Some(&error) => return Ok(()),
             found => found?,
         };
         require(found == written, "a key is lost, though a box that has its child is back")
@@ -329,7 +329,7 @@ fn recovers_a_map_from_before_two_doublings(level: u8, lack_first_child: &'stati
             stop(pool, &holders[2]);
             recover_map(pool, &[]).await?;
         }
-        start_dogged_mender(pool, |config| config.wait_for_third = Some(ms(10)));
+        start_dogged_mender(pool, |config| config.wait_for_third = ms(10));
         pool.world.sleep(ms(1000)).await;
         holders[1].boot(&pool.world);
         let found = value_of(pool, &caller, key).await?;
@@ -378,7 +378,7 @@ async fn forget_a_child(
 
 /// Starts two replicas, which take a write of the key that a doubling moves.
 async fn serve_without_third(pool: &Rc<Pool>, caller: &Caller, two: &Boxes) -> Result<(), String> {
-    start_dogged_mender(pool, |config| config.wait_for_third = Some(ms(10)));
+    start_dogged_mender(pool, |config| config.wait_for_third = ms(10));
     await_map(pool, "no mender is elected", |_| true).await?;
     two.iter().for_each(|model| model.boot(&pool.world));
     pool.eventually(ms(20_000), async || done(put(pool, caller, first_key_in(pool, 1)).await)).await
@@ -429,7 +429,7 @@ fn recovers_twice_from_one_map(with_keys: bool) {
         late.boot(&pool.world);
         [&early[0], &late].into_iter().for_each(|model| restart_without_label(pool, model));
         recover_map(pool, &idle[..1]).await?;
-        start_dogged_mender(pool, |config| config.wait_for_third = Some(ms(10)));
+        start_dogged_mender(pool, |config| config.wait_for_third = ms(10));
         await_map(pool, "no mender is elected", |_| true).await?;
         early[1].boot(&pool.world);
         let found: Option<bytes::Bytes> = pool.eventually(ms(20_000), get).await?;
@@ -585,7 +585,7 @@ fn a_second_recovery_finds_a_move_that_was_followed_late() {
         roll_back(pool, &out[0], image);
         heirs[1..].iter().for_each(|model| restart_without_label(pool, model));
         recover_map(pool, &out[..1]).await?;
-        start_dogged_mender(pool, |config| config.wait_for_third = Some(ms(10)));
+        start_dogged_mender(pool, |config| config.wait_for_third = ms(10));
         is_served(pool, &caller).await
     });
 }
@@ -610,7 +610,7 @@ fn a_deed_does_not_vouch_for_an_old_disk() {
             recover_map(pool, &[]).await?;
             heirs[0].boot(&pool.world);
         }
-        start_dogged_mender(pool, |config| config.wait_for_third = Some(ms(10)));
+        start_dogged_mender(pool, |config| config.wait_for_third = ms(10));
         let server = pool.start(Role::Server);
         let caller = pool.eventually(ms(5000), async || server.caller().ok_or("no server".into())).await?;
         for _ in 0..5 {
@@ -776,7 +776,7 @@ fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
         stop(pool, &holders[2]);
         holders[..2].iter().chain(&others).for_each(|model| restart_without_label(pool, model));
         recover_map(pool, &out).await?;
-        start_dogged_mender(pool, |config| config.wait_for_third = Some(ms(10)));
+        start_dogged_mender(pool, |config| config.wait_for_third = ms(10));
         if deed != DeedIs::Sound {
             pool.world.sleep(ms(2000)).await;
             let found = caller.server.get(&pool.workload.name(0)).await.map(|it| it.map(|it| it.value));
@@ -1000,7 +1000,7 @@ fn a_box_that_has_lost_its_position_is_awaited_for_it_may_have_got_another() {
             restart_without_label(pool, &twice);
             recover_without(pool, &[]).await?;
         }
-        start_dogged_mender(pool, |config| config.wait_for_third = Some(ms(10)));
+        start_dogged_mender(pool, |config| config.wait_for_third = ms(10));
         let found = value_of(pool, &caller, 0).await?;
         require(found == written, "a write is lost, though no box was given up")
     });
@@ -1059,7 +1059,7 @@ fn arrays_that_were_freed_do_not_pass_for_strays() {
         holders.iter().chain(&heirs).for_each(|model| restart_without_label(pool, model));
         recover_map(pool, &out).await?;
         stop(pool, &heirs[0]);
-        start_dogged_mender(pool, |config| config.wait_for_third = Some(ms(10)));
+        start_dogged_mender(pool, |config| config.wait_for_third = ms(10));
         is_served(pool, &caller).await
     });
 }
@@ -1079,7 +1079,7 @@ async fn is_served_by_two_heirs(
     holders.iter().chain(&heirs).for_each(|model| restart_without_label(pool, model));
     recover_map(pool, &out).await?;
     stop(pool, &heirs[0]);
-    start_dogged_mender(pool, |config| config.wait_for_third = Some(ms(10)));
+    start_dogged_mender(pool, |config| config.wait_for_third = ms(10));
     is_served(pool, caller).await
 }
 
@@ -1165,7 +1165,7 @@ fn a_recovered_map_loses_no_write_to_a_move_under_way_whose_owner_word_is_wiped(
         stop(pool, &holders[2]);
         holders[..2].iter().chain(&others).for_each(|model| restart_without_label(pool, model));
         recover_map(pool, &out).await?;
-        start_dogged_mender(pool, |config| config.wait_for_third = Some(ms(10)));
+        start_dogged_mender(pool, |config| config.wait_for_third = ms(10));
         pool.world.sleep(ms(2000)).await;
         let found = caller.server.get(&pool.workload.name(0)).await.map(|it| it.map(|it| it.value));
         require(!found.is_ok_and(|it| it != written), "a get answers without the last write")?;
@@ -1338,7 +1338,7 @@ fn a_map_is_not_recovered_behind_the_back_of_a_box_that_forgotten_maps_have_adde
         let listed = Vec::from_iter(pool.addresses().into_iter().filter(|it| *it != added.address));
         let outcome = mender::admin::recover_map(pool.operator(), &listed, &[]).await.map(drop);
         let is_missed = outcome.is_err_and(|it| it.to_string().contains("the pool file does not name"));
-        require(is_missed, "a box that only the stamps tell of has been given up unasked")?;
+        require(is_missed, "a box that only the nameplates tell of has been given up unasked")?;
         recover_map(pool, &[]).await
     });
 }

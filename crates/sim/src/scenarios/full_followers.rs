@@ -155,9 +155,13 @@ fn a_mender_begins_no_write_that_a_full_box_cannot_take_after_a_belief() {
             auction.fill_up_but_for(pool, &caller, 2).await;
             auction.sound.lose_power(&pool.world);
             restart(pool, [&auction.primary]);
-            trust(pool, &auction.primary);
             start_dogged_mender(pool, |config| config.scrub_rest = ms(if scrubs { 100 } else { 60_000 }));
-            await_map(pool, "no box is believed", |map| !map.beliefs.made.is_empty()).await?;
+            let is_believed = |map: &layout::Map| {
+                let (primary, boot) = (map.find(&auction.primary.address), auction.primary.greeting().boot.0);
+                primary.and_then(|box_id| map.member(box_id)).is_some_and(|member| member.boot == boot)
+                    && map.partitions.iter().all(|it| it.active_boxes().any(|box_id| Some(box_id) == primary))
+            };
+            await_map(pool, "no box is believed", is_believed).await?;
             pool.world.sleep(ms(8000)).await;
             require(has_bid(pool).await == Ok(true), "two sound replicas run, and a get is refused")
         });

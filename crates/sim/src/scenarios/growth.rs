@@ -288,18 +288,18 @@ fn rebuilds_within(value_ms: usize, both_ways: bool, values_max: usize) {
     });
 }
 
-/// The disk has a good stamp, but the end of its heap has no slots.
+/// The disk passes its check, but the end of its heap has no slots.
 #[test]
 fn a_disk_from_before_a_doubling_is_old() {
     play_on(one_partition, async |pool, caller| {
         put_all(pool, &caller).await?;
         kill_all(pool, Role::Mender);
-        let (old, stamps_end) = (&pool.network.boxes[0], pool.plan.array_table as usize);
+        let (old, labels_end) = (&pool.network.boxes[0], pool.plan.array_table as usize);
         let mut image = image_of(old);
         start_growing_mender(pool);
         has_doubled(pool).await?;
         kill_all(pool, Role::Mender);
-        image[..stamps_end].copy_from_slice(&image_of(old)[..stamps_end]);
+        image[..labels_end].copy_from_slice(&image_of(old)[..labels_end]);
         let births = || Some(Vec::from_iter(pool.map()?.replicas_on(id(0)).map(|(.., site)| site.birth)));
         let births_before = births();
         roll_back(pool, old, image);

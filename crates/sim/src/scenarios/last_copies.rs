@@ -16,7 +16,7 @@ fn the_end_of_a_move_frees_no_last_copy() {
         let incoming = pool.network.boxes[idle_box(&caller.server.node().map())?].clone();
         let old_disk = image_of(&second);
         // Its one scrub is over before the write.
-        start_dogged_mender(pool, |config| config.wait_for_third = Some(ms(10)));
+        start_dogged_mender(pool, |config| config.wait_for_third = ms(10));
         world.sleep(ms(1000)).await;
 
         pool.network.cut(Some(caller.process.clone()), Some(lagging.process()), world.now() + ms(2000));

@@ -1,12 +1,12 @@
-//! Elections, stamps, and disks that come back old.
+//! Elections, and disks that come back old.
 
-use layout::{Label, Nameplate, Scratch, Stamp, Term};
+use layout::{Label, Nameplate, Scratch, Term};
 
 use super::transactions::another_server;
 use super::*;
 use crate::machine::Medium;
 
-/// Only the box that is away has the last writes: one missed them, and one has an old disk with a good stamp.
+/// Only the box that is away has the last writes: one missed them, and one has an old disk.
 fn third_box_is_late(boxes: usize) {
     let adjust = |recipe: &mut Recipe| (recipe.boxes, recipe.mender.rebuild_after) = (boxes, ms(60_000));
     play_on(adjust, async |pool, caller| {
@@ -45,7 +45,7 @@ fn a_pair_waits_for_the_third_box_under_a_leader() {
 enum Witness {
     Catalog,
     ThirdBox,
-    /// Nothing, but recovery is set to wait for every box.
+    /// Nothing, but the pool has no witness-only box, and so waits for every box.
     None,
 }
 
@@ -53,7 +53,7 @@ enum Witness {
 /// rolled back to before that leader's term.
 fn rolled_back_a_term(witness: Witness) {
     let adjust = |recipe: &mut Recipe| {
-        recipe.mender.wait_for_third = (witness != Witness::None).then_some(ms(10));
+        recipe.has_witness_boxes = witness != Witness::None;
         recipe.mender.rebuild_after = ms(60_000);
     };
     play_on(adjust, async move |pool, caller| {
@@ -85,7 +85,6 @@ fn rolled_back_a_term(witness: Witness) {
         }
         pool.start(Role::Mender);
         read_across_return(pool, &caller, away).await;
-        trust_if_unwatched(pool, &[away]).await?;
         recovers(pool).await
     });
 }
@@ -106,12 +105,12 @@ fn an_election_can_wait_for_the_third_box() {
 }
 
 fn hasty_recovery(recipe: &mut Recipe) {
-    (recipe.mender.wait_for_third, recipe.mender.rebuild_after) = (Some(ms(10)), ms(60_000));
+    (recipe.mender.wait_for_third, recipe.mender.rebuild_after) = (ms(10), ms(60_000));
 }
 
-/// The catalog comes back old, and only the mender remembers the stamp that exposes a disk.
+/// The catalog comes back old, beside an old disk.
 #[test]
-fn a_mender_forgets_no_stamp_to_an_older_catalog() {
+fn an_older_catalog_hides_no_old_disk() {
     [false, true].into_iter().for_each(meet_an_older_catalog);
 }
 
@@ -126,7 +125,6 @@ fn meet_an_older_catalog(writer_dies: bool) {
             done(put(pool, writer.as_ref().map_or(&caller, |it| &it.1), key).await)?;
         }
         world.sleep(ms(100)).await;
-        // It would miss its writes on the old disk, and expose that.
         writer.iter().for_each(|(node, _)| pool.kill(node));
         [old, away].iter().for_each(|model| model.lose_power(world));
         world.sleep(ms(300)).await;
@@ -141,9 +139,9 @@ fn meet_an_older_catalog(writer_dies: bool) {
     });
 }
 
-/// A leader dies as it first writes to an old disk's stamps. Its successor must still know the disk for old.
+/// A leader dies as it first writes to an old disk's nameplate. Its successor must still know the disk for old.
 #[test]
-fn an_old_disk_is_marked_before_it_is_stamped() {
+fn an_old_disk_is_marked_before_it_is_formatted() {
     play_on(hasty_recovery, async |pool, caller| {
         let (world, [old, away, lagging]) = (&pool.world, &pool.network.boxes[..]) else { unreachable!() };
         let image = old.medium.borrow().image();
@@ -159,7 +157,7 @@ fn an_old_disk_is_marked_before_it_is_stamped() {
         old.boot(world);
         pool.start(Role::Mender);
         upon(pool, |pool, access, _| {
-            let strikes = Rc::ptr_eq(access.target, &pool.network.boxes[0]) && writes_stamps(access);
+            let strikes = Rc::ptr_eq(access.target, &pool.network.boxes[0]) && writes_nameplate(access);
             strikes.then(|| kill_all(pool, Role::Mender)).is_some()
         })
         .await?;
@@ -188,13 +186,13 @@ fn an_image_from_another_place_in_the_map_is_an_empty_disk() {
                     spare.boot(&pool.world);
                 };
                 let taken = early.clone();
-                let stamped = upon(pool, move |pool, access, _| {
+                let named_it = upon(pool, move |pool, access, _| {
                     let labelled =
                         Rc::ptr_eq(access.target, &pool.network.boxes[4]) && access.target.word(0) != 0;
-                    let strikes = labelled && writes_stamps(access);
+                    let strikes = labelled && writes_nameplate(access);
                     strikes.then(|| taken.set(access.target.medium.borrow().image())).is_some()
                 });
-                add().await.and(stamped.await)?;
+                add().await.and(named_it.await)?;
                 let image = if named { spare.medium.borrow().image() } else { early.take() };
                 drain(pool, spare).await?;
                 drain(pool, &pool.network.boxes[0]).await?;
@@ -263,14 +261,9 @@ fn a_pool_survives_a_power_loss_in_any_term_and_epoch() {
             done(put(pool, &caller, 0).await)?;
             kill_all(pool, Role::Mender);
             world.sleep(ms(50)).await;
+            let map = pool.map().ok_or("no map")?;
             for (index, model) in boxes.iter().enumerate() {
-                let stamps = vec![Stamp { term: Term(last), round: 1 }; boxes.len()];
-                let table = layout::seal(&Nameplate {
-                    pool: pool.plan.geometry.pool(),
-                    box_id: id(index),
-                    stamps,
-                    kept_ms: None,
-                });
+                let table = layout::seal(&Nameplate::of(&map, id(index), (Term(last), 1), None));
                 Nameplate::PLACE.addresses.iter().for_each(|&address| model.store(address, &table));
                 model.store(Scratch::of(model.greeting()).epoch, &last.to_le_bytes());
             }

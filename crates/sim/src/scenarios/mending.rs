@@ -9,7 +9,7 @@ use crate::pool::Node;
 /// and the box promises a view. The audit sees to it that the old leader does not override that promise.
 fn deposed_while_catching_up(successor_sees_all: bool) {
     play_on(
-        |recipe| (recipe.geometry.partitions, recipe.mender.wait_for_third) = (1, Some(ms(10))),
+        |recipe| (recipe.geometry.partitions, recipe.mender.wait_for_third) = (1, ms(10)),
         async move |pool, caller| {
             let (world, (bucket, primary, [_, follower])) = (&pool.world, lone_key(pool, &caller).await);
             let target = box_of(pool, bucket, follower);
@@ -151,9 +151,8 @@ fn a_writer_in_doubt_distrusts_a_primary_that_is_being_rebuilt() {
 /// the bucket may answer with an error.
 #[test]
 fn a_writer_in_doubt_distrusts_a_primary_that_was_repaired_during_a_rejoin() {
-    let adjust = |recipe: &mut Recipe| {
-        (recipe.client.timeout, recipe.mender.wait_for_third) = (ms(5000), Some(ms(10)))
-    };
+    let adjust =
+        |recipe: &mut Recipe| (recipe.client.timeout, recipe.mender.wait_for_third) = (ms(5000), ms(10));
     for leaves_evidence in [false, true] {
         play_on(adjust, async move |pool, caller| {
             let (world, other) = (&pool.world, pool.start(Role::Server));

@@ -11,7 +11,7 @@ fn only_an_operator_gives_up_a_box_that_a_damaged_bucket_needs() {
         play_on(
             |recipe| {
                 (recipe.boxes, recipe.geometry.partitions) = (4, 1);
-                (recipe.mender.wait_for_third, recipe.mender.rebuild_after) = (Some(ms(10)), ms(30));
+                (recipe.mender.wait_for_third, recipe.mender.rebuild_after) = (ms(10), ms(30));
             },
             async move |pool, caller| {
                 let (world, (bucket, ..)) = (&pool.world, lone_key(pool, &caller).await);

@@ -178,16 +178,17 @@ fn check_calls_no_box_sound_that_it_has_not_read() {
 fn trust_disk_ends_when_its_box_has_left_the_pool() {
     let adjust = |recipe: &mut Recipe| {
         one_partition(recipe);
-        (recipe.boxes, recipe.mender.wait_for_third) = (4, Some(ms(10)));
+        (recipe.boxes, recipe.mender.wait_for_third) = (4, ms(10));
     };
     play_on(adjust, async |pool, _| {
         kill_all(pool, Role::Mender);
         pool.world.sleep(ms(500)).await;
         let [doubted, third] = [Replica::A, Replica::C].map(|it| box_of(pool, Bucket::default(), it));
         third.lose_power(&pool.world);
+        pool.network.witnesses.iter().for_each(|model| model.lose_power(&pool.world));
         restart(pool, [&doubted]);
         pool.start(Role::Mender);
-        await_map(pool, "no disk is doubted", |map| map.members().any(|(_, it)| it.doubt.is_some())).await?;
+        pool.world.sleep(ms(500)).await;
         let held_up = upon(pool, |pool, access, _| {
             let trusted = layout::Scratch::of(access.target.greeting()).trusted;
             let strikes = matches!(access.verb, Verb::Write { address, .. } if address == trusted);
@@ -195,7 +196,7 @@ fn trust_disk_ends_when_its_box_has_left_the_pool() {
         });
         let dismiss = async {
             held_up.await?;
-            third.boot(&pool.world);
+            pool.network.witnesses.iter().chain([&third]).for_each(|model| model.boot(&pool.world));
             pool.world.sleep(ms(500)).await;
             all_active(pool).await?;
             drain(pool, &doubted).await
@@ -203,7 +204,7 @@ fn trust_disk_ends_when_its_box_has_left_the_pool() {
         let addresses = pool.addresses();
         let trust = mender::admin::trust_disk(pool.operator(), &addresses, &doubted.address);
         let (trusted, dismissed) = futures::join!(trust, dismiss);
-        dismissed.and(trusted.map_err(|error| error.to_string()))
+        dismissed.and(trusted.map(drop).map_err(|error| error.to_string()))
     });
 }
 

@@ -55,7 +55,7 @@ fn replace_disk(pool: &Pool, model: &ModelBox) {
 }
 
 pub async fn mend_what_can_be(pool: &Rc<Pool>) -> Result<(), String> {
-    start_dogged_mender(pool, |config| config.wait_for_third = Some(ms(500)));
+    start_dogged_mender(pool, |config| config.wait_for_third = ms(500));
     pool.world.sleep(ms(5000)).await;
     all_active(pool).await
 }

@@ -5,7 +5,7 @@ use history::Refusal;
 use super::*;
 
 /// A put is on the primary and one follower. The late copy of the put before it then loses on that follower.
-/// That follower's record is damaged, and the primary comes back on an old disk with a good stamp.
+/// That follower's record is damaged, and the primary comes back on an old disk.
 async fn get_after_a_late_copy(pool: &Rc<Pool>, caller: Caller, copy_lands: bool) -> Result<(), String> {
     let (world, slow) = (&pool.world, pool.start(Role::Server));
     let (bucket, primary, [first, second]) = lone_key(pool, &caller).await;
@@ -45,9 +45,9 @@ async fn get_after_a_late_copy(pool: &Rc<Pool>, caller: Caller, copy_lands: bool
     require(outcome == Outcome::NotDone(Refusal::Corrupt), &format!("the get ended as {outcome:?}"))
 }
 
-fn play_late_copy(wait_for_third: Option<std::time::Duration>, copy_lands: bool) {
+fn play_late_copy(has_witness_boxes: bool, copy_lands: bool) {
     let adjust = |recipe: &mut Recipe| {
-        recipe.mender.wait_for_third = wait_for_third;
+        recipe.has_witness_boxes = has_witness_boxes;
         recipe.client.timing.release_after = ms(5000);
     };
     play_on(adjust, async move |pool, caller| get_after_a_late_copy(pool, caller, copy_lands).await);
@@ -55,12 +55,12 @@ fn play_late_copy(wait_for_third: Option<std::time::Duration>, copy_lands: bool)
 
 #[test]
 fn a_losers_summary_does_not_hide_a_later_state() {
-    play_late_copy(Some(ms(10)), true);
+    play_late_copy(true, true);
 }
 
-/// The controls: the late copy never lands, or recovery waits for the third box.
+/// The controls: the late copy never lands, or the pool has no witness-only box.
 #[test]
-fn a_late_copy_hides_nothing_if_it_is_lost_or_no_stamp_is_believed() {
-    play_late_copy(Some(ms(10)), false);
-    play_late_copy(None, true);
+fn a_late_copy_hides_nothing_if_it_is_lost_or_the_pool_is_bare() {
+    play_late_copy(true, false);
+    play_late_copy(false, true);
 }

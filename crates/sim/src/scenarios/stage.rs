@@ -82,10 +82,11 @@ pub fn restart<'a>(pool: &Pool, models: impl IntoIterator<Item = &'a Rc<ModelBox
     }
 }
 
-/// Leaves what `ppool trust-disk` does on a box that has just restarted while no mender watched.
+/// Leaves what `ppool trust-disk` does on a box.
 pub fn trust(pool: &Pool, model: &ModelBox) {
-    let version = pool.map().expect("a box shows a map").version;
-    model.store(Scratch::of(model.greeting()).trusted, &version.0.to_le_bytes());
+    let map = pool.map().expect("a box shows a map");
+    let member = map.find(&model.address).and_then(|box_id| map.member(box_id)).expect("the box is a member");
+    model.store(Scratch::of(model.greeting()).trusted, &member.series.0.to_le_bytes());
 }
 
 pub fn image_of(model: &ModelBox) -> Vec<u8> {
@@ -130,7 +131,7 @@ pub fn make_roomy(recipe: &mut Recipe, boxes: usize, partitions: u32) {
     recipe.geometry.buckets_per_partition = 128;
     recipe.geometry.segment_bytes = 4096;
     recipe.meta.marks_max = 1000;
-    recipe.mender.wait_for_third = Some(ms(10));
+    recipe.mender.wait_for_third = ms(10);
     recipe.mender.rebuild_after = ms(60_000);
 }
 

@@ -90,7 +90,7 @@ pub fn shows_map(access: &Access) -> bool {
     bytes_written(access, &[scratch(access).shown]).is_some()
 }
 
-pub fn writes_stamps(access: &Access) -> bool {
+pub fn writes_nameplate(access: &Access) -> bool {
     bytes_written(access, &Nameplate::PLACE.addresses).is_some()
 }
 

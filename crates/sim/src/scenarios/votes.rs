@@ -1,15 +1,15 @@
 //! Who has a vote on the map, how long an election waits, and what an operator can do when there is none.
 
-use layout::{Label, Nameplate, Twin};
+use layout::{Label, Series};
 
 use super::*;
 
-/// A box boots once without its disk. If it voted on maps from the empty one, its right disk would come back with a
-/// good stamp and without those votes, and a move would be forgotten. No replica forgets anything.
+/// A box boots once without its disk. If it voted on maps from the empty one, its right disk would come back without
+/// those votes, and a move would be forgotten. No replica forgets anything.
 fn boots_once_without_its_disk(leader_changes: bool) {
     let adjust = |recipe: &mut Recipe| {
         (recipe.boxes, recipe.geometry.partitions, recipe.geometry.arrays) = (7, 2, 2);
-        (recipe.mender.wait_for_third, recipe.mender.rebuild_after) = (Some(ms(10)), ms(30));
+        (recipe.mender.wait_for_third, recipe.mender.rebuild_after) = (ms(10), ms(30));
     };
     play_on(adjust, async move |pool, caller| {
         let (world, (bucket, _)) = (&pool.world, pool.plan.geometry.locate(&pool.workload.name(0)));
@@ -68,7 +68,7 @@ fn an_empty_disk_votes_in_no_election() {
 #[test]
 fn a_pool_outlives_a_replacement_that_loses_its_disk() {
     let adjust = |recipe: &mut Recipe| {
-        (recipe.spares, recipe.mender.wait_for_third) = (1, Some(ms(10)));
+        (recipe.spares, recipe.mender.wait_for_third) = (1, ms(10));
         recipe.mender.rebuild_after = ms(60_000);
     };
     play_on(adjust, async |pool, caller| {
@@ -91,7 +91,7 @@ fn a_pool_outlives_a_replacement_that_loses_its_disk() {
 fn a_dead_voter_hands_its_vote_to_the_box_that_has_its_replicas() {
     let adjust = |recipe: &mut Recipe| {
         (recipe.boxes, recipe.geometry.partitions) = (4, 1);
-        (recipe.mender.wait_for_third, recipe.mender.rebuild_after) = (Some(ms(10)), ms(30));
+        (recipe.mender.wait_for_third, recipe.mender.rebuild_after) = (ms(10), ms(30));
     };
     play_on(adjust, async |pool, caller| {
         let (world, boxes) = (&pool.world, &pool.network.boxes);
@@ -110,7 +110,7 @@ fn a_dead_voter_hands_its_vote_to_the_box_that_has_its_replicas() {
 /// After a power loss one box dies whenever a bucket of it is read, and is restarted a second later.
 #[test]
 fn a_third_box_that_keeps_crashing_is_not_waited_for() {
-    let adjust = |recipe: &mut Recipe| recipe.mender.wait_for_third = Some(ms(3000));
+    let adjust = |recipe: &mut Recipe| recipe.mender.wait_for_third = ms(3000);
     play_on(adjust, async |pool, caller| {
         let (world, sick) = (&pool.world, &pool.network.boxes[2]);
         done(put(pool, &caller, 0).await)?;
@@ -133,10 +133,9 @@ fn a_third_box_that_keeps_crashing_is_not_waited_for() {
     });
 }
 
-/// The leader finds out that its term is over only when the boxes are back, and holds a new election.
 #[test]
-fn the_third_box_is_waited_for_only_once() {
-    let adjust = |recipe: &mut Recipe| recipe.mender.wait_for_third = Some(ms(3000));
+fn two_restarted_boxes_that_pass_do_not_wait_for_the_third() {
+    let adjust = |recipe: &mut Recipe| recipe.mender.wait_for_third = ms(3000);
     play_on(adjust, async |pool, caller| {
         let (world, boxes) = (&pool.world, &pool.network.boxes);
         done(put(pool, &caller, 0).await)?;
@@ -145,13 +144,11 @@ fn the_third_box_is_waited_for_only_once() {
         restart(pool, &boxes[..2]);
         pool.start(Role::Mender);
         world.sleep(ms(2500)).await;
-        require(pool.map().is_none(), "the third box has not been waited for")?;
-        world.sleep(ms(2500)).await;
         done(get(pool, &caller, 0).await)
     });
 }
 
-/// Recovery is set to wait for the third box. After a power loss, a voter that has no replica stays down.
+/// After a power loss, a voter that has no replica stays down.
 #[test]
 fn an_election_waits_for_no_box_that_it_can_do_without() {
     let adjust = |recipe: &mut Recipe| (recipe.boxes, recipe.geometry.partitions) = (5, 1);
@@ -184,16 +181,14 @@ async fn is_rescued(pool: &Rc<Pool>, caller: &Caller, cause: &str) -> Result<(),
     require(again.is_err(), "a map has been forced on a pool that has a leader")
 }
 
-/// Both copies of something are damaged on two boxes of three, while the power is off.
-fn loses_twins(place: fn(&Pool) -> Twin, cause: &'static str) {
+/// Some words are damaged on two boxes of three, while the power is off.
+fn loses_words(places: fn(&Pool) -> Vec<u64>, cause: &'static str) {
     play(async move |pool, caller| {
         put_all(pool, &caller).await?;
         pool.network.boxes.iter().for_each(|model| model.lose_power(&pool.world));
         for model in &pool.network.boxes[..2] {
             pool.auditor.damaged.borrow_mut().push(model.address.clone());
-            for address in place(pool).addresses {
-                model.medium.borrow_mut().flip(address + 20, 0);
-            }
+            places(pool).into_iter().for_each(|address| flip_two_bits(model, address));
         }
         pool.network.boxes.iter().for_each(|model| model.boot(&pool.world));
         is_rescued(pool, &caller, cause).await?;
@@ -203,19 +198,22 @@ fn loses_twins(place: fn(&Pool) -> Twin, cause: &'static str) {
 
 #[test]
 fn one_command_ends_the_loss_of_most_labels() {
-    loses_twins(|pool| Label::place(pool.recipe.region_bytes), "label are damaged");
+    loses_words(
+        |pool| Label::place(pool.recipe.region_bytes).addresses.map(|it| it + 16).into(),
+        "label are damaged",
+    );
 }
 
 #[test]
-fn one_command_ends_the_loss_of_most_stamps() {
-    loses_twins(|_| Nameplate::PLACE, "stamps are damaged");
+fn one_command_ends_the_loss_of_most_notches() {
+    loses_words(|_| vec![Series::NOTCH_ADDRESS], "rollback counter is damaged");
 }
 
 /// Three boxes of five are gone, and the other two have the only partition.
 #[test]
 fn one_command_ends_the_loss_of_most_voters() {
     let adjust = |recipe: &mut Recipe| {
-        (recipe.boxes, recipe.geometry.partitions, recipe.mender.wait_for_third) = (5, 1, Some(ms(10)));
+        (recipe.boxes, recipe.geometry.partitions, recipe.mender.wait_for_third) = (5, 1, ms(10));
     };
     play_on(adjust, async |pool, caller| {
         let pair = [Replica::A, Replica::B].map(|it| box_of(pool, Bucket::default(), it));
@@ -230,7 +228,7 @@ fn one_command_ends_the_loss_of_most_voters() {
 #[test]
 fn voters_that_were_given_up_elect_nobody_by_themselves() {
     let adjust = |recipe: &mut Recipe| {
-        (recipe.boxes, recipe.geometry.partitions, recipe.mender.wait_for_third) = (5, 1, Some(ms(10)));
+        (recipe.boxes, recipe.geometry.partitions, recipe.mender.wait_for_third) = (5, 1, ms(10));
     };
     play_on(adjust, async |pool, caller| {
         let (world, boxes) = (&pool.world, &pool.network.boxes);
@@ -248,35 +246,38 @@ fn voters_that_were_given_up_elect_nobody_by_themselves() {
     });
 }
 
-/// Two of a partition's boxes lose both copies of their stamps, and three voters of five are sound. The last puts are on
+/// Two of a partition's boxes lose their notches, and three voters of five are sound. The last puts are on
 /// those two alone, or on one of them and the third.
 #[test]
-fn a_partition_whose_boxes_have_lost_their_stamps_serves_after_one_command() {
+fn a_partition_whose_boxes_have_lost_their_notches_serves_once_they_are_trusted() {
     for lagging in Replica::POSITIONS {
         let adjust = |recipe: &mut Recipe| {
             one_partition(recipe);
-            (recipe.boxes, recipe.mender.wait_for_third) = (5, Some(ms(500)));
+            (recipe.boxes, recipe.mender.wait_for_third) = (5, ms(500));
         };
         play_on_seeds(2, adjust, async move |pool, caller| {
-            let unstamped = [Replica::A, Replica::B].map(|it| box_of(pool, Bucket::default(), it));
+            let unnotched = [Replica::A, Replica::B].map(|it| box_of(pool, Bucket::default(), it));
             let lagging = box_of(pool, Bucket::default(), lagging);
             lagging.lose_power(&pool.world);
             put_all(pool, &caller).await?;
-            for model in &unstamped {
+            for model in &unnotched {
                 model.lose_power(&pool.world);
                 pool.auditor.damaged.borrow_mut().push(model.address.clone());
-                Nameplate::PLACE.addresses.into_iter().for_each(|address| flip_two_bits(model, address + 20));
+                flip_two_bits(model, Series::NOTCH_ADDRESS);
             }
             let is_down = |model: &&Rc<ModelBox>| !model.process().is_alive();
             pool.network.boxes.iter().filter(is_down).for_each(|model| model.boot(&pool.world));
             pool.world.sleep(ms(3000)).await;
-            require(done(get(pool, &caller, 0).await).is_err(), "a disk without stamps has been believed")?;
+            require(done(get(pool, &caller, 0).await).is_err(), "a disk without a notch has been believed")?;
 
-            let said = mender::admin::deadlock(pool.operator(), &pool.addresses()).await.unwrap_or_default();
-            require(said.contains("ppool recover-map"), &format!("the diagnosis is {said:?}"))?;
-            mender::admin::recover_map(pool.operator(), &pool.addresses(), &[])
-                .await
-                .map_err(|it| it.to_string())?;
+            let said = mender::admin::doubted_disks(&*pool.operator(), &pool.addresses()).await.concat();
+            let trust = async |model: &Rc<ModelBox>| {
+                require(said.contains(&format!("trust-disk {}", model.address)), &format!("status: {said}"))?;
+                let trusted =
+                    mender::admin::trust_disk(pool.operator(), &pool.addresses(), &model.address).await;
+                trusted.map_err(|it| it.to_string())
+            };
+            futures::future::try_join_all(unnotched.iter().map(trust)).await?;
             recovers(pool).await
         });
     }
@@ -289,7 +290,7 @@ fn no_rack_has_a_majority_of_the_votes() {
         make_roomy(recipe, 3, 8);
         (recipe.spares, recipe.racks) = (7, 3);
 
-        recipe.mender.wait_for_third = Some(ms(500));
+        recipe.mender.wait_for_third = ms(500);
     };
     play_on(adjust, async |pool, caller| {
         let boxes = &pool.network.boxes;

@@ -103,16 +103,13 @@ fn a_worker_that_sleeps_through_a_change_of_leader_holds_nothing_up() {
     });
 }
 
-/// The third box goes away in the middle, so that the restarted one has no quorum to be compared with.
+/// The other boxes go away in the middle, so that the restarted one has no quorum to be compared with.
 #[test]
 fn a_job_that_cannot_finish_says_why() {
-    let adjust = |recipe: &mut Recipe| {
-        sixteen_ranges(recipe);
-        recipe.mender.wait_for_third = None;
-    };
-    play_on(adjust, async |pool, caller| {
+    play_on(sixteen_ranges, async |pool, caller| {
         begin_slow_rejoin(pool, &caller).await?;
         pool.network.boxes[2].lose_power(&pool.world);
+        pool.network.witnesses[0].lose_power(&pool.world);
         pool.world.sleep(ms(1000)).await;
         let status =
             mender::admin::status(pool.operator(), &pool.addresses()).await.map_err(|it| it.to_string())?;
