@@ -164,15 +164,7 @@ pub const LARGE: &[Config] = &[
     Config {
         name: "unnoticed-disk-belief-damage",
         budget: Budget { beliefs: 1, ..OLD_DISK },
-        stale: Stale::States,
         ..DAMAGE_AND_WITNESSES
-    },
-    Config {
-        name: "unnoticed-disk-move",
-        budget: Budget { beliefs: 1, old_disks: 1, ..MOVE },
-        has_witnesses: true,
-        writers: 1,
-        ..NARROW
     },
     Config { name: "move-large", budget: MOVE, ..BASE },
     Config { name: "move-damage-large", budget: MOVE, ..DAMAGE },
@@ -222,6 +214,14 @@ pub const HUGE: &[Config] = &[
         name: "walk-damage-everywhere",
         flaky: Flaky::All,
         remains: &[Left::Nothing, Left::Exactly],
+        ..LONG
+    },
+    Config {
+        name: "walk-unnoticed-disk",
+        flaky: Flaky::None,
+        budget: Budget { beliefs: 1, old_disks: 1, ..MOVE },
+        has_witnesses: true,
+        writes: 3,
         ..LONG
     },
     Config { name: "walk-believed", remains: TRUE_REMAINS, own_disk: OwnDisk::Believed, ..LONG },
