@@ -57,7 +57,7 @@ pub enum Need {
     Nothing(Passed),
     /// Swap in the committed state at this vote's rank, with this vote's promise.
     Raise(Vote),
-    /// The latest state must first be committed, as a read would do it.
+    /// The latest state must first be committed, and be made again if it is of an older generation.
     Commit,
     /// Damage hides what the target should hold. Quarantine this replica, and keep what it holds readable.
     Quarantine(Replica),
@@ -183,9 +183,13 @@ impl CatchUp {
         // A step with a veto may have ended that state's view without the target. The end of the move would commit it.
         let is_of_earlier_pass =
             self.target() == Replica::Incoming && top.view.generation < self.fenced.since;
+        // The replica that is being replaced may have helped to begin a view without that state.
+        let is_lone = self.target() == Replica::Incoming
+            && heard.group.members() == ReplicaSet::ALL
+            && !heard.may_raise_to(top);
         if !is_quorum(known(&|rank| rank <= top)) {
             None
-        } else if !is_committed && (own.rank < top || is_of_earlier_pass) {
+        } else if is_lone || (!is_committed && (own.rank < top || is_of_earlier_pass)) {
             // Only sound replicas can commit it.
             is_quorum(heard.sound()).then_some(Need::Commit)
         } else if own.rank == top {

@@ -58,7 +58,10 @@ pub async fn catch_up(
                 }
                 raised => raised,
             },
-            Need::Commit => Box::pin(reach(step, Default::default())).await.map(|_| None),
+            Need::Commit => {
+                let first = Rank { view: step.group().generation().first_view(), seq: 0 };
+                Box::pin(reach(step, first)).await.map(|_| None)
+            }
             Need::Quarantine(_) if Box::pin(restore(step)).await? => Ok(None),
             // A quarantine cannot be undone, and a copy that was on its way may have made it needless.
             Need::Quarantine(_) if !has_heard_twice => {
