@@ -166,6 +166,11 @@ pub const SMALL: &[Config] = &[
     OLD_WITNESS,
     NEW_LIST,
     NEW_SERIES,
+    Config {
+        name: "notch-series-twice",
+        budget: Budget { backs: 1, ticks: 1, ..NEW_SERIES.budget },
+        ..NEW_SERIES
+    },
     LIST_OF_TWO,
     DAMAGE,
 ];
