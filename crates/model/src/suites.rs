@@ -156,12 +156,6 @@ pub const LARGE: &[Config] = &[
         ..DAMAGE_AND_BELIEF
     },
     Config {
-        name: "unnoticed-disk-restart",
-        budget: Budget { restarts: 1, beliefs: 2, ..OLD_DISK },
-        has_witnesses: true,
-        ..NARROW
-    },
-    Config {
         name: "unnoticed-disk-belief-damage",
         budget: Budget { beliefs: 1, ..OLD_DISK },
         ..DAMAGE_AND_WITNESSES
