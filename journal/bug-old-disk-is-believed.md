@@ -1,5 +1,7 @@
 # An old disk was believed while a second box was out
 
+**Superseded by [witnesses](witnesses.md).** The proof in the first section stands. The mechanisms in the others are those of region format 5.
+
 **How it showed.** A key lives on A, B and C. While B is out, a write is acknowledged on A and C. Then C goes, B returns, and A restarts on an image from before the write.
 After 3 s the key read as before the write. When C came back its copy was overwritten, or reappeared, and `status` said healthy.
 

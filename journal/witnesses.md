@@ -1,0 +1,72 @@
+# Witnesses: telling an old disk while the third box is out
+
+## The problem
+
+A key lives on A, B and C. A write is acknowledged by A and B while C is out. Then B goes, C returns, and A starts on an image from before the write. A and C agree, and both are wrong.
+If A had its right disk, the same two boxes would have to serve. Nothing on A tells the cases apart, for whatever is written there goes back with the image.
+
+Format 5 guessed. The mender stamped each box ten times a second, and believed a disk if it had seen that box go down. Each image that slipped through added a mechanism:
+hearings, accusations, notes on holders, and a third box that was set aside and compared ([the whole history](bug-old-disk-is-believed.md)). It still erred both ways.
+A young image lost writes. And sound disks were refused until an operator came, after something as plain as a power failure that took two seconds. Seven known issues had this cause.
+
+That entry proves that no design serves from any two boxes, safely, with nothing else in reach. So something else must be in reach, and the question is what.
+
+## The options
+
+| option | an old disk | price |
+|---|---|---|
+| Go on guessing from timing | Some lose writes. | False doubts, and one more rule for each case. |
+| Believe every restarted disk | Any loses writes while a box is out. | It breaks promise 6. |
+| Always wait for the third box | It is safe. | A pool that loses one box in a power failure stays down. |
+| Keep a counter in etcd | It is safe. | Calls would need etcd whenever a box is out. |
+| **Keep a counter on other boxes** | It is safe. | A small pool needs one more box, of 1 MiB. While a replica is out, a key needs most witnesses of its holders. |
+
+The last needs only the four verbs, no clock, and no mender on a call's path. It narrows the promise of service, so the lists are chosen such that neither two data boxes nor one rack cost a key that has two replicas in reach.
+
+**A journal under the box is ruled out.** A prototype gave 2.2 times the SETs on a disk: 10.6 thousand a second against 4.8, with 50 clients on three busy cores. But a journal is a log, and its replay is recovery code.
+The project's owner has decided that boxes stay passive: four verbs, and no lock, log or recovery code. Witnesses keep to that. A note is a word that others swap.
+
+## The design
+
+[ARCHITECTURE.md](../ARCHITECTURE.md#witnesses) has the rules, and [`witness.rs`](../crates/protocol/src/witness.rs) is their code. In short: an answer that rests on two boxes first raises a counter on each, and has a majority of
+its witnesses note that. A new connection reads the notes and then the counter. The two majorities meet, so an image that lacks the answer is behind some note.
+
+By count, a call costs nothing more while three replicas keep up. With one out or late it takes three more round trips, which a server's calls share. A new lease takes two, where it could wait half a second. None of this has been timed.
+
+### Where the code differs from the first plan
+
+| planned | built | why |
+|---|---|---|
+| A disk that fails catches up, and its notch is then lifted above the notes. | It is formatted, and the map begins a new series, which is part of each checksum. | Formatting an old disk was there already, with its vetting of the other two. A series voids all notes at once, also on witnesses that are out. |
+| The notch holds the number of its list. | The mender shows the joint map on the box, runs grace, secures with both lists, and then settles. | Grace already ends the steps of an earlier map. |
+| Any node fills a missing note. | Only the mender does, with a notch that it read after it saw the gap. | A server's notch may be from before the witness was emptied. |
+| A lease passes or does not. | A failed one is dropped, and an unchecked one counts among three. | A pool whose three boxes are up serves with no witness. |
+| A pool must ask to do without witnesses. | Three bare boxes have lists of two. A box that has not restarted passes by the notes in reach. | Otherwise the loss of any box would stop such a pool. |
+| A label is secured if a bare majority has it. | Each is secured, and a majority counts if it is firm. | One rule serves promises, maps and elections. |
+
+A commit note has come to mean "committed and secured", and lies on both holders. That replaced the holder's note.
+Stamps, the watch, asides, levelling, hearings and accusations are deleted, and with them `drop-copy` and `--require-third`. `recover-map` vouches for no disk alone, for `trust-disk` does that.
+
+## What the models found
+
+Three models run these rules: the bucket's, the map's, and a new one of a single notch. The rules of the check, of securing, of the joint list and of the list of two held. Four counter-examples were found in what surrounds them.
+
+1. **A lone state was spread.** A state is on its primary alone, and has not been answered. The primary goes back, and rightly passes. A late copy then puts the state on C, while A and B begin a view without it.
+   A catch-up or the scrub took it for committed, and raised a second replica to it, for a raise ignores promises. A reader answered from it, and the new view then overwrote it.
+   *Repair:* a belief begins a generation, and a state of an older generation that has one holder is made again, and not raised to (`Heard::may_raise_to`).
+2. **A move spread it too,** through the catch-up of the incoming replica. *Repair:* that also makes the state again first.
+3. **Mending a damaged notch failed an intact disk.** The mender wrote the highest notch that it had read of, while a higher raise was still on its way to the witnesses.
+   *Repair:* it notes that value, and then writes the highest that the box can have reached (`Notch::ceiling`).
+4. **A new series began twice.** The box went back after the first beginning, and a second session gave it notch 0, under notes that were higher.
+   *Repair:* the mender adopts the highest note (`Check::adopt`), and settles the list only when enough witnesses have theirs.
+
+A fifth came from reading. A replica with any higher rank counted as a holder of a state, though a later generation need not descend from it. Only ranks of the state's own generation count.
+
+## Limits
+
+- **Two disks that go back at once:** two replicas, or a box and one of its witnesses within a tick. So witness-only boxes on the data boxes' own machines expose a restored file, and may miss a restored machine.
+- **A connection that outlives the rollback,** as when a virtual machine goes back with its memory, or bytes change behind an RDMA card. A pass lasts as long as its connection, so that is noticed at the next check:
+  a new lease, a node that wakes after 3 s, or the mender's tick. The model loses a write to this fault (`ConnectionSurvives`).
+- **A medium that forgets one write** is no image of one instant, and its notch may be current. The [twins' rules](bug-primary-gives-a-rank-twice.md) deal with it while the other two boxes are in reach.
+- **With a replica and most of a holder's witnesses out, calls are refused.** The proof above leaves no other safe answer.
+- **A restore of all boxes must include the witness-only ones,** or empty them. To a witness that has stayed, it is three old disks.
