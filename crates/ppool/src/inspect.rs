@@ -64,8 +64,9 @@ pub fn status(args: StatusArgs) -> Result<()> {
                 Ok(status) => diagnosis::troubles(&host, status).await,
                 Err(_) => Vec::new(),
             };
-            let deadlock =
-                if troubles.is_empty() { None } else { admin::deadlock(host.clone(), addresses).await };
+            // The plain form of an error gets its advice from `diagnosis::explain`.
+            let wants_advice = !troubles.is_empty() || (status.is_err() && args.json);
+            let deadlock = if wants_advice { admin::deadlock(host.clone(), addresses).await } else { None };
             let buckets_max =
                 if args.watch { BUCKETS_COMPARED_WHILE_WATCHING_MAX } else { BUCKETS_COMPARED_MAX };
             let comparison = match &status {
@@ -73,7 +74,7 @@ pub fn status(args: StatusArgs) -> Result<()> {
                 _ => Comparison::default(),
             };
             let doubts =
-                if troubles.is_empty() { Vec::new() } else { admin::doubted_disks(&*host, addresses).await };
+                if wants_advice { admin::doubted_disks(&*host, addresses).await } else { Vec::new() };
             if is_on_screen {
                 write!(output, "{CLEAR_SCREEN}")?;
             }
@@ -88,11 +89,13 @@ pub fn status(args: StatusArgs) -> Result<()> {
                     deadlock.iter().chain(&doubts).try_for_each(|advice| writeln!(output, "\n{advice}"))?;
                 }
                 Err(error) if args.json => {
-                    writeln!(
-                        output,
-                        "{}",
-                        serde_json::json!({"healthy": false, "error": error.to_string()})
-                    )?;
+                    let object = serde_json::json!({
+                        "healthy": false,
+                        "error": error.to_string(),
+                        "no_election": deadlock,
+                        "doubted_disks": doubts,
+                    });
+                    writeln!(output, "{object}")?;
                 }
                 Err(error) if args.watch => writeln!(output, "{error}")?,
                 Err(_) => {}
