@@ -33,6 +33,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.box }} does not serve; `ppool status` says why"}
 
+      - alert: WitnessDown
+        expr: max by (box) (ppool_witness_up) == 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The witness {{ $labels.box }} does not answer, so the loss of one box may stop its keys"}
+
       - alert: MenderDown
         expr: absent(ppool_mender_leading)
         for: 1m

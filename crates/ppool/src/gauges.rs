@@ -96,13 +96,21 @@ fn of_pool(health: Health) -> Vec<Family> {
         help,
         samples: value.map(|value| (None, value.into())).into_iter().collect(),
     };
-    let boxes = health.boxes.into_iter().map(|(address, serves)| (Some(address), serves.into()));
+    let each = |boxes: Vec<(String, bool)>| {
+        boxes.into_iter().map(|(address, is_up)| (Some(address), is_up.into())).collect()
+    };
     vec![
         Family {
             name: "box_up",
             kind: Gauge,
             help: "1 if the box serves, as seen from this node",
-            samples: boxes.collect(),
+            samples: each(health.boxes),
+        },
+        Family {
+            name: "witness_up",
+            kind: Gauge,
+            help: "1 if the witness-only box answers, as seen from this node",
+            samples: each(health.witnesses),
         },
         Family {
             name: "box_writable_ratio",

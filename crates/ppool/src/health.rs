@@ -15,6 +15,8 @@ const PAUSE: Duration = Duration::from_secs(2);
 pub struct Health {
     /// Each box's address, and whether it serves. Empty until the first look has ended.
     pub boxes: Vec<(String, bool)>,
+    /// Each witness-only box's address, and whether it answers. Empty while no box shows a map.
+    pub witnesses: Vec<(String, bool)>,
     /// For each box that serves, the share of its capacity that puts can take without meta.
     pub writable: Vec<(String, f64)>,
     /// `None` until some box has shown a map.
@@ -39,13 +41,21 @@ impl Health {
             at_risk: status.partitions_at_risk,
             down: status.partitions_down,
         };
-        Health { boxes: boxes.collect(), writable: writable.collect(), partitions: Some(partitions) }
+        let witnesses =
+            status.witness_boxes.iter().map(|entry| (entry.address.clone(), entry.state == BoxState::Up));
+        Health {
+            boxes: boxes.collect(),
+            witnesses: witnesses.collect(),
+            writable: writable.collect(),
+            partitions: Some(partitions),
+        }
     }
 
     /// No box shows a map, so none serves.
     fn all_out(&self, addresses: &[String]) -> Health {
         Health {
             boxes: addresses.iter().map(|address| (address.clone(), false)).collect(),
+            witnesses: Vec::new(),
             writable: Vec::new(),
             partitions: self.partitions.map(|Partitions { all, .. }| Partitions {
                 all,

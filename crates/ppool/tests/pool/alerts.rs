@@ -121,6 +121,15 @@ fn the_rules_are_valid() {
 }
 
 #[test]
+fn a_witness_that_is_down_is_reported_though_all_keys_serve() {
+    let Some(mut watched) = Watched::start() else { return };
+    watched.pool.kill("witness0");
+    watched.expect(MINUTES, &["WitnessDown"]);
+    watched.pool.revive("witness0");
+    watched.expect(MINUTES, &[]);
+}
+
+#[test]
 fn one_box_down_is_a_risk_and_two_are_an_outage() {
     let Some(mut watched) = Watched::start() else { return };
     watched.pool.kill("box0");
