@@ -1,4 +1,4 @@
-# A pool of three boxes on one machine, each node in a container of its own:
+# A pool of three boxes and their witness on one machine, each node in a container of its own:
 #
 #     export PPOOL_PASSWORD=$(openssl rand -hex 32)
 #     docker compose -f deploy/compose.yml up --build --detach
@@ -31,7 +31,7 @@ services:
     build: ..
     volumes: ["config:/etc/ppool"]
     entrypoint: [sh, -c]
-    command: ["test -e /etc/ppool/pool.toml || ppool init --write-only box1:7100@a box2:7100@b box3:7100@c"]
+    command: ["test -e /etc/ppool/pool.toml || ppool init --write-only box1:7100@a box2:7100@b box3:7100@c --witness witness:7100@d"]
 
   box1:
     <<: *box
@@ -45,12 +45,17 @@ services:
     <<: *box
     command: box --file /var/lib/ppool/box3.region --size 1G --listen 0.0.0.0:7100 --advertise box3:7100
     volumes: ["config:/etc/ppool", "box3:/var/lib/ppool"]
+  # Holds no keys. It tells whether a box's disk is old while another box is out.
+  witness:
+    <<: *box
+    command: box --file /var/lib/ppool/witness.region --size 1M --threads 1 --listen 0.0.0.0:7100 --advertise witness:7100
+    volumes: ["config:/etc/ppool", "witness:/var/lib/ppool"]
 
   # Formats the boxes, the first time only.
   format:
     <<: *node
     restart: "no"
-    depends_on: [box1, box2, box3]
+    depends_on: [box1, box2, box3, witness]
     entrypoint: [sh, -c]
     command: ["test -e /etc/ppool/formatted || (ppool init && touch /etc/ppool/formatted)"]
 
@@ -67,4 +72,4 @@ services:
     ports: ["127.0.0.1:6379:6379"]
     stop_grace_period: 15s
 
-volumes: {config: {}, box1: {}, box2: {}, box3: {}}
+volumes: {config: {}, box1: {}, box2: {}, box3: {}, witness: {}}
