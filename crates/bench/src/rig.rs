@@ -108,8 +108,8 @@ impl Rig {
         self.nodes = nodes::load(&self.dir.join("nodes.json"))?;
 
         let Some(cores) = &self.layout.cores else { return Ok(()) };
-        let keepers = self.with_role("meta").chain(self.with_role("mender")).map(|node| node.pid);
-        for pid in keepers.chain([up_pid]) {
+        let keepers = ["witness", "meta", "mender"].into_iter().flat_map(|role| self.with_role(role));
+        for pid in keepers.map(|node| node.pid).chain([up_pid]) {
             confine(pid, &core_set(&self.allowed[cores.spare.clone()]))?;
         }
         for (index, node) in self.with_role("box").enumerate() {

@@ -35,10 +35,11 @@ pub fn card(run: &mut Run, settings: &Settings) -> Result<()> {
     };
 
     let boxes = run.pool.names("box");
+    let all = [boxes.clone(), run.pool.names("witness")].concat();
     let rounds = settings.rounds.unwrap_or(3) as usize;
     for round in 0..rounds {
         let (first, second) = (&boxes[round % 3], &boxes[(round + 1) % 3]);
-        boxes.iter().try_for_each(|name| run.pool.signal(name, Signal::STOP))?;
+        all.iter().try_for_each(|name| run.pool.signal(name, Signal::STOP))?;
         demand_service(run, &workers, "every box's process is stopped")?;
 
         let sleeper = run.start_many(1, &flags, CALLS)?[0];
@@ -65,7 +66,7 @@ pub fn card(run: &mut Run, settings: &Settings) -> Result<()> {
         workers[0] = run.start(&flags)?;
         demand_service(run, &workers, &format!("{second} loses its memory, and a worker is killed"))?;
 
-        run.pool.kill(&boxes)?;
+        run.pool.kill(&all)?;
         run.pool.heal()?;
         run.say("all boxes have restarted");
         workers.iter().try_for_each(|&id| run.wait_for_calls(id, CALLS))?;

@@ -4,13 +4,13 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use rand::prelude::*;
 use rustix::process::Signal;
 
 use crate::free_list::Watch;
-use crate::pool::{Shape, Status, until};
+use crate::pool::{FIRST_WITNESS, Shape, Status, until};
 use crate::proxy::{Cut, Direction};
 use crate::record::{Rule, Tally, now_ns};
 use crate::run::Run;
@@ -19,8 +19,8 @@ use crate::{Settings, word};
 
 const WORKERS: usize = 4;
 const BYTES_FLIPPED: u64 = 1000;
-/// Long enough for a running mender to stamp the boxes, so that an image taken before is recognisably old.
-const STAMP_WAIT: Duration = Duration::from_millis(1500);
+/// For how long an ambush lets two boxes take writes that the third misses.
+const HEAD_START: Duration = Duration::from_millis(1500);
 const ANY_REFUSAL: Rule = Rule::Excuse { worker: None };
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -41,7 +41,7 @@ pub enum Fault {
     Flip,
     /// Two boxes are killed, frozen or cut off
     TwoOut,
-    /// All boxes lose power, and again while they recover
+    /// All boxes and witnesses lose power, and again while they recover
     Blackout,
     /// All boxes lose power, and one never comes back
     BlackoutAndLoss,
@@ -55,6 +55,8 @@ pub enum Fault {
     Calm,
     /// One box restarts, stutters, is cut off or loses its disk, often with no meta or mender, and no call may fail
     Third,
+    /// A witness-only box does the same, and no call may fail
+    Witness,
 }
 
 pub fn shape(settings: &Settings) -> Shape {
@@ -103,6 +105,8 @@ pub fn chaos(run: &mut Run, settings: &Settings) -> Result<()> {
         if deck.is_empty() {
             deck = menu.to_vec();
             deck.retain(|&fault| fault != Fault::TakeOver || settings.etcd.is_some());
+            deck.retain(|&fault| fault != Fault::Witness || !chaos.run.pool.names("witness").is_empty());
+            ensure!(!deck.is_empty(), "take-over needs --etcd, and witness a pool of at most five boxes");
             deck.shuffle(&mut chaos.run.random);
         }
         let from_ns = now_ns();
@@ -144,6 +148,7 @@ impl Chaos<'_> {
     fn round(&mut self, fault: Fault) -> Result<()> {
         self.boxes.shuffle(&mut self.run.random);
         let [first, second, third] = [0, 1, 2].map(|position| format!("box{}", self.boxes[position]));
+        let first = if fault == Fault::Witness { "witness0".into() } else { first };
         self.label = format!("{} {first}", word(fault));
         self.run.say(&self.label);
         match fault {
@@ -166,7 +171,8 @@ impl Chaos<'_> {
             Fault::Members => return self.change_members(&first),
             Fault::TakeOver => self.take_over(&first)?,
             Fault::Calm => return self.demand_every_call(now_ns(), Rule::Calm),
-            Fault::Third => return self.torment_third(&first),
+            Fault::Third => return self.torment(&first, self.boxes[0]),
+            Fault::Witness => return self.torment(&first, FIRST_WITNESS),
         }
         self.endure()
     }
@@ -350,7 +356,7 @@ impl Chaos<'_> {
 
     fn blackout(&mut self, lost: Option<&str>) -> Result<()> {
         let mut returning = self.run.pool.names("box");
-        let mut victims = returning.clone();
+        let mut victims = [returning.clone(), self.run.pool.names("witness")].concat();
         if self.run.random.random() {
             self.run.say("  and so do the metas, the mender and a worker");
             victims.extend(["meta", "mender"].into_iter().flat_map(|role| self.run.pool.names(role)));
@@ -390,7 +396,7 @@ impl Chaos<'_> {
             pid: None,
             direction: Direction::Both,
         });
-        sleep(STAMP_WAIT);
+        sleep(HEAD_START);
         self.outage(|chaos| {
             let pool = &mut chaos.run.pool;
             pool.signal(good, Signal::STOP)?;
@@ -403,7 +409,7 @@ impl Chaos<'_> {
             pool.revive(forgetful)?;
             pool.network.reset();
             pool.network.heal();
-            // This outlasts the 3 s for which the mender waits for a third box.
+            // This outlasts the 3 s for which the mender waits for a slow third box.
             chaos.hold(chaos.boxes.len() == 3)
         })
     }

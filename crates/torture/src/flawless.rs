@@ -27,8 +27,8 @@ impl Chaos<'_> {
         self.run.pool.kill(&names).map(|()| names)
     }
 
-    /// One box does one bad thing after another, with or without meta and a mender.
-    pub fn torment_third(&mut self, name: &str) -> Result<()> {
+    /// One box does one bad thing after another, with or without meta and a mender. The network knows it by `index`.
+    pub fn torment(&mut self, name: &str, index: usize) -> Result<()> {
         self.run.pool.take_image(name)?;
         let watch = self.run.random.random::<bool>().then(|| self.run.pool.watch_free_lists(self.geometry));
         if watch.is_some() {
@@ -42,7 +42,7 @@ impl Chaos<'_> {
         deeds.shuffle(&mut self.run.random);
         for &deed in &deeds[..3] {
             self.run.pool.network.heal();
-            self.commit(deed, name)?;
+            self.commit(deed, name, index)?;
             self.wait(0, 500);
         }
         self.demand_every_call(from_ns, Rule::ThirdOut)?;
@@ -50,10 +50,10 @@ impl Chaos<'_> {
         watch.map_or(Ok(()), |watch| self.restock(watch))
     }
 
-    fn commit(&mut self, deed: Deed, name: &str) -> Result<()> {
+    fn commit(&mut self, deed: Deed, name: &str, index: usize) -> Result<()> {
         self.run.say(&format!("  {deed:?}"));
         match deed {
-            Deed::Cut => self.cut(Some(self.boxes[0]), None),
+            Deed::Cut => self.cut(Some(index), None),
             Deed::Stutter => {
                 for signal in [Signal::STOP, Signal::CONT].repeat(10) {
                     self.run.pool.signal(name, signal)?;

@@ -24,6 +24,8 @@ use crate::worker::{self, PATIENCE};
 /// In a child's environment, as `ppool up` sets it for its own.
 const SUPERVISOR_PID: &str = "PPOOL_SUPERVISOR_PID";
 pub const SPARE: &str = "spare";
+/// The network's number for `witness0`. It is above that of any box.
+pub const FIRST_WITNESS: usize = 1000;
 
 static INTERRUPTED: AtomicBool = AtomicBool::new(false);
 
@@ -96,7 +98,7 @@ pub struct Shape {
     pub etcd: Option<String>,
 }
 
-/// Nodes go by their names in `nodes.json`: `box0`, `meta1`, `mender0`, `gateway0`.
+/// Nodes go by their names in `nodes.json`: `box0`, `witness0`, `meta1`, `mender0`, `gateway0`.
 pub struct Pool {
     running: BTreeMap<String, Process>,
     nodes: BTreeMap<String, Node>,
@@ -151,6 +153,9 @@ impl Pool {
         for index in (0..usize::from(*boxes)).filter(|_| shape.proxies) {
             pool.hide_behind_proxy(&format!("box{index}"), index)?;
         }
+        for (index, name) in (FIRST_WITNESS..).zip(pool.names("witness")).filter(|_| shape.proxies) {
+            pool.hide_behind_proxy(&name, index)?;
+        }
         if let Some(url) = &shape.etcd {
             let mut mender = pool.nodes["mender0"].clone();
             replace_flag(&mut mender, "--catalog", &["--etcd", url])?;
@@ -159,7 +164,7 @@ impl Pool {
                 pool.nodes.insert(name.clone(), Node { name, ..mender.clone() });
             }
         }
-        for role in ["box", "meta", "mender"] {
+        for role in ["box", "witness", "meta", "mender"] {
             pool.names(role).iter().try_for_each(|name| pool.revive(name))?;
         }
         pool.wait_until_healthy()?;
@@ -257,7 +262,7 @@ impl Pool {
         let node = &self.nodes[name];
         let log = self.logs.join(format!("{name}.log"));
         let mut process = Process::spawn_logged(supervised(&mut node.command()), &log)?;
-        if let Some(listen) = node.flag("--listen").filter(|_| node.role == "box") {
+        if let Some(listen) = node.flag("--listen").filter(|_| node.file.is_some()) {
             until("a box listens", || {
                 ensure!(process.ended()?.is_none(), "{name} did not start; see its log");
                 Ok(TcpStream::connect(listen).ok())

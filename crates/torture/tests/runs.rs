@@ -71,6 +71,11 @@ fn no_call_fails_without_a_fault_or_for_one_box() {
     torture("chaos --rounds 2 --faults calm,third", &["9 with no fault", "9 two sound replicas"]);
 }
 
+#[test]
+fn no_call_fails_for_a_witness() {
+    torture("chaos --rounds 2 --faults witness", &["9 two sound replicas"]);
+}
+
 /// With this seed each mender in turn is cut off from the boxes, and not from etcd.
 #[test]
 fn a_standby_takes_over_from_a_mender_that_is_cut_off() {
@@ -138,7 +143,8 @@ fn the_judge_notices_a_pool_that_lost_writes() {
     build_ppool();
     let mut pool = Pool::start(&[]);
     let records = ["first", "second", "audit"].map(|name| pool.path(&format!("{name}.jsonl")));
-    let disks = ["box0.region", "box1.region", "box2.region", "catalog.redb"].map(|name| pool.path(name));
+    let disks = ["box0.region", "box1.region", "box2.region", "witness0.region", "catalog.redb"]
+        .map(|name| pool.path(name));
     let pool_file = pool.path("pool.toml");
     let on_pool = |args: &[&str]| succeeds(ppool_torture(args).args(["--pool", &pool_file]));
     let work =
