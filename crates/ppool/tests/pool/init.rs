@@ -75,11 +75,11 @@ fn a_mender_that_outlives_its_pool_mends_the_next() {
     pool.revive("box0");
     pool.wait_until_healthy();
     pool.freeze("mender0");
-    for name in ["box0", "box1", "box2"] {
+    for name in ["box0", "box1", "box2", "witness0"] {
         pool.kill(name);
         fs::remove_file(pool.node(name).file.unwrap()).unwrap();
     }
-    for name in ["box0", "box1", "box2"] {
+    for name in ["box0", "box1", "box2", "witness0"] {
         pool.revive(name);
     }
     pool.run(&["init"]);
@@ -100,7 +100,7 @@ fn a_meta_that_outlives_its_pool_sweeps_a_box_that_joins_the_next() {
         pool.run(&["pace", cap]);
     }
     pool.kill("mender0");
-    for name in ["box0", "box1", "box2"] {
+    for name in ["box0", "box1", "box2", "witness0"] {
         pool.kill(name);
         fs::remove_file(pool.node(name).file.unwrap()).unwrap();
     }
@@ -109,7 +109,7 @@ fn a_meta_that_outlives_its_pool_sweeps_a_box_that_joins_the_next() {
     file.boxes.push(fabric::BoxEntry { address: added.clone(), rack: "added".into() });
     file.save(pool.path("pool.toml").as_ref()).unwrap();
     pool.spawn_box("box3", &added);
-    for name in ["box0", "box1", "box2"] {
+    for name in ["box0", "box1", "box2", "witness0"] {
         pool.revive(name);
     }
     pool.run(&["init"]);

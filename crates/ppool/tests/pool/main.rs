@@ -30,3 +30,4 @@ mod space;
 mod up;
 mod upgrade;
 mod watching;
+mod witnesses;

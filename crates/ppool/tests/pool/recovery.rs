@@ -80,15 +80,7 @@ fn a_restarted_box_does_not_vote_until_the_mender_lets_it_in() {
     pool.revive("box0");
     assert!(redis.call(&["GET", "key:0"]).is_error("UNAVAILABLE"));
 
-    // No mender has seen it go, so it waits for box1 or for an operator.
     pool.revive("mender0");
-    eventually("status names the command", || {
-        pool.status()["doubted_disks"].to_string().contains("no mender was watching")
-    });
-    assert!(redis.call(&["GET", "key:0"]).is_error("UNAVAILABLE"));
-    let address = pool.status()["boxes"][0]["address"].as_str().unwrap().to_string();
-    refuses(&mut pool.command(&["trust-disk", &address]), "--accept-loss");
-    pool.run(&["trust-disk", &address, "--accept-loss"]);
     eventually("gets are served", || redis.read(0..100).iter().all(|reply| !reply.is_error("UNAVAILABLE")));
     redis.verify(0..100, 0, 100);
 }

@@ -8,7 +8,7 @@ use testkit::Wire;
 use crate::common::*;
 use crate::salvage::with_server;
 
-const BOXES: [&str; 3] = ["box0", "box1", "box2"];
+const BOXES: [&str; 4] = ["box0", "box1", "box2", "witness0"];
 
 /// Stops the mender and all boxes, and starts them again. Meanwhile `change` gets the path of each region.
 fn restart(pool: &mut Pool, change: impl Fn(&str)) {

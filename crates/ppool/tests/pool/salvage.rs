@@ -102,12 +102,6 @@ fn lost_buckets_are_named_and_serve_again_once_the_loss_is_accepted() {
         damage(&pool, &map, box_id, &rotten, Part::Value);
     }
     ["box0", "box2", "mender0"].into_iter().for_each(|name| pool.revive(name));
-    // No mender saw box 0 go, and its third box has come back empty, so only an operator can vouch for it.
-    let address = pool.node("box0").addr;
-    eventually("status names the command", || {
-        pool.run(&["status"]).contains(&format!("trust-disk {address}"))
-    });
-    pool.run(&["trust-disk", &address, "--accept-loss"]);
     pool.wait_until_healthy();
 
     let report = pool.check();
