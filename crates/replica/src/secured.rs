@@ -90,7 +90,10 @@ pub async fn secure_boxes(step: &Step, replicas: ReplicaSet) -> Result<(), Fault
         loop {
             match round.get() {
                 Some(true) => return Ok(()),
-                None if step.waits_for(replica) => lease.standing.changed.next().await,
+                // A lease that has ended nudges nobody.
+                None if lease.link.broken().is_none() && step.waits_for(replica) => {
+                    lease.standing.changed.next().await;
+                }
                 _ => return Err(Fault::Silent),
             }
         }
