@@ -1,7 +1,7 @@
 //! What must hold of each decoder for any input. `fuzz.rs` draws the inputs, and so does the fuzzer in `fuzz/`.
 //! Most are given the right checksum, which neither could find.
 
-use layout::{Extent, StampTable, Summary};
+use layout::{Extent, Nameplate, Summary};
 use layout::{
     Head, Header, Label, LabelError, Map, Order, Parsed, Post, Receipt, SLOT_BYTES, Segment, Shown, Slot,
 };
@@ -37,7 +37,7 @@ pub fn read_record(head: u64, bytes: &[u8]) -> Option<Header> {
 pub fn noise(word: u64, bytes: &[u8]) {
     assert_eq!(read_record(word, bytes), None);
     assert_eq!(layout::unseal::<Label>(bytes), None);
-    assert_eq!(layout::unseal::<StampTable>(bytes), None);
+    assert_eq!(layout::unseal::<Nameplate>(bytes), None);
     assert_eq!(Order::decode(Post(word), bytes), None);
     assert_eq!(Receipt::decode(Post(word), bytes), None);
     for word in layout::words(bytes) {
@@ -135,6 +135,6 @@ pub fn label(at: usize, patch: &[u8]) {
     assert!(
         layout::unseal::<Label>(&sealed).map_or(sealed != good, |it| layout::seal(&it).len() <= sealed.len())
     );
-    layout::unseal::<StampTable>(&sealed).as_ref().map(StampTable::own);
+    assert!(layout::unseal::<Nameplate>(&sealed).is_none_or(|it| layout::seal(&it).len() <= sealed.len()));
     assert!(layout::unseal::<Map>(&sealed).is_none_or(|map| layout::seal(&map).len() <= sealed.len()));
 }

@@ -1,13 +1,9 @@
-//! The start of a region: its first word, and the label and the stamps, which are each kept twice.
+//! The start of a region: its first word, and the label and the nameplate, which are each kept twice.
 
-use layout::{
-    BOXES_MAX, BoxId, Label, LabelError, MAGIC, NotchNote, Stamp, StampTable, Term, Twin, seal, unseal,
-};
+use layout::{BOXES_MAX, BoxId, Label, LabelError, MAGIC, MapVersion, Nameplate, Series, Term, seal, unseal};
 
 use crate::flips::{flips, flips_of_word};
 use crate::samples;
-
-const STAMP: Stamp = Stamp { term: Term(7), round: 1000 };
 
 /// A sealed value in its room, with the rest of an older one behind it.
 fn in_room(mut sealed: Vec<u8>) -> Vec<u8> {
@@ -16,13 +12,9 @@ fn in_room(mut sealed: Vec<u8>) -> Vec<u8> {
 }
 
 #[test]
-fn labels_and_stamps_come_back() {
+fn labels_and_nameplates_come_back() {
     assert_eq!(unseal(&in_room(seal(&samples::label()))), Some(samples::label()));
-    for stamp in [STAMP, Stamp { term: Term(u64::MAX), round: u64::MAX }] {
-        let table = samples::stamp_table(3, stamp);
-        assert_eq!(table.own(), stamp);
-        assert_eq!(unseal(&in_room(seal(&table))), Some(table));
-    }
+    assert_eq!(unseal(&in_room(seal(&samples::nameplate()))), Some(samples::nameplate()));
 }
 
 #[test]
@@ -30,8 +22,8 @@ fn a_flipped_copy_is_not_believed() {
     for flipped in flips(&seal(&samples::label())) {
         assert_eq!(unseal::<Label>(&in_room(flipped)), None);
     }
-    for flipped in flips(&seal(&samples::stamp_table(3, STAMP))) {
-        assert_eq!(unseal::<StampTable>(&in_room(flipped)), None);
+    for flipped in flips(&seal(&samples::nameplate())) {
+        assert_eq!(unseal::<Nameplate>(&in_room(flipped)), None);
     }
 }
 
@@ -49,38 +41,27 @@ fn a_torn_copy_is_the_old_value_or_the_new_or_none() {
     }
 }
 
-/// A map without beliefs ends before them, as it did when there were none.
 #[test]
-fn beliefs_follow_the_rest_of_a_map() {
-    let (plain, mut label) = (seal(&samples::label()), samples::label());
-    label.map.note_belief(BoxId(0), 5, BoxId(2));
-    let sealed = seal(&label);
-    assert!(sealed.len() > plain.len() && sealed[16..].starts_with(&plain[16..]));
-    assert_eq!(unseal(&in_room(sealed)), Some(label));
+fn the_largest_nameplate_fits() {
+    assert!(seal(&samples::nameplate()).len() as u64 <= Nameplate::PLACE.room_bytes);
 }
 
-/// A hundred years have 2^42 milliseconds.
+/// Each partition is moving a replica, each box is changing its witnesses, and the counts are those of a hundred years,
+/// which have 2^42 milliseconds.
 #[test]
-fn the_stamps_of_the_largest_pool_fit_with_a_term_and_a_round_in_every_millisecond() {
-    let table = samples::stamp_table(BOXES_MAX, Stamp { term: Term(1 << 42), round: 1 << 42 });
-    assert!(seal(&table).len() as u64 <= StampTable::PLACE.room_bytes);
-}
-
-/// Each partition has set a replica aside and is moving another, each box has restarted under every mark, and the
-/// counts are those of a hundred years.
-#[test]
-fn the_label_of_the_largest_pool_fits_with_all_its_beliefs() {
-    let (mut label, far) = (samples::label(), 1 << 42);
-    let (map, stamp) = (&mut label.map, Stamp { term: Term(far), round: far });
+fn the_label_of_the_largest_pool_fits() {
+    let (mut label, far) = (samples::label(), MapVersion(1 << 42));
+    let list = |first: u8| (first..first + 5).map(BoxId).collect();
     let member = layout::Member {
         address: "[2001:0db8:1111:2222:3333:4444:5555:6666]:65535".into(),
         rack: "r".repeat(64),
         boot: u64::MAX,
-        lowest_stamp: stamp,
-        cleared: layout::MapVersion(far),
-        ..map.boxes[0].clone().expect("it is a member")
+        witnesses: protocol::Witnesses::of(list(123)).join(list(122)),
+        series: far,
+        formatted: far,
+        ..label.map.boxes[0].clone().expect("it is a member")
     };
-    map.boxes = vec![Some(member); BOXES_MAX];
+    label.map.boxes = vec![Some(member); BOXES_MAX];
     let site = |box_id| layout::Site { box_id: BoxId(box_id), array: layout::Array(2047), birth: 255 };
     let mut partition = layout::Partition::new([125, 126, 127].map(site));
     partition.membership.leap_generations(1 << 27);
@@ -88,40 +69,43 @@ fn the_label_of_the_largest_pool_fits_with_all_its_beliefs() {
     for replica in protocol::Replica::ALL {
         partition.membership.fence(replica, partition.membership.generation());
     }
-    map.partitions = vec![partition; 16 * BOXES_MAX];
-    (0..map.partitions.len() as u32)
-        .for_each(|id| map.set_aside(layout::PartitionId(id), protocol::Replica::C));
-    for (box_id, mark) in BoxId::all().flat_map(|box_id| (0..64).map(move |mark| (box_id, mark))) {
-        map.note_restart(box_id, fabric::BootId(mark << 58));
-        map.member_mut(box_id).expect("it is a member").boot = mark << 58;
-    }
-    // Two replicas of each partition have been believed, and no two partitions share a pair.
-    for (believed, without) in (0..64).flat_map(|one| (64..128).map(move |other| (one, other))) {
-        map.note_belief(BoxId(believed), far - 1, BoxId(without));
-    }
-    assert_eq!(
-        (map.beliefs.made.len(), map.beliefs.former_boots.len()),
-        (2 * 16 * BOXES_MAX, 64 * BOXES_MAX)
-    );
-    let (bytes, room_bytes) = (seal(&label).len() as u64, Label::room_bytes(8 << 20, BOXES_MAX));
+    label.map.partitions = vec![partition; 16 * BOXES_MAX];
+    label.map.raise_all_floors(1 << 42);
+    let (bytes, room_bytes) = (seal(&label).len() as u64, Label::place(8 << 20).room_bytes);
     assert!(bytes <= room_bytes, "{bytes} of {room_bytes}");
-    println!("{bytes} of {room_bytes}");
 }
 
 #[test]
-fn each_box_has_a_place_of_its_own_for_notes_which_no_label_and_no_stamps_reach() {
-    for (region_bytes, boxes) in [(64 << 10, 32), (64 << 10, 33), (1 << 40, BOXES_MAX)] {
-        let taken = |place: Twin, bytes| place.addresses.map(|start| [start, start + bytes]);
-        let mut spans = Vec::from(taken(StampTable::PLACE, StampTable::PLACE.room_bytes));
-        spans.extend(taken(Label::place(region_bytes), Label::room_bytes(region_bytes, boxes)));
-        for address in BoxId::all().take(boxes).map(|it| NotchNote::address(region_bytes, it)) {
-            assert!(NotchNote::rows(region_bytes, boxes).any(|row| row.contains(&address)));
-            spans.push([address, address + 8]);
-        }
-        spans.push([4096 + 2 * layout::label_room_bytes(region_bytes); 2]);
-        spans.sort();
-        assert!(spans.as_flattened().is_sorted(), "{spans:?}");
-    }
+fn each_box_has_a_place_of_its_own_for_its_note() {
+    let series = |box_id| Series { pool: layout::PoolId(1), box_id, since: MapVersion(2) };
+    let addresses = Vec::from_iter(BoxId::all().map(|box_id| series(box_id).note_address()));
+    assert!(addresses.is_sorted_by(|one, next| one + 8 <= *next));
+    assert!(addresses.iter().all(|address| Series::NOTES.contains(&(address + 7))));
+    assert!(Series::NOTES.end <= layout::WitnessBox::REGION_BYTES_MIN);
+}
+
+#[test]
+fn a_flipped_notch_is_put_right_and_a_flipped_note_is_not_believed() {
+    let series = Series { pool: layout::PoolId(1), box_id: BoxId(3), since: MapVersion(2) };
+    let (notch, witness) = (protocol::Notch { page: 77, count: 4095 }, BoxId(4));
+    let (own, note) = (series.word(series.box_id, notch), series.word(witness, notch));
+    assert_eq!([series.notch(own), series.note(witness, note)], [Some(notch); 2]);
+    assert!(flips_of_word(own).all(|flipped| series.notch(flipped) == Some(notch)));
+    assert!(flips_of_word(note).all(|flipped| series.note(witness, flipped).is_none()));
+    assert_eq!([series.notch(0), series.note(witness, 0)], [None; 2]);
+}
+
+#[test]
+fn a_note_counts_only_for_its_own_pool_box_series_and_witness() {
+    let series = Series { pool: layout::PoolId(1), box_id: BoxId(3), since: MapVersion(2) };
+    let note = series.word(BoxId(4), protocol::Notch { page: 77, count: 5 });
+    let others = [
+        Series { pool: layout::PoolId(2), ..series },
+        Series { box_id: BoxId(2), ..series },
+        Series { since: MapVersion(3), ..series },
+    ];
+    assert_eq!(others.map(|other| other.note(BoxId(4), note)), [None; 3]);
+    assert_eq!(series.note(BoxId(5), note), None);
 }
 
 #[test]

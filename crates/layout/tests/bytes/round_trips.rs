@@ -4,7 +4,9 @@ use fabric::Pass;
 use layout::{
     Array, Bucket, Extent, Fingerprint, Head, Header, Label, LocationHint, MapVersion, Order, Parsed,
 };
-use layout::{PartitionId, Post, Receipt, SLOT_BYTES, Segment, Shown, Slot, StampTable, Summary, Tier};
+use layout::{
+    Nameplate, PartitionId, Post, Receipt, SLOT_BYTES, Segment, Series, Shown, Slot, Summary, Tier,
+};
 use proptest::prelude::*;
 
 use crate::samples::{self, BUCKET, GEOMETRY, SUMMARY_WIDTHS, bits, encode, parse, rank, room_with};
@@ -118,12 +120,14 @@ proptest! {
         let plan = GEOMETRY.plan(region_bytes).unwrap();
         let last = plan.segments - 1;
         let (last_array, last_index) = (Array(GEOMETRY.arrays - 1), GEOMETRY.buckets_per_partition - 1);
-        let twins = [StampTable::PLACE, Label::place(region_bytes)];
-        let [stamps, labels] = twins.map(|twin| twin.addresses.map(|start| [start, start + twin.room_bytes]));
+        let twins = [Nameplate::PLACE, Label::place(region_bytes)];
+        let [nameplates, labels] = twins.map(|twin| twin.addresses.map(|start| [start, start + twin.room_bytes]));
         let bounds = [
             [0, layout::MAGIC.len() as u64],
-            stamps[0],
-            stamps[1],
+            [Series::NOTCH_ADDRESS, Series::NOTCH_ADDRESS + 8],
+            nameplates[0],
+            nameplates[1],
+            [Series::NOTES.start, Series::NOTES.end],
             labels[0],
             labels[1],
             [plan.array_word(Array(0)), plan.array_word(last_array) + 8],

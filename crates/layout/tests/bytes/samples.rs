@@ -1,8 +1,8 @@
 //! Values to encode.
 
 use layout::{Array, BoxId, Bucket, Entry, Extent, Fingerprint, Geometry, Head, Header, Hole, Label, Role};
-use layout::{Map, MapVersion, Member, Owner, PARTS_MAX, Parsed, Partition, PartitionId, Site, Slot, Stamp};
-use layout::{StampTable, State, Summary, TagHash, Term, Version, ViewHistory, WriteId};
+use layout::{Map, MapVersion, Member, Owner, PARTS_MAX, Parsed, Partition, PartitionId, Site, Slot};
+use layout::{Nameplate, State, Summary, TagHash, Term, Version, ViewHistory, WriteId};
 use proptest::collection::{btree_set, vec};
 use proptest::prelude::*;
 use protocol::{Generation, Mark, Rank, Replica, View, Vote};
@@ -175,11 +175,13 @@ pub fn label() -> Label {
         boot,
         level: 3,
         draining: boot == 2,
-        lowest_stamp: Stamp { term: Term(3), round: boot },
-        doubt: None,
-        cleared: Default::default(),
-        aside: None,
+        witnesses: protocol::Witnesses::of([0, 1, 3].map(BoxId).into_iter().collect()),
+        series: MapVersion(boot),
+        formatted: MapVersion(1),
+        is_superseded: false,
     };
+    let witness =
+        layout::WitnessBox { address: "witness:7000".into(), rack: "right".into(), draining: false };
     let site = |box_id| Site { box_id: BoxId(box_id), array: Array(4), birth: 6 };
     let mut partitions = vec![Partition::new([0, 2, 3].map(site)); 3];
     partitions[0].membership.restart(Replica::POSITIONS[1]);
@@ -194,17 +196,20 @@ pub fn label() -> Label {
         mending: layout::Mending { bytes_per_s: Some(9), ..Default::default() },
         voters: protocol::Voters::first([0, 2, 3].map(BoxId).into_iter().collect()),
         partitions,
-        beliefs: Default::default(),
+        witness_boxes: [(BoxId(1), witness)].into(),
     };
     Label { box_id: BoxId(2), boot: 2, promised: Term(9), map }
 }
 
-/// The table of the last of `count` boxes, which all have this stamp.
-pub fn stamp_table(count: usize, stamp: Stamp) -> StampTable {
-    StampTable {
+/// One that takes as many bytes as any can.
+pub fn nameplate() -> Nameplate {
+    Nameplate {
         pool: layout::PoolId(u64::MAX),
-        box_id: BoxId(count as u8 - 1),
-        stamps: vec![stamp; count],
-        kept_ms: Some(1 << 47),
+        box_id: BoxId(127),
+        heartbeat: (Term(u64::MAX), u64::MAX),
+        map: MapVersion(u64::MAX),
+        members: BoxId::all().collect(),
+        series: MapVersion(u64::MAX),
+        kept_ms: Some(u64::MAX),
     }
 }
