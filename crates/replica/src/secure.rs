@@ -25,8 +25,8 @@ pub async fn secure_read(step: &Step, rank: Rank) -> Result<(), Fault> {
 async fn secure_scarce(step: &Step, rank: Rank) -> Result<(), Fault> {
     let holders = || step.judge(|heard| holders_if_scarce(heard, rank));
     let Some(first_holders) = holders() else { return Ok(()) };
-    // A disk that has gone back unnoticed may have helped to begin a later generation without it.
-    if step.judge(Heard::top).is_some_and(|top| top.generation() > rank.generation()) {
+    // A disk that has gone back unnoticed may have helped to begin a later view without it.
+    if step.judge(Heard::top).is_some_and(|top| top.view > rank.view) {
         return Err(Fault::Raced);
     }
     if is_of_older_generation(step) {

@@ -42,11 +42,11 @@ pub async fn commit_securely(
     copied.and(answered)
 }
 
-/// The replicas that were heard with the state at `rank` or a later one of its generation, unless all three have had it.
+/// The replicas that were heard with the state at `rank` or a later one of its view, unless all three have had it.
 #[inline]
 pub(crate) fn holders_if_scarce(heard: &Heard, rank: Rank) -> Option<ReplicaSet> {
     let (group, holders) =
-        (heard.group, heard.holding(|vote| vote.rank.generation() == rank.generation() && vote.rank >= rank));
+        (heard.group, heard.holding(|vote| vote.rank.view == rank.view && vote.rank >= rank));
     (group.positions_in(holders).with(group.primary(rank.view)).len() < 3).then_some(holders)
 }
 
