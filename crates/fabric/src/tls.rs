@@ -71,7 +71,11 @@ impl TlsFiles {
     pub fn acceptor(&self) -> Result<TlsAcceptor, TlsError> {
         let chain = about(&self.certificate, || certificates(&self.certificate))?;
         about(&self.key, || {
-            let config = rustls::ServerConfig::builder_with_provider(provider())
+            // Given P-384, rustls has a client that began with X25519 start again. That costs it a round trip, and
+            // several times the work. Every client of TLS 1.3 must know P-256.
+            let mut provider = Arc::unwrap_or_clone(provider());
+            provider.kx_groups.retain(|group| group.name() != rustls::NamedGroup::secp384r1);
+            let config = rustls::ServerConfig::builder_with_provider(provider.into())
                 .with_safe_default_protocol_versions()?
                 .with_no_client_auth()
                 .with_single_cert(
@@ -149,4 +153,28 @@ fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Box<dyn Err
 
 fn about<T>(path: &Path, work: impl FnOnce() -> Result<T, Box<dyn Error>>) -> Result<T, TlsError> {
     work().map_err(|error| TlsError { path: path.into(), reason: error.to_string() })
+}
+
+#[test]
+fn a_client_that_begins_with_x25519_need_not_start_again() {
+    use rustls::crypto::aws_lc_rs::kx_group::{SECP256R1, SECP384R1, X25519};
+
+    let directory = tempfile::tempdir().unwrap();
+    let files = TlsFiles::generate(directory.path(), &[]).unwrap();
+    let mut provider = Arc::unwrap_or_clone(provider());
+    provider.kx_groups = vec![X25519, SECP256R1, SECP384R1];
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add_parsable_certificates(certificates(&files.authority).unwrap());
+    let config =
+        rustls::ClientConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions();
+    let client =
+        TlsConnector::from(Arc::new(config.unwrap().with_root_certificates(roots).with_no_client_auth()));
+    let (ours, theirs) = tokio::io::duplex(1 << 16);
+    let (connected, _) = crate::tcp::block_on(async {
+        tokio::join!(
+            client.connect("localhost".try_into().unwrap(), ours),
+            files.acceptor().unwrap().accept(theirs)
+        )
+    });
+    assert_eq!(connected.unwrap().get_ref().1.handshake_kind(), Some(rustls::HandshakeKind::Full));
 }
