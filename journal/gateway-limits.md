@@ -87,7 +87,7 @@ thread of their own. The serving threads lost all their rules about strangers.
 | Lend strangers the places of absent clients (kept) | They can hold more memory: by default 160 MiB more, and with TLS 256. A crowd of over 5,120 with TLS can still displace itself, unless `--memory-mib` is raised. |
 
 With the places alone, 735 to 2,523 were in after 20 s, on a machine with three times more work than cores. Redis had all in after 8 to 18 s. A profile of the client showed why: rustls had it start each handshake
-again with P-384, which cost it 3 ms where Redis cost it 0.7. So listeners do not offer P-384 for the key exchange.
+again with P-384, which cost it 3 ms where Redis cost it 0.7. So listeners do not offer P-384 for the key exchange. Then all were in after 5 and 6 s, and Redis took 7.
 
 A client that has closed its connection frees its seat when its thread next looks, which is within a tick. So a newcomer waits two ticks for a seat.
 
