@@ -27,7 +27,9 @@ for two regions must copy the old one away in any case. The price is that one ma
 
 **Doubts.** With two replicas left, format 5 refused a disk that was a copy, had not gone down with the others, or lacked a notch. The decoder does the same, from the files alone. It does not read the catalog,
 so a box that a mender saw go down early counts as unwatched, where format 5 might have believed it. It does not compare a box that is set aside either: that is a page of rules, for a state that one start of the old release ends.
-Of single flipped bits it undoes only those in a head. A header with one still tells its rank through the summary, which is enough while another replica has that state.
+
+**Flipped bits.** At first the decoder undid them only in heads, since another replica has the rest. The random comparison then found a pool that format 5 served and the upgrade refused: one box had been killed early, and another had flipped bits.
+So it also tries each bit of the first 9 KiB of a header, a list or a value.
 
 **The switch.** The first design wrote a mark "compared", and any later run that found it moved the files. But the old release could be started in between, and its new writes would then have been replaced by the copy. So the
 point of no return is the move of the first region, after which the old `up` does not start.

@@ -107,14 +107,17 @@ impl Pool {
 
 /// A blob has its own checksum, so it is as good from any replica, in whichever state that has it.
 fn with_blobs(reader: Reader, state: &State, answers: &Answers) -> Option<Vec<(Entry, Vec<u8>)>> {
-    let elsewhere = |entry: &Entry| {
-        sound(answers).find_map(|(_, reader, state)| {
-            reader.blob(state.entries.iter().find(|it| it.has_blob_of(entry))?)
-        })
+    let with_blob = |entry: &Entry| {
+        let copies = || {
+            sound(answers).filter_map(|(_, reader, state)| {
+                Some((reader, state.entries.iter().find(|it| it.has_blob_of(entry))?))
+            })
+        };
+        let blob = reader
+            .blob(entry)
+            .or_else(|| copies().find_map(|(reader, copy)| reader.blob(copy)))
+            .or_else(|| copies().find_map(|(reader, copy)| reader.restored_blob(copy)));
+        Some((*entry, blob?))
     };
-    state
-        .entries
-        .iter()
-        .map(|entry| Some((*entry, reader.blob(entry).or_else(|| elsewhere(entry))?)))
-        .collect()
+    state.entries.iter().map(with_blob).collect()
 }

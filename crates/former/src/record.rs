@@ -22,6 +22,9 @@ const MARK_BYTES: usize = 32;
 /// No header, blob or list is longer.
 const ITEM_BYTES_MAX: usize = 256 << 10;
 const LIST_DEPTH_MAX: usize = 10;
+const OUTERMOST_LIST_BYTES_MAX: usize = 31 * 8;
+/// A flipped bit is looked for this far: in the longest key, and the longest value that format 5 restored.
+const SEARCHED_BYTES_MAX: usize = 9 << 10;
 /// The ways to fit a generation, a view and a seq into part of a word. The number of the way is above them.
 const FOLDED_RANK: [[u32; 3]; 2] = [[10, 5, 21], [20, 4, 12]];
 const SUMMARY_RANK: [[u32; 3]; 4] = [[8, 6, 43], [14, 6, 37], [12, 14, 31], [26, 6, 25]];
@@ -159,23 +162,18 @@ impl Reader<'_> {
             (number(&header[..8]) == sum(seed, &header[8..])).then(|| header.to_vec())
         };
         let record = self.region.read(bits(head, 24, 39) * 8, length)?;
-        sound(&record).or_else(|| sound(&self.join(record)?))
+        sound(&record).or_else(|| through_a_flip(self.join(record.clone()).unwrap_or(record), sound))
     }
 
     /// The bytes that a list of pieces stands for. The pieces of a nested list hold another list.
     fn join(self, mut list: Vec<u8>) -> Option<Vec<u8>> {
+        if list.len() > OUTERMOST_LIST_BYTES_MAX {
+            return None;
+        }
         for _ in 0..LIST_DEPTH_MAX {
-            let (first, listed) = list.split_at_checked(8)?;
-            let first_word = |is_nested: bool| {
-                let (flag, seed) = (u64::from(is_nested), self.geometry.seed ^ u64::from(is_nested));
-                match self.geometry.format {
-                    4 => checksum(seed, listed) << 1 | flag,
-                    _ => flag << 63 | bits(locating_checksum(seed, listed), 0, 63),
-                }
-            };
-            let is_nested = [false, true].into_iter().find(|&it| first_word(it) == number(first))?;
+            let (is_nested, pieces) = through_a_flip(list, |list| self.pieces(list))?;
             let mut joined = Vec::new();
-            for piece in words(listed) {
+            for piece in pieces {
                 let length =
                     Some(bits(piece, 0, 25) as usize).filter(|it| joined.len() + it <= ITEM_BYTES_MAX)?;
                 joined.extend(self.region.read((piece >> 25) * 8, length)?);
@@ -188,18 +186,55 @@ impl Reader<'_> {
         None
     }
 
+    /// Whether a sound list is nested, and its pieces.
+    fn pieces(self, list: &[u8]) -> Option<(bool, Vec<u64>)> {
+        let (first, listed) = list.split_at_checked(8)?;
+        let first_word = |is_nested: bool| {
+            let (flag, seed) = (u64::from(is_nested), self.geometry.seed ^ u64::from(is_nested));
+            match self.geometry.format {
+                4 => checksum(seed, listed) << 1 | flag,
+                _ => flag << 63 | bits(locating_checksum(seed, listed), 0, 63),
+            }
+        };
+        let is_nested = [false, true].into_iter().find(|&it| first_word(it) == number(first))?;
+        Some((is_nested, words(listed).collect()))
+    }
+
     /// The key and the part of the value that an entry of this replica stands for, if they are sound.
     pub fn blob(self, entry: &Entry) -> Option<Vec<u8>> {
-        let length = entry.key_bytes + entry.value_bytes;
-        let blob = match entry.list_bytes {
-            0 => self.region.read(entry.address, length)?,
-            list_bytes => self.join(self.region.read(entry.address, list_bytes)?)?,
-        };
-        let (key, value) = blob.split_at_checked(entry.key_bytes)?;
-        let seed = (self.geometry.seed ^ entry.fingerprint ^ entry.write).wrapping_add(entry.part.into());
-        (self.geometry.fingerprint(key) == entry.fingerprint && checksum(seed, value) == entry.checksum)
-            .then_some(blob)
+        self.stored(entry).filter(|blob| self.is_blob_of(entry, blob))
     }
+
+    /// The same, but for one flipped bit. That takes long, so it is for a blob that no replica has sound.
+    pub fn restored_blob(self, entry: &Entry) -> Option<Vec<u8>> {
+        through_a_flip(self.stored(entry)?, |blob| self.is_blob_of(entry, blob).then(|| blob.to_vec()))
+    }
+
+    fn stored(self, entry: &Entry) -> Option<Vec<u8>> {
+        match entry.list_bytes {
+            0 => self.region.read(entry.address, entry.key_bytes + entry.value_bytes),
+            list_bytes => self.join(self.region.read(entry.address, list_bytes)?),
+        }
+    }
+
+    fn is_blob_of(self, entry: &Entry, blob: &[u8]) -> bool {
+        let seed = (self.geometry.seed ^ entry.fingerprint ^ entry.write).wrapping_add(entry.part.into());
+        blob.split_at_checked(entry.key_bytes).is_some_and(|(key, value)| {
+            checksum(seed, value) == entry.checksum && self.geometry.fingerprint(key) == entry.fingerprint
+        })
+    }
+}
+
+/// What `open` makes of `bytes` as they are, or else with one bit flipped back. It must go by a checksum of some 64 bits.
+fn through_a_flip<T>(mut bytes: Vec<u8>, open: impl Fn(&[u8]) -> Option<T>) -> Option<T> {
+    open(&bytes).or_else(|| {
+        (0..bytes.len().min(SEARCHED_BYTES_MAX) * 8).find_map(|bit| {
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            let opened = open(&bytes);
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            opened
+        })
+    })
 }
 
 fn entries_start(header: &[u8]) -> usize {

@@ -60,7 +60,9 @@ pub fn upgrade(path: &Path, elsewhere: &[PathBuf], options: &Options) -> Result<
         return Ok(Some("finished an upgrade that had compared all keys".into()));
     }
     remove(&stage)?;
-    let state = directory.state()?.context("`ppool up` did not finish this pool, so it has no keys")?;
+    let Some(state) = directory.state()? else {
+        return Ok(Some("`ppool up` had not finished this pool, so there is nothing to upgrade".into()));
+    };
     let Some(format) = former_format(&directory, &state)? else { return Ok(None) };
     tracing::info!(
         "upgrading the pool in {} from region format {format} to {}",
@@ -195,6 +197,8 @@ fn switch(directory: &Directory) -> Result<()> {
     let stays = |file: &PathBuf| [POOL, STATE, NODES, COMPARED].iter().any(|name| file.ends_with(name));
     let mut files = Vec::from_iter(files_in(&stage)?.into_iter().filter(|file| !stays(file)));
     files.sort_by_key(|file| !file.ends_with(FIRST_REGION));
+    // The stage itself must outlast a power loss that the first move does.
+    File::open(directory.join(""))?.sync_all()?;
     files.iter().try_for_each(|file| move_out(file))?;
 
     if stage.join(STATE).exists() {

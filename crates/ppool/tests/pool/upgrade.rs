@@ -177,6 +177,28 @@ fn a_pool_that_is_full_to_the_brim_arrives_whole() {
     wire.expect(&format!("DBSIZE => :{}", lengths.lines().count()));
 }
 
+/// Format 5 mended one flipped bit without any other replica.
+#[test]
+fn a_flipped_bit_in_every_replica_of_a_value_or_a_header_is_undone() {
+    let mut pool = kept_pool();
+    for name in ["box0.region", "box1.region", "box2.region"] {
+        let mut region = fs::read(pool.path(name)).unwrap();
+        // These begin keys that were written once. Each is followed by its value, and most follow their header.
+        for (start, from_key) in [(b"n1:", 4), (b"n3:", -20)] {
+            let keys =
+                Vec::from_iter((0..region.len()).step_by(8).filter(|&at| region[at..].starts_with(start)));
+            assert!(keys.len() > 100);
+            // Elsewhere the bytes before a key may be anything, and two flips could meet.
+            let follows_header = |&at: &usize| from_key > 0 || region[at - 64..at - 61] == [1, 0, 0];
+            for at in Vec::from_iter(keys.into_iter().filter(follows_header)) {
+                region[at.wrapping_add_signed(from_key)] ^= 4;
+            }
+        }
+        fs::write(pool.path(name), region).unwrap();
+    }
+    assert_answers_as_the_former_release(&mut pool);
+}
+
 fn wipe(pool: &Pool, name: &str, from: u64) {
     let file = File::options().write(true).open(pool.path(name)).unwrap();
     file.write_all_at(&vec![0; ((16 << 20) - from) as usize], from).unwrap();
