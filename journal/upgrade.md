@@ -47,4 +47,10 @@ Besides the kept pools, by a random comparison with the release build of 0f18815
 Meanwhile a box was killed, frozen, restarted, emptied or drained, and then all nodes were killed in a random order. Then one region was removed, emptied, put back to an earlier image, or given runs of zeros or 3,000 flipped bits.
 The upgrade, which was itself killed at random, had to give each key its last acknowledged value or one in flight, tear no transaction, and agree with what the old build answered from the same files.
 
-In 85 runs, with 700 to 3,500 keys each, none differed. 25 of those had no fault but the kill, and were aimed at a doubling.
+There were 175 runs, with some hundreds to 3,500 keys each. 25 had no fault but the kill, and were aimed at a doubling, and at least 18 ended amid a move or a rebuild. No key was wrong or differed.
+Both builds refused two pools, which had two boxes of a key out. The upgrade alone refused one, the one with flipped bits above. Its seed passed after the fix, though a seed does not fix the timing.
+
+Six mistakes were planted in the decoder, and the tests of the kept pools found each: every intent applied, none applied, an unborn child read alone, ranks ignored, stamps ignored, and no bit restored.
+
+The largest pool had 31,641 keys of 300 bytes in three boxes of 1 GiB. It took 23 s and 37 MB, in a development build on four cores of a machine with a load of over 60. On those cores the old build had taken 40 s to write the keys.
+Speed has not been measured on a quiet machine.
