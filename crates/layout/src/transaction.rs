@@ -152,7 +152,7 @@ impl Entry {
     /// Whether this belongs to a transaction, and is yet to be tidied up. A [relic](Entry::as_relic) never is.
     #[inline]
     pub fn is_untidy(&self) -> bool {
-        self.role != Role::Value && !self.is_relic()
+        !matches!(self.role, Role::Value | Role::Kept) && !self.is_relic()
     }
 }
 

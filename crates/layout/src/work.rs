@@ -18,8 +18,8 @@ use fabric::wire::{LEASE_SLOT_BYTES, SCRATCH};
 use protocol::{CatchUp, Generation, Ruling};
 
 use crate::bits::{bits, checksum_words};
-use crate::export::ExportBoard;
 use crate::geometry::{Array, Bucket, Geometry, PartitionId};
+use crate::scratch::Scratch;
 
 const RANGES_MAX: u64 = 64;
 const TAG_BITS: u32 = 45;
@@ -43,7 +43,7 @@ impl WorkBoard {
         let report = SCRATCH + u64::from(greeting.lease_slots) * LEASE_SLOT_BYTES;
         let splits = report + WorkBoard::REPORT_BYTES + WorkBoard::PATROLS as u64 * 8;
         let rows = splits + u64::from(geometry.arrays) * 8;
-        let rulings = ExportBoard::of(greeting).notice - u64::from(geometry.arrays) * 8;
+        let rulings = Scratch::of(greeting).notice - u64::from(geometry.arrays) * 8;
         let words = rulings.saturating_sub(rows) / 8;
         let ranges_max = (words / u64::from(geometry.arrays)).min(RANGES_MAX) as u32;
         assert!(ranges_max > 0, "a box's scratch space has a word for each of its arrays");

@@ -1,5 +1,5 @@
 //! Reaping: deleting the keys that have expired, and that nobody names again. It also tidies up after transactions whose
-//! servers have died.
+//! servers have died, and drops what was kept for an export that has ended.
 //!
 //! A survey reads a run of slots on one replica, and then the headers of those that have a deadline, all in bulk.
 //! Only a bucket with an expired key gets a step of its own. Surveys are paced like the scrub, but what they free pays
@@ -12,8 +12,9 @@ use bytes::Bytes;
 use client::internal::Janitor;
 use fabric::Flush;
 use futures::{StreamExt, stream};
-use layout::{Bucket, Entry, Finding, Head, Header, Parsed, SLOT_BYTES, Tier, reapable_at_ms};
+use layout::{Bucket, Entry, Finding, Head, Header, Parsed, Role, SLOT_BYTES, Tier, reapable_at_ms};
 use protocol::Replica;
+use replica::cut::Cuts;
 use replica::{Fault, Node, Outlook, Retry, Step, register};
 
 use crate::config::Counts;
@@ -110,7 +111,11 @@ async fn survey(step: &Step, soon: Duration) -> Result<Survey, Fault> {
         }
     }
     let now = step.context().clock.now();
-    let is_due = |entry: &Entry| now.has_passed(entry.expires_at_ms) || entry.is_untidy();
+    let cuts = Cuts::of(step);
+    let is_due = |entry: &Entry| match entry.role {
+        Role::Kept => cuts.have_done_with(entry),
+        _ => now.has_passed(entry.expires_at_ms) || entry.is_untidy(),
+    };
     let soon_ms = now.unix_ms() + soon.as_millis() as u64;
     let mut has_more_soon = false;
     let mut due = Vec::new();
@@ -120,8 +125,9 @@ async fn survey(step: &Step, soon: Duration) -> Result<Survey, Fault> {
         read_bytes += start.len() as u64;
         match Header::parse(geometry, *bucket, *head, start) {
             Parsed::Sound(it) if !it.state.entries.iter().any(is_due) => {
-                has_more_soon |=
-                    it.state.entries.iter().any(|it| it.expires_at_ms.is_some_and(|at| at < soon_ms));
+                let is_due_soon =
+                    |it: &Entry| it.role == Role::Kept || it.expires_at_ms.is_some_and(|at| at < soon_ms);
+                has_more_soon |= it.state.entries.iter().any(is_due_soon);
             }
             Parsed::Sound(_) => due.push(*bucket),
             // It takes a step to read this one. That may be in vain, so it is charged.
@@ -153,12 +159,15 @@ async fn reap(step: &Step) -> Result<Reaped, Fault> {
     let is_expired = |entry: &Entry| now.has_passed(reapable_at_ms(entries, entry));
     let expired = entries.iter().filter(|entry| is_expired(entry));
     let keys = expired.filter(|entry| entry.part == 0).count() as u64;
-    if keys == 0 {
+    let cuts = Cuts::of(step);
+    // This takes no guard, so it leaves the bucket to the next pass while a cut is being made.
+    if cuts.need_guard() || (keys == 0 && !entries.iter().any(|entry| cuts.have_done_with(entry))) {
         return Ok(Reaped { untidy, ..Reaped::default() });
     }
-    let (_, left) =
-        register::advance(step, plan, Tier::Delete, |state| state.entries.retain(|entry| !is_expired(entry)))
-            .await?;
+    let mut next =
+        Vec::from_iter(entries.iter().filter(|it| it.role != Role::Kept && !is_expired(it)).copied());
+    next.extend(cuts.keep(step, entries, &next).await?);
+    let (_, left) = register::advance(step, plan, Tier::Delete, |state| state.entries = next.into()).await?;
     Ok(Reaped {
         keys,
         untidy,

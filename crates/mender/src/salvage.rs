@@ -175,6 +175,8 @@ pub async fn salvage(leader: &Leader<'_>, buckets: impl Iterator<Item = Bucket>)
 
 async fn restart(step: &Step) -> Result<(), Fault> {
     let Some(Wreck { highest, kept, only_drops }) = Wreck::find(step).await? else { return Ok(()) };
+    // What the bucket had at an export's cut is lost too.
+    replica::cut::Cuts::of(step).abandon(step, layout::Notice::NONE).await?;
     let heard = step.heard();
     if only_drops && heard.latest() == Ok(kept.rank) {
         // The replicas still agree, so dropping the unreadable keys is an ordinary write.

@@ -116,6 +116,9 @@ fn readable_values(step: &Step, chosen: &State, sources: &[&State]) -> Vec<Entry
     let mut kept = Vec::new();
     for own in chosen.entries.chunk_by(|one, next| one.fingerprint == next.fingerprint) {
         spare_entries += own.len();
+        if own[0].role == Role::Kept {
+            continue;
+        }
         // What another state has of a transaction may be of another transaction.
         let sources = if own[0].role == Role::Value { sources } else { &sources[..1] };
         let mut values = sources.iter().map(|state| Vec::from_iter(state.parts(own[0].fingerprint).copied()));

@@ -16,6 +16,7 @@
 //! 7. [`growth`]: how a bucket is split in two.
 //! 8. [`transaction`]: how keys of several buckets change together.
 //! 9. [`floor`]: why versions do not repeat after a restore.
+//! 10. [`cut`]: how an export reads all buckets as they were at one instant.
 //!
 //! The map itself is agreed on by the rules of [`term`], [`voters`] and [`election`]. [`belief`] says when a stamp
 //! stands in for catching up.
@@ -41,6 +42,7 @@
 
 pub mod agreement;
 pub mod belief;
+pub mod cut;
 pub mod doubt;
 pub mod election;
 pub mod floor;

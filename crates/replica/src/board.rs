@@ -7,7 +7,7 @@ use fabric::wire::{LEASE_SLOT_BYTES, lease_address};
 use fabric::{Broken, ConnectError, Flush, Host, Link, Pass};
 use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
-use layout::{Epoch, Map, MapVersion, Pleas, SERVER_SLOTS_START, Scratch, Shown};
+use layout::{Epoch, Map, MapVersion, Notice, Pleas, SERVER_SLOTS_START, Scratch, Shown};
 use serde::de::DeserializeOwned;
 
 /// One slot of a lease table. A key of zero is a free slot.
@@ -23,6 +23,15 @@ pub async fn epoch(link: &Link) -> Result<Epoch, Broken> {
 
 pub async fn shown(link: &Link) -> Result<Shown, Broken> {
     link.read(Scratch::of(link.greeting()).shown, 8, Flush::No).word().await.map(Shown::from_word)
+}
+
+/// All that a node must know before it takes an epoch that it has seen.
+pub(crate) async fn news(link: &Link) -> Result<(Shown, Notice), Broken> {
+    let scratch = Scratch::of(link.greeting());
+    let bytes = link.read(scratch.notice, (scratch.shown + 8 - scratch.notice) as usize, Flush::No).await?;
+    let (notice, shown) =
+        layout::words(&bytes).next().zip(layout::words(&bytes).last()).ok_or(Broken::Closed)?;
+    Ok((Shown::from_word(shown), Notice(notice)))
 }
 
 pub async fn pleas(link: &Link) -> Result<Pleas, Broken> {

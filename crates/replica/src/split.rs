@@ -60,7 +60,7 @@ impl Split {
     }
 
     fn moves(&self, step: &Step, entry: &Entry) -> bool {
-        step.geometry().index_at(self.level, entry.tag) == self.child.index
+        step.geometry().index_of(self.level, entry) == self.child.index
     }
 
     fn has_moved(&self, step: &Step, entry: &Entry) -> bool {

@@ -231,7 +231,7 @@ impl Step {
     /// Whether an entry's key belongs in the step's bucket. A parent still has others, until it has shed them.
     #[inline]
     pub fn is_home_of(&self, entry: &Entry) -> bool {
-        self.geometry().index_at(self.partition().growth.level(), entry.tag) == self.bucket.index
+        self.geometry().index_of(self.partition().growth.level(), entry) == self.bucket.index
     }
 
     /// Whether an entry is of a key that a child has taken, and that any write may therefore drop.

@@ -152,7 +152,8 @@ fn tick(node: &Rc<Node>, poll_every: Duration) -> bool {
 
 /// Adopts an epoch, but never before the map that was shown with it.
 async fn follow(node: Rc<Node>, lease: Rc<Lease>, epoch: Epoch) {
-    if let Ok(shown) = board::shown(&lease.link).await {
+    if let Ok((shown, notice)) = board::news(&lease.link).await {
+        lease.notice.shown.set(notice);
         if shown.version > node.era().map.version && lease.is_prompt() && !node.fetching_map.replace(true) {
             fetch(&node, board::fetch_map(&lease.link)).await;
         }
@@ -189,6 +190,7 @@ async fn fetch(node: &Node, map: impl Future<Output = Result<Option<Map>, Broken
 
 fn tend(lease: &Rc<Lease>, now: Time, poll_every: Duration) {
     lease.tell_of_swaps(now);
+    crate::cut::watch(lease, now);
     lease.count_traffic();
     lease.nudge_if_due(now);
     lease.release_if_idle(now);

@@ -141,6 +141,7 @@ impl Recipe {
             space_patience: ms(dice.pick(&[30, 150])),
             release_after: ms(dice.pick(&[20, 200])),
             history_lifetime: ms(dice.pick(&[0, 5000])),
+            export_patience: ms(600),
             clock,
         };
         let client = client::Config {

@@ -15,7 +15,6 @@ use protocol::transaction::Decision;
 use super::{Coordinator, Newer, PATIENCE_FACTOR, Reading, Run, Tag, refresh};
 use crate::error::Error;
 use crate::meet::{Errand, Place, Seniority};
-use crate::notices;
 use crate::types::VALUE_BYTES_MAX;
 use crate::update::{BLOCKED, Changes, Excerpt, KeyChange, LAPSED, Needs, PARTED, Update, Wording};
 
@@ -78,9 +77,6 @@ impl Coordinator {
         run: Run<T>,
         change: &mut impl FnMut(&mut Update) -> T,
     ) -> Result<Option<Result<T, Error>>, Error> {
-        if run.changes.is_some() {
-            notices::await_hold(self.errand(), &self.tags[0].keys[0]).await?;
-        }
         let attempt = self.new_attempt(Duration::ZERO)?;
         let prepared = {
             let prepare = pin!(self.prepare(&attempt, &mut excerpts, run, change));
@@ -338,7 +334,6 @@ impl Coordinator {
             update.decide(id, decision);
             decision
         };
-        notices::mark(self.errand(), &Vec::from_iter(self.tags.iter().map(|tag| &tag.keys[0]))).await?;
         let errand = self.errand().with_recall(self.recall.as_ref());
         let mut in_doubt = false;
         loop {

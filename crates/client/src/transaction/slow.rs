@@ -13,7 +13,6 @@ use super::attempt::{Attempt, Prepared};
 use super::{Coordinator, Reading, refresh};
 use crate::error::Error;
 use crate::meet::SLOW_PATIENCE;
-use crate::notices;
 use crate::shared::Shared;
 use crate::update::{Excerpt, LAPSED, Needs, PARTED, Update};
 
@@ -41,7 +40,6 @@ pub async fn run_slowly<Seen, Thought, T>(
             .host()
             .sleep(shared.context().suspect_after().min(coordinator.errand().time_left()? / 8))
             .await;
-        notices::await_hold(coordinator.errand(), &coordinator.tags[0].keys[0]).await?;
         let attempt = coordinator.new_attempt(SLOW_PATIENCE)?;
         let prepared = coordinator.prepare_slowly(&attempt, &mut excerpts, look, think, change).await;
         drop(excerpts);

@@ -100,6 +100,13 @@ pub fn head() -> impl Strategy<Value = Head> {
 fn entry() -> impl Strategy<Value = Entry> {
     (any::<[u64; 5]>(), bits(48), 0..PARTS_MAX as u8, bits(11), bits(16), bits(39)).prop_map(
         |([fingerprint, tag, write, version, checksum], deadline, part, key_bytes, value_bytes, units)| {
+            let role =
+                [Role::Value, Role::Staged, Role::Intent, Role::Decision, Role::Kept][tag as usize % 5];
+            let kinds = match role {
+                Role::Kept => 1,
+                Role::Staged => 3,
+                _ => 4,
+            };
             Entry {
                 fingerprint: Fingerprint(fingerprint),
                 tag: TagHash(tag),
@@ -107,8 +114,8 @@ fn entry() -> impl Strategy<Value = Entry> {
                 version: Version(version),
                 checksum,
                 expires_at_ms: (deadline != 0).then_some(deadline),
-                kind: layout::ValueKind(write as u8 % 4),
-                role: [Role::Value, Role::Staged, Role::Intent, Role::Decision][tag as usize % 4],
+                kind: layout::ValueKind(write as u8 % kinds),
+                role,
                 part,
                 key_bytes: key_bytes as u16,
                 value_bytes: value_bytes as u16,

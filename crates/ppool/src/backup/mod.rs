@@ -1,24 +1,25 @@
 //! `export` and `import`.
 
 mod file;
+mod partial;
 mod redis_snapshot;
 mod source;
 mod survey;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::fs::File;
-use std::io::{BufReader, BufWriter, Seek};
+use std::io::BufWriter;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use client::internal::{ExportError, Selection, expiry_at_ms};
+use client::internal::{ExportError, expiry_at_ms};
 use client::{Item, Server, Update, ValueKind};
 use futures::{TryStreamExt, stream};
 
 pub use self::file::Entry;
 use self::file::Writer;
+use self::partial::Partial;
 use self::source::Source;
 pub use self::survey::await_level;
 use crate::options::{PoolPath, patiently, progress};
@@ -51,18 +52,15 @@ pub struct ImportArgs {
 pub fn export(args: Args) -> Result<()> {
     let path = std::path::absolute(&args.file)?;
     ensure!(!path.exists(), "{} exists; remove it or choose another name", path.display());
-    let directory = path.parent().context("name a file to export to")?;
-    // Only a finished export gets the name, and only its owner can read it.
-    let new_file = || tempfile::Builder::new().prefix(".ppool-export").tempfile_in(directory);
     let bar = progress(None, "keys");
-    let (mut partial, mut count, selection) = args.pool.with_server(async |server| {
+    let (partial, count) = args.pool.with_server(async |server| {
         let server = server.with_timeout(CALL_TIME_MAX);
         let mut attempts = 0;
         loop {
             attempts += 1;
             bar.reset();
-            let partial = new_file()?;
-            let mut writer = Writer::new(BufWriter::new(partial.as_file()))?;
+            let partial = Partial::create(&path)?;
+            let mut writer = Writer::new(BufWriter::new(&partial.file))?;
             let mut written = Ok(());
             let write = |key, item: Item| {
                 let expires_at_ms = item.expires_at_ms();
@@ -79,34 +77,14 @@ pub fn export(args: Args) -> Result<()> {
                 {
                     tokio::time::sleep(Duration::from_secs(1)).await;
                 }
-                outcome => return Ok((partial, count, outcome?)),
+                outcome => return Ok(outcome.map(|()| (partial, count))?),
             }
         }
     })?;
-    if !selection.keeps_all() {
-        let selected = new_file()?;
-        count = select(partial.as_file(), &selection, selected.as_file())?;
-        partial = selected;
-    }
-    partial.as_file().sync_all()?;
-    partial.persist_noclobber(&path)?;
-    File::open(directory)?.sync_all()?;
+    partial.finish(&path)?;
     bar.finish_and_clear();
     say!("exported {count} keys to {}", args.file.display())?;
     Ok(())
-}
-
-/// Copies the entries that were not read again later. Returns how many those are.
-fn select(mut all: &File, selection: &Selection, selected: &File) -> Result<u64> {
-    all.rewind()?;
-    let mut writer = Writer::new(BufWriter::new(selected))?;
-    for (number, entry) in (0..).zip(file::entries(BufReader::new(all))?) {
-        let entry = entry?;
-        if selection.keeps(number, &entry.key) {
-            writer.add(&entry)?;
-        }
-    }
-    writer.finish()
 }
 
 pub fn import(ImportArgs { args, leave_out_unfit }: ImportArgs) -> Result<()> {

@@ -160,9 +160,9 @@ fn fill_at(server: &Server, source: &Source, level: u8) -> Result<Fill> {
     let (mut fullest, mut occupied) = (0, 0);
     for entry in live(server, source)? {
         let Entry { key, value, .. } = entry?;
-        let finest = geometry.finest_bucket(&key);
-        let partition = finest.partition.0 as usize;
-        let count = &mut entries[partition * buckets + finest.index as usize % buckets];
+        let partition = geometry.locate(&key).0.partition.0 as usize;
+        let count =
+            &mut entries[partition * buckets + geometry.index_at(level, geometry.tag_hash(&key)) as usize];
         let is_first = u64::from(*count == 0);
         *count = count.saturating_add(geometry.parts(value.len()) as u16);
         (fullest, occupied) = (fullest.max(usize::from(*count)), occupied + is_first);

@@ -93,6 +93,78 @@ fn an_export_keeps_each_transfer_whole() {
     }
 }
 
+/// Each key is written only once the one before it has been acknowledged, so an instant has the first few and no other.
+#[test]
+fn an_export_is_of_one_instant() {
+    let (source, target) = (Pool::start(&[]), Pool::start(&[]));
+    source.redis().write(0..3000, 0, 100);
+    let mut writer = Wire::connect(&source.node("gateway0").addr);
+    let (file, is_over) = (source.path("backup"), AtomicBool::new(false));
+    let (exported, count) = std::thread::scope(|scope| {
+        let writes = scope.spawn(|| {
+            let turns = (0..).take_while(|_| !is_over.load(Ordering::Relaxed));
+            turns.map(|turn| writer.expect(&format!("SET sale{turn} 1 => +OK"))).count()
+        });
+        let exported = source.command(&["export", &file, "--depth", "4"]).output().unwrap();
+        is_over.store(true, Ordering::Relaxed);
+        (exported, writes.join().unwrap())
+    });
+    assert!(exported.status.success(), "{exported:?}");
+    target.run(&["import", &file]);
+    let asked = Vec::from_iter((0..count).map(|turn| format!("EXISTS sale{turn}")));
+    let mut reader = Wire::connect(&target.node("gateway0").addr);
+    let found = Vec::from_iter(asked.chunks(500).flat_map(|some| reader.pipeline(some)));
+    assert!(found.is_sorted_by(|earlier, later| earlier >= later), "a sale lacks an earlier one");
+}
+
+/// Each tag is as full as it may be at every instant, but never of the same keys for long.
+#[test]
+fn full_tags_that_keep_changing_are_exported_and_imported_within_their_limits() {
+    let (source, target) = (Pool::start(&[]), Pool::start(&[]));
+    source.redis().write(0..3000, 0, 100);
+    let mut writer = Wire::connect(&source.node("gateway0").addr);
+    for tag in ["a", "b", "c"] {
+        writer.pipeline(&Vec::from_iter((0..256).map(|index| format!("SET {{{tag}}}{index} 1"))));
+    }
+    let (file, is_over) = (source.path("backup"), AtomicBool::new(false));
+    let exported = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for turn in (0..).take_while(|_| !is_over.load(Ordering::Relaxed)) {
+                for tag in ["a", "b", "c"] {
+                    writer.expect(&format!("RENAME {{{tag}}}{turn} {{{tag}}}{} => +OK", turn + 256));
+                }
+            }
+        });
+        let exported = source.command(&["export", &file, "--depth", "4"]).output().unwrap();
+        is_over.store(true, Ordering::Relaxed);
+        exported
+    });
+    assert!(exported.status.success(), "{exported:?}");
+    assert_eq!(target.run(&["import", &file]), "imported 3768 keys; 0 had expired\n");
+}
+
+#[test]
+fn an_export_that_is_killed_leaves_no_file() {
+    let pool = Pool::start(&[]);
+    pool.redis().write(0..3000, 0, 100);
+    let directory = pool.path("exports");
+    fs::create_dir(&directory).unwrap();
+    let mut export =
+        pool.command(&["export", &format!("{directory}/backup"), "--depth", "1"]).spawn().unwrap();
+    let descriptors = format!("/proc/{}/fd", export.id());
+    let has_its_file = || {
+        let mut open = fs::read_dir(&descriptors).into_iter().flatten().flatten();
+        open.any(|it| fs::read_link(it.path()).is_ok_and(|target| target.starts_with(&directory)))
+    };
+    while !has_its_file() && export.try_wait().unwrap().is_none() {
+        std::thread::yield_now();
+    }
+    export.kill().unwrap();
+    export.wait().unwrap();
+    let left = Vec::from_iter(fs::read_dir(&directory).unwrap().map(|it| it.unwrap().file_name()));
+    assert!(left.iter().all(|name| name == "backup"), "{left:?}");
+}
+
 #[test]
 fn a_redis_snapshot_is_imported_whole_unless_keys_may_be_left_out() {
     let Some(_) = installed("redis-server", &["redis-server", "--version"]) else { return };
@@ -206,8 +278,10 @@ fn an_import_whose_index_has_no_room_to_grow_changes_nothing() {
     let plan = geometry.plan(16 << 20).unwrap();
     let top = (0..).take_while(|&level| plan.allows(level)).last().unwrap();
     let bucket = |tag: &str| {
-        let finest = geometry.finest_bucket(tag.as_bytes());
-        (finest.partition, finest.index % geometry.buckets_at(top))
+        (
+            geometry.locate(tag.as_bytes()).0.partition,
+            geometry.index_at(top, geometry.tag_hash(tag.as_bytes())),
+        )
     };
     let tags = (0..).map(|number: u32| number.to_string()).filter(|tag| bucket(tag) == bucket("0"));
     let tags = Vec::from_iter(tags.take(geometry.entries_max() / 256 + 1));

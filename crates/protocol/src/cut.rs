@@ -1,0 +1,82 @@
+//! A **cut** is one instant of the whole pool, at which an export reads it. Like transactions it is a layer above
+//! agreement, and uses a bucket only as a linearizable register.
+//!
+//! A write after the cut **keeps** what it replaces, in the same state. So each bucket can be read as it was at the cut, in
+//! any order, at any pace, and by any number of readers. What is left is to tell each write which [`Side`] it is on.
+//! For that the export has a **notice** on each box, which goes through three [`Phase`]s:
+//!
+//! 1. **Announced.** Grace follows. After it, every step that can reach the box knows of the notice.
+//! 2. **Closing.** The cut is the instant at which enough boxes have confirmed that.
+//! 3. **Made.** The export begins to read.
+//!
+//! A box **counts** if it had finished its grace before the closing began, had confirmed the closing before the cut, and
+//! still has its notice after the last read. The export succeeds only if such boxes [cover](Hosts::are_covered_by) every
+//! partition. Then each quorum has one.
+//!
+//! # Why the export is the pool at the cut
+//!
+//! **Every write after the cut knows of it,** for it needs a quorum. If it knows that the cut is made, it keeps. If not,
+//! it reads the notice on a quorum, and goes by [`side`].
+//!
+//! **A write that keeps takes effect after the cut,** for some box had shown it that the cut was made.
+//!
+//! **Any other takes effect before the cut.** A box that counts had not yet shown it the closing. Its swap may come much
+//! later, so it first guards its bucket, as a write does that depends on the time. Whoever reads that bucket after the
+//! cut, the export too, then sees the write or makes it lose.
+//!
+//! No clock and no timeliness is trusted. Anybody may remove a notice at any time, which only makes that box not count.
+//! A write does so if the closing takes long, and any node does if the export seems dead.
+//!
+//! A transaction needs no rule of its own. The export sees its intents and its decision as they were at the same instant.
+//!
+//! One write can escape: it began before the announcement, its server died before it was acknowledged, and one replica
+//! alone has it. The export holds it if it has been committed by the time that its bucket is read. That is also so if a
+//! get that could not reach that replica has missed it after the cut.
+
+use crate::voters::BoxSet;
+
+/// How far an export has come, as one box shows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Phase {
+    /// The cut is yet to come.
+    Announced,
+    /// The cut may have been made.
+    Closing,
+    /// The cut has been made.
+    Made,
+}
+
+/// When a write takes effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Side {
+    /// It keeps nothing.
+    Before,
+    /// It keeps what it replaces.
+    After,
+}
+
+/// The side of a write that has read a cut's notice on a quorum. `shown` has the phase of each box that had it.
+/// `None` means that it must read again.
+pub fn side(shown: impl IntoIterator<Item = Phase>) -> Option<Side> {
+    match shown.into_iter().max() {
+        None | Some(Phase::Announced) => Some(Side::Before),
+        Some(Phase::Closing) => None,
+        Some(Phase::Made) => Some(Side::After),
+    }
+}
+
+/// The boxes that have had a replica of one partition since a cut was announced.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Hosts {
+    /// Those that the export has seen in a map.
+    pub known: BoxSet,
+    /// How many more there may have been, in maps that it has not seen.
+    pub unknown: u64,
+}
+
+impl Hosts {
+    /// Whether each quorum has had one of the boxes that count. A quorum has two boxes, so one may be missing.
+    pub fn are_covered_by(self, counting: BoxSet) -> bool {
+        self.known.minus(counting).len() as u64 + self.unknown <= 1
+    }
+}

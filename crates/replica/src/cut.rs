@@ -1,0 +1,166 @@
+//! What nodes do for an export's cut. [`protocol::cut`] has the rules.
+//!
+//! A node reads a box's notice whenever it takes that box's epoch. So a write sends no verb for an export, but for the
+//! moment between the announcement of a cut and the news that it is made.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use fabric::{Broken, Flush, Link, Ticket, Time};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use layout::{Blob, CutId, Entry, Notice, Scratch, to_keep};
+use protocol::cut::{Phase, Side, side};
+use protocol::{Replica, ReplicaSet};
+use smallvec::SmallVec;
+
+use crate::board;
+use crate::lease::Lease;
+use crate::step::{Fault, Step};
+
+/// A write waits this long for a cut that is closing, and then removes its notice.
+pub const HOLD_MAX: Duration = Duration::from_millis(50);
+/// Or this many round trips, where that is longer. A closing lasts about one.
+const HOLD_ROUND_TRIPS: u32 = 3;
+
+/// What a lease knows of its box's notice.
+#[derive(Default)]
+pub(crate) struct Watch {
+    /// It was read after the latest epoch that the node has taken.
+    pub shown: Cell<Notice>,
+    /// What the last check for signs of life has found, and when the next is due.
+    checked: Cell<(Notice, Time)>,
+}
+
+fn address(link: &Link) -> u64 {
+    Scratch::of(link.greeting()).notice
+}
+
+/// Removes a notice whose beat stands still, so that writes keep nothing for an export that has died.
+pub(crate) fn watch(lease: &Rc<Lease>, now: Time) {
+    let (last, due_at) = lease.notice.checked.get();
+    if lease.notice.shown.get().cut().is_none() || now < due_at {
+        return;
+    }
+    lease.notice.checked.set((last, Time::MAX));
+    let (context, lease) = (&lease.context, lease.clone());
+    let check = async move {
+        let (link, context) = (&lease.link, &lease.context);
+        let notice = Notice(link.read(address(link), 8, Flush::No).word().await?);
+        if notice == last || notice.cut().is_none() {
+            link.cas(address(link), notice.0, Notice::NONE.0, Flush::No).await?;
+            board::raise_epoch(link).await?;
+        }
+        lease.notice.checked.set((notice, context.host.now() + context.timing.export_patience));
+        Ok::<_, Broken>(())
+    };
+    // A failure has ended the lease.
+    context.host.spawn(Box::pin(async move { _ = check.await }));
+}
+
+/// The cuts that a step must mind, each with the furthest phase that its node knows of. Nearly always there is none.
+pub struct Cuts(SmallVec<[(CutId, Phase); 1]>);
+
+impl Cuts {
+    /// It holds for the rest of the step, since a grace waits for that.
+    #[inline]
+    pub fn of(step: &Step) -> Cuts {
+        let mut cuts = SmallVec::<[(CutId, Phase); 1]>::new();
+        let leases = step.partition().replicas().filter_map(|(_, site)| step.era().lease(site.box_id));
+        for (cut, phase) in leases.filter_map(|lease| lease.notice.shown.get().cut()) {
+            match cuts.iter_mut().find(|(known, _)| *known == cut) {
+                Some((_, furthest)) => *furthest = phase.max(*furthest),
+                None => cuts.push((cut, phase)),
+            }
+        }
+        Cuts(cuts)
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Whether a change may yet come before some cut. It must then build on a state that is guarded and committed.
+    #[inline]
+    pub fn need_guard(&self) -> bool {
+        self.0.iter().any(|&(_, phase)| phase != Phase::Made)
+    }
+
+    /// Whether an entry is kept for a cut that has ended.
+    pub fn have_done_with(&self, entry: &Entry) -> bool {
+        entry.kept_for().is_some_and(|kept_for| self.0.iter().all(|&(cut, _)| cut != kept_for))
+    }
+
+    /// What a state that follows the whole of `base` must have besides `next`. The step gets the blobs that are new.
+    pub async fn keep(&self, step: &Step, base: &[Entry], next: &[Entry]) -> Result<Vec<Entry>, Fault> {
+        let mut kept = Vec::new();
+        for &(cut, phase) in &self.0 {
+            if phase == Phase::Made || ask_for_side(step, cut).await? == Side::After {
+                kept.extend(to_keep(step.geometry(), cut, base, next));
+            }
+        }
+        if next.len() + kept.len() > step.geometry().record_entries_max() {
+            return self.abandon(step, Notice::OVERFLOWED).await.map(|()| Vec::new());
+        }
+        for absence in kept.iter().filter(|entry| entry.is_absence() && !step.has_blob(entry)) {
+            step.blobs
+                .borrow_mut()
+                .push((*absence, Blob { key: Default::default(), value: Default::default() }));
+        }
+        Ok(kept)
+    }
+
+    /// Makes their exports fail. The step may then change its bucket and keep nothing.
+    pub async fn abandon(&self, step: &Step, reason: Notice) -> Result<(), Fault> {
+        if !self.is_empty() {
+            on_quorum(step, |link| link.write(address(link), &reason.0.to_le_bytes(), Flush::No)).await?;
+        }
+        Ok(())
+    }
+}
+
+async fn ask_for_side(step: &Step, cut: CutId) -> Result<Side, Fault> {
+    let context = step.context();
+    let patience = HOLD_MAX.max(context.round_trip.get() * HOLD_ROUND_TRIPS);
+    // The export may be dead, and no call may fail for that.
+    let began = context.host.now();
+    let until = began + patience.min(step.last_deadline().saturating_sub(began) / 4);
+    loop {
+        let answers = on_quorum(step, |link| link.read(address(link), 8, Flush::No)).await?;
+        let of_cut = |&(replica, notice): &(Replica, Notice)| {
+            notice.cut().filter(|&(shown, _)| shown == cut).map(|(_, phase)| (replica, notice, phase))
+        };
+        let shown = answers.iter().filter_map(of_cut);
+        if let Some(side) = side(shown.clone().map(|(.., phase)| phase)) {
+            return Ok(side);
+        } else if context.host.now() < until {
+            context.host.sleep(context.timing.tick).await;
+            continue;
+        }
+        for (replica, notice, _) in shown {
+            let link = &step.route(replica)?.lease.link;
+            link.cas(address(link), notice.0, Notice::NONE.0, Flush::No);
+            link.fence();
+        }
+    }
+}
+
+/// Sends a verb to the bucket's boxes, and returns the answers of the first quorum.
+async fn on_quorum(step: &Step, send: impl Fn(&Link) -> Ticket) -> Result<Vec<(Replica, Notice)>, Fault> {
+    let ask = async |replica| {
+        let ticket = send(&step.route(replica)?.lease.link);
+        let word = layout::words(step.answer(replica, &ticket).await?).next();
+        Ok::<_, Fault>((replica, word.map_or(Notice::NONE, Notice)))
+    };
+    let mut asked: FuturesUnordered<_> = step.willing().iter().map(ask).collect();
+    let (mut heard, mut answers) = (ReplicaSet::EMPTY, Vec::new());
+    while !step.group().is_quorum(heard) {
+        if let Ok((replica, notice)) = asked.next().await.ok_or(Fault::Silent)? {
+            heard = heard.with(replica);
+            answers.push((replica, notice));
+        }
+    }
+    Ok(answers)
+}
