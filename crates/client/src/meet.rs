@@ -460,8 +460,8 @@ impl<'a> Errand<'a> {
     pub async fn read_past(self, key: Bytes) -> Result<Found, Error> {
         let keys = [key.clone()];
         let look = move |update: &mut Update| {
-            let seq = update.sight(&key).seq;
-            let found = update.get(&key).map_or(Found::Absent(seq), |item| Found::Present(item, seq));
+            let rank = update.sight(&key).rank;
+            let found = update.get(&key).map_or(Found::Absent(rank), |item| Found::Present(item, rank));
             let has_expired =
                 matches!(&found, Found::Present(item, _) if update.has_passed(item.expires_at_ms()));
             (found, has_expired, update.effect_on_keys().map(|effect| (effect, update.intents())))

@@ -52,29 +52,29 @@ impl Item {
     }
 }
 
-/// What a get found, and the seq of the state in which it did.
+/// What a get found, and the rank of the state in which it did.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Found {
     /// The key has a value.
-    Present(Item, u64),
+    Present(Item, Rank),
     /// It has none.
-    Absent(u64),
+    Absent(Rank),
 }
 
 impl Found {
     pub(crate) fn present(entry: &Entry, value: Bytes, rank: Rank) -> Found {
-        Found::Present(Item::new(entry, value), rank.seq)
+        Found::Present(Item::new(entry, value), rank)
     }
 
     pub(crate) fn absent_at(rank: Rank) -> Found {
-        Found::Absent(rank.seq)
+        Found::Absent(rank)
     }
 
     /// What a watermark is asked to cover.
     pub fn sight(&self) -> Sight {
         match *self {
-            Found::Present(Item { version, .. }, seq) => Sight { seq, version: Some(version) },
-            Found::Absent(seq) => Sight { seq, version: None },
+            Found::Present(Item { version, .. }, rank) => Sight { rank, version: Some(version) },
+            Found::Absent(rank) => Sight { rank, version: None },
         }
     }
 

@@ -162,7 +162,7 @@ mod tests {
     use std::task::Waker;
 
     use client::Version;
-    use client::internal::Sight;
+    use client::internal::{Rank, Sight};
     use proptest::collection::vec;
     use proptest::prelude::*;
 
@@ -206,13 +206,14 @@ mod tests {
             let version = self.ask(&request.words[1]).await;
             Ok(Witnessed {
                 reply: Reply::Integer(version.0 as i64),
-                sight: Sight { seq: u64::MAX, version: Some(version) },
+                sight: Sight { rank: Rank { seq: u64::MAX, ..Rank::default() }, version: Some(version) },
             })
         }
 
         fn watermark(&self, key: &[u8], _: Recency) -> impl Future<Output = Option<Watermark>> + Unpin {
-            self.ask(key)
-                .map(|version| (version.0 % 7 != 1).then_some(Watermark { seq: 0, version: Some(version) }))
+            self.ask(key).map(|version| {
+                (version.0 % 7 != 1).then_some(Watermark { rank: Rank::default(), version: Some(version) })
+            })
         }
 
         fn hot_keys(&self) -> &HotKeys {

@@ -153,7 +153,8 @@ fn a_watermark_covers_what_is_committed_and_nothing_else() {
             let watermark = server.known_committed(&name, Recency::Latest).await;
             let version =
                 Version::first_of(server.node().map().partition(bucket.partition).floor, uncommitted);
-            let sight = client::internal::Sight { seq: uncommitted, version: Some(version) };
+            let sight =
+                client::internal::Sight { rank: Rank { view, seq: uncommitted }, version: Some(version) };
             assert!(!watermark.is_some_and(|it| it.covers(sight)));
         }
         (covered == 2).then_some(()).ok_or("a glance did not cover a key at rest".into())
