@@ -271,7 +271,7 @@ impl Workload {
             if let Either::Left((Some(watermark), _)) = futures::future::select(glance, patience).await
                 && !stop()
             {
-                self.auditor.require_durable_at(&name, watermark.seq);
+                self.auditor.require_durable_at(&name, watermark.rank.seq);
                 watermark.version.inspect(|last| self.auditor.require_durable(&name, last.0));
             }
             self.world.sleep(Duration::from_millis(1) + self.dice().up_to(Duration::from_millis(20))).await;

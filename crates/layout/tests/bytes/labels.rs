@@ -81,7 +81,7 @@ fn each_box_has_a_place_of_its_own_for_its_note() {
     let addresses = Vec::from_iter(BoxId::all().map(|box_id| series(box_id).note_address()));
     assert!(addresses.is_sorted_by(|one, next| one + 8 <= *next));
     assert!(addresses.iter().all(|address| Series::NOTES.contains(&(address + 7))));
-    assert!(Series::NOTES.end <= layout::WitnessBox::REGION_BYTES_MIN);
+    const { assert!(Series::NOTES.end <= layout::WitnessBox::REGION_BYTES_MIN) };
 }
 
 #[test]
