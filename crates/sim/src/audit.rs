@@ -11,13 +11,13 @@ mod lineage;
 mod quarantine;
 mod rejoins;
 mod vetoes;
+mod witnesses;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 
-use fabric::BootId;
 use fabric::wire::Verb;
 use layout::{Bucket, Map, PartitionId, Plan, Segment, Version};
 
@@ -29,6 +29,8 @@ pub use self::ledger::Ledger;
 pub use self::quarantine::QuarantineAudit;
 pub use self::rejoins::RejoinAudit;
 use self::vetoes::Vetoes;
+use self::witnesses::Disks;
+pub use self::witnesses::WitnessAudit;
 use crate::anatomy::{Anatomy, Chances, MapFacts, Place, ReplicaFacts, span};
 use crate::machine::{Access, ModelBox, Observer, World};
 
@@ -42,7 +44,7 @@ pub struct Auditor {
     pub damaged_buckets: RefCell<BTreeSet<(Bucket, String)>>,
     /// The buckets in which some replica has had more damage than one flipped bit.
     pub past_undoing: RefCell<BTreeSet<Bucket>>,
-    /// The boxes whose label or stamps have been damaged.
+    /// The boxes whose label, nameplate, notch or notes have been damaged.
     pub damaged_labels: RefCell<BTreeSet<String>>,
     /// Buckets that damage and a restart together have made impossible to show safe. They may answer with an error.
     pub unprovable: RefCell<BTreeSet<Bucket>>,
@@ -51,8 +53,8 @@ pub struct Auditor {
     /// While this is set, what is written or freed is not held against all live bytes, which takes too long in
     /// a full pool. Whoever sets it reads the values back, or has `check` do so.
     pub is_hasty: Cell<bool>,
-    /// The boxes that have ever been given another disk, each with the boot after which it last was.
-    changed_disks: RefCell<BTreeMap<String, BootId>>,
+    /// The boxes that have ever been given another disk.
+    changed_disks: RefCell<BTreeSet<String>>,
     /// The highest seq that a box had of a bucket when it lost its disk.
     lost_seqs: RefCell<BTreeMap<(Bucket, String), u64>>,
     /// The lowest seq of a state in which a child has its keys.
@@ -72,6 +74,7 @@ pub struct Auditor {
     boards: Boards,
     pub vetoes: Vetoes,
     pub hearing: Hearing,
+    pub disks: Disks,
     /// By boot id: the meta that last took that box.
     metas: RefCell<BTreeMap<u64, String>>,
     /// By server and box: the array whose owner it has read, if it has only read slots and the level there since.
@@ -108,6 +111,7 @@ impl Auditor {
             boards: Boards::default(),
             vetoes: Vetoes::default(),
             hearing: Hearing::default(),
+            disks: Disks::default(),
             metas: RefCell::default(),
             looks: RefCell::default(),
         }
@@ -115,19 +119,6 @@ impl Auditor {
 
     fn anatomy<'a>(&'a self, model: &'a ModelBox) -> Anatomy<'a> {
         Anatomy { model, plan: &self.plan }
-    }
-
-    /// Whether every check must fail on a disk with this notch.
-    pub fn is_exposed(&self, series: layout::Series, notch: Option<protocol::Notch>) -> bool {
-        let Some(map) = self.newest_map() else { return false };
-        let Some(member) = map.member(series.box_id).filter(|it| it.series == series.since) else {
-            return true;
-        };
-        let knows_better = |&(keeper, address): &(layout::BoxId, &String)| {
-            let model = self.boxes.iter().chain(&self.witnesses).find(|it| it.address == *address);
-            model.is_some_and(|it| self.anatomy(it).durable_note(keeper, series) > notch)
-        };
-        member.witnesses.can_note(map.addresses().filter(knows_better).map(|it| it.0).collect())
     }
 
     pub fn has_seen_damage(&self) -> bool {
@@ -231,7 +222,7 @@ impl Auditor {
     /// Call this just before a box gets another disk.
     pub fn note_lost_disk(&self, model: &ModelBox) {
         self.one_lost.set(true);
-        self.changed_disks.borrow_mut().insert(model.address.clone(), model.greeting().boot);
+        self.changed_disks.borrow_mut().insert(model.address.clone());
         let anatomy = self.anatomy(model);
         for (bucket, slot) in anatomy.slots() {
             let head = anatomy.readable_head(bucket, slot, model.word(slot));
@@ -243,24 +234,7 @@ impl Auditor {
     }
 
     pub fn has_had_another_disk(&self, model: &ModelBox) -> bool {
-        self.changed_disks.borrow().contains_key(&model.address)
-    }
-
-    /// Whether a box can lack a stamp, a notch or a swap that it had flushed, by a fault in the boot `since` or later.
-    /// Noise cannot do that: what it hits is undone, has a twin, or fails its checksum.
-    pub fn may_have_gone_back(&self, model: &ModelBox, since: Option<BootId>) -> bool {
-        let stops = model.stops.borrow();
-        let turn = |boot| stops.iter().position(|&(it, _)| it == boot).unwrap_or(stops.len());
-        let is_recent = |boot| turn(boot) >= since.map_or(0, turn);
-        let is_witnessed = |address| match self.anatomy(model).place(address) {
-            Place::Notch => address == layout::Series::NOTCH_ADDRESS,
-            place => matches!(place, Place::Nameplate | Place::Head { .. } | Place::Summary { .. }),
-        };
-        let explains = |(boot, span): &(BootId, Range<u64>)| {
-            is_recent(*boot) && span.clone().step_by(8).any(is_witnessed)
-        };
-        self.changed_disks.borrow().get(&model.address).is_some_and(|&boot| is_recent(boot))
-            || model.mishandles_sectors.get() && model.harms.borrow().iter().any(explains)
+        self.changed_disks.borrow().contains(&model.address)
     }
 
     /// Whether a server reads a slot just after the owner of its array. No step does that.
@@ -309,7 +283,8 @@ impl Auditor {
             |child: &Bucket| self.birth_seqs.borrow().get(child).is_some_and(|&birth| birth <= seq);
         let made_in = homes.iter().rposition(is_born_by_then).unwrap_or(0);
         let verdicts = homes[made_in..].iter().map(|&bucket| self.is_durable(bucket, seq));
-        verdicts.reduce(Result::or).expect("a key has a home")
+        verdicts.reduce(Result::or).expect("a key has a home")?;
+        if let [bucket] = homes[..] { self.is_secured(bucket, seq) } else { Ok(()) }
     }
 
     fn is_durable(&self, bucket: Bucket, seq: u64) -> Result<(), String> {
@@ -394,7 +369,7 @@ impl Observer for Auditor {
                 .replace(self.newest_map().map(|map| Rc::new(self.vetoes.applied_to(Map::clone(&map)))));
         }
         self.hearing.note(access, self.world.now());
-        let is_witness = by_server && self.note_look(access, place);
+        let only_looks = by_server && self.note_look(access, place);
         if length == 0
             || (!matches!(place, Place::Shown | Place::StagedMap | Place::Epoch)
                 && self.damaged.borrow().contains(&target.address))
@@ -425,8 +400,8 @@ impl Observer for Auditor {
                     Err("writes in a segment that nobody holds".into())
                 }
             }
-            // A witness may have an old map. It reads the array's owner before the slot, and again afterwards.
-            (_, Place::Head { .. }) if is_witness => Ok(()),
+            // A server that only looks may have an old map. It reads the array's owner before the slot, and again afterwards.
+            (_, Place::Head { .. }) if only_looks => Ok(()),
             (_, Place::Head { array, index }) if by_server && anatomy.bucket(array, index).is_none() => {
                 Err("uses an array that has been freed".into())
             }

@@ -9,9 +9,9 @@ pub enum Demand {
     WrongClock,
     /// A box restarts while a disk hangs, its own or another.
     HungRestart,
-    /// Labels and stamps are damaged on several boxes.
+    /// Labels, nameplates and notches are damaged on several boxes.
     DamagedLabels,
-    /// A disk image that no stamp exposes meets damage on another box.
+    /// A disk image that no witness exposes meets damage on another box.
     DamageBesideOldDisk,
     /// A segment's word is replaced by noise.
     SegmentNoise,

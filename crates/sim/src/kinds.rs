@@ -43,7 +43,7 @@ pub enum Fault {
     LongPause,
     /// A segment's word is damaged, by preference while a server holds it.
     DamageSegment,
-    /// A label or a stamp is damaged, on any box.
+    /// A label, a nameplate, a notch or a note is damaged, on any box.
     DamageLabel,
     /// A box is rolled back to one of the last two images.
     RecentDisk,
@@ -69,6 +69,13 @@ pub enum Fault {
 }
 
 impl Fault {
+    /// Whether it may strike a witness-only box.
+    pub fn reaches_witnesses(self) -> bool {
+        use Fault::*;
+        matches!(self, Cut | Reset | Revoke | PauseBox | PauseAgent | PowerLoss | Restart | HangDisk)
+            || matches!(self, Unseat | RevokeServers | EmptyDisk)
+    }
+
     pub const BASIC: [Fault; 18] = {
         use Fault::*;
         [

@@ -296,6 +296,7 @@ impl Recipe {
         if recipe.geometry.hash_key[0].is_multiple_of(5) && !recipe.fills_up && !recipe.has_ballast {
             recipe.add_transactions(dice);
         }
+        recipe.has_witness_boxes = recipe.boxes > 3 || !dice.one_in(4);
         recipe
     }
 

@@ -13,7 +13,7 @@ use crate::faults::Saboteur;
 use crate::machine::{Hang, ModelBox, Weather};
 use crate::pool::{Pool, Role};
 use crate::recipe::ms;
-use crate::trap;
+use crate::{trap, trust};
 
 /// How long two replicas may take to serve, once all other faults are over.
 const SERVICE_LIMIT: Duration = Duration::from_secs(8);
@@ -35,8 +35,8 @@ pub async fn besiege(pool: &Rc<Pool>, saboteur: &Saboteur) -> Result<(), String>
     if !saboteur.may_take_a_box_out() {
         return Ok(());
     }
-    let third = saboteur.loser().unwrap_or(scene.model);
-    let plight = draw_plight(pool);
+    let third = saboteur.loser().or_else(|| saboteur.maybe_a_witness()).unwrap_or(scene.model);
+    let plight = draw_plight(pool, &third);
     let has_meta = plight != Plight::HasNoRoom && dice.one_in(2);
     let has_mender = !matches!(plight, Plight::Down | Plight::CutOff | Plight::DiskHangs) || dice.one_in(2);
     let siege = format!("{} {plight:?}, meta: {has_meta}, mender: {has_mender}", third.address);
@@ -78,7 +78,7 @@ async fn demand_service(
 
     let is_waived = plight == Plight::DiskHangs && !pool.recipe.demands(Demand::HungRestart);
     // A third box that answers is waited for, so a restarted one cannot get in until that has room for a promise.
-    let lets_boxes_in = has_mender && !pool.recipe.is_bare() && !is_waived && plight != Plight::HasNoRoom;
+    let lets_boxes_in = has_mender && !is_waived && plight != Plight::HasNoRoom;
     let is_served = async |key: Key| {
         let attempt = async || {
             let is_owed = |key| is_owed(pool, key, third, has_mender, lets_boxes_in);
@@ -90,13 +90,14 @@ async fn demand_service(
         pool.eventually(SERVICE_LIMIT, attempt).await
     };
     let served = futures::future::try_join_all((0..pool.recipe.mix.keys as Key).map(is_served));
-    served.await.map(drop)
+    trust::on_duty(pool, Some(&third.address), served).await.map(drop)
 }
 
-fn draw_plight(pool: &Pool) -> Plight {
+fn draw_plight(pool: &Pool, third: &ModelBox) -> Plight {
     let mut plights = vec![Plight::Down, Plight::Down, Plight::CutOff, Plight::DiskHangs];
     plights.extend(pool.recipe.demands(Demand::HungRestart).then_some(Plight::RestartsWithDiskHanging));
-    plights.extend(pool.recipe.demands(Demand::ThirdWithoutRoom).then_some(Plight::HasNoRoom));
+    let has_data = !pool.network.is_witness_only(third);
+    plights.extend((has_data && pool.recipe.demands(Demand::ThirdWithoutRoom)).then_some(Plight::HasNoRoom));
     pool.world.dice.pick(&plights)
 }
 

@@ -95,6 +95,11 @@ impl Anatomy<'_> {
         series.notch(self.model.word(Series::NOTCH_ADDRESS))
     }
 
+    /// The lowest that a power loss could leave of it.
+    pub fn durable_notch(self, series: Series) -> Option<Notch> {
+        notch_in_image(&self.model.medium.borrow().durable(0..Series::NOTCH_ADDRESS as usize + 8), series)
+    }
+
     /// The lowest that a power loss could leave of this box's note of another's notch. `keeper` is its own id.
     pub fn durable_note(self, keeper: BoxId, series: Series) -> Option<Notch> {
         let address = series.note_address() as usize;

@@ -8,7 +8,7 @@ use fabric::wire::lease_address;
 use futures::future::select;
 use layout::{
     Bucket, Epoch, Extent, Geometry, Head, Header, Hole, MENDER_SLOT, META_SLOT, MapVersion, Nameplate,
-    SERVER_SLOTS_START, SLOT_BYTES, Scratch, Segment, Term,
+    SERVER_SLOTS_START, SLOT_BYTES, Scratch, Segment, Series, Term,
 };
 use protocol::{Generation, Membership, Rank, View};
 
@@ -70,6 +70,8 @@ pub enum Organ {
     ArrayWord,
     Label,
     Nameplate,
+    /// The box's own, or a note of another's.
+    Notch,
 }
 
 impl Organ {
@@ -79,7 +81,7 @@ impl Organ {
 
     /// Damage here may cost a box all of its replicas.
     pub fn vouches_for_the_box(self) -> bool {
-        matches!(self, Organ::Label | Organ::Nameplate)
+        matches!(self, Organ::Label | Organ::Nameplate | Organ::Notch)
     }
 }
 
@@ -230,6 +232,11 @@ impl Anatomy<'_> {
             Organ::ArrayWord => plan.array_table..plan.level_word() + 8,
             Organ::Label => dice.pick(&[0..8, label..label + 64, label..label + 64]),
             Organ::Nameplate => nameplate..nameplate + 40,
+            Organ::Notch => {
+                let notes = Series::NOTES.step_by(8).filter(|&address| self.model.word(address) != 0);
+                let address = dice.pick(&Vec::from_iter(notes.chain([Series::NOTCH_ADDRESS; 3])));
+                address..address + 8
+            }
         })
     }
 }

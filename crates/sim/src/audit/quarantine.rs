@@ -109,14 +109,14 @@ impl QuarantineAudit {
             Some(Look::at(auditor.anatomy(model), bucket, auditor.plan.slot(replica.array, bucket.index)))
         };
         let is_doubted = map.members().any(|(_, it)| it.address == target.address && it.is_superseded);
-        let has_no_stamp = self.waits_for_third || own.is_incoming || is_doubted;
+        let is_unvouched = self.waits_for_third || own.is_incoming || is_doubted;
         // A write or another disk may have taken the damage away since the mender looked.
         let has_just_healed = |replica: &ReplicaFacts| {
             let is_ahead = look(replica).map(|it| it.rank) > look(own).map(|it| it.rank);
             let has_restarted = auditor.running_box(replica).is_none();
             auditor.damaged_buckets.borrow().contains(&(bucket, replica.address.into()))
                 && look(replica).is_some_and(|it| it.is_sound || has_restarted)
-                && (has_no_stamp || is_ahead || has_restarted)
+                && (is_unvouched || is_ahead || has_restarted)
         };
         if replicas.iter().any(has_just_healed) {
             return Ok(());
@@ -132,7 +132,7 @@ impl QuarantineAudit {
         }
         if damaged.is_empty() {
             Err("quarantines a sound replica, though no other is damaged".into())
-        } else if has_no_stamp || damaged.iter().max() > sound.iter().max() {
+        } else if is_unvouched || damaged.iter().max() > sound.iter().max() {
             Ok(())
         } else {
             Err("quarantines a sound replica, though nothing shows a later state".into())

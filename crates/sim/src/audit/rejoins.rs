@@ -29,7 +29,7 @@ struct Contact {
     staged: Option<u64>,
     /// It had by then shown that map on another box.
     staged_late: bool,
-    /// What has yet to land of the write that it is making to a label or to stamps.
+    /// What has yet to land of the write that it is making to a label or a nameplate.
     twin_bytes_left: usize,
 }
 
@@ -65,7 +65,7 @@ impl Mender {
     }
 
     /// How many other boxes it has reached since it opened its session on this one.
-    fn witnesses(&self, model: &ModelBox) -> usize {
+    fn confirmers(&self, model: &ModelBox) -> usize {
         let own = model.greeting().boot.0;
         let seized_at = self.contacts[&own].seized_at;
         self.contacts
@@ -89,7 +89,7 @@ impl RejoinAudit {
         }
         // An election has rules of its own.
         let Some(old) = anatomy.label().filter(|_| new.promised.0 == term) else { return Ok(()) };
-        if old.boot != boot.0 && mender.witnesses(model) < 2 && !model.was_ever_damaged() {
+        if old.boot != boot.0 && mender.confirmers(model) < 2 && !model.was_ever_damaged() {
             return Err("gives a restarted box its vote before the others have confirmed the term".into());
         }
         if new.map.admits(&model.address, boot) && !old.map.admits(&model.address, boot) {
@@ -213,6 +213,10 @@ impl RejoinAudit {
         if !others().any(is_heard) {
             return Err("activates a restarted replica without having heard any other".into());
         }
+        if self.auditor.runs_exposed(map, replica.address) && others().filter(|&it| is_heard(it)).count() < 2
+        {
+            return Err("activates a disk that is exposed, as one of two".into());
+        }
         Ok(())
     }
 
@@ -258,10 +262,10 @@ impl RejoinAudit {
                 .map_or(Ok(()), |label| self.writes_label(mender, anatomy, &label))?,
             // Only a format writes the table. All else changes it by CAS.
             (Verb::Write { .. }, Place::SegmentWord { .. }) => {
-                let has_old_stamps = target.mishandles_sectors.get() && anatomy.nameplate_was_harmed();
-                if anatomy.nameplate().is_some() && !has_old_stamps {
-                    return Err("formats a disk that still has a stamp".into());
-                } else if mender.witnesses(target) == 0 {
+                let has_old_nameplate = target.mishandles_sectors.get() && anatomy.nameplate_was_harmed();
+                if anatomy.nameplate().is_some() && !has_old_nameplate {
+                    return Err("formats a disk that still has a nameplate".into());
+                } else if mender.confirmers(target) == 0 {
                     return Err("formats a disk before any other box has confirmed the term".into());
                 }
             }
@@ -280,7 +284,7 @@ impl RejoinAudit {
                     if map.term.0 == term
                         && self.catalog.stored_at.borrow().get(&access.sender.name) < Some(&elected_at)
                     {
-                        return Err("shows a map before the catalog has the stamps of its term".into());
+                        return Err("shows a map before the catalog has heard of its term".into());
                     }
                     mender.shown = map.ballot();
                     self.note_showing(target, &map);

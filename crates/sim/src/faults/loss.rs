@@ -1,9 +1,12 @@
 //! Disks that are lost or rolled back, and bytes that are damaged, as far as the promises' fine print allows.
 //!
-//! While one box alone has lost something, the pool must heal by itself. Once a second has, the run is **beyond
+//! While one box alone has lost something, the pool must heal by itself. Its notes of the others count, so that may
+//! be a witness-only box. Once a second has, the run is **beyond
 //! repair**: a call may then fail until an operator salvages its bucket, but no answer may be wrong.
 
 use std::rc::Rc;
+
+use layout::Series;
 
 use super::{Fault, Saboteur};
 use crate::anatomy::{MapFacts, Organ, notch_in_image};
@@ -15,24 +18,45 @@ const IMAGES_KEPT_MAX: usize = 6;
 /// The box whose disk was replaced, until that has been made good.
 pub struct Loss {
     pub model: Rc<ModelBox>,
-    /// No stamp exposes the disk as old.
+    /// No witness exposes the disk as old.
     passes_for_good: bool,
-    /// Nothing else may happen until the box is back.
-    pub alone: bool,
+    /// The highest that the others' notches had been by then.
+    notches: Vec<(Series, Option<protocol::Notch>)>,
 }
 
 impl Saboteur {
-    /// A loss is over once the box has been let back in, and every partition has its three replicas.
+    /// A loss is over once the box has been let back in, every partition has its three replicas, and the box's notes are
+    /// as high as they were.
     pub(super) fn review_loss(&self) {
-        let made_good = |Loss { model, .. }: &mut Loss| {
-            let is_open = model.process().is_alive() && self.pool.map_on(model).is_some();
-            let is_back =
-                |map: layout::Map| map.admits(&model.address, model.greeting().boot) && map.is_complete();
-            is_open && self.pool.map().is_some_and(is_back)
+        let pool = &self.pool;
+        let made_good = |Loss { model, notches, .. }: &mut Loss| {
+            let Some(map) = pool.map().filter(|_| model.process().is_alive()) else { return false };
+            let is_back = pool.network.is_witness_only(model)
+                || pool.map_on(model).is_some()
+                    && map.admits(&model.address, model.greeting().boot)
+                    && map.is_complete();
+            let has_its_note = |(box_id, _)| {
+                let before = notches.iter().find(|it| Some(it.0) == map.series(box_id)).and_then(|it| it.1);
+                let mut notes = pool.auditor.notes_of(&map, box_id).into_iter();
+                let own = notes.find(|&(keeper, _)| Some(keeper) == map.find_any(&model.address));
+                own.is_none_or(|(_, note)| note.is_some() && note >= before)
+            };
+            is_back && map.members().all(has_its_note)
         };
         if self.loss.borrow_mut().take_if(made_good).is_some() {
-            self.pool.auditor.one_lost.set(false);
+            pool.auditor.one_lost.set(false);
         }
+    }
+
+    /// Each member's notch, in the series of the newest map that has been shown.
+    fn notches(&self) -> Vec<(Series, Option<protocol::Notch>)> {
+        let shown = self.pool.auditor.shown.borrow();
+        let Some(map) = shown.values().last() else { return Vec::new() };
+        let notch = |model: &Rc<ModelBox>| {
+            let series = map.series(map.find(&model.address)?)?;
+            Some((series, self.pool.anatomy(model).durable_notch(series)))
+        };
+        self.pool.network.boxes.iter().filter_map(notch).collect()
     }
 
     /// Nothing tells when damage has all been found, so a box counts as damaged until the run ends.
@@ -67,20 +91,22 @@ impl Saboteur {
             return;
         }
         pool.world.note(format_args!("=== {} gets another disk", model.address));
-        pool.count(if passes_for_good { "old disks with a good stamp" } else { "disks replaced" }, 1);
+        pool.count(if passes_for_good { "old disks that may pass" } else { "disks replaced" }, 1);
         if self.damaged_besides(model).next().is_some() {
             pool.count("lost disks beside damage", 1);
             self.beyond_repair.set(true);
         }
-        let alone = passes_for_good && pool.recipe.is_bare();
         let passes_for_good = passes_for_good || self.loss.take().is_some_and(|loss| loss.passes_for_good);
-        self.loss.replace(Some(Loss { model: model.clone(), passes_for_good, alone }));
-        pool.auditor.note_lost_disk(model);
-        self.ledger.note_replacement(model);
+        self.loss.replace(Some(Loss { model: model.clone(), passes_for_good, notches: self.notches() }));
+        pool.auditor.note_image(model, &image);
+        if !pool.network.is_witness_only(model) {
+            pool.auditor.note_lost_disk(model);
+            self.ledger.note_replacement(model);
+        }
         self.cut_power(model);
         model.medium.replace(Medium::new(image));
         // Only then does a write that the disk has lost hang on the third box.
-        if !alone && self.dice().one_in(2) {
+        if self.dice().one_in(2) {
             self.cut_power(&self.dice().pick(&pool.network.boxes));
         }
     }
@@ -93,33 +119,23 @@ impl Saboteur {
         images.push((model.clone(), model.medium.borrow().image()));
     }
 
-    /// An image that was taken after the last stamp passes for a good disk. The promises cover that only
-    /// while the other boxes are up, or if recovery is set to wait for the third box.
+    /// Any image will do, whichever other box is out.
     pub(super) fn roll_back(&self, to_a_recent_image: bool) {
         let pool = &self.pool;
         let images = self.images.borrow();
         let age = self.dice().below(if to_a_recent_image { images.len().min(2) } else { images.len() });
         let Some((model, image)) = images.iter().nth_back(age) else { return };
-        let Some(map) = pool.map() else { return };
-        let Some(box_id) = map.find(&model.address) else { return };
-        let Some(series) = map.series(box_id) else { return };
-        let is_other =
-            |other: &&Rc<ModelBox>| !Rc::ptr_eq(other, model) && map.find(&other.address).is_some();
-        let others: Vec<_> = pool.network.boxes.iter().filter(is_other).collect();
-        let is_exposed = pool.auditor.is_exposed(series, notch_in_image(image, series));
-        let others_are_up = self.calm_at.get() < pool.world.now()
-            && pool.network.weather().lag < pool.recipe.mender.patience / 2
-            && map.is_complete()
-            && others.iter().all(|other| pool.map_on(other).is_some() && self.shows_every_rank(other));
-        if is_exposed || !pool.recipe.is_bare() || others_are_up {
-            self.replace_disk(model, image.clone(), !is_exposed);
+        if pool.network.is_witness_only(model) {
+            return self.replace_disk(model, image.clone(), false);
         }
-    }
-
-    /// A damaged bucket counts as its box being out, unless what is left still shows its state.
-    fn shows_every_rank(&self, model: &ModelBox) -> bool {
-        let anatomy = self.pool.anatomy(model);
-        anatomy.slots().all(|(bucket, slot)| anatomy.rank_shown(bucket, slot, model.word(slot)).is_some())
+        let series =
+            pool.auditor.shown.borrow().values().last().and_then(|it| it.series(it.find(&model.address)?));
+        let Some(series) = series else { return };
+        self.replace_disk(
+            model,
+            image.clone(),
+            !pool.auditor.is_exposed(series, notch_in_image(image, series)),
+        );
     }
 
     pub(super) fn aim_damage(&self, fault: Fault, model: &Rc<ModelBox>) {
@@ -128,9 +144,9 @@ impl Saboteur {
         let organ = match fault {
             Fault::DamageHead => dice.pick(&[Head, Head, Header]),
             Fault::DamageSegment => SegmentWord,
-            Fault::DamageLabel => dice.pick(&[Label, Label, Nameplate]),
+            Fault::DamageLabel => dice.pick(&[Label, Label, Nameplate, Notch]),
             _ if dice.one_in(3) => {
-                dice.pick(&[SegmentWord, SegmentWord, SegmentWord, Holes, ArrayWord, Label, Nameplate])
+                dice.pick(&[SegmentWord, SegmentWord, SegmentWord, Holes, ArrayWord, Label, Nameplate, Notch])
             }
             _ => dice.pick(&[Head, Head, Summary, Header, Record, Record]),
         };
@@ -146,6 +162,9 @@ impl Saboteur {
     fn damage(&self, aimed_at: &Rc<ModelBox>, organ: Organ, anywhere: bool) {
         let pool = &self.pool;
         let model = &self.loser().filter(|_| !anywhere).unwrap_or(aimed_at.clone());
+        if pool.network.is_witness_only(model) {
+            return;
+        }
         let loss = self.loss.borrow();
         let lost_elsewhere = loss.as_ref().filter(|loss| !Rc::ptr_eq(&loss.model, model));
         let is_second = lost_elsewhere.is_some() || self.damaged_besides(model).next().is_some();

@@ -1,9 +1,12 @@
 //! When faults strike. Recovery takes a few verbs among thousands, so a fault that is drawn by itself hardly ever
 //! meets the recovery from the one before. A **follow-up** waits for that recovery, and strikes at one of its verbs.
 
+use std::rc::Rc;
+
 use super::Fault::{self, *};
 use super::Saboteur;
 use crate::demands::Demand;
+use crate::machine::ModelBox;
 use crate::recipe::ms;
 use crate::trap::{self, Bait, Scene};
 
@@ -101,9 +104,7 @@ impl Saboteur {
     async fn act(&self, bait: Bait, faults: &[Option<Fault>]) {
         let scene = self.trap.spring(&[bait], ms(self.dice().pick(&[200, 700]))).await;
         for &fault in faults.iter().flatten() {
-            if self.may_strike() {
-                self.strike(fault, &scene);
-            }
+            self.strike(fault, &scene);
         }
     }
 
@@ -119,17 +120,17 @@ impl Saboteur {
         let mut others: Vec<_> = pool.network.boxes.iter().filter(|it| it.address != old.address).collect();
         let mut draw_other =
             || Scene { node: None, model: others.swap_remove(dice.below(others.len())).clone() };
-        let (lagging, witness) = (draw_other(), draw_other());
+        let (lagging, holder) = (draw_other(), draw_other());
         let strike = |fault: Option<Fault>, scene: &Scene| {
-            fault.filter(|_| self.may_strike()).inspect(|&fault| self.strike(fault, scene));
+            fault.inspect(|&fault| self.strike(fault, scene));
         };
         strike(self.maybe(&[PowerLoss, PowerLoss, HangDisk]), &lagging);
         self.take_image(&old);
         self.act(trap::server_swaps_head, &[]).await;
         pool.world.sleep(dice.up_to(ms(8))).await;
         let damages = pool.recipe.harms_several_boxes && pool.recipe.demands(Demand::DamageBesideOldDisk);
-        strike(if damages { Some(DamageHead) } else { self.maybe(&[PowerLoss, PauseBox, Unseat]) }, &witness);
-        strike(Some(RecentDisk), &witness);
+        strike(if damages { Some(DamageHead) } else { self.maybe(&[PowerLoss, PauseBox, Unseat]) }, &holder);
+        strike(Some(RecentDisk), &holder);
     }
 
     /// A primary forgets a state that only it has. Its recovery is disturbed, and then it forgets once more.
@@ -197,24 +198,29 @@ impl Saboteur {
         self.act(|_, _, _| true, &[self.maybe(&[DrainBox])]).await;
     }
 
-    pub(super) fn may_strike(&self) -> bool {
-        self.review_loss();
-        !self.loss.borrow().as_ref().is_some_and(|loss| loss.alone)
+    /// Now and then a witness-only box, if the pool has one.
+    pub fn maybe_a_witness(&self) -> Option<Rc<ModelBox>> {
+        let witnesses = &self.pool.network.witnesses;
+        (!witnesses.is_empty() && self.dice().one_in(6)).then(|| self.dice().pick(witnesses))
     }
 
     /// Returns one of the faults that struck.
     fn strike_several(&self, scene: &Scene, draw: impl Fn() -> Option<Fault>) -> Option<Fault> {
         let mut struck = Vec::new();
         for _ in 0..self.dice().within(1..=self.pool.recipe.faults_at_once_max) {
-            if !self.may_strike() {
-                return None;
-            }
             let fault = draw()?;
-            self.strike(fault, scene);
+            match self.maybe_a_witness().filter(|_| fault.reaches_witnesses()) {
+                Some(model) => {
+                    self.pool.count("faults at witness-only boxes", 1);
+                    self.strike(fault, &Scene { node: scene.node.clone(), model });
+                }
+                None => self.strike(fault, scene),
+            }
             struck.push(fault);
         }
         if self.pool.recipe.rolls_back() {
-            self.take_image(&self.victim_or(&self.dice().pick(&self.pool.network.boxes)));
+            let model = self.maybe_a_witness().unwrap_or_else(|| self.dice().pick(&self.pool.network.boxes));
+            self.take_image(&self.victim_or(&model));
         }
         Some(self.dice().pick(&struck))
     }

@@ -7,8 +7,8 @@ use super::{Fault, Saboteur};
 use crate::anatomy::Organ::{self, *};
 use crate::machine::{ModelBox, Slip, Weather};
 
-const ORGANS: [Organ; 11] =
-    [Head, Head, Head, Summary, Header, Record, SegmentWord, Holes, ArrayWord, Label, Nameplate];
+const ORGANS: [Organ; 12] =
+    [Head, Head, Head, Summary, Header, Record, SegmentWord, Holes, ArrayWord, Label, Nameplate, Notch];
 
 impl Saboteur {
     pub(super) fn mishandle_sector(&self, fault: Fault) {

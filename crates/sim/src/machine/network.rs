@@ -184,6 +184,14 @@ impl Network {
         })
     }
 
+    pub fn all_boxes(&self) -> impl Iterator<Item = &Rc<ModelBox>> {
+        self.boxes.iter().chain(&self.witnesses)
+    }
+
+    pub fn is_witness_only(&self, model: &ModelBox) -> bool {
+        self.witnesses.iter().any(|it| it.address == model.address)
+    }
+
     pub fn host(self: &Rc<Self>, process: &Rc<Process>) -> Rc<dyn Host> {
         Rc::new(Node { network: self.clone(), process: process.clone() })
     }
@@ -293,7 +301,7 @@ impl Network {
     async fn connect(self: Rc<Self>, node: Rc<Process>, address: String) -> Result<Link, ConnectError> {
         let unreachable =
             |reason: &str| ConnectError::Unreachable { address: address.clone(), reason: reason.into() };
-        let target = self.boxes.iter().chain(&self.witnesses).find(|model| model.address == address);
+        let target = self.all_boxes().find(|model| model.address == address);
         let Some(target) = target.filter(|model| model.process().is_alive()) else {
             self.world.sleep(self.weather().delay + self.world.dice.any_scale(CONNECT_LIMIT)).await;
             return Err(unreachable("connection refused"));

@@ -1,0 +1,51 @@
+//! The operator who runs `trust-disk`.
+//!
+//! Only a box that has two witnesses may wait for that, and only while one of those is out or has lost its note. In any
+//! other case the pool must get on by itself. The operator vouches for no disk that has gone back.
+
+use std::pin::pin;
+
+use futures::future::{Either, join_all, select};
+use layout::{BoxId, Map, Member};
+
+use crate::pool::Pool;
+use crate::recipe::ms;
+
+/// Runs `work` with that operator on duty. `besieged` is the box that stays out.
+pub async fn on_duty<T>(pool: &Pool, besieged: Option<&str>, work: impl Future<Output = T>) -> T {
+    match select(pin!(work), pin!(keep_answering(pool, besieged))).await {
+        Either::Left((outcome, _)) | Either::Right((outcome, _)) => outcome,
+    }
+}
+
+async fn keep_answering<T>(pool: &Pool, besieged: Option<&str>) -> T {
+    loop {
+        // Long enough for the mender to do all that it will by itself.
+        pool.world.sleep(ms(1500)).await;
+        let labels = pool.network.boxes.iter().flat_map(|model| pool.anatomy(model).label_copies());
+        let Some(map) = labels.map(|label| label.map).max_by_key(Map::to_ballot) else { continue };
+        let trust = async |(_, Member { address, .. }): (BoxId, &Member)| {
+            pool.world.note(format_args!("=== the operator trusts {address}"));
+            pool.auditor.disks.trusted.borrow_mut().insert(address.clone());
+            if mender::admin::trust_disk(pool.operator(), &pool.addresses(), address).await.is_ok() {
+                pool.count("disks trusted", 1);
+            }
+        };
+        // All at once, for each command first waits two seconds for a box that hangs.
+        join_all(map.members().filter(|&(box_id, _)| may_wait(pool, &map, box_id, besieged)).map(trust))
+            .await;
+    }
+}
+
+fn may_wait(pool: &Pool, map: &Map, box_id: BoxId, besieged: Option<&str>) -> bool {
+    let member = map.member(box_id).expect("it is a member");
+    let model = pool.auditor.model_at(&member.address).expect("a member is a box");
+    let is_lost = |&(keeper, note): &(BoxId, Option<_>)| {
+        note.is_none() || besieged.is_some_and(|address| map.find_any(address) == Some(keeper))
+    };
+    member.witnesses.current().len() < 3
+        && Some(&*member.address) != besieged
+        && !map.is_serving(box_id, model.greeting().boot)
+        && pool.auditor.is_intact_since(model, member.formatted)
+        && pool.auditor.notes_of(map, box_id).iter().any(is_lost)
+}
