@@ -283,8 +283,7 @@ impl Auditor {
             |child: &Bucket| self.birth_seqs.borrow().get(child).is_some_and(|&birth| birth <= seq);
         let made_in = homes.iter().rposition(is_born_by_then).unwrap_or(0);
         let verdicts = homes[made_in..].iter().map(|&bucket| self.is_durable(bucket, seq));
-        verdicts.reduce(Result::or).expect("a key has a home")?;
-        if let [bucket] = homes[..] { self.is_secured(bucket, seq) } else { Ok(()) }
+        verdicts.reduce(Result::or).expect("a key has a home")
     }
 
     fn is_durable(&self, bucket: Bucket, seq: u64) -> Result<(), String> {

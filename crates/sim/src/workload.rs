@@ -345,6 +345,7 @@ impl Workload {
         let saw = |key: Key, version: Option<u64>| {
             if let Some(version) = version {
                 self.auditor.require_durable(&self.name(key), version);
+                self.auditor.require_secured(&self.name(key), version);
                 self.versions[key as usize].set(version);
             }
         };

@@ -95,8 +95,14 @@ impl Auditor {
             && !self.damaged.borrow().contains(&model.address)
     }
 
-    /// If only two boxes have ever had a state, neither can go back to before it unnoticed.
-    pub(super) fn is_secured(&self, bucket: Bucket, seq: u64) -> Result<(), String> {
+    /// If only two boxes have ever had what a caller is told, neither can go back to before it unnoticed.
+    pub fn require_secured(&self, key: &[u8], version: u64) {
+        if let [bucket] = self.homes(key)[..] {
+            self.is_secured(bucket, self.seq_of(key, version)).unwrap_or_else(|breach| self.world.fail(breach));
+        }
+    }
+
+    fn is_secured(&self, bucket: Bucket, seq: u64) -> Result<(), String> {
         let arrivals = self.disks.arrivals.borrow();
         let on_boxes = arrivals.get(&bucket).into_iter().flatten();
         let holders = Vec::from_iter(

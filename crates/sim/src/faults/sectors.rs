@@ -28,6 +28,7 @@ impl Saboteur {
             Fault::OldSector if organ == Head && dice.one_in(2) => self.undo_next_change(model, sector),
             Fault::OldSector => {
                 let images = self.images.borrow();
+                let images = Vec::from_iter(images.iter().filter(|(of, _)| Rc::ptr_eq(of, model)));
                 let Some((_, image)) = images.get(dice.below(images.len())) else { return };
                 model.overwrite(sector.start, &image[sector.start as usize..sector.end as usize]);
             }

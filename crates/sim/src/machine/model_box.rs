@@ -76,14 +76,14 @@ pub struct ModelBox {
     pub mishandles_sectors: Cell<bool>,
     pub slip: Cell<Option<Slip>>,
     pub booted_at: Cell<Time>,
-    /// Each boot that has ended, and when.
-    pub stops: RefCell<Vec<(BootId, Time)>>,
+    /// How many boots have ended.
+    pub stops: Cell<usize>,
     /// What it can tell of its medium at its next boot: see [`BootId::new`].
     pub origin: Cell<u64>,
     /// Each word that was damaged, with the value that this left in it.
     damage: RefCell<Vec<(u64, u64)>>,
-    /// The bytes that have been damaged or have missed a change, each with the boot in or after which that was.
-    pub harms: RefCell<Vec<(BootId, Range<u64>)>>,
+    /// The bytes that have been damaged or have missed a change.
+    harms: RefCell<Vec<Range<u64>>>,
 }
 
 impl ModelBox {
@@ -97,7 +97,7 @@ impl ModelBox {
             mishandles_sectors: Cell::default(),
             slip: Cell::default(),
             booted_at: Cell::default(),
-            stops: RefCell::default(),
+            stops: Cell::default(),
             origin: Cell::default(),
             damage: RefCell::default(),
             harms: RefCell::default(),
@@ -128,7 +128,7 @@ impl ModelBox {
 
     pub fn lose_power(&self, world: &World) {
         if self.process().is_alive() {
-            self.stops.borrow_mut().push((self.greeting().boot, world.now()));
+            self.stops.update(|stops| stops + 1);
         }
         world.kill(&self.process());
         self.medium.borrow_mut().lose_power(&world.dice);
@@ -165,12 +165,12 @@ impl ModelBox {
     }
 
     fn note_harm(&self, span: Range<u64>) {
-        self.harms.borrow_mut().push((self.greeting().boot, span));
+        self.harms.borrow_mut().push(span);
     }
 
     /// Whether some byte of `span` has ever been damaged, or has missed a change.
     pub fn was_harmed_in(&self, span: Range<u64>) -> bool {
-        self.harms.borrow().iter().any(|(_, harm)| harm.start < span.end && span.start < harm.end)
+        self.harms.borrow().iter().any(|harm| harm.start < span.end && span.start < harm.end)
     }
 
     /// Changes whole words on the medium, behind everybody's back.

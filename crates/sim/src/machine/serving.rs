@@ -93,9 +93,9 @@ impl ModelBox {
                 self.admit(pass, &verb)?;
             }
             let access = Access { sender, target: self, verb: narrow(verb, piece.clone()), whole: verb };
-            let stops = self.stops.borrow().len();
+            let stops = self.stops.get();
             let interrupted = network.observe(&access);
-            if self.stops.borrow().len() > stops {
+            if self.stops.get() > stops {
                 // An observer has cut the power, so neither this verb nor any later one happens.
                 return std::future::pending().await;
             }
