@@ -122,7 +122,7 @@ impl CatchUp {
     /// | 1. The target's own vote is lost to damage, or is above the top state | to give in |
     /// | 2. A fenced quorum shows that nothing above the top state was committed | that state, once it is committed |
     /// | 3. Damage hides that, but the target's disk has passed, and no remains show a later state | nothing, once the damage is quarantined |
-    /// | 4. Otherwise | to give in |
+    /// | 4. Otherwise | to give in, once its disk has been checked |
     ///
     /// To **give in** is to be quarantined in this bucket, or to wait if the target is to replace a replica.
     pub fn need(&self, membership: &Membership, heard: &Heard) -> Result<Need, Stuck> {
@@ -152,7 +152,9 @@ impl CatchUp {
         let Some(top) = heard.top().filter(|&top| own.rank <= top) else { return Ok(give_in) };
         let need =
             self.by_quorum(heard, is_quorum, own, top).or_else(|| self.by_own_disk(membership, heard, top));
-        Ok(need.unwrap_or(give_in))
+        // A quarantine lasts, and the target may pass its check in a moment.
+        let awaits_check = heard.group.unchecked().contains(target);
+        need.or((!awaits_check).then_some(give_in)).ok_or(Stuck::NoQuorum)
     }
 
     /// In place of [`Need::Raise`], if the target is the second follower, and holds another start of the top state's view.
