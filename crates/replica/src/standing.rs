@@ -52,9 +52,13 @@ impl Standing {
         self.passed.take();
     }
 
-    /// Whether it has passed in this `series`, as far as the witnesses `in_reach` can tell.
-    pub fn is_checked(&self, series: Option<Series>, in_reach: BoxSet) -> bool {
+    pub fn has_passed(&self, series: Option<Series>) -> bool {
         self.passed.borrow().as_ref().is_some_and(|passed| Some(passed.series) == series)
-            && (self.unheard.get() & in_reach).is_empty()
+    }
+
+    /// Whether the witnesses `in_reach` have nothing to add. A pass holds while they are asked, since one whose disk hangs
+    /// comes into reach again and again, and never answers.
+    pub fn is_checked(&self, series: Option<Series>, in_reach: BoxSet) -> bool {
+        self.has_passed(series) && (self.unheard.get() & in_reach).is_empty()
     }
 }

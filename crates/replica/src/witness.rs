@@ -76,10 +76,11 @@ impl Node {
         let verdict = reading.verdict();
         let unheard = member.witnesses.all().minus(reading.notes.keys().copied().collect());
         lease.standing.unheard.set(if reading.check.is_complete() { BoxSet::EMPTY } else { unheard });
-        lease
-            .standing
-            .passed
-            .replace(verdict.pass().map(|pass| Passed::new(reading.series, pass, reading.notes).into()));
+        // A new pass would cost two more pages.
+        if verdict.pass().is_none() || !lease.standing.has_passed(Some(reading.series)) {
+            let passed = verdict.pass().map(|pass| Passed::new(reading.series, pass, reading.notes).into());
+            lease.standing.passed.replace(passed);
+        }
         self.review_witnesses(context.host.now());
         Ok(verdict != Verdict::Failed)
     }
