@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use fabric::{Host, Link, Pass};
+use fabric::{Flush, Host, Link, Pass};
 use futures::future::{join_all, try_join_all};
 use layout::MAPS_LEAP;
 use layout::{BoxId, Map, MapVersion, Member, Nameplate, Term};
@@ -64,6 +64,12 @@ pub(super) async fn glance_at_all(
     };
     let patiently = async |address: &str| host.timeout(PATIENCE, glance(address)).await.flatten();
     let glances = canvass::gather(addresses.iter().cloned().collect(), patiently).await;
+    // While a silent box was waited for, a grace may have revoked the leases on the others.
+    let renew = async |glance: Glance| match host.timeout(PATIENCE, glance.link.read(0, 8, Flush::No)).await? {
+        Ok(_) => Some(glance),
+        Err(_) => patiently(&glance.address).await,
+    };
+    let glances = join_all(glances.into_iter().map(renew)).await.into_iter().flatten().collect();
     let canvass = Canvass::of(host, glances, PATIENCE / 2).await;
     let passes = passes.take();
     host.timeout(PATIENCE, join_all(passes.iter().map(|(link, pass)| board::revoke(link, [*pass])))).await;
