@@ -18,6 +18,11 @@ pub fn note_inventory(pool: &Pool) {
         let rooms = Tier::ALL.map(|tier| anatomy.segments().map(|it| it.room_in(tier)).sum::<u64>());
         let held = anatomy.segments().filter(|it| matches!(it, Segment::Held(_))).count();
         pool.world.note(format_args!("=== {address} has the label: {}", describe_label(&label)));
+        if let Some((member, series)) = label.map.member(label.box_id).zip(label.map.series(label.box_id)) {
+            let (notch, notes) = (anatomy.notch(series), pool.auditor.notes_of(&label.map, label.box_id));
+            let witnesses = member.witnesses;
+            pool.world.note(format_args!("=== {address} has {notch:?}, and {witnesses:?} have {notes:?}"));
+        }
         pool.world.note(format_args!(
             "=== {address} has {live_bytes} of {capacity_bytes} bytes live, room of {rooms:?} by tier, \
              and {held} segments held"

@@ -43,7 +43,9 @@ fn may_wait(pool: &Pool, map: &Map, box_id: BoxId, besieged: Option<&str>) -> bo
     let is_lost = |&(keeper, note): &(BoxId, Option<_>)| {
         note.is_none() || besieged.is_some_and(|address| map.find_any(address) == Some(keeper))
     };
-    member.witnesses.current().len() < 3
+    // Until a change has ended, the list of two that the pool began with counts too.
+    let had_two = pool.recipe.is_bare() && !member.witnesses.is_settled();
+    (member.witnesses.current().len() < 3 || had_two)
         && Some(&*member.address) != besieged
         && !map.is_serving(box_id, model.greeting().boot)
         && pool.auditor.is_intact_since(model, member.formatted)

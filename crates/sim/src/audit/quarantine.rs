@@ -42,8 +42,6 @@ type Reader = (String, Bucket, String);
 
 pub struct QuarantineAudit {
     auditor: Rc<Auditor>,
-    /// Recovery is set to wait for the third box.
-    waits_for_third: bool,
     /// What was found by the last read, and by those just before. Any may be of the step that quarantines.
     heard: RefCell<BTreeMap<Reader, Vec<(Time, Look)>>>,
     /// By box: when it first announced each map.
@@ -53,9 +51,9 @@ pub struct QuarantineAudit {
 }
 
 impl QuarantineAudit {
-    pub fn new(auditor: Rc<Auditor>, waits_for_third: bool) -> QuarantineAudit {
+    pub fn new(auditor: Rc<Auditor>) -> QuarantineAudit {
         let (heard, announced, sent_at) = Default::default();
-        QuarantineAudit { auditor, waits_for_third, heard, announced, sent_at }
+        QuarantineAudit { auditor, heard, announced, sent_at }
     }
 
     fn readings(&self, mender: &str, bucket: Bucket, address: &str) -> Vec<(Time, Look)> {
@@ -109,7 +107,7 @@ impl QuarantineAudit {
             Some(Look::at(auditor.anatomy(model), bucket, auditor.plan.slot(replica.array, bucket.index)))
         };
         let is_doubted = map.members().any(|(_, it)| it.address == target.address && it.is_superseded);
-        let is_unvouched = self.waits_for_third || own.is_incoming || is_doubted;
+        let is_unvouched = own.is_incoming || is_doubted;
         // A write or another disk may have taken the damage away since the mender looked.
         let has_just_healed = |replica: &ReplicaFacts| {
             let is_ahead = look(replica).map(|it| it.rank) > look(own).map(|it| it.rank);

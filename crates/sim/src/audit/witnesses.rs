@@ -98,7 +98,8 @@ impl Auditor {
     /// If only two boxes have ever had what a caller is told, neither can go back to before it unnoticed.
     pub fn require_secured(&self, key: &[u8], version: u64) {
         if let [bucket] = self.homes(key)[..] {
-            self.is_secured(bucket, self.seq_of(key, version)).unwrap_or_else(|breach| self.world.fail(breach));
+            self.is_secured(bucket, self.seq_of(key, version))
+                .unwrap_or_else(|breach| self.world.fail(breach));
         }
     }
 
