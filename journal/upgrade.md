@@ -27,7 +27,9 @@ for two regions must copy the old one away in any case. The price is that one ma
 
 **Doubts.** With two replicas left, format 5 refused a disk that was a copy, had not gone down with the others, or lacked a notch. The decoder does the same, from the files alone. It does not read the catalog,
 so a box that a mender saw go down early counts as unwatched, where format 5 might have believed it. It does not compare a box that is set aside either: that is a page of rules, for a state that one start of the old release ends.
-Of single flipped bits it undoes only those in a head. A header with one still tells its rank through the summary, which is enough while another replica has that state.
+
+**Flipped bits.** At first the decoder undid them only in heads, since another replica has the rest. The random comparison then found a pool that format 5 served and the upgrade refused: one box had been killed early, and another had flipped bits.
+So it also tries each bit of the first 9 KiB of a header, a list or a value.
 
 **The switch.** The first design wrote a mark "compared", and any later run that found it moved the files. But the old release could be started in between, and its new writes would then have been replaced by the copy. So the
 point of no return is the move of the first region, after which the old `up` does not start.
@@ -45,4 +47,10 @@ Besides the kept pools, by a random comparison with the release build of 0f18815
 Meanwhile a box was killed, frozen, restarted, emptied or drained, and then all nodes were killed in a random order. Then one region was removed, emptied, put back to an earlier image, or given runs of zeros or 3,000 flipped bits.
 The upgrade, which was itself killed at random, had to give each key its last acknowledged value or one in flight, tear no transaction, and agree with what the old build answered from the same files.
 
-In 85 runs, with 700 to 3,500 keys each, none differed. 25 of those had no fault but the kill, and were aimed at a doubling.
+There were 175 runs, with some hundreds to 3,500 keys each. 25 had no fault but the kill, and were aimed at a doubling, and at least 18 ended amid a move or a rebuild. No key was wrong or differed.
+Both builds refused two pools, which had two boxes of a key out. The upgrade alone refused one, the one with flipped bits above. Its seed passed after the fix, though a seed does not fix the timing.
+
+Six mistakes were planted in the decoder, and the tests of the kept pools found each: every intent applied, none applied, an unborn child read alone, ranks ignored, stamps ignored, and no bit restored.
+
+The largest pool had 31,641 keys of 300 bytes in three boxes of 1 GiB. It took 23 s and 37 MB, in a development build on four cores of a machine with a load of over 60. On those cores the old build had taken 40 s to write the keys.
+Speed has not been measured on a quiet machine.

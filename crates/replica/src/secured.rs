@@ -42,11 +42,11 @@ pub async fn commit_securely(
     copied.and(answered)
 }
 
-/// The replicas that were heard with the state at `rank` or a later one of its generation, unless all three have had it.
+/// The replicas that were heard with the state at `rank` or a later one of its view, unless all three have had it.
 #[inline]
 pub(crate) fn holders_if_scarce(heard: &Heard, rank: Rank) -> Option<ReplicaSet> {
     let (group, holders) =
-        (heard.group, heard.holding(|vote| vote.rank.generation() == rank.generation() && vote.rank >= rank));
+        (heard.group, heard.holding(|vote| vote.rank.view == rank.view && vote.rank >= rank));
     (group.positions_in(holders).with(group.primary(rank.view)).len() < 3).then_some(holders)
 }
 
@@ -90,7 +90,10 @@ pub async fn secure_boxes(step: &Step, replicas: ReplicaSet) -> Result<(), Fault
         loop {
             match round.get() {
                 Some(true) => return Ok(()),
-                None if step.waits_for(replica) => lease.standing.changed.next().await,
+                // A lease that has ended nudges nobody.
+                None if lease.link.broken().is_none() && step.waits_for(replica) => {
+                    lease.standing.changed.next().await;
+                }
                 _ => return Err(Fault::Silent),
             }
         }

@@ -7,8 +7,8 @@ use super::{Fault, Saboteur};
 use crate::anatomy::Organ::{self, *};
 use crate::machine::{ModelBox, Slip, Weather};
 
-const ORGANS: [Organ; 11] =
-    [Head, Head, Head, Summary, Header, Record, SegmentWord, Holes, ArrayWord, Label, Nameplate];
+const ORGANS: [Organ; 12] =
+    [Head, Head, Head, Summary, Header, Record, SegmentWord, Holes, ArrayWord, Label, Nameplate, Notch];
 
 impl Saboteur {
     pub(super) fn mishandle_sector(&self, fault: Fault) {
@@ -28,6 +28,7 @@ impl Saboteur {
             Fault::OldSector if organ == Head && dice.one_in(2) => self.undo_next_change(model, sector),
             Fault::OldSector => {
                 let images = self.images.borrow();
+                let images = Vec::from_iter(images.iter().filter(|(of, _)| Rc::ptr_eq(of, model)));
                 let Some((_, image)) = images.get(dice.below(images.len())) else { return };
                 model.overwrite(sector.start, &image[sector.start as usize..sector.end as usize]);
             }
