@@ -138,7 +138,7 @@ fn leaves_nothing_behind_when_it_is_interrupted_or_killed() {
     for ending in [Signal::INT, Signal::KILL] {
         let mut command = bench.on_own_pool(&["--seconds=600", "--rate=100"]);
         let running = Process(command.stdout(Stdio::null()).spawn().unwrap());
-        eventually("five nodes run", || bench.pools().first().is_some_and(|pool| pids(pool).len() == 5));
+        eventually("six nodes run", || bench.pools().first().is_some_and(|pool| pids(pool).len() == 6));
         let pids = pids(&bench.pools()[0]);
         signal(running.0.id(), ending);
         eventually("all is gone", || bench.pools().is_empty() && !pids.iter().any(|&pid| is_running(pid)));
