@@ -90,7 +90,7 @@ async fn demand_service(
         pool.eventually(SERVICE_LIMIT, attempt).await
     };
     let served = futures::future::try_join_all((0..pool.recipe.mix.keys as Key).map(is_served));
-    trust::on_duty(pool, Some(&third.address), served).await.map(drop)
+    trust::on_duty(pool, saboteur, Some(&third.address), served).await.map(drop)
 }
 
 fn draw_plight(pool: &Pool, third: &ModelBox) -> Plight {

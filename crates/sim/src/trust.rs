@@ -8,17 +8,23 @@ use std::pin::pin;
 use futures::future::{Either, join_all, select};
 use layout::{BoxId, Map, Member};
 
+use crate::faults::Saboteur;
 use crate::pool::Pool;
 use crate::recipe::ms;
 
 /// Runs `work` with that operator on duty. `besieged` is the box that stays out.
-pub async fn on_duty<T>(pool: &Pool, besieged: Option<&str>, work: impl Future<Output = T>) -> T {
-    match select(pin!(work), pin!(keep_answering(pool, besieged))).await {
+pub async fn on_duty<T>(
+    pool: &Pool,
+    saboteur: &Saboteur,
+    besieged: Option<&str>,
+    work: impl Future<Output = T>,
+) -> T {
+    match select(pin!(work), pin!(keep_answering(pool, saboteur, besieged))).await {
         Either::Left((outcome, _)) | Either::Right((outcome, _)) => outcome,
     }
 }
 
-async fn keep_answering<T>(pool: &Pool, besieged: Option<&str>) -> T {
+async fn keep_answering<T>(pool: &Pool, saboteur: &Saboteur, besieged: Option<&str>) -> T {
     loop {
         // Long enough for the mender to do all that it will by itself.
         pool.world.sleep(ms(1500)).await;
@@ -32,12 +38,14 @@ async fn keep_answering<T>(pool: &Pool, besieged: Option<&str>) -> T {
             }
         };
         // All at once, for each command first waits two seconds for a box that hangs.
-        join_all(map.members().filter(|&(box_id, _)| may_wait(pool, &map, box_id, besieged)).map(trust))
-            .await;
+        join_all(
+            map.members().filter(|&(box_id, _)| may_wait(pool, saboteur, &map, box_id, besieged)).map(trust),
+        )
+        .await;
     }
 }
 
-fn may_wait(pool: &Pool, map: &Map, box_id: BoxId, besieged: Option<&str>) -> bool {
+fn may_wait(pool: &Pool, saboteur: &Saboteur, map: &Map, box_id: BoxId, besieged: Option<&str>) -> bool {
     let member = map.member(box_id).expect("it is a member");
     let model = pool.auditor.model_at(&member.address).expect("a member is a box");
     let is_lost = |&(keeper, note): &(BoxId, Option<_>)| {
@@ -48,6 +56,7 @@ fn may_wait(pool: &Pool, map: &Map, box_id: BoxId, besieged: Option<&str>) -> bo
     (member.witnesses.current().len() < 3 || had_two)
         && Some(&*member.address) != besieged
         && !map.is_serving(box_id, model.greeting().boot)
-        && pool.auditor.is_intact_since(model, member.formatted)
+        && !saboteur.is_owed_a_disk(model)
+        && !pool.auditor.may_have_lost_its_past(model)
         && pool.auditor.notes_of(map, box_id).iter().any(is_lost)
 }

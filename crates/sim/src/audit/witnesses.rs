@@ -88,11 +88,16 @@ impl Auditor {
     }
 
     /// Whether a box has all that it has flushed since the map of this version.
-    pub fn is_intact_since(&self, model: &ModelBox, version: MapVersion) -> bool {
+    fn is_intact_since(&self, model: &ModelBox, version: MapVersion) -> bool {
         self.disks.changed_at.borrow().get(&model.address).is_none_or(|&changed| changed < version)
-            && !model.mishandles_sectors.get()
-            && !self.damaged_labels.borrow().contains(&model.address)
-            && !self.damaged.borrow().contains(&model.address)
+            && !self.may_have_lost_its_past(model)
+    }
+
+    /// Whether a box has been damaged other than in single buckets.
+    pub fn may_have_lost_its_past(&self, model: &ModelBox) -> bool {
+        model.mishandles_sectors.get()
+            || self.damaged_labels.borrow().contains(&model.address)
+            || self.damaged.borrow().contains(&model.address)
     }
 
     /// If only two boxes have ever had what a caller is told, neither can go back to before it unnoticed.

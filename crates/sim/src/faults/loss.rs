@@ -25,8 +25,8 @@ pub struct Loss {
 }
 
 impl Saboteur {
-    /// A loss is over once the box has been let back in, every partition has its three replicas, and the box's notes are
-    /// as high as they were.
+    /// A loss is over once the box has been let back in, every partition has its three replicas, its witnesses have its
+    /// notes, and its own notes of the others are as high as they were.
     pub(super) fn review_loss(&self) {
         let pool = &self.pool;
         let made_good = |Loss { model, notches, .. }: &mut Loss| {
@@ -34,6 +34,7 @@ impl Saboteur {
             let is_back = pool.network.is_witness_only(model)
                 || pool.map_on(model).is_some()
                     && map.admits(&model.address, model.greeting().boot)
+                    && map.members().all(|(_, it)| it.address != model.address || !it.witnesses.is_new())
                     && map.is_complete();
             let has_its_note = |(box_id, _)| {
                 let before = notches.iter().find(|it| Some(it.0) == map.series(box_id)).and_then(|it| it.1);
@@ -62,6 +63,11 @@ impl Saboteur {
     /// Nothing tells when damage has all been found, so a box counts as damaged until the run ends.
     fn damaged_besides(&self, model: &ModelBox) -> impl Iterator<Item = &Rc<ModelBox>> {
         self.pool.network.boxes.iter().filter(move |it| it.was_ever_damaged() && it.address != model.address)
+    }
+
+    /// Whether a box has been given another disk, and that has not been made good.
+    pub fn is_owed_a_disk(&self, model: &Rc<ModelBox>) -> bool {
+        self.loss.borrow().as_ref().is_some_and(|loss| Rc::ptr_eq(&loss.model, model))
     }
 
     /// The box that has lost something, if any has.
