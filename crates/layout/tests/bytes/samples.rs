@@ -1,8 +1,8 @@
 //! Values to encode.
 
 use layout::{Array, BoxId, Bucket, Entry, Extent, Fingerprint, Geometry, Head, Header, Hole, Label, Role};
-use layout::{Map, MapVersion, Member, Owner, PARTS_MAX, Parsed, Partition, PartitionId, Site, Slot, Stamp};
-use layout::{StampTable, State, Summary, TagHash, Term, Version, ViewHistory, WriteId};
+use layout::{Map, MapVersion, Member, Owner, PARTS_MAX, Parsed, Partition, PartitionId, Site, Slot};
+use layout::{Nameplate, State, Summary, TagHash, Term, Version, ViewHistory, WriteId};
 use proptest::collection::{btree_set, vec};
 use proptest::prelude::*;
 use protocol::{Generation, Mark, Rank, Replica, View, Vote};
@@ -100,6 +100,13 @@ pub fn head() -> impl Strategy<Value = Head> {
 fn entry() -> impl Strategy<Value = Entry> {
     (any::<[u64; 5]>(), bits(48), 0..PARTS_MAX as u8, bits(11), bits(16), bits(39)).prop_map(
         |([fingerprint, tag, write, version, checksum], deadline, part, key_bytes, value_bytes, units)| {
+            let role =
+                [Role::Value, Role::Staged, Role::Intent, Role::Decision, Role::Kept][tag as usize % 5];
+            let kinds = match role {
+                Role::Kept => 1,
+                Role::Staged => 3,
+                _ => 4,
+            };
             Entry {
                 fingerprint: Fingerprint(fingerprint),
                 tag: TagHash(tag),
@@ -107,8 +114,8 @@ fn entry() -> impl Strategy<Value = Entry> {
                 version: Version(version),
                 checksum,
                 expires_at_ms: (deadline != 0).then_some(deadline),
-                kind: layout::ValueKind(write as u8 % 4),
-                role: [Role::Value, Role::Staged, Role::Intent, Role::Decision][tag as usize % 4],
+                kind: layout::ValueKind(write as u8 % kinds),
+                role,
                 part,
                 key_bytes: key_bytes as u16,
                 value_bytes: value_bytes as u16,
@@ -175,11 +182,13 @@ pub fn label() -> Label {
         boot,
         level: 3,
         draining: boot == 2,
-        lowest_stamp: Stamp { term: Term(3), round: boot },
-        doubt: None,
-        cleared: Default::default(),
-        aside: None,
+        witnesses: protocol::Witnesses::of([0, 1, 3].map(BoxId).into_iter().collect()),
+        series: MapVersion(boot),
+        formatted: MapVersion(1),
+        is_superseded: false,
     };
+    let witness =
+        layout::WitnessBox { address: "witness:7000".into(), rack: "right".into(), draining: false };
     let site = |box_id| Site { box_id: BoxId(box_id), array: Array(4), birth: 6 };
     let mut partitions = vec![Partition::new([0, 2, 3].map(site)); 3];
     partitions[0].membership.restart(Replica::POSITIONS[1]);
@@ -194,17 +203,20 @@ pub fn label() -> Label {
         mending: layout::Mending { bytes_per_s: Some(9), ..Default::default() },
         voters: protocol::Voters::first([0, 2, 3].map(BoxId).into_iter().collect()),
         partitions,
-        beliefs: Default::default(),
+        witness_boxes: [(BoxId(1), witness)].into(),
     };
     Label { box_id: BoxId(2), boot: 2, promised: Term(9), map }
 }
 
-/// The table of the last of `count` boxes, which all have this stamp.
-pub fn stamp_table(count: usize, stamp: Stamp) -> StampTable {
-    StampTable {
+/// One that takes as many bytes as any can.
+pub fn nameplate() -> Nameplate {
+    Nameplate {
         pool: layout::PoolId(u64::MAX),
-        box_id: BoxId(count as u8 - 1),
-        stamps: vec![stamp; count],
-        kept_ms: Some(1 << 47),
+        box_id: BoxId(127),
+        heartbeat: (Term(u64::MAX), u64::MAX),
+        map: MapVersion(u64::MAX),
+        members: BoxId::all().collect(),
+        series: MapVersion(u64::MAX),
+        kept_ms: Some(u64::MAX),
     }
 }
