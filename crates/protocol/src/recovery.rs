@@ -358,3 +358,20 @@ fn a_later_pass_commits_what_the_incoming_replica_has_kept() {
     let fenced = Fenced::shown_by(&membership, Replica::Incoming).expect("all are fenced");
     assert_eq!(CatchUp::begin(fenced, OwnDisk::Believed, 0..1).need(&membership, &heard), Ok(Need::Commit));
 }
+
+#[test]
+fn a_replica_beside_damage_waits_for_its_check_and_is_not_quarantined() {
+    let mut membership = Membership::new(Generation(0));
+    membership.restart(Replica::A);
+    Replica::POSITIONS.into_iter().for_each(|it| membership.fence(it, membership.generation()));
+    let need = |unchecked| {
+        let mut heard = Heard::new(Group::new(&membership, 0).with_unchecked(unchecked));
+        let sound = Answer::Sound(Vote { rank: Rank::default(), promised: Rank::default().view });
+        (heard.answers[Replica::A], heard.answers[Replica::B]) = (sound, sound);
+        heard.answers[Replica::C] = Answer::Quarantined(None);
+        let fenced = Fenced::shown_by(&membership, Replica::A).expect("all are fenced");
+        CatchUp::begin(fenced, OwnDisk::Believed, 0..1).need(&membership, &heard)
+    };
+    assert_eq!(need(Replica::A.into()), Err(Stuck::NoQuorum));
+    assert!(matches!(need(ReplicaSet::EMPTY), Ok(Need::Nothing(_))));
+}
