@@ -43,15 +43,15 @@ and a lone server with a wrong clock makes calls unless the boxes remember no ti
 refuses them for up to 10 minutes after that machine has rebooted under boxes that kept running. Each write but a plain put reads the clock once more. A reading in scratch has 24 bytes, where it had 16, and the table of stamps has up to 8 more.
 After a power loss, a pool of several machines refuses calls that depend on the time until a second is back, for 10 minutes at most.
 
-**Not chosen.** To widen the interval and go on answering: keys then outlive their deadlines by the clock's error. To refuse reads in every tie: the deadlines were set by the kept time, so it judges them rightly.
+**Not chosen.** To widen the interval and go on answering: keys then outlive their deadlines by the clock's error. That was [reversed later](clocks.md#how-a-doubt-ends), and most of this cost went with it. To refuse reads in every tie: the deadlines were set by the kept time, so it judges them rightly.
 
 ## What no design can do
 
 Take two runs. In both, a hold of ten minutes is made, all nodes but the boxes stop, and a server starts on a new machine whose clock says that an hour has passed. In the first it has. In the second the clock
 is fast. Boxes have no clock, so the server reads the same bytes in both, for as long as it stays alone. In the first it must come to delete the key, or the seat can never be sold; in the second it must not. Waiting
-ten minutes by its own steady clock would settle this hold, but the same holds for any longer one, and for each new one, whose deadline it must set by one time or the other. So it either refuses for ever after
-every long stop, or is wrong in the second run. It refuses for as long as the gap, 10 minutes at most, in which other machines can come back.
+ten minutes by its own steady clock would settle this hold, but the same holds for any longer one, and for each new one, whose deadline it must set by one time or the other. So it either doubts for ever after
+every long stop, or is wrong in the second run. It doubts for as long as the gap, 10 minutes at most, and for all 10 if its host calls the clock unsynchronised. In that time other machines can come back, or NTP set the clock.
 
 **After a power loss** the boxes' scratch remembers no time, and our first fix believed the first machine that came back. That was not forced: a time on the disks shows the gap. So the mender now keeps
-the pool's time in the table of stamps, and writes it into the scratch of each box that it opens (`the_first_machine_back_after_a_power_loss_deletes_nothing_by_its_fast_clock`). It does so only if it has heard a second machine.
-In a pool of one machine nobody could come, so a wait would end in the same belief, and would refuse every time to live for 10 minutes after each night that the machine was off.
+the pool's time in the table of stamps, and writes it into the scratch of each box that it opens (`the_first_machine_back_after_a_power_loss_deletes_nothing_by_its_fast_clock`).
+At first it did so only in a pool of several machines. A pool of one [needs it too](clocks.md#how-a-doubt-ends), for its host may know that the clock is not set yet.

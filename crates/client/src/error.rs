@@ -20,8 +20,8 @@ pub enum Error {
     /// The pool has room, but meta did not collect it in time. Writes outrun the sweeps: slow down, and try again.
     #[error("the pool has room, but it was still being reclaimed; nothing was changed, try again")]
     Reclaiming,
-    /// The call depends on the time, and clocks that may be right disagree: it sets a time to live, or its key has
-    /// expired by only some of them. Other calls go on.
+    /// The call depends on the time, and clocks that may be right disagree: it asks for the time, or its key has
+    /// expired by only some of them. Other calls go on, and so do those that set a time to live.
     #[error(
         "the pool's clocks disagree, and this call depends on the time; nothing was changed, see `ppool status`"
     )]

@@ -39,6 +39,10 @@ pub trait Host {
     }
     /// The wall clock. It may be wrong, so deadlines are judged by `replica::Clock`, which checks it.
     fn unix_ms(&self) -> u64;
+    /// Whether the host says that a time service sets its wall clock. Many right clocks have none.
+    fn is_synchronised(&self) -> bool {
+        false
+    }
     /// Unless a host knows better, each caller counts as a machine of its own.
     fn clock_id(&self) -> ClockId {
         ClockId { machine: self.random() as u32, process: self.random() as u32 }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use client::ValueKind;
+use client::internal::PoolTime;
 use serde::{Deserialize, Serialize};
 
 use crate::commands::{self, Request, scripts};
@@ -28,7 +29,7 @@ pub struct Job {
     commands: Vec<Vec<Word>>,
     keys: Vec<Word>,
     values: Vec<Option<SentValue>>,
-    unix_ms: u64,
+    time: PoolTime,
     /// The most that the gateway can spare for the job, and again for its outcome.
     share_bytes: usize,
 }
@@ -85,7 +86,7 @@ impl Job {
             commands: requests.iter().map(|request| send(&request.words)).collect(),
             keys: send(keys),
             values: snapshot.values.iter().map(|value| value.clone().map(Into::into)).collect(),
-            unix_ms: snapshot.unix_ms,
+            time: snapshot.time,
             share_bytes,
         };
         let values = job.values.iter().flatten().map(|value| &value.0);
@@ -101,12 +102,12 @@ impl Job {
         let requests = self.commands.into_iter().map(|words| Request::new(receive(words)));
         let requests = requests.collect::<Result<Vec<_>, _>>()?;
         let values = self.values.into_iter().map(|value| value.map(Into::into)).collect();
-        let snapshot = Snapshot { values, unix_ms: self.unix_ms };
+        let snapshot = Snapshot { values, time: self.time };
 
         let apply = |draft: &mut Draft| commands::apply_all(&requests, draft);
         let too_much = Reply::fixed_error(TOO_MUCH_MEMORY);
         let ran = Draft::run_on_snapshot(snapshot, &receive(self.keys), WORK_BYTES_MAX, apply);
-        let (replies, changes) = ran.ok_or(too_much.clone())?;
+        let (replies, changes) = ran.map_err(|void| void.reply(too_much.clone()))?;
         let replies =
             replies.map_err(|error| if error == Reply::Deferred { too_much.clone() } else { error })?;
         let changed_bytes =

@@ -85,8 +85,9 @@ pub fn run_garbage_script(source: &[u8], argument: &[u8]) {
     let eval = |source: &[u8]| {
         let words = [&b"EVAL"[..], source, b"2", &keys[0], &keys[1], argument].map(Bytes::copy_from_slice);
         let request = commands::Request::new(words.into()).ok()?;
-        let snapshot = draft::Snapshot { values: vec![None, None], unix_ms: 1 << 40 };
-        Some(draft::Draft::run_on_snapshot(snapshot, &keys, 6 << 20, |draft| request.apply(draft))?.0)
+        let snapshot =
+            draft::Snapshot { values: vec![None, None], time: client::internal::PoolTime::exactly(1 << 40) };
+        Some(draft::Draft::run_on_snapshot(snapshot, &keys, 6 << 20, |draft| request.apply(draft)).ok()?.0)
     };
     eval(source);
     let answer = eval(b"return #KEYS + #('a'):rep(5) + cjson.decode('[3]')[1] + redis.call('INCR', KEYS[1])");

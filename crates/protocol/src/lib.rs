@@ -42,6 +42,7 @@
 
 pub mod agreement;
 pub mod belief;
+pub mod clock;
 pub mod cut;
 pub mod doubt;
 pub mod election;

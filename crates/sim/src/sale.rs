@@ -1,5 +1,5 @@
 //! Seats are held for a time to live, while clocks jump, creep and stop, and nodes fall silent. No seat may have two
-//! winners within one hold, or be free during one, or stay held long after it.
+//! winners within one hold, or be free during one, or stay held long after it, by the latest clock that may have been right.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -9,7 +9,7 @@ use client::{Condition, Error, Expiry, Server};
 use futures::channel::oneshot;
 use futures::future::join_all;
 
-use crate::machine::World;
+use crate::machine::{Clock, World};
 use crate::pool::{Node, Pool, Role};
 use crate::recipe::{Recipe, ms};
 
@@ -95,6 +95,26 @@ struct Call {
     began: Duration,
     ended: Duration,
     finding: Finding,
+    /// By how much the latest clock that its server thought possible was ahead, if the time was in doubt.
+    lead: Duration,
+}
+
+impl Call {
+    fn may_have_won(&self) -> bool {
+        matches!(self.finding, Finding::Won | Finding::MayHaveWon)
+    }
+}
+
+/// Makes room for the next seat, for a pool may have only one bucket.
+fn give_back(pool: &Pool, node: &Node, server: Server, seat: String) {
+    let world = pool.world.clone();
+    pool.network.host(&node.process).spawn(Box::pin(async move {
+        for key in [format!("cart of {seat}"), seat] {
+            while server.delete(key.clone()).await.is_err() {
+                world.sleep(HOLD / 10).await;
+            }
+        }
+    }));
 }
 
 /// One call of any kind. It runs in the server's process, so that it is paused with it.
@@ -102,13 +122,29 @@ async fn reach_for(pool: &Pool, node: &Node, seat: String) -> Option<Call> {
     let server = node.caller().filter(|_| node.process.paused_until() <= pool.world.now())?.server;
     let name = seat.clone();
     let (began, kind, (tell, told)) = (pool.world.now(), pool.world.dice.below(4), oneshot::channel());
+    let (world, lead, watched) = (pool.world.clone(), Rc::new(Cell::new(ms(0))), server.clone());
+    let note_lead = {
+        let lead = lead.clone();
+        move || {
+            let time = watched.pool_time();
+            let lead_ms = time.unix_ms().saturating_sub(Clock::TRUE.unix_ms(world.now()));
+            lead.update(|lead| lead.max(Duration::from_millis(if time.is_vague() { lead_ms } else { 0 })));
+        }
+    };
     pool.network.host(&node.process).spawn(Box::pin(async move {
-        let is_free = match kind {
-            0 => server.get(&seat).await.map(|item| item.is_none()),
-            1 => take_across(&server, &seat).await,
-            _ => take(&server, &seat).await,
+        let call = async {
+            match kind {
+                0 => server.get(&seat).await.map(|item| item.is_none()),
+                1 => take_across(&server, &seat).await,
+                _ => take(&server, &seat).await,
+            }
         };
-        _ = tell.send(is_free);
+        let mut call = std::pin::pin!(call);
+        let watch = std::future::poll_fn(|context| {
+            note_lead();
+            call.as_mut().poll(context)
+        });
+        _ = tell.send(watch.await);
     }));
     let finding = match told.await {
         Ok(Ok(true)) if kind == 0 => Finding::Free,
@@ -120,11 +156,11 @@ async fn reach_for(pool: &Pool, node: &Node, seat: String) -> Option<Call> {
     };
     pool.world
         .note(format_args!("{} finds {name} {finding:?}, by call {kind} from {began:?}", node.process.name));
-    Some(Call { began, ended: pool.world.now(), finding })
+    Some(Call { began, ended: pool.world.now(), finding, lead: lead.get() })
 }
 
 /// Judges the calls on one seat.
-fn judge(calls: &[Call], calm_at: Duration) -> Result<(), String> {
+fn judge(calls: &[Call]) -> Result<(), String> {
     let with = |finding| calls.iter().filter(move |call| call.finding == finding);
     let wins = Vec::from_iter(with(Finding::Won));
     let are_close = |pair: &&[&Call]| pair[1].ended + TOLERANCE < pair[0].began.min(pair[1].began) + HOLD;
@@ -137,24 +173,65 @@ fn judge(calls: &[Call], calm_at: Duration) -> Result<(), String> {
         }
     }
     for held in with(Finding::Held) {
-        let explains = |win: &Call| win.began <= held.ended && held.began <= win.ended + HOLD + TOLERANCE;
+        let explains =
+            |win: &Call| win.began <= held.ended && held.began <= win.ended + win.lead + HOLD + TOLERANCE;
         if !with(Finding::Won).chain(with(Finding::MayHaveWon)).any(explains) {
             return Err(format!("a seat is held long after its time: {held:?}"));
         }
     }
-    wins.iter().any(|win| win.began > calm_at).then_some(()).ok_or("no seat is sold after the faults".into())
+    Ok(())
+}
+
+/// The calls on each of the seats that one row has offered in turn.
+struct Row(Vec<Vec<Call>>);
+
+impl Row {
+    fn seat(&self) -> usize {
+        self.0.len() - 1
+    }
+
+    /// A seat that was won in doubt may stay held for an hour, so the next is offered once its hold has lasted in full.
+    fn is_due_to_move_on(&self, now: Duration) -> bool {
+        let may_last = |call: &Call| call.may_have_won() && call.lead > TOLERANCE;
+        self.0[self.seat()].iter().any(|call| may_last(call) && call.ended + HOLD < now)
+    }
+
+    fn note(&mut self, seat: usize, call: Call) {
+        if seat == self.seat() {
+            self.0[seat].push(call);
+        } else if call.may_have_won() {
+            // That seat has been given back meanwhile.
+            self.0[seat].push(Call { finding: Finding::MayHaveWon, ..call });
+        }
+    }
+
+    fn judge(&self, calm_at: Duration) -> Result<(), String> {
+        self.0.iter().try_for_each(|calls| judge(calls))?;
+        let is_sold =
+            self.0.iter().flatten().any(|call| call.finding == Finding::Won && call.began > calm_at);
+        is_sold.then_some(()).ok_or("no seat is sold after the faults".into())
+    }
 }
 
 /// Every server keeps reaching for every seat, while `faults` runs and for some holds more. By then all must be well.
 pub async fn sale(pool: &Rc<Pool>, faults: impl Future<Output = Result<(), String>>) -> Result<(), String> {
     let (world, is_over) = (&pool.world, Cell::new(false));
-    let calls: [RefCell<Vec<Call>>; SEATS] = Default::default();
-    let buy = async |seat: usize, place: usize| {
+    let rows = [(); SEATS].map(|()| RefCell::new(Row(vec![Vec::new()])));
+    let buy = async |row: usize, place: usize| {
         while !is_over.get() {
             world.sleep(ms(5) + world.dice.up_to(ms(30))).await;
             let Some(node) = pool.with_role(Role::Server).get(place).cloned() else { continue };
-            let call = reach_for(pool, &node, format!("seat{seat}")).await;
-            calls[seat].borrow_mut().extend(call);
+            let name = |seat: usize| format!("seat{}", seat * SEATS + row);
+            if rows[row].borrow().is_due_to_move_on(world.now())
+                && let Some(caller) = node.caller()
+            {
+                give_back(pool, &node, caller.server, name(rows[row].borrow().seat()));
+                rows[row].borrow_mut().0.push(Vec::new());
+            }
+            let seat = rows[row].borrow().seat();
+            if let Some(call) = reach_for(pool, &node, name(seat)).await {
+                rows[row].borrow_mut().note(seat, call);
+            }
         }
     };
     let buyers = join_all((0..SEATS * SERVERS_MAX).map(|buyer| buy(buyer % SEATS, buyer / SEATS)));
@@ -167,7 +244,7 @@ pub async fn sale(pool: &Rc<Pool>, faults: impl Future<Output = Result<(), Strin
         outcome.map(|()| calm_at)
     };
     let calm_at = futures::join!(buyers, script).1?;
-    calls.iter().try_for_each(|calls| judge(&calls.borrow(), calm_at))
+    rows.iter().try_for_each(|row| row.borrow().judge(calm_at))
 }
 
 /// The pool for [`under_faults`].

@@ -48,6 +48,13 @@ impl Host for TcpHost {
         SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
     }
 
+    #[expect(unsafe_code, reason = "rustix has no adjtimex")]
+    fn is_synchronised(&self) -> bool {
+        // SAFETY: `timex` holds only integers, and the call gets a valid one. With no mode set, it changes nothing.
+        let state = unsafe { libc::adjtimex(&mut std::mem::zeroed()) };
+        (libc::TIME_OK..libc::TIME_ERROR).contains(&state)
+    }
+
     fn clock_id(&self) -> ClockId {
         static ID: LazyLock<ClockId> = LazyLock::new(|| {
             // Containers on one kernel share this, as they share its clock.

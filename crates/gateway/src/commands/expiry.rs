@@ -40,7 +40,7 @@ impl Clock {
     /// The time from which this clock counts. A call that asks for the present time and then writes nothing takes
     /// one more round trip, so only a clock that needs it asks.
     pub fn read(self, draft: &Draft) -> u64 {
-        if self.from_now { draft.unix_ms() } else { 0 }
+        if self.from_now { draft.start_ms() } else { 0 }
     }
 
     /// For a deadline that is still ahead. A time to live stays one, for it runs from when its write takes effect.
@@ -129,7 +129,8 @@ pub fn tell(draft: &mut Draft, words: &[Bytes], clock: Clock) -> Answer {
         None => -2,
         Some(None) => -1,
         Some(Some(deadline_ms)) => {
-            let time_ms = (deadline_ms as i64 - clock.read(draft) as i64).max(0);
+            let origin_ms = if clock.from_now { draft.unix_ms() } else { 0 };
+            let time_ms = (deadline_ms as i64 - origin_ms as i64).max(0);
             (time_ms + clock.unit_ms / 2) / clock.unit_ms
         }
     }))

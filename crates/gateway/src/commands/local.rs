@@ -32,7 +32,7 @@ pub fn echo(_: &mut Session, words: &[Bytes]) -> Answer {
 }
 
 pub fn time(session: &mut Session, _: &[Bytes]) -> Answer {
-    Ok(time_at(session.store.unix_ms()))
+    Ok(time_at(session.store.pool_time().told_ms().ok_or(client::Error::ClocksDisagree)?))
 }
 
 /// Seconds and microseconds.

@@ -137,7 +137,7 @@ pub fn set(draft: &mut Draft, words: &[Bytes]) -> Answer {
 }
 
 pub fn set_expiring(draft: &mut Draft, words: &[Bytes], clock: Clock) -> Answer {
-    let deadline_ms = clock.positive_deadline_ms(&words[2], draft.unix_ms(), &words[0])?;
+    let deadline_ms = clock.positive_deadline_ms(&words[2], draft.start_ms(), &words[0])?;
     draft.put(&words[1], words[3].clone(), Some(deadline_ms));
     Ok(Reply::OK)
 }

@@ -9,7 +9,7 @@ use replica::{CLOCK_BOARDS, ClockConfig, read_clocks};
 
 use super::common::PATIENCE;
 
-/// Why calls that depend on the time are refused, if some live node says that they are.
+/// Why the time is in doubt, if some live node says that it is.
 pub async fn dispute(host: &(dyn Host + 'static), serving: &[&str]) -> Option<String> {
     let live_readings = async |address: &&str| {
         let link = host.connect(address).await.ok()?;
@@ -24,25 +24,23 @@ pub async fn dispute(host: &(dyn Host + 'static), serving: &[&str]) -> Option<St
     let boards = serving.iter().take(CLOCK_BOARDS).map(|box_| host.timeout(PATIENCE, live_readings(box_)));
     let readings = join_all(boards).await.into_iter().flatten().flatten().flatten();
     let readings: BTreeMap<_, ClockReading> = readings.map(|reading| (reading.id, reading)).collect();
-    let refusing = readings.values().filter(|reading| reading.is_vague).count();
+    let doubting = readings.values().filter(|reading| reading.is_vague).count();
     let walls = readings.values().map(|reading| reading.unix_ms);
     let apart_s = |one_ms: u64, other_ms: u64| (one_ms.abs_diff(other_ms) + 500) / 1000;
     let walls_s = apart_s(walls.clone().min()?, walls.max()?);
     let set_s = readings.values().filter_map(|it| Some(apart_s(it.kept_ms?, it.unix_ms))).max();
     let tolerance_s = ClockConfig::default().tolerance.as_secs();
     let why = match set_s {
-        _ if walls_s > tolerance_s => format!(
-            "their wall clocks are {walls_s} s apart, with no majority; set the wrong one right, or start a node on \
-             another machine"
-        ),
-        Some(set_s) if set_s > tolerance_s => format!(
-            "their wall clock is {set_s} s from the time that the pool has kept; set it back, or if it is right, stop \
-             all nodes but the boxes, and start them again"
-        ),
-        _ => "no second machine has confirmed a clock that is far from the pool's last known time; if it is right, \
-              start a node on another machine, or start these again and wait for up to 10 minutes"
-            .into(),
+        _ if walls_s > tolerance_s => format!("their wall clocks are {walls_s} s apart, with no majority"),
+        Some(set_s) if set_s > tolerance_s => {
+            format!("their wall clock is {set_s} s from the time that the pool has kept")
+        }
+        _ => "no second machine has confirmed a clock that is far from the pool's last known time".into(),
     };
-    (refusing > 0)
-        .then(|| format!("clocks disagree, and {refusing} nodes refuse calls that depend on the time: {why}"))
+    (doubting > 0).then(|| {
+        format!(
+            "clocks disagree, and {doubting} nodes doubt the time: {why}. Keys expire late, and calls that need the \
+             exact time may be refused. This ends by itself within 10 minutes, so set a wrong clock right before then"
+        )
+    })
 }

@@ -1,6 +1,7 @@
 //! Processes whose wall clocks are wrong. The machine's own clock is left alone.
 
 use std::fs;
+use std::net::TcpStream;
 use std::os::unix::fs::symlink;
 use std::process::Command;
 use std::thread::sleep;
@@ -102,6 +103,33 @@ fn a_gateway_keeps_the_pools_time_when_its_clock_starts_wrong_and_when_it_jumps(
     set_wrong_clock(&pool, HOUR_S);
     assert_holds(&mut redis);
     wait_for_disagreement(&pool, "gateway0", true);
+}
+
+#[test]
+fn a_step_of_the_only_clock_refuses_no_hold_and_the_time_is_told_again() {
+    for step_s in [4, -4] {
+        let mut pool = Pool::start(&[]);
+        set_wrong_clock(&pool, 0);
+        ["meta0", "mender0", "gateway0"]
+            .into_iter()
+            .for_each(|name| restart_with_wrong_clock(&mut pool, name));
+        eventually("the gateway listens", || {
+            TcpStream::connect(pool.node("gateway0").flag("--listen").unwrap()).is_ok()
+        });
+        let mut redis = pool.redis();
+        eventually("the gateway serves", || redis.call(&["SET", "before", "x", "EX", "600"]).is_ok());
+        set_wrong_clock(&pool, step_s);
+        let refusal = redis.call(&["TIME"]);
+        assert!(matches!(&refusal, Reply::Error(text) if text.starts_with("UNAVAILABLE")), "{refusal:?}");
+        let script = "return redis.call('SET', KEYS[1], 'x', 'PX', 600000)";
+        eventually("the time is told", || {
+            let holds: [&[&str]; 3] =
+                [&["SET", "a", "x", "EX", "600"], &["SETEX", "b", "600", "x"], &["EVAL", script, "1", "c"]];
+            holds.into_iter().for_each(|hold| assert!(redis.call(hold).is_ok(), "{hold:?}"));
+            assert_eq!(redis.call(&["EXPIRE", "before", "600"]), Reply::Integer(1));
+            matches!(redis.call(&["TIME"]), Reply::Array(_))
+        });
+    }
 }
 
 #[test]

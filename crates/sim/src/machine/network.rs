@@ -418,6 +418,10 @@ impl Host for Node {
         self.network.world.now() - self.process.unnoticed.get()
     }
 
+    fn is_synchronised(&self) -> bool {
+        !self.process.is_unsynchronised.get()
+    }
+
     fn clock_id(&self) -> ClockId {
         let machine = self.random() as u32;
         ClockId { machine: self.process.machine.get().unwrap_or(machine), process: self.random() as u32 }

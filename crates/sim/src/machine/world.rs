@@ -48,6 +48,8 @@ pub struct Process {
     pub clock: Clock,
     /// How far its wall clock has been set since it started.
     pub stepped_ms: Cell<i64>,
+    /// Its host says that no time service sets its wall clock.
+    pub is_unsynchronised: Cell<bool>,
     /// For how long its clock since boot has stood still, as in a virtual machine that was paused.
     pub unnoticed: Cell<Duration>,
     /// Unless this is set before it first runs, it is on a machine of its own.
@@ -58,9 +60,18 @@ pub struct Process {
 
 impl Process {
     pub fn new(name: impl Into<String>, clock: Clock) -> Rc<Process> {
-        let (stepped_ms, unnoticed, machine, paused_until) = Default::default();
+        let (stepped_ms, is_unsynchronised, unnoticed, machine, paused_until) = Default::default();
         let alive = Cell::new(true);
-        Rc::new(Process { name: name.into(), clock, stepped_ms, unnoticed, machine, alive, paused_until })
+        Rc::new(Process {
+            name: name.into(),
+            clock,
+            stepped_ms,
+            is_unsynchronised,
+            unnoticed,
+            machine,
+            alive,
+            paused_until,
+        })
     }
 
     pub fn is_alive(&self) -> bool {

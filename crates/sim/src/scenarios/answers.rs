@@ -135,7 +135,7 @@ fn a_transaction_that_reads_the_time_does_not_take_effect_long_after_it() {
         let mut accepted = 0;
         for nth in 1..=SWAPS_MIN {
             said(server.delete("best").await)?;
-            let end = server.now() + ms(400);
+            let end = server.now().expect("the clocks agree") + ms(400);
             let bid =
                 move |update: &mut Update| (update.now() < end).then(|| update.put("best", "1")).is_some();
             let bid = async move |server: Server| server.update(["auction", "best"], bid).await;

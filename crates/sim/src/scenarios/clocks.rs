@@ -7,6 +7,7 @@ use client::{Condition, Error, Expiry, Server};
 use layout::{ClockReading, Scratch};
 
 use super::*;
+use crate::machine::Clock;
 use crate::pool::Node;
 use crate::sale::*;
 
@@ -19,6 +20,18 @@ async fn connected(pool: &Pool, node: &Node) -> Result<Server, String> {
 fn on_one_machine(recipe: &mut Recipe) {
     strict(recipe);
     (recipe.machine, recipe.wall_skew_ms) = (Some(1), 0);
+}
+
+/// For a server that doubts the time: it tells none, but takes a hold that is long enough by the true one.
+async fn takes_a_whole_hold(pool: &Pool, server: &Server) -> Result<(), String> {
+    require(server.now() == Err(Error::ClocksDisagree), "a time that is in doubt is told")?;
+    let due_ms = Clock::TRUE.unix_ms(pool.world.now() + HOLD);
+    let hold = |update: &mut client::Update| {
+        update.put_expiring("another", "held", Expiry::After(HOLD));
+        update.get("another").and_then(|item| item.expires_at_ms())
+    };
+    let ends_ms = server.update(["another"], hold).await;
+    require(ends_ms.is_ok_and(|ends_ms| ends_ms >= Some(due_ms)), &format!("{ends_ms:?} is before {due_ms}"))
 }
 
 /// As after a restart of all boxes, in a pool of one machine.
@@ -64,8 +77,7 @@ fn the_only_machine_neither_jumps_nor_creeps_past_a_hold() {
             pool.world.sleep(HOLD / 2).await;
             nodes.push(start(pool, Role::Server, 1, HOUR_MS));
             pool.world.sleep(HOLD * 2).await;
-            let taken = take(&caller.server, "another").await;
-            require(taken == Err(Error::ClocksDisagree), &format!("a hold ends as {taken:?}"))?;
+            takes_a_whole_hold(pool, &caller.server).await?;
             require(caller.server.put("plain", "x").await.is_ok(), "a put without a deadline is refused")?;
             let status = mender::admin::status(pool.operator(), &pool.addresses()).await;
             let dispute = status.map_err(|error| error.to_string())?.clock_dispute.unwrap_or_default();
@@ -170,8 +182,7 @@ fn a_machine_whose_clocks_stood_still_does_not_take_silence_for_consent() {
             pause_machine(pool, &nodes, false).await;
             sound.iter().for_each(|node| node.process.pause_until(pool.world.now() + HOLD));
             pool.world.sleep(HOLD / 2).await;
-            let taken = take(&sleeper, "another").await;
-            require(taken == Err(Error::ClocksDisagree), &format!("a hold ends as {taken:?}"))
+            takes_a_whole_hold(pool, &sleeper).await
         };
         sale(pool, faults).await
     });
@@ -180,7 +191,7 @@ fn a_machine_whose_clocks_stood_still_does_not_take_silence_for_consent() {
 #[test]
 fn a_wrong_time_that_is_left_on_the_boxes_hides_no_pause() {
     play_on(without_sweeps, async |pool, rival| {
-        let unix_ms = rival.server.unix_ms() + HOUR_MS as u64;
+        let unix_ms = rival.server.latest_ms() + HOUR_MS as u64;
         let id = fabric::ClockId { machine: 9, process: 9 };
         let reading = ClockReading { id, unix_ms, kept_ms: Some(unix_ms), booted_s: 0, is_vague: false };
         for model in &pool.network.boxes {
@@ -225,26 +236,29 @@ fn a_fast_machine_does_not_outvote_one_that_has_fewer_processes() {
 #[test]
 fn a_right_machine_tells_no_wrong_time_beside_one_fast_machine() {
     play_on(on_one_machine, async |pool, caller| {
-        let before = caller.server.unix_ms();
+        let before = caller.server.latest_ms();
         let _fast = start(pool, Role::Server, 2, HOUR_MS);
         pool.world.sleep(ms(5000)).await;
-        let is_right = caller.server.unix_ms().abs_diff(before + 5000) <= 2000;
+        let is_right = caller.server.unix_ms().ok().is_none_or(|ms| ms.abs_diff(before + 5000) <= 2000);
         require(is_right, "the right machine tells the time of the fast one")
     });
 }
 
-/// README.md, Known issues. The pool has stood still for a while, and both machines start together.
+/// The pool has stood still for a while, and both machines start together.
 #[test]
-#[should_panic(expected = "the right machine tells the time of the fast one")]
 fn a_right_machine_tells_no_wrong_time_if_it_starts_together_with_a_fast_one() {
     play_on(on_one_machine, async |pool, caller| {
-        let before = caller.server.unix_ms();
+        let before = caller.server.latest_ms();
         [Role::Server, Role::Meta, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
         pool.world.sleep(ms(5000)).await;
         let [right, _fast] =
             [(3, 0), (2, HOUR_MS)].map(|(machine, off)| start(pool, Role::Server, machine, off));
         pool.world.sleep(ms(5000)).await;
-        let is_right = connected(pool, &right).await?.unix_ms().abs_diff(before + 10_000) <= 2000;
+        let is_right = connected(pool, &right)
+            .await?
+            .unix_ms()
+            .ok()
+            .is_none_or(|ms| ms.abs_diff(before + 10_000) <= 2000);
         require(is_right, "the right machine tells the time of the fast one")
     });
 }
@@ -329,7 +343,7 @@ fn a_dead_machines_reading_on_a_far_box_costs_a_new_node_only_its_probation() {
         on_one_machine(recipe);
     };
     play_on(adjust, async |pool, caller| {
-        let unix_ms = caller.server.unix_ms() + 3000;
+        let unix_ms = caller.server.latest_ms() + 3000;
         stop_all(pool);
         let id = fabric::ClockId { machine: 7, process: 7 };
         let reading = ClockReading { id, unix_ms, kept_ms: Some(unix_ms), booted_s: 0, is_vague: false };
@@ -347,6 +361,12 @@ fn a_dead_machines_reading_on_a_far_box_costs_a_new_node_only_its_probation() {
     });
 }
 
+fn start_unsynchronised(pool: &Rc<Pool>, role: Role, machine: u32, ahead_ms: i64) -> Rc<Node> {
+    let node = start(pool, role, machine, ahead_ms);
+    node.process.is_unsynchronised.set(true);
+    node
+}
+
 /// Stops the pool, and starts it again on one machine whose clock is fast. The others come back after a while.
 async fn fast_machine_keeps_a_hold(pool: &Rc<Pool>, caller: Caller, power_fails: bool) -> Result<(), String> {
     assert_eq!(caller.server.put_expiring("hold", "x", Expiry::After(HOLD * 100)).await, Ok(()));
@@ -354,9 +374,11 @@ async fn fast_machine_keeps_a_hold(pool: &Rc<Pool>, caller: Caller, power_fails:
     pool.world.sleep(HOLD).await;
     if power_fails {
         restart(pool, &pool.network.boxes);
-        [Role::Meta, Role::Mender].into_iter().for_each(|role| drop(start(pool, role, 7, HOUR_MS)));
+        [Role::Meta, Role::Mender]
+            .into_iter()
+            .for_each(|role| drop(start_unsynchronised(pool, role, 7, HOUR_MS)));
     }
-    let server = connected(pool, &start(pool, Role::Server, 7, HOUR_MS)).await?;
+    let server = connected(pool, &start_unsynchronised(pool, Role::Server, 7, HOUR_MS)).await?;
     pool.world.sleep(HOLD).await;
     require(server.get("hold").await != Ok(None), "a lone clock has deleted a hold")?;
     require(server.scan(0, 100).await != Ok((0, Vec::new())), "a lone clock hides a hold")?;
@@ -414,25 +436,79 @@ fn a_clock_that_is_set_before_its_probation_has_begun_makes_no_second_winner() {
     }
 }
 
-/// README.md, Known issues.
 #[test]
-#[should_panic(expected = "a lone clock has deleted a hold")]
 fn the_only_machine_deletes_nothing_by_a_clock_that_is_fast_after_a_power_loss() {
     play_on(on_one_machine, async |pool, caller| fast_machine_keeps_a_hold(pool, caller, true).await);
 }
 
-/// README.md, Known issues.
 #[test]
-#[should_panic(expected = "a lone clock has deleted a hold")]
-fn a_server_with_a_fast_clock_deletes_nothing_however_long_it_stays_alone() {
+fn a_lone_server_deletes_nothing_by_a_fast_clock_that_its_host_calls_unsynchronised() {
     play_on_seeds(1, strict, async |pool, caller| {
         assert_eq!(caller.server.put_expiring("hold", "x", Expiry::After(HOLD * 10)).await, Ok(()));
         stop_all(pool);
         pool.world.sleep(ms(50)).await;
-        let server = connected(pool, &start(pool, Role::Server, 7, 4000)).await?;
+        let server = connected(pool, &start_unsynchronised(pool, Role::Server, 7, 4000)).await?;
         pool.world.sleep(ms(4500)).await;
-        require(server.get("hold").await != Ok(None), "a lone clock has deleted a hold")
+        require(server.get("hold").await != Ok(None), "a lone clock has deleted a hold")?;
+        pool.world.sleep(ms(2000)).await;
+        require(server.get("hold").await == Ok(None), "no key expires on a host without a time service")
     });
+}
+
+#[test]
+fn the_only_machine_needs_no_probation_after_a_power_loss_if_its_clock_is_the_same_or_synchronised() {
+    for (machine, start) in [(1, start_unsynchronised as fn(&Rc<Pool>, Role, u32, i64) -> _), (2, start)] {
+        play_on(on_one_machine, async move |pool, caller| {
+            assert_eq!(take(&caller.server, "seat").await, Ok(true));
+            pool.world.sleep(HOLD / 2).await;
+            stop_all(pool);
+            pool.world.sleep(HOLD * 10).await;
+            restart(pool, &pool.network.boxes);
+            [Role::Meta, Role::Mender].into_iter().for_each(|role| drop(start(pool, role, machine, 0)));
+            let server = connected(pool, &start(pool, Role::Server, machine, 0)).await?;
+            require(server.now().is_ok() && server.get("seat").await == Ok(None), "the time is in doubt")
+        });
+    }
+}
+
+#[test]
+fn holds_are_taken_throughout_a_step_and_none_ends_early() {
+    let adjust = |recipe: &mut Recipe| {
+        make_roomy(recipe, 3, 1);
+        on_one_machine(recipe);
+    };
+    for (machines, stepped) in [(1, 1), (2, 1), (2, 2)] {
+        for step_ms in [400, -400] {
+            play_on_seeds(3, adjust, async move |pool, caller| {
+                let mut nodes = pool.nodes.borrow().clone();
+                let second = start(pool, Role::Server, machines, 0);
+                let servers = [caller.server.clone(), connected(pool, &second).await?];
+                nodes.extend((stepped == machines).then_some(second));
+                pool.world.sleep(HOLD).await;
+                let until = pool.world.now() + HOLD * 5;
+                let hold = async |number: u32| {
+                    pool.world.sleep(HOLD / 8 * number).await;
+                    let (seat, began) = (format!("seat{number}"), pool.world.now());
+                    let [taker, rival] = [number, number + 1].map(|it| &servers[it as usize % 2]);
+                    let taken = take(taker, &seat).await;
+                    require(taken == Ok(true), &format!("a hold ends as {taken:?}"))?;
+                    while pool.world.now() < until + HOLD * 3 {
+                        if rival.get(&seat).await == Ok(None) {
+                            return require(pool.world.now() + ms(50) >= began + HOLD, "a hold ends early");
+                        }
+                        pool.world.sleep(ms(20)).await;
+                    }
+                    Err("a hold does not end".into())
+                };
+                let step = async {
+                    pool.world.sleep(HOLD).await;
+                    set_clocks(&nodes, step_ms);
+                };
+                futures::join!(futures::future::try_join_all((0..40).map(hold)), step).0?;
+                require(servers.iter().all(|server| server.now().is_ok()), "the time is still not told")
+            });
+        }
+    }
 }
 
 /// README.md, Known issues. No clock that any node can read has seen the time pass.

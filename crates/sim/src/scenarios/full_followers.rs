@@ -88,7 +88,7 @@ async fn bid(pool: &Pool, bidder: &Caller) {
     // Now it has space, and knows which box is silent.
     _ = bidder.server.put("other", "").await;
     let server = bidder.server.with_timeout(ms(20_000));
-    let ends_ms = server.unix_ms() + 200;
+    let ends_ms = server.latest_ms() + 200;
     let bid = move |update: &mut Update| {
         if update.unix_ms() < ends_ms {
             update.delete("{b}open");

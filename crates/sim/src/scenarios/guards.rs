@@ -45,7 +45,13 @@ async fn look_at_a_put_that_is_not_copied<T: 'static>(
     let ((getting, getter), (looking, looker)) = (another_server(pool).await?, another_server(pool).await?);
     said(looker.server.put(KEY, "old").await)?;
     let put = async move |server: Server| {
-        server.put_expiring(KEY, "new", lifetime.map(|lifetime| server.now() + lifetime).into()).await
+        server
+            .put_expiring(
+                KEY,
+                "new",
+                lifetime.map(|lifetime| server.now().expect("the clocks agree") + lifetime).into(),
+            )
+            .await
     };
     let putter = Sleeper::begin(pool, 1, ms(450), put).await?;
     let (server, wakes_at) = (looker.server.clone(), pool.world.now() + ms(400));
@@ -58,7 +64,7 @@ async fn look_at_a_put_that_is_not_copied<T: 'static>(
     let bucket = pool.plan.geometry.locate(KEY.as_bytes()).0;
     let primary = box_of(pool, bucket, first_primary(pool, bucket));
     pool.network.cut(Some(getting.process.clone()), Some(primary.process()), wakes_at);
-    let got_at_ms = getter.server.unix_ms();
+    let got_at_ms = getter.server.latest_ms();
     let has_missed = said(getter.server.get(KEY).await)?.is_some_and(|item| item.value == "old");
     said(putter.outcome(pool).await?)?;
     let told = said(told.take().ok_or("the update has not ended")?)?;
@@ -94,7 +100,8 @@ fn a_call_does_not_rest_on_a_deadline_of_its_own_batch_that_has_passed_since() {
         let (node, Caller { server: holder, .. }) = another_server(pool).await?;
         said(holder.put(KEY, "old").await)?;
         pool.world.sleep(ms(5)).await;
-        let (expiry, wakes_at) = (Expiry::At(server.now() + ms(200)), pool.world.now() + ms(500));
+        let (expiry, wakes_at) =
+            (Expiry::At(server.now().expect("the clocks agree") + ms(200)), pool.world.now() + ms(500));
         let look = move |update: &mut Update| {
             node.process.pause_until(wakes_at);
             sees_new(update)
@@ -143,7 +150,7 @@ fn a_put_is_not_absorbed_by_one_that_has_an_earlier_time() {
         pool.world.sleep(ms(10)).await;
         said(server.put_if(KEY, "rival", Expiry::Never, Condition::Present).await)?;
         pool.world.sleep(ms(100)).await;
-        let began = server.now();
+        let began = server.now().expect("the clocks agree");
         let late = put(second, "late", Expiry::Never, [0, 250]);
         pool.world.sleep(ms(500)).await;
         require((early.take(), late.take()) == (Some(Ok(())), Some(Ok(()))), "a put has failed")?;
@@ -183,7 +190,7 @@ struct Sighting {
 
 /// One call of any kind, and what it shows. A time to live shows when its write took effect.
 async fn call_at_random(pool: &Pool, server: &Server) -> Result<Vec<Sighting>, client::Error> {
-    let (began_ms, lifetime) = (server.unix_ms(), Expiry::After(Duration::from_millis(LIFETIME_MS)));
+    let (began_ms, lifetime) = (server.latest_ms(), Expiry::After(Duration::from_millis(LIFETIME_MS)));
     let read = |update: &mut Update| (update.get(KEY), None);
     let read_in_time = |update: &mut Update| (update.get(KEY), Some(update.unix_ms()));
     let renew = move |update: &mut Update| {
@@ -212,7 +219,7 @@ async fn call_at_random(pool: &Pool, server: &Server) -> Result<Vec<Sighting>, c
     };
     let Some(item) = item else { return Ok(Vec::new()) };
     let between = |(from_ms, until_ms)| Sighting { version: item.version, from_ms, until_ms };
-    let seen = told_ms.map_or((began_ms, server.unix_ms()), |told_ms| (told_ms, told_ms));
+    let seen = told_ms.map_or((began_ms, server.latest_ms()), |told_ms| (told_ms, told_ms));
     let written = item.expires_at_ms().map(|deadline_ms| deadline_ms - LIFETIME_MS);
     Ok([Some(seen), written.map(|at_ms| (at_ms, at_ms))].into_iter().flatten().map(between).collect())
 }

@@ -51,7 +51,7 @@ fn a_transaction_does_not_rest_on_a_deadline_that_has_passed_since() {
         kill_all(pool, Role::Mender);
         for nth in 1..=SWAPS_MIN {
             said(server.delete("{b}est").await)?;
-            let end_ms = server.unix_ms() + 200;
+            let end_ms = server.latest_ms() + 200;
             let bid = move |update: &mut Update| {
                 if !update.has_passed(Some(end_ms)) {
                     update.put("{b}est", "1");
@@ -117,7 +117,7 @@ fn no_kind_of_reader_misses_a_bid_that_was_told_an_earlier_time() {
             let (node, bidder) = another_server(pool).await?;
             // With a deadline among its keys, nothing comes between a run and its swap.
             said(bidder.server.put_expiring("{b}open", "", Expiry::After(ms(60_000))).await)?;
-            let (ends_ms, wakes_at) = (server.unix_ms() + 200, pool.world.now() + ms(500));
+            let (ends_ms, wakes_at) = (server.latest_ms() + 200, pool.world.now() + ms(500));
             let (process, mut runs) = (node.process.clone(), 0);
             let bid = move |update: &mut Update| {
                 runs += 1;
@@ -160,7 +160,7 @@ fn a_scan_does_not_miss_a_bid_that_is_the_first_key_of_its_bucket() {
         said(bidder.server.put("{b}est", "").await)?;
         said(bidder.server.delete("{b}est").await)?;
         pool.world.sleep(ms(5)).await;
-        let (ends_ms, wakes_at) = (server.unix_ms() + 200, pool.world.now() + ms(500));
+        let (ends_ms, wakes_at) = (server.latest_ms() + 200, pool.world.now() + ms(500));
         // The frame with the swap stops after the record, and its sender sleeps.
         let held_up = upon(pool, move |pool, access, _| {
             let has_key = |bytes: &[u8]| bytes.windows(6).any(|part| part == b"{b}est");
@@ -291,7 +291,7 @@ async fn begins_life_early(
         _ = futures::join!(put(holder.server, Expiry::After(lifetime)), nap);
     }));
     pool.world.sleep(ms(300)).await;
-    let missed_at = server.now();
+    let missed_at = server.now().expect("the clocks agree");
     require(said(server.get("{s}eat").await)?.is_none(), "the put was not held up")?;
     pool.world.sleep(ms(600)).await;
     let deadline = said(server.get("{s}eat").await)?.and_then(|seat| seat.expires_at).ok_or("no seat")?;

@@ -103,7 +103,7 @@ fn a_scan_of_expired_keys_goes_on_with_no_meta_and_no_mender() {
     play_on_seeds(2, roomy, async |pool, Caller { server, .. }| {
         pool.auditor.is_hasty.set(true);
         kill_all(pool, Role::Mender);
-        let expiry = Expiry::At(server.now() + ms(8000));
+        let expiry = Expiry::At(server.now().expect("the clocks agree") + ms(8000));
         for cart in 0..100 {
             said(server.put(format!("{{{cart}}}stays"), "x").await)?;
             said(server.put_expiring(format!("{{{cart}}}lapses"), "x", expiry).await)?;

@@ -208,7 +208,7 @@ fn get_expired_keys_without(dead: &'static [Role]) {
         let holds = Vec::from_iter((0..200).map(|index| format!("{{cart{}}}{index}", index % 10)));
         for (index, hold) in (0..).zip(&holds) {
             // One after another, so that each needs a write of its own.
-            let expiry = Expiry::At(caller.server.now() + ms(5000 + 10 * index));
+            let expiry = Expiry::At(caller.server.now().expect("the clocks agree") + ms(5000 + 10 * index));
             assert_eq!(caller.server.put_expiring(hold.clone(), "x", expiry).await, Ok(()));
         }
         dead.iter().for_each(|&role| kill_all(pool, role));

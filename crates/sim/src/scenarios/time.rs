@@ -12,7 +12,7 @@ fn is_never_free_after_the_deadline(look: fn(&mut Update, u64) -> bool) {
         let sleeper = pool.start(Role::Server);
         pool.world.sleep(ms(200)).await;
         let server = sleeper.caller().ok_or("the server has not connected")?.server;
-        let deadline_ms = server.unix_ms() + 150;
+        let deadline_ms = server.latest_ms() + 150;
         let paused = upon(pool, move |pool, access, place| {
             let has_read = Rc::ptr_eq(access.sender, &sleeper.process) && matches!(place, Place::Head { .. });
             has_read.then(|| sleeper.process.pause_until(pool.world.now() + ms(300))).is_some()
@@ -22,7 +22,7 @@ fn is_never_free_after_the_deadline(look: fn(&mut Update, u64) -> bool) {
             pool.world.sleep(ms(20)).await;
             let taken = rival.server.put_if("seat", "B", Expiry::Never, Condition::Absent).await;
             require(matches!(taken, Ok(Some(_))), "the rival did not get the seat")?;
-            require(server.unix_ms() < deadline_ms, "the rival came too late to show anything")
+            require(server.latest_ms() < deadline_ms, "the rival came too late to show anything")
         };
         let (was_free, taken) =
             futures::join!(server.update(["seat"], move |update| look(update, deadline_ms)), take_seat);
@@ -79,7 +79,7 @@ fn a_refusal_never_sees_a_key_expire_that_was_made_to_stay() {
         let server = sleeper.caller().ok_or("the server has not connected")?.server;
         // The key is alive for all at first, and has expired for the sleeper when that wakes.
         let skew_ms = pool.recipe.wall_skew_ms;
-        let deadline_ms = server.unix_ms() + 2 * skew_ms as u64 + 200;
+        let deadline_ms = server.latest_ms() + 2 * skew_ms as u64 + 200;
         let at = client::internal::expiry_at_ms(Some(deadline_ms));
         assert_eq!(rival.server.put_expiring("seat", "B", at).await, Ok(()));
         pool.world.sleep(ms(10)).await;

@@ -1,24 +1,18 @@
-//! What a node concludes from its own clocks and from the others' readings. There is no I/O here.
+//! Which clocks may be right, by a node's own and by the others' readings.
 //!
 //! A node **keeps** the pool's time on its clock since boot, which nobody sets. So no step of a wall clock, however
-//! small, moves it. Only a lasting majority of at least two machines does. Every clock in this file is given as its
-//! distance from that steady clock, in milliseconds, and so stands still while it runs true.
+//! small, moves it. Only a lasting majority of at least two machines does, or the end of a probation.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use fabric::ClockId;
+use super::probation::{PROBATION_MS_MAX, Probation, Standing, Terms};
+use super::votes::{Span, Voter, Votes, Walls, ends, machines, majority, middle};
+use super::{CHECKS_REMEMBERED, Own, PoolTime};
 
-use super::PoolTime;
-
-/// A node follows a new majority, its first too, only once this many checks in a row have found it, and forgets a tie
-/// as slowly. One check can miss voters, or count the last reading of a node that has died.
-pub const CHECKS_REMEMBERED: usize = 4;
 /// This many clocks, a node's own among them, confirm it at once if it has never heard one that disagrees.
 const UNANIMOUS_VOTES_MIN: usize = 3;
 /// A new server that has heard nobody in this many checks takes itself to be the only node.
 const CHECKS_UNTIL_ALONE: u32 = 2;
-/// A new node that no other machine confirms doubts its clock for as long as that is off, and at most this long.
-const PROBATION_MS_MAX: i64 = 600_000;
 /// The time that is kept moves towards a wall clock that agrees with it by one part in this many. Quartz drifts less.
 const SLEW_DIVISOR: i64 = 1000;
 /// Two clocks cannot be read at one instant.
@@ -28,51 +22,9 @@ const BACKERS_MAX: usize = 8;
 /// So many nodes are remembered to have kept a wrong time. One that is forgotten must be refuted again.
 const REFUTED_MAX: usize = 256;
 
-/// A live process's clocks.
-#[derive(Clone, Copy, Debug)]
-pub struct Vote {
-    pub wall_ms: i64,
-    pub kept_ms: Option<i64>,
-}
-
-pub type Votes = BTreeMap<ClockId, Vote>;
-type Walls = BTreeMap<ClockId, i64>;
-
-/// This node's clocks at one instant.
-#[derive(Clone, Copy, Debug)]
-pub struct Own {
-    pub steady_ms: i64,
-    pub wall_ms: i64,
-}
-
-/// The earliest and the latest of some clocks.
-#[derive(Clone, Copy, Debug)]
-struct Span {
-    least_ms: i64,
-    most_ms: i64,
-}
-
-impl Span {
-    fn of(clocks: impl IntoIterator<Item = i64>) -> Option<Span> {
-        clocks.into_iter().fold(None, |span, ms| Some(span.unwrap_or(Span::at(ms)).and([ms])))
-    }
-
-    fn at(ms: i64) -> Span {
-        Span { least_ms: ms, most_ms: ms }
-    }
-
-    fn and(self, clocks: impl IntoIterator<Item = i64>) -> Span {
-        let widen = |span: Span, ms| Span { least_ms: span.least_ms.min(ms), most_ms: span.most_ms.max(ms) };
-        clocks.into_iter().fold(self, widen)
-    }
-}
-
-fn ends(span: Option<Span>) -> impl Iterator<Item = i64> {
-    span.into_iter().flat_map(|span| [span.least_ms, span.most_ms])
-}
-
-pub struct Belief {
-    id: ClockId,
+/// One node's knowledge of the time.
+pub struct Timekeeper {
+    id: Voter,
     tolerance_ms: i64,
     /// Until then nothing expires.
     pub is_checked: bool,
@@ -83,7 +35,7 @@ pub struct Belief {
     /// steady clock may have stood still, as in a virtual machine that was paused.
     outvoted_ms: Option<i64>,
     /// Those who last backed the kept time. Silence is no evidence, so they go on voting for it.
-    backers: Vec<ClockId>,
+    backers: Vec<Voter>,
     /// Other times by which the pool's deadlines may have been set.
     doubts: Option<Span>,
     /// The wall clocks in a tie. One may be right, but the pool's deadlines were not set by it.
@@ -91,15 +43,22 @@ pub struct Belief {
     /// The latest time that the boxes remember the pool to have kept.
     remembered_ms: Option<i64>,
     /// The nodes that have kept a later time than this one, whose clocks may all have stood still.
-    ahead: BTreeMap<ClockId, i64>,
+    ahead: BTreeMap<Voter, i64>,
     /// Those whose later time was wrong. Their readings stay on the boxes, and must not hide the others'.
-    refuted: BTreeSet<ClockId>,
-    /// For a new node: the clock that is on probation, and since when it has heard none that disagrees with it.
-    unopposed: Option<(i64, i64)>,
+    refuted: BTreeSet<Voter>,
+    /// A later time has just been seen, in a reading that may be far older than the next check's.
+    is_alarmed: bool,
+    /// The later time that this node has given up, and until when readings of it may still come.
+    former: Option<(i64, i64)>,
+    /// The wall clocks that lost when a tie was ended.
+    overruled: Vec<i64>,
+    probation: Option<Probation>,
+    /// The clock on probation, once callers may be told its time.
+    told_ms: Option<i64>,
+    /// The host says that its wall clock is set by a time service.
+    pub is_synchronised: bool,
     /// This node's wall clock when it first saw a time on the boxes. A step counts from then on.
     first_wall_ms: Option<i64>,
-    /// What that clock was last set to, and how many checks in a row have found it there.
-    set_to: Option<(i64, usize)>,
     /// It has heard a node on another machine.
     pub has_heard_strangers: bool,
     /// The last majority that was not for the kept time, and how many checks in a row have found it.
@@ -108,13 +67,10 @@ pub struct Belief {
     lonely_checks: u32,
 }
 
-fn machines<'a>(ids: impl IntoIterator<Item = &'a ClockId>) -> usize {
-    BTreeSet::from_iter(ids.into_iter().map(|id| id.machine)).len()
-}
-
-impl Belief {
-    pub fn new(id: ClockId, tolerance_ms: i64) -> Belief {
-        Belief {
+impl Timekeeper {
+    /// For the process `id`, which knows nothing yet.
+    pub fn new(id: Voter, tolerance_ms: i64) -> Timekeeper {
+        Timekeeper {
             id,
             tolerance_ms,
             is_checked: false,
@@ -127,9 +83,13 @@ impl Belief {
             remembered_ms: None,
             ahead: BTreeMap::new(),
             refuted: BTreeSet::new(),
-            unopposed: None,
+            is_alarmed: false,
+            former: None,
+            overruled: Vec::new(),
+            probation: None,
+            told_ms: None,
+            is_synchronised: false,
             first_wall_ms: None,
-            set_to: None,
             has_heard_strangers: false,
             streak: None,
             calm_checks: 0,
@@ -137,10 +97,12 @@ impl Belief {
         }
     }
 
+    /// Whether two clocks are within the tolerance.
     pub fn agree(&self, one_ms: i64, other_ms: i64) -> bool {
         (one_ms - other_ms).abs() <= self.tolerance_ms
     }
 
+    /// The pool's time, unless this node is too new to have one.
     pub fn kept_ms(&self, own: Own) -> Option<i64> {
         self.kept_ms
             .map(|kept_ms| if (kept_ms - own.wall_ms).abs() <= JITTER_MS { own.wall_ms } else { kept_ms })
@@ -157,7 +119,8 @@ impl Belief {
         self.kept_ms.is_some_and(|kept_ms| !explains(kept_ms)) && !self.outvoted_ms.is_some_and(explains)
     }
 
-    pub fn time(&self, own: Own) -> PoolTime {
+    /// The clocks by which the pool's deadlines may have been set, but for those that are `ahead`.
+    fn used(&self, own: Own) -> Span {
         let also_ms = match self.kept_ms {
             Some(_) => self.doubts_wall(own).then_some(own.wall_ms),
             None => self.remembered_ms.filter(|&remembered_ms| !self.agree(remembered_ms, own.wall_ms)),
@@ -168,33 +131,47 @@ impl Belief {
         // A wall clock that is known to be wrong may still have counted a pause.
         let moved_ms = self.kept_ms.zip(self.outvoted_ms).filter(|_| self.doubts_wall(own));
         let moved_ms = moved_ms.map(|(kept_ms, outvoted_ms)| kept_ms + own.wall_ms - outvoted_ms);
-        let used = used.and(moved_ms).and(self.ahead.values().copied());
-        let all = used.and(ends(self.rivals));
-        let is_vague = !self.agree(all.least_ms, all.most_ms);
+        used.and(moved_ms)
+    }
+
+    /// The interval over all clocks that may be right.
+    pub fn time(&self, own: Own) -> PoolTime {
+        let used = self.used(own);
+        let heard = used.and(ends(self.rivals));
+        let ahead_ms = self.ahead.values().copied().max();
+        let lead_ms = |span: Span| ahead_ms.map(|ms| ms - span.most_ms).filter(|&ms| ms > self.tolerance_ms);
+        // A reading may be old, so one that is ahead does not say by how much this node is behind. It is taken to be no
+        // older than its lead.
+        let allowance_ms = lead_ms(heard).map_or(0, |lead_ms| lead_ms.min(PROBATION_MS_MAX));
+        let all = heard.and(ahead_ms.map(|ms| ms + allowance_ms));
+        let is_vague = all.width_ms() > self.tolerance_ms;
+        let is_bounded = !self.is_alarmed || allowance_ms == 0;
         let unix_ms = |clock_ms: i64| (own.steady_ms + clock_ms).max(0) as u64;
         PoolTime {
             earliest_ms: if self.is_checked { unix_ms(all.least_ms) } else { 0 },
-            // A reading may be old, so one that is ahead does not say by how much this node is behind.
-            served_after_ms: if self.ahead.is_empty() { unix_ms(used.most_ms) } else { u64::MAX },
-            told_ms: unix_ms(if is_vague {
-                own.wall_ms.clamp(used.most_ms, all.most_ms)
-            } else {
-                all.most_ms
-            }),
+            served_after_ms: lead_ms(used).map_or(unix_ms(used.and(ahead_ms).most_ms), |_| u64::MAX),
             latest_ms: unix_ms(all.most_ms),
             is_vague,
+            is_bounded,
+            is_told: !is_vague || self.told_ms.is_some_and(|told_ms| self.agree(told_ms, all.most_ms)),
         }
+    }
+
+    /// Whether the next few checks may end a doubt, so that a call had better wait for them.
+    pub fn awaits_votes(&self) -> bool {
+        self.has_heard_strangers || self.kept_ms.is_none() || self.is_alarmed
     }
 
     /// For a new node: its machine's clock, as it was before any step that is still doubted.
     fn on_probation(&self) -> Option<i64> {
-        self.unopposed.map(|(clock_ms, _)| clock_ms).or(self.first_wall_ms)
+        self.probation.map(|probation| probation.clock_ms).or(self.first_wall_ms)
     }
 
     fn is_set(&self, clock_ms: i64) -> bool {
         self.on_probation().is_some_and(|before_ms| !self.agree(before_ms, clock_ms))
     }
 
+    /// Whether the time is in doubt, or this node's wall clock is being corrected.
     pub fn disagrees(&self, own: Own) -> bool {
         self.time(own).is_vague || self.kept_ms.is_some_and(|kept_ms| !self.agree(kept_ms, own.wall_ms))
     }
@@ -202,23 +179,26 @@ impl Belief {
     /// Notes a kept time that is on a box. It may be old, so it shows only that the pool has got that far.
     ///
     /// Returns whether that is news, and further than this node has got: all its clocks may have stood still.
-    pub fn remember(&mut self, id: ClockId, theirs_ms: i64, own: Own) -> bool {
+    pub fn remember(&mut self, id: Voter, theirs_ms: i64, own: Own) -> bool {
         self.first_wall_ms.get_or_insert(own.wall_ms);
         self.remembered_ms = self.remembered_ms.max(Some(theirs_ms));
         let is_beyond = theirs_ms > self.kept_ms.unwrap_or(own.wall_ms) + self.tolerance_ms;
-        if !is_beyond || self.refuted.contains(&id) {
+        let is_former = self.former.is_some_and(|(former_ms, until_ms)| {
+            own.steady_ms < until_ms && theirs_ms <= former_ms + self.tolerance_ms
+        });
+        if !is_beyond || is_former || self.refuted.contains(&id) {
             return false;
         }
         let is_news = !self.ahead.contains_key(&id) && self.kept_ms.is_some();
         self.ahead.entry(id).and_modify(|ms| *ms = theirs_ms.max(*ms)).or_insert(theirs_ms);
         if is_news {
-            self.calm_checks = 0;
+            (self.calm_checks, self.is_alarmed) = (0, true);
         }
         is_news
     }
 
     /// Stops doubting the kept time for the sake of some nodes. Those that are still beyond it were wrong.
-    fn dismiss(&mut self, kept_ms: i64, is_dismissed: impl Fn(&ClockId) -> bool) {
+    fn dismiss(&mut self, kept_ms: i64, is_dismissed: impl Fn(&Voter) -> bool) {
         let dismissed = self.ahead.extract_if(.., |id, _| is_dismissed(id));
         self.refuted.extend(dismissed.filter(|&(_, ms)| ms > kept_ms + self.tolerance_ms).map(|(id, _)| id));
         while self.refuted.len() > REFUTED_MAX {
@@ -245,7 +225,7 @@ impl Belief {
     pub fn count(&mut self, others: &Votes, own: Own) {
         let mut walls: Walls = others.iter().map(|(&id, vote)| (id, vote.wall_ms)).collect();
         walls.insert(self.id, own.wall_ms);
-        self.has_heard_strangers |= machines(walls.keys()) > 1;
+        self.has_heard_strangers |= machines(&walls) > 1;
         self.lonely_checks = self.lonely_checks.saturating_add(others.is_empty().into());
         let kept = Span::of(others.values().filter_map(|vote| vote.kept_ms));
         if let (None, Some(kept)) = (self.kept_ms, kept)
@@ -255,13 +235,24 @@ impl Belief {
             self.backers.clear();
             self.keep(if self.agree(kept.most_ms, own.wall_ms) { own.wall_ms } else { kept.most_ms }, own);
         }
-        match self.kept_ms {
-            Some(_) => self.review(&walls, kept, own),
-            None => self.find_first_time(&walls, kept, own),
+        self.is_alarmed = false;
+        if self.kept_ms.is_none() {
+            return self.find_first_time(&walls, kept, own);
+        }
+        self.review(&walls, kept, own);
+        if self.time(own).is_vague {
+            self.end_doubt_in_time(&walls, kept, own);
+        } else {
+            (self.probation, self.told_ms) = (None, None);
         }
     }
 
     fn keep(&mut self, kept_ms: i64, own: Own) {
+        if let Some(before_ms) = self.kept_ms.filter(|&before_ms| before_ms > kept_ms + self.tolerance_ms) {
+            self.former = Some((before_ms, own.steady_ms + (before_ms - kept_ms).min(PROBATION_MS_MAX)));
+        }
+        (self.probation, self.told_ms) = (None, None);
+        self.overruled.clear();
         (self.is_checked, self.kept_ms, self.slewed_at_ms) = (true, Some(kept_ms), own.steady_ms);
         (self.outvoted_ms, self.doubts, self.rivals, self.streak) = (Some(own.wall_ms), None, None, None);
         self.dismiss(kept_ms, |_| true);
@@ -278,8 +269,8 @@ impl Belief {
         if let Some(side) = live.filter(|side| self.is_for(side, kept_ms)) {
             self.note_backers(&side);
             self.outvoted_ms = Some(own.wall_ms);
-            let theirs_ms = self.middle(&side);
-            if machines(side.keys()) > 1 {
+            let theirs_ms = middle(&side, self.id);
+            if machines(&side) > 1 {
                 let is_wall_closer = (own.wall_ms - theirs_ms).abs() < (kept_ms - theirs_ms).abs();
                 let wall_ms = (is_wall_closer && side.contains_key(&self.id)).then_some(own.wall_ms);
                 self.keep(wall_ms.unwrap_or(kept_ms), own);
@@ -287,7 +278,7 @@ impl Belief {
             return self.calm_down(kept_ms);
         }
         let mut with_silent = walls.clone();
-        let is_heard = |backer: &ClockId| walls.keys().any(|id| id.machine == backer.machine);
+        let is_heard = |backer: &Voter| walls.keys().any(|id| id.machine == backer.machine);
         let silent = self.backers.iter().filter(|backer| !(self.has_heard_strangers && is_heard(backer)));
         silent.for_each(|&backer| _ = with_silent.entry(backer).or_insert(kept_ms));
         let may_be_late =
@@ -299,12 +290,16 @@ impl Belief {
             Some(side) => {
                 let theirs_ms = self.time_of(&side, own);
                 (self.doubts, self.calm_checks) = (Some(Span::at(theirs_ms)), 0);
+                let is_kept = ends(others_keep).any(|kept_ms| self.agree(kept_ms, theirs_ms));
+                // Wall clocks that have all been set forward would cut short every hold, so they serve a probation.
+                let is_step_forward = theirs_ms > kept_ms && others_keep.is_some();
                 // The processes of one machine share a clock, and cannot confirm it to each other.
-                if self.lasts(theirs_ms) && machines(side.keys()) > 1 {
+                if self.lasts(theirs_ms) && (is_kept || machines(&side) > 1 && !is_step_forward) {
                     self.keep(theirs_ms, own);
                     self.note_backers(&side);
                 }
             }
+            None if self.is_overruled(walls, kept_ms) => self.calm_down(kept_ms),
             None => {
                 let other_times = ends(others_keep).filter(|&theirs_ms| !self.agree(theirs_ms, kept_ms));
                 self.doubts = Span::of(other_times).or(self.doubts);
@@ -312,6 +307,53 @@ impl Belief {
                 (self.streak, self.calm_checks) = (None, 0);
             }
         }
+    }
+
+    /// Whether every clock against the kept time has lost to it before.
+    fn is_overruled(&self, walls: &Walls, kept_ms: i64) -> bool {
+        let is_known =
+            |&wall_ms: &i64| self.overruled.iter().chain([&kept_ms]).any(|&ms| self.agree(ms, wall_ms));
+        !self.overruled.is_empty() && walls.values().all(is_known)
+    }
+
+    /// Puts the likeliest clock on probation: that of most live machines, or in a tie the latest time that is kept, or
+    /// else the earliest wall clock that is not behind the boxes. Every node that hears the same picks the same.
+    fn end_doubt_in_time(&mut self, walls: &Walls, others_keep: Option<Span>, own: Own) {
+        let floor_ms = self.remembered_ms.map_or(i64::MIN, |ms| ms - self.tolerance_ms);
+        let by_majority = self.majority(walls, own.wall_ms).map(|side| self.time_of(&side, own));
+        let Some(clock_ms) = by_majority
+            .or(ends(others_keep).chain(self.kept_ms).max())
+            .or(walls.values().copied().min_by_key(|&wall_ms| (wall_ms < floor_ms, wall_ms)))
+        else {
+            return;
+        };
+        let is_silent = |id: &Voter| !walls.keys().any(|heard| heard.machine == id.machine);
+        let time = self.time(own);
+        let terms = Terms {
+            gap_ms: (time.latest_ms - time.earliest_ms) as i64,
+            lacks_evidence: self.kept_ms.is_none()
+                || self.has_heard_strangers && machines(walls) < 2
+                || self.backers.iter().chain(self.ahead.keys()).any(is_silent),
+            shortens_holds: self.kept_ms.is_some_and(|kept_ms| clock_ms > kept_ms + self.tolerance_ms),
+        };
+        if self.has_served(clock_ms, terms, own) {
+            let (side, others): (Walls, Walls) = walls.iter().partition(|&(_, &ms)| self.agree(ms, clock_ms));
+            self.keep(clock_ms, own);
+            self.note_backers(&side);
+            self.overruled.extend(others.into_values());
+        }
+    }
+
+    /// Counts a check towards the probation of a clock, and returns whether that is over.
+    fn has_served(&mut self, clock_ms: i64, terms: Terms, own: Own) -> bool {
+        let first_ms = self.first_wall_ms.filter(|_| self.kept_ms.is_none()).unwrap_or(clock_ms);
+        let probation = self.probation.get_or_insert(Probation::new(first_ms, own.steady_ms));
+        if !probation.note(clock_ms, own.steady_ms, self.tolerance_ms) {
+            return false;
+        }
+        let standing = probation.standing(terms, own.steady_ms);
+        self.told_ms = (standing == Standing::Told).then_some(clock_ms);
+        standing == Standing::Believed
     }
 
     /// Follows a wall clock that agrees, slowly. Returns the kept time.
@@ -347,16 +389,16 @@ impl Belief {
             return;
         }
         let Some(side) = self.majority(walls, own.wall_ms) else {
-            // A new node waits for a majority that will soon settle a dispute. A tie may last for ever.
-            (self.is_checked, self.streak, self.unopposed) = (true, None, None);
-            return;
+            // A new node waits for a majority that will soon settle a dispute. A tie may last long.
+            (self.is_checked, self.streak) = (true, None);
+            return self.end_doubt_in_time(walls, others_keep, own);
         };
         let theirs_ms = self.time_of(&side, own);
         let is_unanimous = self.doubts.is_none() && walls.len() >= UNANIMOUS_VOTES_MIN;
         let is_settled = self.lasts(theirs_ms) || is_unanimous;
         self.is_checked |= is_settled || self.doubts.is_none();
         self.note_backers(&side);
-        if is_settled && machines(side.keys()) > 1 {
+        if is_settled && machines(&side) > 1 {
             self.keep(theirs_ms, own);
         } else if is_settled {
             self.doubts.take_if(|_| !self.has_heard_strangers);
@@ -364,24 +406,16 @@ impl Belief {
         }
     }
 
-    /// Takes one machine's word for the time. That it is wrong cannot be told from that the pool has stood still for a
-    /// while, so no wait would be long enough. This one lets the other machines come back, or an operator look.
+    /// For a new node: takes one machine's word for the time. That it is wrong cannot be told from that the pool has
+    /// stood still for a while, unless its host knows.
     fn keep_after_probation(&mut self, clock_ms: i64, own: Own) {
         let all = Span::at(clock_ms).and(self.remembered_ms).and(ends(self.doubts));
-        // A clock that has been set has served none of its probation. It may match an old reading by chance, so others who
-        // are just coming back get a few checks to be heard.
-        let before = self.set_to.take().filter(|&(before_ms, _)| self.agree(before_ms, clock_ms));
-        if self.is_set(clock_ms) {
-            let (set_to_ms, checks) = before.unwrap_or((clock_ms, 0));
-            if checks + 1 < CHECKS_REMEMBERED {
-                self.set_to = Some((set_to_ms, checks + 1));
-                return;
-            }
-            self.unopposed = None;
-        }
-        let waited_ms = own.steady_ms - self.unopposed.get_or_insert((clock_ms, own.steady_ms)).1;
-        let gap_ms = all.most_ms - all.least_ms;
-        if gap_ms <= self.tolerance_ms || waited_ms >= gap_ms.min(PROBATION_MS_MAX) {
+        let terms = Terms {
+            gap_ms: if all.width_ms() > self.tolerance_ms { all.width_ms() } else { 0 },
+            lacks_evidence: false,
+            shortens_holds: !self.is_synchronised && clock_ms > all.least_ms + self.tolerance_ms,
+        };
+        if self.has_served(clock_ms, terms, own) {
             self.keep(clock_ms, own);
         }
     }
@@ -394,38 +428,17 @@ impl Belief {
         checks >= CHECKS_REMEMBERED
     }
 
-    /// The votes for a clock that more machines agree with than disagree, `preferred_ms` if that will do. Processes
-    /// count only where all are on one machine.
     fn majority(&self, walls: &Walls, preferred_ms: i64) -> Option<Walls> {
-        let is_one_machine = machines(walls.keys()) < 2;
-        let weight = |side: &Walls| if is_one_machine { side.len() } else { machines(side.keys()) };
-        std::iter::once(preferred_ms).chain(walls.values().copied()).find_map(|candidate_ms| {
-            let (side, others): (Walls, Walls) =
-                walls.iter().partition(|&(_, &wall_ms)| self.agree(wall_ms, candidate_ms));
-            (weight(&side) > weight(&others)).then_some(side)
-        })
+        majority(walls, preferred_ms, self.tolerance_ms)
     }
 
     fn is_for(&self, side: &Walls, clock_ms: i64) -> bool {
         side.values().all(|&wall_ms| self.agree(wall_ms, clock_ms))
     }
 
-    /// The median of the other machines on a side, or failing those, of the other processes.
-    fn middle(&self, side: &Walls) -> i64 {
-        let strangers = side.iter().filter(|(id, _)| id.machine != self.id.machine);
-        let by_machine = BTreeMap::from_iter(strangers.map(|(id, &wall_ms)| (id.machine, wall_ms)));
-        let mut walls = Vec::from_iter(by_machine.into_values());
-        if walls.is_empty() {
-            let others = side.iter().filter(|&(&id, _)| id != self.id || side.len() == 1);
-            walls.extend(others.map(|(_, &wall_ms)| wall_ms));
-        }
-        walls.sort_unstable();
-        walls[walls.len() / 2]
-    }
-
     /// Another's reading is a little old, so a node on that side takes its own.
     fn time_of(&self, side: &Walls, own: Own) -> i64 {
-        let theirs_ms = self.middle(side);
+        let theirs_ms = middle(side, self.id);
         if self.agree(theirs_ms, own.wall_ms) { own.wall_ms } else { theirs_ms }
     }
 }
