@@ -124,8 +124,13 @@ impl Mender {
     pub async fn run(&self) {
         // A leader gets the map from its election.
         let find_pool = self.worker.find_pool(|| !self.catalog.leads());
-        let parts =
-            [self.campaign().boxed_local(), find_pool.boxed_local(), self.worker.work(true).boxed_local()];
+        let report = admin::report_failures(&*self.host, &*self.catalog, &self.worker.crew.addresses);
+        let parts = [
+            self.campaign().boxed_local(),
+            find_pool.boxed_local(),
+            self.worker.work(true).boxed_local(),
+            report.boxed_local(),
+        ];
         FuturesUnordered::from_iter(parts).next().await;
     }
 

@@ -34,7 +34,7 @@ const SHUFFLED_TASKS: usize = 64;
 /// What the workers of one mender have in common. It can be sent to another thread.
 #[derive(Clone)]
 pub struct Crew {
-    addresses: Vec<String>,
+    pub(crate) addresses: Vec<String>,
     config: Config,
     pub(crate) counts: Arc<Counts>,
 }

@@ -51,6 +51,9 @@ pub async fn explain(error: Error, host: &Rc<dyn Host>, addresses: &[String]) ->
         return error;
     }
     let (summary, troubles) = match admin::status(host.clone(), addresses).await {
+        Ok(Status { catalog_failure: Some(failure), healthy: false, .. }) => {
+            return anyhow!("{error:#}\n{failure}");
+        }
         Ok(status) => (format!("{error:#}"), troubles(host, &status).await),
         Err(_) => {
             let troubles = join_all(addresses.iter().map(|address| examine(host, address))).await;

@@ -63,8 +63,10 @@ pub fn status(args: StatusArgs) -> Result<()> {
                 Ok(status) => diagnosis::troubles(&host, status).await,
                 Err(_) => Vec::new(),
             };
-            let deadlock =
-                if troubles.is_empty() { None } else { admin::deadlock(host.clone(), addresses).await };
+            // While a catalog fails, that explains a closed box, and nothing must be given up for it.
+            let blames_disks =
+                !troubles.is_empty() && status.as_ref().is_ok_and(|it| it.catalog_failure.is_none());
+            let deadlock = if !blames_disks { None } else { admin::deadlock(host.clone(), addresses).await };
             let buckets_max =
                 if args.watch { BUCKETS_COMPARED_WHILE_WATCHING_MAX } else { BUCKETS_COMPARED_MAX };
             let comparison = match &status {
@@ -72,7 +74,7 @@ pub fn status(args: StatusArgs) -> Result<()> {
                 _ => Comparison::default(),
             };
             let doubts =
-                if troubles.is_empty() { Vec::new() } else { admin::doubted_disks(&*host, addresses).await };
+                if !blames_disks { Vec::new() } else { admin::doubted_disks(&*host, addresses).await };
             if is_on_screen {
                 write!(output, "{CLEAR_SCREEN}")?;
             }
@@ -83,7 +85,8 @@ pub fn status(args: StatusArgs) -> Result<()> {
                 Ok(status) => {
                     write_status(&mut output, status, comparison)?;
                     troubles.iter().try_for_each(|trouble| writeln!(output, "\n{trouble}"))?;
-                    status.clock_dispute.iter().try_for_each(|dispute| writeln!(output, "\n{dispute}"))?;
+                    let mut causes = status.clock_dispute.iter().chain(&status.catalog_failure);
+                    causes.try_for_each(|cause| writeln!(output, "\n{cause}"))?;
                     deadlock.iter().chain(&doubts).try_for_each(|advice| writeln!(output, "\n{advice}"))?;
                 }
                 Err(error) if args.json => {

@@ -6,9 +6,9 @@ use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use fabric::Host;
-use mender::catalog::{self, EtcdConfig};
+use mender::catalog::{self, EtcdConfig, EtcdLogin};
 use mender::{Catalog, Mender};
 use meta::Meta;
 
@@ -135,6 +135,14 @@ pub struct MenderArgs {
     /// Its key
     #[arg(long, value_name = "PEM", requires = "etcd_cert")]
     etcd_key: Option<PathBuf>,
+    /// The user to log in to etcd as
+    // With the next. Gain: the mender works with an etcd that has users. Off, because they need your own user. Give
+    // them once etcd has had `auth enable` (journal/bug-etcd-refuses-and-nobody-says-why.md).
+    #[arg(long, value_name = "NAME", requires_all = ["etcd", "etcd_password_file"])]
+    etcd_user: Option<String>,
+    /// A file with that user's password
+    #[arg(long, value_name = "FILE", requires = "etcd_user")]
+    etcd_password_file: Option<PathBuf>,
     /// Rebuild a box's replicas elsewhere once it has been away this long [default: 60]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     rebuild_after: Option<Duration>,
@@ -230,6 +238,12 @@ pub fn run_meta(args: MetaArgs) -> Result<()> {
     })
 }
 
+fn etcd_login((user, file): (String, PathBuf)) -> Result<EtcdLogin> {
+    let text = fabric::read_private(&file)
+        .with_context(|| format!("cannot read the password for etcd from {}", file.display()))?;
+    Ok(EtcdLogin { user, password: text.trim_end_matches(['\r', '\n']).into() })
+}
+
 pub fn run_mender(args: MenderArgs) -> Result<()> {
     let pool_id = args.pool.load()?.id;
     let catalog: Rc<dyn Catalog> = if args.etcd.is_empty() {
@@ -237,8 +251,9 @@ pub fn run_mender(args: MenderArgs) -> Result<()> {
         Rc::new(catalog::embedded(&path, &pool_id)?)
     } else {
         let identity = args.etcd_cert.zip(args.etcd_key);
+        let login = args.etcd_user.zip(args.etcd_password_file).map(etcd_login).transpose()?;
         Rc::new(catalog::etcd(
-            EtcdConfig { endpoints: args.etcd, authority: args.etcd_ca, identity },
+            EtcdConfig { endpoints: args.etcd, authority: args.etcd_ca, identity, login },
             &pool_id,
         )?)
     };

@@ -1,5 +1,6 @@
 //! What an operator does. All of it works through the boxes alone: no node has a port for commands.
 
+mod catalog;
 mod check;
 mod clocks;
 mod common;
@@ -13,6 +14,7 @@ mod request;
 mod salvage;
 mod status;
 
+pub(crate) use catalog::report_failures;
 pub use check::{CheckReport, check, check_listing};
 pub(crate) use common::visit;
 pub use common::{Error, require_empty};

@@ -42,8 +42,10 @@ pub struct Status {
     pub buckets: u64,
     /// Those that have yet to be split, while the index doubles.
     pub buckets_to_split: u64,
-    /// Why calls that depend on the time are refused, while they are.
+    /// Why the time is in doubt, while it is.
     pub clock_dispute: Option<String>,
+    /// Why a mender cannot use its catalog, while it cannot.
+    pub catalog_failure: Option<String>,
     pub boxes: Vec<BoxStatus>,
 }
 
@@ -126,7 +128,10 @@ pub async fn status(host: Rc<dyn Host>, addresses: &[String]) -> Result<Status, 
         u64::from(map.geometry.buckets_at(level) - map.geometry.buckets_at(split_level))
     };
     let open: Vec<_> = boxes.iter().filter(|it| it.state == BoxState::Up).map(|it| &*it.address).collect();
+    let answering = boxes.iter().filter(|it| matches!(it.state, BoxState::Up | BoxState::Restarted));
+    let answering = Vec::from_iter(answering.map(|it| &*it.address));
     Ok(Status {
+        catalog_failure: super::catalog::failure(&*host, &answering).await,
         jobs: jobs(&*host, &map, &open, to_begin.max((leaving as usize).saturating_sub(moving + 1))).await,
         clock_dispute: super::clocks::dispute(&*host, &open).await,
         pace_bytes_per_s: map.mending.bytes_per_s,

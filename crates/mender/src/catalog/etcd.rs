@@ -11,12 +11,29 @@ use serde_json::{Value, json};
 use ureq::Agent;
 use ureq::tls::{self, Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConfig};
 
-use super::interface::Catalog;
-use super::worker::{Failure, OpenError, Store, Worker};
+use super::interface::{Catalog, Cause};
+use super::worker::{Explained, Failure, OpenError, Store, Worker};
 
 const LEASE: Duration = Duration::from_secs(2);
 /// Short enough to try another endpoint before the lease ends.
 const REQUEST_TIME_MAX: Duration = Duration::from_millis(750);
+/// etcd is slow to check a password, on purpose.
+const LOGIN_TIME_MAX: Duration = Duration::from_secs(5);
+/// What etcd's refusals say. Its codes tell less: a wrong password is an "invalid argument".
+const CAUSES: [(&str, Cause); 7] = [
+    ("database space exceeded", Cause::Full),
+    ("authentication failed", Cause::Login),
+    ("user name is empty", Cause::Login),
+    ("invalid auth token", Cause::Login),
+    ("revision of auth store is old", Cause::Login),
+    ("permission denied", Cause::Permission),
+    ("CommonName", Cause::CommonName),
+];
+
+pub struct EtcdLogin {
+    pub user: String,
+    pub password: String,
+}
 
 pub struct EtcdConfig {
     /// Such as `https://etcd1:2379`. Without a scheme, `https` if there is an authority and else `http`.
@@ -27,12 +44,19 @@ pub struct EtcdConfig {
     pub authority: Option<PathBuf>,
     /// PEM files: our certificate chain, and its key.
     pub identity: Option<(PathBuf, PathBuf)>,
+    /// For an etcd that has users.
+    pub login: Option<EtcdLogin>,
 }
 
 pub fn etcd(config: EtcdConfig, pool_id: &str) -> Result<impl Catalog + use<>, OpenError> {
     let scheme = if config.authority.is_some() { "https://" } else { "http://" };
     let mut endpoints = Vec::new();
     for given in &config.endpoints {
+        if given.contains('@') {
+            return Err(OpenError(
+                "put no user into a URL of etcd; use --etcd-user and --etcd-password-file".into(),
+            ));
+        }
         let url = if given.contains("://") { given.clone() } else { format!("{scheme}{given}") };
         if !url.starts_with(scheme) || url.parse::<ureq::http::Uri>().is_err() {
             let advice = "use http://HOST:PORT, or https://HOST:PORT with --etcd-ca";
@@ -43,7 +67,7 @@ pub fn etcd(config: EtcdConfig, pool_id: &str) -> Result<impl Catalog + use<>, O
     if endpoints.is_empty() {
         return Err(OpenError("name at least one endpoint of etcd".into()));
     }
-    let agent = Agent::config_builder().timeout_global(Some(REQUEST_TIME_MAX)).proxy(None).max_redirects(0);
+    let agent = Agent::config_builder().http_status_as_error(false).proxy(None).max_redirects(0);
     let agent = agent.tls_config(tls_config(&config)?).build().into();
     let key = |name| BASE64_STANDARD.encode(format!("ppool/{pool_id}/{name}"));
     Ok(Worker::start(Etcd {
@@ -52,6 +76,8 @@ pub fn etcd(config: EtcdConfig, pool_id: &str) -> Result<impl Catalog + use<>, O
         leader_key: key("leader"),
         memo_key: key("memo"),
         lease: None,
+        login: config.login,
+        token: None,
     }))
 }
 
@@ -63,22 +89,50 @@ struct Etcd {
     memo_key: String,
     /// Its id, in decimal.
     lease: Option<String>,
+    login: Option<EtcdLogin>,
+    token: Option<String>,
 }
 
 impl Etcd {
-    fn call(&mut self, method: &str, request: Value) -> Result<Value, Failure> {
-        let url = format!("{}/v3/{method}", self.endpoints[0]);
-        let exchange = || -> Result<Value, Failure> {
-            let body = self.agent.post(&url).send(request.to_string())?.body_mut().read_to_vec()?;
-            let reply: Value = serde_json::from_slice(&body)?;
-            // A streaming method reports its failure under a status of 200.
-            reply.get("error").map_or(Ok(()), |error| Err(error.to_string()))?;
-            Ok(reply)
+    /// Logs in whenever etcd refuses, for a token expires, and users may be switched on or off at any time.
+    fn call(&mut self, method: &str, request: Value) -> Result<Value, Explained> {
+        let refusal = match self.post(method, &request, REQUEST_TIME_MAX) {
+            Err(refusal) if matches!(refusal.cause, Cause::Login | Cause::Permission) => refusal,
+            outcome => return outcome,
         };
-        exchange().map_err(|failure| {
+        self.token = None;
+        let Some(EtcdLogin { user, password }) = &self.login else { return Err(refusal) };
+        let login = json!({"name": user, "password": password});
+        self.token =
+            self.post("auth/authenticate", &login, LOGIN_TIME_MAX)?["token"].as_str().map(Into::into);
+        self.post(method, &request, REQUEST_TIME_MAX)
+    }
+
+    fn post(&mut self, method: &str, request: &Value, time_max: Duration) -> Result<Value, Explained> {
+        let url = format!("{}/v3/{method}", self.endpoints[0]);
+        let mut post = self.agent.post(&url).config().timeout_global(Some(time_max)).build();
+        if let Some(token) = &self.token {
+            post = post.header("Authorization", token);
+        }
+        let answer = post.send(request.to_string()).and_then(|mut reply| reply.body_mut().read_to_string());
+        let (cause, said) = match answer {
+            Err(error) => (Cause::Unreachable, error.to_string()),
+            // A streaming method reports its failure under a status of 200, so only the body tells.
+            Ok(body) => match serde_json::from_str::<Value>(&body).unwrap_or_default() {
+                reply if reply.get("result").unwrap_or(&reply).get("header").is_some() => return Ok(reply),
+                reply => {
+                    let said = reply.get("error").unwrap_or(&reply);
+                    let said = said.get("message").unwrap_or(said).as_str().unwrap_or(body.trim());
+                    let known = CAUSES.into_iter().find(|(words, _)| said.contains(words));
+                    (known.map_or(Cause::Refused, |(_, cause)| cause), format!("{said:.200}"))
+                }
+            },
+        };
+        // Every member would give the other answers alike.
+        if matches!(cause, Cause::Unreachable | Cause::Refused) {
             self.endpoints.rotate_left(1);
-            format!("{url}: {failure}").into()
-        })
+        }
+        Err(Explained { cause, details: format!("{url}: {said}") })
     }
 
     fn renewed_lease(&mut self) -> Result<String, Failure> {

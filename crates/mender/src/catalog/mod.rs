@@ -8,6 +8,6 @@ mod interface;
 mod worker;
 
 pub use embedded::embedded;
-pub use etcd::{EtcdConfig, etcd};
-pub use interface::Catalog;
+pub use etcd::{EtcdConfig, EtcdLogin, etcd};
+pub use interface::{Catalog, Cause};
 pub use worker::OpenError;

@@ -9,11 +9,19 @@ use std::time::{Duration, Instant};
 use fabric::LocalFuture;
 use futures::channel::oneshot;
 
-use super::interface::Catalog;
+use super::interface::{Catalog, Cause};
 
 const TICK: Duration = Duration::from_millis(250);
 
 pub(super) type Failure = Box<dyn std::error::Error>;
+
+/// A [`Failure`] whose cause is known. Any other is put down to storage.
+#[derive(Debug, thiserror::Error)]
+#[error("{cause} ({details})")]
+pub(super) struct Explained {
+    pub cause: Cause,
+    pub details: String,
+}
 
 /// Why a catalog cannot be used as it is configured.
 #[derive(Debug, thiserror::Error)]
@@ -35,6 +43,7 @@ struct Desk {
     leads_until: Option<Instant>,
     campaigns: Vec<oneshot::Sender<()>>,
     loads: Vec<oneshot::Sender<Option<Vec<u8>>>>,
+    awaiting_failure: Option<oneshot::Sender<Cause>>,
     /// A newer memo replaces one that is still waiting.
     memo: Option<Vec<u8>>,
     /// Dropped once that memo has been written, or has failed to be.
@@ -85,6 +94,17 @@ impl Catalog for Worker {
         lock(&self.desk).leads_until = None;
     }
 
+    fn next_failure(&self) -> LocalFuture<Cause> {
+        let (sender, failure) = oneshot::channel();
+        lock(&self.desk).awaiting_failure = Some(sender);
+        Box::pin(async {
+            match failure.await {
+                Ok(cause) => cause,
+                Err(_) => std::future::pending().await,
+            }
+        })
+    }
+
     fn load(&self) -> LocalFuture<Option<Vec<u8>>> {
         let (sender, memo) = oneshot::channel();
         self.leave(|desk| desk.loads.push(sender));
@@ -105,7 +125,13 @@ impl Catalog for Worker {
 fn work(mut store: impl Store, desk: &Weak<Mutex<Desk>>) {
     let mut last_failure = None;
     while let Some(desk) = desk.upgrade() {
-        let failure = serve(&mut store, &desk).err().map(|failure| failure.to_string());
+        let failure = serve(&mut store, &desk).err();
+        if let Some(failure) = &failure
+            && let Some(waiting) = lock(&desk).awaiting_failure.take()
+        {
+            _ = waiting.send(failure.downcast_ref().map_or(Cause::Storage, |it: &Explained| it.cause));
+        }
+        let failure = failure.map(|failure| failure.to_string());
         if failure != last_failure {
             match &failure {
                 Some(failure) => tracing::warn!(failure, "the catalog is failing"),

@@ -1,6 +1,7 @@
 //! Menders that take over from one another, and catalogs that cannot be believed.
 
 use std::fs;
+use std::process::Command;
 
 use crate::common::*;
 
@@ -87,4 +88,92 @@ fn standby_menders_on_etcd_take_over_from_a_killed_and_a_frozen_leader() {
     pool.kill(&take_leader(&mut menders));
     assert_mends(&mut pool, "box0", 3);
     pool.assert_sound();
+}
+
+/// Starts an etcd without TLS, and ends the pool's own mender. Returns etcd's URL.
+fn move_to_etcd(pool: &mut Pool, etcd_flags: &[&str]) -> String {
+    let clients = free_address();
+    let url = format!("http://{clients}");
+    let mut etcd = etcd_command(&pool.path("etcd"), &url);
+    pool.spawn_server("etcd", etcd.args(etcd_flags), &clients);
+    pool.kill("mender0");
+    eventually("etcd serves", || etcdctl(&url, &["get", "any"]));
+    url
+}
+
+fn etcdctl(url: &str, words: &[&str]) -> bool {
+    Command::new("etcdctl").args(["--endpoints", url]).args(words).output().unwrap().status.success()
+}
+
+fn start_mender(pool: &mut Pool, name: &str, url: &str, flags: &[&str]) {
+    pool.spawn(name, pool.command(&["mender", "--etcd", url]).args(flags));
+}
+
+fn restart_boxes(pool: &mut Pool) {
+    let boxes = ["box0", "box1", "box2"];
+    boxes.into_iter().for_each(|name| pool.kill(name));
+    boxes.into_iter().for_each(|name| pool.revive(name));
+}
+
+#[track_caller]
+fn assert_cause_is_named(pool: &Pool, mender: &str, cause: &str) {
+    let log = || fs::read_to_string(pool.path(&format!("{mender}.log"))).unwrap();
+    eventually("the log names the cause", || log().contains(cause));
+    let mut said = String::new();
+    eventually("status names the cause", || {
+        said = pool.run(&["status"]);
+        said.contains(cause)
+    });
+    assert!(!said.contains("--accept-loss"), "{said}");
+}
+
+#[test]
+fn a_mender_logs_in_to_etcd_again_when_its_token_has_expired_and_says_so_if_it_cannot() {
+    const PASSWORD: &str = "the word for etcd";
+    if !has_etcd() {
+        return;
+    }
+    let mut pool = Pool::start(&[]);
+    let url = move_to_etcd(&mut pool, &["--auth-token-ttl", "1", "--bcrypt-cost", "4"]);
+    assert!(etcdctl(&url, &["user", "add", &format!("pool:{PASSWORD}")]));
+    let setup = "role add pool, user grant-role pool pool, user add root:root, user grant-role root root, auth enable";
+    setup.split(", ").for_each(|line| assert!(etcdctl(&url, &Vec::from_iter(line.split(' '))), "{line}"));
+    restart_boxes(&mut pool);
+
+    let file = pool.path("password");
+    let login = ["--etcd-user", "pool", "--etcd-password-file", &file];
+    fs::write(&file, "wrong").unwrap();
+    for (name, flags) in [("nameless", &[][..]), ("mistaken", &login)] {
+        start_mender(&mut pool, name, &url, flags);
+        assert_cause_is_named(&pool, name, "the right password");
+        pool.kill(name);
+    }
+    fs::write(&file, format!("{PASSWORD}\n")).unwrap();
+    start_mender(&mut pool, "known", &url, &login);
+    assert_cause_is_named(&pool, "known", "denies its user permission");
+    let grant = "--user root:root role grant-permission pool --prefix readwrite ppool/";
+    eventually("it is granted", || etcdctl(&url, &Vec::from_iter(grant.split(' '))));
+    pool.wait_until_healthy();
+
+    // A token expires only while it is not used.
+    pool.freeze("known");
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    pool.thaw("known");
+    assert_mends(&mut pool, "box0", 0);
+    eventually("status says no more of it", || pool.status()["catalog_failure"].is_null());
+    assert!(!fs::read_to_string(pool.path("known.log")).unwrap().contains(PASSWORD));
+}
+
+#[test]
+fn a_full_etcd_is_named_as_the_cause_of_a_closed_pool_and_no_loss_is_advised() {
+    if !has_etcd() {
+        return;
+    }
+    let mut pool = Pool::start(&[]);
+    let url = move_to_etcd(&mut pool, &["--quota-backend-bytes", "1000000"]);
+    let ballast = "x".repeat(100_000);
+    eventually("etcd is full", || !etcdctl(&url, &["put", "ballast", &ballast]));
+    restart_boxes(&mut pool);
+    start_mender(&mut pool, "mender", &url, &[]);
+    assert_cause_is_named(&pool, "mender", "etcd is out of space");
 }
