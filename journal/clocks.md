@@ -62,6 +62,8 @@ So every doubt has a probation. The likeliest clock is that of most live machine
 - **the host of a lone new node calls its clock unsynchronised** (`adjtimex`). Never believing such a clock is no option, for many hosts are never called synchronised. Meanwhile keys expire by the boxes' last time, which runs on by the clock since boot.
 - **a machine that would have a say is silent,** or nothing speaks for one side of a tie.
 
+The sale's seed 242 found a hole in the first version of this. A new node with a slow clock took the last reading on the boxes for the latest time there could be, and served a seat that had expired. That reading only bounds the time from below.
+
 The disks of a pool of one machine remember the time too, with a 16-bit mark of the clock that kept it. So a restart on the same boot needs no probation, and nor does a synchronised host. Only an unsynchronised one waits after a reboot.
 
 | not chosen | why |

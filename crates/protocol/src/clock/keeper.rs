@@ -123,7 +123,9 @@ impl Timekeeper {
     fn used(&self, own: Own) -> Span {
         let also_ms = match self.kept_ms {
             Some(_) => self.doubts_wall(own).then_some(own.wall_ms),
-            None => self.remembered_ms.filter(|&remembered_ms| !self.agree(remembered_ms, own.wall_ms)),
+            None => {
+                self.remembered_ms.filter(|&remembered_ms| remembered_ms + self.tolerance_ms < own.wall_ms)
+            }
         };
         let on_probation = self.on_probation().filter(|_| self.kept_ms.is_none());
         let also_ms = also_ms.into_iter().chain(on_probation.filter(|&ms| !self.agree(ms, own.wall_ms)));
@@ -139,21 +141,23 @@ impl Timekeeper {
         let used = self.used(own);
         let heard = used.and(ends(self.rivals));
         let ahead_ms = self.ahead.values().copied().max();
-        let lead_ms = |span: Span| ahead_ms.map(|ms| ms - span.most_ms).filter(|&ms| ms > self.tolerance_ms);
-        // A reading may be old, so one that is ahead does not say by how much this node is behind. It is taken to be no
-        // older than its lead.
-        let allowance_ms = lead_ms(heard).map_or(0, |lead_ms| lead_ms.min(PROBATION_MS_MAX));
+        // A reading may be old, so one that is ahead does not say by how much this node is behind. No deadline is safe to
+        // serve, and a new one allows for a reading that is as old as its lead.
+        let lead_ms = ahead_ms.map(|ms| ms - heard.most_ms).filter(|&lead_ms| lead_ms > self.tolerance_ms);
+        let allowance_ms = lead_ms.map_or(0, |lead_ms| lead_ms.min(PROBATION_MS_MAX));
+        let is_told = |clock_ms| self.told_ms.is_some_and(|told_ms| self.agree(told_ms, clock_ms));
+        let may_be_behind = ahead_ms.is_some_and(|ahead_ms| !is_told(ahead_ms));
         let all = heard.and(ahead_ms.map(|ms| ms + allowance_ms));
         let is_vague = all.width_ms() > self.tolerance_ms;
         let is_bounded = !self.is_alarmed || allowance_ms == 0;
         let unix_ms = |clock_ms: i64| (own.steady_ms + clock_ms).max(0) as u64;
         PoolTime {
             earliest_ms: if self.is_checked { unix_ms(all.least_ms) } else { 0 },
-            served_after_ms: lead_ms(used).map_or(unix_ms(used.and(ahead_ms).most_ms), |_| u64::MAX),
+            served_after_ms: if may_be_behind { u64::MAX } else { unix_ms(used.and(ahead_ms).most_ms) },
             latest_ms: unix_ms(all.most_ms),
             is_vague,
             is_bounded,
-            is_told: !is_vague || self.told_ms.is_some_and(|told_ms| self.agree(told_ms, all.most_ms)),
+            is_told: !is_vague || is_told(all.most_ms),
         }
     }
 

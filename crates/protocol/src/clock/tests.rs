@@ -320,7 +320,9 @@ fn a_lone_clock_that_is_far_from_the_pools_last_time_is_on_probation() {
         node.hears(&[], 2);
         node.keeper.go_on_if_alone(node.own);
         node.hears(&[], (probation_ms / CHECK_MS) as usize - 1);
-        assert_eq!(node.interval(), (0.min(-gap_ms), 0.max(-gap_ms)));
+        // Nothing says how old the last reading is, so a slow clock may be further behind than that.
+        assert_eq!(node.interval(), if gap_ms > 0 { (-gap_ms, 0) } else { (0, probation_ms - gap_ms) });
+        assert_eq!(node.time().is_disputed(node.deadline(2 * HOUR_MS)), gap_ms < 0);
         node.hears(&[], 1);
         assert_eq!(node.interval(), (0, 0));
     }

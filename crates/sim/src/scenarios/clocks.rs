@@ -205,8 +205,8 @@ fn a_wrong_time_that_is_left_on_the_boxes_hides_no_pause() {
 #[test]
 fn seats_are_sold_under_any_faults_of_one_machines_clocks() {
     let traced = setting("TRACE");
-    // In these two a machine starts again just as its clock begins to creep.
-    let seeds = (0..setting("SEEDS").unwrap_or(20)).chain([1586, 2156]);
+    // In the first two a machine starts again just as its clock begins to creep. In 242 a slow one starts long after the last reading.
+    let seeds = (0..setting("SEEDS").unwrap_or(20)).chain([1586, 2156, 242]);
     for seed in traced.map_or_else(|| Vec::from_iter(seeds), |seed| vec![seed]) {
         let verdict = run(draw_pool(seed, traced.is_some()), under_faults);
         verdict.trace.iter().for_each(|line| println!("{line}"));
