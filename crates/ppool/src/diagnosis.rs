@@ -57,6 +57,10 @@ pub async fn explain(error: Error, host: &Rc<dyn Host>, addresses: &[String]) ->
         Ok(status) => (format!("{error:#}"), troubles(host, &status).await),
         Err(_) => {
             let troubles = join_all(addresses.iter().map(|address| examine(host, address))).await;
+            let answering = troubles.iter().filter(|it| it.error.is_none()).map(|it| &*it.address);
+            if let Some(failure) = admin::catalog_failure(&**host, &Vec::from_iter(answering)).await {
+                return anyhow!("{error:#}\nno box serves\n{failure}");
+            }
             (format!("{error:#}\nno box serves{}", general_advice(&troubles)), troubles)
         }
     };

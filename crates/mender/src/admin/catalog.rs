@@ -31,7 +31,7 @@ pub(crate) async fn report_failures(
 }
 
 /// Why some live mender cannot use its catalog, and what to do. No disk is to blame for a box that it leaves closed.
-pub async fn failure(host: &(dyn Host + 'static), answering: &[&str]) -> Option<String> {
+pub async fn catalog_failure(host: &(dyn Host + 'static), answering: &[&str]) -> Option<String> {
     let live_cause = async |address: &str| {
         let link = host.connect(address).await.ok()?;
         let place = Scratch::of(link.greeting()).catalog_failure;

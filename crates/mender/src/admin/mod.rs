@@ -14,6 +14,7 @@ mod request;
 mod salvage;
 mod status;
 
+pub use catalog::catalog_failure;
 pub(crate) use catalog::report_failures;
 pub use check::{CheckReport, check, check_listing};
 pub(crate) use common::visit;

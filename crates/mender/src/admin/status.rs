@@ -131,7 +131,7 @@ pub async fn status(host: Rc<dyn Host>, addresses: &[String]) -> Result<Status, 
     let answering = boxes.iter().filter(|it| matches!(it.state, BoxState::Up | BoxState::Restarted));
     let answering = Vec::from_iter(answering.map(|it| &*it.address));
     Ok(Status {
-        catalog_failure: super::catalog::failure(&*host, &answering).await,
+        catalog_failure: super::catalog::catalog_failure(&*host, &answering).await,
         jobs: jobs(&*host, &map, &open, to_begin.max((leaving as usize).saturating_sub(moving + 1))).await,
         clock_dispute: super::clocks::dispute(&*host, &open).await,
         pace_bytes_per_s: map.mending.bytes_per_s,

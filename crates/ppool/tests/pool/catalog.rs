@@ -121,7 +121,8 @@ fn assert_cause_is_named(pool: &Pool, mender: &str, cause: &str) {
     eventually("the log names the cause", || log().contains(cause));
     let mut said = String::new();
     eventually("status names the cause", || {
-        said = pool.run(&["status"]);
+        let output = pool.command(&["status"]).output().unwrap();
+        said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         said.contains(cause)
     });
     assert!(!said.contains("--accept-loss"), "{said}");

@@ -163,7 +163,7 @@ impl Timekeeper {
 
     /// Whether the next few checks may end a doubt, so that a call had better wait for them.
     pub fn awaits_votes(&self) -> bool {
-        self.has_heard_strangers || self.kept_ms.is_none() || self.is_alarmed
+        self.has_heard_strangers || self.kept_ms.is_none() || self.is_alarmed || self.doubts.is_none()
     }
 
     /// For a new node: its machine's clock, as it was before any step that is still doubted.
