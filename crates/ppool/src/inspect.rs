@@ -64,10 +64,11 @@ pub fn status(args: StatusArgs) -> Result<()> {
                 Ok(status) => diagnosis::troubles(&host, status).await,
                 Err(_) => Vec::new(),
             };
+            // The plain form of an error gets its advice from `diagnosis::explain`.
             // While a catalog fails, that explains a closed box, and nothing must be given up for it.
-            let blames_disks =
-                !troubles.is_empty() && status.as_ref().is_ok_and(|it| it.catalog_failure.is_none());
-            let deadlock = if !blames_disks { None } else { admin::deadlock(host.clone(), addresses).await };
+            let wants_advice =
+                status.as_ref().map_or(args.json, |it| !troubles.is_empty() && it.catalog_failure.is_none());
+            let deadlock = if wants_advice { admin::deadlock(host.clone(), addresses).await } else { None };
             let buckets_max =
                 if args.watch { BUCKETS_COMPARED_WHILE_WATCHING_MAX } else { BUCKETS_COMPARED_MAX };
             let comparison = match &status {
@@ -75,7 +76,7 @@ pub fn status(args: StatusArgs) -> Result<()> {
                 _ => Comparison::default(),
             };
             let doubts =
-                if !blames_disks { Vec::new() } else { admin::doubted_disks(&*host, addresses).await };
+                if wants_advice { admin::doubted_disks(&*host, addresses).await } else { Vec::new() };
             if is_on_screen {
                 write!(output, "{CLEAR_SCREEN}")?;
             }
@@ -91,11 +92,13 @@ pub fn status(args: StatusArgs) -> Result<()> {
                     deadlock.iter().chain(&doubts).try_for_each(|advice| writeln!(output, "\n{advice}"))?;
                 }
                 Err(error) if args.json => {
-                    writeln!(
-                        output,
-                        "{}",
-                        serde_json::json!({"healthy": false, "error": error.to_string()})
-                    )?;
+                    let object = serde_json::json!({
+                        "healthy": false,
+                        "error": error.to_string(),
+                        "no_election": deadlock,
+                        "doubted_disks": doubts,
+                    });
+                    writeln!(output, "{object}")?;
                 }
                 Err(error) if args.watch => writeln!(output, "{error}")?,
                 Err(_) => {}
