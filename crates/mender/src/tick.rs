@@ -100,8 +100,16 @@ fn wanted(leader: &Leader, map: &Map, box_id: BoxId, witnesses: Witnesses) -> Wi
         return if in_reach.is_empty() { witnesses } else { Witnesses::anew(in_reach) };
     }
     let list = lists::choose(map, box_id, |_| true, |it| presence(leader, map, it) == Presence::Gone);
-    let changes = witnesses.is_settled() && list != witnesses.current() && !list.is_empty();
-    if changes { witnesses.join(list) } else { witnesses }
+    if !witnesses.is_settled() || list == witnesses.current() || list.is_empty() {
+        return witnesses;
+    }
+    // A list that changes anyway need not wait for boxes that are out.
+    let can_begin = Witnesses::of(list).can_note(keepers);
+    witnesses.join(if can_begin {
+        list
+    } else {
+        lists::choose(map, box_id, |_| true, |it| !keepers.contains(it))
+    })
 }
 
 /// Returns the boxes that have a note, among the box's witnesses and those that are `wanted`.

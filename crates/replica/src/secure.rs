@@ -10,7 +10,7 @@ use crate::place::Placement;
 use crate::secured::{holders_if_scarce, secure_on};
 pub use crate::secured::{is_secure, secure};
 use crate::step::{Fault, Step};
-use crate::write::{advance, plan};
+use crate::write::{advance, plan, shun_primary_if_behind};
 
 /// Must come before a call answers from the committed state at `rank`. After [`Fault::Raced`] the call must run again.
 #[inline]
@@ -48,6 +48,8 @@ async fn secure_scarce(step: &Step, rank: Rank) -> Result<(), Fault> {
         }
         // The other holder is out, and could go back unnoticed.
         Some(holders) => {
+            // If the primary has lost the state, only the mender can give it back.
+            shun_primary_if_behind(step).await;
             let lagging: ReplicaSet = (step.usable() & step.judge(Heard::sound)).minus(holders);
             renew(step, rank, lagging.iter().next().ok_or(Fault::Silent)?).await?;
             Err(Fault::Raced)

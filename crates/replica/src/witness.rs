@@ -46,7 +46,7 @@ impl Node {
     /// Finds out which witnesses are in reach, and so which leases count as one of two.
     pub(crate) fn review_witnesses(&self, now: Time) {
         // A write that began without its witnesses would end unknown.
-        let limit = (self.context.timing.step_limit / 2).max(self.context.suspect_after() * 4);
+        let limit = self.context.timing.step_limit.max(self.context.suspect_after() * 4);
         let answers =
             |link: &Link| link.broken().is_none() && link.waiting_since().is_none_or(|at| now < at + limit);
         let in_reach =

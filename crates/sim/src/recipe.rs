@@ -26,6 +26,8 @@ pub struct Recipe {
     pub spares: usize,
     /// The pool gets the witness-only boxes that one of its size needs.
     pub has_witness_boxes: bool,
+    /// And so many more, for a script that stops most boxes.
+    pub more_witness_boxes: usize,
     pub region_bytes: u64,
     pub scratch_bytes: u64,
     pub lease_slots: u32,
@@ -201,6 +203,7 @@ impl Recipe {
             },
             region_bytes: (28 << 10) + segments * u64::from(geometry.segment_bytes + 136),
             has_witness_boxes: true,
+            more_witness_boxes: 0,
             scratch_bytes: 64 << 10,
             // With the fewest, dead servers' leases must be revoked before new ones can be had.
             lease_slots: servers as u32 + dice.pick(&[6, 12]),
@@ -495,7 +498,8 @@ impl Recipe {
     }
 
     pub fn witness_boxes(&self) -> usize {
-        if self.has_witness_boxes { mender::witness_boxes_needed(self.boxes) } else { 0 }
+        let needed = if self.has_witness_boxes { mender::witness_boxes_needed(self.boxes) } else { 0 };
+        needed + self.more_witness_boxes
     }
 
     /// Three boxes, which have only each other for witnesses.

@@ -227,8 +227,10 @@ fn disturb_catch_up(disturbed: usize, restarts: bool) {
         all_active(pool).await?;
         let map = pool.map().ok_or("no map")?;
         assert_eq!(map.term, term);
-        // Each restart costs one generation and one catch-up. A reconnection costs neither.
-        assert_eq!(map.partitions[0].membership.generation().0, 1 + u64::from(restarts));
+        // Each restart costs one generation and one catch-up. A reconnection costs neither. While another box is down,
+        // the first is believed, which costs a generation too.
+        let generations = 1 + u64::from(restarts) + u64::from(restarts && disturbed != 0);
+        assert_eq!(map.partitions[0].membership.generation().0, generations);
         assert_eq!(fresh_starts.get(), usize::from(restarts));
         recovers(pool).await
     });

@@ -105,7 +105,7 @@ fn a_repair_that_is_tried_again_gives_no_rank_twice() {
 /// back with an image from before the damage.
 fn disk_from_before_a_rejoin(primary_restarts: bool, misses_ticks: bool, is_ahead: bool) {
     for has_witness_boxes in [false, true] {
-        let adjust = |recipe: &mut Recipe| recipe.has_witness_boxes = has_witness_boxes;
+        let adjust = |recipe: &mut Recipe| choose_witnesses(recipe, has_witness_boxes);
         play_on(adjust, async move |pool, caller| {
             let (world, (bucket, primary, followers)) = (&pool.world, lone_key(pool, &caller).await);
             let (target, image) = (box_of(pool, bucket, primary), Rc::new(Cell::new(Vec::new())));
@@ -167,7 +167,7 @@ fn an_active_replica_that_missed_its_tick_loses_no_write() {
 #[test]
 fn a_sound_summary_of_a_later_state_is_not_overruled() {
     for (has_witness_boxes, is_trusted) in [(false, false), (true, false), (true, true)] {
-        let adjust = |recipe: &mut Recipe| recipe.has_witness_boxes = has_witness_boxes;
+        let adjust = |recipe: &mut Recipe| choose_witnesses(recipe, has_witness_boxes);
         play_on(adjust, async move |pool, mut caller| {
             let (world, (bucket, primary, [first, second])) = (&pool.world, lone_key(pool, &caller).await);
             let [old, witness, lagging] = [primary, first, second].map(|it| box_of(pool, bucket, it));

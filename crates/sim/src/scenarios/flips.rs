@@ -44,7 +44,7 @@ fn is_not_freed(pool: &Pool, model: &ModelBox, kept: &[Extent]) -> Result<(), St
 #[test]
 fn a_swap_that_loses_to_a_flipped_head_costs_no_bucket() {
     for has_witness_boxes in [false, true] {
-        let adjust = |recipe: &mut Recipe| recipe.has_witness_boxes = has_witness_boxes;
+        let adjust = |recipe: &mut Recipe| choose_witnesses(recipe, has_witness_boxes);
         play_on(adjust, async |pool, caller| {
             let (bucket, _, [follower, _]) = lone_key(pool, &caller).await;
             let flipped = upon(pool, move |pool, access, place| {

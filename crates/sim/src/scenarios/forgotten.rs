@@ -10,9 +10,10 @@ const CHILD: Bucket = Bucket { partition: layout::PartitionId(0), index: 1 };
 
 type Boxes = Vec<Rc<ModelBox>>;
 
+/// Calls go on with three of the five boxes down, which takes three witness-only boxes.
 fn with_two_idle_boxes(recipe: &mut Recipe) {
     one_partition_of_many_keys(recipe);
-    recipe.boxes = 5;
+    (recipe.boxes, recipe.more_witness_boxes) = (5, 2);
 }
 
 /// Stops the mender too. Returns the boxes that have the replicas, and the idle ones.
@@ -449,7 +450,7 @@ fn a_second_recovery_may_take_up_a_doubling_that_has_no_keys() {
 
 fn with_five_idle_boxes(recipe: &mut Recipe) {
     one_partition(recipe);
-    recipe.boxes = 8;
+    (recipe.boxes, recipe.more_witness_boxes) = (8, 3);
 }
 
 /// Moves all three replicas while two idle boxes are out, and makes a write. Returns the boxes that the replicas have left,

@@ -299,7 +299,6 @@ fn an_expired_key_is_read_though_the_only_follower_cannot_take_its_bucket() {
 /// The box that lags has restarted, and the tag does not fit there beside its old values. So the mender tries again and again
 /// to catch it up, on a state of an older generation.
 #[test]
-#[should_panic(expected = "a catch-up begins a write that does not fit")]
 fn a_catch_up_begins_no_write_that_its_box_cannot_take() {
     let adjust = |recipe: &mut Recipe| {
         adjust(recipe);

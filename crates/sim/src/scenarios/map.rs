@@ -223,7 +223,10 @@ fn two_voters_that_are_drained_at_once_both_leave() {
             let wish = layout::seal(&Wish::Drain { address: boxes[box_id].address.clone() });
             boxes[box_id].store(Scratch::of(boxes[box_id].greeting()).request, &wish);
         }
-        pool.world.sleep(ms(1000)).await;
+        // They first leave the lists of witnesses, which takes a few rounds.
+        for box_id in idle {
+            has_left(pool, &boxes[box_id]).await?;
+        }
         assert_eq!(pool.map().map(|map| map.members().count()), Some(3));
         recovers(pool).await
     });

@@ -29,17 +29,22 @@ fn play_with_restores(
     }
 }
 
+/// The witness is copied and put back with the others.
+fn all_boxes(pool: &Pool) -> impl Iterator<Item = &Rc<ModelBox>> {
+    pool.network.witnesses.iter().chain(&pool.network.boxes)
+}
+
 fn copy(pool: &Pool) -> Images {
-    pool.network.boxes.iter().map(|model| image_of(model)).collect()
+    all_boxes(pool).map(|model| image_of(model)).collect()
 }
 
 /// The boxes come back one after another.
 async fn restore(pool: &Rc<Pool>, images: &Images) -> Result<(), String> {
     kill_all(pool, Role::Mender);
     pool.catalog.keep_memos(0);
-    pool.network.boxes.iter().zip(images).for_each(|(model, image)| roll_back(pool, model, image.clone()));
+    all_boxes(pool).zip(images).for_each(|(model, image)| roll_back(pool, model, image.clone()));
     pool.start(Role::Mender);
-    for model in &pool.network.boxes {
+    for model in all_boxes(pool) {
         model.boot(&pool.world);
         pool.world.sleep(ms(200)).await;
     }

@@ -47,7 +47,7 @@ async fn get_after_a_late_copy(pool: &Rc<Pool>, caller: Caller, copy_lands: bool
 
 fn play_late_copy(has_witness_boxes: bool, copy_lands: bool) {
     let adjust = |recipe: &mut Recipe| {
-        recipe.has_witness_boxes = has_witness_boxes;
+        choose_witnesses(recipe, has_witness_boxes);
         recipe.client.timing.release_after = ms(5000);
     };
     play_on(adjust, async move |pool, caller| get_after_a_late_copy(pool, caller, copy_lands).await);

@@ -190,3 +190,11 @@ pub async fn lone_key(pool: &Pool, caller: &Caller) -> (Bucket, Replica, [Replic
     let (primary, followers) = roles(caller, bucket).await;
     (bucket, primary, followers)
 }
+
+/// With a witness-only box, two replicas also go ahead of a third that is merely slow.
+pub fn choose_witnesses(recipe: &mut Recipe, has_witness_boxes: bool) {
+    recipe.has_witness_boxes = has_witness_boxes;
+    if has_witness_boxes {
+        recipe.mender.wait_for_third = ms(10);
+    }
+}

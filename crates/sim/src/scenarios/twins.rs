@@ -872,7 +872,6 @@ fn a_get_that_finishes_a_write_passes_over_no_second_follower_that_has_room() {
 ///
 /// The first follower has missed a put of key 0, whose value is damaged on the second. Key 1 is sound on both.
 #[test]
-#[should_panic(expected = "a call ended as NotDone(Corrupt)")]
 fn a_get_without_its_primary_is_served_beside_a_damaged_value_that_the_first_follower_lacks() {
     Race::play(async |race| {
         let (pool, [reader]) = (&race.pool, race.others().await?);
