@@ -287,7 +287,7 @@ mod tests {
         );
     }
 
-    /// README.md, Known issues. One frame in twenty is up to 70 ms late. About one seed in three shows it.
+    /// docs/known-issues.md. One frame in twenty is up to 70 ms late. About one seed in three shows it.
     #[test]
     #[should_panic(expected = "increments have failed")]
     fn no_increment_fails_on_a_slow_and_uneven_network() {
@@ -313,7 +313,7 @@ mod tests {
     }
 
     /// The first calls begin while round trips still seem short, and so would keep too little time for their commits.
-    /// Of 13,000 calls, 88 then ended unknown. As many do since answers wait for the second follower: README.md, Known issues.
+    /// Of 13,000 calls, 88 then ended unknown. As many do since answers wait for the second follower: docs/known-issues.md.
     #[test]
     #[should_panic(expected = "writes have ended unknown")]
     fn few_writes_end_unknown_when_a_machine_suddenly_runs_short_of_cores() {

@@ -31,7 +31,7 @@ fn a_slot_that_is_wiped_or_freed_leaves_no_trace() {
     }
 }
 
-/// README.md, Known issues.
+/// docs/known-issues.md.
 #[test]
 #[should_panic(expected = "ranks have been read from noise")]
 fn noise_leaves_no_trace() {

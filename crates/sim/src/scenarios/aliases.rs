@@ -50,7 +50,7 @@ fn take_the_largest_deletes(box_bytes: u64) {
     });
 }
 
-/// README.md, Known issues. The pool is empty, and a round trip takes up to 1.6 ms.
+/// docs/known-issues.md. The pool is empty, and a round trip takes up to 1.6 ms.
 #[test]
 #[should_panic(expected = "the largest delete has run out of time")]
 fn the_largest_delete_fits_the_default_timeout_on_a_slow_link() {

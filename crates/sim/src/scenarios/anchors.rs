@@ -50,7 +50,7 @@ fn a_transaction_that_has_sent_no_commit_frees_its_other_keys() {
     other_key_is_served(4);
 }
 
-/// The commit is on the anchor's primary alone. See "Known issues" in the README.
+/// The commit is on the anchor's primary alone. See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "a key is refused for another key's boxes")]
 fn a_commit_in_doubt_frees_its_other_keys() {

@@ -247,7 +247,7 @@ fn a_box_that_has_only_revoked_a_lease_is_heard() {
     play_revocation_beside_a_slot_that_goes_back(false);
 }
 
-/// README.md, Known issues. The server sees just what it sees in
+/// docs/known-issues.md. The server sees just what it sees in
 /// [`a_box_that_revokes_a_lease_and_gives_no_other_costs_no_short_call`], where it must answer.
 #[test]
 #[should_panic(expected = "StaleRead")]

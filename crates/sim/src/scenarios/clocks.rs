@@ -511,7 +511,7 @@ fn holds_are_taken_throughout_a_step_and_none_ends_early() {
     }
 }
 
-/// README.md, Known issues. No clock that any node can read has seen the time pass.
+/// docs/known-issues.md. No clock that any node can read has seen the time pass.
 #[test]
 #[should_panic(expected = "an expired key is served after a pause")]
 fn a_key_expires_while_all_nodes_stand_still_with_all_their_clocks() {
@@ -526,7 +526,7 @@ fn a_key_expires_while_all_nodes_stand_still_with_all_their_clocks() {
     });
 }
 
-/// README.md, Known issues. The boxes look just as if it had first been held up, and then paused while no other ran.
+/// docs/known-issues.md. The boxes look just as if it had first been held up, and then paused while no other ran.
 #[test]
 #[should_panic(expected = "an expired key is served after a pause")]
 fn a_pause_shows_to_a_machine_that_looks_only_when_it_has_reached_the_last_readings() {

@@ -865,7 +865,7 @@ fn a_recovered_map_loses_no_write_to_a_box_that_has_forgotten_a_whole_replica() 
     recovers_a_map_from_before_one_move(DeedIs::GoneBackWithAllSlots, Second::ComesBack);
 }
 
-/// README.md, Known issues. Nothing is left that could tell of the move.
+/// docs/known-issues.md. Nothing is left that could tell of the move.
 #[test]
 #[should_panic(expected = "a get answers without the last write")]
 fn a_recovered_map_loses_no_write_to_a_box_that_has_forgotten_a_replica_and_its_records() {

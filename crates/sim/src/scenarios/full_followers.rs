@@ -238,7 +238,7 @@ fn a_crowd_reads_a_key_that_a_dead_writer_has_guarded_beside_a_full_box_that_has
     });
 }
 
-/// The lost follower may have that write or not. See "Known issues" in the README.
+/// The lost follower may have that write or not. See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "a write that only the primary shows keeps gets out")]
 fn a_bucket_is_read_beside_a_full_box_though_only_its_primary_shows_a_write() {

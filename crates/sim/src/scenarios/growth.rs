@@ -191,7 +191,7 @@ fn a_large_bucket_is_rebuilt_over_a_link_that_is_slow_both_ways() {
     rebuilds_a_large_bucket(10, true);
 }
 
-/// README.md, Known issues. The copy takes four steps' time on its way.
+/// docs/known-issues.md. The copy takes four steps' time on its way.
 #[test]
 #[should_panic(expected = "the replica is never rebuilt")]
 fn a_large_bucket_is_rebuilt_over_a_link_that_crawls_both_ways() {

@@ -124,7 +124,7 @@ fn a_frozen_combiner_fails_no_increment_that_it_never_had() {
     });
 }
 
-/// README.md, Known issues. Each server in turn is frozen for a little less than the timeout.
+/// docs/known-issues.md. Each server in turn is frozen for a little less than the timeout.
 #[test]
 #[should_panic(expected = "an increment was refused")]
 fn no_increment_is_refused_when_its_combiner_comes_back_late() {
@@ -444,7 +444,7 @@ fn play_snapshots_and_transfers(seeds: u64, may_refuse_transfers: bool) {
     });
 }
 
-/// README.md, Known issues. Each increment is polled once, and another server's transactions keep its key busy.
+/// docs/known-issues.md. Each increment is polled once, and another server's transactions keep its key busy.
 #[test]
 #[should_panic(expected = "dropped writes were called off")]
 fn a_write_whose_future_is_dropped_outlasts_a_transaction() {

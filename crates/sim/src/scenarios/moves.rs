@@ -242,10 +242,14 @@ fn die_during_move(step: usize, victim: usize) -> bool {
 
 #[test]
 fn at_no_step_of_a_move_does_the_death_of_one_box_stop_a_key() {
-    for victim in 0..4 {
-        let steps = (0..).take_while(|&step| die_during_move(step, victim)).count();
-        assert!(steps > 40, "a move has only {steps} steps");
-    }
+    std::thread::scope(|scope| {
+        for victim in 0..4 {
+            scope.spawn(move || {
+                let steps = (0..).take_while(|&step| die_during_move(step, victim)).count();
+                assert!(steps > 40, "a move has only {steps} steps");
+            });
+        }
+    });
 }
 
 /// The map that begins a move is shown on one box alone. One server sees it there, and writes in its generation.

@@ -1045,7 +1045,7 @@ fn a_transaction_that_outlives_a_restore_notices_what_was_written_since() {
     }
 }
 
-/// README.md, Known issues. Every box of the copy had been replaced, so the server knows none of them.
+/// docs/known-issues.md. Every box of the copy had been replaced, so the server knows none of them.
 #[test]
 #[should_panic(expected = "the server is refused for good")]
 fn a_server_that_outlives_a_restore_finds_boxes_that_had_all_left() {
@@ -2257,7 +2257,7 @@ fn a_stall_is_no_end_if_another_box_went_unseen_after_a_lost_election() {
     });
 }
 
-/// README.md, Known issues.
+/// docs/known-issues.md.
 #[test]
 #[should_panic(expected = "StaleRead")]
 fn an_image_from_before_the_first_lost_election_is_not_believed() {

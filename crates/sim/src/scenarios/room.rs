@@ -487,7 +487,7 @@ fn guarded_keys_that_a_full_box_has_missed_are_read_after_the_loss_of_another() 
     read_guarded_keys_beside_a_full_box(false);
 }
 
-/// The same, but the last writer dies between its guard and its swap. See "Known issues" in the README.
+/// The same, but the last writer dies between its guard and its swap. See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "two sound replicas run, and a get ends as Err(Unavailable)")]
 fn a_key_that_a_dead_writer_has_guarded_is_read_beside_a_full_box_and_a_lost_one() {

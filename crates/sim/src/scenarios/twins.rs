@@ -530,7 +530,7 @@ fn a_twin_that_comes_late_displaces_no_write_that_one_follower_has_missed() {
     }
 }
 
-/// README.md, Known issues.
+/// docs/known-issues.md.
 #[test]
 #[should_panic(expected = "StaleRead")]
 fn twins_whose_authors_each_miss_another_follower_are_not_both_acknowledged() {
@@ -706,7 +706,7 @@ fn no_move_hides_a_second_start_of_a_view() {
     play_view_begun_twice(Mending::Move, done_or_corrupt);
 }
 
-/// README.md, Known issues.
+/// docs/known-issues.md.
 #[test]
 #[should_panic(expected = "a call ended as NotDone(Corrupt)")]
 fn a_bucket_serves_though_each_follower_has_another_start_of_its_view() {
@@ -868,8 +868,6 @@ fn a_get_that_finishes_a_write_passes_over_no_second_follower_that_has_room() {
     });
 }
 
-/// README.md, Known issues.
-///
 /// The first follower has missed a put of key 0, whose value is damaged on the second. Key 1 is sound on both.
 #[test]
 fn a_get_without_its_primary_is_served_beside_a_damaged_value_that_the_first_follower_lacks() {
@@ -1205,7 +1203,7 @@ fn a_writer_that_is_overtaken_needs_no_proof_from_a_box_that_is_lost() {
     }
 }
 
-/// README.md, Known issues. No box forgets or fails.
+/// docs/known-issues.md. No box forgets or fails.
 #[test]
 #[should_panic(expected = "a call ended as Unknown")]
 fn a_writer_that_is_overtaken_gets_its_answer_however_much_is_written_meanwhile() {

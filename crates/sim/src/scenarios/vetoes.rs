@@ -159,7 +159,7 @@ fn no_veto_follows_a_consent() {
     });
 }
 
-/// See "Known issues" in the README.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "a move that is about to end needs both its replicas")]
 fn a_key_is_served_by_two_sound_replicas_in_the_last_moment_of_a_move() {

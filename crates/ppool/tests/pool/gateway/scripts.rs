@@ -129,7 +129,7 @@ fn a_handler_does_not_run_beyond_an_overflow_that_has_the_words_of_its_error() {
     }
 }
 
-/// See "Known issues" in the README.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "ERR fixed script: ")]
 fn an_error_names_the_line_of_redis_own_handler() {
@@ -137,7 +137,7 @@ fn an_error_names_the_line_of_redis_own_handler() {
     Scene::start().assert_fails(script, &[], "ERR err_handler_def:10: fixed");
 }
 
-/// See "Known issues" in the README.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "ERR user_script:2: C stack overflow")]
 fn a_recursion_overflows_at_the_same_step_as_in_redis() {
