@@ -65,7 +65,9 @@ pub fn status(args: StatusArgs) -> Result<()> {
                 Err(_) => Vec::new(),
             };
             // The plain form of an error gets its advice from `diagnosis::explain`.
-            let wants_advice = !troubles.is_empty() || (status.is_err() && args.json);
+            // While a catalog fails, that explains a closed box, and nothing must be given up for it.
+            let wants_advice =
+                status.as_ref().map_or(args.json, |it| !troubles.is_empty() && it.catalog_failure.is_none());
             let deadlock = if wants_advice { admin::deadlock(host.clone(), addresses).await } else { None };
             let buckets_max =
                 if args.watch { BUCKETS_COMPARED_WHILE_WATCHING_MAX } else { BUCKETS_COMPARED_MAX };
@@ -85,7 +87,8 @@ pub fn status(args: StatusArgs) -> Result<()> {
                 Ok(status) => {
                     write_status(&mut output, status, comparison)?;
                     troubles.iter().try_for_each(|trouble| writeln!(output, "\n{trouble}"))?;
-                    status.clock_dispute.iter().try_for_each(|dispute| writeln!(output, "\n{dispute}"))?;
+                    let mut causes = status.clock_dispute.iter().chain(&status.catalog_failure);
+                    causes.try_for_each(|cause| writeln!(output, "\n{cause}"))?;
                     deadlock.iter().chain(&doubts).try_for_each(|advice| writeln!(output, "\n{advice}"))?;
                 }
                 Err(error) if args.json => {

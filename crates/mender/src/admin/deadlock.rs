@@ -65,7 +65,8 @@ pub(super) async fn glance_at_all(
     let patiently = async |address: &str| host.timeout(PATIENCE, glance(address)).await.flatten();
     let glances = canvass::gather(addresses.iter().cloned().collect(), patiently).await;
     // While a silent box was waited for, a grace may have revoked the leases on the others.
-    let renew = async |glance: Glance| match host.timeout(PATIENCE, glance.link.read(0, 8, Flush::No)).await? {
+    let renew = async |glance: Glance| match host.timeout(PATIENCE, glance.link.read(0, 8, Flush::No)).await?
+    {
         Ok(_) => Some(glance),
         Err(_) => patiently(&glance.address).await,
     };
