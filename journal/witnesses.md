@@ -33,6 +33,8 @@ its witnesses note that. A new connection reads the notes and then the counter. 
 
 By count, a call costs nothing more while three replicas keep up. With one out or late it takes three more round trips, which a server's calls share. A new lease takes two, where it could wait half a second. None of this has been timed.
 
+Eight outages with no old disk were played on real processes. With a witness-only box, keys served again after 0.2 to 0.8 s in all of them. Three bare boxes were refused in seven.
+
 ### Where the code differs from the first plan
 
 | planned | built | why |
@@ -60,13 +62,26 @@ Three models run these rules: the bucket's, the map's, and a new one of a single
 4. **A new series began twice.** The box went back after the first beginning, and a second session gave it notch 0, under notes that were higher.
    *Repair:* the mender adopts the highest note (`Check::adopt`), and settles the list only when enough witnesses have theirs.
 
-A fifth came from reading. A replica with any higher rank counted as a holder of a state, though a later generation need not descend from it. Only ranks of the state's own generation count.
+A fifth came from reading. A replica with any higher rank counted as a holder of a state, though a later view need not descend from it. Only ranks of the state's own view count.
+Likewise a gateway's watermark took a seq for one that it had seen, though a later view can give it again if its state was never secured. It covers no later view.
+
+The notch's searches have up to three servers and the mender, and up to 5 million worlds each. Fourteen mistakes in the order of verbs each break a promise there.
+Exhaustive searches of an unnoticed old disk beside a move or a restart did not end. A random walk of half a million worlds with a move passed.
+
+## What the simulator found
+
+These were needless refusals or quarantines.
+
+- A new mender quarantined a sound, restarted replica beside a damaged one, only because its own lease was unchecked. It waits.
+- In a bare pool, a box whose disk hung came into reach with each new connection, and made the other two unchecked. A pass holds while a witness is asked again.
+- A drain left the votes to a majority that had not passed, so no term could begin. Voters change only to one that has.
 
 ## Limits
 
 - **Two disks that go back at once:** two replicas, or a box and one of its witnesses within a tick. So witness-only boxes on the data boxes' own machines expose a restored file, and may miss a restored machine.
 - **A connection that outlives the rollback,** as when a virtual machine goes back with its memory, or bytes change behind an RDMA card. A pass lasts as long as its connection, so that is noticed at the next check:
   a new lease, a node that wakes after 3 s, or the mender's tick. The model loses a write to this fault (`ConnectionSurvives`).
+- **Three bare boxes** miss a disk that goes back without a restart while another box is out, for it passes by the notes in reach. And if all restart and one is empty, the other two wait for `trust-disk`, where format 5 served.
 - **A medium that forgets one write** is no image of one instant, and its notch may be current. The [twins' rules](bug-primary-gives-a-rank-twice.md) deal with it while the other two boxes are in reach.
 - **With a replica and most of a holder's witnesses out, calls are refused.** The proof above leaves no other safe answer.
 - **A restore of all boxes must include the witness-only ones,** or empty them. To a witness that has stayed, it is three old disks.
