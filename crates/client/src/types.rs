@@ -7,7 +7,6 @@ use layout::{Entry, ValueKind, Version};
 use protocol::Rank;
 
 use crate::expiry::{from_unix_ms, to_unix_ms};
-use crate::watermark::Sight;
 
 /// The length of the longest key.
 pub const KEY_BYTES_MAX: usize = 1024;
@@ -50,6 +49,15 @@ impl Item {
     pub fn expires_at_ms(&self) -> Option<u64> {
         self.expires_at.map(to_unix_ms)
     }
+}
+
+/// Where a read has found its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sight {
+    /// That of the state which it read.
+    pub rank: Rank,
+    /// The key's, if it was present.
+    pub version: Option<Version>,
 }
 
 /// What a get found, and the rank of the state in which it did.

@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::deed::Deed;
 use crate::geometry::{Array, Bucket, Fingerprint, Geometry, Owner, PartitionId, PoolId};
-use crate::notch::Series;
 
 /// One more than that of the map before. The first is 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -331,10 +330,6 @@ impl Map {
     /// Like [`Map::find`], but it also finds a witness-only box.
     pub fn find_any(&self, address: &str) -> Option<BoxId> {
         self.addresses().find(|it| it.1 == address).map(|(box_id, _)| box_id)
-    }
-
-    pub fn series(&self, box_id: BoxId) -> Option<Series> {
-        Some(Series { pool: self.pool(), box_id, since: self.member(box_id)?.series })
     }
 
     /// Whether a box has an active replica under this boot.

@@ -8,7 +8,7 @@ use protocol::{BOXES_MAX, BoxId, Notch};
 
 use crate::bits::{bits, checksum_words};
 use crate::geometry::PoolId;
-use crate::map::MapVersion;
+use crate::map::{Map, MapVersion};
 
 /// One series of one box's notches. The words of any other count as damaged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,6 +17,12 @@ pub struct Series {
     pub box_id: BoxId,
     /// The map that began it.
     pub since: MapVersion,
+}
+
+impl Map {
+    pub fn series(&self, box_id: BoxId) -> Option<Series> {
+        Some(Series { pool: self.pool(), box_id, since: self.member(box_id)?.series })
+    }
 }
 
 impl Series {

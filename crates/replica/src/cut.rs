@@ -3,7 +3,6 @@
 //! A node reads a box's notice whenever it takes that box's epoch. So a write sends no verb for an export, but for the
 //! moment between the announcement of a cut and the news that it is made.
 
-use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -23,15 +22,6 @@ use crate::step::{Fault, Step};
 pub const HOLD_MAX: Duration = Duration::from_millis(50);
 /// Or this many round trips, where that is longer. A closing lasts about one.
 const HOLD_ROUND_TRIPS: u32 = 3;
-
-/// What a lease knows of its box's notice.
-#[derive(Default)]
-pub(crate) struct Watch {
-    /// It was read after the latest epoch that the node has taken.
-    pub shown: Cell<Notice>,
-    /// What the last check for signs of life has found, and when the next is due.
-    checked: Cell<(Notice, Time)>,
-}
 
 fn address(link: &Link) -> u64 {
     Scratch::of(link.greeting()).notice

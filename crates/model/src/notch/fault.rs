@@ -2,9 +2,8 @@
 
 use protocol::BoxId;
 
-use super::node::Stage;
-use super::suites::{Config, Flaw};
-use super::world::{Disk, MENDER, Word, World};
+use super::suites::{Config, Flaw, MENDER};
+use super::world::{Disk, Stage, Word, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {

@@ -3,56 +3,8 @@
 use protocol::witness::{Check, Order, Pass, Securing};
 use protocol::{BoxId, BoxSet, Notch, Verdict, Witnesses};
 
-use super::suites::{Config, Flaw};
-use super::world::{MENDER, Map, MapId, Word, World, Writes, list};
-
-/// A server or the mender, with one connection to the box.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Node {
-    pub stage: Stage,
-    pub map: MapId,
-    pub is_connected: bool,
-    pub pass: Option<Pass>,
-    /// The highest notch that it has had in an answer.
-    pub seen: Notch,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub enum Stage {
-    #[default]
-    Away,
-    Checking {
-        check: Check,
-        heard: BoxSet,
-    },
-    Ready,
-    Securing {
-        purpose: Purpose,
-        securing: Securing,
-        /// Those that have taken the note of its present order.
-        noted: BoxSet,
-    },
-    /// It brings a witness from the word that it has found there to a notch that it has read.
-    Filling {
-        witness: BoxId,
-        found: Option<Word>,
-        notch: Option<Notch>,
-    },
-    /// It notes the highest notch that it knows, before it replaces a damaged one.
-    Mending {
-        known: Notch,
-        noted: BoxSet,
-    },
-    /// The box shows a map that is not settled.
-    Shown,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Purpose {
-    Answer(Writes),
-    Tick,
-    Settle,
-}
+use super::suites::{Config, Flaw, MENDER};
+use super::world::{Map, MapId, Node, Purpose, Stage, Word, World, list};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verb {
@@ -85,22 +37,6 @@ pub enum Verb {
     /// It finds the notch damaged, and checks again.
     FindDamage,
     ReplaceNotch,
-}
-
-impl Node {
-    pub fn connected(map: MapId) -> Node {
-        Node { map, is_connected: true, ..Node::default() }
-    }
-
-    /// Whether it can do nothing before it finds its connection broken.
-    pub fn is_stranded(&self) -> bool {
-        let goes_on = match self.stage {
-            Stage::Securing { securing, .. } => matches!(securing.order(), Order::Note(_)),
-            Stage::Filling { notch, .. } => notch.is_some(),
-            _ => false,
-        };
-        !self.is_connected && !goes_on
-    }
 }
 
 pub fn offer_all(world: &World, config: &Config, index: usize, offer: &mut impl FnMut(Verb)) {

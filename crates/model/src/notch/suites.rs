@@ -2,7 +2,8 @@
 
 use protocol::Notch;
 
-use super::world::MENDER;
+/// The mender's index among the nodes.
+pub const MENDER: usize = 0;
 
 /// How often each thing may happen. Notes are filled without a bound.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
