@@ -151,7 +151,12 @@ impl<'a> Leader<'a> {
     /// The one duty that ends, and with it the term.
     pub async fn keep_majority(&self) -> Setback {
         while self.catalog.leads() {
-            self.council.kept_ms.update(|before| self.node.context.clock.time_for_disks(before));
+            let before = self.council.kept_ms.get();
+            self.council.kept_ms.set(self.node.context.clock.time_for_disks(before));
+            if before.is_none() && self.council.kept_ms.get().is_some() {
+                // Disks that know no time would let any clock pass after a power loss.
+                self.council.sessions().iter().for_each(|(_, session)| session.ticked.set(None));
+            }
             if let Err(setback) = self.council.poll().await {
                 return setback;
             }

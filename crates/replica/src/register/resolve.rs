@@ -78,7 +78,7 @@ async fn find_out<E>(
                     let is_open = fate(&committed, false) == Fate::Unknown;
                     // The step may have used up its time, and a voucher that is not awaited counts as missing.
                     drop(step);
-                    let is_proved = is_open && twin::is_in_line(&retry.step(), own, &committed).await;
+                    let is_proved = is_open && is_in_line(retry, pause, own, &committed).await?;
                     break (committed, is_proved);
                 }
             }
@@ -94,6 +94,23 @@ async fn find_out<E>(
         is_proved = title.is_won(&retry.step()).await;
     }
     Ok(fate(&committed, is_proved))
+}
+
+/// Asks again if a step ends before the boxes have answered.
+async fn is_in_line<E>(
+    retry: &mut Retry,
+    pause: &impl AsyncFn(&mut Retry, Step, Fault) -> Result<(), E>,
+    own: Identity,
+    committed: &State,
+) -> Result<bool, E> {
+    loop {
+        let step = retry.step();
+        let is_in_line = twin::is_in_line(&step, own, committed).await;
+        if is_in_line || !step.is_over() {
+            return Ok(is_in_line);
+        }
+        pause(retry, step, Fault::Silent).await?;
+    }
 }
 
 /// [`reach`] does not wait for the second follower to have a state of an older generation.

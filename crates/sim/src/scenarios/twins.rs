@@ -943,7 +943,10 @@ fn a_write_reaches_a_second_follower_that_has_revoked_its_lease() {
             go_back();
             race.cut(&race.rival, 1);
             race.pool.world.sleep(ms(1)).await;
-            done(get(&race.pool, &race.rival, 1).await)
+            // Only one holder is in reach, so it may be refused. Had that one missed the write, the get would be stale.
+            get(&race.pool, &race.rival, 1).await;
+            start_dogged_mender(&race.pool, |_| ());
+            race.pool.eventually(ms(3000), async || done(get(&race.pool, &race.rival, 1).await)).await
         });
     }
 }

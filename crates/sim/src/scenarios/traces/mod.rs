@@ -133,6 +133,10 @@ impl Stage {
                 leave_request(self.model(&address), &Wish::Drain { address: address.clone() })
             }
             Command::Mend => {
+                // A bucket that is both reported and scrubbed may be repaired twice, as the dice fall.
+                for model in &pool.network.boxes {
+                    model.store(Scratch::of(model.greeting()).damage, &[0; 8]);
+                }
                 let mender = pool.start(Role::Mender);
                 world.sleep(ms(10_000)).await;
                 pool.kill(&mender);
