@@ -1,7 +1,8 @@
 //! A record of every state that any box has held, and of which were committed. No node has this knowledge.
 //!
 //! A state counts as committed once it has been durable at two positions of the newest map. That is never earlier than
-//! the protocol's own rule says, so the ledger may miss a commit but never invents one. It then demands:
+//! the protocol's own rule says, so the ledger may miss a commit but never invents one. A commit is taken back
+//! only if one of its two holders loses it before it has been secured. The ledger demands:
 //!
 //! - No rank is given to two states.
 //! - Every state above the last committed one descends from it, also in a disk image that would be believed.
@@ -126,6 +127,18 @@ impl Ledger {
         self.note_harm(model);
     }
 
+    /// To be called once a box has an old disk that its witnesses may let pass.
+    pub fn note_unexposed_disk(&self, model: &ModelBox) {
+        let (anatomy, Some(map)) = (self.auditor.anatomy(model), self.auditor.newest_map()) else { return };
+        for (&bucket, lineage) in self.lineages.borrow_mut().iter_mut() {
+            let states = anatomy.slots_of(bucket).filter_map(|slot| anatomy.state(bucket, model.word(slot)));
+            let held = states.map(|state| state.rank).max();
+            for holder in map.replicas(bucket.partition).filter(|it| it.address == model.address) {
+                lineage.go_back(&holder, held);
+            }
+        }
+    }
+
     /// To be called just before a box is damaged.
     pub fn note_harm(&self, model: &ModelBox) {
         let anatomy = self.auditor.anatomy(model);
@@ -244,7 +257,7 @@ impl Ledger {
         if is_sound
             && anatomy.overrides_promise(bucket, target.word(slot), head)
             && lineage.holders(state).len() < 3
-            && !lineage.is_committed(state)
+            && !lineage.was_committed(state)
         {
             return Err(format!("breaks a promise with {rank} of bucket {bucket}, which is not committed"));
         }

@@ -28,6 +28,8 @@ pub struct Lineage {
     by_rank: BTreeMap<Rank, StateId>,
     /// The states that were seen to commit, in order.
     commits: Vec<(Time, StateId)>,
+    /// The states that one of their two holders has lost unnoticed. A node may still take them for committed.
+    shaken: BTreeSet<StateId>,
 }
 
 impl Lineage {
@@ -81,7 +83,7 @@ impl Lineage {
         self.commits.last().map(|&(_, state)| state)
     }
 
-    pub fn is_committed(&self, state: StateId) -> bool {
+    fn is_committed(&self, state: StateId) -> bool {
         self.committed().is_some_and(|last| self.descends(last, state))
     }
 
@@ -153,6 +155,24 @@ impl Lineage {
         }
         self.commits.push((now, state));
         Ok(true)
+    }
+
+    /// `holder` has gone back to the rank `held`, and its witnesses cannot tell. So no later state had been secured there,
+    /// and unless all three have had it, that copy counts for nothing.
+    pub fn go_back(&mut self, holder: &ReplicaFacts, held: Option<Rank>) {
+        for (id, State { facts, durable_on, positions, .. }) in self.states.iter_mut().enumerate() {
+            if Some(facts.rank) > held && positions.len() < 3 && durable_on.remove(holder.address) {
+                self.shaken.extend((positions.len() == 2).then_some(id));
+                *positions = positions.without(holder.position);
+            }
+        }
+        while self.committed().is_some_and(|last| self.states[last].positions.len() < 2) {
+            self.commits.pop();
+        }
+    }
+
+    pub fn was_committed(&self, state: StateId) -> bool {
+        self.is_committed(state) || self.shaken.contains(&state)
     }
 
     pub fn made_by(&self, time: Time) -> impl Iterator<Item = &StateFacts> {

@@ -102,6 +102,7 @@ impl Saboteur {
             pool.count("lost disks beside damage", 1);
             self.beyond_repair.set(true);
         }
+        let is_unexposed = passes_for_good;
         let passes_for_good = passes_for_good || self.loss.take().is_some_and(|loss| loss.passes_for_good);
         self.loss.replace(Some(Loss { model: model.clone(), passes_for_good, notches: self.notches() }));
         pool.auditor.note_image(model, &image);
@@ -111,6 +112,9 @@ impl Saboteur {
         }
         self.cut_power(model);
         model.medium.replace(Medium::new(image));
+        if is_unexposed {
+            self.ledger.note_unexposed_disk(model);
+        }
         // Only then does a write that the disk has lost hang on the third box.
         if self.dice().one_in(2) {
             self.cut_power(&self.dice().pick(&pool.network.boxes));
