@@ -143,6 +143,7 @@ impl Recipe {
             space_patience: ms(dice.pick(&[30, 150])),
             release_after: ms(dice.pick(&[20, 200])),
             history_lifetime: ms(dice.pick(&[0, 5000])),
+            export_patience: ms(600),
             clock,
         };
         let client = client::Config {
@@ -296,6 +297,7 @@ impl Recipe {
         if recipe.geometry.hash_key[0].is_multiple_of(5) && !recipe.fills_up && !recipe.has_ballast {
             recipe.add_transactions(dice);
         }
+        recipe.has_witness_boxes = recipe.boxes > 3 || !dice.one_in(4);
         recipe
     }
 
