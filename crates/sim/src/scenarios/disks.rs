@@ -1,4 +1,4 @@
-//! Wrong disks: an image from after the last stamp, two at once, or another pool's.
+//! Wrong disks: an image from after the last tick, two at once, or another pool's.
 
 use layout::{Label, Scratch, Term};
 
@@ -7,7 +7,7 @@ use super::*;
 /// Only one box has the last write. It is up throughout, but the mender's connection to it breaks.
 #[test]
 fn a_pair_does_not_resume_without_a_third_box_that_is_up() {
-    let adjust = |recipe: &mut Recipe| recipe.mender.wait_for_third = Some(ms(10));
+    let adjust = |recipe: &mut Recipe| recipe.mender.wait_for_third = ms(10);
     play_on(adjust, async |pool, caller| {
         let (world, (bucket, primary, [first, second])) = (&pool.world, lone_key(pool, &caller).await);
         let [old, witness, lagging] = [primary, first, second].map(|it| box_of(pool, bucket, it));
@@ -42,7 +42,7 @@ fn a_pair_does_not_resume_without_a_third_box_that_is_up() {
 fn two_wrong_disks(box_count: usize, empty: [bool; 2]) {
     let adjust = |recipe: &mut Recipe| {
         (recipe.boxes, recipe.geometry.partitions) = (box_count, 1);
-        (recipe.mender.wait_for_third, recipe.mender.rebuild_after) = (Some(ms(10)), ms(30));
+        (recipe.mender.wait_for_third, recipe.mender.rebuild_after) = (ms(10), ms(30));
     };
     play_on(adjust, async move |pool, caller| {
         let world = &pool.world;
@@ -51,7 +51,8 @@ fn two_wrong_disks(box_count: usize, empty: [bool; 2]) {
         done(put(pool, &caller, 0).await)?;
         world.sleep(ms(100)).await;
         let wrong = [0, 1].map(|index| if empty[index] { empty_disk(pool) } else { image_of(&pair[index]) });
-        world.sleep(ms(200)).await;
+        // Only a tick exposes two images at once.
+        world.sleep(ms(200) + pool.recipe.mender.tick_every()).await;
         put_all(pool, &caller).await?;
         pair.iter().for_each(|model| model.lose_power(world));
         let right = pair.each_ref().map(|model| image_of(model));
@@ -90,7 +91,7 @@ fn two_old_or_empty_disks_are_left_alone_until_the_right_ones_return() {
 /// Three boxes of five agree on a map, and one of them forgets it in a power loss on all. An election with all
 /// five makes their labels count again, and its winner dies. The next hears neither box that has the map.
 #[test]
-fn an_election_by_stamps_passes_on_the_map_that_it_found() {
+fn an_election_after_a_power_loss_passes_on_the_map_that_it_found() {
     let adjust = |recipe: &mut Recipe| (recipe.boxes, recipe.mender.rebuild_after) = (5, ms(60_000));
     play_on(adjust, async |pool, _| {
         let (world, boxes, image) = (&pool.world, &pool.network.boxes, Rc::new(Cell::new(Vec::new())));
@@ -121,7 +122,7 @@ fn an_election_by_stamps_passes_on_the_map_that_it_found() {
         pool.start(Role::Mender);
         world.sleep(ms(1000)).await;
         boxes[1..3].iter().for_each(|model| model.boot(world));
-        // If the old disk was from before a stamp, only now can anybody be elected.
+        // If the old disk was exposed, only now can anybody be elected.
         await_map(pool, "no mender is elected", |map| map.term > term).await?;
         let kept = |map: &Map| map.term <= term || drains(map) || map.member(id(4)).is_none();
         require(pool.auditor.shown.borrow().values().all(kept), "a map that was shown has been forgotten")
@@ -171,7 +172,7 @@ fn no_job_outlives_its_pool() {
         world.sleep(ms(500)).await;
         pool.catalog.depose(world.now());
         pool.with_role(Role::Mender)[0].process.pause_until(world.now() + ms(1000));
-        for model in boxes {
+        for model in boxes.iter().chain(&pool.network.witnesses) {
             roll_back(&pool, model, empty_disk(&pool));
             model.boot(world);
         }
@@ -179,7 +180,7 @@ fn no_job_outlives_its_pool() {
         let entries: Vec<_> = pool.addresses().into_iter().map(entry).collect();
         let old = pool.recipe.geometry;
         let geometry = layout::Geometry { seed: old.seed ^ 1, partitions: 1, ..old };
-        mender::admin::init_with(pool.operator(), &entries, geometry).await.map_err(|it| it.to_string())?;
+        mender::admin::init_with(pool.operator(), &entries, &[], geometry).await.map_err(|it| it.to_string())?;
         world.sleep(ms(2000)).await;
         await_map(&pool, "no mender is elected", |map| map.term > Term(1)).await
     });
@@ -212,7 +213,7 @@ fn a_third_box_without_its_disk_is_still_waited_for() {
 /// Recovery waits for the third box, which alone has the last write. Its disk is the right one, but is not let in,
 /// because its table of arrays is damaged.
 #[test]
-fn a_third_box_with_a_good_stamp_is_not_taken_for_an_old_disk() {
+fn a_third_box_with_a_good_notch_is_not_taken_for_an_old_disk() {
     play(async |pool, caller| {
         let (world, (bucket, ..)) = (&pool.world, lone_key(pool, &caller).await);
         let [old, third, lagging] = Replica::POSITIONS.map(|replica| box_of(pool, bucket, replica));
@@ -237,98 +238,37 @@ fn a_third_box_with_a_good_stamp_is_not_taken_for_an_old_disk() {
     });
 }
 
-/// A box falls silent while a mender runs. The others must go on being stamped, or an image of more than a second
-/// before the last write passes for a good disk.
+/// One box is silent from the start, and later down too. The write comes `age` after the image, and the mender's session
+/// on the old disk may break in between.
 #[test]
-fn a_silent_box_does_not_stop_the_stamps_of_the_others() {
+fn an_image_is_exposed_beside_a_box_that_was_long_away() {
     let adjust = |recipe: &mut Recipe| {
-        recipe.mender.wait_for_third = Some(ms(10));
-        recipe.mender.rebuild_after = ms(60_000);
-        recipe.mender.patience = mender::Config::default().patience;
-        recipe.mender.round_every = mender::Config::default().round_every;
+        let by_default = mender::Config::default();
+        (recipe.mender.patience, recipe.mender.round_every) = (by_default.patience, by_default.round_every);
+        (recipe.mender.wait_for_third, recipe.mender.rebuild_after) = (ms(10), ms(60_000));
     };
-    play_on(adjust, async |pool, caller| {
-        let world = &pool.world;
-        let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(0));
-        let [old, witness, silent] = Replica::POSITIONS.map(|replica| box_of(pool, bucket, replica));
-        world.sleep(ms(500)).await;
-        done(put(pool, &caller, 0).await)?;
-        world.sleep(ms(100)).await;
-        pool.network.cut(None, Some(silent.process()), world.now() + ms(1900));
-        world.sleep(ms(300)).await;
-        let image = image_of(&old);
-        world.sleep(ms(1400)).await;
-        done(put(pool, &caller, 0).await)?;
-        witness.lose_power(world);
-        silent.lose_power(world);
-        roll_back(pool, &old, image);
-        [&old, &silent].iter().for_each(|model| model.boot(world));
-        world.sleep(ms(6000)).await;
-        get(pool, &caller, 0).await;
-        witness.boot(world);
-        recovers(pool).await
-    });
-}
-
-fn as_by_default(recipe: &mut Recipe) {
-    recipe.mender.wait_for_third = Some(ms(10));
-    recipe.mender.rebuild_after = ms(60_000);
-    recipe.mender.patience = mender::Config::default().patience;
-    recipe.mender.round_every = mender::Config::default().round_every;
-}
-
-/// While one box is silent, the mender's session on another breaks, and it has a new one at once.
-#[test]
-fn a_box_that_reconnects_beside_a_silent_one_is_stamped() {
-    play_on(as_by_default, async |pool, caller| {
-        let world = &pool.world;
-        let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(0));
-        let [old, witness, silent] = Replica::POSITIONS.map(|replica| box_of(pool, bucket, replica));
-        world.sleep(ms(500)).await;
-        done(put(pool, &caller, 0).await)?;
-        world.sleep(ms(100)).await;
-        pool.network.cut(None, Some(silent.process()), world.now() + ms(1900));
-        world.sleep(ms(120)).await;
-        pool.anatomy(&old).revoke_mender();
-        world.sleep(ms(380)).await;
-        let image = image_of(&old);
-        world.sleep(ms(1200)).await;
-        done(put(pool, &caller, 0).await)?;
-        witness.lose_power(world);
-        silent.lose_power(world);
-        roll_back(pool, &old, image);
-        [&old, &silent].iter().for_each(|model| model.boot(world));
-        world.sleep(ms(8000)).await;
-        get(pool, &caller, 0).await;
-        witness.boot(world);
-        recovers(pool).await
-    });
-}
-
-/// The image is from before 200 stamps. Only the box that is out has noted them, and the catalog.
-#[test]
-fn the_catalog_exposes_an_old_disk_beside_a_box_that_was_long_away() {
-    play_on(as_by_default, async |pool, caller| {
-        let world = &pool.world;
-        let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(0));
-        let [old, witness, away] = Replica::POSITIONS.map(|replica| box_of(pool, bucket, replica));
-        world.sleep(ms(500)).await;
-        done(put(pool, &caller, 0).await)?;
-        world.sleep(ms(100)).await;
-        away.lose_power(world);
-        world.sleep(ms(3000)).await;
-        let image = image_of(&old);
-        world.sleep(ms(20_000)).await;
-        done(put(pool, &caller, 0).await)?;
-        kill_all(pool, Role::Mender);
-        witness.lose_power(world);
-        roll_back(pool, &old, image);
-        [&old, &away].iter().for_each(|model| model.boot(world));
-        pool.start(Role::Mender);
-        world.sleep(ms(15_000)).await;
-        get(pool, &caller, 0).await;
-        witness.boot(world);
-        trust_if_unwatched(pool, &[&witness, &away]).await?;
-        recovers(pool).await
-    });
+    for (age, is_revoked) in [(1400, false), (1200, true), (20_000, false)] {
+        play_on(adjust, async move |pool, caller| {
+            let world = &pool.world;
+            let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(0));
+            let [old, third, away] = Replica::POSITIONS.map(|replica| box_of(pool, bucket, replica));
+            done(put(pool, &caller, 0).await)?;
+            pool.network.cut(None, Some(away.process()), world.now() + ms(age + 2000));
+            world.sleep(ms(120)).await;
+            if is_revoked {
+                pool.anatomy(&old).revoke_mender();
+            }
+            world.sleep(ms(380)).await;
+            let image = image_of(&old);
+            world.sleep(ms(age)).await;
+            done(put(pool, &caller, 0).await)?;
+            [&third, &away].iter().for_each(|model| model.lose_power(world));
+            roll_back(pool, &old, image);
+            [&old, &away].iter().for_each(|model| model.boot(world));
+            world.sleep(ms(8000)).await;
+            get(pool, &caller, 0).await;
+            third.boot(world);
+            recovers(pool).await
+        });
+    }
 }

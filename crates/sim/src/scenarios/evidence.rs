@@ -64,7 +64,7 @@ fn an_old_disk_is_kept_while_it_has_the_only_sound_value() {
         done(put(pool, &caller, 0).await)?;
         world.sleep(ms(100)).await;
         let image = image_of(&boxes[0]);
-        world.sleep(ms(200)).await;
+        world.sleep(ms(200) + pool.recipe.mender.tick_every()).await;
         roll_back(pool, &boxes[0], image);
         for model in &boxes[1..] {
             let header = header_on(pool, model, bucket).ok_or("no record")?;
@@ -136,7 +136,7 @@ fn a_replica_is_vetted_even_if_a_damaged_table_does_not_name_it() {
     });
 }
 
-/// A disk has lost its stamps, and its table names an earlier replica than the map does. It is not blank for all that,
+/// A disk has lost its nameplate, and its table names an earlier replica than the map does. It is not blank for all that,
 /// and has the only sound copy of a value.
 #[test]
 fn a_disk_is_not_blank_while_its_table_names_any_array() {
@@ -228,32 +228,25 @@ fn a_vetting_ends_with_its_generation() {
 /// The right disk may yet come back, and the partition would need it if the box that is away did not.
 #[test]
 fn an_empty_disk_is_not_let_in_while_another_replica_is_away() {
-    for wait_for_third in [None, Some(ms(1000))] {
-        let adjust = |recipe: &mut Recipe| {
-            one_partition(recipe);
-            (recipe.boxes, recipe.mender.wait_for_third) = (5, wait_for_third);
-        };
-        play_on(adjust, async move |pool, caller| {
-            let [emptied, away] = [Replica::A, Replica::B].map(|it| box_of(pool, Bucket::default(), it));
-            done(put(pool, &caller, 0).await)?;
-            away.lose_power(&pool.world);
-            pool.world.sleep(ms(500)).await;
-            roll_back(pool, &emptied, empty_disk(pool));
-            emptied.boot(&pool.world);
-            pool.world.sleep(ms(1000)).await;
-            keeps_its_replica(pool, &emptied)?;
-            away.boot(&pool.world);
-            // A mender that is told to wait for the third box goes on waiting for the lost disk.
-            if wait_for_third.is_some() {
-                return recovers(pool).await;
-            }
-            pool.world.sleep(ms(1000)).await;
-            keeps_its_replica(pool, &emptied)
-        });
-    }
+    let adjust = |recipe: &mut Recipe| {
+        one_partition(recipe);
+        recipe.boxes = 5;
+    };
+    play_on(adjust, async |pool, caller| {
+        let [emptied, away] = [Replica::A, Replica::B].map(|it| box_of(pool, Bucket::default(), it));
+        done(put(pool, &caller, 0).await)?;
+        away.lose_power(&pool.world);
+        pool.world.sleep(ms(500)).await;
+        roll_back(pool, &emptied, empty_disk(pool));
+        emptied.boot(&pool.world);
+        pool.world.sleep(ms(1000)).await;
+        keeps_its_replica(pool, &emptied)?;
+        away.boot(&pool.world);
+        recovers(pool).await
+    });
 }
 
-/// The stamp is good, and the array is the partition's. But it is from before the replica was built anew.
+/// The notch is good, and the array is the partition's. But it is from before the replica was built anew.
 #[test]
 fn a_disk_with_an_earlier_replica_is_not_believed() {
     play_on(one_partition, async |pool, caller| {
@@ -272,17 +265,16 @@ fn a_disk_with_an_earlier_replica_is_not_believed() {
 
 /// If the damage undid itself, that replica and the restarted one would be a quorum that nobody has compared.
 #[test]
-fn a_damaged_replica_is_quarantined_before_a_stamp_overrules_it() {
+fn a_damaged_replica_is_quarantined_before_a_restarted_one_is_believed() {
     let adjust = |recipe: &mut Recipe| {
         one_partition(recipe);
-        recipe.mender.wait_for_third = Some(ms(1000));
+        recipe.mender.wait_for_third = ms(1000);
     };
     play_on(adjust, async |pool, caller| {
         let (bucket, ..) = lone_key(pool, &caller).await;
         let damaged = box_of(pool, bucket, Replica::B);
         wipe_slot(pool, &damaged, bucket);
         restart(pool, [&box_of(pool, bucket, Replica::A)]);
-        trust(pool, &box_of(pool, bucket, Replica::A));
         let slot = slot_on(pool, &damaged, bucket);
         let was_quarantined = Rc::new(Cell::new(false));
         let noted = was_quarantined.clone();
@@ -385,12 +377,12 @@ fn come_back_full(stays_full: bool) {
     });
 }
 
-/// The third box has been away for longer than the wait, but it could come back just as the second does.
+/// That wait is only for a third box that is slow.
 #[test]
-fn the_wait_for_the_third_box_begins_with_the_restart() {
+fn a_restarted_replica_does_not_wait_for_a_third_box_that_is_out() {
     let adjust = |recipe: &mut Recipe| {
         one_partition(recipe);
-        (recipe.boxes, recipe.mender.wait_for_third) = (5, Some(ms(1000)));
+        (recipe.boxes, recipe.mender.wait_for_third) = (5, ms(60_000));
     };
     play_on(adjust, async |pool, _| {
         let [restarted, away] = [Replica::A, Replica::B].map(|it| box_of(pool, Bucket::default(), it));
@@ -398,8 +390,8 @@ fn the_wait_for_the_third_box_begins_with_the_restart() {
         pool.world.sleep(ms(1500)).await;
         restart(pool, [&restarted]);
         pool.world.sleep(ms(700)).await;
-        require(pool.map().is_some_and(|map| !is_all_active(&map)), "a stamp has been believed early")?;
-        all_active(pool).await
+        let is_let_in = |map: &Map| map.members().any(|(_, it)| it.admits(restarted.greeting().boot));
+        await_map(pool, "the replica waits", |map| is_let_in(map) && is_all_active(map)).await
     });
 }
 

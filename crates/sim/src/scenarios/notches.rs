@@ -1,7 +1,8 @@
 //! What guards against old disks must cost right disks nothing but time.
 
-use layout::{Notch, NotchNote};
+use layout::Series;
 
+use super::old_disks::{has_no_doubt, name_in, raises_notch};
 use super::*;
 use crate::machine::Hang;
 
@@ -9,7 +10,7 @@ use crate::machine::Hang;
 fn patient(recipe: &mut Recipe) {
     recipe.client.timeout = ms(2000);
     recipe.client.timing.hang_up_after = ms(3000);
-    recipe.mender.wait_for_third = Some(ms(600));
+    recipe.mender.wait_for_third = ms(600);
     (recipe.mender.round_every, recipe.mender.quiet_round_every) = (ms(100), ms(250));
     (recipe.mender.patience, recipe.mender.rebuild_after) = (ms(1000), ms(600_000));
 }
@@ -42,15 +43,6 @@ async fn under_load(pool: &Pool, callers: &[Caller], faults: impl Future<Output 
         is_over.set(true);
     };
     futures::join!(futures::future::join_all(callers.iter().map(work)), faults).0.into_iter().collect()
-}
-
-fn has_no_doubt(pool: &Pool) -> Result<(), String> {
-    let shown = pool.auditor.shown.borrow();
-    let mut members = shown.values().flat_map(|map| map.members().map(|(_, member)| member));
-    let is_blamed = |it: &&layout::Member| {
-        it.doubt == Some(protocol::Doubt::Accused) || it.aside == Some(layout::Aside::Kept)
-    };
-    members.find(is_blamed).map_or(Ok(()), |it| Err(format!("a right disk is blamed: {it:?}")))
 }
 
 #[test]
@@ -106,22 +98,16 @@ fn right_disks_that_restart_under_load_while_a_box_is_out_are_not_blamed() {
     });
 }
 
-/// The new boot goes by another mark, also after it has caught up, and for servers and a mender that come later.
 #[test]
-fn a_right_disk_whose_boots_look_alike_is_not_blamed() {
+fn a_right_disk_that_has_restarted_is_not_blamed_by_later_servers_and_menders() {
     play_on(patient, async |pool, caller| {
         let (world, boxes) = (&pool.world, &pool.network.boxes);
-        let mark = || layout::BootMark::of(boxes[1].greeting().boot);
-        let first = mark();
         world.sleep(ms(500)).await;
         boxes[0].lose_power(world);
         for _ in 0..3 {
             pool.eventually(ms(8000), async || put_all(pool, &caller).await).await?;
             world.sleep(ms(1000)).await;
             restart(pool, [&boxes[1]]);
-            while mark() != first {
-                restart(pool, [&boxes[1]]);
-            }
             pool.eventually(ms(8000), async || put_all(pool, &caller).await).await?;
             kill_all(pool, Role::Mender);
             pool.start(Role::Mender);
@@ -134,7 +120,8 @@ fn a_right_disk_whose_boots_look_alike_is_not_blamed() {
 }
 
 /// One box is down, so the others have been notched. Then `damage` strikes one of those, and a server connects.
-fn serves_after(damage: fn(&Pool, &ModelBox)) {
+/// A put right afterwards has its `verdict`.
+fn serves_after(damage: fn(&Pool, &ModelBox), verdict: fn(Outcome) -> Result<(), String>) {
     play_on(patient, async move |pool, caller| {
         let (world, boxes) = (&pool.world, &pool.network.boxes);
         boxes[0].lose_power(world);
@@ -142,7 +129,7 @@ fn serves_after(damage: fn(&Pool, &ModelBox)) {
         world.sleep(ms(500)).await;
         damage(pool, &boxes[1]);
         if world.dice.one_in(2) {
-            done(put(pool, &caller, 0).await)?;
+            verdict(put(pool, &caller, 0).await)?;
         }
         let newcomer = servers(pool, 1).await?.remove(0);
         world.sleep(ms(3000)).await;
@@ -153,15 +140,13 @@ fn serves_after(damage: fn(&Pool, &ModelBox)) {
 
 #[test]
 fn a_flipped_bit_in_a_notch_keeps_no_box_out() {
-    serves_after(|pool, model| {
-        model.damage(
-            layout::Series::NOTCH_ADDRESS,
-            model.word(layout::Series::NOTCH_ADDRESS) ^ 1 << pool.world.dice.below(64),
-        )
-    });
+    let flip = |pool: &Pool, model: &ModelBox| {
+        model.damage(Series::NOTCH_ADDRESS, model.word(Series::NOTCH_ADDRESS) ^ 1 << pool.world.dice.below(64))
+    };
+    serves_after(flip, done);
 }
 
-/// The box can no longer show that it is not an image, so it is accused, and catches up.
+/// The mender mends it, or formats the box.
 #[test]
 fn noise_in_a_notch_fails_no_call_while_the_others_are_up() {
     play_on(patient, async |pool, caller| {
@@ -171,7 +156,7 @@ fn noise_in_a_notch_fails_no_call_while_the_others_are_up() {
         boxes[0].boot(world);
         world.sleep(ms(2000)).await;
         all_active(pool).await?;
-        boxes[1].damage(layout::Series::NOTCH_ADDRESS, world.dice.word());
+        boxes[1].damage(Series::NOTCH_ADDRESS, world.dice.word());
         under_load(pool, &servers(pool, 2).await?, world.sleep(ms(2000))).await?;
         all_active(pool).await?;
         boxes[0].lose_power(world);
@@ -179,21 +164,21 @@ fn noise_in_a_notch_fails_no_call_while_the_others_are_up() {
     });
 }
 
+/// Until the next tick, the other box that is left has one witness of three.
 #[test]
 fn noise_in_the_notes_on_one_box_keeps_no_other_out() {
-    serves_after(|pool, model| {
-        for address in
-            NotchNote::rows(pool.recipe.region_bytes, pool.recipe.boxes).flat_map(|row| row.step_by(8))
-        {
+    let spoil = |pool: &Pool, model: &ModelBox| {
+        for address in Series::NOTES.step_by(8) {
             let noise = pool.world.dice.pick(&[pool.world.dice.word(), 1 << pool.world.dice.below(64)]);
             model.damage(address, model.word(address) ^ noise);
         }
-    });
+    };
+    serves_after(spoil, |_| Ok(()));
 }
 
-/// Their ids are 32 apart, and each has taken writes without the box that is down.
+/// Two boxes whose ids are 32 apart each take a write without a partner.
 #[test]
-fn a_box_keeps_notes_of_two_others_in_a_pool_of_33() {
+fn each_witness_keeps_all_its_notes_in_a_pool_of_33() {
     let adjust = |recipe: &mut Recipe| {
         make_roomy(recipe, 33, 64);
         (recipe.geometry.arrays, recipe.geometry.buckets_per_partition) = (8, 1);
@@ -204,20 +189,17 @@ fn a_box_keeps_notes_of_two_others_in_a_pool_of_33() {
         let noted = [0, 32].map(layout::BoxId);
         for box_id in noted {
             let (id, ..) = map.replicas_on(box_id).next().ok_or("a box has no replica")?;
-            let partner = map.partition(id).active_boxes().find(|it| !noted.contains(it) && it.0 != 1);
+            let partner = map.partition(id).active_boxes().find(|it| !noted.contains(it));
             let down = &boxes[partner.ok_or("a box has no partner")?.index()];
-            let mut names = (0..).map(|number| format!("key{number}"));
-            let name = names.find(|it| map.locate(it.as_bytes()).0.partition == id).expect("names never end");
             pool.network.cut(Some(caller.process.clone()), Some(down.process()), pool.world.now() + ms(500));
-            caller.server.put(name, "on two boxes").await.map_err(|it| it.to_string())?;
+            caller.server.put(name_in(&map, id), "on two boxes").await.map_err(|it| it.to_string())?;
             pool.world.sleep(ms(1000)).await;
         }
-        let has_note = |box_id| {
-            let of = layout::Notched { pool: map.pool(), box_id, cleared: Default::default() };
-            let word = boxes[1].word(NotchNote::address(pool.recipe.region_bytes, box_id));
-            NotchNote::from_word(word, of).is_some()
-        };
-        require(noted.into_iter().all(has_note), "a note has made way for another")?;
+        for (box_id, member) in map.members() {
+            let series = map.series(box_id).ok_or("a box has no series")?;
+            let has_note = |it: layout::BoxId| pool.anatomy(&boxes[it.index()]).durable_note(it, series).is_some();
+            require(member.witnesses.all().iter().all(has_note), "a note has made way for another")?;
+        }
         let is_whole = |model: &Rc<ModelBox>| pool.anatomy(model).label_copies().count() == 2;
         require(boxes.iter().all(is_whole), "a note has spoiled a label")?;
         has_no_doubt(pool)
@@ -231,19 +213,18 @@ fn gets_of_one_state_share_its_notches_while_a_box_is_out() {
         box_of(pool, bucket, second).lose_power(&pool.world);
         done(put(pool, &caller, 0).await)?;
         let (reader, name) = (servers(pool, 1).await?.remove(0).server, pool.workload.name(0));
-        let notches = || {
-            let notch = |model: &Rc<ModelBox>| {
-                Notch::from_word(model.word(layout::Series::NOTCH_ADDRESS), pool.plan.geometry.pool())
-            };
-            pool.network.boxes.iter().map(|model| notch(model).0).sum::<u64>()
-        };
-        let before = notches();
+        let raises = Rc::new(Cell::new(0));
+        let counted = raises.clone();
+        drop(upon(pool, move |_, access, place| {
+            counted.update(|count| count + u32::from(raises_notch(access, place)));
+            false
+        }));
         for _ in 0..20 {
             futures::future::try_join_all((0..20).map(|_| reader.get(&name)))
                 .await
                 .map_err(|it| it.to_string())?;
         }
-        require(notches() - before <= 20, "each get raises a notch")
+        require(raises.get() <= 20, "each get raises a notch")
     });
 }
 

@@ -1,0 +1,71 @@
+//! No two data boxes, and no one rack, cost the service of a key that has two replicas in reach.
+
+use super::*;
+
+/// Takes each of `outages` down in turn, and reads and writes each partition that has two replicas left.
+fn outlasts(boxes: usize, racks: usize, outages: Vec<Vec<usize>>) {
+    let adjust = |recipe: &mut Recipe| {
+        three(recipe);
+        (recipe.boxes, recipe.racks) = (boxes, racks);
+        (recipe.geometry.partitions, recipe.geometry.arrays) = (4, 4);
+    };
+    play_on_seeds(2, adjust, async move |pool, caller| {
+        let (world, models) = (&pool.world, &pool.network.boxes);
+        for out in outages {
+            let map = pool.map().ok_or("there is no map")?;
+            let is_left = |it: &layout::Partition| it.on(|box_id| !out.contains(&box_id.index())).len() >= 2;
+            let names = Vec::from_iter(map.each_partition().filter(|it| is_left(it.1)).map(|it| name_in(&map, it.0)));
+            let serves = async |caller: &Caller| {
+                for name in &names {
+                    let value = format!("at {:?}", world.now());
+                    let complain = |error: client::Error| format!("without {out:?}: {error}");
+                    caller.server.put(name.clone(), value.clone()).await.map_err(complain)?;
+                    let found = caller.server.get(name).await.map_err(complain)?;
+                    require(found.is_some_and(|it| it.value == value), "a write is lost")?;
+                }
+                Ok::<_, String>(())
+            };
+            out.iter().for_each(|&index| models[index].lose_power(world));
+            world.sleep(ms(1000)).await;
+            serves(&caller).await?;
+            // Only a mender can let a box in, and it needs most voters.
+            let voters = map.voters.all().iter().filter(|it| !out.contains(&it.index())).collect();
+            if map.voters.is_majority(voters) {
+                restart(pool, models.iter().filter(|it| it.process().is_alive()).take(1));
+            }
+            let newcomer = new_server(pool).await?;
+            pool.eventually(ms(5000), async || serves(&newcomer).await).await?;
+            pool.kill(pool.with_role(Role::Server).last().expect("it has just started"));
+            out.iter().for_each(|&index| models[index].boot(world));
+            world.sleep(ms(3000)).await;
+            all_active(pool).await?;
+        }
+        Ok(())
+    });
+}
+
+fn outlasts_any_two(boxes: usize) {
+    outlasts(boxes, 0, (0..boxes).flat_map(|one| (0..one).map(move |other| vec![one, other])).collect());
+}
+
+#[test]
+fn four_boxes_outlast_any_two() {
+    outlasts_any_two(4);
+}
+
+#[test]
+fn five_boxes_outlast_any_two() {
+    outlasts_any_two(5);
+}
+
+#[test]
+fn six_boxes_outlast_any_two() {
+    outlasts_any_two(6);
+}
+
+#[test]
+fn a_small_pool_outlasts_any_rack() {
+    for (boxes, racks) in [(4, 3), (5, 3), (5, 4), (6, 3), (6, 4)] {
+        outlasts(boxes, racks, (0..racks).map(|rack| (rack..boxes).step_by(racks).collect()).collect());
+    }
+}
