@@ -1,12 +1,13 @@
 //! What the threads of a gateway share: settings, metrics and the count of clients.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use client::internal::Share;
 
 use crate::activity::Activity;
 use crate::args::Order;
+use crate::backlog::BacklogMemory;
 use crate::cluster::Cluster;
 use crate::helpers::Helpers;
 use crate::homes::Homes;
@@ -28,6 +29,9 @@ pub struct ThreadMemory {
     pub budget_bytes: usize,
     /// The most that goes to a helper process, or comes back. On its way that is copied, and charged to nobody.
     pub job_bytes: usize,
+    /// The most that all backlogs hold together. The budgets of the `fronts` pay for it.
+    pub backlogs_bytes: usize,
+    pub fronts: usize,
 }
 
 impl ThreadMemory {
@@ -36,7 +40,14 @@ impl ThreadMemory {
         let each_bytes = (total_bytes / threads).max(THREAD_MEMORY_BYTES_MIN);
         let workspace_bytes = (each_bytes / 3).clamp(WORKSPACE_BYTES_MIN, WORKSPACE_BYTES_MAX);
         let budget_bytes = (each_bytes - workspace_bytes) * threads / fronts;
-        ThreadMemory { workspace_bytes, budget_bytes, job_bytes: (total_bytes / 16).max(JOB_BYTES_MIN) }
+        let job_bytes = (total_bytes / 16).max(JOB_BYTES_MIN);
+        ThreadMemory {
+            workspace_bytes,
+            budget_bytes,
+            job_bytes,
+            backlogs_bytes: each_bytes * threads / 4,
+            fronts,
+        }
     }
 }
 
@@ -46,7 +57,11 @@ pub struct Shared {
     pub order: Order,
     pub port: u16,
     pub clients_max: usize,
+    /// How many of the clients have [left](Departure), and how many of those count against no limit.
+    pub departed: AtomicUsize,
+    pub departed_max: usize,
     pub thread_memory: ThreadMemory,
+    pub backlogs: Arc<BacklogMemory>,
     pub meters: Meters,
     pub activity: Activity,
     /// Set once the gateway has been told to stop. Connections then answer what they have been sent, and close.
@@ -85,12 +100,29 @@ impl Seat {
     pub fn take(shared: &Arc<Shared>) -> Option<Seat> {
         let taken_before = shared.meters.clients.inc();
         let seat = Seat(shared.clone());
-        (taken_before < shared.clients_max as i64).then_some(seat)
+        let departed = shared.departed.load(Ordering::Relaxed).min(shared.departed_max);
+        (taken_before < (shared.clients_max + departed) as i64).then_some(seat)
     }
 }
 
 impl Drop for Seat {
     fn drop(&mut self) {
         self.0.meters.clients.dec();
+    }
+}
+
+/// Frees the seat of a client that has closed its connection, while its commands still run.
+pub struct Departure(Arc<Shared>);
+
+impl Departure {
+    pub fn new(shared: &Arc<Shared>) -> Departure {
+        shared.departed.fetch_add(1, Ordering::Relaxed);
+        Departure(shared.clone())
+    }
+}
+
+impl Drop for Departure {
+    fn drop(&mut self) {
+        self.0.departed.fetch_sub(1, Ordering::Relaxed);
     }
 }
