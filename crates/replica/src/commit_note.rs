@@ -4,15 +4,15 @@
 //! room. Whoever finds the note does without the third replica.
 
 use fabric::Flush;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use layout::{CommitNote, SLOT_BYTES, Slot};
 use protocol::{Heard, Rank, Replica, ReplicaSet};
 
 use crate::lease::Lease;
 use crate::step::{Fault, Step};
 
-/// The state at `rank` must have been secured on `holders`. It waits for the notes only if the third replica is in reach,
-/// for then that may be full.
+/// The state at `rank` must have been secured on `holders`. It fails for want of a note only if the third replica is in
+/// reach, for then that may be full.
 pub(crate) async fn leave(step: &Step, rank: Rank, holders: ReplicaSet) -> Result<(), Fault> {
     if !step.judge(|heard| heard.is_committed(rank)) {
         return Ok(());
@@ -21,9 +21,12 @@ pub(crate) async fn leave(step: &Step, rank: Rank, holders: ReplicaSet) -> Resul
         return try_join_all(holders.iter().map(|holder| await_note(step, holder, rank))).await.map(drop);
     }
     let note = CommitNote::of(step.geometry(), step.bucket, rank).0.to_le_bytes();
-    for (lease, address) in holders.iter().filter_map(|holder| place_of_note(step, holder)) {
-        lease.link.write(address, &note, Flush::Yes);
-    }
+    // A server that dies with its answer would take along a note that has not left yet.
+    let write = async |holder| {
+        let (lease, address) = place_of_note(step, holder)?;
+        step.answer(holder, &lease.link.write(address, &note, Flush::Yes)).await.ok().map(drop)
+    };
+    join_all(holders.iter().map(write)).await;
     Ok(())
 }
 
