@@ -180,7 +180,9 @@ fn no_job_outlives_its_pool() {
         let entries: Vec<_> = pool.addresses().into_iter().map(entry).collect();
         let old = pool.recipe.geometry;
         let geometry = layout::Geometry { seed: old.seed ^ 1, partitions: 1, ..old };
-        mender::admin::init_with(pool.operator(), &entries, &[], geometry).await.map_err(|it| it.to_string())?;
+        mender::admin::init_with(pool.operator(), &entries, &[], geometry)
+            .await
+            .map_err(|it| it.to_string())?;
         world.sleep(ms(2000)).await;
         await_map(&pool, "no mender is elected", |map| map.term > Term(1)).await
     });
@@ -211,7 +213,7 @@ fn a_third_box_without_its_disk_is_still_waited_for() {
 }
 
 /// Recovery waits for the third box, which alone has the last write. Its disk is the right one, but is not let in,
-/// because its table of arrays is damaged.
+/// for as long as its table of arrays is damaged.
 #[test]
 fn a_third_box_with_a_good_notch_is_not_taken_for_an_old_disk() {
     play(async |pool, caller| {
@@ -223,8 +225,7 @@ fn a_third_box_with_a_good_notch_is_not_taken_for_an_old_disk() {
         lagging.lose_power(world);
         done(put(pool, &caller, 0).await)?;
         third.lose_power(world);
-        let right = image_of(&third);
-        let mut damaged = right.clone();
+        let (right, mut damaged) = (third.word(word), image_of(&third));
         damaged[word as usize..][..8].fill(0xff);
         roll_back(pool, &old, image);
         roll_back(pool, &third, damaged);
@@ -232,7 +233,8 @@ fn a_third_box_with_a_good_notch_is_not_taken_for_an_old_disk() {
         pool.start(Role::Mender);
         world.sleep(ms(1000)).await;
         get(pool, &caller, 0).await;
-        roll_back(pool, &third, right);
+        third.lose_power(world);
+        third.damage(word, right);
         third.boot(world);
         recovers(pool).await
     });

@@ -141,7 +141,8 @@ fn serves_after(damage: fn(&Pool, &ModelBox), verdict: fn(Outcome) -> Result<(),
 #[test]
 fn a_flipped_bit_in_a_notch_keeps_no_box_out() {
     let flip = |pool: &Pool, model: &ModelBox| {
-        model.damage(Series::NOTCH_ADDRESS, model.word(Series::NOTCH_ADDRESS) ^ 1 << pool.world.dice.below(64))
+        model
+            .damage(Series::NOTCH_ADDRESS, model.word(Series::NOTCH_ADDRESS) ^ 1 << pool.world.dice.below(64))
     };
     serves_after(flip, done);
 }
@@ -197,7 +198,8 @@ fn each_witness_keeps_all_its_notes_in_a_pool_of_33() {
         }
         for (box_id, member) in map.members() {
             let series = map.series(box_id).ok_or("a box has no series")?;
-            let has_note = |it: layout::BoxId| pool.anatomy(&boxes[it.index()]).durable_note(it, series).is_some();
+            let has_note =
+                |it: layout::BoxId| pool.anatomy(&boxes[it.index()]).durable_note(it, series).is_some();
             require(member.witnesses.all().iter().all(has_note), "a note has made way for another")?;
         }
         let is_whole = |model: &Rc<ModelBox>| pool.anatomy(model).label_copies().count() == 2;

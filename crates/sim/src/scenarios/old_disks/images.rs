@@ -51,7 +51,8 @@ stories! {
     when_it_wakes_beside_its_writer(three):
         KillMender, Miss(0), Down(THIRD), Wake(OLD), Wait(2000), Read, StartMender, Judge;
     when_it_wakes_while_its_writer_is_paused(three):
-        KillMender, Miss(0), CutFromWriter(LAGGING, 6000), Down(THIRD), Wait(2000), HireWriter, Wait(500), Lags,
+        KillMender, Miss(0), CutFromWriter(LAGGING, 6000), Down(THIRD), Wait(2000), Read, Wait(500), Lags,
+        Do(|it| it.writer().process.pause_until(it.pool.world.now() + ms(300))),
         Wake(OLD), Read, StartMender, Judge;
     when_it_wakes_and_the_third_box_is_then_cut_off(three):
         Miss(1000), KillServers, KillMender, Wake(OLD), Wait(1500), HireWriter, Cut(THIRD, 700), Read, StartMender, Recovers;
@@ -169,13 +170,24 @@ fn a_woken_box_answers_no_get_while_its_witnesses_stall() {
 /// that it had abandoned, whose notch is the higher one unless two pages have been turned.
 #[test]
 fn a_box_cannot_return_to_an_image_that_it_has_abandoned() {
-    let abandon = [Put, Cut(LAGGING, 15_000), Reset(LAGGING), Wait(2000), KillMender, HireWriter, Shelve(OLD)];
-    let ways: [&[Event]; 2] = [
+    const WAYS: [&[Event]; 2] = [
         &[Wake(OLD), HireWriter, Wait(1000), Put, Wake(OLD), Down(THIRD)],
         &[Swap(OLD), StartMender, Wait(3000), HireWriter, Put, KillMender, GoBack],
     ];
-    for (cast, way) in casts().into_iter().flat_map(|cast| ways.map(|way| (cast, way))) {
-        let judge = [KillServers, Lags, Wait(14_000), Read, StartMender, Judge];
-        tell(1, three, cast, &[&abandon[..], &[DieAt(OLD, raises_notch)], way, &judge].concat());
+    for (cast, way) in casts().into_iter().flat_map(|cast| WAYS.map(|way| (cast, way))) {
+        play_on_seeds(2, three, async move |pool, caller| {
+            let story = Rc::new(Story::new(pool, caller, cast));
+            story
+                .tell(&[Put, Cut(LAGGING, 15_000), Reset(LAGGING), Wait(2000), KillMender, Put, HireWriter])
+                .await?;
+            let shelves = story.clone();
+            let shelved = upon(pool, move |_, access, place| {
+                let strikes = raises_notch(access, place) && Rc::ptr_eq(access.target, shelves.the(OLD));
+                strikes.then(|| shelves.shelve(access.target, image_of(access.target))).is_some()
+            });
+            story.tell(&[DieAt(OLD, raises_notch)]).await.and(shelved.await)?;
+            story.tell(way).await?;
+            story.tell(&[KillServers, Lags, Wait(14_000), Read, StartMender, Judge]).await
+        });
     }
 }

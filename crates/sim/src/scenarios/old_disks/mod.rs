@@ -3,6 +3,7 @@
 mod images;
 mod outages;
 mod small_pools;
+mod storms;
 mod story;
 mod survivors;
 mod unanswered;

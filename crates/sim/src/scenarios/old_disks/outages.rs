@@ -92,7 +92,16 @@ fn plain_restarts_leave_no_doubt() {
             let moment = || Wait(dice.below(dice.pick(&[1, 300, 3000]) + 1));
             let ways: [&[Event]; 4] = [
                 &[Down(THIRD), moment(), Down(OLD), moment()],
-                &[Down(THIRD), moment(), Wait(1500), KillMender, StartMender, Wait(2000), Down(OLD), moment()],
+                &[
+                    Down(THIRD),
+                    moment(),
+                    Wait(1500),
+                    KillMender,
+                    StartMender,
+                    Wait(2000),
+                    Down(OLD),
+                    moment(),
+                ],
                 &[KillServers, KillMender, moment(), Down(!0), StartMender, moment(), Up(LAGGING), moment()],
                 &[Down(!0), moment(), KillServers, KillMender, StartMender, moment(), Up(LAGGING), moment()],
             ];

@@ -14,7 +14,8 @@ fn outlasts(boxes: usize, racks: usize, outages: Vec<Vec<usize>>) {
         for out in outages {
             let map = pool.map().ok_or("there is no map")?;
             let is_left = |it: &layout::Partition| it.on(|box_id| !out.contains(&box_id.index())).len() >= 2;
-            let names = Vec::from_iter(map.each_partition().filter(|it| is_left(it.1)).map(|it| name_in(&map, it.0)));
+            let names =
+                Vec::from_iter(map.each_partition().filter(|it| is_left(it.1)).map(|it| name_in(&map, it.0)));
             let serves = async |caller: &Caller| {
                 for name in &names {
                     let value = format!("at {:?}", world.now());

@@ -16,7 +16,6 @@ pub const OLD: Who = 1;
 pub const LAGGING: Who = 2;
 /// It is out when the image comes, and alone has that write.
 pub const THIRD: Who = 4;
-pub const REPLICAS: Who = OLD | LAGGING | THIRD;
 /// The members that have no replica.
 pub const REST: Who = 8;
 /// The witness-only boxes.
@@ -137,7 +136,10 @@ impl Story {
         let holders = cast.map(|it| box_of(pool, Bucket::default(), it));
         let part = |(index, model): (usize, &Rc<ModelBox>)| {
             let other = if index < pool.recipe.boxes { REST } else { SPARE };
-            (holders.iter().position(|it| Rc::ptr_eq(it, model)).map_or(other, |nth| OLD << nth), model.clone())
+            (
+                holders.iter().position(|it| Rc::ptr_eq(it, model)).map_or(other, |nth| OLD << nth),
+                model.clone(),
+            )
         };
         let witnesses = pool.network.witnesses.iter().map(|model| (WITNESS, model.clone()));
         let cast = pool.network.boxes.iter().enumerate().map(part).chain(witnesses).collect();
@@ -165,7 +167,7 @@ impl Story {
         self.each(who).for_each(|model| self.pool.network.cut(from.clone(), Some(model.process()), until));
     }
 
-    fn shelve(&self, model: &ModelBox, image: Vec<u8>) -> Option<Vec<u8>> {
+    pub fn shelve(&self, model: &ModelBox, image: Vec<u8>) -> Option<Vec<u8>> {
         self.shelf.borrow_mut().insert(model.address.clone(), image)
     }
 
@@ -243,11 +245,15 @@ impl Story {
             Down(who) => self.each(who).for_each(|it| it.lose_power(world)),
             Up(who) => self.each(who).filter(|it| !it.process().is_alive()).for_each(|it| it.boot(world)),
             Restart(who) => restart(pool, self.each(who)),
-            Stall(who, span) => self.each(who).for_each(|it| it.process().pause_until(world.now() + ms(span))),
+            Stall(who, span) => {
+                self.each(who).for_each(|it| it.process().pause_until(world.now() + ms(span)))
+            }
             Cut(who, span) => self.cut(None, who, span),
             CutFromMender(who, span) => self.cut(Some(self.mender()), who, span),
             CutFromWriter(who, span) => self.cut(Some(writer.process), who, span),
-            Reset(who) => pool.network.reset(ms(0), |_, to| self.each(who).any(|it| Rc::ptr_eq(to, &it.process()))),
+            Reset(who) => {
+                pool.network.reset(ms(0), |_, to| self.each(who).any(|it| Rc::ptr_eq(to, &it.process())))
+            }
 
             Shelve(who) => self.each(who).for_each(|it| drop(self.shelve(it, image_of(it)))),
             ShelveBlank(who) => self.each(who).for_each(|it| drop(self.shelve(it, empty_disk(pool)))),
@@ -281,17 +287,21 @@ impl Story {
             ForgetCatalog => pool.catalog.keep_memos(0),
 
             AddWitness(who) => {
-                ask(pool, Wish::AddWitness { address: self.the(who).address.clone(), rack: String::new() }).await?
+                ask(pool, Wish::AddWitness { address: self.the(who).address.clone(), rack: String::new() })
+                    .await?
             }
             Drain(who) => ask(pool, Wish::Drain { address: self.the(who).address.clone() }).await?,
             Trust(who) => {
                 let address = &self.the(who).address;
                 let said = admin::doubted_disks(&*pool.operator(), &pool.addresses()).await.concat();
                 require(said.contains(&format!("trust-disk {address}")), &format!("status says: {said}"))?;
-                admin::trust_disk(pool.operator(), &pool.addresses(), address).await.map_err(|it| it.to_string())?;
+                admin::trust_disk(pool.operator(), &pool.addresses(), address)
+                    .await
+                    .map_err(|it| it.to_string())?;
             }
             CannotTrust(who) => {
-                let trusted = admin::trust_disk(pool.operator(), &pool.addresses(), &self.the(who).address).await;
+                let trusted =
+                    admin::trust_disk(pool.operator(), &pool.addresses(), &self.the(who).address).await;
                 require(trusted.is_err(), "a disk is trusted for which no key waits")?
             }
 
@@ -314,7 +324,9 @@ impl Story {
                 }
             }
             Recovers => {
-                new_server(pool).await?;
+                if pool.with_role(Role::Server).is_empty() {
+                    new_server(pool).await?;
+                }
                 recovers(pool).await?
             }
         }

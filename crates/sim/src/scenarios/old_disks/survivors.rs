@@ -61,7 +61,8 @@ async fn make_maps(pool: &Pool, count: usize) {
 #[test]
 fn a_server_that_outlives_a_restore_serves_what_was_written_since() {
     for restarts in [0, 3] {
-        let adjust = |recipe: &mut Recipe| (recipe.client.cache_bytes, recipe.client.timeout) = (1 << 20, ms(600));
+        let adjust =
+            |recipe: &mut Recipe| (recipe.client.cache_bytes, recipe.client.timeout) = (1 << 20, ms(600));
         play_unaudited(6, adjust, async move |pool| {
             let (reader, backup) = (new_server(pool).await?, Backup::of(pool));
             let read = async || reader.server.get("seat").await.ok().flatten().map(|found| found.value);
@@ -75,7 +76,10 @@ fn a_server_that_outlives_a_restore_serves_what_was_written_since() {
             sell(pool, "bob").await?;
             make_maps(pool, restarts).await;
             let answer = async || read().await.ok_or("the server is refused for good".to_string());
-            require(pool.eventually(ms(8000), answer).await? == "bob", "a value from before the restore is served")
+            require(
+                pool.eventually(ms(8000), answer).await? == "bob",
+                "a value from before the restore is served",
+            )
         });
     }
 }
@@ -105,7 +109,10 @@ fn a_transaction_that_outlives_a_restore_notices_what_was_written_since() {
         let buy = alice.server.update(["seat", "cart"], move |update| {
             process.pause_until(until);
             let is_free = update.get(b"seat").is_some_and(|seat| seat.value == "free");
-            ["seat", "cart"].into_iter().filter(|_| is_free).for_each(|key| update.put(key.as_bytes(), "alice"));
+            ["seat", "cart"]
+                .into_iter()
+                .filter(|_| is_free)
+                .for_each(|key| update.put(key.as_bytes(), "alice"));
             is_free
         });
         let restore = async {
@@ -136,7 +143,8 @@ fn a_server_that_outlives_a_restore_finds_boxes_that_had_all_left() {
         spares.iter().for_each(|model| model.lose_power(world));
         backup.restore(pool).await;
         require(read(&new_server(pool).await?).await, "the restored pool does not serve")?;
-        pool.eventually(ms(8000), async || require(read(&reader).await, "the server is refused for good")).await
+        pool.eventually(ms(8000), async || require(read(&reader).await, "the server is refused for good"))
+            .await
     });
 }
 
@@ -167,7 +175,9 @@ fn a_thread_of_a_meta_sweeps_a_box_that_a_restore_has_made_its_own() {
         world.sleep(ms(1000)).await;
         pool.start(Role::Mender);
         let is_swept = || match &*thread.software.borrow() {
-            crate::pool::Software::Meta(meta) => meta.report().iter().any(|it| it.address == boxes[4].address),
+            crate::pool::Software::Meta(meta) => {
+                meta.report().iter().any(|it| it.address == boxes[4].address)
+            }
             _ => false,
         };
         pool.eventually(ms(8000), async || require(is_swept(), "a box has no meta")).await

@@ -25,7 +25,9 @@ impl Look {
                 Ok(takes.is_none())
             }
             Look::Transaction => {
-                server.update([SEAT, "{another tag}"], |update| update.version(SEAT.as_bytes()).is_some()).await
+                server
+                    .update([SEAT, "{another tag}"], |update| update.version(SEAT.as_bytes()).is_some())
+                    .await
             }
             Look::Scan => Ok(server.scan(0, 10).await?.1.iter().any(|it| it == SEAT)),
         }
@@ -67,10 +69,17 @@ fn is_never_undone(plot: Plot) {
         let reader = new_server(pool).await?;
         let played = async {
             story.tell(&[KillMender, CutFromWriter(LAGGING, 60_000), Wait(2000)]).await?;
-            writer.put(if plot.is_delete { SEAT } else { "other" }, "early").await.map_err(|it| it.to_string())?;
+            writer
+                .put(if plot.is_delete { SEAT } else { "other" }, "early")
+                .await
+                .map_err(|it| it.to_string())?;
             story.tell(&[Wait(20), Shelve(OLD)]).await?;
             let write = async move {
-                if plot.is_delete { drop(writer.delete(SEAT).await) } else { drop(writer.put(SEAT, "only read").await) }
+                _ = if plot.is_delete {
+                    writer.delete(SEAT).await.map(drop)
+                } else {
+                    writer.put(SEAT, "only read").await
+                };
             };
             story.die_amid(write, if plot.cast[0] == Replica::A { THIRD } else { OLD }, plot.stop).await?;
             story.tell(plot.meanwhile).await?;
@@ -109,8 +118,11 @@ fn a_delete_that_was_seen_is_never_undone() {
 
 #[test]
 fn what_was_read_while_any_box_was_out_is_never_undone() {
-    let outages: [&[Event]; 3] = [&[Reset(OLD), Down(OLD)], &[Reset(THIRD), Down(THIRD)], &[Cut(LAGGING, 2000)]];
-    for (meanwhile, stop) in outages.into_iter().flat_map(|it| [swaps_head, raises_notch].map(|stop| (it, stop))) {
+    let outages: [&[Event]; 3] =
+        [&[Reset(OLD), Down(OLD)], &[Reset(THIRD), Down(THIRD)], &[Cut(LAGGING, 2000)]];
+    for (meanwhile, stop) in
+        outages.into_iter().flat_map(|it| [swaps_head, raises_notch].map(|stop| (it, stop)))
+    {
         plots().for_each(|plot| is_never_undone(Plot { meanwhile, stop, ..plot }));
     }
 }
@@ -129,9 +141,12 @@ fn what_was_read_beside_a_full_box_is_never_undone() {
         let reader = story.pool.with_role(Role::Server)[0].caller().expect("it has connected");
         hog(&story.pool, &reader, story.the(LAGGING), |_| false);
     });
-    let outages: [&[Event]; 3] = [&[FILL], &[FILL, Reset(OLD), Down(OLD)], &[FILL, Reset(THIRD), Down(THIRD)]];
+    let outages: [&[Event]; 3] =
+        [&[FILL], &[FILL, Reset(OLD), Down(OLD)], &[FILL, Reset(THIRD), Down(THIRD)]];
     for meanwhile in outages {
-        plots().for_each(|plot| is_never_undone(Plot { meanwhile, may_be_refused: meanwhile.len() > 1, ..plot }));
+        plots().for_each(|plot| {
+            is_never_undone(Plot { meanwhile, may_be_refused: meanwhile.len() > 1, ..plot })
+        });
     }
 }
 
@@ -169,7 +184,9 @@ fn a_write_is_never_undone_if_its_primary_goes_down_amid_it_or_the_next() {
         let primary = story.the(THIRD).clone();
         let cut = upon(pool, move |pool, access, place| {
             let is_note = place == Place::LocationHint && is_from(access, Role::Server);
-            (is_note && Rc::ptr_eq(access.target, &primary)).then(|| primary.lose_power(&pool.world)).is_some()
+            (is_note && Rc::ptr_eq(access.target, &primary))
+                .then(|| primary.lose_power(&pool.world))
+                .is_some()
         });
         story.tell(&[TryPut]).await.and(cut.await)?;
         story.tell(&[KillServers, GoBack, Judge]).await

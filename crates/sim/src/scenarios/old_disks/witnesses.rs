@@ -31,8 +31,6 @@ stories! {
 }
 
 stories! {
-    calls_are_refused_while_too_few_witnesses_are_up(three):
-        Put, Down(LAGGING | WITNESS), Wait(1000), Refused, Up(WITNESS), Served;
     a_write_is_refused_while_too_few_witnesses_answer(three):
         Miss(0), Cut(LAGGING | WITNESS, 5000), Wait(1000), Refused, Wait(4000), Served;
     three_replicas_serve_with_too_few_witnesses(four):
@@ -55,7 +53,17 @@ fn change_lists_under_an_image(adjust: fn(&mut Recipe), change: &[Event], afterw
     ];
     for [before, after] in orders {
         let cut = [Put, Cut(LAGGING, 12_000), Reset(LAGGING), Wait(2000)];
-        let judge = [KillServers, KillMender, ForgetCatalog, Lags, afterwards, GoBack, Wait(10_000), StartMender, Judge];
+        let judge = [
+            KillServers,
+            KillMender,
+            ForgetCatalog,
+            Lags,
+            afterwards,
+            GoBack,
+            Wait(10_000),
+            StartMender,
+            Judge,
+        ];
         tell(2, adjust, Replica::POSITIONS, &[&cut, before, change, after, &judge].concat());
     }
 }
@@ -103,4 +111,19 @@ stories! {
     a_disk_that_was_trusted_cannot_go_back_again(three):
         Put, Wait(500), Shelve(OLD), Wait(5000), GoBack, Wait(2000), Trust(OLD), Served, Up(THIRD), Wait(4000), HireWriter,
         Cut(LAGGING, 3000), Wait(2000), Put, KillServers, GoBack, Judge;
+}
+
+#[test]
+fn a_write_without_its_witnesses_is_refused_before_it_has_changed_anything() {
+    play_on(three, async |pool, caller| {
+        let story = Story::new(pool, caller, Replica::POSITIONS);
+        story.tell(&[Put, Down(LAGGING | WITNESS), Wait(1000)]).await?;
+        let ranks = || {
+            [OLD, THIRD].map(|it| header_on(pool, story.the(it), Bucket::default()).map(|it| it.state.rank))
+        };
+        let before = ranks();
+        story.tell(&[Refused]).await?;
+        require(ranks() == before, "a refused write has left a state")?;
+        story.tell(&[Up(WITNESS), Served]).await
+    });
 }
