@@ -46,7 +46,7 @@ impl Node {
     /// Finds out which witnesses are in reach, and so which leases count as one of two.
     pub(crate) fn review_witnesses(&self, now: Time) {
         // A write that began without its witnesses would end unknown.
-        let limit = (self.context.timing.step_limit / 2).max(self.context.suspect_after() * 4);
+        let limit = self.context.timing.step_limit.max(self.context.suspect_after() * 4);
         let answers =
             |link: &Link| link.broken().is_none() && link.waiting_since().is_none_or(|at| now < at + limit);
         let in_reach =
@@ -76,10 +76,11 @@ impl Node {
         let verdict = reading.verdict();
         let unheard = member.witnesses.all().minus(reading.notes.keys().copied().collect());
         lease.standing.unheard.set(if reading.check.is_complete() { BoxSet::EMPTY } else { unheard });
-        lease
-            .standing
-            .passed
-            .replace(verdict.pass().map(|pass| Passed::new(reading.series, pass, reading.notes).into()));
+        // A new pass would cost two more pages.
+        if verdict.pass().is_none() || !lease.standing.has_passed(Some(reading.series)) {
+            let passed = verdict.pass().map(|pass| Passed::new(reading.series, pass, reading.notes).into());
+            lease.standing.passed.replace(passed);
+        }
         self.review_witnesses(context.host.now());
         Ok(verdict != Verdict::Failed)
     }

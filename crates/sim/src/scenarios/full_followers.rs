@@ -88,7 +88,7 @@ async fn bid(pool: &Pool, bidder: &Caller) {
     // Now it has space, and knows which box is silent.
     _ = bidder.server.put("other", "").await;
     let server = bidder.server.with_timeout(ms(20_000));
-    let ends_ms = server.unix_ms() + 200;
+    let ends_ms = server.latest_ms() + 200;
     let bid = move |update: &mut Update| {
         if update.unix_ms() < ends_ms {
             update.delete("{b}open");
@@ -238,7 +238,7 @@ fn a_crowd_reads_a_key_that_a_dead_writer_has_guarded_beside_a_full_box_that_has
     });
 }
 
-/// The lost follower may have that write or not. See "Known issues" in the README.
+/// The lost follower may have that write or not. See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "a write that only the primary shows keeps gets out")]
 fn a_bucket_is_read_beside_a_full_box_though_only_its_primary_shows_a_write() {
@@ -299,7 +299,6 @@ fn an_expired_key_is_read_though_the_only_follower_cannot_take_its_bucket() {
 /// The box that lags has restarted, and the tag does not fit there beside its old values. So the mender tries again and again
 /// to catch it up, on a state of an older generation.
 #[test]
-#[should_panic(expected = "a catch-up begins a write that does not fit")]
 fn a_catch_up_begins_no_write_that_its_box_cannot_take() {
     let adjust = |recipe: &mut Recipe| {
         adjust(recipe);

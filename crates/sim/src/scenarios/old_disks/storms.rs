@@ -9,7 +9,7 @@ fn outlasts_a_storm(adjust: fn(&mut Recipe)) {
         (recipe.mender.round_every, recipe.mender.quiet_round_every) = (ms(30), ms(30));
         recipe.lease_slots = 24;
     };
-    play_on_seeds(8, adjust, async |pool, caller| {
+    play_on(adjust, async |pool, caller| {
         let (world, dice, is_over) = (&pool.world, &pool.world.dice, Cell::new(false));
         let story = Story::new(pool, caller, dice.pick(&casts()));
         let work = async || {
