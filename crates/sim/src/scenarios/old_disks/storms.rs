@@ -16,14 +16,14 @@ fn outlasts_a_storm(adjust: fn(&mut Recipe)) {
             while !is_over.get() {
                 let callers =
                     Vec::from_iter(pool.with_role(Role::Server).iter().filter_map(|it| it.caller()));
-                if let Some(caller) = callers.get(dice.below(callers.len())) {
-                    if dice.one_in(2) {
-                        put(pool, caller, 0).await
-                    } else {
-                        get(pool, caller, 0).await
+                if let Some(caller) = callers.get(dice.below(callers.len())).cloned() {
+                    let (pool, process, is_put) = (pool.clone(), caller.process.clone(), dice.one_in(2));
+                    let call = async move {
+                        _ = if is_put { put(&pool, &caller, 0).await } else { get(&pool, &caller, 0).await }
                     };
+                    world.spawn(&process, Box::pin(call));
                 }
-                world.sleep(dice.up_to(ms(40))).await;
+                world.sleep(dice.up_to(ms(60))).await;
             }
         };
         let storm = async {
@@ -52,7 +52,7 @@ fn outlasts_a_storm(adjust: fn(&mut Recipe)) {
             is_over.set(true);
             outcome
         };
-        futures::join!(storm, work(), work()).0?;
+        futures::join!(storm, work()).0?;
         story.tell(&[Recovers]).await
     });
 }

@@ -125,7 +125,7 @@ fn a_transaction_that_outlives_a_restore_notices_what_was_written_since() {
     });
 }
 
-/// README.md, Known issues. Every box of the copy had been replaced, so the server knows none of them.
+/// docs/known-issues.md. Every box of the copy had been replaced, so the server knows none of them.
 #[test]
 #[should_panic(expected = "the server is refused for good")]
 fn a_server_that_outlives_a_restore_finds_boxes_that_had_all_left() {
