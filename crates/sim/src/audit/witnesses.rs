@@ -118,7 +118,12 @@ impl Auditor {
         if holders.len() != 2 || self.has_seen_damage() || !self.disks.changed_at.borrow().is_empty() {
             return Ok(());
         }
-        let unsecured = holders.iter().find(|(_, it)| !self.is_exposed(it.series, it.notch));
+        // In a joint map the former list alone may expose it. The new one must, once that is settled.
+        let is_settled = |box_id| self.newest_map()?.member(box_id).map(|it| it.witnesses.is_settled());
+        let is_unsecured = |it: &Arrival| {
+            is_settled(it.series.box_id) == Some(true) && !self.is_exposed(it.series, it.notch)
+        };
+        let unsecured = holders.iter().find(|(_, it)| is_unsecured(it));
         unsecured.map_or(Ok(()), |(address, _)| {
             Err(format!(
                 "a caller saw seq {seq} of {bucket:?} on two boxes, and {address} could lose it unnoticed"
