@@ -31,7 +31,7 @@ The project's owner has decided that boxes stay passive: four verbs, and no lock
 [ARCHITECTURE.md](../ARCHITECTURE.md#witnesses) has the rules, and [`witness.rs`](../crates/protocol/src/witness.rs) is their code. In short: an answer that rests on two boxes first raises a counter on each, and has a majority of
 its witnesses note that. A new connection reads the notes and then the counter. The two majorities meet, so an image that lacks the answer is behind some note.
 
-By count, a call costs nothing more while three replicas keep up. With one out or late it takes three more round trips, which a server's calls share. A new lease takes two, where it could wait half a second. None of this has been timed.
+By count, a call costs nothing more while three replicas keep up. With one out or late it takes three more round trips, which a server's calls share, and a write one more for its commit note. A new lease takes two, where it could wait half a second. None of this has been timed.
 
 Eight outages with no old disk were played on real processes. With a witness-only box, keys served again after 0.2 to 0.8 s in all of them. Three bare boxes were refused in seven.
 
@@ -75,6 +75,8 @@ These were needless refusals or quarantines.
 - A new mender quarantined a sound, restarted replica beside a damaged one, only because its own lease was unchecked. It waits.
 - In a bare pool, a box whose disk hung came into reach with each new connection, and made the other two unchecked. A pass holds while a witness is asked again.
 - A drain left the votes to a majority that had not passed, so no term could begin. Voters change only to one that has.
+- A writer that died with its answer took its commit note along, and the key was unreadable beside a full box. The note lands before the answer.
+- Still open: witnesses may be drained while their box cannot change its list. If too few notes are left, it never passes again.
 
 ## Limits
 
