@@ -76,7 +76,7 @@ These were needless refusals or quarantines.
 - In a bare pool, a box whose disk hung came into reach with each new connection, and made the other two unchecked. A pass holds while a witness is asked again.
 - A drain left the votes to a majority that had not passed, so no term could begin. Voters change only to one that has.
 - A writer that died with its answer took its commit note along, and the key was unreadable beside a full box. The note lands before the answer.
-- Still open: witnesses may be drained while their box cannot change its list. If too few notes are left, it never passes again.
+- Witnesses may be drained while their box is out, and the random search found one that could then never pass. Keeping the drained box would stop drains during any outage. So the mender begins a new series for such a box, once none of its replicas waits to be believed.
 
 ## Limits
 

@@ -7,7 +7,7 @@ use fabric::Flush;
 use futures::future::join_all;
 use layout::{BoxId, Map, Series};
 use protocol::witness::Pass;
-use protocol::{BoxSet, Verdict, Witnesses};
+use protocol::{BoxSet, Replica, Verdict, Witnesses};
 use replica::board;
 use replica::notch::{self, Passed, Patience, Reading, Witness};
 
@@ -64,10 +64,9 @@ async fn tick(leader: &Leader<'_>, box_id: BoxId, session: &Session) -> Option<(
     };
     let witnesses = member.witnesses;
     let wanted = wanted(leader, &map, box_id, witnesses);
-    let filled = leader
-        .host()
-        .timeout(council.patience * 4, turn_page(leader, &map, box_id, session, wanted))
-        .await??;
+    let turned =
+        leader.host().timeout(council.patience * 4, turn_page(leader, &map, box_id, session, wanted));
+    let Some(filled) = turned.await? else { return start_over(leader, &map, box_id, session).await };
     let next = if wanted != witnesses {
         wanted.can_note(filled).then_some(wanted)?
     } else if !witnesses.is_settled() {
@@ -86,6 +85,33 @@ async fn tick(leader: &Leader<'_>, box_id: BoxId, session: &Session) -> Option<(
         let unchanged =
             next_map.member_mut(box_id).filter(|it| (it.series, it.witnesses) == (member.series, witnesses));
         unchanged.map(|it| it.witnesses = next).is_some()
+    };
+    leader.publish(change).await.ok()
+}
+
+/// Begins a new series for a box that can never pass, because witnesses left the pool while it was out. Each replica on it
+/// must have caught up, or be yet to get all that it holds, so that none is believed on the word of that series.
+async fn start_over(leader: &Leader<'_>, map: &Map, box_id: BoxId, session: &Session) -> Option<()> {
+    let (council, member) = (&leader.council, map.member(box_id)?);
+    let remaining = member.witnesses.all() & map.addresses().map(|it| it.0).collect();
+    let awaits_belief = |map: &Map| {
+        map.replicas_on(box_id).any(|(id, replica, _)| {
+            let membership = &map.partition(id).membership;
+            replica != Replica::Incoming && membership.members().minus(membership.active()).contains(replica)
+        })
+    };
+    (remaining != member.witnesses.all() && !session.has_passed(map, box_id) && !awaits_belief(map))
+        .then_some(())?;
+    let sessions = council.sessions_among(remaining);
+    let patience = Patience { for_enough: council.patience, for_the_rest: council.patience };
+    let reading = notch::check(leader.host(), map, (box_id, &session.link), &links_of(&sessions), patience)
+        .await
+        .ok()?;
+    let has_heard_all = remaining.iter().all(|witness| reading.notes.contains_key(&witness));
+    (reading.verdict() == Verdict::Unknown && has_heard_all).then_some(())?;
+    let change = |next: &mut Map| {
+        let (version, may) = (next.version, !awaits_belief(next));
+        next.member_mut(box_id).filter(|it| may && *it == member).map(|it| it.begin_series(version)).is_some()
     };
     leader.publish(change).await.ok()
 }

@@ -525,3 +525,30 @@ fn a_deposed_mender_marks_no_replica() {
         });
     }
 }
+
+/// Two of its five witnesses leave while it is out, and a third loses its disk.
+#[test]
+fn a_box_whose_witnesses_have_left_gets_new_ones() {
+    let adjust = |recipe: &mut Recipe| (recipe.boxes, recipe.geometry.partitions) = (6, 1);
+    play_on(adjust, async |pool, caller| {
+        let map = caller.server.node().map();
+        let (holders, idle): (Vec<_>, Vec<_>) =
+            pool.network.boxes.iter().partition(|it| has_replica(&map, it));
+        idle[0].lose_power(&pool.world);
+        for leaving in &idle[1..] {
+            ask(pool, Wish::Drain { address: leaving.address.clone() }).await?;
+            has_left(pool, leaving).await?;
+        }
+        roll_back(pool, holders[0], empty_disk(pool));
+        holders[0].boot(&pool.world);
+        pool.world.sleep(ms(1000)).await;
+        idle[0].boot(&pool.world);
+        await_map(pool, "the box keeps witnesses that have left", |map| {
+            let members = map.members_that(|_, _| true);
+            map.members()
+                .all(|(_, it)| it.witnesses.is_settled() && it.witnesses.all().minus(members).is_empty())
+        })
+        .await?;
+        recovers(pool).await
+    });
+}
