@@ -135,7 +135,10 @@ impl Stage {
             Command::Mend => {
                 // A bucket that is both reported and scrubbed may be repaired twice, as the dice fall.
                 for model in &pool.network.boxes {
-                    model.store(Scratch::of(model.greeting()).damage, &[0; Scratch::DAMAGE_WORDS * 8]);
+                    model.store(
+                        layout::Scratch::of(model.greeting()).damage,
+                        &[0; layout::Scratch::DAMAGE_WORDS * 8],
+                    );
                 }
                 let mender = pool.start(Role::Mender);
                 world.sleep(ms(10_000)).await;
