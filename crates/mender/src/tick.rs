@@ -89,8 +89,8 @@ async fn tick(leader: &Leader<'_>, box_id: BoxId, session: &Session) -> Option<(
     leader.publish(change).await.ok()
 }
 
-/// Begins a new series for a box that can never pass, because witnesses left the pool while it was out. Each replica on it
-/// must have caught up, or be yet to get all that it holds, so that none is believed on the word of that series.
+/// Begins a new series for a box that can never pass, because too many of its witnesses have left or lost their notes. Each replica
+/// on it must have caught up, or be yet to get all that it holds, so that none is believed on the word of that series.
 async fn start_over(leader: &Leader<'_>, map: &Map, box_id: BoxId, session: &Session) -> Option<()> {
     let (council, member) = (&leader.council, map.member(box_id)?);
     let remaining = member.witnesses.all() & map.addresses().map(|it| it.0).collect();
@@ -100,7 +100,7 @@ async fn start_over(leader: &Leader<'_>, map: &Map, box_id: BoxId, session: &Ses
             replica != Replica::Incoming && membership.members().minus(membership.active()).contains(replica)
         })
     };
-    (remaining != member.witnesses.all() && !session.has_passed(map, box_id) && !awaits_belief(map))
+    (!session.has_passed(map, box_id) && !awaits_belief(map))
         .then_some(())?;
     let sessions = council.sessions_among(remaining);
     let patience = Patience { for_enough: council.patience, for_the_rest: council.patience };

@@ -76,7 +76,10 @@ pub fn is_secure(era: &Era, bucket: Bucket, heard: &Heard, rank: Rank) -> bool {
 /// Secures the committed state at `rank` on its two `holders`, and says so there.
 pub(crate) async fn secure_on(step: &Step, rank: Rank, holders: ReplicaSet) -> Result<(), Fault> {
     step.require_leases()?;
-    secure_boxes(step, holders).await?;
+    // One of a moving position's two replicas counts for nothing without the other.
+    let group = step.group();
+    let whole = group.positions_in(holders).iter().fold(ReplicaSet::EMPTY, |set, it| set | group.at(it));
+    secure_boxes(step, whole).await?;
     commit_note::leave(step, rank, holders).await?;
     step.era().secured.note(step.bucket, rank, holders);
     Ok(())

@@ -9,7 +9,7 @@ use protocol::{BoxSet, Verdict};
 
 use crate::lease::Lease;
 use crate::node::Node;
-use crate::notch::{self, Failure, Passed, Patience, Witness};
+use crate::notch::{self, Passed, Patience, Witness};
 use crate::standing::Round;
 
 fn borrow(links: &[(BoxId, Rc<Link>)]) -> Vec<Witness<'_>> {
@@ -109,7 +109,7 @@ impl Node {
         let limit = self.begin_step(Time::MAX).saturating_sub(self.context.tick_at.get());
         let outcome =
             self.context.host.timeout(limit, passed.secure(&lease.link, witnesses, &borrow(&links))).await?;
-        if outcome == Err(Failure::Box) {
+        if outcome.is_err() {
             lease.standing.forget_pass();
             lease.ended.raise();
         }
