@@ -181,15 +181,14 @@ impl Mender {
     /// Two menders with different catalogs would depose each other for ever. So the one that has lost waits for as long
     /// as the other goes on ticking, which it can only while it has a majority.
     async fn wait_for_rival(&self) {
-        let mut highest = self.heartbeat().await;
-        while self.catalog.leads() {
-            self.host
-                .sleep(self.config.patience * 2 + self.config.quiet_round_every + self.config.tick_every())
-                .await;
+        const LOOKS: u32 = 4;
+        let span = self.config.patience * 2 + self.config.quiet_round_every + self.config.tick_every();
+        let (mut highest, mut unchanged) = (self.heartbeat().await, 0);
+        while self.catalog.leads() && unchanged < LOOKS {
+            self.host.sleep(span / LOOKS).await;
             let beat = self.heartbeat().await;
-            if beat <= std::mem::replace(&mut highest, beat) {
-                return;
-            }
+            unchanged = if beat > highest { 0 } else { unchanged + 1 };
+            highest = highest.max(beat);
         }
     }
 

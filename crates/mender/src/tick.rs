@@ -100,8 +100,7 @@ async fn start_over(leader: &Leader<'_>, map: &Map, box_id: BoxId, session: &Ses
             replica != Replica::Incoming && membership.members().minus(membership.active()).contains(replica)
         })
     };
-    (!session.has_passed(map, box_id) && !awaits_belief(map))
-        .then_some(())?;
+    (!session.has_passed(map, box_id) && !awaits_belief(map)).then_some(())?;
     let sessions = council.sessions_among(remaining);
     let patience = Patience { for_enough: council.patience, for_the_rest: council.patience };
     let reading = notch::check(leader.host(), map, (box_id, &session.link), &links_of(&sessions), patience)
