@@ -8,6 +8,7 @@ use std::time::Duration;
 use client::{Condition, Error, Expiry, Server};
 use futures::channel::oneshot;
 use futures::future::join_all;
+use replica::PoolTime;
 
 use crate::machine::{Clock, World};
 use crate::pool::{Node, Pool, Role};
@@ -68,6 +69,16 @@ pub async fn take(server: &Server, seat: &str) -> Result<bool, Error> {
 
 /// The same, in a transaction across tags.
 pub async fn take_across(server: &Server, seat: &str) -> Result<bool, Error> {
+    take_across_noting(server, seat, |_| {}).await
+}
+
+/// A transaction runs in a task of its own, so a doubt can come and go unseen by its caller. `note_start` is shown the
+/// time from which the hold counts.
+async fn take_across_noting(
+    server: &Server,
+    seat: &str,
+    note_start: impl Fn(PoolTime) + 'static,
+) -> Result<bool, Error> {
     let (seat, cart) = (seat.to_owned(), format!("cart of {seat}"));
     let keys = [seat.clone(), cart.clone()];
     let take = move |update: &mut client::Update| {
@@ -75,6 +86,7 @@ pub async fn take_across(server: &Server, seat: &str) -> Result<bool, Error> {
         if is_free {
             update.put_expiring(&seat, "held", Expiry::After(HOLD));
             update.put(&cart, "seat");
+            note_start(update.pool_time());
         }
         is_free
     };
@@ -122,11 +134,10 @@ async fn reach_for(pool: &Pool, node: &Node, seat: String) -> Option<Call> {
     let server = node.caller().filter(|_| node.process.paused_until() <= pool.world.now())?.server;
     let name = seat.clone();
     let (began, kind, (tell, told)) = (pool.world.now(), pool.world.dice.below(4), oneshot::channel());
-    let (world, lead, watched) = (pool.world.clone(), Rc::new(Cell::new(ms(0))), server.clone());
+    let (world, lead) = (pool.world.clone(), Rc::new(Cell::new(ms(0))));
     let note_lead = {
         let lead = lead.clone();
-        move || {
-            let time = watched.pool_time();
+        move |time: PoolTime| {
             let lead_ms = time.unix_ms().saturating_sub(Clock::TRUE.unix_ms(world.now()));
             lead.update(|lead| lead.max(Duration::from_millis(if time.is_vague() { lead_ms } else { 0 })));
         }
@@ -135,13 +146,13 @@ async fn reach_for(pool: &Pool, node: &Node, seat: String) -> Option<Call> {
         let call = async {
             match kind {
                 0 => server.get(&seat).await.map(|item| item.is_none()),
-                1 => take_across(&server, &seat).await,
+                1 => take_across_noting(&server, &seat, note_lead.clone()).await,
                 _ => take(&server, &seat).await,
             }
         };
         let mut call = std::pin::pin!(call);
         let watch = std::future::poll_fn(|context| {
-            note_lead();
+            note_lead(server.pool_time());
             call.as_mut().poll(context)
         });
         _ = tell.send(watch.await);
