@@ -27,6 +27,8 @@ pub struct Memory {
     /// When each box's current boot was first seen.
     booted: RefCell<BTreeMap<String, (BootId, Time)>>,
     absent: RefCell<BTreeMap<String, Absence>>,
+    /// The boxes on which heirs have been seen that the map has yet to follow.
+    pub with_heirs: RefCell<BTreeSet<String>>,
     /// When a box that had restarted was last let in.
     pub let_in_at: Cell<Option<Time>>,
     pub report: RefCell<Report>,

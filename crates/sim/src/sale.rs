@@ -68,6 +68,7 @@ pub async fn take(server: &Server, seat: &str) -> Result<bool, Error> {
 }
 
 /// The same, in a transaction across tags.
+#[cfg(test)]
 pub async fn take_across(server: &Server, seat: &str) -> Result<bool, Error> {
     take_across_noting(server, seat, |_| {}).await
 }

@@ -127,8 +127,10 @@ impl Timekeeper {
                 self.remembered_ms.filter(|&remembered_ms| remembered_ms + self.tolerance_ms < own.wall_ms)
             }
         };
-        let on_probation = self.on_probation().filter(|_| self.kept_ms.is_none());
-        let also_ms = also_ms.into_iter().chain(on_probation.filter(|&ms| !self.agree(ms, own.wall_ms)));
+        // A new node whose clock has just been set cannot rule out the one that it began with either.
+        let before_ms =
+            self.on_probation().filter(|&ms| self.kept_ms.is_none() && !self.agree(ms, own.wall_ms));
+        let also_ms = also_ms.into_iter().chain(before_ms).chain(before_ms.and(self.first_wall_ms));
         let used = Span::at(self.kept_ms(own).unwrap_or(own.wall_ms)).and(also_ms).and(ends(self.doubts));
         // A wall clock that is known to be wrong may still have counted a pause.
         let moved_ms = self.kept_ms.zip(self.outvoted_ms).filter(|_| self.doubts_wall(own));

@@ -134,12 +134,11 @@ impl Stage {
             }
             Command::Mend => {
                 // A bucket that is both reported and scrubbed may be repaired twice, as the dice fall.
-                for model in &pool.network.boxes {
-                    model.store(
-                        layout::Scratch::of(model.greeting()).damage,
-                        &[0; layout::Scratch::DAMAGE_WORDS * 8],
-                    );
-                }
+                drop(upon(pool, |_, access, _| {
+                    let mailbox = layout::Scratch::of(access.target.greeting()).damage;
+                    access.target.store(mailbox, &[0; layout::Scratch::DAMAGE_WORDS * 8]);
+                    false
+                }));
                 let mender = pool.start(Role::Mender);
                 world.sleep(ms(10_000)).await;
                 pool.kill(&mender);
