@@ -63,6 +63,14 @@ impl Auditor {
         self.newest_map().and_then(list).is_some_and(|list| list.len() < 3)
     }
 
+    /// Whether the box at `witness` is on the list of the member at `address`.
+    pub fn is_witness_of(&self, witness: &str, address: &str) -> bool {
+        let is_listed = |map: Rc<Map>| {
+            Some(map.member(map.find(address)?)?.witnesses.all().contains(map.find_any(witness)?))
+        };
+        self.newest_map().and_then(is_listed).unwrap_or(true)
+    }
+
     /// Call this just before a box gets `image` for its disk.
     pub fn note_image(&self, model: &ModelBox, image: &[u8]) {
         let labels = self.boxes.iter().flat_map(|it| self.anatomy(it).label_copies());
