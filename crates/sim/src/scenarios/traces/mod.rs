@@ -75,6 +75,23 @@ fn recipe(world: &World) -> Recipe {
     recipe
 }
 
+/// The light scrub and a server's report would each begin a repair too, and the dice would decide how many writes that
+/// makes. So reports are lost, and the light scrub never wins its word.
+fn leave_repairs_to_the_deep_scrub(pool: &Rc<Pool>) {
+    const LIGHT_SCRUB: usize = 1;
+    let verbs = Cell::new(0u64);
+    drop(upon(pool, move |pool, access, _| {
+        let (model, greeting) = (access.target, access.target.greeting());
+        if pool.network.boxes.iter().any(|it| Rc::ptr_eq(it, model)) {
+            verbs.update(|count| count + 1);
+            let word = layout::WorkBoard::of(greeting, &pool.plan.geometry).patrol(LIGHT_SCRUB);
+            model.store(word, &verbs.get().to_le_bytes());
+            model.store(layout::Scratch::of(greeting).damage, &[0; layout::Scratch::DAMAGE_WORDS * 8]);
+        }
+        false
+    }));
+}
+
 impl Stage {
     async fn new(pool: Rc<Pool>) -> Result<Stage, String> {
         pool.network.add_observer(pool.auditor.clone());
@@ -133,12 +150,7 @@ impl Stage {
                 leave_request(self.model(&address), &Wish::Drain { address: address.clone() })
             }
             Command::Mend => {
-                // A bucket that is both reported and scrubbed may be repaired twice, as the dice fall.
-                drop(upon(pool, |_, access, _| {
-                    let mailbox = layout::Scratch::of(access.target.greeting()).damage;
-                    access.target.store(mailbox, &[0; layout::Scratch::DAMAGE_WORDS * 8]);
-                    false
-                }));
+                leave_repairs_to_the_deep_scrub(pool);
                 let mender = pool.start(Role::Mender);
                 world.sleep(ms(10_000)).await;
                 pool.kill(&mender);
