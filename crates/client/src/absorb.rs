@@ -12,7 +12,7 @@ use protocol::{Heard, Rank};
 use replica::register;
 use replica::{Fault, Step};
 
-use crate::call::{Batch, Call, succeed_when_confirmed};
+use crate::call::{Batch, Call, RunAgain, succeed_when_confirmed};
 use crate::update::Needs;
 
 /// From this score on, each point halves the share of puts that try to swap without watching first.
@@ -85,14 +85,19 @@ pub fn offer(batch: &Batch, state: &mut State) {
 
 /// Hears a quorum, and then one replica again and again: about four exchanges, where a lost race takes ten.
 /// Unless every call has been overtaken, the step has begun to hear the bucket anew.
-pub async fn watch(overtaking: &Overtaking, step: &Step, batch: &mut Batch) -> Result<(), Fault> {
+pub async fn watch(
+    overtaking: &Overtaking,
+    step: &Step,
+    batch: &mut Batch,
+    run_again: &RunAgain,
+) -> Result<(), Fault> {
     step.hear_quorum().await?;
     note_ceiling(step, batch);
     for _ in 0..WATCH_ROUNDS {
         let (holder, _) = step.holder(step.heard().latest()?)?;
         step.ask(holder.into());
         step.hear(holder.into()).await;
-        absorb(overtaking, step, batch).await?;
+        absorb(overtaking, step, batch, run_again).await?;
         if batch.is_empty() {
             return Ok(());
         }
@@ -115,7 +120,12 @@ fn absorbs(other: &Summary, call: &Call) -> bool {
 }
 
 /// Ends the puts without a condition that another such put of their key has overtaken, and drops them.
-pub async fn absorb(overtaking: &Overtaking, step: &Step, batch: &mut Batch) -> Result<(), Fault> {
+pub async fn absorb(
+    overtaking: &Overtaking,
+    step: &Step,
+    batch: &mut Batch,
+    run_again: &RunAgain,
+) -> Result<(), Fault> {
     note_ceiling(step, batch);
     // Most batches have no put that could have been overtaken.
     let top = step.judge(Heard::top);
@@ -126,7 +136,7 @@ pub async fn absorb(overtaking: &Overtaking, step: &Step, batch: &mut Batch) -> 
         let absorbed: Batch = batch.iter().filter(|call| absorbs(other, call)).cloned().collect();
         batch.retain(|call| call.is_open() && !absorbs(other, call));
         step.context().stats().absorbed += absorbed.len() as u64;
-        succeed_when_confirmed(step, committed, absorbed);
+        succeed_when_confirmed(step, committed, absorbed, run_again);
     };
     for (committed, other) in register::committed_summaries(step) {
         if batch.iter().any(|call| absorbs(&other, call)) {

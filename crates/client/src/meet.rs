@@ -558,7 +558,7 @@ pub struct Janitor(pub(crate) Rc<Shared>);
 impl Janitor {
     /// A node has one janitor at a time, and no [`Server`](crate::Server).
     pub fn new(node: Rc<Node>) -> Janitor {
-        Janitor(Shared::new(node, &Config { cache_bytes: 0, ..Config::default() }))
+        Janitor(Shared::new(node, &Config { cache_bytes: 0, ..Config::default() }, crate::write::enqueue))
     }
 
     /// Ends the transactions that have an intent on `key` or are anchored at it, if they are `timeout` older than their

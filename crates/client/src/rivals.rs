@@ -112,7 +112,7 @@ impl Rivals {
             return register::look(step).await;
         }
         if self.races == 0 && shared.overtaking.begin(step, batch) {
-            Box::pin(absorb::watch(&shared.overtaking, step, batch)).await?;
+            Box::pin(absorb::watch(&shared.overtaking, step, batch, &shared.run_again)).await?;
             if batch.is_empty() {
                 return Ok(());
             }
@@ -122,7 +122,7 @@ impl Rivals {
         let listens = has_rivals || shared.host().random().is_multiple_of(LISTEN_ONE_IN);
         let claims = listens.then(|| step.ask_claims()).flatten();
         register::look(step).await?;
-        absorb::absorb(&shared.overtaking, step, batch).await?;
+        absorb::absorb(&shared.overtaking, step, batch, &shared.run_again).await?;
         let seen_before = self.senior.take();
         // A turn that began with a guard lasts while that stands. The claim may be a reader's, which waits for this batch.
         let has_turn = own_guard.is_some() && step.judge(Heard::top) == own_guard;
