@@ -77,6 +77,16 @@ These were needless refusals or quarantines.
 - A drain left the votes to a majority that had not passed, so no term could begin. Voters change only to one that has.
 - A writer that died with its answer took its commit note along, and the key was unreadable beside a full box. The note lands before the answer.
 - Witnesses may be drained while their box is out, and the random search found one that could then never pass. Keeping the drained box would stop drains during any outage. So the mender begins a new series for such a box, once none of its replicas waits to be believed.
+- A list is settled once most of its witnesses have notes. If one of those was emptied before the rest were filled, a new mender could neither pass the box nor fill them. Such a box gets a new series too. Eight of the fifteen seeds that failed in one search of 10,000 were this.
+- A get beside a primary that had lost the state went round for ever. It calls the mender.
+- A mere reconnection of the third box had two replicas believed, which costs a generation. A box is out only once an attempt to reach it has failed.
+
+Two were worse. A mender whose session ended while it shut a box left the servers' leases in place through the format. And after `recover-map`, replicas that had been left behind got in while the boxes of their heirs were between two sessions.
+
+## What the fault runs found
+
+Single puts were refused after their whole timeout, while all other calls took under 100 ms. At first we blamed a busy machine. But a put that another has absorbed is answered by a task of its own, once the other's state is secured.
+When a later view has begun, that state has too few holders for good, and the task kept trying it. It queues the put again. The simulator missed this, probably because it lets calls be refused during a storm.
 
 ## Limits
 
