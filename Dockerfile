@@ -3,6 +3,7 @@
 FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY . .
+ARG PPOOL_COMMIT
 RUN cargo build --locked --release --package ppool
 
 FROM debian:bookworm-slim

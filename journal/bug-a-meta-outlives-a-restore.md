@@ -9,9 +9,9 @@ Test: `a_meta_that_outlives_a_restore_sweeps_a_box_that_had_left`, which failed 
 
 **Cost.** While a box of the undone future stays open, or a member that the mender has set aside and not yet shut, meta goes back and forth between the two maps. It sweeps the boxes of both.
 
-**Still open.** If no box of the copy is in a node's map, it has no link to the restored pool. The same tester showed that for a gateway, which then refuses every call until it is restarted. A meta has no way back either.
-A node asks the addresses that it was started with only once. To ask them again while no box of its map answers was not built: it would also have to tell a restored pool from boxes that have left and still show an old map.
-`a_server_that_outlives_a_restore_finds_boxes_that_had_all_left` is expected to fail.
+**If no box of the copy was in a node's map,** it had no link to the restored pool. A gateway then refused every call until it was restarted, and a meta swept nothing.
+So a node that reaches no box of its map asks those that it has seen leave. It need not tell a restored box from one that still shows an old map: it asks either for a map above its own, and only a restored one has a mender to grant that.
+Tests: `a_server_that_outlives_a_restore_finds_boxes_that_had_all_left`, and the same for a meta. A node that was started after they had all left has never heard of them, and needs the copy's pool file.
 
 ## A box that no thread took
 

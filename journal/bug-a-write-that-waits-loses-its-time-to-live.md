@@ -7,7 +7,7 @@
 **Fix.** All carry the time to live into the run that counts. A run that has used the time is made again if that is older, when the swap is ready, than the time after which a box is suspected. A second run gets longer,
 up to 1 s, in case it is slow itself.
 
-**Test.** `a_time_to_live_runs_from_when_its_write_takes_effect`.
+**Test.** `a_time_to_live_counts_from_shortly_before_its_write_leaves`.
 
 **Cost.** A slow update that uses the time runs twice.
 

@@ -35,7 +35,7 @@ Tests: `a_get_of_an_older_generation_leaves…` and `…_begins_no_write…`.
 
 ## A small write closed a large tag
 
-This is open. A tester of the fixes above found it, on real processes.
+Only the get of an expired key is still open. A tester of the fixes above found it, on real processes.
 
 **How it showed.** One box lagged on a tag of 8 MB that [did not fit there](#a-large-tag-does-not-fit-beside-itself), and another was lost. Gets worked. Then a `SET` of one byte in that tag ended unknown, and all its gets were refused.
 If the box that lagged had restarted, that happened with no call at all, in 4 of 28 pools. And the get of an expired key of that tag was refused.
@@ -47,7 +47,16 @@ By reading, the mender's catch-up does the same, when it commits a state of an o
 in 8 pools of 8, where 3 of 4 had failed. All older scripts and CI's 10,000 seeds passed too. But the script of the catch-up still failed, so it has another cause, or one more. The expired key was still refused, for its delete does not fit.
 The change is not in: it moves the simulator's dice, and was not run together with the last changes to the mender and meta. It is the next thing to try.
 
-**Tests.** `a_small_put_begins_no_write…`, `a_catch_up_begins_no_write…` and `an_expired_key_is_read_though_the_only_follower…` are expected to fail.
+**Cure.** With rounds, a writer prepares every replica and sets its room aside before the first swap, so it begins no write that does not fit.
+
+**Tests.** `a_small_put_begins_no_write…` and `a_catch_up_begins_no_write…` pass. `an_expired_key_is_read_though…` is expected to fail.
+
+## Two deletes that rounds refused
+
+A write without calm takes a second header. That was added to the demand after the reserve had been chosen. So a delete whose first header fitted in the reserve for deletes, and whose second did not,
+never turned to the last reserve, and waited out its deadline (`keys_that_a_full_box_has_missed_are_served…`).
+
+Where most segments are held, writers take their boxes in order. A delete stood in line at a lagging box that it was going to skip (`intents_are_taken_out_when…`).
 
 ## A large tag does not fit beside itself
 

@@ -19,11 +19,11 @@
 
 A sibling failed too: a new primary forgot that it had ended the old view, and took a late copy, whose author acknowledged (`a_follower_that_forgets_the_end_of_a_view…`).
 
-**Fix.** Nothing rests on the primary's CAS alone any more. See [`twin.rs`](../crates/replica/src/twin.rs).
+**Fix.** Nothing rests on the primary's CAS alone any more. See `twin.rs`.
 - **Copies go in order.** The second follower gets only what the first has taken, unless that one is out. That closes 2. If the two differ all the same, the second is believed.
 - **Within a view, a state is made only from one that a follower holds.** A twin that has lost then has no descendants, so no header needs ancestors. That closes 3.
 - **Answers come from what a follower holds.** Whoever has waited for a commit goes on from the follower's state, however far that has got. That closes 4.
-- **An author needs proof of its own state:** its CAS on the follower, the record there, or a **voucher**. Whoever replaces a state on a follower first writes vouchers for it in that box's [roll](../crates/layout/src/roll.rs).
+- **An author needs proof of its own state:** its CAS on the follower, the record there, or a **voucher**. Whoever replaces a state on a follower first writes vouchers for it in that box's roll.
   Without proof the write ends unknown. That closes 1. Nor does an author acknowledge if a prompt follower has a state of a later view: it asks the view history.
 - **Both followers promise a new view** if both can. The model found that: with one promise, a new primary that went back let a view begin from a state before the committed one.
 - The first state of a view is never put over an earlier state of that view.
@@ -32,7 +32,7 @@ A sibling failed too: a new primary forgot that it had ended the old view, and t
 
 **Tests.** `twins.rs`, `a_loser_that_has_overwritten_the_winners_record…`, and the seeds from 1,000,000,000,000 on, which bring old slots back also while calls run, some within a few round trips of a swap.
 
-[The model](../crates/model/src/twins.rs) lets any one replica's slot go back to anything that it has held. It has one map, no folded states, no quarantine, and one view change at a time between two swaps.
+The model lets any one replica's slot go back to anything that it has held. It has one map, no folded states, no quarantine, and one view change at a time between two swaps.
 It finds a lost write or a stale read without any one of the six rules, and passes with them:
 
 | states made | highest view | times that the slot goes back | worlds |
@@ -66,7 +66,7 @@ That record gets no voucher, so its author may end unknown, if it has stalled. T
 **How it showed.** `of_two_deletes_only_one_finds_the_key_however_long_the_other_sleeps`. A folded head has no room for an author, so two empty twins are the same bytes on every box, and a voucher fits both.
 Their authors looked for each other's signature, and one that stalled for 26,000 writes missed about one in three.
 
-**Fix.** The author of an empty state needs a [title](../crates/replica/src/title.rs), for which a word must have stayed *unchanged*. So a word that is overwritten can cost an answer, but makes none wrong.
+**Fix.** The author of an empty state needs a title, for which a word must have stayed *unchanged*. So a word that is overwritten can cost an answer, but makes none wrong.
 It reads four words of the roll before it proposes, and again just ahead of its copy, and CASes them behind that. Also, a folded state no longer takes another's empty record for its own.
 More tests: `of_two_deletes_that_a_get_has_finished…`, `a_delete_that_stalls_keeps_its_title`. The model has no folded states, so it does not cover this.
 

@@ -170,10 +170,12 @@ The marks go through the mender's session, so a deposed mender's are refused (`a
 
 **Cause.** Only the session that has freed an array marks it. An earlier build left no marks, and neither does a mender that dies or loses the box in between.
 
-**Open.** `an_array_that_a_mender_has_left_unmarked_is_marked_by_the_next` is expected to fail. This was built: once in each session the mender reads the first and the last slot of each free array, and after a grace marks those that are
+**Fix.** A freed array's word in the table says that its marks are due, and is cleared after them. The mender reads that table anyway. Test: `an_array_that_a_mender_has_left_unmarked_is_marked_by_the_next`.
+
+**Not taken.** This was built first: once in each session the mender reads the first and the last slot of each free array, and after a grace marks those that are
 neither blank nor marked. It must not while a recovered map is being searched or the box is doubted, for an array whose word is wiped may then be an heir. The tester's case then passed.
 It is not in, because its reads move the dice of every run. Two expected failures of crowds then missed their bounds, with 40 unknown writes for at least 60, and with a fifth of one seed's increments refused for under a tenth.
-And in one seed the audit took a witness for a step: it remembers only the last array whose owner a server has read, and that server had read two. Those come first.
+And in one seed the audit took a witness for a step: it remembers only the last array whose owner a server has read, and that server had read two.
 
 ## A box that has forgotten a whole replica
 
@@ -234,3 +236,11 @@ So while a box that has heirs is being searched, the others still wait.
 
 **Cost.** A search rests for up to a round between its turns. It still begins again if the mender loses its session.
 So start every box that you can before the command.
+
+## A box that has forgotten a replica with all its traces
+
+**How it showed.** A lost map had moved a replica. Its new box had lost its labels, its table of arrays, its slots and its records. The replica that was left behind made a quorum with one that had missed a write.
+
+**Fix.** No search can tell such a box from an idle one. So while a box has no label, each partition that it lacks waits for all three of its boxes, unless the operator has given one of them up.
+
+**What is left.** A partition of which one move has been found does not wait, so a second move can still hide. To wait there too was tried. It failed five scripts, which demand service in just that state.

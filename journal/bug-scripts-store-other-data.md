@@ -8,7 +8,7 @@ the word `false`. `1e21` was stored with all its zeros. And near 1 MiB of memory
 *catch* an error. So every limit of ours, and every text that we refuse and Redis takes, was a way to store something else in silence.
 
 **Fix.**
-- An error that Redis would not raise cannot be caught. It ends the script, and nothing has changed. That covers undeclared keys, missing commands and functions,
+- An error that Redis would not raise cannot be caught. It ends the script, and nothing has changed. That covers missing commands and functions,
   our limits on sizes, and Lua's stack. A stack that cannot grow sends the script to the slow lane.
 - JSON and MessagePack have decoders of our own, which take what Redis's take. `math.random` is Redis's generator, with a fresh seed for each run.
 - A transaction first finds, for each `EVALSHA`, the script that it would meet in order.

@@ -40,12 +40,12 @@ key, one took 3.4 s. Now all count from the first. So a script that has waited l
 **Cause.** An update of one tag was one swap. Boxes have no clock, so only another write can make a late swap lose, and a get writes nothing.
 
 **Fix.** Such a write first commits a state with a *guard*, one bit in the bucket's header, and reads the clock only after that. A reader answers from a guarded state only if that was committed after the reader
-began. Otherwise it looks twice more, and then writes, which makes the late swap lose. [`guard.rs`](../crates/client/src/guard.rs) has the rules. A write needs a guard if it is told the time, sets a time to live, or names
-several keys of which one has a deadline. One key that is merely alive needs none, for whoever finds it expired writes. Nor does a single command that sets a fixed deadline. A whole batch shares one guard, and on a hot bucket it stays for the next.
+began. Otherwise it looks twice more, and then writes, which makes the late swap lose. [`guard.rs`](../crates/client/src/guard.rs) has the rules. A write needs a guard if it is told the time, or names
+several keys of which one has a deadline. One key that is merely alive needs none, for whoever finds it expired writes. Nor does a single command that sets a fixed deadline. A time to live took one at first, and [no longer does](time-to-live.md). A whole batch shares one guard, and on a hot bucket it stays for the next.
 
 The guard's own write changed the witness of absent keys, so `WATCH` and then `SET … EX` would never have gone through. A batch overlooks its own guard, and `WATCH` reads again after another's.
 
-**Tests.** `a_write_of_one_tag_that_is_held_up_on_its_way_does_not_take_effect_late`, `no_kind_of_reader_misses_a_bid_that_was_told_an_earlier_time`, `a_hold_that_is_held_up_on_its_way_gets_its_whole_time_to_live`,
+**Tests.** `a_write_of_one_tag_that_is_held_up_on_its_way_does_not_take_effect_late`, `no_kind_of_reader_misses_a_bid_that_was_told_an_earlier_time`,
 `a_write_does_not_take_its_own_guard_for_a_change`, and three crowds in `crowd.rs`.
 
 **Cost.** Format: a bit in a header. Such a write takes two writes and runs twice, unless its bucket is hot. There it waits for the commit of the batch before. A get of any key in a guarded bucket looks again,
@@ -61,9 +61,9 @@ So they too may have to write. Tests: `no_kind_of_reader_misses_a_bid_that_was_t
 `calls_that_are_held_up_at_random_take_effect_at_the_times_that_they_were_told` holds up servers and links under every kind of call on one key, and checks each version against the times that calls were told. It finds
 the first of these. The others were found by reading, and each then shown by its test. [The model](../crates/model/src/guard.rs) now has guards, and fails without any of six rules.
 
-**A plain put with a time to live took no guard.** If it was held up, a get could miss it at a time from which its life was then already counted. Now it takes one. A hot key with hundreds of servers is served only by absorbing,
+**A plain put with a time to live took no guard.** If it was held up, a get could miss it at a time from which its life was then already counted. It then took one, [until the promise changed](time-to-live.md). The rest still holds for a put in a batch that has a guard. A hot key with hundreds of servers is served only by absorbing,
 and such a put takes effect just after the commit of its base. So it absorbs only the puts that began before that: those whose ceiling is two states below it. A summary shows such a state by "read the record" beside "blind".
-Tests: `a_plain_put_that_is_held_up_on_its_way_gets_its_whole_time_to_live`, `a_put_is_not_absorbed_by_one_that_has_an_earlier_time`, `puts_with_a_time_to_live_are_absorbed_too`.
+Tests: `a_put_is_not_absorbed_by_one_that_has_an_earlier_time`, `puts_with_a_time_to_live_are_absorbed_too`.
 Cost: two writes for each such put, unless its bucket is hot. Format: an older build takes the summary of such a state for damage.
 
 **A call could see a write at a time before its commit.** It found a state on the primary alone, read the clock, and only then saw to the commit. A get that heard only the followers missed the write in between.

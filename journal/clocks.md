@@ -72,6 +72,16 @@ The disks of a pool of one machine remember the time too, with a 16-bit mark of 
 | Slew towards the new clock | At a thousandth, 4 s take over an hour, and a step of an hour takes six weeks. |
 | Serve every key until the earliest clock ends it | Simplest, but a machine that wakes from a pause would serve keys that have expired. |
 
+## A step that the other clocks contradict
+
+The check of the promises found 23 holds of one second that lasted an hour, after one gateway's clock had stepped. Calls waited out a new doubt only as they began. One that was on its way at the step
+ran again, by the latest clock. So did one whose wait ran out, as it does under a clock that steps between any two checks.
+
+Until a check has been counted after a step forward, the time has no start for a time to live. That rule is in `Timekeeper`, so no path can miss it. A write that meets a new doubt in mid-call waits as a new call does, and runs again.
+The price is a refusal for a call that has less than a beat left, and for as long as the clock steps at every beat.
+
+Counting from the kept time meanwhile would need no wait, and was not chosen. A machine that wakes from a pause, and has its wall clock set right, sees the very same step, and its holds would end early.
+
 ## Expiry stays a write
 
 A get could save the write if the deadline were further past than two sound clocks can differ. That is not safe. A node in a tie

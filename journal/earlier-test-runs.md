@@ -221,3 +221,170 @@ for timers, and the frames show the load.
 | Every connection breaks, and is made again | 65 ms | 3,833 frames |
 | A nearly empty box restarts, and rejoins | 446 ms | |
 | Grace after 100 servers die | 1,021 ms | |
+
+## Runs around the change to format 6
+
+These were the last runs before, and the first after, the agreement became rounds.
+
+### Failures that had no test
+
+| what happens | seen in | cause |
+|---|---|---|
+| Eight of the fault runs in `cargo test` refused calls, mostly increments, and one missed the limit on a hot get's cost. | once, when all 17 shared a small part of a machine with three times more work than cores | Those runs were not traced, and pass with their share of the cores. Refused increments on such a machine are [a known issue](bug-hot-keys-fail-with-no-fault.md#on-a-machine-that-is-short-of-cores), with a test. |
+| `a_gateway_that_is_stopped_answers_what_it_has_been_sent` lost its connection. | once, on a machine with four times more work than cores | The gateway's log shows that its ten seconds were up. The test's 300 writes take a third of a second, and on a starved core they go on steadily until that limit. |
+| `django_redis` and `without_meta_writes_live_off_the_free_list…` get `UNAVAILABLE`. | with four pools on each core, in most runs and in one of four; never with one or two | The first has transactions on 2,000 tags, which then outlast the timeout: [a known issue](../docs/known-issues.md). In the second a write reaches its deadline after meta is back and before there is room. |
+| Two of the fault runs in `cargo test` refused six calls, after a box thawed and after one came back old. | once, at `9494682`, beside the check of the promises and other load | Both were within the same five seconds, in which the median call of either pool took 100 to 300 ms. Not traced further. |
+| Four tests of `pool` ran out of time: `django_redis`, `the_index_does_not_double_into…`, `folds_of_large_values…` and `nobody_sees_a_later_write…`. | on a machine that was also compiling: all four once, and the first and third again | Not traced. `django_redis` also failed beside the other tests alone, so the clients' scripts have a timeout of 20 s. |
+| `django_redis` and `scan_finds_every_key…` ran out of time in an `MSET`. | once, beside a build, on a host that was taking much of the processors' time | Not traced. The second's `MSET` takes 45 ms on one core. |
+| The lists of 128 cluster gateways disagreed. | in both of two runs on four saturated cores, and with 136 in one of two; an earlier version agreed in its one run | Not traced. That build lacked a later fix of the roster. |
+| `one_clock_that_jumps_again…` finds a seat "held long after its time". | with `DICE=2`, seed 1 | Probably the judge misses a brief doubt about the time. That is not proved. |
+| `a_box_that_restarts_voids…` counts two generations and not three. | with `DICE=1`, seed 0 | All surveys had been read before its fault. |
+| Over emulated RDMA, two tests of `pool` time out, and after the fault run's wipe the pool is not healthy within 120 s. | with rounds, on a machine with three times more work than cores | Not traced. The run kept all verdicts on safety, and all parts pass on a quiet machine. |
+
+Testers also met these, and nobody has traced them: a full pool that says `UNAVAILABLE` for `OOM` to a write across tags, and once `OOM` to an `MGET` and to an `HDEL`; a pipelined read that is answered `UNKNOWN`;
+and a new gateway that serves nothing for 3.5 s beside a box with round trips of 440 ms.
+
+These wrong answers are suspected from reading alone, and have no test that shows them:
+- A `WATCH` or a transaction may miss a write if all boxes are [put back with their memory](versions-across-a-restore.md), and none can tell.
+- If the list of a new series changes before it is settled, the notes on the first list are not heard. No model has that case.
+- After a gateway's pause, a write may start late if its client's close is [behind a slow link](bug-a-close-waits-behind-a-full-socket.md).
+
+Some tests of the simulator pass only with their own luck. `a_snapshot_is_not_starved_by_transfers` has failed on 5 seeds of 40, and on its own seed when one more timer was set. That timer also made `deadlines_are_linearizable_between_gateways…` meet a bucket's limit, which it does not expect. Two expected failures of crowds are near their bounds.
+
+### The last search
+
+**Region format 6, with witnesses and rounds, has had none of the long runs below,** only CI's 10,000 seeds. They are the latest, each on the store of the commit that it names, all of format 5 or earlier.
+The table of planted bugs applies to rounds and compiles, but **has not been run against them,** so some of its bugs may go unnoticed.
+Of 21 bugs that were planted in rounds once, 400 seeds missed five: a mark that is not wiped, a vote that is not steady, a ceiling that skips the third replica, catching up that accepts an undecided vote, and a calm during a move.
+Seeds 0 to 6,000, and 500 of sectors, showed no wrong answer with seniority. The audit raised one false alarm, which is mended. Its rules for rounds have had no whole second reading.
+
+The model of rounds, in a version that had a fixed time in place of seniority, passed 20 large searches, and eight random walks of 200,000 worlds, a hundredth of their default. Such walks have missed known faults.
+Its planted rules of a bucket are caught, but for those marked harmless, of which five were caught under the agreement before. Those of the map, notches and transactions were not run again.
+
+| what | at | outcome |
+|---|---|---|
+| 20,000 fresh seeds from 97,000,000 on | `bdca0ee` | One failed, and not by a wrong answer. In seed 97,009,187 a box was accused for a damaged copy of its stamps, which the search does not excuse. |
+| The next 5,000, with debug assertions | `c9241e2` | None failed. |
+| 5,000 seeds of sectors from 1,000,000,200,000 on | `bdca0ee` | One false alarm of the audit, which is mended. The first 2,000 then passed at `c60a989`. |
+| The 391 planted bugs, each against its script, or else 400 seeds or more | `bdca0ee` | Six were missed, and have [scripts that catch them](planted-bugs-that-were-missed.md#after-answers-came-to-wait-for-the-second-follower) now. |
+| The table again, with 394 bugs | `c60a989` | All were caught: 291 by scripts, and 103 by the search within 1,500 seeds. Fifteen of those 103 name a script that misses them. |
+| The model's 91 planted rules | `bdca0ee` | 85 were caught, and 5 are marked as harmless. One was missed, and is caught by a new large configuration, which passes with the rule (34 million worlds, at `c60a989`). |
+| The large models | `bdca0ee` | The other 16 of a bucket and the 6 of the map pass. The five random walks pass with 2 million worlds each, a tenth of their default. |
+| Each of the six fuzzers, for three minutes on a busy machine | `bdca0ee` | Nothing was found, in 30,000 to 900,000 inputs each. |
+
+Both failed seeds [have been traced](tighter-excuses.md#four-seeds-that-were-traced-later). The last search of a million seeds was of format 4, at `214e4c9`: [9 failed](bug-six-alarms-of-the-search.md), none by a wrong answer.
+Two seeds of a later search [lost an acknowledged write](bug-a-revoked-lease-hides-a-write.md) to a box that forgot a flushed swap, which remains a known issue if a new lease is late.
+
+The audit of securing skips watermarks, split keys, boxes whose lists are changing, and runs after damage or a changed disk.
+Two of the search's excuses are checked against the boxes' bytes:
+- A server whose clock is wrong makes no call while it can hear no other node, and its boxes remember no time.
+- The operator deletes keys for a replica whose box cannot hold its copy.
+
+### Details of the simulator at that time
+
+- **A card** is in front of the boxes in a third of the seeds. It runs the work requests that a real one gets, and takes every liberty that one may: verbs pass each other
+  unless fenced, reads run again, a batch lands in part, a write is lost to a CAS, the agent that revokes is paused, and keys repeat after a reboot ([`card.rs`](../crates/sim/src/machine/card.rs)).
+- **Faults:** crashes, pauses, one-way cuts, frames that outlive their sender, revoked leases, power loss, old and empty disks, flipped bits,
+  clock skew, a full pool, two leaders, boxes that are added and drained, and an index that doubles meanwhile. Most strike right after a chosen kind of verb.
+  A seed in which a wrong clock is set goes on to [a sale](../crates/sim/src/sale.rs): one machine's clocks jump, creep and stop, the others fall silent, and no seat may have two winners.
+  Faults follow each other at once, but the others always wake in between. Before two of them the sale gives the machine 300 ms to hear the others, for both are [known issues](../docs/known-issues.md):
+  silence around a new machine whose clock creeps, or is off by less than the silence may last, and a stall in silence just after a pause of all its clocks.
+- **Sectors:** in the seeds from 1,000,000,000,000 on, one box misdirects writes, loses them and brings old sectors back, in slots, records, values, tables, notches and labels.
+  The other two stay up. Everything is judged but that box's bytes. Once it has lost a record, it counts as having cast any vote in that bucket. `cargo test` runs 40 of them.
+- **Rounds:** two seeds in five also hold up marks, split races, leave each server another pair, and stop the mender amid a calming. In one of eight, no zone is ever calmed.
+- **Space:** a quarter of the seeds cut the free lists' holes small, so that values lie in pieces. Some fill the pool to 80% and change the sizes of its values, before the faults
+  and after them, when no call may lack room. Others fill it to the brim, and empty it while puts are tried.
+- **Gateways** run in three shapes: one thread, three with fixed homes, and three that share a cache while connections move and homes spill at random.
+- **Collections:** one seed in 50 goes on to [a second storm](../crates/sim/src/collections.rs), on large collections. One of them numbers its writes, so each answer has only one right content.
+- The simulator's rarest excuses apply to a few seeds in a million, and no planted bug shows that their limits hold: a starved replica, an array that a move has left, a mark whose head
+  is cut off, and a quarantine under an old map. A lone server's excuse takes a box for unreachable if none of that server's verbs got there.
+
+### The check of the promises
+
+The last runs were of development builds, on 3 to 16 cores of an overloaded machine: 2.2 million calls and 736 faults, in 57 of the 71 scenarios. Seeds 7301 to 7303 ran at `adf3334`, 7304 at `4da6a57` and 7305 at `8108653`.
+Seed 7306 ran 20 scenarios at `79bd9f0`, with 662,856 calls and 260 faults. **No write was lost, and no read was wrong. One subscriber missed a message.** The table has the worst verdict of any run.
+No run had a quiet machine, so it is open how many of the refusals are the machine's. A star marks what was not checked again at `79bd9f0`.
+
+| promise | verdict | |
+|---|---|---|
+| P1 to P20: durability, old disks, clocks, right answers, transactions | kept | P2, P4, P5 and P13 have a star. P4, the medium, rests on one check. |
+| P21\*: no majority, no answer | **broken** | A key is refused for two boxes of another, a [known issue](../docs/known-issues.md). |
+| P22 and P42: two of three, also through the library | **broken** | Contested transactions across tags miss their deadline while one box is out. At `79bd9f0`, 64 buyers of one stock bought 87 in 8 s beside a dead box, after 851 in 9 s without, and 162 calls were refused. So were 14 in two other scenarios. etcd was not run. |
+| P23\*, P24, P26\* to P28: power loss, failover, space, deadlines | kept | |
+| P25\*, P32\*, P37\*: meta is down, changing boxes, planned restarts | **broken** | 1, 17 and 4 contested transactions across tags were refused. |
+| P29: no fault, no failure | **broken** | 18 purchases from one stock were refused at `79bd9f0`. Earlier runs had 96 refusals, and one write that ended as unknown. |
+| P30\*: hot keys | **broken** | 2,583 slow scripts on a busy key were still refused 10 s after a pause. The scenario `hot-keys` was not run. |
+| P31: it heals by itself | **broken** | In one run of two, an empty box on a real disk was still catching up after 45 s. The run at `79bd9f0` kept it. |
+| P33 to P36, P38 to P41: operations, hostile clients, as Redis does | kept | All but P34 and P38 have a star. P41 has no commands on collections. |
+| P43\*, P44: collections, settling | kept | P43 has no plain sets, and P44 no counters or transactions. |
+| P45 to P48: a shared hot key, large tags, blocking pops, consumer groups | kept | The queues had only 2,000 jobs, and each plain pop in doubt excuses a lost one. |
+| P49: publish and subscribe | **broken** | In one run of three, a gateway was paused, then cut off, and acknowledged a message that a subscriber elsewhere never got. That one got later messages, and was closed a quarter of a second afterwards. By its timing the message was a script's, which is answered even if it could not be sent. |
+| P50, P51: fields that expire, keyspace events, moving from Redis | not checked | |
+
+**Testers** who had not written the code also attacked `6ab57bc` on real processes, with their own loads and checkers, and then the fixes. They reported 22 bugs, and 16 more in or beside the fixes.
+The journal says who found each. The last of them still found new ones, mostly with old disks, so expect more there.
+
+The check can fail. At `f644425`, `sale`, `wake`, `vm-pause`, `creep`, `backlog`, `hot-keys`, `export` and the five short scenarios named `same-…` each break their promise. `same-disk`, `tls` and `etcd` pass there.
+The last two and `library` failed when they were given faults that the promises do not cover.
+
+### Which test showed what the documents say
+
+| what other documents say | tests |
+|---|---|
+| A connection's commands take effect in order, across keys and as others see them | `gateway::order`, `chaos`, and the simulator's `gateway` |
+| A gateway keeps to its memory, strangers cost clients nothing, and a write that is known to be overdue is not started | `gateway::memory`, `gateway::strangers`, `gateway::deadlines` |
+| A pipeline of any length is taken in, and applied once or refused | `gateway::pipelines`, and the gateway's `backlog` |
+| A client that asks every cluster gateway gets each key once | `gateway::cluster`, and the simulator's `gateway::listings` |
+| No version is given twice across a restore, and a transaction under way stays whole | the simulator's `restores` |
+| `MULTI` is atomic; an error's first word says whether the command was applied | `chaos`, `gateway::commands` |
+| A deadline that passes during its call makes no second winner | `deadlines`, and the simulator's `gateway::deadlines`. Both fail with the planted bug `two-winners` |
+| A script is atomic and counts once; a hostile one changes nothing and keeps no serving thread | `gateway::scripts`, and `chaos`, where half of the gateways' updates are scripts |
+| Cluster clients get right answers while gateways come and go; a hash loses no field | `chaos --homes` |
+| A gateway that is stopped answers first; Redis's tools can read it; the dashboard's queries have answers | `gateway::operators`, `watching` |
+| The secret is changed, and a box added under TLS, with no failed call | `secrets` |
+| An export is the pool at one instant; a Redis snapshot is imported whole or not at all | `backup`, and the simulator's `exports` |
+| A large collection keeps a string's promises, and its space comes back | `collections`, the fault run and the simulator's scripts of that name |
+| Commands behave as in Redis, and stock clients work | `gateway::differential`, `gateway::types`, `gateway::bits`, `gateway::clients` |
+| Garbage and clients that never read harm nobody else | `gateway::hostile`, `bad_input`, membox's `connections` |
+| Nothing works without the secret or password, and the secret stays private | `gateway::security`, `up::the_secret_is…`, membox's `connections` |
+| Any node may be killed at any moment, and the catalog needs no backup | `chaos`, `catalog` |
+| A rack's loss costs no majority; a box that stays away is rebuilt | `outages::losing_a_rack…`, `recovery::a_box_that_stays_away…`, `chaos --boxes 6` |
+| Boxes are added, drained and replaced with no failed call, unless another box dies meanwhile | `membership`, `chaos`: `members` |
+| A standby mender takes over | `catalog`, `chaos`: `take-over` |
+| A full pool serves gets and deletes; unread keys expire; values can grow | `space` |
+| Lost buckets are named, and served again only once an operator accepts the loss | `salvage` |
+| The index grows under load, and a scan lists each key once meanwhile | `growth`, and a quarter of the seeds |
+| Kept pools of formats 4 and 5 (clean, full, and killed amid transactions and a doubling) are upgraded whole, also when interrupted; what is in doubt is refused | `format`, `upgrade` |
+
+### Redis's own tests
+
+Redis's stock harness can be pointed at a gateway that has `--allow-flush`. In Redis's source tree:
+
+    ./runtest --host 127.0.0.1 --port 6379 --singledb --ignore-encoding --ignore-digest --durable \
+        --tags "-needs:debug -needs:repl -needs:config-maxmemory -slow" --single unit/type/string
+
+These are the results of one run with the tests of Redis 7.2.6. Those of blocking commands were skipped by name. CI does not repeat it; it compares random commands with Valkey instead.
+
+| unit | pass | fail | the failures need |
+|---|---|---|---|
+| `type/string` | 70 | 6 | `LCS`, a value above 1 MiB |
+| `type/incr` | 31 | 0 | |
+| `bitops`, `bitfield` | 62 | 1 | a count of changes in `INFO` |
+| `type/hash` | 70 | 2 | `DUMP` |
+| `type/list`, `type/list-3` | 155 | 3 | `DUMP`, `BLPOP` |
+| `type/set` | 113 | 1 | `CONFIG SET save`, at which the run ends |
+| `type/zset` | 252 | 0 | |
+| `type/stream` | 58 | 7 | `CONFIG SET stream-node-max-entries`, `HELP` |
+| `type/stream-cgroups` | 48 | 6 | `CONFIG`, `DUMP`, `RESTORE` |
+| `hyperloglog` | 17 | 1 | a count that is stored in the string |
+| `geo` | 60 | 1 | Redis's order of an unsorted search |
+| `sort` | 24 | 25 | patterns of `BY` and `GET` |
+| `expire` | 55 | 1 | a deadline after the year 6429 |
+| `keyspace` | 44 | 1 | a key above 1 KiB |
+| `multi` | 24 | 7 | `CONFIG SET`, `SAVE`, `SHUTDOWN` |
+| `scan` | 18 | 0 | |
+| `scripting` | 76 | 26 | `CONFIG`, `ACL`, streams, `RANDOMKEY`, what [scripts](../docs/redis.md#scripts) lack, more than a second for a large `cmsgpack`, and the exact text of some errors |
+
+Some rows are from changed copies. `type/list` does not set `save`. `scripting` would first run its tests as functions, and get stuck there, so `foreach is_eval {0 1}` is `{1}`.
+The units of streams ran with their blocking tests, but for one that needs `total_blocking_keys`. Their copies do not set `stream-node-max-entries` to its default, and fill a stream without a transaction
+of 10,000 commands. The fuzzers of `XDEL`, `geo` and `hyperloglog` were skipped, and so was what needs `PFDEBUG`.

@@ -50,10 +50,26 @@ which has to differ only from those of exports whose entries are yet to be dropp
 
 A wrong guess: nodes took an export for dead after the time in which they hang up on a box. In the simulator menders have 60 ms for that, and ended exports that had only napped. It has a setting of its own.
 
+## Writes that were cut short
+
+A write that began before the announcement may lie on one replica alone, because its server died. A get after the cut misses it, the next write commits it, and the export holds it.
+We took that for a case of two faults. It takes one, because a get of a calm bucket asks only two replicas.
+
+So between the grace and the closing, the export reads all slots and finishes what it finds. Writes take guards for that long, which has not been timed.
+To do it before the announcement would cost them nothing, but a server could die meanwhile.
+
+**On a box that was out** such a write still escaped, which two scripts in the simulator then showed.
+
+| cure | why, or why not |
+|---|---|
+| Fail the export if that box comes back | Every long export that begins during a reboot would fail, and others may reach a box that the export does not. |
+| Commit an empty write in each bucket of its partitions | It writes the whole index. |
+| **Whoever finishes such a write first removes the notices** | It has the records at hand that show whether the write keeps what it replaces. A bit in each box's notice says whether the export has missed that box. Other exports go on. |
+
 ## What is left
 
-- A write that began before the announcement may lie on one replica alone, because its server died. A get that cannot reach that replica misses it, and a later reader commits it.
-  If that get came after the cut, the export holds a write that took effect later. Nobody was told that this write was done. To rule it out, the export would have to write every bucket of which it cannot hear all three replicas.
+- Such a write still escapes by four faults together. Its server dies. Its box takes the announcement, and is then cut off from the export. Another server, which reaches it, is held up across the cut between its
+  reading of the notices and its swap. And a get misses that box meanwhile. To fail the export there too, a finisher could not tell that box from one that is still being searched, so cuts would fail with no fault.
 - A box that restarts does not count again, so an export of hours fails if two boxes of one partition restart in turn. It could be given the notice and a grace, and count from the next confirmation on.
 - Writes also keep for partitions that have been read already.
 - One thread reads.

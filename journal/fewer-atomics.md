@@ -43,7 +43,7 @@ Thousand overwrites a second on four cores, alternating:
 A fence costs a round trip, and all calls in a frame share it. Taking and returning a segment adds two atomics on its box.
 
 **Wrong guess: that a reader could put a spoiled summary back.** It has just read the record, so it knows the words. But the summary names a head, and heads
-repeat when space is reused. [The model](../crates/model/src/summary.rs) finds 18 moves after which the summary of a record's earlier life vouches for a new one.
+repeat when space is reused. The model finds 18 moves after which the summary of a record's earlier life vouches for a new one.
 A swap is safe from that, since its segment is not swept until it has landed. So only a swap mends a summary: a copy that has lost swaps its follower's state in again.
 
 **Wrong guess: that the summary could be staged with the record.** Staged writes go to the front of their frame, so each get of a hot key in the same frame would find a

@@ -10,7 +10,7 @@ few boxes. They had tried whole gateways as homes. Most Redis clients are not cl
 
 The figures below are `onsale-wide` on 24 boxes, with 300,000 to 500,000 keys, in runs of 1.5 to 3 s. The machine is a 32-core EPYC guest whose system calls are about twice as
 slow as those of the machines in older entries, and whose host at times took 1 to 4% of its time. That decides any p99, so we compared peaks and medians.
-Single runs differ by a tenth. [BENCHMARKS.md](../BENCHMARKS.md) has the careful figures.
+Single runs differ by a tenth. [earlier-benchmarks.md](earlier-benchmarks.md) has the careful figures.
 
 ## Few boxes for each home
 
@@ -39,7 +39,7 @@ Boxes that are *added* break triples up, and nothing mends that yet.
 
 We had expected every thread to do both, as in Dragonfly (3695f96). But the boxes' work follows the number of links and not the number of calls, so fewer homes are better. And a home
 with connections of its own is the busiest thread, and makes each of a call's round trips wait behind its clients' system calls. So half of the threads are homes and
-have no connections (64d31b5). Half also suits deep pipelines. It will not suit every mix: `--home-threads` changes it, and nothing does so by itself.
+have no connections (64d31b5). Half also suits deep pipelines. It did not suit every mix, so [the split came to follow the load](#the-split-follows-the-load).
 
 ## Frames that fill themselves
 
@@ -55,7 +55,7 @@ a thread's links send together, and again when all have been answered. There is 
 | 3 boxes at 300,000, median write | 536, 511 | 782, 667 |
 | its p99 | 1,482, 1,433 | 4,915, 1,826 |
 
-On 24 boxes they gain little, and their p99 was worse in all three pairs: a round waits for its slowest box, and four boxes shared each core. On three boxes, where links have no window, they clearly win. They stay.
+On 24 boxes they gain little, and their p99 was worse in all three pairs: a round waits for its slowest box, and four boxes shared each core. On three boxes, where links have no window, they clearly win. They stayed, and later went to [every server of a small pool](flat-paths.md).
 The switch `TRIAL_NO_ROUNDS` is in 64d31b5, and 03add5c removes it. A fixed gap of 200 or 300 µs between rounds saved the boxes a tenth of their work, and gained nothing that we could see.
 
 **The largest single gain was not the gateway's.** A tenth of its time went on waking the cores of sleeping boxes. Boxes that share a core now poll in turn, which took the peak from
@@ -96,6 +96,56 @@ With 32 calls in flight on each connection, strict order does 0.53 to 0.68 of `-
 errands: its watermark, and itself. We thought that homes had made the guess at which keys are hot needless, but without it the peak was 493, 554 and 645, against 534, 633 and 693.
 
 Not built: overlapping a write's look with the reads before it, which would save one round trip in about nine.
+
+## The split follows the load
+
+This replaces the fixed halves, `--home-threads`, the cut by load and the rule for small gateways. With fixed halves, one half was idle while the other was the limit, and a lone call was handed over
+twice, each time to a thread that slept.
+
+All figures are from a 32-core EPYC guest: the on-sale's mix on 300,000 keys, 400 clients, 16 pinned gateway threads, 9 or 10 cores of load and 5 or 6 of boxes, phases of 1 to 1.5 s.
+Each cell lists three runs, in turn with 0f18815. Every answer was checked, and none was wrong. The load was probably near its own limit.
+
+**The wrong guess was that no homes are needed.** Every thread had equal connections, kept the calls for its own three boxes, and handed a write on only if another thread was writing that key.
+That doubles the links, and a frame costs about as much as a client's whole command. The host was busy during these runs.
+
+| thousands a second, closed loop | 0f18815 | no homes | every call on its own thread | 4 fixed homes in each gateway |
+|---|---|---|---|---|
+| 24 boxes, cluster clients, 2 gateways | 297, 394, 404 | 291, 266, 326 | 174, 189, 204 | 350, 368, 418 |
+| the same, 8 gateways | 197, 167, 288 | 262, 312, 318 | | |
+| 24 boxes, one gateway | 311, 253, 402 | 252, 336, 363 | | 276, 258, 289 |
+| the same, 32 in flight | 399, 311, 433 | 370, 383, 409 | 123, 125, 143 | |
+| 3 boxes, one gateway | 358, 459, 473 | 408, 480, 515 | | for writes only: 467, 528, 578 |
+
+So few homes are right, on few boxes only for writes, and no fixed number suits all. Now the homes are as few as fit the boxes, and connections move to whichever threads lag least.
+All threads share one cache. The next runs also had the checks that are described below.
+
+| | 0f18815 | by load | without moves | without spilling | without checks |
+|---|---|---|---|---|---|
+| 24 boxes, one gateway | 455, 456, 422 | 404, 448, 452 | 342, 335, 356 | 416, 432, 394 | 440, 420, 471 |
+| the same, 32 in flight | 425, 460, 445 | 454, 549, 501 | | | |
+| 24 boxes, cluster clients | 380, 436, 416 | 441, 380, 434 | | | |
+| their write p99 at 250,000 a second, ms | 5.5, 4.3, 3.9 | 3.3, 6.4, 3.0 | | | |
+| 3 boxes, one gateway | 510, 439, 521 | 554, 514, 561 | | | |
+| its read p50 at 250,000 a second, µs | 340, 295, 307 | 448, 465, 379 | | | |
+| one GET at a time, with the defaults of `up`, µs | 369, 410, 418 | 62, 57, 63 | | | |
+| one SET | 1,360, 1,302, 1,286 | 154, 154, 159 | | | |
+| one GET, pinned threads | 66, 98, 70 | 57, 69, 60 | | | |
+| one SET, pinned threads | 229, 276, 217 | 161, 191, 168 | | | |
+
+**On 24 boxes this only finds by itself what the halves had been tuned to.** On three boxes the peak gains a tenth, and the median at half of it is worse. The large gain is the lone call's.
+It has two causes, which were not measured apart. Nothing is handed over. And threads begin to poll after longer gaps: the gaps had been too long for polling only because nobody polled.
+Spilling is for loads that mostly write, which were not run.
+
+**A gateway does not spin while the machine has more runnable threads than cores.** The 19 fault runs together fill 32 cores, and contended increments and transactions then miss their 2 s while a box is out.
+Without the rule, 2 and 2 of them failed in that way, and with it 0, 1, 1 and 0. That may be chance: the gateways used 4.5 cores before and 4.3 after, in one sample each.
+So spinning is not the cause. In a failed run the median put took 130 to 220 ms with a box out, and about 30 with all three. The figures above were taken without the rule.
+
+**Built and not merged:**
+- *Checks.* The connection's thread finds a cached value, and only a token of its state goes to the boxes, through one task of the home. A pipeline of cached gets takes one round trip, not two.
+  Thin clients gained nothing, and pipelines were not run without it. Its dice also led one simulated write, with a timeout of 40 ms, to end unknown with no fault.
+- *Looking ahead* for a pipeline's next three writes. In one of two simulated runs it saved a single round trip in eight writes. The cause was not found.
+
+[pipelines.md](pipelines.md#looking-ahead-and-what-a-gateway-has-written) has a second attempt at each. Looking ahead was kept, and checks lost again.
 
 ## What crosses threads
 

@@ -66,6 +66,8 @@ Three rounds in turn, thousands a second. **In the first two, the host's other t
 So the gateway's peak is level with Valkey's, and not clearly ahead. Its goodput was 2.5 times Valkey's in the one round
 that could measure it. Its threads poll, on 22 cores; Valkey's use about 12.
 
+**That comparison of goodput is withdrawn.** Valkey's replicas had [Nagle's algorithm on](measuring.md#valkey-with-replicas-and-wait), which delays their acknowledgements.
+
 redis-benchmark, 256 bytes, 100,000 uniform keys, 16 gateway threads, pinned in both. One run each in the first round,
 when the host took 20% from b603aca: the rates are low, and the gains overstated.
 
@@ -84,5 +86,58 @@ when the host took 20% from b603aca: the rates are low, and the gains overstated
 connections it costs about a third of the throughput. On one connection that only writes it costs nearly all: an earlier
 build did 3,600 SETs a second there, and 63,000 with `--order key`, which is for pipelines of unrelated requests.
 
-**Not tried.** A write could take its look while the command before it runs, and hold back only its swap: two round trips
-instead of three. It would keep its bucket's turn while it waits for another bucket, which invites deadlock.
+## Looking ahead, and what a gateway has written
+
+**Problem.** With the boxes 20 ms away, ten pipelined SETs took 29.5 round trips, a lone one 3.2, and a key's first GET 2.1.
+
+**A third of that was the measurement.** The pool was new, and the mender, as far away, calms a partition's zones one after another. That took about 13 s.
+From then on the same build took 2.1 to 2.5 for a SET, and 21.4 to 22.2 for ten. The GET read its record from a far box two times in three.
+
+So a pipeline has its next three writes looked at while earlier commands run. The look holds no turn, so it cannot deadlock, and the write inherits it as a chained batch does.
+Records are not written ahead: they travel in the swap's frame, so that would save no round trip. In the simulator ten SETs, INCRs or APPENDs take at most 12.
+A write that sets or meets a time to live still checks the clock in a round trip of its own. A look may have been made for an earlier command, so its check would not do.
+
+A write also leaves its value in the cache, and a cached state serves as a read's watermark. So a run of cached GETs takes one round trip.
+That run cannot share the round of the next write's swap: if its key turned out changed, nobody could tell whether that was before or after the swap.
+
+### A watermark that loses the race
+
+Ten writes with three gets after each took 23 round trips on one seed, and not 22. The trace shows why: a write ends on two boxes, and a question for the next watermark that the third had yet to answer was dropped, and asked again.
+It gets half a millisecond after the write, and the count is at most 22 on one thread and on three. Keeping the question for the next turn would need no timer, but a connection moves between threads and a question cannot. This was not timed on real processes.
+
+### Throughput
+
+A 32-core EPYC guest, the on-sale's mix on 300,000 keys, which fit the cache, and 400 clients. 14 cores of load, 12 of gateways and 5 of boxes. Closed loops of 1 s after 1 s,
+in thousands a second, three runs in turn. Every answer was checked, and no call failed. **Valkey was not run here; it had done about 1,500 on the first row and 590 on the third.**
+
+| | adf3334 | with all that was kept |
+|---|---|---|
+| 32 in flight, 24 boxes | 457, 561, 498 | 680, 659, 699 |
+| the same, 3 boxes | 648, 783, 766 | 768, 762, 883 |
+| cluster clients with 2 in flight, 24 boxes | 374, 399, 364 | 413, 384, 414 |
+| their write p99 at 250,000 a second, ms | 5.4, 4.7, 6.5 | 3.0, 2.7, 2.4 |
+| only SETs, 32 in flight, 3 boxes | 278, 304, 279 | **237, 292, 285** |
+
+An earlier build had a switch for each part. It also had two that were dropped. With **tokens**, the connection's thread finds a cached value, and one task of the home checks
+all such states against the slots. With **bundles**, a thread's letters leave together once its ready tasks have run. The build with everything ran before its variants each time, which may have cost it a little.
+
+| | 32 in flight, 24 boxes | cluster clients |
+|---|---|---|
+| before | 462, 573, 625 | 349, 351, 407 |
+| with everything | 575, 622, 648 | 331, 390, 432 |
+| without caching what is written | 535, 592, 601 | |
+| without marks ahead of a frame's reads | 562, 573, 576 | 398, 402, 420 |
+| without tokens | **644, 654, 700** | 441 (one run) |
+| without bundles | **601, 637, 706** | **413, 438, 415** |
+| looking ahead however busy the thread | 598, 602, 648 | |
+| homes that never spill | 608, 692, 778 | 435, 386, 425 |
+| half as many homes | 479, 520, 660 | 467, 433, 494 |
+| a home's lag counts once | | 399, 406, 451 |
+| rounds at least 100 µs apart | | 379, 426, 412 |
+| four gateways, not two | | 348, 398, 413 |
+
+**Wrong guesses.** Tokens and bundles save work, and yet lost. Perhaps a token that fails costs a hot key's get a round, and a bundle waits for other tasks' system calls; that was not traced.
+Spilling only at four times the others' lag, and not twice, gave the mix 678, 726 and 736, but SETs alone 201, 206 and 264. So it stays.
+Fewer homes suit thin clients and not pipelines, so their number should follow the load too. That is not built.
+
+Not measured apart: gets as plain data with lasting tasks, and cached watermarks. The profile is flat. In one taken on an overloaded machine, the kernel had 28%, copies 5% and the allocator 8%.

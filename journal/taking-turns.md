@@ -65,7 +65,7 @@ Now that no sleep outlasts a claim, `puts_do_not_sleep_until_a_turn…` passes w
 The failures below have [since been traced](bug-hot-keys-fail-with-no-fault.md).
 
 On 48 machines, with a round trip of about 7 ms, 24 gateways race for the hottest keys. A few calls then miss their deadline with no fault, and a connection's other writes wait
-behind the slow one ([BENCHMARKS.md](../BENCHMARKS.md#on-separate-machines)). In single runs the on-sale did 583 thousand calls a second, 562 without its increments, and 1,100 without
+behind the slow one ([earlier-benchmarks.md](earlier-benchmarks.md#on-separate-machines)). In single runs the on-sale did 583 thousand calls a second, 562 without its increments, and 1,100 without
 its conditional writes. So those are the slow ones. With even delays the simulator shows nothing of this. With late frames it shows a part:
 
     cargo xtask sim crowd --servers 48 --depth 20 --keys 20 --late-one-in 10 --boxes 12 --round-trip-us 4000 --round-trips 600 --acts put,...
@@ -121,3 +121,48 @@ None could go. The same runs, thousands a second:
 - The cache's gain did not show in the throughput of one server (249, 297, 205 against 194, 324, 285). It stays for [its earlier case](mechanisms-that-pay.md).
 - **Backing off cost** the hot counter a third (14, 15, 16 against 23, 18, 26), so increments and puts no longer back off. It stays for updates, for which
   we did not measure it again.
+
+## Causes of refusals when round trips are long
+
+Tests with real processes refused contended calls now and then on a busy machine, and two of the crowds' tests failed with any change of timing. `ppool-sim crowd` showed the same, in seconds.
+Each row is one change alone.
+
+| cause | change | before | after |
+|---|---|---|---|
+| Two slow scripts hand a key to each other. | A blocked call stands in line by a second claim, and a slow transaction lets the line pass. | Of two plain writers' calls at 20 ms, 81 of 868 were refused (8 seeds). | 2 of 1,643. **But of the slow ones 106 of 438, against 21 of 583.** |
+| A young put writes its claim over an older one that it has not seen yet. | Puts claim by a CAS. | Among 24 servers the unluckiest update waited 92 round trips (10 seeds). | 62 |
+| An update claims only after two losses. | After one. | the same 92 | 85, which is within the noise |
+| A combiner stands back for each increment that it has failed to serve, and so fails more. | With twelve posts its wait counts twice. | At 8 ms on an uneven network 3,427 of 126,000 increments were refused (8 seeds). | 195 of 127,000 |
+| An increment is posted too late. | With under 64 round trips it is posted after one loss, and stays with the combiner. | At 35 ms 142 of 12,566 were refused (24 seeds). | 52 of 12,879 |
+
+Ten servers that mix increments and updates beside a lost box (16 seeds) showed a wrong guess: with four posts, and not twelve, the unluckiest update waited 192 round trips and not 159.
+It waits 151 once a pair swaps both replicas at once, and 142 once the claim that a winner leaves behind has half of its age, and not three quarters. Never sleeping until a turn gave 8% more, for twice the exchanges among 35 servers.
+
+A fault run then refused an increment after 9 s. So the doubling stops at three quarters of the timeout, and an increment keeps its age for 32 posts, not 8. Which of the two was the cause is not known.
+
+Writers also look three times without a pause for a rival's mark. That alone gave 81 for the 92.
+
+Tried and dropped: a transaction's steps as old as its deadline (71 plain calls refused, not 2), early posts up to 512 round trips (a seed of the uneven network passed its limit),
+no claim left behind a combiner (four times the refusals), a longer patience with a silent combiner (no gain), and never swapping one replica first (a tenth fewer puts among 24 busy servers).
+
+## Wary and bold writers
+
+**Problem.** On real processes a get beside 300 writers took 5.3 to 9.0 exchanges, against 2.4 to 3.0 beside ten. Its trace showed many races in their second or third round.
+A server was wary only just after a loss of its own, and an absorbed put never loses. So wary and bold writers met, and split the race. [The writes' tail](flat-paths.md) had the same cause.
+
+Single seeds of `ppool-sim crowd`. The first two columns are of 300 servers on one key, with one frame in four late. The last is of 16 busy servers on 100 skewed keys.
+
+| a writer is wary | later rounds | a get's exchanges | a put's p99, round trips |
+|---|---|---|---|
+| for 32 round trips after a loss | 233 | 5.3 | 24.0 |
+| for 1,024 | 26 | 4.0 | 21.3 |
+| if its base has credits, or after three losses | 10 | 3.9 | 19.6 |
+| if its base has credits, or as in the first row | 14 | 3.9 | 19.1 |
+
+With three losses, two tests of 35 updating servers had four refusals each. With one or two they had none. One is taken: a batch is wary if its base has credits, or once it has lost.
+
+**Tried and dropped**
+- A get that takes the mark of a later round, after a vote of the first: 5.6 exchanges for 6.2. A reviewer showed that it can then read a freed record, since a rewrite gives the same vote a new head.
+- Longer pauses for a get, or one before its second look: under 6%, and worse on a starved machine.
+- Four changes to the line behind slow transactions, on 24 seeds with a round trip of about 45 ms: only the oldest waiter claims, a least time for the line to pass, a shorter pause before closing keys, and rarer beats.
+  Of about 2,100 plain updates 7 to 13 were refused, against 11. Of about 600 slow ones 238 to 286 were, against 262.

@@ -1,7 +1,7 @@
 # Transactions across tags
 
 **The problem.** redis-py's default `pipeline()`, django-redis' `set_many` and any payment that touches two keys were answered `CROSSSLOT`. `MSET` and `DEL` were
-done tag by tag, and could end half applied. [ARCHITECTURE.md](../ARCHITECTURE.md#transactions) says what was built.
+done tag by tag, and could end half applied. [ARCHITECTURE.md](../docs/design/transactions.md#transactions) says what was built.
 
 ## Choices
 
@@ -56,7 +56,7 @@ that it meets, and then go on one by one.
 
 **Hot keys.** At first every blocked transaction polled for itself. With 50 clients on two keys the slowest waited 1.2 s, and with 200 on one key no run finished. Now one server's transactions stand in line, and
 take a break after every six, so that other servers get in. Calls that are blocked again back off. With 50 clients the slowest then waited 0.16 s, and 200 on two gateways all got through, within 0.7 s.
-But a hot key still takes only one transaction at a time, 230 to 550 a second here. Running a whole line as one transaction would lift that, and has not been built.
+But a hot key took only one transaction at a time, 230 to 550 a second here, until a line was [run as one transaction](folding.md).
 
 ## What went wrong
 

@@ -54,3 +54,5 @@ Six mistakes were planted in the decoder, and the tests of the kept pools found 
 
 The largest pool had 31,641 keys of 300 bytes in three boxes of 1 GiB. It took 23 s and 37 MB, in a development build on four cores of a machine with a load of over 60. On those cores the old build had taken 40 s to write the keys.
 Speed has not been measured on a quiet machine.
+
+Format 5 refused a tag's 257th key and its ninth MiB, so none of its tags is past the limits at which a tag overflows. A kept pool has four that are at them.

@@ -34,8 +34,12 @@ pub struct Args {
     pub limit_ms: Limit,
     /// Measure the bare ceiling: the same verbs to the same boxes, with no protocol and no checks. With
     /// --pool, the boxes must not have been formatted
-    #[arg(long, conflicts_with_all = ["gateways", "cluster", "fault", "redis", "etcd"])]
-    pub ceiling: bool,
+    #[arg(long, value_name = "PATTERN", num_args = 0..=1, require_equals = true, default_missing_value = "parallel")]
+    #[arg(conflicts_with_all = ["gateways", "cluster", "fault", "redis", "etcd"])]
+    pub ceiling: Option<Pattern>,
+    /// With --ceiling=parallel, the share of gets whose value is in no cache [default: 1]
+    #[arg(long, value_name = "SHARE")]
+    pub cold_share: Option<f64>,
 
     /// A running pool, by its pool file
     #[arg(long, value_name = "FILE", help_heading = TARGET)]
@@ -218,7 +222,15 @@ impl Args {
         workload.validate()?;
         let parts = self.part.map_or(1, |part| part.count);
         ensure!(workload.servers as u64 >= parts, "{parts} parts need at least as many servers");
-        let seconds: f64 = workload.phases.iter().map(|phase| phase.seconds).sum();
+        ensure!(
+            !workload.has(|mix| mix.purchase) || self.ceiling.is_none() && self.etcd.is_empty(),
+            "purchases cannot run with --ceiling or --etcd"
+        );
+        if let Some(share) = self.cold_share {
+            ensure!(self.ceiling == Some(Pattern::Parallel), "--cold-share needs --ceiling=parallel");
+            ensure!((0.0..=1.0).contains(&share), "--cold-share must be from 0 to 1");
+        }
+        let seconds = workload.seconds();
         let in_time = |fault: Fault| (fault.at + fault.lasts.unwrap_or_default()).as_secs_f64() < seconds;
         ensure!(self.own.fault.is_none_or(in_time), "--fault must fall within the run's {seconds} seconds");
         let for_gateways = self.own.ppool.is_some()
@@ -230,6 +242,15 @@ impl Args {
         );
         Ok(workload)
     }
+}
+
+/// Which verbs the bare ceiling sends.
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Pattern {
+    /// Those of a protocol with a primary. A get reads a head and then the value. A write looks, swaps on one box, and then on the other two
+    Serial,
+    /// Those of the pool. A get looks at two boxes at once, and a cold one then reads the value. A write looks, and swaps on all three at once
+    Parallel,
 }
 
 /// One of several equal shares.

@@ -177,7 +177,7 @@ impl PhaseReport {
         let all_latencies = tally.seconds.iter().flat_map(|second| [&second.read, &second.write]);
         let reached_p99s = all_latencies.map(|latencies| latencies.reached_percentiles().p99_us);
         let p99s = series.iter().flat_map(|second| [second.read_p99_us, second.write_p99_us]);
-        let swaps = count("primary_swaps").zip(count("writes"));
+        let swaps = count("proposals").zip(count("writes"));
         let mut report = PhaseReport {
             seconds: phase.seconds,
             rate: phase.rate,

@@ -8,6 +8,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
+use membox::Medium;
 use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
@@ -45,10 +46,13 @@ pub struct Rig {
 impl Rig {
     pub fn start(args: &Args, workload: &Workload, layout: &Layout, allowed: &[usize]) -> Result<Rig> {
         let options = &args.own;
-        let in_memory = options.dir.is_none() && Path::new(TMPFS).is_dir();
-        let parent =
-            options.dir.clone().unwrap_or(if in_memory { TMPFS.into() } else { std::env::temp_dir() });
+        let parent = options.dir.clone().unwrap_or(if Path::new(TMPFS).is_dir() {
+            TMPFS.into()
+        } else {
+            std::env::temp_dir()
+        });
         std::fs::create_dir_all(&parent).with_context(|| format!("cannot make {}", parent.display()))?;
+        let in_memory = Medium::in_directory(&parent)? == Medium::Memory;
         let space = rustix::fs::statvfs(&parent)?;
         let mut needs = Needs::of(workload, allowed.len());
         needs.keys *= options.index_factor;
@@ -67,7 +71,7 @@ impl Rig {
             box_bytes,
             layout: layout.clone(),
             allowed: allowed.to_vec(),
-            is_quiet: args.ceiling || options.fault.is_some(),
+            is_quiet: args.ceiling.is_some() || options.fault.is_some(),
         };
         let mut flags = vec![format!("--keys={}", needs.keys as u64)];
         flags.extend(options.tls.then(|| "--tls".into()));

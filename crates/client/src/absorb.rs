@@ -8,11 +8,11 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use layout::{Bucket, State, Summary};
-use protocol::{Heard, Rank};
+use protocol::Replica;
 use replica::register;
 use replica::{Fault, Step};
 
-use crate::call::{Batch, Call, RunAgain, succeed_when_confirmed};
+use crate::call::{Batch, Call};
 use crate::update::Needs;
 
 /// From this score on, each point halves the share of puts that try to swap without watching first.
@@ -85,73 +85,54 @@ pub fn offer(batch: &Batch, state: &mut State) {
 
 /// Hears a quorum, and then one replica again and again: about four exchanges, where a lost race takes ten.
 /// Unless every call has been overtaken, the step has begun to hear the bucket anew.
-pub async fn watch(
-    overtaking: &Overtaking,
-    step: &Step,
-    batch: &mut Batch,
-    run_again: &RunAgain,
-) -> Result<(), Fault> {
-    step.hear_quorum().await?;
-    note_ceiling(step, batch);
+pub async fn watch(overtaking: &Overtaking, step: &Step, batch: &mut Batch) -> Result<(), Fault> {
+    let ceiling = register::look(step).await?;
     for _ in 0..WATCH_ROUNDS {
-        let (holder, _) = step.holder(step.heard().latest()?)?;
-        step.ask(holder.into());
-        step.hear(holder.into()).await;
-        absorb(overtaking, step, batch, run_again).await?;
+        let willing = step.willing();
+        let watched =
+            step.group().order().into_iter().rfind(|&it| willing.contains(it)).ok_or(Fault::Silent)?;
+        step.glance(watched.into()).await;
+        absorb(overtaking, step, batch, ceiling);
         if batch.is_empty() {
             return Ok(());
         }
     }
     overtaking.note_not_absorbed(step.bucket);
-    step.hear_all().await;
+    step.hear(step.asked()).await;
+    step.glance(step.willing()).await;
     Ok(())
 }
 
-fn note_ceiling(step: &Step, batch: &Batch) {
-    let ceiling = step.judge(Heard::ceiling);
-    batch.iter().for_each(|call| call.ceiling.set(call.ceiling.get().or(ceiling)));
-}
-
+/// Whether the committed state with this summary stands in for a put.
 fn absorbs(other: &Summary, call: &Call) -> bool {
-    let is_timely = |ceiling: Rank| !other.may_rest_on_time() || other.rank().seq > ceiling.seq + 1;
-    let has_overtaken =
-        call.ceiling.get().is_some_and(|ceiling| other.rank() > ceiling && is_timely(ceiling));
-    call.needs == Needs::Nothing && has_overtaken && other.blind && other.subject == Some(call.keys[0].1)
+    let has_overtaken = |ceiling| other.rank().seq > ceiling + u64::from(other.may_rest_on_time());
+    other.blind && other.subject == Some(call.keys[0].1) && call.ceiling.get().is_some_and(has_overtaken)
 }
 
 /// Ends the puts without a condition that another such put of their key has overtaken, and drops them.
-pub async fn absorb(
-    overtaking: &Overtaking,
-    step: &Step,
-    batch: &mut Batch,
-    run_again: &RunAgain,
-) -> Result<(), Fault> {
-    note_ceiling(step, batch);
+/// `ceiling` is that of a look which began after all the calls.
+#[inline]
+pub fn absorb(overtaking: &Overtaking, step: &Step, batch: &mut Batch, ceiling: u64) {
+    batch.iter().for_each(|call| call.ceiling.set(call.ceiling.get().or(Some(ceiling))));
     // Most batches have no put that could have been overtaken.
-    let top = step.judge(Heard::top);
-    if !batch.iter().any(|call| call.needs == Needs::Nothing && call.ceiling.get() < top) {
-        return Ok(());
-    }
-    let absorb_into = |batch: &mut Batch, committed, other: &Summary| {
-        let absorbed: Batch = batch.iter().filter(|call| absorbs(other, call)).cloned().collect();
-        batch.retain(|call| call.is_open() && !absorbs(other, call));
-        step.context().stats().absorbed += absorbed.len() as u64;
-        succeed_when_confirmed(step, committed, absorbed, run_again);
+    let is_at_rest =
+        step.judge(|heard| heard.sound().includes(step.willing()) && heard.top() == Some(ceiling));
+    let is_absorbed = |call: &Call| {
+        let shows_it = |replica| {
+            let marked = step.slot(replica).marked_write_of(step.geometry(), step.bucket, call.keys[0].1);
+            let decided = step.summary(replica).filter(|it| it.vote.is_decided());
+            marked.iter().chain(&decided).any(|other| absorbs(other, call))
+        };
+        call.needs == Needs::Nothing
+            && !(is_at_rest && call.ceiling.get() == Some(ceiling))
+            && Replica::ALL.into_iter().any(shows_it)
     };
-    for (committed, other) in register::committed_summaries(step) {
-        if batch.iter().any(|call| absorbs(&other, call)) {
-            absorb_into(batch, committed, &other);
+    let absorbed = batch.iter().filter(|call| is_absorbed(call)).map(|call| call.succeed()).count();
+    if absorbed > 0 {
+        step.context().stats().absorbed += absorbed as u64;
+        batch.retain(|call| call.is_open());
+        if batch.is_empty() {
+            overtaking.note_absorbed(step.bucket);
         }
     }
-    if let Some(rank) = register::unfinished(step)? {
-        let (_, latest) = step.holder(rank)?;
-        if !batch.is_empty() && batch.iter().all(|call| absorbs(&latest, call)) {
-            let committed = Box::pin(register::finish(step, rank)).await?;
-            absorb_into(batch, committed, &step.holder(committed.rank())?.1);
-        }
-    }
-    if batch.is_empty() {
-        overtaking.note_absorbed(step.bucket);
-    }
-    Ok(())
 }

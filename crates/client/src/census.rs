@@ -83,8 +83,7 @@ async fn page(
         let counted = keys.iter().filter(|listed| !listed.is_due && share.has(&listed.key));
         Ok((next, counted.map(|listed| listed.has_deadline).collect()))
     } else {
-        let (next, deadlines) =
-            scan::timed_page(shared, cursor, BUCKETS_PER_PAGE, deadline, scan::deadlines).await?;
+        let (next, deadlines) = scan::page_of_deadlines(shared, cursor, BUCKETS_PER_PAGE, deadline).await?;
         Ok((next, deadlines.iter().map(Option::is_some).collect()))
     }
 }

@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use replica::Timing;
 
+use crate::node_cache::NodeCache;
+use crate::types::TAG_KEYS_MAX;
+
 /// The settings of a [`Client`](crate::Client) or [`Server`](crate::Server). No setting here can make an
 /// answer wrong.
 #[derive(Clone, Debug)]
@@ -13,10 +16,15 @@ pub struct Config {
     /// The memory for values that are read again and again. A cached value is checked at each get, so it
     /// is never stale.
     pub cache_bytes: usize,
+    /// The memory for large collections. The default is 256 MiB. Clones of a config share it.
+    pub node_cache: NodeCache,
     /// Calls beyond this many in flight are refused at once, as [`Error::Busy`](crate::Error::Busy).
     pub calls_max: usize,
     /// Servers combine their increments of a counter once one has lost this many races.
     pub combine_after_races: u32,
+    /// The simulator lets tags overflow sooner.
+    #[doc(hidden)]
+    pub tag_keys_max: usize,
     /// How long the server waits for boxes and for space.
     pub timing: Timing,
 }
@@ -26,8 +34,10 @@ impl Default for Config {
         Config {
             timeout: Duration::from_secs(2),
             cache_bytes: 32 << 20,
+            node_cache: NodeCache::new(256 << 20),
             calls_max: 16 << 10,
             combine_after_races: 2,
+            tag_keys_max: TAG_KEYS_MAX,
             timing: Timing::default(),
         }
     }

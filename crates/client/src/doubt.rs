@@ -8,9 +8,9 @@ use crate::error::Error;
 use crate::shared::Shared;
 
 /// Ends the calls of `batch`, but for those that certainly have not happened. Those it returns, to be run again.
-pub async fn resolve(shared: &Shared, mut retry: Retry, mut batch: Batch, in_doubt: InDoubt) -> Batch {
+pub async fn resolve(shared: &Shared, mut retry: Retry, mut batch: Batch, in_doubt: &InDoubt) -> Batch {
     let pause = async |retry: &mut Retry, step, fault| shared.pause(retry, step, fault).await;
-    let fate = register::resolve(shared.context(), &mut retry, in_doubt, pause).await;
+    let fate = register::resolve(shared.context(), &mut retry, in_doubt, Retry::step, pause).await;
     for call in &batch {
         match fate {
             Ok(Fate::Applied) => call.finish(),

@@ -1,8 +1,10 @@
 //! An export: the pool as it was at one instant. [`protocol::cut`] has the rules, and why they are enough.
 //!
-//! [`notices`] makes the cut and keeps it alive. A [`Reader`] needs only the cut's id, and reads each bucket once.
+//! [`notices`] makes the cut and keeps it alive. A [`Reader`] needs only the cut's id, so any number of servers can share the reading.
 
+mod collections;
 mod notices;
+mod stranded;
 
 use std::collections::BTreeSet;
 use std::pin::pin;
@@ -12,14 +14,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use fabric::Time;
 use futures::future::{Either, select, try_join_all};
-use layout::{Bucket, CutId, Entry, Role, TransactionId, at_cut};
+use layout::{Blob, Bucket, CutId, Entry, Role, TransactionId, ValueKind, at_cut};
 use protocol::transaction::{Decision, Effect, Verdict};
-use replica::{Retry, Step};
+use replica::{Detail, Retry, Step};
 
 use self::notices::Notices;
 use crate::error::Error;
 use crate::guard::Listing;
-use crate::scan;
+use crate::scan::{self, Position, Shortcut};
 use crate::shared::Shared;
 use crate::types::Item;
 use crate::update::Noted;
@@ -37,8 +39,8 @@ pub enum ExportError {
     Read(#[from] Error),
     /// Some write may not have known of the cut.
     #[error(
-        "the export may not be of one instant, for while it ran it was paused, a bucket was salvaged, or two boxes of \
-         some keys restarted, were silent or were replaced; run it again"
+        "the export may not be of one instant, for while it ran it was paused, a bucket was salvaged, a box came back \
+         with an unfinished write, or two boxes of some keys restarted, were silent or were replaced; run it again"
     )]
     LostTrack,
     /// There is room for one notice.
@@ -61,63 +63,88 @@ pub enum ExportError {
     Stopped,
 }
 
-/// Hands every key to `take` once, until that returns false. `timeout` is for each read.
-pub async fn run(
+/// Makes a cut, and keeps it alive while `read` runs, which it does at most once. What that has read counts only if this
+/// succeeds.
+pub async fn at_one_instant<E: From<ExportError>>(
     shared: &Rc<Shared>,
-    depth: usize,
     timeout: Duration,
-    mut take: impl FnMut(Bytes, Item) -> bool,
-) -> Result<(), ExportError> {
+    mut read: impl AsyncFnMut(CutId) -> Result<(), E>,
+) -> Result<(), E> {
     let mut cuts = 0;
     loop {
         cuts += 1;
         let notices = Notices::post(shared, timeout).await?;
         let mut is_made = false;
         let export = async {
+            notices.await_grace().await;
+            Reader { shared, timeout, cut: notices.cut }.finish_stranded_writes(&notices).await?;
             notices.make_cut().await?;
             is_made = true;
-            Reader { shared, timeout, cut: notices.cut }.read_all(depth.max(1), &mut take).await?;
-            notices.confirm().await
+            match read(notices.cut).await {
+                Ok(()) => notices.confirm().await.map(Ok),
+                failed => Ok(failed),
+            }
         };
         let outcome = match select(pin!(export), pin!(notices.keep_alive())).await {
             Either::Left((outcome, _)) => outcome,
             Either::Right((error, _)) => Err(error),
         };
         notices.withdraw().await;
-        if outcome != Err(ExportError::LostTrack) || is_made || cuts == CUTS_MAX {
-            return outcome;
+        if !matches!(outcome, Err(ExportError::LostTrack)) || is_made || cuts == CUTS_MAX {
+            return outcome?;
         }
         // The next closing must not hold the same calls again.
         shared.host().sleep(replica::cut::HOLD_MAX * cuts * 2).await;
     }
 }
 
+/// Some keys with their values, and where their partition goes on.
+pub type Page = (Option<Position>, Vec<(Bytes, Item)>);
+
 #[derive(Clone, Copy)]
-struct Reader<'a> {
-    shared: &'a Rc<Shared>,
-    timeout: Duration,
-    cut: CutId,
+pub struct Reader<'a> {
+    pub shared: &'a Rc<Shared>,
+    /// For each read.
+    pub timeout: Duration,
+    pub cut: CutId,
 }
 
 impl Reader<'_> {
-    async fn read_all(
-        self,
-        depth: usize,
-        mut take: impl FnMut(Bytes, Item) -> bool,
-    ) -> Result<(), ExportError> {
-        let mut cursor = None;
-        while cursor != Some(0) {
-            let page = async |deadline| {
-                let read = async |bucket| self.bucket(bucket, deadline).await;
-                scan::page_of(self.shared, cursor.unwrap_or(0), depth, deadline, read).await
+    /// The keys of up to `depth` buckets.
+    pub async fn page(self, at: Position, depth: usize) -> Result<Page, Error> {
+        let list =
+            |entries: &[Entry], blobs: &[Blob], _, page: &mut _| self.list_at_rest(entries, blobs, page);
+        let shortcut =
+            Shortcut { detail: Detail::Values, minds_deadlines: false, is_patient: true, list: &list };
+        let page = async |deadline| {
+            let read = async |bucket| self.bucket(bucket, deadline).await;
+            scan::page_of(self.shared, at.to_cursor(), depth, deadline, Some(&shortcut), read).await
+        };
+        let (next, mut items) = self.patiently(page).await?;
+        items.retain(|(_, item)| item.kind != ValueKind::HIDDEN);
+        items.iter_mut().for_each(|(key, _)| *key = self.shared.node.geometry.key_of(std::mem::take(key)));
+        Ok((Some(Position::of_cursor(next)).filter(|next| next.bucket.index != 0), items))
+    }
+
+    /// It declines a bucket in which a transaction had an entry at the cut.
+    fn list_at_rest(self, entries: &[Entry], blobs: &[Blob], page: &mut Vec<(Bytes, Item)>) -> bool {
+        let are_values = |entries: &[Entry]| entries.iter().all(|entry| entry.role == Role::Value);
+        let then = if are_values(entries) { entries } else { &at_cut(entries, self.cut) };
+        let blob = |entry: &Entry| {
+            let own = entries.iter().position(|own| own.same_blob(entry) && !own.is_absence());
+            &blobs[own.expect("a kept entry shares the blob of the one that it was")]
+        };
+        let item = |parts: &[Entry]| {
+            let value = match parts {
+                [whole] => blob(whole).value.clone(),
+                _ => Vec::from_iter(parts.iter().map(|part| &blob(part).value[..])).concat().into(),
             };
-            let (next, items) = self.patiently(page).await?;
-            if !items.into_iter().all(|(key, item)| take(key, item)) {
-                return Err(ExportError::Stopped);
-            }
-            cursor = Some(next);
+            (blob(&parts[0]).key.clone(), Item::new(&parts[0], value))
+        };
+        if are_values(then) {
+            page.extend(then.chunk_by(|one, next| one.fingerprint == next.fingerprint).map(item));
         }
-        Ok(())
+        are_values(then)
     }
 
     /// The keys that a bucket had at the cut, with the changes of each transaction that had committed by then.

@@ -1,4 +1,5 @@
-//! A write that depends on the time takes effect at that time, however long its swap is on its way.
+//! A write that depends on the time takes effect at that time, however long its swap is on its way. To count a time to live is
+//! not to depend on the time in this sense: see [`Expiry::After`](crate::Expiry::After).
 //!
 //! Boxes have no clock, so they cannot refuse a swap that is late. Another write makes it lose, but a reader leaves no
 //! trace, and would miss at a later time what then takes effect. So such a write first **guards** its bucket:
@@ -17,13 +18,13 @@ use std::rc::Rc;
 
 use fabric::Time;
 use layout::{Patience, State, Tier};
-use protocol::{Heard, Rank};
+use protocol::Rank;
 use replica::register::{self, Committed};
 use replica::{Fault, Retry, Step};
 
 use crate::shared::Shared;
 
-/// From its guard to its swap a writer copies, checks the clock and prepares. With flushes that takes up to this long.
+/// From its guard to its swap a writer commits, checks the clock and prepares. With flushes that takes up to this long.
 const SWAP_ROUND_TRIPS: u32 = 8;
 /// A bucket that nobody has written for this long is no longer hot.
 const NEXT_WRITE_ROUND_TRIPS: u32 = 16;
@@ -38,8 +39,8 @@ pub fn may_look_again(step: &Step, looks: u32) -> bool {
 }
 
 /// Whether a call with this [ceiling](crate::call::Call::ceiling) may answer from the committed, guarded state at `rank`.
-pub fn lets_read(rank: Rank, ceiling: Option<Rank>) -> bool {
-    ceiling.is_some_and(|ceiling| rank > ceiling)
+pub fn lets_read(rank: Rank, ceiling: Option<u64>) -> bool {
+    ceiling.is_some_and(|ceiling| rank.seq > ceiling)
 }
 
 /// What a writer asks of readers.
@@ -71,7 +72,7 @@ impl Wait {
 /// One read of a whole bucket, over all its steps.
 #[derive(Default)]
 pub struct Listing {
-    ceiling: Cell<Option<Rank>>,
+    ceiling: Cell<Option<u64>>,
     looks: Cell<u32>,
     wait: Wait,
 }
@@ -85,11 +86,13 @@ impl Listing {
 
     /// A committed state that it may answer from. If a guard stays in its way, it lifts that.
     pub async fn reach(&self, step: &Step) -> Result<(Committed, State), Fault> {
-        let (committed, state) = register::read_state(step).await?;
+        let ceiling = register::look(step).await?;
+        let committed = register::reach(step, ceiling).await?;
+        let state = step.record_at(committed.rank(), false).await?.1.header.state.clone();
         if step.is_unborn(state.rank, state.unborn) {
             return Err(Fault::Unborn);
         }
-        self.ceiling.set(self.ceiling.get().or(step.judge(Heard::ceiling)));
+        self.ceiling.set(self.ceiling.get().or(Some(ceiling)));
         if !state.guarded || lets_read(state.rank, self.ceiling.get()) {
             return Ok((committed, state));
         }
@@ -97,20 +100,19 @@ impl Listing {
             return Err(Fault::Raced);
         }
         self.wait.give_way(step, &state, step.last_deadline()).await?;
-        Box::pin(lift(step)).await
+        lift(step, committed).await
     }
 }
 
-async fn lift(step: &Step) -> Result<(Committed, State), Fault> {
-    let plan = register::plan(step)?;
-    register::advance(step, plan, Tier::Settle, |state| (state.guarded, state.patience) = Default::default())
+async fn lift(step: &Step, guard: Committed) -> Result<(Committed, State), Fault> {
+    register::advance(step, guard, Tier::Settle, |state| (state.guarded, state.patience) = Default::default())
         .await
 }
 
 /// For a writer that has left its guard for the next. If a replica has missed that state, and no next writer comes, it lifts
 /// the guard itself. Should another box be lost, a reader would need room for all that the replica has missed.
 pub fn lift_if_left(shared: &Rc<Shared>, step: &Step, rank: Rank) {
-    if step.judge(|heard| heard.holding(|vote| vote.rank >= rank)).includes(step.group().members()) {
+    if step.judge(|heard| heard.holding(|vote| vote.is_past(rank.seq))).includes(step.group().members()) {
         return;
     }
     let (node, wait) = (shared.node.clone(), step.context().round_trip.get() * NEXT_WRITE_ROUND_TRIPS);
@@ -118,8 +120,8 @@ pub fn lift_if_left(shared: &Rc<Shared>, step: &Step, rank: Rank) {
     shared.spawn_awaited(async move {
         node.context.host.sleep(wait).await;
         let lift_if_latest = async |step: &Step| {
-            register::look(step).await?;
-            if step.heard().latest()? == rank { lift(step).await.map(drop) } else { Ok(()) }
+            let latest = register::read(step).await?;
+            if latest.rank() == rank { lift(step, latest).await.map(drop) } else { Ok(()) }
         };
         _ = retry.run(lift_if_latest).await;
     });

@@ -8,8 +8,11 @@ use fabric::Time;
 use layout::Bucket;
 use replica::Context;
 
-/// How long a server looks out for claims, and makes no [chain](crate::chain), once it has met a rival.
+/// How long a server makes no [chain](crate::chain) once it has met a rival.
 const RIVALS_ROUND_TRIPS: u32 = 32;
+/// How much longer it looks out for claims. Its puts may be absorbed for long without losing a race, and one that
+/// then swaps unawares costs the claimant its turn.
+const LISTENING_ROUND_TRIPS: u32 = 1024;
 const HOT_BUCKETS_MAX: usize = 1024;
 const COMBINE_MEMORY: Duration = Duration::from_secs(3);
 
@@ -52,6 +55,11 @@ impl HotBuckets {
 
     pub fn has_rivals(&self, context: &Context, bucket: Bucket) -> bool {
         self.with(bucket, |hot| hot.rivals_until > context.host.now()).unwrap_or(false)
+    }
+
+    pub fn has_had_rivals(&self, context: &Context, bucket: Bucket) -> bool {
+        let memory = || context.round_trip.get() * LISTENING_ROUND_TRIPS;
+        self.with(bucket, |hot| hot.rivals_until + memory() > context.host.now()).unwrap_or(false)
     }
 
     pub fn combines(&self, bucket: Bucket, now: Time) -> bool {

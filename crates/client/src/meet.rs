@@ -3,6 +3,7 @@
 //! Everything here may be done by anybody, at any time, and any number of times.
 
 use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -10,12 +11,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use fabric::Time;
 use futures::future::{Either, select};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use layout::{TransactionId, Version};
 use protocol::Timeline;
 use protocol::transaction::{Decision, Effect, Verdict};
-use replica::Node;
+use replica::{Claim, Claims, Node, Retry};
 
+use crate::cache::{Cache, Values};
 use crate::call::{Origin, Trail};
 use crate::config::Config;
 use crate::error::Error;
@@ -23,16 +25,25 @@ use crate::once::{Terms, once, with_result};
 use crate::recall::Recall;
 use crate::shared::Shared;
 use crate::types::Found;
-use crate::update::{BLOCKED, CROWDED, LAPSED, Needs, Noted, Update};
+use crate::update::{BLOCKED, CROWDED, LAPSED, MOVED, Needs, Noted, Update};
 
 /// The least that a transaction that has intents of its own waits for a younger one. Each may be waiting for the other.
 const YOUNGER_ROUND_TRIPS: u32 = 16;
+const YOUNGER_COMMITS: u32 = 6;
+/// A transaction stands back for older ones for at most twice this long at first, and for this share of its time left.
+const STAND_BACK_ROUND_TRIPS: u32 = 32;
+const STAND_BACK_SHARE: u32 = 8;
 /// What a plain call keeps of its time, however alive its rival is. It may have to abort several, one after another.
 const KEPT_ROUND_TRIPS: u32 = 64;
 /// However long a blocked call pauses, it has time for this many more pauses.
 const PAUSES_MIN: u32 = 48;
 /// One transaction has at most this many calls in flight.
 const CALLS_AT_ONCE_MAX: usize = 256;
+/// A transaction of more tags than this keeps receipts in only so many for each set of boxes.
+const ALL_RECEIPTS_UP_TO: usize = 8;
+const RECEIPTS_ON_SAME_BOXES: usize = 4;
+/// The other tags wait for those so many times as long as for a box. Then they keep receipts of their own.
+const RECEIPTS_PATIENCE: u32 = 8;
 /// Others abort a slow transaction once it has shown no life for about this long.
 pub const SLOW_PATIENCE: Duration = Duration::from_millis(200);
 
@@ -46,6 +57,16 @@ type Pulse = Option<Version>;
 
 /// A tag, by one of its keys, and what the last step on its bucket has left.
 pub type Place = (Bytes, Option<Trail>);
+
+/// What a tag does about a receipt as it applies its intents.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Receipt {
+    Leave,
+    /// Other tags are known to have applied theirs, so there are receipts already.
+    Omit,
+    /// No other intents are left.
+    Remove,
+}
 
 /// How many calls a transaction may start now. Together they never take the places of plain calls.
 pub fn calls_at_once(shared: &Shared) -> usize {
@@ -106,6 +127,8 @@ pub struct Errand<'a> {
     pub deadline: Time,
     origin: Origin,
     progress: Option<&'a Progress>,
+    /// When its transaction began.
+    began_ms: u64,
     /// It is part of a slow transaction.
     is_slow: bool,
     /// While it tidies up, it has at least this long after each tag that is done.
@@ -122,6 +145,7 @@ impl<'a> Errand<'a> {
             deadline,
             origin: Origin::Transaction,
             progress: None,
+            began_ms: 0,
             is_slow: false,
             renewal: Duration::ZERO,
             recall: None,
@@ -134,8 +158,8 @@ impl<'a> Errand<'a> {
         Errand { origin: Origin::Get, ..Errand::new(shared, deadline) }
     }
 
-    pub fn of_coordinator(self, progress: &'a Progress, is_slow: bool) -> Errand<'a> {
-        Errand { progress: Some(progress), is_slow, ..self }
+    pub fn of_coordinator(self, progress: &'a Progress, began_ms: u64, is_slow: bool) -> Errand<'a> {
+        Errand { progress: Some(progress), began_ms, is_slow, ..self }
     }
 
     /// For the commit, which alone makes a transaction happen.
@@ -229,6 +253,33 @@ impl<'a> Errand<'a> {
         self.shared.host().sleep(length).await;
     }
 
+    async fn waiters(self, key: &[u8]) -> Option<Claims> {
+        let node = &self.shared.node;
+        let asked = Retry::new(node, node.map().locate(key).0, self.deadline).step().ask_waiters();
+        asked?.answered(self.time_left().ok()?).await
+    }
+
+    /// Keeps slow transactions from beginning in the bucket of `key`, for as long as the result is kept.
+    pub async fn stand_in_line(self, key: &[u8], waited: Duration) -> Option<Claim> {
+        Some(self.waiters(key).await?.make(waited + self.shared.context().round_trip.get(), Duration::ZERO))
+    }
+
+    /// Lets those who [stand in line](Errand::stand_in_line) go first. Otherwise two slow transactions could hand a key
+    /// to each other for ever.
+    pub async fn let_waiters_pass(self, key: &[u8]) -> Result<(), Error> {
+        let context = self.shared.context();
+        let until = context.host.now() + (context.suspect_after() * 8).min(self.time_left()? / 4);
+        while let Some(waiters) = self.waiters(key).await.filter(|it| it.found().is_some()) {
+            if context.host.now() >= until {
+                // They may be dead.
+                drop(waiters.make(Duration::ZERO, Duration::ZERO));
+                break;
+            }
+            self.pause(context.round_trip.get()).await;
+        }
+        Ok(())
+    }
+
     /// An error if there is none. That is the bound of every loop that waits for a transaction.
     pub fn time_left(self) -> Result<Duration, Error> {
         let time_left = self.deadline.saturating_sub(self.shared.host().now());
@@ -252,31 +303,33 @@ impl<'a> Errand<'a> {
         self.repeatable(std::slice::from_ref(anchor), Needs::HEADER_ONLY, None, look).await
     }
 
-    /// Does with a tag's intents as `verdict` says, unless they have got a stay. It leaves a receipt if it applies them,
-    /// and none at all if it knows that they are the transaction's `last`.
+    /// Does with a tag's intents as `verdict` says, unless they have got a stay. Returns whether it then has a receipt.
     async fn carry_out(
         self,
         (id, anchor): (TransactionId, &Bytes),
         (key, trail): Place,
         mut verdict: Verdict,
-        is_last: bool,
-    ) -> Result<(), Error> {
+        receipt: Receipt,
+    ) -> Result<bool, Error> {
         let (keys, mut stays_known) = ([key], 0);
         loop {
             let write = move |update: &mut Update| {
-                let new_stays = update.stays(id).filter(|&stays| stays != stays_known);
-                if new_stays.is_none() && is_last {
-                    update.carry_out(id, verdict);
-                    update.remove_receipt(id);
-                } else if new_stays.is_none() {
-                    update.carry_out_with_receipt(id, verdict);
+                match (update.stays(id).filter(|&stays| stays != stays_known), receipt) {
+                    (Some(new_stays), _) => return Err(new_stays),
+                    (None, Receipt::Leave) => update.carry_out_with_receipt(id, verdict),
+                    (None, _) => update.carry_out(id, verdict),
                 }
-                new_stays
+                if receipt == Receipt::Remove {
+                    update.remove_receipt(id);
+                }
+                Ok(update.has_receipt(id))
             };
-            let Some(stays) = self.repeatable(&keys, Needs::HEADER_ONLY, trail.clone(), write).await? else {
-                return Ok(());
-            };
-            (stays_known, verdict) = (stays, self.decision(id, anchor, true).await?.0.verdict());
+            match self.repeatable(&keys, Needs::HEADER_ONLY, trail.clone(), write).await? {
+                Ok(has_receipt) => return Ok(has_receipt),
+                Err(stays) => {
+                    (stays_known, verdict) = (stays, self.decision(id, anchor, true).await?.0.verdict())
+                }
+            }
         }
     }
 
@@ -327,7 +380,7 @@ impl<'a> Errand<'a> {
         };
         let verdict = decision.verdict();
         if verdict != Verdict::Wait {
-            self.carry_out((intent.id, anchor), (intent.key.clone(), None), verdict, false).await?;
+            self.carry_out((intent.id, anchor), (intent.key.clone(), None), verdict, Receipt::Leave).await?;
         }
         Ok((verdict, pulse))
     }
@@ -399,7 +452,9 @@ impl<'a> Errand<'a> {
             limit = self.time_left()? + patience;
         }
         if own.is_some_and(|own| own < (intent.note.began_ms, intent.id)) {
-            patience = patience.min(context.suspect_after().max(round_trip * YOUNGER_ROUND_TRIPS));
+            let needed =
+                (round_trip * YOUNGER_ROUND_TRIPS).max(self.shared.commit_length() * YOUNGER_COMMITS);
+            patience = patience.min(context.suspect_after().max(needed));
             if has_waited && intent.note.patience >= SLOW_PATIENCE && intent.closes {
                 // A slow rival will not end in that time, but the one that was aborted before it would be back.
                 patience = Duration::ZERO;
@@ -421,7 +476,7 @@ impl<'a> Errand<'a> {
     }
 
     /// Waits out the intents that are now on some keys of one bucket, or on any if the `obstacle` is [`CROWDED`]. A
-    /// coordinator that has intents of its own names itself.
+    /// coordinator that has intents of its own names itself. After [`MOVED`], it finds out where the keys are.
     ///
     /// A call that is blocked again and again has many rivals, so it first pauses for longer and longer.
     pub async fn clear(
@@ -431,7 +486,9 @@ impl<'a> Errand<'a> {
         own: Option<Seniority>,
         times_blocked: &mut u32,
     ) -> Result<(), Error> {
-        if *times_blocked > 0 {
+        if obstacle == MOVED {
+            return Box::pin(self.look_for_overflow(keys)).await;
+        } else if *times_blocked > 0 {
             let window = self.shared.context().round_trip.get() * (2 << (*times_blocked).min(16));
             let host = self.shared.host();
             self.pause(host.jitter(window.min(self.time_left()? / PAUSES_MIN))).await;
@@ -441,6 +498,9 @@ impl<'a> Errand<'a> {
             CROWDED => self.repeatable(keys, Needs::AllNotes, None, |update| update.crowd()).await?,
             _ => (self.repeatable(keys, NOTES, None, |update| update.intents()).await?, Vec::new()),
         };
+        if own.is_none() && !self.is_slow {
+            self.stand_back(&intents, *times_blocked).await?;
+        }
         let is_own = |intent: &Noted| own.is_some_and(|(_, id)| id == intent.id);
         // One after another, the first key could be taken again before the last is free.
         let (rivals, has_waited) = (intents.iter().filter(|intent| !is_own(intent)), *times_blocked > 1);
@@ -453,6 +513,25 @@ impl<'a> Errand<'a> {
             let others = decision.note.keys.into_iter().map(|key| (key, None)).collect();
             self.conclude(decision.id, decision.key, others).await?;
         }
+        if self.is_slow && own.is_none() {
+            self.let_waiters_pass(&keys[0]).await?;
+        }
+        Ok(())
+    }
+
+    /// For a transaction that has no intents. A much older rival has waited for long, so others are waiting that are older
+    /// too. This leaves the next gaps to them, and so servers take their turns roughly in the order in which they came.
+    async fn stand_back(self, rivals: &[Noted], times_blocked: u32) -> Result<(), Error> {
+        // A slow rival is old without having waited.
+        let quick = rivals.iter().filter(|rival| !(rival.closes && rival.note.patience >= SLOW_PATIENCE));
+        let lead_ms = quick.map(|rival| self.began_ms.saturating_sub(rival.note.began_ms)).max().unwrap_or(0);
+        // The rival's clock may only be behind.
+        let longest =
+            self.shared.context().round_trip.get() * (STAND_BACK_ROUND_TRIPS << times_blocked.min(16));
+        if lead_ms > 0 {
+            let length = (Duration::from_millis(lead_ms) / 2).min(longest);
+            self.pause(length.min(self.time_left()? / STAND_BACK_SHARE)).await;
+        }
         Ok(())
     }
 
@@ -460,6 +539,9 @@ impl<'a> Errand<'a> {
     pub async fn read_past(self, key: Bytes) -> Result<Found, Error> {
         let keys = [key.clone()];
         let look = move |update: &mut Update| {
+            if update.lacks_key() {
+                update.fail(MOVED);
+            }
             let rank = update.sight(&key).rank;
             let found = update.get(&key).map_or(Found::Absent(rank), |item| Found::Present(item, rank));
             let has_expired =
@@ -510,6 +592,22 @@ impl<'a> Errand<'a> {
         aborted.and(discarded)
     }
 
+    /// The tags that apply their intents first, and the rest. Whichever boxes are lost with the anchor's bucket, a tag that
+    /// is left has some of the first beside it.
+    fn keepers_of_receipts(self, decision: Decision, others: &[Place]) -> (Vec<Place>, Vec<Place>) {
+        if decision != Decision::Committed || others.len() <= ALL_RECEIPTS_UP_TO {
+            return (others.to_vec(), Vec::new());
+        }
+        let (map, mut keepers) = (self.shared.node.map(), BTreeMap::<_, BTreeSet<_>>::new());
+        others.iter().cloned().partition(|(key, _)| {
+            let bucket = map.locate(key).0;
+            let boxes =
+                BTreeSet::from_iter(map.partition(bucket.partition).active_boxes().map(|id| id.index()));
+            let buckets = keepers.entry(boxes).or_default();
+            buckets.len() < RECEIPTS_ON_SAME_BOXES && buckets.insert(bucket)
+        })
+    }
+
     /// Removes all that a transaction has left, once it has ended as `decision` says. What fails is left to the mender.
     async fn tidy_up(
         self,
@@ -520,32 +618,46 @@ impl<'a> Errand<'a> {
     ) -> Result<(), Error> {
         let deadline = Cell::new(self.deadline);
         let renewed = || Errand { deadline: deadline.get(), ..self };
-        let in_each_tag = async |is_last| {
-            let call = async |place: &Place| {
-                let mut errand = renewed();
-                while let Err(error) =
-                    errand.carry_out((id, &anchor), place.clone(), decision.verdict(), is_last).await
-                {
+        // Returns those that have receipts.
+        let in_each_tag = async |places: &[Place], receipt| {
+            let call = async |place: &Place| loop {
+                let errand = renewed();
+                match errand.carry_out((id, &anchor), place.clone(), decision.verdict(), receipt).await {
                     // It may only have waited behind the others.
-                    if error != Error::Unavailable || deadline.get() == errand.deadline {
-                        return Err(error);
+                    Err(Error::Unavailable) if deadline.get() != errand.deadline => {}
+                    Err(error) => return Err(error),
+                    Ok(has_receipt) => {
+                        deadline.update(|it| it.max(self.shared.host().now() + self.renewal));
+                        return Ok(has_receipt.then(|| place.clone()));
                     }
-                    errand = renewed();
                 }
-                deadline.update(|it| it.max(self.shared.host().now() + self.renewal));
-                Ok(())
             };
-            let calls = stream::iter(others).map(call).buffer_unordered(calls_at_once(self.shared));
-            calls.collect::<Vec<_>>().await.into_iter().collect::<Result<(), Error>>()
+            let calls = stream::iter(places).map(call).buffer_unordered(calls_at_once(self.shared));
+            calls
+                .collect::<Vec<_>>()
+                .await
+                .into_iter()
+                .filter_map(Result::transpose)
+                .collect::<Result<Vec<_>, _>>()
         };
+        let (first, rest) = self.keepers_of_receipts(decision, others);
+        let first =
+            in_each_tag(&first, if others.len() == 1 { Receipt::Remove } else { Receipt::Leave }).shared();
+        let rest = async {
+            let patience = self.shared.context().patience() * RECEIPTS_PATIENCE;
+            let omits = !rest.is_empty()
+                && matches!(self.shared.host().timeout(patience, first.clone()).await, Some(Ok(_)));
+            in_each_tag(&rest, if omits { Receipt::Omit } else { Receipt::Leave }).await
+        };
+        let (of_first, of_rest) = futures::future::join(first.clone(), rest).await;
         // A committed decision and its receipts must outlive the last of its intents.
-        in_each_tag(others.len() == 1).await?;
+        let receipts = [of_first?, of_rest?].concat();
         if decision == Decision::Committed {
-            if others.len() > 1 {
-                in_each_tag(true).await?;
-            }
+            in_each_tag(&receipts, Receipt::Remove).await?;
             renewed()
-                .repeatable(&[anchor], Needs::HEADER_ONLY, trail, move |update| update.remove_decision(id))
+                .repeatable(std::slice::from_ref(&anchor), Needs::HEADER_ONLY, trail, move |update| {
+                    update.remove_decision(id)
+                })
                 .await?;
         }
         Ok(())
@@ -558,7 +670,7 @@ pub struct Janitor(pub(crate) Rc<Shared>);
 impl Janitor {
     /// A node has one janitor at a time, and no [`Server`](crate::Server).
     pub fn new(node: Rc<Node>) -> Janitor {
-        Janitor(Shared::new(node, &Config { cache_bytes: 0, ..Config::default() }, crate::write::enqueue))
+        Janitor(Shared::new(node, &Config::default(), Cache::new(Values::new(0))))
     }
 
     /// Ends the transactions that have an intent on `key` or are anchored at it, if they are `timeout` older than their

@@ -112,7 +112,7 @@ impl Janitor {
         while cursor != Some(0) {
             let deadline = self.0.host().now() + timeout;
             let (next, intents) =
-                scan::page_of(&self.0, cursor.unwrap_or(0), BUCKETS_A_PAGE, deadline, visit).await?;
+                scan::page_of(&self.0, cursor.unwrap_or(0), BUCKETS_A_PAGE, deadline, None, visit).await?;
             for Noted { id, key, note, .. } in intents {
                 if note.keys.first().is_some_and(|anchor| self.is_in(anchor, &lost)) {
                     findings.borrow_mut().intents.entry(id).or_default().push(key);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use fabric::Time;
 use layout::State;
-use protocol::{Heard, Rank};
+use replica::register::{Committed, Manner};
 use replica::{Claim, ClaimWord, Claims, Fault, Retry, Step, register};
 
 use crate::absorb;
@@ -21,9 +21,15 @@ use crate::update::Needs;
 /// Most losers need no swap after all: their put is absorbed, their condition fails, or their increment is combined.
 const CLAIM_AFTER_RACES: u32 = 2;
 /// A writer renews its claim with each attempt. One that stays the same for this many round trips has been left behind.
-const CLAIM_ROUND_TRIPS: u32 = 8;
+const CLAIM_ROUND_TRIPS: u32 = 12;
+/// The same while a box is out, when a write takes two seals more.
+const PAIRS_CLAIM_ROUND_TRIPS: u32 = 32;
+/// A writer that has waited this long is one of a crowd.
+const CROWD_ROUND_TRIPS: u32 = 16;
 /// About how long an increment has waited by the time that a combiner has it.
 const POST_ROUND_TRIPS: u32 = 12;
+/// From this many posts on, a combiner's wait counts twice.
+const MANY_POSTS: usize = 12;
 /// The share of other writes that look for a claim.
 const LISTEN_ONE_IN: u64 = 8;
 /// A writer that stands back looks again within about this many round trips, once its turn is near.
@@ -92,40 +98,47 @@ impl Rivals {
         let since = self.losing_since.zip(oldest).map_or(now, |(losing, oldest)| losing.max(oldest));
         let waited = ages.fold(now - since, Duration::max);
         // Plain puts may yet be absorbed and need no turn, so the others go first.
-        let waited = if batch.iter().all(|call| call.needs == Needs::Nothing) { waited / 2 } else { waited };
+        let waited = if has_only_puts(batch) { waited / 2 } else { waited };
+        // If a combiner stood back for each increment that it has failed to serve, it would fail to serve more.
+        // But those in their last quarter go first.
+        let waited = if posts(batch) >= MANY_POSTS {
+            waited.max((waited * 2).min(shared.timeout * 3 / 4))
+        } else {
+            waited
+        };
         let swap_by = batch.iter().filter(|call| call.is_open()).map(|call| call.swap_by).min();
         let time_left = swap_by.unwrap_or_default().saturating_sub(now);
         waited - waited.min(time_left) * u32::from(self.discount) / 1024 + head_start
     }
 
-    /// Like [`register::look`], but it ends the puts that another server's put stands in for, and drops them from `batch`.
-    /// `own_guard` is the last [guard](crate::guard) that the batch has set.
-    pub async fn look(
+    /// Like [`register::read`], but it ends the puts that another server's put stands in for, and drops them from `batch`.
+    /// `None` if no call is left. `own_guard` is the seq of the last [guard](crate::guard) that the batch has set.
+    pub async fn read(
         &mut self,
         shared: &Shared,
         step: &Step,
         batch: &mut Batch,
-        own_guard: Option<Rank>,
-    ) -> Result<(), Fault> {
+        own_guard: Option<u64>,
+    ) -> Result<Option<Committed>, Fault> {
         if step.has_inherited() {
             // States above those that it has heard of may have been committed before its calls began.
-            return register::look(step).await;
+            return register::read(step).await.map(Some);
         }
         if self.races == 0 && shared.overtaking.begin(step, batch) {
-            Box::pin(absorb::watch(&shared.overtaking, step, batch, &shared.run_again)).await?;
+            Box::pin(absorb::watch(&shared.overtaking, step, batch)).await?;
             if batch.is_empty() {
-                return Ok(());
+                return Ok(None);
             }
         }
-        let has_rivals = self.races > 0 || shared.hot.has_rivals(shared.context(), step.bucket);
+        let has_rivals = self.races > 0 || shared.hot.has_had_rivals(shared.context(), step.bucket);
         // A server that never loses knows of no rival, and may be the very one that starves them.
         let listens = has_rivals || shared.host().random().is_multiple_of(LISTEN_ONE_IN);
         let claims = listens.then(|| step.ask_claims()).flatten();
-        register::look(step).await?;
-        absorb::absorb(&shared.overtaking, step, batch, &shared.run_again).await?;
+        let ceiling = register::look(step).await?;
+        absorb::absorb(&shared.overtaking, step, batch, ceiling);
         let seen_before = self.senior.take();
         // A turn that began with a guard lasts while that stands. The claim may be a reader's, which waits for this batch.
-        let has_turn = own_guard.is_some() && step.judge(Heard::top) == own_guard;
+        let has_turn = own_guard == Some(ceiling);
         if let Some(claims) = claims.filter(|_| !batch.is_empty() && !has_turn) {
             self.heed(shared, batch, claims, seen_before);
         }
@@ -133,10 +146,27 @@ impl Rivals {
         // condition that held may have ceased to, so the others also run now and then.
         let must_swap = |call: &Rc<Call>| call.needs == Needs::Nothing || call.has_changed();
         let is_worth_running = self.races.is_multiple_of(4) || !batch.iter().all(must_swap);
-        if self.senior.is_some() && !is_worth_running { Err(Fault::Raced) } else { Ok(()) }
+        if batch.is_empty() {
+            return Ok(None);
+        } else if self.senior.is_some() && !is_worth_running {
+            return Err(Fault::Raced);
+        }
+        let latest = register::reach(step, ceiling).await?;
+        absorb::absorb(&shared.overtaking, step, batch, ceiling);
+        Ok(Some(latest).filter(|_| !batch.is_empty()))
     }
 
-    /// Leaves marks in `state` for other servers' puts and increments. An error means that the state must not be
+    /// A race that rivals split costs each of them several rounds. A pair takes several anyway.
+    ///
+    /// A wary writer and a bold one split a race most often of all. So all go by a sign that they share: for some seconds
+    /// after a race, the bucket's states carry credits. A chain needs no care, for its swap leaves with the last mark.
+    pub fn manner(&self, step: &Step) -> Manner {
+        let has_credits = |replica| step.summary(replica).is_some_and(|it| it.read_record);
+        let has_rivals = self.races > 0 || (!step.has_inherited() && step.usable().iter().any(has_credits));
+        if has_rivals && step.usable().len() > 2 { Manner::Wary } else { Manner::Bold }
+    }
+
+    /// Sets flags in `state` for other servers' puts and increments. An error means that the state must not be
     /// written: another server goes first, or some calls have left the batch.
     pub fn advise(&self, state: &mut State, batch: &Batch) -> Result<(), Fault> {
         absorb::offer(batch, state);
@@ -145,8 +175,7 @@ impl Rivals {
             return Err(Fault::Raced);
         }
         // A combining server that has one post and no rival lets the others go their own way again.
-        let posts = batch.iter().filter(|call| call.origin == Origin::Combined).count();
-        state.combined = posts > usize::from(self.races == 0);
+        state.combined = posts(batch) > usize::from(self.races == 0);
         self.may_write()
     }
 
@@ -163,8 +192,9 @@ impl Rivals {
         let senior = claims.found().filter(|claim| claim.waited() > waited);
         if let Some(senior) = senior {
             let since = seen_before.filter(|&(claim, _)| claim == senior).map_or(now, |(_, since)| since);
+            let round_trips = if shared.is_a_box_out() { PAIRS_CLAIM_ROUND_TRIPS } else { CLAIM_ROUND_TRIPS };
             // Its attempts may be slow for other reasons than the network, but two have fitted in its wait.
-            let patience = (round_trip * CLAIM_ROUND_TRIPS).max(senior.waited() / 2);
+            let patience = (round_trip * round_trips).max(senior.waited() / 2);
             // Its maker may also be dead, and no call may fail for that.
             let time_left = batch.iter().map(|call| call.deadline.saturating_sub(since)).min();
             if now - since <= patience.min(time_left.unwrap_or_default() / 4) {
@@ -174,21 +204,36 @@ impl Rivals {
         }
         // If the claim simply ended, all would race for the next, and the youngest would win as often as the oldest.
         // But whoever has only waited for a claim that was left behind leaves none.
-        let has_rivals = senior.is_none() && waited > round_trip * CLAIM_ROUND_TRIPS * 2;
-        let next = if has_rivals { waited * 3 / 4 } else { Duration::ZERO };
-        let has_lost_enough = self.races + u32::from(has_posts(batch)) >= CLAIM_AFTER_RACES;
-        self.own = has_lost_enough.then(|| claims.make(waited, next));
+        let has_rivals = senior.is_none() && waited > round_trip * CROWD_ROUND_TRIPS;
+        let next = if has_rivals { waited / 2 } else { Duration::ZERO };
+        let needs_turn = |call: &Rc<Call>| match call.origin {
+            Origin::Write | Origin::Transaction => !matches!(call.needs, Needs::Nothing | Needs::Versions),
+            origin => origin == Origin::Combined,
+        };
+        let has_lost_enough = self.races + u32::from(batch.iter().any(needs_turn)) >= CLAIM_AFTER_RACES;
+        let make = if has_only_puts(batch) { Claims::make_unless_replaced } else { Claims::make };
+        self.own = has_lost_enough.then(|| make(claims, waited, next));
     }
+}
+
+fn has_only_puts(batch: &Batch) -> bool {
+    batch.iter().all(|call| call.needs == Needs::Nothing)
 }
 
 /// The servers that have posted increments have lost their races before that, so such a batch has a head start.
 fn has_posts(batch: &Batch) -> bool {
-    batch.iter().any(|call| call.origin == Origin::Combined)
+    posts(batch) > 0
+}
+
+fn posts(batch: &Batch) -> usize {
+    batch.iter().filter(|call| call.origin == Origin::Combined).count()
 }
 
 /// Whether an increment should stop racing. Nobody may start to wait for a combiner too late to be served.
 fn has_raced_enough(shared: &Shared, call: &Call, batch: &Batch) -> bool {
     let enough = match call.origin {
+        // Another race would leave a combiner too little time.
+        Origin::Counter if shared.has_few_round_trips() => shared.combine_after_races / 2,
         // A race that serves many calls is worth running more often.
         Origin::Counter => shared.combine_after_races.saturating_add(batch.len().ilog2()),
         // It would go on costing the combiner turns.

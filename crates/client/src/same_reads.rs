@@ -11,7 +11,7 @@ const PLACE_BITS: u32 = 7;
 
 #[derive(Default)]
 struct Read {
-    what: Option<(u64, usize, Flush)>,
+    what: Option<(u64, usize)>,
     stub: Stub,
 }
 
@@ -27,21 +27,33 @@ impl Default for SameReads {
 impl SameReads {
     /// Like [`Link::read`], but the read may come before other verbs that are already in the frame.
     #[inline]
-    pub fn read(&self, link: &Link, address: u64, length: usize, flush: Flush) -> Ticket {
+    pub fn read(&self, link: &Link, address: u64, length: usize) -> Ticket {
+        self.share(link, address, length, |link| link.read(address, length, Flush::No))
+    }
+
+    /// The same for verbs that always `ask` for these bytes in the same way.
+    #[inline]
+    pub fn share(
+        &self,
+        link: &Link,
+        address: u64,
+        length: usize,
+        ask: impl FnOnce(&Link) -> Ticket,
+    ) -> Ticket {
         // A server with few calls has nothing to share, and this table would only cost it misses of the CPU's cache.
         if !link.has_open_frame() {
-            return link.read(address, length, flush);
+            return ask(link);
         }
         // A slot has the same address on several boxes.
         let hash = (address ^ link.greeting().boot.0).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let last = &mut self.0.borrow_mut()[(hash >> (64 - PLACE_BITS)) as usize];
-        let what = Some((address, length, flush));
+        let what = Some((address, length));
         if last.what == what
             && let Some(ticket) = link.ticket_if_unsent(&last.stub)
         {
             return ticket;
         }
-        let ticket = link.read(address, length, flush);
+        let ticket = ask(link);
         *last = Read { what, stub: ticket.stub() };
         ticket
     }

@@ -7,18 +7,20 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use fabric::Time;
-use layout::{Bucket, Geometry, HashSlot, LEVEL_MAX, PartitionId};
+use layout::{Bucket, Geometry, HashSlot, LEVEL_MAX, Map, PartitionId};
+use protocol::BoxSet;
 
 use crate::error::Error;
 use crate::scan::{self, Position};
 use crate::shared::Shared;
 
 const GRAIN_SLOTS: usize = HashSlot::COUNT / Share::GRAINS;
+const PAIRS: usize = Share::GRAINS / 2;
 /// How many shares a cursor can tell apart. It leaves cursors below 2^53, which JavaScript's clients need, in a pool
-/// of up to 2^34 buckets.
-const SHARES: u64 = (Share::GRAINS * Share::GRAINS) as u64;
+/// of up to 17 billion buckets. To allow any run of grains would leave a quarter of that.
+const SHARES: u64 = (PAIRS * PAIRS + 2 * Share::GRAINS) as u64;
 
-/// A run of hash slots, in whole **grains**. It may be empty.
+/// A run of hash slots, in whole **grains**. It may be empty. One of more than two begins and ends at an even grain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Share {
     start: usize,
@@ -27,21 +29,32 @@ pub struct Share {
 
 impl Share {
     /// How many the hash slots make.
-    pub const GRAINS: usize = 512;
+    pub const GRAINS: usize = 1024;
     /// The whole pool.
     pub const ALL: Share = Share { start: 0, end: Share::GRAINS };
 
-    /// Panics if there are no such grains.
+    /// Panics if there is no such share.
     pub fn of_grains(Range { start, end }: Range<usize>) -> Share {
-        assert!(start <= end && end <= Share::GRAINS);
+        assert!(
+            start <= end && end <= Share::GRAINS && (end - start <= 2 || (start | end).is_multiple_of(2))
+        );
         Share { start, end }
     }
 
     /// The share of the scan that has given this cursor. `None` for 0.
     pub fn of_cursor(cursor: u64) -> Option<Share> {
         let code = (cursor % SHARES) as usize;
-        let (start, end) = (code / Share::GRAINS, code % Share::GRAINS + 1);
-        (cursor >= SHARES && start < end).then_some(Share { start, end })
+        let (start, end) = match code.checked_sub(PAIRS * PAIRS) {
+            Some(short) => (short / 2, short / 2 + short % 2 + 1),
+            None => (code / PAIRS * 2, code % PAIRS * 2 + 2),
+        };
+        (cursor >= SHARES && start < end && end <= Share::GRAINS).then_some(Share { start, end })
+    }
+
+    fn code(self) -> u64 {
+        let Share { start, end } = self;
+        let is_short = end - start <= 2;
+        (if is_short { PAIRS * PAIRS + start + end - 1 } else { start / 2 * PAIRS + end / 2 - 1 }) as u64
     }
 
     /// Its hash slots.
@@ -54,6 +67,14 @@ impl Share {
         self.start == self.end
     }
 
+    pub(crate) fn boxes(self, map: &Map) -> usize {
+        let partition_of = |slot: usize| HashSlot(slot as u16).run(map.partitions.len());
+        let Some(last) = self.slots().last() else { return 0 };
+        let partitions = &map.partitions[partition_of(self.slots().start)..=partition_of(last)];
+        let sites = partitions.iter().flat_map(|partition| partition.replicas());
+        sites.map(|(_, site)| site.box_id).collect::<BoxSet>().len()
+    }
+
     pub(crate) fn has(self, key: &[u8]) -> bool {
         self.slots().contains(&HashSlot::of(key).index())
     }
@@ -64,11 +85,23 @@ impl Share {
         partition(self.slots().start)..=partition(self.slots().end - 1)
     }
 
+    pub(crate) fn random_cursor(self, shared: &Shared) -> u64 {
+        if self.is_empty() {
+            return 0;
+        }
+        let (geometry, below) = (&shared.node.geometry, |end: u32| shared.host().random() as u32 % end);
+        let (first, last) = self.partitions(geometry).into_inner();
+        let partition = PartitionId(first + below(last - first + 1));
+        let level = shared.node.map().partition(partition).growth.level();
+        let bucket = Bucket { partition, index: below(geometry.buckets_at(level)) };
+        self.cursor_at(geometry, Position { bucket, level })
+    }
+
     /// The buckets of each level are numbered from that level's width on, so one number says both level and index.
     fn cursor_at(self, geometry: &Geometry, Position { bucket, level }: Position) -> u64 {
         let number = u64::from(geometry.buckets_at(level)) + u64::from(bucket.index);
         let place = number * u64::from(geometry.partitions) + u64::from(bucket.partition.0);
-        place * SHARES + (self.start * Share::GRAINS + self.end - 1) as u64
+        place * SHARES + self.code()
     }
 }
 
@@ -114,7 +147,7 @@ fn a_cursor_keeps_its_share_and_its_position_in_53_bits() {
         arrays: 1,
         segment_bytes: 1024,
     };
-    for share in [0..1, 0..512, 170..341, 511..512].map(Share::of_grains) {
+    for share in [0..1, 0..2, 1..3, 0..1024, 340..682, 1022..1024, 1023..1024].map(Share::of_grains) {
         for (level, partition, index) in
             [(0, 0, 0), (0, 7, 999), (1, 0, 1), (1, 999, 0), (14, 999, 16_383_999)]
         {

@@ -72,7 +72,7 @@ impl Translator {
                     push(flush, false);
                     self.write_unflushed = true;
                 } else {
-                    // The read that ends a swap covers its summary and its head.
+                    // The read that ends a swap covers its head.
                     while last_flushes.pop_if(|earlier| covers(&flush, earlier)).is_some() {}
                     last_flushes.push(flush);
                 }

@@ -32,8 +32,9 @@ pub struct ClockId {
 
 /// One thread's clocks, randomness, tasks and connections.
 pub trait Host {
+    /// A clock that nobody sets, and that goes on while the machine is suspended.
     fn now(&self) -> Time;
-    /// A clock that nobody sets, and that goes on while the machine is suspended, as `now` may not.
+    /// The clock on which the pool's time is kept. A simulated host upsets it apart from its timers.
     fn since_boot(&self) -> Duration {
         self.now()
     }
@@ -61,6 +62,19 @@ const TIMER_MAX: Duration = Duration::from_secs(2);
 impl dyn Host {
     pub async fn sleep(&self, duration: Duration) {
         self.timeout(duration, std::future::pending::<()>()).await;
+    }
+
+    /// Lets the thread's other tasks run.
+    pub async fn yield_now(&self) {
+        let mut has_yielded = false;
+        poll_fn(|context| {
+            if std::mem::replace(&mut has_yielded, true) {
+                return Poll::Ready(());
+            }
+            self.wake_at(self.now(), context.waker().clone());
+            Poll::Pending
+        })
+        .await
     }
 
     /// Sleeps until the next multiple of `period`. Chores that come round at such times wake their thread once between

@@ -21,6 +21,7 @@
 //! **Durability.** A change is visible at once, and durable only after a flush that covers it, whoever sends that flush.
 //! A verb's own flush covers what that verb wrote or returned, and is complete before its frame is answered. The flush of
 //! a *write* is also complete before any later CAS of the connection takes effect, unless it is [`Flush::Grouped`].
+//! So is a [`Verb::Flush`], which follows earlier writes.
 //! All other flushes may be grouped, which is what lets a disk serve a whole frame with two syncs.
 //!
 //! **Leases.** A frame carries a [`Pass`], and each of its verbs takes effect only while the lease table holds that
@@ -157,6 +158,7 @@ pub enum Refusal {
 
 impl Verb<'_> {
     /// The address and the number of bytes that the verb touches.
+    #[inline]
     pub fn span(&self) -> (u64, usize) {
         match *self {
             Verb::Read { address, length, .. } | Verb::Flush { address, length } => {
@@ -183,7 +185,7 @@ impl Verb<'_> {
     /// Whether later CASes wait for its flush.
     #[inline]
     pub fn flushes_before_cas(&self) -> bool {
-        matches!(self, Verb::Write { flush: Flush::Yes, .. })
+        matches!(self, Verb::Write { flush: Flush::Yes, .. } | Verb::Flush { .. })
     }
 
     /// Whether it claims or revokes a lease. No card can do that, so the box's agent does.
@@ -192,6 +194,7 @@ impl Verb<'_> {
         matches!(*self, Verb::Cas { address, .. } if table.contains(&address))
     }
 
+    #[inline]
     pub fn reply_bytes(&self) -> usize {
         match *self {
             Verb::Read { length, .. } => length as usize,
@@ -200,7 +203,7 @@ impl Verb<'_> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn encode(&self, out: &mut Vec<u8>) {
         match *self {
             Verb::Read { address, length, flush } => put_sized(out, READ, flush, address, length),
@@ -210,9 +213,8 @@ impl Verb<'_> {
                 out.extend_from_slice(bytes);
             }
             Verb::Cas { address, expected, new, flush } => {
-                out.put_u64_le(opcode_word(CAS, flush, address));
-                out.put_u64_le(expected);
-                out.put_u64_le(new);
+                let words = [opcode_word(CAS, flush, address), expected, new];
+                out.extend_from_slice(words.map(u64::to_le_bytes).as_flattened());
             }
             Verb::Fence => out.put_u64_le(opcode_word(FENCE, Flush::No, 0)),
         }
@@ -232,8 +234,8 @@ fn opcode_word(opcode: u8, flush: Flush, address: u64) -> u64 {
 
 #[inline]
 fn put_sized(out: &mut Vec<u8>, opcode: u8, flush: Flush, address: u64, length: u32) {
-    out.put_u64_le(opcode_word(opcode, flush, address));
-    out.put_u32_le(length);
+    let verb = u128::from(length) << 64 | u128::from(opcode_word(opcode, flush, address));
+    out.extend_from_slice(&verb.to_le_bytes()[..12]);
 }
 
 #[inline]

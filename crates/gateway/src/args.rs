@@ -2,8 +2,9 @@
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
-use std::ops::Range;
 use std::path::PathBuf;
+
+use crate::events::Events;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
@@ -13,21 +14,16 @@ pub struct Args {
     /// Answer Redis Cluster's protocol, and share the keys out with the pool's other gateways that do
     // Gain: each key has one gateway, so gateways do not race on hot keys (journal/cluster.md). On separate machines
     // before format 5, no call failed, against up to 653 in a run with plain clients, but it was no faster: 468 to 479
-    // thousand a second against 451 to 724 (BENCHMARKS.md). Off, because plain clients do not understand MOVED. Turn it
-    // on for cluster clients, if many gateways write the same hot keys.
+    // thousand a second against 451 to 724 (journal/earlier-benchmarks.md). Off, because plain clients do not
+    // understand MOVED. Turn it on for cluster clients, if many gateways write the same hot keys.
     #[arg(long)]
     pub cluster: bool,
     /// Where cluster clients reach this gateway [default: --listen]
     #[arg(long, value_name = "HOST:PORT", requires = "cluster")]
     pub advertise: Option<String>,
-    /// Threads that serve commands
-    #[arg(long, default_value = "1")]
-    pub threads: NonZeroUsize,
-    /// How many of them talk to the boxes, each for a share of the keys. The others talk to clients. If it is all of
-    /// them, each does both, and hands only writes on [default: half, or all if there are under 8 threads and
-    /// under 6 boxes]
-    #[arg(long, value_name = "N")]
-    pub home_threads: Option<NonZeroUsize>,
+    /// Threads that serve commands [default: one for each core, as far as each gets 192 of --memory-mib]
+    #[arg(long)]
+    pub threads: Option<NonZeroUsize>,
     /// Give each thread a core of its own, from this one on
     // Gain: pinned threads poll, and need not be woken. That was not measured apart for a gateway; through the library
     // the peak rose from 1.5 to 2.0 million operations a second before format 5 (journal/main-job.md). Off, because it
@@ -56,10 +52,15 @@ pub struct Args {
     pub allow_flush: bool,
     /// Which of a connection's pipelined commands keep their order
     // Gain of `key`, before format 5: 1,095 to 1,294 thousand calls a second against 737 to 824, with 32 in flight on a
-    // connection (BENCHMARKS.md). Off, because a client cannot know that it was given less than Redis's order. Choose
-    // it for pipelines of unrelated requests (journal/pipelines.md).
+    // connection (journal/earlier-benchmarks.md). Off, because a client cannot know that it was given less than Redis's
+    // order. Choose it for pipelines of unrelated requests (journal/pipelines.md).
     #[arg(long, value_enum, default_value_t = Order::Strict)]
     pub order: Order,
+    /// Send keyspace events, chosen by Redis's letters, such as Ex. CONFIG SET overrides it for the whole pool
+    // Gain: clients can subscribe to changes and expiry. Off, as in Redis, because each write is then an update that
+    // reads its key first (journal/keyspace-events.md). Turn it on if an application needs the events.
+    #[arg(long, value_name = "LETTERS")]
+    pub notify_keyspace_events: Option<Events>,
     /// Serve Prometheus metrics on this port or address
     // Gain, not measured: the alerts and the dashboard of deploy/, and traffic in `status --watch`. Off, as the port
     // has no password. Turn it on to watch the gateway. No journal entry; see docs/operations.md and SECURITY.md.
@@ -71,35 +72,25 @@ pub struct Args {
     /// Memory for all clients' commands and replies. Beyond it, the client that holds most is answered with errors
     #[arg(long, default_value_t = 1024)]
     pub memory_mib: usize,
-    /// Memory for the threads' caches of the pool
+    /// Memory for the cache of values, which all threads share
     #[arg(long, default_value_t = 512)]
     pub cache_mib: usize,
+    /// Memory for the parts of large collections that are in use. Ten million members of a sorted set take about 1,000
+    #[arg(long, default_value_t = 1024)]
+    pub collections_mib: usize,
     /// The deadline of one call to the pool
     #[arg(long, default_value_t = 2000)]
     pub timeout_ms: u64,
 }
 
-const SMALL_BELOW_THREADS: usize = 8;
-const SMALL_BELOW_BOXES: usize = 6;
+/// With less, a thread cannot run the largest transactions.
+const AMPLE_MIB_OF_A_THREAD: usize = 192;
 
 impl Args {
-    /// Chooses the number of homes, unless the operator has. A small gateway cannot spare half of its threads, and on a
-    /// few boxes its frames fill anyway.
-    pub(crate) fn fit_homes_to(&mut self, boxes: usize) {
-        let is_small = self.threads.get() < SMALL_BELOW_THREADS && boxes < SMALL_BELOW_BOXES;
-        let all = is_small.then_some(self.threads);
-        self.home_threads = self.home_threads.or(all);
-    }
-
-    /// The threads that are [homes](crate::homes).
-    pub(crate) fn homes(&self) -> Range<usize> {
-        let threads = self.threads.get();
-        0..self.home_threads.map_or(threads / 2, NonZeroUsize::get).clamp(1, threads)
-    }
-
-    /// The threads that are given connections.
-    pub(crate) fn fronts(&self) -> Range<usize> {
-        self.homes().end % self.threads..self.threads.get()
+    pub(crate) fn threads(&self) -> usize {
+        let cores = || std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        self.threads
+            .map_or_else(|| (self.memory_mib / AMPLE_MIB_OF_A_THREAD).clamp(1, cores()), NonZeroUsize::get)
     }
 }
 

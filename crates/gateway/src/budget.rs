@@ -141,6 +141,11 @@ impl Account {
         self.holder.held_bytes.get()
     }
 
+    /// That of all the thread's clients together.
+    pub fn limit_bytes(&self) -> usize {
+        self.budget.limit_bytes
+    }
+
     pub fn is_evicted(&self) -> bool {
         self.holder.evicted.get()
     }

@@ -5,10 +5,11 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use client::internal::Sight;
+use client::internal::{Found, Sight};
 use client::{Expiry, Increment, ValueKind};
 use fabric::Time;
-
+use futures::TryFutureExt;
+use futures::future::Either;
 use smallvec::SmallVec;
 
 use crate::commands::{Request, needs_of, strings};
@@ -18,7 +19,7 @@ use crate::slow_lane;
 use crate::store::{Access, Footprint, Store, distinct};
 
 /// A fold takes no further command into an update that has used this much.
-const FOLD_BYTES: usize = 512 << 10;
+pub const FOLD_BYTES: usize = 512 << 10;
 
 /// The positions of the keys that have one tag.
 pub type Group = SmallVec<[usize; 2]>;
@@ -44,10 +45,14 @@ pub async fn alone(store: &Store, request: &Request) -> Answer {
             let string = store.find(key).await?.item().filter(|item| item.kind == ValueKind::STRING);
             return Ok(Reply::Array(vec![string.into()]));
         }
+        // Only an update sends keyspace events.
+        _ if store.worker.shared.mesh.events().are_on() => {}
         ("del" | "unlink", [_, key]) => return Ok(store.delete(key).await?.into()),
-        ("set", words @ [_, key, value, ..]) => {
+        (name @ "set", words @ [_, key, value, ..])
+        | (name @ ("setex" | "psetex"), words @ [_, key, _, value]) => {
+            let plain = if name == "set" { strings::plain_set } else { strings::plain_set_expiring };
             if let Some(server) = store.worker.server.get()
-                && let Some(expiry) = strings::plain_set(words, server.latest_ms())
+                && let Some(expiry) = plain(words, server.latest_ms())
             {
                 store.put(key, value.clone(), expiry).await?;
                 return Ok(Reply::OK);
@@ -56,7 +61,7 @@ pub async fn alone(store: &Store, request: &Request) -> Answer {
         ("incr" | "decr" | "incrby" | "decrby", words @ [_, key, ..]) => {
             match store.increment(key, strings::step(words)?).await? {
                 Increment::Done(sum) => return Ok(Reply::Integer(sum)),
-                Increment::OutOfBounds(_) => return Err(strings::OVERFLOW),
+                Increment::OutOfBounds(_) => return Err(Reply::OVERFLOW),
                 // It has changed nothing, and an update tells a hash from a string that is no number.
                 Increment::NotANumber => {}
             }
@@ -67,35 +72,35 @@ pub async fn alone(store: &Store, request: &Request) -> Answer {
 }
 
 async fn in_own_update(store: &Store, request: &Request) -> Answer {
-    let requests = std::slice::from_ref(request);
-    let keys = distinct(request.keys());
-    let (owned, began_at) = (request.clone(), store.worker.now());
-    match store.update_any(needs_of(requests), &keys, None, move |draft| owned.apply(draft)).await? {
-        Reply::Deferred => Box::pin(in_slow_lane(store, request, began_at)).await,
-        reply => Ok(reply),
+    if request.is_script() {
+        return Box::pin(script(store, request, None)).await;
     }
+    let (needs, owned) = (needs_of(std::slice::from_ref(request)), request.clone());
+    store.update_any(needs, &distinct(request.keys()), None, move |draft| owned.apply(draft)).await
 }
 
-/// For a script whose first try began at `began_at`.
-async fn in_slow_lane(store: &Store, request: &Request, began_at: Time) -> Answer {
+/// If it has been tried already, its time runs from `waited_since`.
+pub async fn script(store: &Store, request: &Request, waited_since: Option<Time>) -> Answer {
     let (requests, keys) = (Arc::from([request.clone()]), distinct(request.keys()));
-    Ok(slow_lane::run(store, &requests, &keys, Some(began_at), |_| Ok(())).await?.remove(0))
+    Ok(slow_lane::run(store, &requests, &keys, needs_of(&requests), waited_since, |_| Ok(()))
+        .await?
+        .remove(0))
 }
 
 /// Runs commands on one tag in their order, in as few calls as it can. It begins none once the replies have `bytes_max`.
-pub async fn folded(store: &Store, requests: &[Request], bytes_max: usize) -> Vec<Reply> {
+pub async fn folded(store: &Store, requests: &Arc<[Request]>, bytes_max: usize) -> Vec<Reply> {
     let mut replies = Vec::with_capacity(requests.len());
     while requests.len() - replies.len() > 1 && replies.footprint_bytes() < bytes_max {
         let (rest, began_at) = (&requests[replies.len()..], store.worker.now());
-        let leading = if are_gets_and_sets(rest) {
+        let leading = if are_gets_and_sets(rest) && !store.worker.shared.mesh.events().are_on() {
             Box::pin(gets_and_sets(store, rest)).await
         } else {
-            Box::pin(in_one_update(store, rest)).await
+            Box::pin(in_one_update(store, requests, replies.len())).await
         };
         match leading {
-            // The first is a script for the slow lane.
+            // The first is a script that is slow, or uses other keys.
             Ok(leading) if leading.is_empty() => {
-                replies.push(Reply::of(Box::pin(in_slow_lane(store, &rest[0], began_at)).await))
+                replies.push(Reply::of(Box::pin(script(store, &rest[0], Some(began_at))).await))
             }
             Ok(leading) => replies.extend(leading),
             // The pool did not answer, and would not answer the rest either.
@@ -112,13 +117,13 @@ pub async fn folded(store: &Store, requests: &[Request], bytes_max: usize) -> Ve
     replies
 }
 
-/// Answers some of the first commands.
-async fn in_one_update(store: &Store, requests: &[Request]) -> Result<Vec<Reply>, Reply> {
-    let owned: Arc<[Request]> = requests.into();
+/// Answers some of the commands from `first` on.
+async fn in_one_update(store: &Store, all: &Arc<[Request]>, first: usize) -> Result<Vec<Reply>, Reply> {
+    let (owned, requests) = (all.clone(), &all[first..]);
     let apply_leading = move |draft: &mut Draft| {
         let spent_before = draft.spent_bytes();
         let mut replies = Vec::with_capacity(owned.len());
-        for request in owned.iter() {
+        for request in &owned[first..] {
             match request.apply(draft) {
                 Reply::Deferred => break,
                 reply => replies.push(reply),
@@ -175,13 +180,17 @@ impl Footprint for Witnessed {
     }
 }
 
-pub async fn read(store: &Store, request: &Request) -> Result<Witnessed, Reply> {
+#[inline]
+pub fn read<'a>(
+    store: &'a Store,
+    request: &'a Request,
+) -> impl Future<Output = Result<Witnessed, Reply>> + Unpin {
     if request.command.name == "get" {
-        let found = store.find(&request.words[1]).await?;
-        return Ok(Witnessed { sight: found.sight(), reply: found.item().into() });
+        let witnessed = |found: Found| Witnessed { sight: found.sight(), reply: found.item().into() };
+        return Either::Left(store.find(&request.words[1]).map_ok(witnessed));
     }
     let owned = request.clone();
     let read =
         move |draft: &mut Draft| Witnessed { reply: owned.apply(draft), sight: draft.sight(&owned.words[1]) };
-    Box::pin(store.update(Access::Read.into(), request.keys(), read)).await
+    Either::Right(Box::pin(store.update(Access::Read.into(), request.keys(), read)))
 }

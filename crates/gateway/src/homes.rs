@@ -1,194 +1,238 @@
-//! Which thread of a gateway is the **home** of each key: the one that makes the key's calls to the pool.
+//! Which thread of a gateway does what. Any thread may make any call, so a wrong choice costs time, and nothing else.
 //!
-//! A home has a run of neighbouring hash slots. Those lie on the same few boxes, so its frames are full. And all calls
-//! on one key meet there, so they share steps and do not race. A home is only a hint: any thread may serve any key,
-//! and two may be its home at once. That costs time, and nothing else.
+//! A frame costs a system call at each end, and each round trip of a call waits behind whatever else its thread does. So
+//! under load a few threads, the **homes**, make the calls, each for neighbouring hash slots that lie on the same few
+//! boxes. The others serve the connections. How far that goes follows the [load](crate::load):
 //!
-//! The runs are equally long, which keeps them within the boxes' own runs. Only under a very uneven load are they cut
-//! by load. The reads of a hash slot that is too hot for one home go to all homes.
+//! | when | then |
+//! |---|---|
+//! | the gateway has hardly anything to do | each thread makes its own calls |
+//! | its keys are on under six boxes, or nearly all of a thread's calls go to the same three | each thread makes its own reads |
+//! | one thread lags more than another, a home's lag counting double | it gives that one a connection |
+//! | a home lags far more than the other threads | it **spills**: they take on more and more of its calls |
 
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32};
+use std::sync::Arc;
+use std::time::Duration;
 
 use client::HashSlot;
+use fabric::Host;
+use tokio::sync::Notify;
 
-/// One call in so many is counted.
-pub const SAMPLE_ONE_IN: u32 = 32;
-/// What a counted call adds to the load of its hash slot. Loads fade by a quarter at each [`Homes::balance`].
-const CALL_LOAD: u32 = 256;
-/// With less load for each home, an imbalance may be chance, and the gateway is not busy anyway.
-const LOAD_PER_HOME_MIN: u64 = 512 * CALL_LOAD as u64;
-/// A cut by load makes most homes talk to twice as many boxes. So it must take this share off the busiest home.
-const GAIN_MIN: f64 = 0.4;
+use crate::load::{FEW_PIPELINES, Loads};
+use crate::writers::{Writers, Writing};
 
-/// The homes are the first of a gateway's threads.
+const BOXES_OF_A_RUN: usize = 3;
+const THREADS_FOR_A_HOME: usize = 4;
+/// A thread that has calls samples its load this often.
+const PACE: Duration = Duration::from_millis(2);
+/// It gives a connection away at most once in so many samples, which then show what that has done.
+const SAMPLES_FOR_A_MOVE: u64 = 2;
+/// A home spills its calls in so many parts, one more or less at each sample.
+const SPILL_PARTS: u32 = 32;
+/// The counts of calls are halved when they come to this many.
+const CALLS_REMEMBERED: u32 = 1024;
+
+/// How a gateway shares its work out. The simulator has no load, and few boxes, so it needs the other two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sharing {
+    ByLoad,
+    /// Every thread is a home, and is handed all its calls. Connections stay where they are.
+    Fixed,
+    /// Homes spill and connections move all the time, at random.
+    AtRandom,
+}
+
+/// What the threads know of each other.
+pub struct Staff {
+    sharing: Sharing,
+    loads: Loads,
+    writers: Writers,
+}
+
+impl Staff {
+    pub fn new(threads: usize, sharing: Sharing) -> Arc<Staff> {
+        Arc::new(Staff { sharing, loads: Loads::new(threads), writers: Writers::default() })
+    }
+}
+
+/// The hash slots are cut into equal **runs**, which lie on about three boxes each. The threads stand in rows, with one
+/// for each run, and the first rows are the homes.
+#[derive(Default)]
+struct Plan {
+    /// The hash slots that are cut. The others join the run that is nearest.
+    own: Range<usize>,
+    hands_reads_on: bool,
+    /// By home: how many parts of its calls this thread keeps from it.
+    spilled: Vec<u32>,
+    /// By run: how many calls this thread has lately had.
+    calls: Vec<u32>,
+    calls_in_all: u32,
+}
+
+impl Plan {
+    fn home_of(&self, slot: HashSlot) -> usize {
+        let (homes, runs, length) = (self.spilled.len(), self.calls.len(), self.own.len().max(1));
+        let part = slot.index().saturating_sub(self.own.start).min(length - 1) * homes / length;
+        part % (homes / runs) * runs + part / (homes / runs)
+    }
+
+    /// Counts a call, and returns whether nearly all go to the same run.
+    fn count_call(&mut self, home: usize) -> bool {
+        if self.calls_in_all == CALLS_REMEMBERED {
+            self.calls.iter_mut().for_each(|calls| *calls /= 2);
+            self.calls_in_all /= 2;
+        }
+        let run = home % self.calls.len();
+        self.calls[run] += 1;
+        self.calls_in_all += 1;
+        self.calls.len() > 1 && self.calls[run] * 4 > self.calls_in_all * 3
+    }
+}
+
+/// Where a call is made. It is kept until the call has ended.
+pub struct Place<'a> {
+    pub thread: usize,
+    _writing: Option<Writing<'a>>,
+}
+
+/// One thread's choices.
 pub struct Homes {
-    count: usize,
-    keeps_reads: bool,
-    /// These three are by hash slot.
-    homes: Box<[AtomicU16]>,
-    is_too_hot: Box<[AtomicBool]>,
-    loads: Box<[AtomicU32]>,
+    thread: usize,
+    staff: Arc<Staff>,
+    plan: RefCell<Plan>,
+    is_light: Cell<bool>,
+    moves_to: Cell<Option<usize>>,
+    has_had_calls: Cell<bool>,
+    first_call: Notify,
 }
 
 impl Homes {
-    pub fn new(count: usize) -> Homes {
-        Homes {
-            count,
-            keeps_reads: false,
-            homes: cut_equally(0..HashSlot::COUNT, count).into_iter().map(AtomicU16::new).collect(),
-            is_too_hot: (0..HashSlot::COUNT).map(|_| AtomicBool::new(false)).collect(),
-            loads: (0..HashSlot::COUNT).map(|_| AtomicU32::new(0)).collect(),
+    pub fn new(thread: usize, staff: Arc<Staff>) -> Homes {
+        let (plan, moves_to, has_had_calls, first_call) = Default::default();
+        let is_light = Cell::new(staff.sharing == Sharing::ByLoad);
+        let homes = Homes { thread, staff, plan, is_light, moves_to, has_had_calls, first_call };
+        homes.fit(0..HashSlot::COUNT, BOXES_OF_A_RUN);
+        homes
+    }
+
+    fn threads(&self) -> usize {
+        self.staff.loads.threads()
+    }
+
+    /// Clients are expected to ask for the hash slots in `own`, which lie on so many `boxes`.
+    pub fn fit(&self, own: Range<usize>, boxes: usize) {
+        let (threads, triples) = (self.threads(), (boxes / BOXES_OF_A_RUN).max(1));
+        let is_fixed = self.staff.sharing == Sharing::Fixed;
+        // A run that ended amid the keys of three boxes would make two threads talk to those.
+        let runs = if is_fixed { threads } else { triples / triples.div_ceil((threads * 2 / 3).max(1)) };
+        let homes = runs * (threads / THREADS_FOR_A_HOME / runs).max(1);
+        let mut plan = self.plan.borrow_mut();
+        if runs != plan.calls.len() {
+            *plan = Plan { spilled: vec![0; homes], calls: vec![0; runs], ..Plan::default() };
         }
+        (plan.own, plan.hands_reads_on) = (own, is_fixed || triples > 1);
     }
 
-    /// Whether each thread makes its own reads. That suits homes that have connections too, for reads never race.
-    pub fn keeping_reads(self, keeps_reads: bool) -> Homes {
-        Homes { keeps_reads, ..self }
-    }
-
-    pub fn of(&self, slot: HashSlot) -> usize {
-        self.homes[slot.index()].load(Relaxed).into()
-    }
-
-    /// Where the reads of one `thread` go.
-    pub fn for_reads(&self, slot: HashSlot, thread: usize) -> usize {
-        let goes_anywhere = self.keeps_reads || self.is_too_hot[slot.index()].load(Relaxed);
-        if goes_anywhere { thread % self.count } else { self.of(slot) }
-    }
-
-    pub fn count_call(&self, slot: HashSlot) {
-        self.loads[slot.index()].fetch_add(CALL_LOAD, Relaxed);
-    }
-
-    /// How many calls each hash slot has had lately.
-    fn loads(&self) -> Vec<u64> {
-        self.loads.iter().map(|load| load.load(Relaxed).into()).collect()
-    }
-
-    /// Shares the hash slots out anew. Clients are expected to ask for those in `own`.
-    pub fn balance(&self, own: Range<usize>) {
-        let loads = self.loads();
-        for (stored, &load) in self.loads.iter().zip(&loads).filter(|&(_, &load)| load > 0) {
-            stored.fetch_sub(load.div_ceil(4) as u32, Relaxed);
+    /// Where to make a call on `key`, while this thread has so many `pipelines` at work.
+    #[inline]
+    pub fn place(&self, key: &[u8], writes: bool, pipelines: usize) -> Place<'_> {
+        self.note_call();
+        let mut plan = self.plan.borrow_mut();
+        if self.threads() == 1 || !(writes || plan.hands_reads_on) {
+            return Place { thread: self.thread, _writing: None };
         }
-        let fair_share = loads.iter().sum::<u64>() / self.count as u64;
-        let is_busy = fair_share >= LOAD_PER_HOME_MIN;
-        let equal = cut_equally(own, self.count);
-        let homes = if is_busy { self.cut_for(&loads, equal) } else { equal };
-        for (slot, home) in homes.into_iter().enumerate() {
-            // Storing only what differs leaves the tables in the other threads' caches.
-            if self.homes[slot].load(Relaxed) != home {
-                self.homes[slot].store(home, Relaxed);
-            }
-            let is_too_hot = is_busy && loads[slot] > fair_share;
-            if self.is_too_hot[slot].load(Relaxed) != is_too_hot {
-                self.is_too_hot[slot].store(is_too_hot, Relaxed);
-            }
-        }
-    }
-
-    /// Of the `equal` runs, the present ones and the best for `loads`, the first that is good enough.
-    fn cut_for(&self, loads: &[u64], equal: Vec<u16>) -> Vec<u16> {
-        let busiest = |homes: &[u16]| {
-            let mut sums = vec![0; self.count];
-            homes.iter().zip(loads).for_each(|(&home, load)| sums[usize::from(home)] += load);
-            sums.into_iter().max().unwrap_or(0) as f64
+        let slot = HashSlot::of(key);
+        let home = plan.home_of(slot);
+        let fills_frames = plan.count_call(home) && self.staff.sharing == Sharing::ByLoad;
+        let wanted = if self.keeps_all_calls(pipelines) || (fills_frames && !writes) {
+            self.thread
+        } else if plan.calls_in_all % SPILL_PARTS < plan.spilled[home] {
+            self.in_own_row(home, plan.calls.len())
+        } else {
+            home
         };
-        let fair_share = loads.iter().sum::<u64>() as f64 / self.count as f64;
-        if busiest(&equal) * (1.0 - GAIN_MIN) <= fair_share {
-            return equal;
+        if !writes {
+            return Place { thread: wanted, _writing: None };
         }
-        let best = cut_by_load(loads, self.count);
-        let present = self.homes.iter().map(|home| home.load(Relaxed)).collect();
-        let is_good_enough = |homes: &Vec<u16>| busiest(homes) * (1.0 - GAIN_MIN) <= busiest(&best);
-        [equal, present].into_iter().find(is_good_enough).unwrap_or(best)
+        let (thread, writing) = self.staff.writers.join(slot, wanted, home);
+        Place { thread, _writing: Some(writing) }
     }
-}
 
-/// The run of each hash slot, if `own` is cut into equal runs. The others join the run that is nearest.
-fn cut_equally(own: Range<usize>, runs: usize) -> Vec<u16> {
-    let starts: Vec<usize> = (1..runs).map(|run| own.start + (run * own.len()).div_ceil(runs)).collect();
-    let mut homes = Vec::with_capacity(HashSlot::COUNT);
-    for (run, end) in (0..).zip(starts.into_iter().chain([HashSlot::COUNT])) {
-        homes.resize(end, run);
+    /// Where a write of `key` is likely to be made. `None` if that is anybody's guess.
+    pub fn foresee(&self, key: &[u8], pipelines: usize) -> Option<usize> {
+        if self.threads() == 1 || self.keeps_all_calls(pipelines) {
+            return Some(self.thread);
+        }
+        let plan = self.plan.borrow();
+        Some(plan.home_of(HashSlot::of(key))).filter(|&home| plan.spilled[home] == 0)
     }
-    homes
-}
 
-/// Cuts `loads` into at most `runs` runs, the heaviest of which is as light as can be. Returns the run of each.
-fn cut_by_load(loads: &[u64], runs: usize) -> Vec<u16> {
-    let fill_up_to = |limit: u64| {
-        let (mut run, mut sum) = (0, 0);
-        loads.iter().map(move |&load| {
-            if sum > 0 && sum + load > limit {
-                (run, sum) = (run + 1, 0);
+    #[inline]
+    fn keeps_all_calls(&self, pipelines: usize) -> bool {
+        self.is_light.get() && pipelines <= FEW_PIPELINES
+    }
+
+    /// The thread that has the same run as `home`. The last row may be short.
+    fn in_own_row(&self, home: usize, runs: usize) -> usize {
+        let thread = self.thread - self.thread % runs + home % runs;
+        if thread < self.threads() { thread } else { thread - runs }
+    }
+
+    /// The thread has a call, of its own or of another.
+    #[inline]
+    pub fn note_call(&self) {
+        if !self.has_had_calls.replace(true) {
+            self.first_call.notify_one();
+        }
+    }
+
+    /// A thread that should be given one of this thread's connections.
+    #[inline]
+    pub fn take_move(&self) -> Option<usize> {
+        self.moves_to.take()
+    }
+
+    /// Samples the thread's load whenever it has calls, and draws the conclusions.
+    pub async fn follow_load(&self, host: &(dyn Host + 'static), pipelines: impl Fn() -> usize) -> ! {
+        let Staff { sharing, loads, .. } = &*self.staff;
+        while self.threads() > 1 && *sharing != Sharing::Fixed {
+            self.first_call.notified().await;
+            while self.has_had_calls.take() {
+                let due = host.now() + PACE;
+                host.sleep(PACE).await;
+                if *sharing == Sharing::AtRandom {
+                    self.plan.borrow_mut().spilled.fill(host.random() as u32 % SPILL_PARTS);
+                    self.moves_to.set(Some(host.random() as usize % self.threads()));
+                } else {
+                    loads.sample(self.thread, host.now().saturating_sub(due), pipelines());
+                    self.adapt(host.random());
+                }
             }
-            sum += load;
-            run
-        })
-    };
-    // A single hash slot may be heavier than the limit. It then has a run to itself.
-    let (mut too_low, mut enough) = (0, loads.iter().sum());
-    while too_low + 1 < enough {
-        let limit = u64::midpoint(too_low, enough);
-        if fill_up_to(limit).all(|run| usize::from(run) < runs) { enough = limit } else { too_low = limit }
+            loads.note_idle(self.thread);
+            self.is_light.set(*sharing == Sharing::ByLoad && loads.are_light());
+        }
+        std::future::pending().await
     }
-    fill_up_to(enough).collect()
+
+    fn adapt(&self, random: u64) {
+        let (loads, plan) = (&self.staff.loads, &mut *self.plan.borrow_mut());
+        self.is_light.set(loads.are_light());
+        for (home, spilled) in plan.spilled.iter_mut().enumerate() {
+            let is_behind = loads.lag_us(home) > 2 * loads.lag_us(self.in_own_row(home, plan.calls.len()));
+            *spilled = if is_behind { SPILL_PARTS.min(*spilled + 1) } else { spilled.saturating_sub(1) };
+        }
+        let is_home = |thread| thread < plan.spilled.len();
+        let burden = |thread| loads.lag_us(thread) * if is_home(thread) { 2 } else { 1 };
+        // If all chose the least burdened, they would swamp it.
+        let other = (random / SAMPLES_FOR_A_MOVE) as usize % self.threads();
+        // A connection that has a thread to itself would be no better off elsewhere.
+        let may_give = is_home(self.thread) || loads.has_several_pipelines(self.thread);
+        let gives = may_give && !self.is_light.get() && random.is_multiple_of(SAMPLES_FOR_A_MOVE);
+        self.moves_to.set((gives && 2 * burden(self.thread) > 3 * burden(other)).then_some(other));
+    }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn count(homes: &Homes, slots: impl IntoIterator<Item = u16>) {
-        slots.into_iter().for_each(|slot| homes.count_call(HashSlot(slot)));
-    }
-
-    fn slots_of(homes: &Homes, home: usize) -> usize {
-        (0..16_384).filter(|&slot| homes.of(HashSlot(slot)) == home).count()
-    }
-
-    const ALL: Range<usize> = 0..HashSlot::COUNT;
-
-    #[test]
-    fn a_load_that_is_nearly_even_moves_nothing() {
-        let homes = Homes::new(4);
-        count(&homes, (0..16_384).chain([0; 1000]));
-        homes.balance(ALL);
-        assert!((0..4).all(|home| slots_of(&homes, home) == 4096));
-        assert_eq!(homes.for_reads(HashSlot(0), 7), 0);
-    }
-
-    #[test]
-    fn a_crowded_run_is_shared_out_until_its_load_has_faded() {
-        let homes = Homes::new(4);
-        count(&homes, (0..4).flat_map(|_| 1000..3000));
-        homes.balance(ALL);
-        assert_eq!([1000, 1500, 2000, 2999].map(|slot| homes.of(HashSlot(slot))), [0, 1, 2, 3]);
-        (0..10).for_each(|_| homes.balance(ALL));
-        assert_eq!(slots_of(&homes, 0), 4096);
-    }
-
-    #[test]
-    fn the_reads_of_a_very_hot_key_go_to_all_homes() {
-        let homes = Homes::new(4);
-        count(&homes, [9000; 10_000]);
-        homes.balance(ALL);
-        assert_eq!([4, 5, 6, 7].map(|thread| homes.for_reads(HashSlot(9000), thread)), [0, 1, 2, 3]);
-    }
-
-    #[test]
-    fn homes_that_keep_their_reads_still_share_the_writes_out() {
-        let (homes, slot) = (Homes::new(4).keeping_reads(true), HashSlot(9000));
-        assert_eq!((homes.for_reads(slot, 1), homes.of(slot)), (1, 2));
-    }
-
-    #[test]
-    fn a_gateway_in_a_cluster_shares_its_own_hash_slots_among_all_its_homes() {
-        let homes = Homes::new(4);
-        homes.balance(8192..12_288);
-        assert_eq!([0, 9215, 9216, 12_287, 16_383].map(|slot| homes.of(HashSlot(slot))), [0, 0, 1, 3, 3]);
-    }
-}
+mod tests;

@@ -5,18 +5,14 @@
 //! pipeline is read only as fast as its client needs: if it runs faster than that, its length has no limit.
 
 use std::io;
-use std::rc::Rc;
 
 use fabric::Time;
 use tokio::io::AsyncRead;
 
 use crate::backlog::{Backlog, Sent};
-use crate::budget::Account;
 use crate::input::Input;
 use crate::shared::Departure;
 use crate::store::Store;
-use crate::task::Task;
-use crate::worker::Worker;
 
 /// More than the sockets at both ends can have buffered.
 pub const SOCKETS_BYTES_MAX: u64 = 16 << 20;
@@ -35,9 +31,6 @@ pub struct Replies {
 pub struct Intake<R> {
     pub input: Input<R>,
     pub backlog: Backlog,
-    worker: Rc<Worker>,
-    task: Rc<Task>,
-    account: Rc<Account>,
     /// Requests that end within this many bytes from the start of the connection are overdue.
     overdue_bytes: u64,
     /// It reads ahead until it has received this much.
@@ -55,9 +48,6 @@ impl<R: AsyncRead + Unpin> Intake<R> {
         Intake {
             input,
             backlog: Backlog::new(store.worker.shared.backlogs.clone()),
-            worker: store.worker.clone(),
-            task: store.task.clone(),
-            account: store.account.clone(),
             overdue_bytes: 0,
             wanted_bytes: 0,
             last_tick: (store.worker.now(), 0),
@@ -65,6 +55,11 @@ impl<R: AsyncRead + Unpin> Intake<R> {
             failure: None,
             departure: None,
         }
+    }
+
+    /// Whether all that has been read has been taken.
+    pub fn is_empty(&self) -> bool {
+        self.backlog.is_empty() && self.input.unparsed_bytes() == 0
     }
 
     /// The next command, and whether it is overdue. Of the input it parses at most `limit_bytes`.
@@ -78,11 +73,11 @@ impl<R: AsyncRead + Unpin> Intake<R> {
     }
 
     /// Moves every whole command from the input to the backlog.
-    pub fn shelve(&mut self) -> io::Result<()> {
+    pub fn shelve(&mut self, store: &Store) -> io::Result<()> {
         while let Some((sent, overdue)) = self.parse(usize::MAX, true)? {
             self.backlog.push(sent, overdue);
         }
-        self.worker.count_backlogs();
+        store.worker.count_backlogs();
         Ok(())
     }
 
@@ -97,10 +92,12 @@ impl<R: AsyncRead + Unpin> Intake<R> {
     }
 
     /// Runs beside a turn, which an error must not cut short: see [`Intake::check`]. Safe to cancel.
-    pub async fn read_ahead(&mut self, replies: Replies) -> ! {
+    pub async fn read_ahead(&mut self, store: &Store, replies: Replies) -> ! {
         while self.failure.is_none() {
-            self.failure = self.read_on(replies).await.err();
+            store.task.has_lost_client.update(|has_lost| has_lost || self.input.ended);
+            self.failure = self.read_on(store, replies).await.err();
         }
+        store.task.has_lost_client.set(true);
         std::future::pending().await
     }
 
@@ -110,47 +107,42 @@ impl<R: AsyncRead + Unpin> Intake<R> {
     }
 
     /// Waits until the pace calls for a read, and makes it. Safe to cancel.
-    pub async fn read_on(&mut self, replies: Replies) -> io::Result<()> {
+    pub async fn read_on(&mut self, store: &Store, replies: Replies) -> io::Result<()> {
         loop {
-            if self.task.take_tick() {
-                self.set_pace(replies);
+            if store.task.take_tick() {
+                self.set_pace(store.worker.now(), replies);
             }
             let received_bytes = self.input.received_bytes;
-            if received_bytes >= self.wanted_bytes || self.input.ended || !self.account.has_room() {
-                self.task.tick().await;
+            if received_bytes >= self.wanted_bytes || self.input.ended || !store.account.has_room() {
+                store.task.tick().await;
                 continue;
             }
-            Box::pin(self.read_once()).await?;
+            Box::pin(self.read_once(store)).await?;
             if self.input.received_bytes > received_bytes || self.input.ended {
                 return Ok(());
             }
         }
     }
 
-    async fn read_once(&mut self) -> io::Result<()> {
-        self.shelve()?;
-        if self.account.set_input(self.input.prepare_read()).is_ok() && !self.input.ended {
+    async fn read_once(&mut self, store: &Store) -> io::Result<()> {
+        self.shelve(store)?;
+        if store.account.set_input(self.input.prepare_read()).is_ok() && !self.input.ended {
             tokio::select! {
                 biased;
                 read = self.input.read() => {
                     if read.is_err() || self.input.ended {
-                        self.note_departure();
+                        self.departure = Some(Departure::new(&store.worker.shared));
                     }
                     read?;
                 }
-                () = self.task.tick() => {}
+                () = store.task.tick() => {}
             }
         }
-        self.task.yield_if_due(self.worker.now()).await;
+        store.task.yield_if_due(store.worker.now()).await;
         Ok(())
     }
 
-    fn note_departure(&mut self) {
-        self.departure = Some(Departure::new(&self.worker.shared));
-    }
-
-    fn set_pace(&mut self, replies: Replies) {
-        let now = self.worker.now();
+    fn set_pace(&mut self, now: Time, replies: Replies) {
         let (then, written_then_bytes) = std::mem::replace(&mut self.last_tick, (now, replies.written_bytes));
         if self.backlog.is_empty() {
             self.written_before_bytes = replies.written_bytes;

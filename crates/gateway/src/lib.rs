@@ -4,31 +4,39 @@
 //!
 //! | modules | job |
 //! |---|---|
-//! | `listener`, `lobby`, `guesses` | Sockets, TLS, threads and strangers. Nothing below knows of them, so the simulator can run the rest. |
-//! | `service` | One thread: joins the pool, and serves the byte streams that it is handed. |
-//! | `connection`, `intake`, `input`, `output` | One client's bytes. |
+//! | `listener`, `socket`, `lobby`, `guesses`, `workshop` | Sockets, TLS, threads and strangers. Nothing below needs them, so the simulator can run the rest. |
+//! | `service`, `presence` | One thread: joins the pool and the other gateways, and serves the byte streams that it is handed. |
+//! | `connection`, `delivery`, `intake`, `input`, `output` | One client's bytes. |
 //! | `pipeline`, `read_batch` | Which of a client's commands may run together, and still take effect in order. |
-//! | `dispatch`, `transaction`, `execute` | How commands become calls. |
+//! | `dispatch`, `blocking`, `transaction`, `execute` | How commands become calls. |
+//! | `replay` | The same commands, for `ppool follow`. |
 //! | `slow_lane`, `helper_job` | Scripts that are too slow for a thread that serves. |
 //! | `commands`, `session`, `lua`, `script_cache` | What each command does. |
 //! | `store`, `draft` | Every call to the pool, with its deadline and the memory that it takes. |
 //! | `worker`, `budget`, `task`, `hot_keys` | What the connections of one thread share. |
 //! | `shared`, `backlog`, `helpers`, `activity`, `meters`, `args` | What all threads share. |
+//! | `mesh`, `waiters`, `key_filter`, `events`, `message` | Who waits for a key or listens to a channel, here and on other gateways, and the links to those. |
 //! | `cluster` | Which gateway a cluster client should ask for a key. |
-//! | `homes`, `post` | Which thread makes a key's calls, and how they get there. |
+//! | `homes`, `load`, `writers`, `post` | Which thread makes a call or serves a connection, and how those get there. |
 //! | `metrics` | The port that Prometheus reads. Meta and the mender use it too. |
 //! | `request`, `reply`, `words` | The wire format. |
 
 mod activity;
 mod args;
 mod backlog;
+mod blocking;
 mod budget;
+mod clerks;
 mod cluster;
 mod commands;
 mod connection;
+mod delivery;
+mod demand;
 mod dispatch;
 mod draft;
+mod events;
 mod execute;
+mod gets;
 mod glob;
 mod guesses;
 mod helper_job;
@@ -37,35 +45,50 @@ mod homes;
 mod hot_keys;
 mod input;
 mod intake;
+mod key_filter;
+mod key_search;
 mod listener;
+mod load;
 mod lobby;
 mod lua;
+mod mesh;
+mod message;
 mod meters;
 pub mod metrics;
 mod output;
 mod pipeline;
 mod post;
+mod presence;
+mod question;
 mod queued_scripts;
 mod read_batch;
+pub mod replay;
 mod reply;
 mod request;
+mod script_batch;
 mod script_cache;
 mod service;
 mod session;
 mod shared;
 mod slow_lane;
+mod socket;
 mod store;
 mod task;
 mod transaction;
+mod waiters;
 mod words;
 mod worker;
+mod workshop;
+mod writers;
 
 pub use crate::args::{Args, Order};
-pub use crate::commands::hashes::{decode_hash, encode_hash};
 pub use crate::commands::info::resident_bytes;
 pub use crate::helper_job::run_helper;
 pub use crate::helpers::HELPER_COMMAND;
+pub use crate::homes::Sharing;
 pub use crate::listener::run;
+#[cfg(fuzzing)]
+pub use crate::mesh::garbage::hear_garbage;
 pub use crate::service::Service;
 
 /// Any bytes parse alike however they are cut, and what comes out can be looked up as a command.
@@ -93,4 +116,30 @@ pub fn run_garbage_script(source: &[u8], argument: &[u8]) {
     let answer = eval(b"return #KEYS + #('a'):rep(5) + cjson.decode('[3]')[1] + redis.call('INCR', KEYS[1])");
     // Under the sanitizers even this may run out of time.
     assert!(matches!(answer, Some(reply::Reply::Integer(11) | reply::Reply::Deferred)));
+}
+
+/// Runs commands one after another on keys that begin absent, with all keyspace events on. Scripts are left out.
+#[cfg(fuzzing)]
+pub fn run_garbage_commands(commands: impl Iterator<Item = Vec<bytes::Bytes>>) {
+    let requests = commands.flat_map(commands::Request::new);
+    let requests = Vec::from_iter(requests.filter(|it| it.runs_on_draft() && !it.is_script()));
+    let keys = store::distinct(requests.iter().flat_map(commands::Request::keys));
+    let mut values = vec![None; keys.len()];
+    for (now_ms, request) in (1000..).step_by(10).zip(&requests) {
+        request.wait();
+        let snapshot =
+            draft::Snapshot { values: values.clone(), time: client::internal::PoolTime::exactly(now_ms) };
+        let run = |draft: &mut draft::Draft| {
+            draft.events = "KEA".parse().ok().expect("these are classes of events");
+            request.apply(draft)
+        };
+        if let Ok((reply, changes)) = draft::Draft::run_on_snapshot(snapshot, &keys, 1 << 20, run) {
+            assert_ne!(
+                reply,
+                client::Error::Corrupt.into(),
+                "a command has left a value that cannot be read"
+            );
+            changes.values.into_iter().for_each(|(index, value)| values[index] = value);
+        }
+    }
 }

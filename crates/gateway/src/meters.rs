@@ -30,11 +30,11 @@ const SERVER_COUNTERS: [(&str, &str, Field); 18] = [
     ("card_round_trips", "Batches of those: one for each exchange and each fence", |stats| {
         stats.card_round_trips
     }),
-    ("primary_swaps", "Swaps tried on primaries", |stats| stats.primary_swaps),
-    ("lost_races", "Swaps that lost to another server's and were retried", |stats| stats.lost_races),
+    ("proposals", "States proposed", |stats| stats.proposals),
+    ("lost_races", "Those that lost to another server's and were retried", |stats| stats.lost_races),
     ("absorbed", "Puts absorbed by a concurrent put", |stats| stats.absorbed),
     ("combined", "Increments that a combiner made", |stats| stats.combined),
-    ("view_changes", "Changes of a bucket's primary", |stats| stats.view_changes),
+    ("later_rounds", "Further rounds of swaps that commits took", |stats| stats.later_rounds),
     ("doubts", "Writes whose fate had to be looked up", |stats| stats.doubts),
     ("cache_hits", "Gets answered from the cache", |stats| stats.cache_hits),
     ("suspicions", "Times that a box was found slow or gone", |stats| stats.suspicions),
@@ -44,7 +44,9 @@ const SERVER_COUNTERS: [(&str, &str, Field); 18] = [
 
 pub struct Meters {
     pub clients: Gauge,
+    pub ready: Gauge,
     pub evictions: Counter,
+    pub moves: Counter,
     pub slow_scripts: Counter,
     pub wrong_passwords: Counter,
     buffer_bytes: Gauge,
@@ -60,7 +62,9 @@ impl Meters {
     pub fn new(registry: &mut Registry) -> Meters {
         let meters = Meters {
             clients: Gauge::default(),
+            ready: Gauge::default(),
             evictions: Counter::default(),
+            moves: Counter::default(),
             slow_scripts: Counter::default(),
             wrong_passwords: Counter::default(),
             buffer_bytes: Gauge::default(),
@@ -74,12 +78,14 @@ impl Meters {
         let help = "1 if this node's clock disagrees with the pool's other nodes";
         registry.register("clock_disagrees", help, meters.clock_disagrees.clone());
         let gateway = registry.sub_registry_with_prefix("gateway");
+        gateway.register("ready", "1 if it can serve some keys, and is not stopping", meters.ready.clone());
         gateway.register("clients", "Connections that are authenticated", meters.clients.clone());
         gateway.register(
             "evictions",
             "Times that a connection had to give memory back",
             meters.evictions.clone(),
         );
+        gateway.register("moves", "Connections given to a thread that had more time", meters.moves.clone());
         gateway.register("wrong_passwords", "Wrong passwords of strangers", meters.wrong_passwords.clone());
         gateway.register(
             "slow_scripts",

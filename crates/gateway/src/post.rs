@@ -3,11 +3,14 @@
 //! A thread sends an **errand**, a closure, to another's inbox. That thread runs it, and sends its result back the
 //! same way. Nothing else is shared: each result is handed to its waiting task by the thread that owns the task.
 //!
+//! A [`Question`] is an errand that allocates nothing. [`Clerks`] answer those, and a thread may also ask itself.
+//!
 //! The queues need no limit of their own. Each errand has a command that waits for it, and those are limited.
 
 use std::any::Any;
-use std::cell::{RefCell, RefMut};
+use std::cell::{Cell, RefCell, RefMut};
 use std::future::poll_fn;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,17 +19,33 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use fabric::{Host, Time};
+use futures::future::{Either, select};
 use slab::Slab;
 
-type Outcome = Box<dyn Any + Send>;
+use crate::clerks::Clerks;
+use crate::question::{Finding, Office, Question};
+
+enum Outcome {
+    Of(Box<dyn Any + Send>),
+    Finding(Finding),
+    CalledOff,
+}
+
+/// Where an outcome goes.
+#[derive(Clone, Copy)]
+struct Sender {
+    thread: usize,
+    ticket: usize,
+}
 
 /// Starts an errand's task. `C` is what an errand is given by the thread that runs it.
 type Begin<C> = Box<dyn FnOnce(&Rc<Post<C>>, &C) + Send>;
 
 enum Letter<C> {
     Errand(Begin<C>),
+    Question(Sender, Question),
     Outcome { ticket: usize, outcome: Outcome },
-    CallOff { sender: usize, ticket: usize },
+    CallOff(Sender),
 }
 
 /// Aligned so that two inboxes never share a cache line.
@@ -109,6 +128,10 @@ pub struct Post<C> {
     host: Rc<dyn Host>,
     thread: usize,
     inboxes: Arc<[Inbox<C>]>,
+    /// The letters from this thread to itself, and the task that waits for them. They need no lock.
+    own: RefCell<Vec<Letter<C>>>,
+    reader_of_own: Cell<Option<Waker>>,
+    clerks: Clerks<(Sender, Question)>,
     /// By ticket.
     sent: RefCell<Slab<Sent>>,
     /// By sender and ticket.
@@ -118,10 +141,22 @@ pub struct Post<C> {
 /// The other thread gave no outcome by the deadline. It may have begun the errand.
 pub struct TimedOut;
 
-impl<C: Clone + 'static> Post<C> {
+impl<C> Post<C> {
+    #[inline]
+    fn mail(&self, thread: usize, letter: Letter<C>) {
+        if thread != self.thread {
+            return self.inboxes[thread].push(letter);
+        }
+        self.own.borrow_mut().push(letter);
+        self.reader_of_own.take().into_iter().for_each(Waker::wake);
+    }
+}
+
+impl<C: Office> Post<C> {
     pub fn new(host: Rc<dyn Host>, thread: usize, inboxes: Arc<[Inbox<C>]>) -> Rc<Post<C>> {
         let running = RefCell::new(inboxes.iter().map(|_| Vec::new()).collect());
-        Rc::new(Post { host, thread, inboxes, sent: RefCell::default(), running })
+        let (own, reader_of_own, sent) = Default::default();
+        Rc::new(Post { host, thread, inboxes, own, reader_of_own, clerks: Clerks::new(), sent, running })
     }
 
     /// Whether `thread` is another one, and takes errands.
@@ -134,6 +169,11 @@ impl<C: Clone + 'static> Post<C> {
         self.inboxes[self.thread].is_open.0.store(true, Relaxed);
     }
 
+    /// Has `thread` run `chore`, for which nobody waits.
+    pub fn tell(&self, thread: usize, chore: impl FnOnce(&C) + Send + 'static) {
+        self.mail(thread, Letter::Errand(Box::new(|_, context| chore(context))));
+    }
+
     /// Has `thread` run `errand`. Errands from one thread to another begin in the order of these calls.
     pub fn send<T: Send + 'static>(
         &self,
@@ -141,46 +181,132 @@ impl<C: Clone + 'static> Post<C> {
         deadline: Time,
         errand: impl AsyncFnOnce(C) -> T + Send + 'static,
     ) -> Receipt<'_, C, T> {
+        let begin = |sender| {
+            Letter::Errand(Box::new(move |post: &Rc<Post<C>>, context: &C| {
+                let (replier, context) = (post.clone(), context.clone());
+                post.note_errand(sender);
+                post.host.spawn(Box::pin(async move {
+                    let outcome = tokio::select! {
+                        biased;
+                        output = errand(context) => Outcome::Of(Box::new(output)),
+                        () = replier.called_off(sender) => Outcome::CalledOff,
+                    };
+                    replier.reply(sender, outcome);
+                }));
+            }))
+        };
+        self.expect(thread, deadline, begin, |outcome| match outcome {
+            Outcome::Of(output) => *output.downcast().expect("a `T`"),
+            _ => unreachable!("an errand that is awaited has its output"),
+        })
+    }
+
+    /// Has `thread`, which may be this one, answer `question`.
+    #[inline]
+    pub fn ask(&self, thread: usize, deadline: Time, question: Question) -> Receipt<'_, C, Finding> {
+        self.expect(
+            thread,
+            deadline,
+            |sender| Letter::Question(sender, question),
+            |outcome| match outcome {
+                Outcome::Finding(finding) => finding,
+                _ => unreachable!("a question that is awaited has its finding"),
+            },
+        )
+    }
+
+    #[inline]
+    fn expect<T>(
+        &self,
+        thread: usize,
+        deadline: Time,
+        letter: impl FnOnce(Sender) -> Letter<C>,
+        unpack: fn(Outcome) -> T,
+    ) -> Receipt<'_, C, T> {
         let ticket = self.sent.borrow_mut().insert(Sent::Awaited { deadline, waker: None });
-        let sender = self.thread;
-        self.inboxes[thread].push(Letter::Errand(Box::new(move |post, context| {
-            let (replier, context) = (post.clone(), context.clone());
-            // A late call-off may have been meant for the ticket's last errand.
-            *post.running(sender, ticket) = Running::default();
-            post.host.spawn(Box::pin(async move {
-                let outcome: Outcome = tokio::select! {
-                    biased;
-                    output = errand(context) => Box::new(output),
-                    () = replier.called_off(sender, ticket) => Box::new(()),
-                };
-                replier.running(sender, ticket).waker = None;
-                replier.inboxes[sender].push(Letter::Outcome { ticket, outcome });
-            }));
-        })));
-        let unpack = |outcome: Outcome| *outcome.downcast().expect("a `T`");
+        self.mail(thread, letter(Sender { thread: self.thread, ticket }));
         Receipt { post: self, thread, ticket: Some(ticket), calls_off: false, unpack }
     }
 
-    fn running(&self, sender: usize, ticket: usize) -> RefMut<'_, Running> {
+    async fn clerk(self: Rc<Self>, context: C, desk: usize) {
+        loop {
+            let (sender, question) = self.clerks.job(desk).await;
+            let answer = pin!(context.answer(sender.thread, &question));
+            match select(answer, self.called_off(sender)).await {
+                Either::Left((finding, _)) => self.reply(sender, Outcome::Finding(finding)),
+                Either::Right(_) => self.reply(sender, Outcome::CalledOff),
+            }
+            if !self.clerks.stays(desk) {
+                return;
+            }
+        }
+    }
+
+    /// A late call-off may have been meant for the ticket's last errand.
+    fn note_errand(&self, sender: Sender) {
+        *self.running(sender) = Running::default();
+    }
+
+    #[inline]
+    fn reply(&self, sender @ Sender { thread, ticket }: Sender, outcome: Outcome) {
+        self.running(sender).waker = None;
+        if thread == self.thread {
+            self.hand_out(ticket, outcome);
+        } else {
+            self.mail(thread, Letter::Outcome { ticket, outcome });
+        }
+    }
+
+    fn running(&self, Sender { thread, ticket }: Sender) -> RefMut<'_, Running> {
         RefMut::map(self.running.borrow_mut(), |running| {
-            let of_sender = &mut running[sender];
-            of_sender.resize_with(of_sender.len().max(ticket + 1), Running::default);
+            let of_sender = &mut running[thread];
+            if of_sender.len() <= ticket {
+                of_sender.resize_with(ticket + 1, Running::default);
+            }
             &mut of_sender[ticket]
         })
     }
 
-    fn called_off(&self, sender: usize, ticket: usize) -> impl Future<Output = ()> {
+    fn called_off(&self, sender: Sender) -> impl Future<Output = ()> + Unpin {
         poll_fn(move |context| {
-            let mut running = self.running(sender, ticket);
+            let mut running = self.running(sender);
             running.waker.get_or_insert_with(|| context.waker().clone());
             if running.is_called_off { Poll::Ready(()) } else { Poll::Pending }
         })
     }
 
-    fn call_off(&self, sender: usize, ticket: usize) {
+    fn call_off(&self, sender: Sender) {
         let called_off = Running { is_called_off: true, waker: None };
-        let before = std::mem::replace(&mut *self.running(sender, ticket), called_off);
+        let before = std::mem::replace(&mut *self.running(sender), called_off);
         before.waker.into_iter().for_each(Waker::wake);
+    }
+
+    fn read(self: &Rc<Self>, letters: &mut Vec<Letter<C>>, context: &C) {
+        for letter in letters.drain(..) {
+            match letter {
+                Letter::Errand(begin) => begin(self, context),
+                Letter::Question(sender, question) => {
+                    self.note_errand(sender);
+                    if let Some(desk) = self.clerks.give((sender, question)) {
+                        self.host.spawn(Box::pin(self.clone().clerk(context.clone(), desk)));
+                    }
+                }
+                Letter::Outcome { ticket, outcome } => self.hand_out(ticket, outcome),
+                Letter::CallOff(sender) => self.call_off(sender),
+            }
+        }
+    }
+
+    /// Reads this thread's letters to itself for ever.
+    pub async fn deliver_own(self: Rc<Self>, context: C) {
+        let mut own = Vec::new();
+        poll_fn(|task| {
+            self.reader_of_own.set(Some(task.waker().clone()));
+            std::mem::swap(&mut own, &mut self.own.borrow_mut());
+            self.read(&mut own, &context);
+            Poll::Pending
+        })
+        .await
     }
 
     /// Reads this thread's inbox for ever.
@@ -195,13 +321,7 @@ impl<C: Clone + 'static> Post<C> {
                 inbox.wait().await;
                 continue;
             }
-            for letter in letters.drain(..) {
-                match letter {
-                    Letter::Errand(begin) => begin(&self, &context),
-                    Letter::Outcome { ticket, outcome } => self.hand_out(ticket, outcome),
-                    Letter::CallOff { sender, ticket } => self.call_off(sender, ticket),
-                }
-            }
+            self.read(&mut letters, &context);
             // Looking again after the sockets' turn is cheaper than being woken.
             tokio::task::yield_now().await;
         }
@@ -280,7 +400,7 @@ impl<C, T> Drop for Receipt<'_, C, T> {
         if let Sent::Done(_) = std::mem::replace(&mut sent[ticket], Sent::Abandoned) {
             sent.remove(ticket);
         } else if self.calls_off {
-            self.post.inboxes[self.thread].push(Letter::CallOff { sender: self.post.thread, ticket });
+            self.post.mail(self.thread, Letter::CallOff(Sender { thread: self.post.thread, ticket }));
         }
     }
 }

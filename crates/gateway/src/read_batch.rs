@@ -9,11 +9,13 @@
 //!
 //! A key that is written all the time would always have moved beyond a watermark that was asked for in advance.
 //! Its watermark is asked for just behind its own read, which costs the reads after it a round trip.
+//!
+//! A key that is in the cache has a watermark already. So a batch of such keys takes one round trip.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
 
 use client::internal::{Recency, Watermark};
@@ -32,8 +34,8 @@ pub struct Read<'a> {
     pub watermark: &'a Cell<Option<Watermark>>,
 }
 
-impl Read<'_> {
-    fn key(&self) -> &[u8] {
+impl<'a> Read<'a> {
+    fn key(&self) -> &'a [u8] {
         &self.request.words[1]
     }
 
@@ -45,13 +47,20 @@ impl Read<'_> {
 
 /// What a batch needs of the pool.
 pub trait Source {
-    async fn read(&self, request: &Request) -> Result<Witnessed, Reply>;
+    fn read<'a>(&'a self, request: &'a Request) -> impl Future<Output = Result<Witnessed, Reply>> + Unpin;
     fn watermark(&self, key: &[u8], recency: Recency) -> impl Future<Output = Option<Watermark>> + Unpin;
+    fn cached_watermark(&self, key: &[u8]) -> Option<Watermark>;
     fn hot_keys(&self) -> &HotKeys;
+    /// Takes back the charge for a reply that is dropped.
+    fn refund(&self, _reply: &Reply) {}
+    /// A batch ends once its replies take this much.
+    fn turn_bytes(&self) -> usize {
+        TURN_REPLY_BYTES_MAX
+    }
 }
 
 impl Source for Store {
-    fn read(&self, request: &Request) -> impl Future<Output = Result<Witnessed, Reply>> {
+    fn read<'a>(&'a self, request: &'a Request) -> impl Future<Output = Result<Witnessed, Reply>> + Unpin {
         execute::read(self, request)
     }
 
@@ -59,8 +68,21 @@ impl Source for Store {
         Store::watermark(self, key, recency)
     }
 
+    fn cached_watermark(&self, key: &[u8]) -> Option<Watermark> {
+        self.worker.server.get().filter(|_| self.worker.hot_keys.trusts_cache(key))?.cached_committed(key)
+    }
+
     fn hot_keys(&self) -> &HotKeys {
         &self.worker.hot_keys
+    }
+
+    /// Its calls may hold half of the budget, and one or two more values arrive before it ends.
+    fn turn_bytes(&self) -> usize {
+        TURN_REPLY_BYTES_MAX.min(self.account.limit_bytes() / 8)
+    }
+
+    fn refund(&self, reply: &Reply) {
+        self.account.refund(reply.footprint_bytes());
     }
 }
 
@@ -71,7 +93,7 @@ pub async fn run(source: &impl Source, reads: &[Read<'_>]) -> Vec<Reply> {
     let mut queries = Vec::new();
     // How many of the first reads have had their watermarks asked for.
     let mut queried = 0;
-    let (mut count, mut answered_bytes) = (reads.len(), 0);
+    let (mut count, mut answered_bytes, turn_bytes) = (reads.len(), 0, source.turn_bytes());
     poll_fn(|context| {
         collect_watermarks(&mut queries, context);
         // Once the values fill a turn, the batch ends. The reads after that run again.
@@ -81,10 +103,11 @@ pub async fn run(source: &impl Source, reads: &[Read<'_>]) -> Vec<Reply> {
             if let Some(Ok::<Witnessed, _>(found)) = Pin::new(read).output_mut() {
                 bytes += found.reply.footprint_bytes();
             }
-            bytes >= TURN_REPLY_BYTES_MAX
+            bytes >= turn_bytes
         });
         if let Some(place) = filling {
-            running.truncate(place + 1);
+            let dropped = running.drain(place + 1..).filter_map(|mut read| Pin::new(&mut read).take_output());
+            dropped.flatten().for_each(|found: Witnessed| source.refund(&found.reply));
             count = replies.len() + running.len();
         }
         loop {
@@ -101,19 +124,22 @@ pub async fn run(source: &impl Source, reads: &[Read<'_>]) -> Vec<Reply> {
                 if changed {
                     source.hot_keys().note_change(read.key());
                 }
-                if changed || replies.len() == count || answered_bytes >= TURN_REPLY_BYTES_MAX {
+                if changed || replies.len() == count || answered_bytes >= turn_bytes {
                     return Poll::Ready(());
                 }
             } else if begun < count && (running.is_empty() || reads[begun - 1].watermark.get().is_some()) {
-                let mut read = maybe_done(Box::pin(source.read(reads[begun].request)));
+                // No later read has begun, so none has relied on the old watermark. Nothing waits for the last one's.
+                let Read { request, watermark } = reads[begun];
+                let cached =
+                    (begun + 1 < count).then(|| source.cached_watermark(reads[begun].key())).flatten();
+                watermark.update(|old| old.into_iter().chain(cached).max_by_key(|it| it.rank.seq));
+                let mut read = maybe_done(source.read(request));
                 _ = read.poll_unpin(context);
                 running.push_back(read);
             } else if begun < count && queried < begun {
-                let last_begun = &reads[begun - 1];
                 let cold = leading_cold(source, &reads[begun..]);
-                queries.push((*last_begun, source.watermark(last_begun.key(), Recency::Latest)));
-                queries
-                    .extend(cold.iter().map(|read| (*read, source.watermark(read.key(), Recency::Cheapest))));
+                let wanted = [(reads[begun - 1], Recency::Latest)].into_iter().chain(ask_ahead(source, cold));
+                queries.extend(wanted.map(|(read, recency)| (read, source.watermark(read.key(), recency))));
                 collect_watermarks(&mut queries, context);
                 queried = begun + cold.len();
             } else {
@@ -128,15 +154,41 @@ pub async fn run(source: &impl Source, reads: &[Read<'_>]) -> Vec<Reply> {
 }
 
 /// While `work` lasts, learns the watermarks that a batch of `reads` begins with.
-pub async fn prepare<W: Future + Unpin>(source: &impl Source, reads: &[Read<'_>], mut work: W) -> W::Output {
-    let cold = leading_cold(source, reads);
-    let mut queries =
-        cold.iter().map(|read| (*read, source.watermark(read.key(), Recency::Cheapest))).collect();
-    poll_fn(|context| {
+///
+/// A write does not wait for all boxes, so it often ends just before an answer comes. To ask again would take a round trip,
+/// so those still have a time of `grace`.
+pub async fn prepare<W: Future + Unpin>(
+    source: &impl Source,
+    reads: &[Read<'_>],
+    mut work: W,
+    grace: impl Future,
+) -> W::Output {
+    let wanted = ask_ahead(source, leading_cold(source, reads));
+    let mut queries = wanted.map(|(read, recency)| (read, source.watermark(read.key(), recency))).collect();
+    let output = poll_fn(|context| {
         collect_watermarks(&mut queries, context);
         work.poll_unpin(context)
     })
-    .await
+    .await;
+    let mut grace = pin!(grace);
+    poll_fn(|context| {
+        collect_watermarks(&mut queries, context);
+        if queries.is_empty() { Poll::Ready(()) } else { grace.poll_unpin(context).map(drop) }
+    })
+    .await;
+    output
+}
+
+/// What to ask for those `reads` that have no watermark, not even in the cache.
+fn ask_ahead<'a>(
+    source: &'a impl Source,
+    reads: &'a [Read<'a>],
+) -> impl Iterator<Item = (Read<'a>, Recency)> {
+    let is_known = |read: &Read| {
+        read.watermark.update(|known| known.or_else(|| source.cached_watermark(read.key())));
+        read.watermark.get().is_some()
+    };
+    reads.iter().filter(move |read| !is_known(read)).map(|&read| (read, Recency::Cheapest))
 }
 
 /// The leading reads whose watermarks are worth asking for in advance. Nothing waits for the last one's.
@@ -158,7 +210,6 @@ fn collect_watermarks(
 #[cfg(test)]
 mod tests {
     use std::cell::RefCell;
-    use std::pin::pin;
     use std::task::Waker;
 
     use client::Version;
@@ -202,18 +253,29 @@ mod tests {
     }
 
     impl Source for Model {
-        async fn read(&self, request: &Request) -> Result<Witnessed, Reply> {
-            let version = self.ask(&request.words[1]).await;
-            Ok(Witnessed {
-                reply: Reply::Integer(version.0 as i64),
-                sight: Sight { rank: Rank { seq: u64::MAX, ..Rank::default() }, version: Some(version) },
-            })
+        fn read<'a>(
+            &'a self,
+            request: &'a Request,
+        ) -> impl Future<Output = Result<Witnessed, Reply>> + Unpin {
+            let witnessed = |version: Version| {
+                Ok(Witnessed {
+                    reply: Reply::Integer(version.0 as i64),
+                    sight: Sight { rank: Rank { seq: u64::MAX, ..Rank::default() }, version: Some(version) },
+                })
+            };
+            self.ask(&request.words[1]).map(witnessed)
         }
 
         fn watermark(&self, key: &[u8], _: Recency) -> impl Future<Output = Option<Watermark>> + Unpin {
             self.ask(key).map(|version| {
                 (version.0 % 7 != 1).then_some(Watermark { rank: Rank::default(), version: Some(version) })
             })
+        }
+
+        fn cached_watermark(&self, key: &[u8]) -> Option<Watermark> {
+            let age = self.delays.borrow_mut().next().filter(|age| age % 2 == 0)?;
+            let version = Version(self.version(key[0], self.now.get().saturating_sub(age)));
+            Some(Watermark { rank: Rank::default(), version: Some(version) })
         }
 
         fn hot_keys(&self) -> &HotKeys {
@@ -232,7 +294,7 @@ mod tests {
             let waiting = Vec::from_iter(keys.iter().map(get));
             let reads = Vec::from_iter(waiting.iter().map(|(request, watermark)| Read { request, watermark }));
             let mut all = pin!(async {
-                prepare(&model, &reads, model.ask(b"other")).await;
+                prepare(&model, &reads, model.ask(b"other"), model.ask(b"grace")).await;
                 let (began, mut replies) = (model.now.get(), Vec::new());
                 while replies.len() < reads.len() {
                     replies.extend(run(&model, &reads[replies.len()..]).await);

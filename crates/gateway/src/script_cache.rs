@@ -31,6 +31,7 @@ impl fmt::Display for Digest {
     }
 }
 
+#[derive(Clone)]
 pub struct Script {
     pub digest: Digest,
     pub source: Bytes,
@@ -44,11 +45,29 @@ impl Script {
 
 struct Cache {
     sources: BTreeMap<Digest, Bytes>,
+    /// Of the long ones that have been compiled. It is empty if that has failed.
+    bytecodes: BTreeMap<Digest, Bytes>,
     oldest_first: VecDeque<Digest>,
     held_bytes: usize,
 }
 
-const EMPTY: Cache = Cache { sources: BTreeMap::new(), oldest_first: VecDeque::new(), held_bytes: 0 };
+impl Cache {
+    fn shrink(&mut self) {
+        while self.held_bytes > BYTES_MAX
+            && let Some(oldest) = self.oldest_first.pop_front()
+        {
+            let parts = self.sources.remove(&oldest).into_iter().chain(self.bytecodes.remove(&oldest));
+            self.held_bytes -= parts.map(|part| part.len()).sum::<usize>() + OVERHEAD_BYTES;
+        }
+    }
+}
+
+const EMPTY: Cache = Cache {
+    sources: BTreeMap::new(),
+    bytecodes: BTreeMap::new(),
+    oldest_first: VecDeque::new(),
+    held_bytes: 0,
+};
 const NO_PANICS: &str = "nothing panics with the lock held";
 
 static CACHE: RwLock<Cache> = RwLock::new(EMPTY);
@@ -68,10 +87,19 @@ pub fn remember(script: &Script) {
         cache.oldest_first.push_back(script.digest);
         cache.held_bytes += script.source.len() + OVERHEAD_BYTES;
     }
-    while cache.held_bytes > BYTES_MAX
-        && let Some(source) = cache.oldest_first.pop_front().and_then(|oldest| cache.sources.remove(&oldest))
-    {
-        cache.held_bytes -= source.len() + OVERHEAD_BYTES;
+    cache.shrink();
+}
+
+pub fn bytecode(digest: Digest) -> Option<Bytes> {
+    CACHE.read().expect(NO_PANICS).bytecodes.get(&digest).cloned()
+}
+
+/// It is kept for as long as its script.
+pub fn remember_bytecode(digest: Digest, bytecode: Bytes) {
+    let (cache, bytes) = (&mut *CACHE.write().expect(NO_PANICS), bytecode.len());
+    if cache.sources.contains_key(&digest) && cache.bytecodes.insert(digest, bytecode).is_none() {
+        cache.held_bytes += bytes;
+        cache.shrink();
     }
 }
 

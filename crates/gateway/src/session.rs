@@ -1,25 +1,78 @@
 //! Who a connection's client is, and what it has asked to be remembered.
 
+use std::rc::Rc;
+use std::sync::Arc;
+
 use bytes::Bytes;
 
 use crate::activity::{Client, Registration};
 use crate::cluster::KnownMap;
+use crate::mesh::{Mailbox, Subscription};
 use crate::reply::Protocol;
 use crate::shared::Shared;
 use crate::store::Store;
 
-pub struct Session {
-    pub store: Store,
+/// On its way to another thread it has no store.
+pub struct Session<S = Rc<Store>> {
+    pub store: S,
     registration: Registration,
     pub protocol: Protocol,
     /// False until the command that the lobby checked has run, and after a RESET.
     pub authenticated: bool,
     pub quitting: bool,
     pub known_map: KnownMap,
+    /// Present while it has subscribed to something.
+    pub subscription: Option<Box<Subscription>>,
+    /// The running command has changed that, and other gateways may not know yet.
+    pub has_unconfirmed_subscriptions: bool,
+}
+
+impl<S> Session<S> {
+    pub fn with_store<T>(self, store: T) -> Session<T> {
+        let Session {
+            store: _,
+            registration,
+            protocol,
+            authenticated,
+            quitting,
+            known_map,
+            subscription,
+            has_unconfirmed_subscriptions,
+        } = self;
+        Session {
+            store,
+            registration,
+            protocol,
+            authenticated,
+            quitting,
+            known_map,
+            subscription,
+            has_unconfirmed_subscriptions,
+        }
+    }
+
+    #[inline]
+    pub fn mailbox(&self) -> Option<&Arc<Mailbox>> {
+        self.subscription.as_ref().map(|subscription| &subscription.mailbox)
+    }
+
+    /// Whether it has subscribed in RESP2, and so may do little else.
+    #[inline]
+    pub fn is_subscriber(&self) -> bool {
+        self.subscription.is_some() && self.protocol == Protocol::Resp2
+    }
+
+    pub fn share_client(&self) -> Arc<Client> {
+        self.registration.client.clone()
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.registration.client
+    }
 }
 
 impl Session {
-    pub fn new(store: Store, registration: Registration) -> Session {
+    pub fn new(store: Rc<Store>, registration: Registration) -> Session {
         let cluster = store.worker.shared.cluster.as_ref();
         Session {
             known_map: cluster.map(|cluster| KnownMap::new(&cluster.map())).unwrap_or_default(),
@@ -28,11 +81,9 @@ impl Session {
             registration,
             protocol: Protocol::default(),
             quitting: false,
+            subscription: None,
+            has_unconfirmed_subscriptions: false,
         }
-    }
-
-    pub fn client(&self) -> &Client {
-        &self.registration.client
     }
 
     pub fn shared(&self) -> &Shared {
@@ -43,5 +94,6 @@ impl Session {
         self.authenticated = self.shared().password.is_none();
         self.client().set_name(Bytes::new());
         self.protocol = Protocol::default();
+        self.subscription = None;
     }
 }

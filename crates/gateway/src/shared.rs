@@ -3,14 +3,16 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use client::internal::Share;
+use client::internal::{Share, Values};
 
 use crate::activity::Activity;
 use crate::args::Order;
 use crate::backlog::BacklogMemory;
 use crate::cluster::Cluster;
+use crate::demand::Demand;
 use crate::helpers::Helpers;
-use crate::homes::Homes;
+use crate::homes::Staff;
+use crate::mesh::Mesh;
 use crate::meters::Meters;
 
 /// Enough for any command on one or two keys.
@@ -25,28 +27,28 @@ pub const THREAD_MEMORY_BYTES_MIN: usize = 16 << 20;
 pub struct ThreadMemory {
     /// For the updates that a thread runs.
     pub workspace_bytes: usize,
-    /// For its connections, if it has any.
+    /// For its connections.
     pub budget_bytes: usize,
     /// The most that goes to a helper process, or comes back. On its way that is copied, and charged to nobody.
     pub job_bytes: usize,
-    /// The most that all backlogs hold together. The budgets of the `fronts` pay for it.
+    /// The most that all backlogs hold together. The budgets of the `threads` pay for it.
     pub backlogs_bytes: usize,
-    pub fronts: usize,
+    pub threads: usize,
 }
 
 impl ThreadMemory {
-    /// Divides a gateway's memory among its `threads`, of which `fronts` have connections.
-    pub fn share(total_bytes: usize, threads: usize, fronts: usize) -> ThreadMemory {
+    /// Divides a gateway's memory among its `threads`.
+    pub fn share(total_bytes: usize, threads: usize) -> ThreadMemory {
         let each_bytes = (total_bytes / threads).max(THREAD_MEMORY_BYTES_MIN);
         let workspace_bytes = (each_bytes / 3).clamp(WORKSPACE_BYTES_MIN, WORKSPACE_BYTES_MAX);
-        let budget_bytes = (each_bytes - workspace_bytes) * threads / fronts;
+        let budget_bytes = each_bytes - workspace_bytes;
         let job_bytes = (total_bytes / 16).max(JOB_BYTES_MIN);
         ThreadMemory {
             workspace_bytes,
             budget_bytes,
             job_bytes,
             backlogs_bytes: each_bytes * threads / 4,
-            fronts,
+            threads,
         }
     }
 }
@@ -64,10 +66,13 @@ pub struct Shared {
     pub backlogs: Arc<BacklogMemory>,
     pub meters: Meters,
     pub activity: Activity,
+    pub mesh: Arc<Mesh>,
     /// Set once the gateway has been told to stop. Connections then answer what they have been sent, and close.
     pub stopping: AtomicBool,
     pub helpers: Helpers,
-    pub homes: Homes,
+    pub cache: Arc<Values>,
+    pub staff: Arc<Staff>,
+    pub demand: Demand,
     /// Present with `--cluster`.
     pub cluster: Option<Cluster>,
 }

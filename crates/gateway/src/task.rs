@@ -24,6 +24,12 @@ pub struct Task {
     pub deadline: Cell<Option<Time>>,
     /// Whether the thread's ticks wake it.
     pub is_busy: Cell<bool>,
+    /// The client has closed its end. It is kept up to date during a turn.
+    pub has_lost_client: Cell<bool>,
+    /// Its command waits for other clients, and not for the pool.
+    pub is_blocked: Cell<bool>,
+    /// A command's latency counts from here at the earliest.
+    pub unblocked_at: Cell<Time>,
     has_tick: Cell<bool>,
     closed: Cell<bool>,
     waker: RefCell<Option<Waker>>,
@@ -51,7 +57,7 @@ impl Task {
         .await
     }
 
-    fn close(&self) {
+    pub fn close(&self) {
         self.closed.set(true);
         self.wake();
     }
@@ -62,6 +68,17 @@ impl Task {
 
     pub fn is_closed(&self) -> bool {
         self.closed.get()
+    }
+
+    /// The tick has the connection read ahead from now on, and so see a close at once.
+    pub fn block(&self) {
+        self.is_blocked.set(true);
+        self.has_tick.set(true);
+    }
+
+    pub fn unblock(&self, now: Time) {
+        self.is_blocked.set(false);
+        self.unblocked_at.set(now);
     }
 
     /// Waits until there is a tick to [take](Task::take_tick).

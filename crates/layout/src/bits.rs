@@ -1,6 +1,6 @@
 //! Words, bit fields, checksums and size classes.
 
-use protocol::{Generation, Rank, View};
+use protocol::{Generation, Rank};
 
 /// The little-endian words of `bytes`.
 pub fn words(bytes: &[u8]) -> impl ExactSizeIterator<Item = u64> {
@@ -8,6 +8,7 @@ pub fn words(bytes: &[u8]) -> impl ExactSizeIterator<Item = u64> {
 }
 
 /// The `count` bits of `word` that begin at bit `start`.
+#[inline]
 pub const fn bits(word: u64, start: u32, count: u32) -> u64 {
     (word >> start) & ((1 << count) - 1)
 }
@@ -24,41 +25,40 @@ pub fn checksum_words<const N: usize>(seed: u64, words: [u64; N]) -> u64 {
 }
 
 /// Sizes rise by 8 bytes up to 256, and then by 16 steps to each doubling.
+#[inline]
 pub fn size_class(bytes: u32) -> u64 {
     let units = u64::from(bytes.div_ceil(8));
     let shift = (u64::BITS - units.leading_zeros()).saturating_sub(5);
     u64::from(shift) * 16 + units.div_ceil(1 << shift)
 }
 
+#[inline]
 pub fn class_bytes(class: u64) -> u32 {
     let shift = (class / 16).saturating_sub(1);
     (((class - shift * 16) << shift) * 8).min(1 << 30) as u32
 }
 
-/// Ways to fit a rank into part of a word. Each has the widths of the generation, the view's number and the seq,
-/// which add up alike. The index of the first way that fits goes above them. `N` is a power of two.
+/// Ways to fit a rank into part of a word, with a count that is cut to the bits which are left. Each has the widths of the
+/// generation, the count and the seq, which add up alike. The index of the first way that fits goes above them.
+/// `N` is a power of two.
 pub struct RankPacking<const N: usize>(pub [[u32; 3]; N]);
 
 impl<const N: usize> RankPacking<N> {
     #[inline]
-    pub fn pack(&self, Rank { view, seq }: Rank) -> Option<u64> {
-        (0..).zip(self.0).find_map(|(way, [generation_bits, number_bits, seq_bits]): (u64, _)| {
-            let fits = view.generation.0 >> generation_bits == 0
-                && view.number >> number_bits == 0
-                && seq >> seq_bits == 0;
-            fits.then(|| {
-                ((way << generation_bits | view.generation.0) << number_bits | view.number) << seq_bits | seq
-            })
+    pub fn pack(&self, Rank { generation, seq }: Rank, count: u64) -> Option<u64> {
+        (0..).zip(self.0).find_map(|(way, [generation_bits, count_bits, seq_bits]): (u64, _)| {
+            let fits = generation.0 >> generation_bits == 0 && seq >> seq_bits == 0;
+            let count = count.min((1 << count_bits) - 1);
+            fits.then(|| ((way << generation_bits | generation.0) << count_bits | count) << seq_bits | seq)
         })
     }
 
     #[inline]
-    pub fn unpack(&self, packed: u64) -> Rank {
+    pub fn unpack(&self, packed: u64) -> (Rank, u64) {
         let width: u32 = self.0[0].iter().sum();
-        let [generation_bits, number_bits, seq_bits] = self.0[(packed >> width) as usize % N];
-        let generation = Generation(bits(packed, seq_bits + number_bits, generation_bits));
-        let view = View { generation, number: bits(packed, seq_bits, number_bits) };
-        Rank { view, seq: bits(packed, 0, seq_bits) }
+        let [generation_bits, count_bits, seq_bits] = self.0[(packed >> width) as usize % N];
+        let generation = Generation(bits(packed, seq_bits + count_bits, generation_bits));
+        (Rank { generation, seq: bits(packed, 0, seq_bits) }, bits(packed, seq_bits, count_bits))
     }
 }
 
@@ -85,5 +85,25 @@ pub(crate) fn locator(bytes: &[u8]) -> u16 {
     let parity = |word: u64| u64::from(word.count_ones() & 1);
     let fold = |(all, rows), (index, word)| (all ^ word, rows ^ (index * parity(word)));
     let (all, rows) = (0..).zip(words(bytes)).fold((0, 0), fold);
-    (0..64).fold(rows << 6, |sum, bit| sum ^ (bit * (all >> bit & 1))) as u16
+    // For each bit of a position within a word, from the highest: the positions that have it.
+    const COLUMNS: [u64; 6] = [
+        0xffff_ffff_0000_0000,
+        0xffff_0000_ffff_0000,
+        0xff00_ff00_ff00_ff00,
+        0xf0f0_f0f0_f0f0_f0f0,
+        0xcccc_cccc_cccc_cccc,
+        0xaaaa_aaaa_aaaa_aaaa,
+    ];
+    COLUMNS.iter().fold(rows, |sum, column| sum << 1 | parity(all & column)) as u16
+}
+
+#[test]
+fn the_locator_is_the_sum_of_the_positions_that_are_set() {
+    for position in 0..512 {
+        let mut bytes = [0; 64];
+        bytes[position / 8] ^= 1 << (position % 8);
+        assert_eq!(usize::from(locator(&bytes)), position);
+        bytes[37] ^= 1 << 5;
+        assert_eq!(usize::from(locator(&bytes)), position ^ (37 * 8 + 5));
+    }
 }

@@ -1,7 +1,7 @@
 //! What an export has in a box's scratch space, and what writes keep for it in their buckets. [`protocol::cut`] has the rules.
 //!
 //! ```text
-//! notice   zero 17 | the cut's id 29 | phase 2 | beat 16          no cut if the id is zero
+//! notice   zero 16 | missed 1 | the cut's id 29 | phase 2 | beat 16          no cut if the id is zero
 //!
 //! kept     the entry as it was, but for two fields:
 //!          fingerprint   the key's ^ 4
@@ -23,6 +23,7 @@ use crate::record::{Entry, Role, ValueKind, WriteId};
 
 const ID_BITS: u32 = 29;
 const BEAT_BITS: u32 = 16;
+const MISSED: u64 = 1 << (BEAT_BITS + 2 + ID_BITS);
 const KIND_SHIFT: u32 = INDEX_BITS;
 const ROLE_SHIFT: u32 = KIND_SHIFT + 2;
 const ABSENT: u64 = 1 << (ROLE_SHIFT + 2);
@@ -58,9 +59,22 @@ impl Notice {
         Notice(id_and_phase << BEAT_BITS | bits(self.0.wrapping_add(1), 0, BEAT_BITS))
     }
 
+    /// The same, but it says whether the export has missed some of the box's slots in its search for writes that were cut short.
+    pub fn with_missed(self, was_missed: bool) -> Notice {
+        Notice(self.0 | if was_missed { MISSED } else { 0 })
+    }
+
+    pub fn was_missed(self) -> bool {
+        self.0 & MISSED != 0
+    }
+
+    pub fn phase_of(self, cut: CutId) -> Option<Phase> {
+        self.cut().filter(|&(own, _)| own == cut).map(|(_, phase)| phase)
+    }
+
     #[inline]
     pub fn cut(self) -> Option<(CutId, Phase)> {
-        let id = self.0 >> (BEAT_BITS + 2);
+        let id = bits(self.0, BEAT_BITS + 2, ID_BITS);
         let phases = [Phase::Announced, Phase::Closing, Phase::Made];
         Some((CutId(id), *phases.get(bits(self.0, BEAT_BITS, 2) as usize)?)).filter(|_| id != 0)
     }

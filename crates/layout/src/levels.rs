@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! heap     segments ... | level 3 | level 2 | level 1
-//! level    for each array: the slots of the new buckets | their location hints
+//! level    for each array: the slots of the new buckets
 //! ```
 //!
 //! So a slot's address is arithmetic, and there is no directory to read or to damage. Level 0 is the arrays that
@@ -67,19 +67,13 @@ impl Geometry {
             Some(std::mem::replace(&mut first, end)..end).filter(|run| !run.is_empty())
         })
     }
-
-    /// What one array takes at level 1. It is twice as much at each further level.
-    #[inline]
-    fn first_level_bytes(&self) -> u64 {
-        (self.array_bytes() + self.location_hints() * 8).next_multiple_of(SLOT_BYTES as u64)
-    }
 }
 
 /// What is at an address within the levels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LevelPlace {
     pub array: Array,
-    /// The bucket, and the offset in its slot. `None` among the location hints, and after the last array.
+    /// The bucket, and the offset in its slot. `None` after the last array.
     pub slot: Option<(u32, u32)>,
 }
 
@@ -87,7 +81,7 @@ impl Plan {
     /// What all levels up to this one take from the heap. One more segment for each gives it whole ones of its own.
     #[inline]
     pub fn level_bytes(&self, level: u8) -> u64 {
-        let bytes = u64::from(self.geometry.arrays) * self.geometry.first_level_bytes() * ((1 << level) - 1);
+        let bytes = u64::from(self.geometry.arrays) * self.geometry.array_bytes() * ((1 << level) - 1);
         let shift = self.geometry.segment_bytes.trailing_zeros();
         ((bytes >> shift) + u64::from(level)) << shift
     }
@@ -107,7 +101,7 @@ impl Plan {
 
     #[inline]
     fn level_start(&self, level: u8, array: Array) -> u64 {
-        let before = u64::from(array.0) * (self.geometry.first_level_bytes() << (level - 1));
+        let before = u64::from(array.0) * (self.geometry.array_bytes() << (level - 1));
         self.segment_start(self.segments).saturating_sub(self.level_bytes(level)) + before
     }
 
@@ -117,19 +111,11 @@ impl Plan {
             + u64::from(index - self.geometry.added_at(level).start) * SLOT_BYTES as u64
     }
 
-    pub(crate) fn added_location_hint(&self, array: Array, index: u32) -> u64 {
-        let level = self.geometry.level_of(index);
-        let slots_bytes = self.geometry.array_bytes() << (level - 1);
-        self.level_start(level, array)
-            + slots_bytes
-            + u64::from(index - self.geometry.added_at(level).start) * 8
-    }
-
     /// `None` for an address below the levels of a box that has `level`.
     pub fn level_place(&self, level: u8, address: u64) -> Option<LevelPlace> {
         let level = (1..=level).find(|&level| address >= self.level_start(level, Array(0)))?;
         let offset = address - self.level_start(level, Array(0));
-        let array_bytes = self.geometry.first_level_bytes() << (level - 1);
+        let array_bytes = self.geometry.array_bytes() << (level - 1);
         let (array, offset) = (Array((offset / array_bytes) as u32), offset % array_bytes);
         let index = self
             .geometry

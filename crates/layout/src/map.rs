@@ -308,6 +308,17 @@ impl Map {
         })
     }
 
+    /// Whether a state of `bucket`, which has this rank and this mark, is that of an unborn child.
+    #[inline]
+    pub fn is_unborn(&self, bucket: Bucket, rank: protocol::Rank, is_marked: bool) -> bool {
+        self.partition(bucket.partition).growth.is_unborn(rank, is_marked) && self.parent(bucket).is_some()
+    }
+
+    /// Those of all partitions together.
+    pub fn all_buckets(&self) -> u64 {
+        self.each_partition().map(|(id, _)| u64::from(self.buckets(id))).sum()
+    }
+
     /// The replicas on a box. It has at most one of each partition.
     pub fn replicas_on(&self, box_id: BoxId) -> impl Iterator<Item = (PartitionId, Replica, Site)> {
         self.each_partition().filter_map(move |(id, partition)| {

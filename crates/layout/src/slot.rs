@@ -1,32 +1,29 @@
-//! A bucket's slot on one replica: the head, which is the truth, and a summary that saves reading the record.
+//! A bucket's slot on one replica: the head, which is the truth, and a **mark**. That says of one head that its vote is
+//! decided, and has a summary of its state, which saves reading the record.
 //!
 //! ```text
 //! slot      head | fields | subject | tie
-//! fields    rank 59 | plain | has subject | neighbours | blind | read the record
+//! fields    rank, and its seq less the credits' since 58 | plain | has subject | neighbours | blind | read the record | author knows
 //! tie       the head, with a checksum of the bucket, the fields and the subject XORed into its upper 50 bits
 //! ```
 //!
-//! The fields and the subject are stored with the head XORed in. So every swap changes all three words, and the CASes of
-//! one that has lost find nothing that they expect.
+//! The fields and the subject are stored with the head XORed in. Beside a folded head, the subject is its bucket. For a
+//! state that has no summary it is a **pledge**, a hash of the state's rank and id, and the tie's checksum is inverted.
 //!
-//! Where there is no summary, the words still say what the head is for. Beside a folded head, the subject is its bucket.
-//! Beside a record it is a **pledge**, a hash of the record's vote and author, and the tie's checksum is inverted.
-//!
-//! A summary is believed only if its tie names the head beside it. Head words repeat when space is reused, and a
-//! power loss may keep any mix of old and new words. So a swap never publishes a head that the tie it found could
-//! name, whatever the other two words are.
+//! A mark is a plain write, which may be late, torn or lost. It stays true until its head word is used again. So a swap
+//! never publishes a head that the tie it found could name, whatever the other two words are.
 
-use protocol::{Answer, Rank, Remains, Replica, Vote};
+use protocol::{Answer, Credits, Rank, Remains, Vote};
 
-use crate::bits::{RankPacking, bits, checksum_words, class_bytes};
+use crate::bits::{RankPacking, bits, checksum_words};
 use crate::geometry::{Array, Bucket, Extent, Fingerprint, Geometry, PartitionId, SLOT_BYTES};
 use crate::head::{CHECK_BITS, Head};
-use crate::record::{Entry, Header, Role};
+use crate::record::{Entry, Header, Role, State};
 
 /// A state whose rank fits none of these has no summary, and costs one more round trip.
-const SUMMARY_RANK: RankPacking<4> = RankPacking([[8, 6, 43], [14, 6, 37], [12, 14, 31], [26, 6, 25]]);
-const FLAG_BITS: u32 = 5;
-const PLEDGE_MARK: u64 = !0 << CHECK_BITS;
+const SUMMARY_RANK: RankPacking<4> = RankPacking([[10, 18, 28], [8, 12, 36], [14, 10, 32], [24, 8, 24]]);
+const FLAG_BITS: u32 = 6;
+const PLEDGED: u64 = !0 << CHECK_BITS;
 
 /// What most steps need to know of a replica's state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -39,20 +36,36 @@ pub struct Summary {
     pub neighbours: bool,
     /// This state's step began, as far as the subject goes, with a put that had no condition.
     pub blind: bool,
-    /// The record has something that the next state must carry on, such as a view history. So nobody writes from
+    /// The record has something that the next state must carry on, such as credits. So nobody writes from
     /// the summary alone. It is also set for a state that is both blind and guarded: see [`Summary::may_rest_on_time`].
     pub read_record: bool,
-    /// The subject has the first version of this state's step, and no deadline.
+    /// The subject has the first version of this state's step, and no deadline, and is no collection.
     pub plain: bool,
     /// See [`State::unborn`](crate::State::unborn). That is rare, so only the record says it.
     pub unborn: bool,
+    /// At least that of the state's [`Credits`].
+    pub since: u64,
+    /// The state's author has seen it committed, so it needs no credit. Only a mark says that.
+    pub author_knows: bool,
+}
+
+impl State {
+    /// Whether the summaries of the next states could not tell that no credit has been dropped since this one.
+    #[inline]
+    pub fn leaps_far(&self) -> bool {
+        let distance = 2 * self.leap.saturating_sub(self.rank.seq);
+        let packed = || SUMMARY_RANK.pack(Rank { seq: self.leap, ..self.rank }, distance);
+        distance > 0 && packed().is_some_and(|packed| SUMMARY_RANK.unpack(packed).1 < distance)
+    }
 }
 
 impl Summary {
     pub fn of(header: &Header) -> Summary {
         let state = &header.state;
         let subject = state.entries.first().map(|entry| entry.fingerprint);
-        let is_neighbour = |entry: &Entry| Some(entry.fingerprint) != subject || entry.role != Role::Value;
+        let is_neighbour = |entry: &Entry| {
+            Some(entry.fingerprint) != subject || entry.role != Role::Value || entry.is_overflow_flag()
+        };
         Summary {
             vote: header.vote(),
             subject,
@@ -60,13 +73,38 @@ impl Summary {
             plain: state.plain,
             blind: state.blind,
             unborn: state.unborn,
-            read_record: !state.history.marks.is_empty() || (state.blind && state.guarded),
+            read_record: !state.credits.given.is_empty() || state.leap != 0 || (state.blind && state.guarded),
+            since: state.credits.since,
+            author_knows: false,
         }
     }
 
     #[inline]
     pub fn rank(&self) -> Rank {
         self.vote.rank
+    }
+
+    /// The same, but as decided as an earlier summary of this head has shown it.
+    #[inline]
+    pub fn or_known(self, known: Option<Summary>) -> Summary {
+        match known.filter(|known| known.vote.is_decided()) {
+            Some(known) => Summary {
+                vote: self.vote.decided(),
+                author_knows: self.author_knows || known.author_knows,
+                ..self
+            },
+            None => self,
+        }
+    }
+
+    /// The state, as far as a write needs it that replaces all its keys.
+    #[inline]
+    pub fn outline(&self) -> State {
+        State {
+            rank: self.rank(),
+            credits: Credits { since: self.since, given: Vec::new() },
+            ..State::default()
+        }
     }
 
     /// For a blind state: false if its step certainly did not depend on the time.
@@ -87,7 +125,7 @@ impl Summary {
 pub struct Slot {
     pub head: u64,
     /// The fields, the subject and the tie.
-    pub summary: [u64; 3],
+    pub mark: [u64; 3],
 }
 
 #[inline]
@@ -106,24 +144,23 @@ fn folded_words(geometry: &Geometry, bucket: Bucket, head: u64) -> [u64; 3] {
     tied_words(geometry, bucket, head, 0, bucket.to_word())
 }
 
-fn pledge_words(geometry: &Geometry, bucket: Bucket, head: u64, header: &Header) -> [u64; 3] {
-    let (Header { promised, state }, view) = (header, header.state.rank.view);
-    let (Rank { seq, .. }, author) = (state.rank, state.author);
-    let vouched = [view.generation.0, view.number, seq, promised.generation.0, promised.number, author];
-    let [fields, pledge, tie] = tied_words(geometry, bucket, head, 0, checksum_words(geometry.seed, vouched));
-    [fields, pledge, tie ^ PLEDGE_MARK]
+fn pledge_words(geometry: &Geometry, bucket: Bucket, head: u64, summary: &Summary) -> [u64; 3] {
+    let Vote { rank, id, .. } = summary.vote;
+    let pledge = checksum_words(geometry.seed, [rank.generation.0, rank.seq, id]);
+    let [fields, pledge, tie] = tied_words(geometry, bucket, head, summary.author_knows.into(), pledge);
+    [fields, pledge, tie ^ PLEDGED]
 }
 
 impl Slot {
     /// What a slot of a new array holds.
     pub fn initial(geometry: &Geometry, bucket: Bucket) -> Slot {
         let head = Slot::initial_head(geometry, bucket.index);
-        Slot { head, summary: folded_words(geometry, bucket, head) }
+        Slot { head, mark: folded_words(geometry, bucket, head) }
     }
 
     /// What each slot of an array is given when that is freed. Its head is not sound.
     pub fn freed(geometry: &Geometry, array: Array) -> Slot {
-        Slot { head: 0, summary: [checksum_words(geometry.seed, [array.0.into()]); 3] }
+        Slot { head: 0, mark: [checksum_words(geometry.seed, [array.0.into()]); 3] }
     }
 
     /// The head of a bucket that has never been written. It is the same in every partition.
@@ -132,23 +169,28 @@ impl Slot {
         Head::Folded(Rank::default()).to_word(geometry, Bucket { index, ..Bucket::default() })
     }
 
-    /// The words to put beside the `head` of `header`.
+    /// The mark for `head`, whose state is committed. The `summary` must have been made from its header.
     #[inline]
-    pub fn words_beside(geometry: &Geometry, bucket: Bucket, head: u64, header: &Header) -> [u64; 3] {
+    pub fn mark_for(geometry: &Geometry, bucket: Bucket, head: u64, summary: &Summary) -> [u64; 3] {
         if Head::is_folded(head) {
             return folded_words(geometry, bucket, head);
         }
-        Slot::summary_words(geometry, bucket, head, &Summary::of(header))
-            .unwrap_or_else(|| pledge_words(geometry, bucket, head, header))
+        Slot::summary_words(geometry, bucket, head, summary)
+            .unwrap_or_else(|| pledge_words(geometry, bucket, head, summary))
+    }
+
+    /// Whether the mark is whole, and was made for this head.
+    #[inline]
+    pub fn is_marked(&self, geometry: &Geometry, bucket: Bucket) -> bool {
+        let tied_head = self.tied_head(geometry, bucket);
+        tied_head == self.head || tied_head ^ PLEDGED == self.head
     }
 
     /// Whether this is the folded slot of another bucket, whose head's short hash fits here by chance.
     #[inline]
     fn is_misplaced(&self, geometry: &Geometry, bucket: Bucket) -> bool {
-        let named = Bucket::from_word(self.summary[1] ^ self.head);
-        Head::is_folded(self.head)
-            && named != bucket
-            && self.summary == folded_words(geometry, named, self.head)
+        let named = Bucket::from_word(self.mark[1] ^ self.head);
+        Head::is_folded(self.head) && named != bucket && self.mark == folded_words(geometry, named, self.head)
     }
 
     /// The head, if it is sound and belongs here.
@@ -157,36 +199,42 @@ impl Slot {
         Head::from_word(self.head, geometry, bucket).filter(|_| !self.is_misplaced(geometry, bucket))
     }
 
-    /// Whether the words beside the head were made for another record than `header`. Head words repeat, so an earlier
-    /// record of the bucket passes its checksum if the write that should have replaced it was lost.
+    /// What the slot and the `header` that its head names say together. `None` if the mark was made for another record.
+    /// Head words repeat, so an earlier record of the bucket passes its checksum if the write that should have replaced
+    /// it was lost.
+    #[inline]
+    pub fn summary_with(&self, geometry: &Geometry, bucket: Bucket, header: &Header) -> Option<Summary> {
+        let summary = Summary::of(header);
+        if Head::is_folded(self.head) || !self.is_marked(geometry, bucket) {
+            return Some(summary);
+        }
+        let author_knows = (self.mark[0] ^ self.head) & 1 == 1;
+        let summary = Summary { vote: summary.vote.decided(), author_knows, ..summary };
+        (self.mark == Slot::mark_for(geometry, bucket, self.head, &summary)).then_some(summary)
+    }
+
+    /// Whether the mark was made for another record than `header`.
     #[inline]
     pub fn disowns(&self, geometry: &Geometry, bucket: Bucket, header: &Header) -> bool {
-        let tied_head = self.tied_head(geometry, bucket);
-        (tied_head == self.head || tied_head ^ PLEDGE_MARK == self.head)
-            && self.summary != Slot::words_beside(geometry, bucket, self.head, header)
+        self.summary_with(geometry, bucket, header).is_none()
     }
 
     #[inline]
     pub fn from_bytes(bytes: &[u8]) -> Slot {
         let word = |index: usize| u64::from_le_bytes(bytes.as_chunks().0[index]);
-        Slot { head: word(0), summary: [word(1), word(2), word(3)] }
+        Slot { head: word(0), mark: [word(1), word(2), word(3)] }
     }
 
     pub fn to_bytes(self) -> [u8; SLOT_BYTES] {
-        let [fields, subject, tie] = self.summary;
+        let [fields, subject, tie] = self.mark;
         let words = [self.head, fields, subject, tie].map(u64::to_le_bytes);
         words.as_flattened().try_into().expect("a slot is four words")
     }
 
-    /// The words to put beside `head`, unless the summary is one of the rare ones that do not fit.
-    pub fn summary_words(
-        geometry: &Geometry,
-        bucket: Bucket,
-        head: u64,
-        summary: &Summary,
-    ) -> Option<[u64; 3]> {
-        let rank =
-            SUMMARY_RANK.pack(summary.rank()).filter(|_| summary.vote.promised == summary.rank().view)?;
+    /// The mark for `head`, unless the summary is one of the rare ones that do not fit.
+    #[inline]
+    fn summary_words(geometry: &Geometry, bucket: Bucket, head: u64, summary: &Summary) -> Option<[u64; 3]> {
+        let rank = SUMMARY_RANK.pack(summary.rank(), summary.rank().seq - summary.since)?;
         if summary.unborn {
             return None;
         }
@@ -196,47 +244,68 @@ impl Slot {
             summary.neighbours,
             summary.blind,
             summary.read_record,
+            summary.author_knows,
         ];
         let fields = flags.into_iter().fold(rank, |fields, flag| fields << 1 | u64::from(flag));
         let subject = summary.subject.unwrap_or_default().0;
         Some(tied_words(geometry, bucket, head, fields, subject))
     }
 
-    /// False if no summary with this slot's tie can count beside `head`.
+    /// False if no mark with this slot's tie can count beside `head`, not even if a bit flips back.
     #[inline]
     pub fn may_vouch_for(&self, head: u64) -> bool {
-        bits(self.summary[2] ^ head, 0, CHECK_BITS) == 0
+        bits(self.mark[2] ^ head, 0, CHECK_BITS).count_ones() <= 1
     }
 
-    /// The head that the summary was made for, if the summary is whole.
+    /// The head that the mark was made for, if the mark is whole.
     #[inline]
     fn tied_head(&self, geometry: &Geometry, bucket: Bucket) -> u64 {
-        let [fields, subject, tie] = self.summary;
+        let [fields, subject, tie] = self.mark;
         tie ^ tie_mask(geometry, bucket, fields, subject)
     }
 
-    /// What the slot alone tells. `None` means that the record must be read, or that the head is damaged.
+    /// What the slot alone tells, which is always of a committed state. `None` means that the record must be read, or that the head is damaged.
     #[inline]
     pub fn summary(&self, geometry: &Geometry, bucket: Bucket) -> Option<Summary> {
         if Head::is_folded(self.head) {
             let Head::Folded(rank) = self.sound_head(geometry, bucket)? else { return None };
-            return Some(Summary { vote: Vote { rank, promised: rank.view }, ..Summary::default() });
+            return Some(Summary { vote: Vote::decided_at(rank), since: rank.seq, ..Summary::default() });
         }
         // The same bit flipped in the head and in the tie would pass, so the head's own check must hold too.
         if self.tied_head(geometry, bucket) != self.head || self.sound_head(geometry, bucket).is_none() {
             return None;
         }
-        let [fields, subject, _] = self.summary.map(|word| word ^ self.head);
-        let rank = SUMMARY_RANK.unpack(fields >> FLAG_BITS);
+        let [fields, subject, _] = self.mark.map(|word| word ^ self.head);
+        let (rank, known) = SUMMARY_RANK.unpack(fields >> FLAG_BITS);
         Some(Summary {
-            vote: Vote { rank, promised: rank.view },
-            plain: bits(fields, 4, 1) == 1,
-            subject: (bits(fields, 3, 1) == 1).then_some(Fingerprint(subject)),
-            neighbours: bits(fields, 2, 1) == 1,
-            blind: bits(fields, 1, 1) == 1,
-            read_record: bits(fields, 0, 1) == 1,
+            vote: Vote::decided_at(rank),
+            plain: bits(fields, 5, 1) == 1,
+            subject: (bits(fields, 4, 1) == 1).then_some(Fingerprint(subject)),
+            neighbours: bits(fields, 3, 1) == 1,
+            blind: bits(fields, 2, 1) == 1,
+            read_record: bits(fields, 1, 1) == 1,
+            author_knows: bits(fields, 0, 1) == 1,
+            since: rank.seq.saturating_sub(known),
             unborn: false,
         })
+    }
+
+    /// The slot as it was when its mark named its head. A torn mark passes for such a one now and then, so only the
+    /// record that it names can confirm this.
+    #[inline]
+    pub fn as_marked(&self, geometry: &Geometry, bucket: Bucket) -> Slot {
+        Slot { head: self.tied_head(geometry, bucket), ..*self }
+    }
+
+    /// The committed state that the mark speaks of, even if the head has moved on. Its `subject` confirms it.
+    #[inline]
+    pub fn marked_write_of(
+        &self,
+        geometry: &Geometry,
+        bucket: Bucket,
+        subject: Fingerprint,
+    ) -> Option<Summary> {
+        self.as_marked(geometry, bucket).summary(geometry, bucket).filter(|it| it.subject == Some(subject))
     }
 
     /// The rank, if all four words were made for this bucket. Noise passes for a folded head alone once in 2^27.
@@ -250,7 +319,7 @@ impl Slot {
         if !Head::passes_check(self.head) {
             return None;
         }
-        let named = Bucket::from_word(self.summary[1] ^ self.head).partition.0;
+        let named = Bucket::from_word(self.mark[1] ^ self.head).partition.0;
         let candidates =
             if Head::is_folded(self.head) { named..named.saturating_add(1) } else { 0..u32::MAX };
         let mut partitions = candidates.take_while(|&it| it < geometry.partitions).map(PartitionId);
@@ -264,7 +333,7 @@ impl Slot {
     }
 
     /// The head if it is sound. Otherwise what it was before it was quarantined, or before one of its bits flipped,
-    /// or two if the summary still names it. A sweep keeps what this names, so that such damage destroys no evidence.
+    /// or two if the mark still names it. A sweep keeps what this names, so that such damage destroys no evidence.
     pub fn readable_head(&self, geometry: &Geometry, bucket: Bucket) -> Option<u64> {
         let readable = Head::restore(self.head, geometry, bucket).or_else(|| {
             let tied = Some(self.tied_head(geometry, bucket)).filter(|it| (it ^ self.head).count_ones() == 2);
@@ -276,18 +345,17 @@ impl Slot {
 
     /// What this slot still tells of a replica whose head or record is not sound.
     pub fn remains(&self, geometry: &Geometry, bucket: Bucket) -> Answer {
-        let rank_under = |head| Some(Slot { head, ..*self }.summary(geometry, bucket)?.rank());
-        let exactly = self.readable_head(geometry, bucket).and_then(rank_under);
-        // The summary may be that of an earlier head, or of a swap that lost.
+        let vote_under = |head| Some(Slot { head, ..*self }.summary(geometry, bucket)?.vote);
+        let exactly = self.readable_head(geometry, bucket).and_then(vote_under);
+        // The mark may be that of an earlier head.
         // It has only that head's short check, which a run of wiped or freed slots would pass now and then.
-        let is_blank = self.summary == [self.summary[0]; 3];
-        let trace = rank_under(self.tied_head(geometry, bucket)).filter(|_| !is_blank);
+        let is_blank = self.mark == [self.mark[0]; 3];
+        let trace = vote_under(self.tied_head(geometry, bucket)).filter(|_| !is_blank);
         if self.is_quarantined() {
-            return Answer::Quarantined(exactly.or(trace));
+            return Answer::Quarantined(exactly.or(trace).map(|vote| vote.rank));
         }
-        Answer::Damaged(
-            exactly.map(Remains::Exactly).or(trace.map(Remains::Trace)).unwrap_or(Remains::Nothing),
-        )
+        let trace = trace.map(|vote| Remains::Trace(vote.rank));
+        Answer::Damaged(exactly.map(Remains::Exactly).or(trace).unwrap_or(Remains::Nothing))
     }
 
     /// The head that quarantines a slot, and keeps its [readable head](Slot::readable_head).
@@ -297,52 +365,5 @@ impl Slot {
         let nothing =
             || Head::Record { extent, external: false, expires: false }.to_word(geometry, Bucket::default());
         Head::toggle_quarantine(readable.unwrap_or_else(nothing))
-    }
-}
-
-/// Where one replica has its record of a state, written on another: `address / 8: 39 | size class 8 | seq 17`.
-/// Nothing keeps it true. What is read there counts only if that replica's head, read first, names it.
-#[derive(Clone, Copy, Debug)]
-pub struct LocationHint(pub u64);
-
-impl LocationHint {
-    /// The replica that keeps a bucket's hint, and the one that it points into: the followers of a first view.
-    #[inline]
-    pub fn replicas(bucket: Bucket) -> [Replica; 2] {
-        [1, 2].map(|place| Replica::POSITIONS[(bucket.index as usize + place) % 3])
-    }
-
-    /// For the record that the word `head` names.
-    #[inline]
-    pub fn to(head: u64, rank: Rank) -> LocationHint {
-        LocationHint(if Head::is_folded(head) { 0 } else { bits(head, 16, 47) << 17 | bits(rank.seq, 0, 17) })
-    }
-
-    /// `None` if it was made for another state.
-    #[inline]
-    pub fn extent(self, rank: Rank) -> Option<Extent> {
-        (self.0 != 0 && bits(self.0, 0, 17) == bits(rank.seq, 0, 17))
-            .then(|| Extent { address: bits(self.0, 25, 39) * 8, bytes: class_bytes(bits(self.0, 17, 8)) })
-    }
-}
-
-/// Says that one state of one bucket is committed, and [secured](protocol::witness) on two boxes. That stays true for ever,
-/// so anybody who has seen it may write this at any time. It lies on those boxes, in the word for a [`LocationHint`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct CommitNote(pub u64);
-
-impl CommitNote {
-    pub fn of(geometry: &Geometry, bucket: Bucket, rank: Rank) -> CommitNote {
-        let Rank { view, seq } = rank;
-        CommitNote(checksum_words(geometry.seed, [bucket.to_word(), view.generation.0, view.number, seq]))
-    }
-
-    /// Whether it is the note of a state from `low` to `high`, in the view of either.
-    pub fn is_within(self, geometry: &Geometry, bucket: Bucket, low: Rank, high: Rank) -> bool {
-        /// A replica is never this far ahead of its note, unless all three have kept up meanwhile.
-        const SEQS_MAX: usize = 1024;
-        let seqs = (low.seq..=high.seq).rev().take(SEQS_MAX);
-        let mut ranks = seqs.flat_map(|seq| [low.view, high.view].map(|view| Rank { view, seq }));
-        ranks.any(|rank| CommitNote::of(geometry, bucket, rank) == self)
     }
 }

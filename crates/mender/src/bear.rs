@@ -9,7 +9,9 @@ use std::rc::Rc;
 use fabric::Flush;
 use futures::{StreamExt, TryStreamExt, stream};
 use layout::{Bucket, Map, PartitionId, SplitWord, Tier, WorkBoard};
+use protocol::ReplicaSet;
 use protocol::Taken;
+use replica::register;
 use replica::{Error, Lease, Node, Retry, Step};
 
 use crate::config::Config;
@@ -147,9 +149,9 @@ impl<'a> Brood<'a> {
 async fn maybe_unborn(step: &Step, count: u32) -> Vec<u32> {
     let slots = step.read_slots(step.willing(), count).await;
     let proof = |offset| {
-        // A state that is marked as unborn has no summary, and so is not heard here.
+        // An unborn state has no summary, and so is not heard here.
         let heard = slots.heard(step, offset)?;
-        let latest = heard.latest().ok()?;
+        let latest = register::known_committed(&heard, ReplicaSet::EMPTY)?.0.rank();
         Taken::shown_by(&heard, latest, step.is_unborn(latest, false))
     };
     let doubtful = (0..count).filter(|&offset| !proof(offset).is_some_and(Taken::is_born));

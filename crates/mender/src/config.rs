@@ -22,6 +22,8 @@ pub struct Config {
     pub threads: u16,
     /// What each patrol may read.
     pub scrub_bytes_per_s: u64,
+    /// Whether the leader calms alarms. Without that, gets hear three boxes and writes take a round trip more.
+    pub calms: bool,
     /// The rest between two passes of a patrol.
     pub scrub_rest: Duration,
     /// The same, while nothing is written and the last pass has left nothing to do.
@@ -61,6 +63,7 @@ impl Default for Config {
             levels_max: layout::LEVEL_MAX,
             import_grace: Some(Duration::from_secs(24 * 3600)),
             threads: 1,
+            calms: true,
             scrub_bytes_per_s: 32 << 20,
             scrub_rest: Duration::from_secs(1),
             quiet_rest: Duration::from_secs(300),

@@ -181,7 +181,7 @@ async fn states_in(
     from: Generation,
 ) -> Result<Sign, Setback> {
     let judge = |shown| match shown {
-        Shown::Sound(rank) if rank.generation() >= from => Sign::Found,
+        Shown::Sound(rank) if rank.generation >= from => Sign::Found,
         Shown::Sound(_) => Sign::Owned,
         Shown::Damaged(_) => Sign::Nothing,
     };
@@ -221,7 +221,7 @@ async fn has_other_use(
             (0, None) => slot != Slot::default() && slot != mark,
             (0, Some(_)) => slot == mark || foreign(index, slot).is_some(),
             _ => foreign(index, slot)
-                .is_some_and(|(id, rank)| rank.generation() >= map.partition(id).forgotten_from),
+                .is_some_and(|(id, rank)| rank.generation >= map.partition(id).forgotten_from),
         };
         let judge = |index, slot| if is_telling(index, slot) { Sign::Found } else { Sign::Nothing };
         let part = Part { array, level, partition: None };

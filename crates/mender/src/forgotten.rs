@@ -114,7 +114,7 @@ pub async fn search(
     let has_children = async |partition: PartitionId, array: Array, level: u8| {
         // Above the box's level these bytes may be anything else, so only a sound state counts.
         let are_slots = level <= box_level;
-        let is_forgotten = |rank: Rank| rank.generation() >= map.partition(partition).forgotten_from;
+        let is_forgotten = |rank: Rank| rank.generation >= map.partition(partition).forgotten_from;
         let judge = |shown| match shown {
             Shown::Sound(rank) if is_forgotten(rank) => Sign::Found,
             Shown::Damaged(Some(rank)) if are_slots && is_forgotten(rank) => Sign::Found,

@@ -157,7 +157,7 @@ async fn read_sole_copies(leader: &Leader<'_>, partition: PartitionId, old: Repl
 /// How many slots of a row show `rank`, or a later one.
 fn holders(geometry: &Geometry, row: &Row, rank: Rank) -> usize {
     let summaries = row.slots.iter().filter_map(|(_, slot)| slot.summary(geometry, row.bucket));
-    summaries.filter(|summary| summary.rank() >= rank).count()
+    summaries.filter(|summary| summary.rank().seq >= rank.seq).count()
 }
 
 /// Whether an array that the map no longer names shows a state which no replica does, in a bucket where one is out or

@@ -31,6 +31,7 @@ mod activate;
 pub mod admin;
 mod admit;
 mod bear;
+mod calm;
 mod canvass;
 pub mod catalog;
 mod catch_up;
@@ -46,6 +47,7 @@ mod kit;
 mod leader;
 mod lists;
 mod memory;
+mod outliers;
 mod patrol;
 mod placement;
 mod reap;
@@ -73,7 +75,7 @@ use std::rc::Rc;
 
 use fabric::Host;
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{LocalBoxFuture, join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use layout::Term;
 
@@ -121,17 +123,19 @@ impl Mender {
     }
 
     /// Runs for ever.
-    pub async fn run(&self) {
-        // A leader gets the map from its election.
-        let find_pool = self.worker.find_pool(|| !self.catalog.leads());
-        let report = admin::report_failures(&*self.host, &*self.catalog, &self.worker.crew.addresses);
-        let parts = [
-            self.campaign().boxed_local(),
-            find_pool.boxed_local(),
-            self.worker.work(true).boxed_local(),
-            report.boxed_local(),
-        ];
-        FuturesUnordered::from_iter(parts).next().await;
+    pub fn run(&self) -> LocalBoxFuture<'_, ()> {
+        Box::pin(async move {
+            // A leader gets the map from its election.
+            let find_pool = self.worker.find_pool(|| !self.catalog.leads());
+            let report = admin::report_failures(&*self.host, &*self.catalog, &self.worker.crew.addresses);
+            let parts = [
+                self.campaign().boxed_local(),
+                find_pool.boxed_local(),
+                self.worker.work(true).boxed_local(),
+                report.boxed_local(),
+            ];
+            FuturesUnordered::from_iter(parts).next().await;
+        })
     }
 
     /// Leads whenever the catalog says so.
@@ -224,6 +228,7 @@ impl Mender {
             activate::keep_fencing(leader).boxed_local(),
             activate::run(leader).boxed_local(),
             handover::run(leader).boxed_local(),
+            calm::run(leader, kit).boxed_local(),
             slow::run(leader).boxed_local(),
             tick::run(leader).boxed_local(),
             tally::run(leader).boxed_local(),

@@ -2,7 +2,7 @@
 //! mender does it only when asked, and only to buckets that it finds lost itself.
 //!
 //! The partition first gets a new generation, so that the salvaged state is above whatever may turn up later. Once
-//! that is fenced, what [`Wreck`] has chosen to keep is written to every replica.
+//! that is fenced, what [`Wreck`] has chosen to keep is written to every replica, with the way to its [`Outliers`].
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -12,11 +12,12 @@ use client::internal::Noted;
 use fabric::Ticket;
 use layout::{Bucket, Entry, Map, PieceList, Role, State, Tier, Version};
 use protocol::transaction::{Decision, Effect};
-use protocol::{Answer, Remains, Replica};
+use protocol::{Answer, Credits, Rank, Remains, Replica, Round};
 use replica::{Fault, PieceReader, Step, recover, register};
 use serde::Serialize;
 
 use crate::leader::Leader;
+use crate::outliers::Outliers;
 use crate::setback::Setback;
 use crate::wreck::{Wreck, can_judge};
 
@@ -94,7 +95,7 @@ pub async fn survey(step: &Step) -> Result<Option<LostBucket>, Fault> {
     let Some((holder, highest)) = highest else { return Ok(Some(lost)) };
     let answers = step.heard().answers;
     let is_certain = |it| matches!(answers[it], Answer::Sound(_) | Answer::Damaged(Remains::Exactly(_)));
-    lost.survivor = if answers.0.iter().any(|answer| answer.shown_rank() > Some(kept.rank)) {
+    lost.survivor = if answers.0.iter().any(|answer| answer.shows_more_than(kept.rank.seq)) {
         Survivor::Stale
     } else if step.group().is_quorum(protocol::ReplicaSet::of(is_certain)) {
         Survivor::Latest
@@ -105,7 +106,7 @@ pub async fn survey(step: &Step) -> Result<Option<LostBucket>, Fault> {
     // An intent stands for its staged value, or for a delete.
     let is_change = |it: &&Entry| it.role == Role::Value || it.effect() == Some(Effect::Replace);
     let dropped = highest.entries.iter().filter(is_dropped).filter(is_change);
-    for entry in kept.entries.iter().filter(|entry| entry.is_key()) {
+    for entry in kept.entries.iter().filter(|entry| entry.is_key() && !entry.is_overflow_flag()) {
         let is_newest = highest.entries.iter().any(|it| it.unplaced() == entry.unplaced())
             && !dropped.clone().any(|it| it.key_fingerprint() == entry.fingerprint);
         let list = if is_newest { &mut lost.readable_keys } else { &mut lost.older_keys };
@@ -125,6 +126,7 @@ pub async fn survey(step: &Step) -> Result<Option<LostBucket>, Fault> {
 /// The key of `entry`, in quotes. If the step lacks its blob, the key may still be sound in the copy on `holder`.
 async fn key_name(step: &Step, holder: Replica, entry: &Entry) -> Result<String, Fault> {
     let quote = |key: &[u8]| {
+        let key = step.geometry().outlying_key(key).unwrap_or(key);
         if step.geometry().is_alias(key) { "?".into() } else { format!("\"{}\"", key.escape_ascii()) }
     };
     if let Some(blob) = step.blob(entry) {
@@ -157,41 +159,57 @@ pub async fn salvage(leader: &Leader<'_>, buckets: impl Iterator<Item = Bucket>)
     let begin_generations = |map: &mut Map| {
         let partitions: BTreeSet<_> = lost.iter().map(|bucket| bucket.partition).collect();
         partitions.into_iter().for_each(|id| map.partition_mut(id).membership.begin_salvage(unix_ms));
+        map.begin_timeline(unix_ms);
         !lost.is_empty()
     };
     leader.publish(begin_generations).await?;
-    for bucket in lost {
-        let attempt = async |step: &Step| {
-            // A deposed leader's consent is not its successor's.
-            let is_ready = step.map().term == leader.council.term
-                && step.group().fenced().includes(step.group().active());
-            if is_ready { restart(step).await } else { Err(Fault::Silent) }
-        };
-        leader.retry(bucket).run(attempt).await?;
-        tracing::warn!(%bucket, "salvaged a lost bucket, as an operator asked");
+    // A deposed leader's consent is not its successor's.
+    let require_fence = async |step: &Step| {
+        let is_fenced = step.group().fenced().includes(step.group().active());
+        if step.map().term == leader.council.term && is_fenced { Ok(()) } else { Err(Fault::Silent) }
+    };
+    lost.sort_by_key(|bucket| bucket.partition);
+    for lost in lost.chunk_by(|one, next| one.partition == next.partition) {
+        leader.retry(lost[0]).run(require_fence).await?;
+        let outliers = Outliers::find(leader, lost[0].partition, lost).await?;
+        for &bucket in lost {
+            let attempt = async |step: &Step| {
+                require_fence(step).await?;
+                restart(step, &outliers).await
+            };
+            leader.retry(bucket).run(attempt).await?;
+            tracing::warn!(%bucket, "salvaged a lost bucket, as an operator asked");
+        }
     }
     Ok(())
 }
 
-async fn restart(step: &Step) -> Result<(), Fault> {
-    let Some(Wreck { highest, kept, only_drops }) = Wreck::find(step).await? else { return Ok(()) };
+async fn restart(step: &Step, outliers: &Outliers) -> Result<(), Fault> {
+    let Some(Wreck { highest, mut kept, only_drops }) = Wreck::find(step).await? else { return Ok(()) };
+    if step.is_void(kept.rank) {
+        kept.entries.clear();
+    }
+    outliers.mark_in(step, &mut kept)?;
     // What the bucket had at an export's cut is lost too.
     replica::cut::Cuts::of(step).abandon(step, layout::Notice::NONE).await?;
     let heard = step.heard();
-    if only_drops && heard.latest() == Ok(kept.rank) {
+    if only_drops
+        && heard.ceiling(protocol::ReplicaSet::EMPTY) == Ok(kept.rank.seq)
+        && let Some((latest, _)) = register::known_committed(&heard, heard.sound())
+    {
         // The replicas still agree, so dropping the unreadable keys is an ordinary write.
         let drop_unreadable = |state: &mut State| state.entries = kept.entries;
-        return register::advance(step, register::plan(step)?, Tier::Delete, drop_unreadable).await.map(drop);
+        return register::advance(step, latest, Tier::Delete, drop_unreadable).await.map(drop);
     }
     // An attempt that ran out of room is carried on. Beginning again would use up the room that it has waited for.
     if let Some((_, state)) = &highest
-        && state.rank.generation() == step.group().generation()
+        && state.rank.generation == step.group().generation()
         && *state == kept
         && only_drops
         && !heard.sound().is_empty()
-        && heard.sound() == heard.holding(|vote| vote.rank == state.rank)
+        && heard.sound() == heard.holding(|vote| *vote == state.vote(Round::DECIDED))
     {
-        return register::resume_overwrite(step, heard.damaged(), state).await;
+        return register::overwrite(step, heard.damaged(), state).await;
     }
     // From here on, no old state can be committed or read.
     let replicas = heard.sound() | heard.damaged();
@@ -204,13 +222,14 @@ async fn restart(step: &Step) -> Result<(), Fault> {
     let entries = kept
         .entries
         .iter()
-        .filter(|_| !step.is_void(kept.rank))
         // It may have been made in a state that is gone.
         .filter(|entry| entry.decision() != Some(Decision::Pending))
         .map(|&entry| Entry { version: Version::first_of(step.partition().floor, seq), ..entry })
         .collect();
     // A child that may never have had its keys gets them from its parent.
     let unborn = step.is_unborn(kept.rank, kept.unborn);
-    let state = State { author: host.random().max(1), unborn, entries, ..State::default() };
-    register::overwrite(step, &heard, highest.map(|(_, state)| state.rank), seq, state).await
+    let (rank, credits) =
+        (Rank { generation: step.group().generation(), seq }, Credits { since: seq, given: Vec::new() });
+    let state = State { rank, credits, id: host.random().max(1), unborn, entries, ..State::default() };
+    register::overwrite(step, replicas, &state).await
 }

@@ -125,11 +125,21 @@ fn wanted(leader: &Leader, map: &Map, box_id: BoxId, witnesses: Witnesses) -> Wi
         return if in_reach.is_empty() { witnesses } else { Witnesses::anew(in_reach) };
     }
     let list = lists::choose(map, box_id, |_| true, |it| presence(leader, map, it) == Presence::Gone);
-    if !witnesses.is_settled() || list == witnesses.current() || list.is_empty() {
+    // The new list suits the pool without that box, and could be lost together with the partners of its replicas.
+    let is_still_needed = |it: BoxId| {
+        map.member(it).is_some_and(|member| member.draining) && map.replicas_on(it).next().is_some()
+    };
+    let dropped = witnesses.current().minus(list);
+    let awaits_drain = dropped.minus(keepers).is_empty() && dropped.iter().any(is_still_needed);
+    if !witnesses.is_settled() || list == witnesses.current() || list.is_empty() || awaits_drain {
+        return witnesses;
+    }
+    let can_begin = Witnesses::of(list).can_note(keepers);
+    if !can_begin && list.iter().any(is_coming) {
+        // At the start of a term, that is every witness-only box. A list without them would stay.
         return witnesses;
     }
     // A list that changes anyway need not wait for boxes that are out.
-    let can_begin = Witnesses::of(list).can_note(keepers);
     witnesses.join(if can_begin {
         list
     } else {

@@ -219,7 +219,7 @@ async fn renew(step: &Step, box_id: BoxId) -> Result<(), Fault> {
     if step.slot(replica).head != head || step.summary(replica).is_none() {
         return Err(Fault::Raced);
     }
-    step.replace(replica, state, record.header.promised, Tier::Repair, &state.entries).await
+    replica::register::rewrite(step, replica, &state.entries).await
 }
 
 /// Rewrites each level word that is damaged, while the map still knows what it said.

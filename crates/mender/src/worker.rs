@@ -8,9 +8,10 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fabric::{Flush, Host, Time};
-use futures::future::join_all;
+use futures::future::{LocalBoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use layout::{Map, MapVersion, TaskState, TaskTag};
@@ -30,6 +31,9 @@ const TASKS_AT_ONCE_MAX: usize = 8;
 /// Tasks of about the same urgency are taken in a random order. That spreads the load over the boxes, and keeps the
 /// workers from all reaching for the same one.
 const SHUFFLED_TASKS: usize = 64;
+/// A power loss leaves a large pool with hundreds of thousands of tasks. To read them all in each round would leave no time
+/// to do them. So a reading lasts for this long for each, if it has work to offer.
+const PAUSE_PER_TASK: Duration = Duration::from_micros(20);
 
 /// What the workers of one mender have in common. It can be sent to another thread.
 #[derive(Clone)]
@@ -45,9 +49,11 @@ impl Crew {
     }
 
     /// Makes this thread one more worker, for ever.
-    pub async fn work(self, host: Rc<dyn Host>) {
-        let worker = Worker::new(host, self);
-        futures::join!(worker.find_pool(|| true), worker.work(false));
+    pub fn work(self, host: Rc<dyn Host>) -> LocalBoxFuture<'static, ()> {
+        Box::pin(async move {
+            let worker = Worker::new(host, self);
+            futures::join!(worker.find_pool(|| true), worker.work(false));
+        })
     }
 }
 
@@ -63,6 +69,8 @@ pub struct Worker {
 struct Outlook {
     /// When, and with what in reach.
     read: Option<(Time, Reach)>,
+    /// Until then not even a new map is a reason to read again. See [`PAUSE_PER_TASK`].
+    lasts_until: Option<Time>,
     /// The tasks that it may try to claim, the most urgent first. Those that one walk can serve are together.
     open: VecDeque<Vec<Task>>,
     /// How many walks all workers together have claimed.
@@ -143,7 +151,8 @@ impl Worker {
         while !node.is_closed() {
             let is_current =
                 |(at, reach)| reach == reach_of(node) && self.host.now() < at + self.config.round_every;
-            if !outlook.read.is_some_and(is_current) {
+            let lasts = !outlook.open.is_empty() && Some(self.host.now()) < outlook.lasts_until;
+            if !lasts && !outlook.read.is_some_and(is_current) {
                 // The tasks go on meanwhile.
                 let mut reading = std::pin::pin!(self.read_boards(node, &mut outlook).fuse());
                 while running.run_until(reading.as_mut()).await.is_some() {}
@@ -180,6 +189,9 @@ impl Worker {
         };
         let rows = join_all(laggards.iter().map(read)).await;
         let now = self.host.now();
+        let count: usize = rows.iter().flatten().map(Vec::len).sum();
+        outlook.lasts_until =
+            Some(now + (PAUSE_PER_TASK * count as u32).saturating_sub(self.config.round_every));
         let watched = std::mem::take(&mut outlook.watched);
         let mut open = Vec::new();
         let mut claimed = BTreeSet::new();

@@ -6,9 +6,9 @@
 
 use std::cmp::Reverse;
 
-use layout::{Entry, Role, State};
+use layout::{Entry, Role, State, WriteId};
 use protocol::transaction::Decision;
-use protocol::{Answer, Rank, Replica, ReplicaSet};
+use protocol::{Answer, PerReplica, Rank, Remains, Replica, ReplicaSet};
 use replica::{Fault, Step};
 
 /// Only a partition with three active replicas is judged: one that is away may yet bring back what is missing.
@@ -62,14 +62,15 @@ impl Wreck {
 }
 
 /// The states whose records can be read, highest first. The step keeps all of their blobs that are sound.
-async fn read_states(step: &Step) -> Result<Vec<(Replica, State)>, Fault> {
+pub async fn read_states(step: &Step) -> Result<Vec<(Replica, State)>, Fault> {
     step.insist_on(step.reachable());
     step.hear_all().await;
-    let mut states = Vec::new();
+    let (mut states, mut rounds) = (Vec::new(), PerReplica::default());
     for replica in step.reachable().iter() {
         match step.record(replica, true).await {
             Ok(record) => {
                 step.read_blobs(replica, &record.header.state.entries, None).await?;
+                rounds[replica] = record.header.round.number;
                 states.push((replica, record.header.state.clone()));
             }
             Err(Fault::Damaged) => {}
@@ -80,7 +81,16 @@ async fn read_states(step: &Step) -> Result<Vec<(Replica, State)>, Fault> {
     if !can_judge(step) || !(heard.sound() | heard.damaged()).includes(step.group().active()) {
         return Err(Fault::Silent);
     }
-    states.sort_by_key(|(_, state)| Reverse(state.rank));
+    let ids = Vec::from_iter(states.iter().map(|(_, state)| state.id));
+    // Among rivals, the one that has got furthest.
+    let progress = |(replica, state): &(Replica, State)| {
+        let round = match heard.answers[*replica] {
+            Answer::Sound(vote) | Answer::Damaged(Remains::Exactly(vote)) => vote.round.number,
+            _ => 0,
+        };
+        (state.rank.seq, round.max(rounds[*replica]), ids.iter().filter(|&&id| id == state.id).count())
+    };
+    states.sort_by_key(|it| Reverse(progress(it)));
     Ok(states)
 }
 
@@ -93,20 +103,24 @@ fn serves(step: &Step, states: &[(Replica, State)]) -> bool {
     let top = heard.top();
     // A state with an unreadable value does no harm if the other replicas are a quorum without it.
     for (replica, state) in states {
-        if Some(state.rank) == top && !is_whole(step, &state.entries) {
+        if Some(state.rank.seq) == top && !is_whole(step, &state.entries) {
             heard.answers[*replica] = Answer::Silent;
         }
     }
-    let is_whole_at =
-        |rank| states.iter().any(|(_, state)| state.rank == rank && is_whole(step, &state.entries));
-    heard.latest().is_ok_and(is_whole_at)
+    let is_whole_at = |seq| {
+        states
+            .iter()
+            .find(|(_, state)| state.rank.seq == seq)
+            .is_some_and(|(_, state)| is_whole(step, &state.entries))
+    };
+    heard.ceiling(ReplicaSet::EMPTY).is_ok_and(is_whole_at)
 }
 
 /// Whether one replica alone has the highest state, and all three show what they hold. Only a disk that has gone back
 /// unnoticed can make that wrong. A new replica that was quarantined before it got anything shows nothing.
 fn was_never_committed(step: &Step, states: &[(Replica, State)]) -> bool {
     let witnesses = ReplicaSet::of(|replica| states.iter().any(|(holder, _)| *holder == replica));
-    witnesses.includes(step.group().active()) && states[0].1.rank > states[1].1.rank
+    witnesses.includes(step.group().active()) && states[0].1.rank.seq > states[1].1.rank.seq
 }
 
 /// For each key of `chosen`, the parts of its value in the first of `sources` in which they can all be read.
@@ -123,7 +137,8 @@ fn readable_values(step: &Step, chosen: &State, sources: &[&State]) -> Vec<Entry
         let sources = if own[0].role == Role::Value { sources } else { &sources[..1] };
         let mut values = sources.iter().map(|state| Vec::from_iter(state.parts(own[0].fingerprint).copied()));
         let value = values.find(|parts| (1..=spare_entries).contains(&parts.len()) && is_whole(step, parts));
-        let value = value.or_else(|| relic(step, &own[0])).unwrap_or_default();
+        let value =
+            value.or_else(|| relic(step, &own[0])).or_else(|| flag(step, &own[0])).unwrap_or_default();
         // Several receipts of one transaction make the same relic.
         if !value
             .iter()
@@ -147,4 +162,14 @@ fn relic(step: &Step, entry: &Entry) -> Option<Vec<Entry>> {
     let (relic, blob) = entry.as_relic(step.geometry());
     step.blobs.borrow_mut().push((relic, blob));
     Some(vec![relic])
+}
+
+/// Servers may go by an overflow flag for as long as its entry can be read, whatever has become of its blob.
+fn flag(step: &Step, entry: &Entry) -> Option<Vec<Entry>> {
+    entry.is_overflow_flag().then_some(())?;
+    // With the same write, a replica would keep its damaged blob.
+    let write = WriteId(entry.write.0.wrapping_add(1));
+    let (flag, blob) = step.geometry().salvaged_flag(step.bucket.partition, entry.tag, write);
+    step.blobs.borrow_mut().push((flag, blob));
+    Some(vec![flag])
 }

@@ -10,6 +10,11 @@ use crate::ledger::Violation;
 pub struct Budget {
     pub restarts: u8,
     pub old_disks: u8,
+    /// A box goes back to an image since its last seal, with its memory and its boot. That breaks its connections.
+    pub returns: u8,
+    /// A replica silently goes back to anything that it has held. Its connections and its alarm stay.
+    pub lapses: u8,
+    pub calmings: u8,
     pub power_losses: u8,
     pub give_ups: u8,
     pub moves: u8,
@@ -23,6 +28,9 @@ pub struct Budget {
 pub const NO_FAULTS: Budget = Budget {
     restarts: 0,
     old_disks: 0,
+    returns: 0,
+    lapses: 0,
+    calmings: 0,
     power_losses: 0,
     give_ups: 0,
     moves: 0,
@@ -52,52 +60,67 @@ pub enum Left {
     AllButOneBit,
 }
 
-/// What a step may have heard from a replica that has changed since. Swaps can land late in any case.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What a step may have heard from a replica that has changed since. Each includes those before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stale {
+    /// Only proposals land late, and swaps after a seal that has changed something.
     Nothing,
-    /// Any state that it held, as if it had promised nothing.
-    States,
-    /// Any state that it held, with the promise it had. That makes ten to a hundred times as many worlds.
-    StatesAndPromises,
+    /// Nothing, but any swap may land late.
+    Swaps,
+    /// What it held last, if the step can no longer reach it.
+    LastVote,
+    /// Any vote that it held.
+    Votes,
 }
 
-/// Variants of format 2's recovery. Each but the last has one of the faults that lost writes.
+/// How the states of a search are related.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum OldRules {
-    /// A repair whose swap got no answer is tried again, without a new grace.
-    RepairIsRetried,
-    /// When no two replicas vote, catching up overwrites damage on an active one, whose old images stay good.
-    CatchUpReplacesDamage,
-    /// A restarted replica is activated as it is when another is damaged, whatever the damaged one still shows.
-    DamageIsSkipped,
-    /// None of those.
-    Patched,
+pub enum Shape {
+    /// All are for the first seq.
+    Rivals,
+    /// Each is made from the one before. Having no rival, it is proposed as firm, which saves a round and most worlds.
+    Chain,
+    Any,
+}
+
+/// A mistake of the code that drives the rules, or a fault beyond the promises.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    /// A replica that has caught up is activated without being secured.
+    HeirIsNotSecured,
+    /// A replica has silently forgotten something, and a step does without another.
+    SecondIsMissed,
+    /// A step counts a calm that it heard so long ago that the box has gone back since, with its memory, and serves again.
+    CalmIsOld,
+    /// An old disk brings back what an earlier replica of the partition held on the same box.
+    ForeignImage,
+    /// An old disk passes its check, whatever it lacks.
+    NoWitnesses,
 }
 
 /// The bounds of one search.
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
     pub name: &'static str,
-    /// How many view changes and repairs may be between two of their swaps at once.
-    pub writers: usize,
     pub stale: Stale,
     /// How many states may be made, those of repairs and of reads included.
     pub writes: usize,
-    /// The highest view number in each generation. With 2, each position can be the primary.
-    pub views: u64,
+    pub shape: Shape,
+    /// The highest round.
+    pub rounds: u32,
+    /// Whether the zone is calm at first. Otherwise it never is.
+    pub has_calms: bool,
+    /// Whether the first states have leaps, and may be folded.
+    pub has_births: bool,
+    /// Whether replicas are raised at any time. Otherwise that is done only to catch up and to calm.
+    pub has_scrub: bool,
+    /// Whether a catch-up may find any one replica without room.
+    pub has_full_box: bool,
     pub budget: Budget,
     pub flaky: Flaky,
     pub remains: &'static [Left],
     pub own_disk: OwnDisk,
-    /// Whether an old disk passes its check if it lacks nothing that had to be secured. Otherwise none passes when it
-    /// might be activated without the third, and each passes when it catches up.
-    pub has_witnesses: bool,
-    /// Whether an old disk may bring back what an earlier replica of the partition held on the same box.
-    /// The protocol assumes that it cannot.
-    pub foreign_images: bool,
-    /// Recovery as it was in format 2, in place of the rules of the protocol crate.
-    pub old_rules: Option<OldRules>,
+    pub flaw: Option<Flaw>,
     /// The search passes over violations that are milder than this one, to see what they lead to.
     pub mildest: Violation,
     /// The search fails unless it reaches each of these.
@@ -105,6 +128,11 @@ pub struct Config {
 }
 
 impl Config {
+    /// Whether a world must keep the swaps that steps could send in it, because none could decide on them later.
+    pub fn sends_at_once(&self) -> bool {
+        matches!(self.stale, Stale::Swaps | Stale::LastVote)
+    }
+
     /// Whether all damage can be undone.
     pub fn has_only_flips(&self) -> bool {
         self.remains.contains(&Left::AllButOneBit)
@@ -113,17 +141,19 @@ impl Config {
 
 pub const BASE: Config = Config {
     name: "",
-    writers: 2,
-    stale: Stale::States,
+    stale: Stale::Votes,
     writes: 2,
-    views: 2,
+    shape: Shape::Any,
+    rounds: 2,
+    has_calms: true,
+    has_births: false,
+    has_scrub: false,
+    has_full_box: false,
     budget: NO_FAULTS,
     flaky: Flaky::None,
     remains: &[Left::Nothing],
     own_disk: OwnDisk::Superseded,
-    has_witnesses: false,
-    foreign_images: false,
-    old_rules: None,
+    flaw: None,
     mildest: Violation::Unavailable,
     must_reach: &[],
 };

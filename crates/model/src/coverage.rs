@@ -5,7 +5,7 @@
 
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use protocol::{Copying, Fate, Need, Read, Stuck, Write};
+use protocol::{Fate, Heard, Need, Next, Stuck};
 
 macro_rules! branches {
     ($($name:ident),* $(,)?) => {
@@ -20,12 +20,11 @@ macro_rules! branches {
 }
 
 branches! {
-    StuckWithoutQuorum, StuckOnOldMap, StuckOvertaken,
-    ReadCommitted, ReadCopies, ReadProposesAgain,
-    WriteContinuesView, ViewChangeOnFences, ViewChangeWithOnePromise, ViewChangeWithMorePromises,
-    CopyDone, CopySwaps, CopyRefused,
+    StuckWithoutQuorum, StuckOnOldMap, StuckUndecided,
+    Done, CalmCommit, FirmCommit, PairCommits, Fills, Advances, PairAdvances, HearsAgain,
+    GetFromTwo, ZoneIsCalmed, Folds,
     FateApplied, FateDropped, FateUnknown,
-    CatchUpPasses, CatchUpRaises, CatchUpCommits, CatchUpQuarantines, CatchUpWaits, CatchUpRestores,
+    CatchUpPasses, CatchUpRaises, CatchUpCommits, CatchUpQuarantines, CatchUpWaits, CatchUpRestores, PassesBesideFullBox,
     RejoinEnds, MoveEnds, PassRepeats, DiskBelieved, OldDiskBelieved, RepairReplaces,
 }
 
@@ -34,32 +33,20 @@ impl Branch {
         match stuck {
             Stuck::NoQuorum => Branch::StuckWithoutQuorum,
             Stuck::OldMap => Branch::StuckOnOldMap,
-            Stuck::Overtaken => Branch::StuckOvertaken,
+            Stuck::Undecided => Branch::StuckUndecided,
         }
     }
 
-    pub fn of_read(read: Read) -> Branch {
-        match read {
-            Read::Committed(_) => Branch::ReadCommitted,
-            Read::Copy(_) => Branch::ReadCopies,
-            Read::ProposeAgain(_) => Branch::ReadProposesAgain,
-        }
-    }
-
-    pub fn of_write(write: Write) -> Branch {
-        match write.promises.len() {
-            0 if write.rank.view == write.base.view => Branch::WriteContinuesView,
-            0 => Branch::ViewChangeOnFences,
-            1 => Branch::ViewChangeWithOnePromise,
-            _ => Branch::ViewChangeWithMorePromises,
-        }
-    }
-
-    pub fn of_copy(copying: Copying) -> Branch {
-        match copying {
-            Copying::Done => Branch::CopyDone,
-            Copying::Swap => Branch::CopySwaps,
-            Copying::Refused => Branch::CopyRefused,
+    pub fn of_next(next: Next, heard: &Heard) -> Branch {
+        match next {
+            Next::Done(_) => Branch::Done,
+            Next::Commit { seal, .. } if !seal.is_empty() => Branch::PairCommits,
+            Next::Commit { .. } if heard.holding(|vote| vote.round.is_firm).is_empty() => Branch::CalmCommit,
+            Next::Commit { .. } => Branch::FirmCommit,
+            Next::Swap { seal, .. } if !seal.is_empty() => Branch::PairAdvances,
+            Next::Swap { vote, .. } if heard.holding(|it| *it == vote).is_empty() => Branch::Advances,
+            Next::Swap { .. } => Branch::Fills,
+            Next::Hear(_) => Branch::HearsAgain,
         }
     }
 
@@ -67,7 +54,7 @@ impl Branch {
         match need {
             Need::Nothing(_) => Branch::CatchUpPasses,
             Need::Raise(_) => Branch::CatchUpRaises,
-            Need::Commit => Branch::CatchUpCommits,
+            Need::Commit(_) => Branch::CatchUpCommits,
             Need::Quarantine(_) => Branch::CatchUpQuarantines,
             Need::Wait => Branch::CatchUpWaits,
         }

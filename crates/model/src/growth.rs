@@ -1,11 +1,13 @@
 //! A second, small model: the rules of [`protocol::growth`], on a parent, its child, and one counter that moves.
 //!
 //! The model of one bucket shows that a bucket is linearizable, so here each is only a committed state and at most
-//! one uncommitted state on its primary. That may commit, be built on, or be dropped by a view change. Any step may
-//! have any map that has not been fenced out, and may use a proof however long ago it was made.
+//! one uncommitted state, on the first replica. That may commit or lose to a rival, and the replica may forget it while a step
+//! is about to fill the others. Any step may have any map that has not been fenced out, and may use a proof however long ago
+//! it was made.
 
 use protocol::{
-    Answer, Frozen, Generation, Group, Growth, Heard, Membership, Rank, Read, Replica, Taken, Vote, Write,
+    Answer, Frozen, Generation, Group, Growth, Heard, Membership, Rank, Replica, ReplicaSet, Round, Taken,
+    Vote,
 };
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -16,6 +18,7 @@ const CHILD: usize = 1;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct State {
     rank: Rank,
+    leap: u64,
     is_marked: bool,
     /// The counter's value, and the seq of the state that wrote it.
     counter: Option<(u8, u64)>,
@@ -27,6 +30,8 @@ struct State {
 struct Bucket {
     committed: State,
     uncommitted: Option<State>,
+    /// No replica has the uncommitted state, but a step of this generation does.
+    carried_by: Option<Generation>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -40,8 +45,8 @@ struct World {
     buckets: [Bucket; 2],
     /// Oldest first.
     maps: Vec<Map>,
-    /// The counter as each step has read it that found the parent frozen.
-    frozen: Vec<(Frozen, Option<(u8, u64)>)>,
+    /// The leap and the counter, as each step has read them that found the parent frozen.
+    frozen: Vec<(u64, Option<(u8, u64)>)>,
     /// Some step has seen that the child has the counter for good, or has seen that it is born.
     may_shed: bool,
     may_end: bool,
@@ -51,17 +56,19 @@ struct World {
     violation: Option<&'static str>,
 }
 
-/// A step: its map, its bucket, and whether it hears the primary beside the two followers.
+/// A step: its map, its bucket, and whether it hears the first replica beside the other two.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Step {
     map: Map,
     bucket: usize,
-    hears_primary: bool,
+    hears_first: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 enum Action {
     Commit(usize),
+    /// The first replica forgets the uncommitted state of the parent.
+    Lapse,
     Get(Step),
     Increment(Step),
     /// A write for the sake of a repair, a freeze, or another key.
@@ -79,33 +86,34 @@ enum Action {
 impl Step {
     /// What it hears, and the highest state among that. `None` if the rules stop it.
     fn hear(self, world: &World) -> Option<(Heard, State)> {
-        let Bucket { committed, uncommitted } = world.buckets[self.bucket];
-        let top = uncommitted.filter(|_| self.hears_primary).unwrap_or(committed);
-        let answer = |State { rank, .. }| Answer::Sound(Vote { rank, promised: rank.view });
+        let Bucket { committed, uncommitted, carried_by } = world.buckets[self.bucket];
+        let open = uncommitted.filter(|_| self.hears_first && carried_by.is_none());
+        let decided = Vote::decided_at(committed.rank);
         let mut heard = Heard::new(Group::new(&self.map.membership, 0));
-        heard.answers[Replica::A] = if self.hears_primary { answer(top) } else { Answer::Silent };
-        heard.answers[Replica::B] = answer(committed);
-        heard.answers[Replica::C] = answer(committed);
-        heard.latest().ok().map(|_| (heard, top))
+        if self.hears_first {
+            let vote = open.map_or(decided, |State { rank, .. }| Vote { rank, id: 1, round: Round::FIRST });
+            heard.answers[Replica::A] = Answer::Sound(vote);
+        }
+        heard.answers[Replica::B] = Answer::Sound(decided);
+        heard.answers[Replica::C] = Answer::Sound(decided);
+        heard.ceiling(ReplicaSet::EMPTY).ok().map(|_| (heard, open.unwrap_or(committed)))
     }
 
     fn is_unborn(self, state: State) -> bool {
         self.bucket == CHILD && self.map.growth.is_unborn(state.rank, state.is_marked)
     }
 
-    /// An ordinary write on top of `base`. Views are left out, since ranks are compared only by their seq here.
-    fn plan(self, base: State) -> Write {
-        let rank = Rank { view: self.map.membership.generation().first_view(), seq: base.rank.seq + 1 };
-        Write { base: base.rank, rank, primary: Replica::A, promises: Default::default() }
-    }
-
     /// What the step's action makes of the bucket, if it writes.
     fn act(self, world: &mut World, action: &Action) -> Option<State> {
         let (heard, base) = self.hear(world)?;
         let is_unborn = self.is_unborn(base);
-        let next = State { rank: self.plan(base).rank, is_marked: is_unborn, ..base };
+        let rank = Rank { generation: heard.group.generation(), seq: base.rank.next_seq(base.leap) };
+        let is_decided = heard.base(ReplicaSet::ALL).is_ok();
+        let next = State { rank, leap: 0, is_marked: is_unborn, ..base };
         match *action {
-            Action::Get(_) if !is_unborn && matches!(heard.read(), Ok(Read::Committed(_))) => {
+            // The rules themselves must tell whether the state is committed.
+            _ if !is_decided && !matches!(action, Action::Freeze(_) | Action::Confirm(_)) => {}
+            Action::Get(_) if !is_unborn => {
                 world.violation = (base.counter != world.truth).then_some("a get is wrong");
             }
             Action::Increment(_) if !is_unborn => {
@@ -114,13 +122,12 @@ impl Step {
             }
             Action::Touch(_) => return Some(next),
             Action::Freeze(_) => {
-                let found = (Frozen::shown_by(&heard, base.rank)?, base.counter);
+                let found = (Frozen::shown_by(&heard, base.rank)?.leap(base.leap), base.counter);
                 world.frozen.extend((!world.frozen.contains(&found)).then_some(found));
             }
             Action::Bear(_, proof, is_last) if is_unborn => {
-                let (frozen, counter) = world.frozen[proof];
-                let rank = frozen.bear(self.plan(base)).rank;
-                return Some(State { rank, is_marked: !is_last, counter: base.counter.or(counter), ..next });
+                let (leap, counter) = world.frozen[proof];
+                return Some(State { leap, is_marked: !is_last, counter: base.counter.or(counter), ..next });
             }
             Action::Confirm(_) => {
                 let taken = Taken::shown_by(&heard, base.rank, is_unborn)?;
@@ -137,7 +144,7 @@ impl Step {
 impl World {
     fn commit(&mut self, bucket: usize) -> Option<()> {
         let state = self.buckets[bucket].uncommitted.take()?;
-        self.buckets[bucket].committed = State { increments: 0, ..state };
+        self.buckets[bucket] = Bucket { committed: State { increments: 0, ..state }, ..Bucket::default() };
         if state.increments > 0 {
             let (before, old_seq) = self.truth.unwrap_or_default();
             let (after, new_seq) = state.counter.unwrap_or_default();
@@ -170,12 +177,13 @@ impl Model for Split {
         actions.extend([
             Action::Commit(PARENT),
             Action::Commit(CHILD),
+            Action::Lapse,
             Action::Begin,
             Action::Fence,
             Action::End,
         ]);
-        for (&map, hears_primary) in world.maps.iter().flat_map(|map| [(map, false), (map, true)]) {
-            let [parent, child] = [PARENT, CHILD].map(|bucket| Step { map, bucket, hears_primary });
+        for (&map, hears_first) in world.maps.iter().flat_map(|map| [(map, false), (map, true)]) {
+            let [parent, child] = [PARENT, CHILD].map(|bucket| Step { map, bucket, hears_first });
             let home = if map.growth.level() == 0 { parent } else { child };
             actions.extend([Action::Get(home), Action::Increment(home), Action::Touch(parent)]);
             if map.growth.level() > 0 {
@@ -193,11 +201,20 @@ impl Model for Split {
         let mut map = *world.maps.last().expect("there is always a map");
         match action {
             Commit(bucket) => world.commit(bucket)?,
+            Lapse => {
+                let parent = &mut world.buckets[PARENT];
+                parent.uncommitted.filter(|_| parent.carried_by.is_none())?;
+                parent.carried_by = Some(map.membership.generation());
+            }
             Begin if map.growth.level() == 0 => map.growth.begin(&mut map.membership),
             Fence => {
                 let generation = map.membership.generation();
                 Replica::POSITIONS.into_iter().for_each(|replica| map.membership.fence(replica, generation));
                 world.maps.retain(|map| map.membership.generation() == generation);
+                let parent = &mut world.buckets[PARENT];
+                if parent.carried_by.take_if(|carrier| *carrier < generation).is_some() {
+                    parent.uncommitted = None;
+                }
             }
             End if world.may_end => map.growth.end(),
             Begin | End => return None,
@@ -210,6 +227,7 @@ impl Model for Split {
             | Shed(step) => {
                 if let Some(state) = step.act(&mut world, &action) {
                     world.buckets[step.bucket].uncommitted = Some(state);
+                    world.buckets[step.bucket].carried_by = None;
                     world.writes += 1;
                 }
             }

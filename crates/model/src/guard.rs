@@ -1,7 +1,7 @@
 //! A small model of guards, on one bucket, with a clock that strikes once. The rules are in the client's `guard.rs`.
 //!
-//! The model of one bucket shows that committed states form one chain. So here the primary holds that chain, of which some
-//! first part is committed, and a view change drops the rest. Whoever hears only the followers sees only that part.
+//! The model of one bucket shows that committed states form one chain. So here there is one chain, of which some
+//! first part is committed, and a rival may displace the rest. Whoever hears only two replicas may see only that part.
 //! A put with a time to live and one other call run in every order, beside any number of quick gets, plain puts and liftings.
 //! Either may stop for good. A swap may be on its way for any time.
 //!
@@ -35,7 +35,7 @@ enum Kind {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct State {
-    /// Its view and its place in the chain.
+    /// Its branch and its place in the chain.
     rank: (u8, usize),
     guarded: bool,
     is_put: bool,
@@ -58,7 +58,7 @@ struct Caller {
 struct World {
     chain: Vec<State>,
     committed: usize,
-    view: u8,
+    branch: u8,
     callers: [Caller; CALLERS],
     is_late: bool,
     /// The most puts that are known to have taken effect before the hour.
@@ -71,12 +71,12 @@ struct World {
 enum Action {
     Strike,
     Copy,
-    ChangeView,
+    Displace,
     Lift,
     PlainPut,
     QuickGet,
     HearAll(usize),
-    HearFollowers(usize),
+    HearTwo(usize),
     ReadClock(usize),
     SetGuard(usize),
     Put(usize),
@@ -120,7 +120,7 @@ impl World {
     }
 
     fn push(&mut self, state: State) -> Option<()> {
-        let rank = (self.view, self.chain.len());
+        let rank = (self.branch, self.chain.len());
         (self.chain.len() < STATES_MAX).then(|| self.chain.push(State { rank, ..state }))
     }
 
@@ -133,7 +133,7 @@ impl World {
             Kind::Get if !state.guarded || state.rank > ceiling || flaw == Some(Flaw::GetPassesOldGuard) => {
                 began_late.then(|| self.witness(puts, true));
             }
-            // It has looked again, at the followers at least.
+            // It has looked again, at two replicas at least.
             Kind::ReadInTime if self.chain[self.committed - 1] == state => {
                 (!state.guarded || flaw == Some(Flaw::ReadInTimePassesGuard)).then_some(())?;
                 self.witness(puts, told_late?);
@@ -159,15 +159,15 @@ impl World {
                     self.witness(self.puts(state.rank.1) - usize::from(is_late), is_late);
                 }
             }
-            // The first state of the new view is as its base was.
-            Action::ChangeView if self.view == 0 && self.committed < STATES_MAX => {
+            // The rival is as its base was.
+            Action::Displace if self.branch == 0 && self.committed < STATES_MAX => {
                 self.chain.truncate(self.committed);
-                self.view = 1;
+                self.branch = 1;
                 let base = self.chain[self.committed - 1];
                 self.chain.push(State { rank: (1, self.committed), is_put: false, put_late: None, ..base });
             }
             Action::HearAll(one) => self.hear(one, *self.chain.last()?),
-            Action::HearFollowers(one) => self.hear(one, self.chain[self.committed - 1]),
+            Action::HearTwo(one) => self.hear(one, self.chain[self.committed - 1]),
             Action::ReadClock(one) => {
                 let hasty = match self.callers[one].kind {
                     Kind::PutInTime => Flaw::WriterReadsClockBeforeCommit,
@@ -207,7 +207,7 @@ impl Model for Guards {
         let world = |kinds: [Kind; CALLERS]| World {
             chain: vec![State::default()],
             committed: 1,
-            view: 0,
+            branch: 0,
             callers: kinds.map(|kind| Caller {
                 kind,
                 began: None,
@@ -224,9 +224,9 @@ impl Model for Guards {
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
         use Action::*;
-        actions.extend([Strike, Copy, ChangeView, Lift, PlainPut, QuickGet]);
+        actions.extend([Strike, Copy, Displace, Lift, PlainPut, QuickGet]);
         for one in (0..CALLERS).filter(|&one| !world.callers[one].is_done) {
-            actions.extend([HearAll, HearFollowers, ReadClock, SetGuard, Put, Answer].map(|act| act(one)));
+            actions.extend([HearAll, HearTwo, ReadClock, SetGuard, Put, Answer].map(|act| act(one)));
         }
     }
 

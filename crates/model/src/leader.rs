@@ -3,21 +3,30 @@
 //! A fault and the map that notices it happen at once here. In between, the box only seems dead, and every step
 //! may ignore a box anyway.
 
-use protocol::{Answer, Belief, Generation, OwnDisk, PerReplica, Rank, Replica, ReplicaSet, Ruling};
+use protocol::{
+    Alarm, Answer, Belief, Generation, OwnDisk, PerReplica, Rank, Replica, ReplicaSet, Ruling, Status,
+};
 
-use crate::config::Config;
+use crate::config::{Budget, Config, Flaw};
 use crate::coverage::{Branch, Coverage};
 use crate::hearing::remains;
-use crate::ledger::{StateId, StateSet, Violation};
-use crate::map::{DiskId, Held, Map};
-use crate::world::World;
+use crate::ledger::Violation;
+use crate::map::{Held, Map};
+use crate::slot::Slot;
+use crate::world::{Image, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
     /// The box loses power, and comes back with all that was flushed.
     Restart(Replica),
+    /// An image is taken. To do so only for those that will come back saves remembering all.
+    TakeImage(Replica),
     /// The box comes back with a state that the replica once held.
-    OldDisk(Replica, StateId),
+    OldDisk(Replica, Image),
+    /// The box goes back with its memory and its boot, and the map does not notice.
+    Return(Replica, Image),
+    /// The replica goes back while its box runs.
+    Lapse(Replica, Slot),
     /// All boxes lose power, and one map lets them all in again.
     PowerLoss,
     /// The replica's disk is empty or its box is out. Steps of older maps may still reach it.
@@ -41,16 +50,28 @@ pub fn changes(world: &World, config: &Config, offer: &mut impl FnMut(Change)) {
     let (map, budget) = (world.newest(), world.budget);
     let membership = map.membership;
     for replica in membership.members().iter() {
-        let disk = world.disks[map.disk(replica)];
+        let disk = &world.disks[map.disk(replica)];
         if budget.restarts > 0 {
             offer(Change::Restart(replica));
         }
-        if budget.old_disks > 0 && others_remember(world, config, replica) {
-            let differs = |&image: &StateId| image != disk.state || disk.quarantined.is_some();
-            disk.images.iter().filter(differs).for_each(|image| offer(Change::OldDisk(replica, image)));
+        let images: usize = world.disks.iter().map(|disk| disk.images.len()).sum();
+        if images < usize::from(budget.old_disks + budget.returns + budget.lapses) {
+            offer(Change::TakeImage(replica));
+        }
+        for &image in &disk.images {
+            let differs = image.slot != disk.slot || disk.quarantined.is_some();
+            if budget.old_disks > 0 && differs && others_remember(world, config, replica) {
+                offer(Change::OldDisk(replica, image));
+            }
+            if budget.returns > 0 && !image.is_exposed && (differs || image.alarm != disk.alarm) {
+                offer(Change::Return(replica, image));
+            }
+            if budget.lapses > 0 && differs && world.lapsed.is_none_or(|it| it == map.disk(replica)) {
+                offer(Change::Lapse(replica, image.slot));
+            }
         }
         if disk.flaky && disk.quarantined.is_none() && !config.has_only_flips() {
-            for remains in remains(world, world.vote(map.disk(replica)), config) {
+            for remains in remains(world, disk.slot.vote(&world.ledger), config) {
                 offer(Change::Quarantine(replica, Answer::Damaged(remains).shown_rank()));
             }
         }
@@ -58,7 +79,12 @@ pub fn changes(world: &World, config: &Config, offer: &mut impl FnMut(Change)) {
             offer(Change::GiveUp(replica));
         }
         for generation in (1..=membership.generation().0).map(Generation) {
-            if !membership.fenced_at(generation).contains(replica) {
+            // Any other fence only takes choices away.
+            let is_awaited = (budget.calmings > 0 && generation == membership.generation())
+                || Replica::ALL
+                    .into_iter()
+                    .any(|it| membership.status(it) == Status::CatchingUp { since: generation });
+            if is_awaited && !membership.fenced_at(generation).contains(replica) {
                 offer(Change::Fence(replica, generation));
             }
         }
@@ -96,23 +122,14 @@ pub fn changes(world: &World, config: &Config, offer: &mut impl FnMut(Change)) {
 
 fn belief(world: &World, third: Replica) -> Option<Belief> {
     let map = world.newest();
-    let passed = ReplicaSet::of(|it| map.disks[it].is_some_and(|disk| !world.disks[disk].is_exposed()));
+    let passed = ReplicaSet::of(|it| map.disks[it].is_some_and(|disk| !world.disks[disk].is_exposed));
     Belief::shown_by(&map.membership, ReplicaSet::ALL.without(third), passed)
-}
-
-/// Whether an image lacks nothing that was answered with the help of its disk, but for what both others have.
-fn lacks_nothing_secured(world: &World, disk: DiskId, image: StateId) -> bool {
-    let ledger = &world.ledger;
-    let is_lost =
-        |&state: &StateId| ledger.descends(world.disks[disk].state, state) && !ledger.descends(image, state);
-    let mut answered = ledger.states().filter(is_lost).filter(|&it| ledger.descends(ledger.committed(), it));
-    answered.all(|state| world.holders(state) == 3)
 }
 
 /// The protocol's assumption: at most one replica has forgotten something and not caught up.
 fn others_remember(world: &World, config: &Config, replica: Replica) -> bool {
     let map = world.newest();
-    let disks = |set: ReplicaSet| set.iter().map(|member| world.disks[map.disk(member)]);
+    let disks = |set: ReplicaSet| set.iter().map(|member| &world.disks[map.disk(member)]);
     let members = map.membership.members();
     // A disk is believed beside damage, so there the damage must not hide a forgetful replica: one that is
     // rebuilt from nothing, or one that was itself passed on its own word.
@@ -123,21 +140,42 @@ fn others_remember(world: &World, config: &Config, replica: Replica) -> bool {
 }
 
 pub fn apply(world: &mut World, change: Change, config: &Config, coverage: &Coverage) {
-    let mut map = Map { held: PerReplica::default(), ..world.newest() };
+    let mut map = Map { held: PerReplica::default(), ..*world.newest() };
     let pass = map.membership.pass();
     match change {
         Change::Restart(replica) => {
             world.budget.restarts -= 1;
             restart(world, &mut map, replica);
         }
+        Change::TakeImage(replica) => {
+            let Budget { old_disks, returns, .. } = world.budget;
+            let disk = &mut world.disks[map.disk(replica)];
+            let alarm = if returns > 0 { disk.alarm } else { Alarm::default() };
+            return disk.images.push(Image { slot: disk.slot, alarm, is_exposed: old_disks + returns == 0 });
+        }
         Change::OldDisk(replica, image) => {
             world.budget.old_disks -= 1;
-            let disk = map.disk(replica);
-            world.disks[disk].is_unnoticed = config.has_witnesses
-                && !world.disks[disk].is_exposed()
-                && lacks_nothing_secured(world, disk, image);
-            world.roll_back(disk, image);
+            let disk = &mut world.disks[map.disk(replica)];
+            (disk.slot, disk.quarantined, disk.forgot) = (image.slot, None, true);
+            disk.is_exposed |= image.is_exposed && config.flaw != Some(Flaw::NoWitnesses);
             restart(world, &mut map, replica);
+        }
+        Change::Return(replica, image) => {
+            world.budget.returns -= 1;
+            let disk = &mut world.disks[map.disk(replica)];
+            (disk.slot, disk.alarm, disk.quarantined) = (image.slot, image.alarm, None);
+            for old in world.maps.iter_mut().filter(|_| config.flaw != Some(Flaw::CalmIsOld)) {
+                for replica in old.replicas_on(map.disk(replica)).iter() {
+                    old.held[replica].0.iter_mut().for_each(|it| (it.steady, it.calms) = (0, 0));
+                }
+            }
+            world.cut_off(map.disk(replica), |_| true);
+        }
+        Change::Lapse(replica, slot) => {
+            world.budget.lapses -= 1;
+            world.lapsed = Some(map.disk(replica));
+            world.disks[map.disk(replica)].slot = slot;
+            return;
         }
         Change::PowerLoss => {
             world.budget.power_losses -= 1;
@@ -157,15 +195,15 @@ pub fn apply(world: &mut World, change: Change, config: &Config, coverage: &Cove
             map.membership.begin_move(position);
             let incoming = Replica::POSITIONS.len() + usize::from(world.budget.moves);
             map.disks[Replica::Incoming] = Some(incoming);
-            if config.foreign_images {
+            if config.flaw == Some(Flaw::ForeignImage) {
                 let retired = (0..world.disks.len()).filter(|&disk| map.replicas_on(disk).is_empty());
-                let images = retired.map(|disk| world.disks[disk].images);
-                world.disks[incoming].images = images.fold(StateSet::default(), StateSet::union);
+                world.disks[incoming].images =
+                    retired.flat_map(|disk| world.disks[disk].images.clone()).collect();
             }
         }
         Change::Veto(index) => {
             world.budget.vetoes -= 1;
-            let mut own = world.maps[index];
+            let mut own = world.maps[index].clone();
             rule(world, own.membership.pass(), Ruling::Veto);
             own.membership.give_up(Replica::Incoming);
             (own.disks[Replica::Incoming], own.held[Replica::Incoming], own.ruling) = Default::default();
@@ -185,7 +223,7 @@ pub fn apply(world: &mut World, change: Change, config: &Config, coverage: &Cove
             map.membership.fence(replica, generation);
             // The new map takes the place of the last one, and its steps may have heard what those had. Only from
             // the fenced replica they must hear anew.
-            map.held = world.newest().held;
+            map.held = world.newest().held.clone();
             map.held[replica] = Held::default();
             world.maps.pop();
         }
@@ -212,14 +250,16 @@ fn rule(world: &mut World, pass: Option<Generation>, ruling: Ruling) {
 
 /// The map does not know of damage, so nothing is promised of a bucket in which a replica is quarantined.
 fn may_have_committed(world: &World, map: &Map) -> bool {
-    let mut disks = map.reachable().iter().map(|replica| world.disks[map.disk(replica)]);
-    disks
-        .any(|disk| disk.quarantined.is_some() || world.ledger.descends(disk.state, world.ledger.committed()))
+    let mut disks = map.reachable().iter().map(|replica| &world.disks[map.disk(replica)]);
+    disks.any(|disk| {
+        disk.quarantined.is_some() || world.ledger.descends(disk.slot.state, world.ledger.committed())
+    })
 }
 
 /// Older maps name an older boot of the box, so their steps cannot reach it, and their verbs in flight are gone.
 fn restart(world: &mut World, map: &mut Map, replica: Replica) {
     world.cut_off(map.disk(replica), |_| true);
+    world.disks[map.disk(replica)].alarm = Alarm::default();
     map.membership.restart(replica);
     map.ruling = None;
 }

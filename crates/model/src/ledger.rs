@@ -4,7 +4,7 @@
 //! one that was last committed when it began. A write is made into one state at most, so it is in that chain
 //! at most once.
 
-use protocol::{Fate, Mark, Rank, doubt};
+use protocol::{Credits, Fate, Rank, Round, Vote};
 use smallvec::{SmallVec, smallvec};
 
 /// A promise that is broken. The worst come first.
@@ -12,31 +12,35 @@ use smallvec::{SmallVec, smallvec};
 pub enum Violation {
     /// Two states were taken for committed, and neither descends from the other. A write is lost.
     Fork,
-    /// A quorum did not show a state that was committed before the step began.
+    /// A ceiling was below a state that was committed before the step began.
     StaleRead,
-    /// A ceiling was below a state that was committed before the step began. A put is absorbed by an older one.
-    LowCeiling,
+    /// A step built on a state, answered from it or copied it as decided, though nobody had seen it committed.
+    TakenForCommitted,
     /// A write in doubt would be told the wrong fate.
     WrongFate,
     /// The map gave up the last replica that had a committed state.
     LastCopyGivenUp,
-    /// Two states have one rank.
-    RankGivenTwice,
-    /// A swap took a replica back to a lower rank.
+    /// A swap took a replica back to a lower level.
     WentBack,
     /// Only single bits have flipped, and yet a replica is quarantined. That may take an operator to undo.
     NeedlessQuarantine,
-    /// A fresh step that hears two sound and active positions cannot read or cannot write.
+    /// A replica whose disk has passed cannot rejoin, because another is full.
+    RejoinWaits,
+    /// A step that is left alone with a quorum cannot read or cannot write.
     Unavailable,
 }
 
-/// Names a state by its place in the ledger, because a broken rule may give two states one rank.
+/// Names a state by its place in the ledger.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct StateId(u8);
 
 impl StateId {
     /// The empty bucket that every replica starts with.
     pub const INITIAL: StateId = StateId(0);
+
+    pub fn id(self) -> u64 {
+        self.0.into()
+    }
 }
 
 /// A set of states.
@@ -46,10 +50,6 @@ pub struct StateSet(u16);
 impl StateSet {
     pub fn with(self, state: StateId) -> StateSet {
         StateSet(self.0 | 1 << state.0)
-    }
-
-    pub fn union(self, other: StateSet) -> StateSet {
-        StateSet(self.0 | other.0)
     }
 
     pub fn contains(self, state: StateId) -> bool {
@@ -71,6 +71,7 @@ impl From<StateId> for StateSet {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Entry {
     rank: Rank,
+    leap: u8,
     /// The state itself and all its ancestors.
     line: StateSet,
 }
@@ -83,7 +84,7 @@ pub struct Ledger {
 
 impl Ledger {
     pub fn new() -> Ledger {
-        let initial = Entry { rank: Rank::default(), line: StateId::INITIAL.into() };
+        let initial = Entry { rank: Rank::default(), leap: 0, line: StateId::INITIAL.into() };
         Ledger { entries: smallvec![initial], committed: StateId::INITIAL }
     }
 
@@ -113,19 +114,30 @@ impl Ledger {
         self.line(state).contains(ancestor)
     }
 
-    /// The rank of the state that this one was made from.
-    pub fn base_rank(&self, state: StateId) -> Rank {
-        self.line(state).iter().filter(|&it| it != state).map(|it| self.rank(it)).max().unwrap_or_default()
+    pub fn is_committed(&self, state: StateId) -> bool {
+        self.descends(self.committed, state)
     }
 
-    pub fn has_rank(&self, rank: Rank) -> bool {
-        self.entries.iter().any(|entry| entry.rank == rank)
+    /// Whether a rival of the state, or of one of its ancestors, has been committed.
+    pub fn has_lost(&self, vote: Vote) -> bool {
+        let state = StateId(vote.id as u8);
+        !self.is_committed(state) && !self.descends(state, self.committed)
     }
 
-    pub fn make(&mut self, rank: Rank, parent: StateId) -> StateId {
-        let state = StateId(self.entries.len() as u8);
-        self.entries.push(Entry { rank, line: self.line(parent).with(state) });
-        state
+    pub fn leap(&self, state: StateId) -> u64 {
+        self.entries[usize::from(state.0)].leap.into()
+    }
+
+    /// The state that is made next.
+    pub fn next(&self) -> StateId {
+        StateId(self.entries.len() as u8)
+    }
+
+    /// Each birth has seen the parent at a later seq than the one before.
+    pub fn make(&mut self, rank: Rank, parent: StateId, is_birth: bool) {
+        let state = self.next();
+        let leap = if is_birth { 10 * state.0 } else { 0 };
+        self.entries.push(Entry { rank, leap, line: self.line(parent).with(state) });
     }
 
     /// Somebody takes `state` for committed: it acknowledges a write, or answers a read.
@@ -136,42 +148,41 @@ impl Ledger {
         if self.descends(self.committed, state) { Ok(()) } else { Err(Violation::Fork) }
     }
 
-    /// Every answer of [`doubt::fate`] that a writer could get now, each with the true one.
+    /// Every answer of [`Credits::fate`] that an author could get now, each with the true one, and with whether any
+    /// credit has been dropped.
     ///
-    /// Any writer may be in doubt, and may see any committed state with any part of its view history. Since
-    /// the committed states form one chain, what is true of such a state stays true.
-    pub fn fates(&self, mut each: impl FnMut(Fate, Fate)) {
-        let mark = |state: StateId| Mark { rank: self.rank(state), author: u64::from(state.0) + 1 };
-        for committed in self.line(self.committed).iter() {
-            let line: SmallVec<[Mark; 8]> = self.line(committed).iter().map(mark).collect();
-            let mut judge = |own: Mark, won: bool| {
-                let truth = if line.contains(&own) { Fate::Applied } else { Fate::Dropped };
-                if own.rank <= self.rank(committed) {
-                    for_each_history(&line, |committed, ancestors| {
-                        each(doubt::fate(own, won, committed, ancestors), truth);
-                    });
+    /// The author has not seen its commit, and any of the others may have. It may see any committed state, folded or not.
+    pub fn fates(&self, mut each: impl FnMut(Fate, Fate, bool)) {
+        let vote = |state: StateId| Vote { rank: self.rank(state), id: state.id(), round: Round::DECIDED };
+        for own in self.states().skip(1) {
+            let truth = if self.is_committed(own) { Fate::Applied } else { Fate::Dropped };
+            let mut lists = vec![(Credits::default(), false)];
+            for state in self.line(self.committed).iter() {
+                let seq = self.rank(state).seq.max(self.leap(state));
+                let folded = Credits { since: seq, given: Vec::new() };
+                if self.rank(state).seq >= self.rank(own).seq {
+                    for (credits, is_cut) in &lists {
+                        each(credits.fate(vote(own), vote(state)), truth, *is_cut);
+                    }
+                    each(
+                        folded.fate(vote(own), Vote::decided_at(Rank { seq, ..self.rank(state) })),
+                        truth,
+                        true,
+                    );
                 }
-            };
-            for state in self.states() {
-                judge(mark(state), true);
-                judge(mark(state), false);
-                // An attempt that aimed at the same rank and lost its swap.
-                judge(Mark { rank: self.rank(state), author: u64::MAX }, false);
+                lists.push((folded, true));
+                for (credits, is_cut) in std::mem::take(&mut lists) {
+                    for (author_knows, count) in
+                        [(false, usize::MAX), (false, 1), (false, 0), (state != own, usize::MAX)]
+                    {
+                        let mut credits = credits.clone();
+                        credits.build_on(vote(state), author_knows, || 0);
+                        credits.keep(count);
+                        let list = (credits, is_cut || count != usize::MAX);
+                        lists.extend((!lists.contains(&list)).then_some(list));
+                    }
+                }
             }
         }
-    }
-}
-
-/// The last mark of `line` with each subset of the others, once with their authors and once without.
-fn for_each_history(line: &[Mark], mut each: impl FnMut(Mark, &[Mark])) {
-    let (&last, ancestors) = line.split_last().expect("a line holds its own state");
-    // No view history is longer than this, and the subsets of a long line would take too long.
-    let ancestors = &ancestors[ancestors.len().saturating_sub(5)..];
-    for subset in 0..1u32 << ancestors.len() {
-        let chosen = (0..ancestors.len()).filter(|index| subset & 1 << index != 0);
-        let mut marks: SmallVec<[Mark; 8]> = chosen.map(|index| ancestors[index]).collect();
-        each(last, &marks);
-        marks.iter_mut().for_each(|mark| mark.author = 0);
-        each(Mark { author: 0, ..last }, &marks);
     }
 }

@@ -11,31 +11,30 @@
 //!
 //! # What the model leaves out
 //!
-//! - **The code that drives the rules.** The model assumes that a swap expects the head that was heard, that a
-//!   step keeps one map, and that a write is acknowledged only on `is_committed`. The simulator tests that.
-//! - **Bytes.** There are no keys, values, checksums, hints, leases or space. A state is a rank and a parent.
-//!   Damage is always noticed. A damaged value under a sound head does not occur. [`summary`] has a model of a slot's words.
+//! - **The code that drives the rules.** The model assumes that a swap expects the head that was heard, that a step keeps
+//!   one map and one set of connections, and that it makes no mistake that [`Flaw`] lists. The simulator tests that.
+//! - **Bytes.** There are no keys, values, checksums, leases or space. A state is a rank and a parent.
+//!   Damage is always noticed. A damaged value under a sound head does not occur.
 //! - **Flushes.** Whoever hears a replica flushes it, so a swap that a power loss undoes has been heard by nobody.
-//!   It counts as a swap that never landed. A box that loses what it has flushed is an old disk.
-//!   [`twins`] has a model of a slot that goes back while steps run.
-//! - **Heads that come again.** Every swap and every quarantine makes a new head. An empty bucket's head depends
-//!   on its rank alone, but it cannot come again either, because no replica goes back, which is checked.
-//! - **Agreement on the map, and grace.** The map is one linearizable register, and a fence always holds.
-//!   [`council`] is a model of its own, which shows the first.
-//! - **Witnesses.** They expose an image that lacks what was secured. [`notch`] is a model of its own, which shows that.
-//! - **Other buckets.** A catch-up has one bucket to pass. [`growth`] and [`transaction`] have models of their own, with two.
+//!   It counts as a swap that never landed.
+//! - **Stored marks, and heads that come again.** A vote that took part in a commit may be heard as decided, or not, at
+//!   any time. [`mark`] shows that no other is.
+//! - **Agreement on the map, and grace.** The map is one linearizable register, and a fence always holds, even on a box
+//!   that goes back with its memory. [`council`] is a model of its own, which shows the first.
+//! - **Witnesses.** They expose an image from before a seal. [`notch`] is a model of its own, which shows that.
+//!   A seal takes effect on its two boxes at one instant.
+//! - **Other buckets.** A catch-up and a zone have one bucket. [`growth`] and [`transaction`] have models of their own, with two.
 //! - **Time.** [`guard`] has a model of its own.
-//! - **Faults beyond the promise.** No second replica forgets before the first is active again. An old disk holds
-//!   what this same replica once held, and never what an earlier replica held on that box. Unless a
-//!   configuration has witnesses, an old disk is never activated without the third, and where it is believed beside
-//!   damage, that shows its true rank. There no disk goes back while a replica is lost or quarantined. Salvage is not here.
-//! - **Progress.** The model shows that two sound replicas can serve, and that each kind of recovery can end. It
-//!   does not show that rival writers stop outbidding each other, or that every recovery ends.
-//! - **Two kinds of late decision.** A step never acts on a quarantine that has since been repaired. And once the
-//!   map shows a fence, no new decision is made under the same map without it.
+//! - **Faults beyond the promise.** No second replica forgets before the first is active again. Where disks are believed
+//!   beside damage, none goes back while a replica is lost or quarantined. Salvage is not here.
+//! - **Progress.** The model shows that a step which is left alone with a quorum ends, and that each kind of recovery can
+//!   end. It does not show that rivals stop outbidding each other, or that every recovery ends.
+//! - **Some late decisions.** A step never acts on a quarantine that has since been repaired. Once the map shows a fence,
+//!   no new decision is made under the same map without it. A catch-up keeps no goal, and one calming runs at a time.
 //! - **Anything beyond the bounds.** Two worlds are also taken for one if their 64-bit hashes are equal.
 
 mod action;
+mod calming;
 mod config;
 pub mod council;
 mod coverage;
@@ -45,23 +44,23 @@ mod hearing;
 mod leader;
 mod ledger;
 mod map;
+pub mod mark;
+mod mending;
 pub mod notch;
 mod observe;
-mod old_rules;
 pub mod planted;
+mod progress;
 mod search;
+mod slot;
 mod step;
 pub mod suites;
-pub mod summary;
-mod swaps;
 mod trace;
 pub mod transaction;
-pub mod twins;
 mod verdict;
+mod walk;
 mod world;
-mod writer;
 
-pub use config::Config;
+pub use config::{Config, Flaw};
 pub use coverage::Branch;
 pub use ledger::Violation;
 pub use search::{Outcome, exhaust, walk};

@@ -1,17 +1,15 @@
 //! One version of the map, with what the steps under it can reach and may have heard.
 
-use protocol::{Generation, Group, Membership, PerReplica, Replica, ReplicaSet, Ruling, Vote};
+use protocol::{Group, Membership, PerReplica, Replica, ReplicaSet, Ruling};
+use smallvec::SmallVec;
 
-use crate::ledger::{StateId, StateSet};
+use crate::slot::{DiskId, Slot};
 
-/// An index into the world's disks.
-pub type DiskId = usize;
-
-/// One version of the map.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// One version of the map, with one set of connections.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Map {
     pub membership: Membership,
-    /// The disks that steps under this map can still reach. A restart or a fence takes a disk away.
+    /// The disks that steps under this map can still reach. A restart, a return or a fence takes a disk away.
     pub disks: PerReplica<Option<DiskId>>,
     /// What steps under this map may have heard from each replica.
     pub held: PerReplica<Held>,
@@ -43,26 +41,27 @@ impl Map {
     }
 }
 
-/// No configuration has more views in one generation.
-const VIEWS_MAX: usize = 7;
-
-/// What one replica has held under one map: a set of states, each with its promise.
-///
-/// A promise is kept as the number of a view of the map's generation. An older promise means nothing to a step
-/// under that map, and a newer one could only stop it.
+/// A head that a replica has had, with all that may have been heard beside it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Held([StateSet; VIEWS_MAX + 1]);
+pub struct Sighting {
+    pub slot: Slot,
+    pub is_marked: bool,
+    /// A bit for each calm that the replica has shown while it had this head.
+    pub steady: u8,
+    /// The same, for those that it has shown then or earlier.
+    pub calms: u8,
+}
+
+/// What one replica has held under one map, in the order of slots.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Held(pub SmallVec<[Sighting; 4]>);
 
 impl Held {
-    pub fn insert(&mut self, state: StateId, vote: Vote, generation: Generation) {
-        let has_promise = vote.promised > vote.rank.view && vote.promised.generation == generation;
-        let index = if has_promise { vote.promised.number as usize + 1 } else { 0 };
-        self.0[index] = self.0[index].with(state);
-    }
-
-    pub fn iter(self) -> impl Iterator<Item = (StateId, Option<u64>)> {
-        let with_promise =
-            |(states, index): (StateSet, u64)| states.iter().map(move |state| (state, index.checked_sub(1)));
-        self.0.into_iter().zip(0..).flat_map(with_promise)
+    pub fn insert(&mut self, now: Sighting) {
+        let calms = self.0.iter().fold(now.calms, |calms, earlier| calms | earlier.calms);
+        match self.0.binary_search_by_key(&now.slot, |it| it.slot) {
+            Ok(index) => self.0[index] = Sighting { steady: self.0[index].steady | now.steady, calms, ..now },
+            Err(index) => self.0.insert(index, Sighting { calms, ..now }),
+        }
     }
 }

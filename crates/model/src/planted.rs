@@ -11,7 +11,7 @@ const TABLE: &str = "rules.toml";
 /// The model that runs the rules of the file which `bug` edits. To begin with it saves a minute for each bug.
 fn nearest_model(bug: &Bug) -> &'static str {
     match bug.file().and_then(|file| file.file_stem()?.to_str()) {
-        Some("growth") => "growth",
+        Some("growth" | "rank") => "growth",
         Some("transaction") => "transactions",
         Some("election" | "term" | "voters") => "map",
         Some("witness") => "notch",

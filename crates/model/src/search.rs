@@ -5,16 +5,16 @@ use std::fmt;
 use std::time::{Duration, Instant};
 
 use protocol::{Fate, Heard, Replica, ReplicaSet};
-use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model, Path, Property, UniformChooser};
+use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model, Path, Property};
 
-use crate::action::Action;
-use crate::config::{Config, Flaky};
+use crate::action::{Act, Action};
+use crate::config::{Config, Flaky, Stale};
 use crate::coverage::{Branch, Coverage};
 use crate::leader;
 use crate::ledger::{Ledger, Violation};
-use crate::old_rules;
-use crate::step::{self, Act, Steps};
+use crate::step::Steps;
 use crate::trace;
+use crate::walk::Moody;
 use crate::world::World;
 
 struct Bucket {
@@ -30,13 +30,43 @@ impl Bucket {
         }
         let judge = || {
             let mut are_true = true;
-            ledger.fates(|told, truth| {
-                are_true &= told == truth || told == Fate::Unknown;
+            ledger.fates(|told, truth, is_cut| {
+                are_true &= told == truth || (told == Fate::Unknown && is_cut);
                 self.coverage.note(Branch::of_fate(told));
             });
             are_true
         };
         JUDGED.with_borrow_mut(|judged| *judged.entry(ledger.clone()).or_insert_with(judge))
+    }
+
+    /// Sends every swap and sees every commit that takes no seal. That takes no choice away.
+    fn send_all(&self, world: &mut World) {
+        let Bucket { config, coverage } = self;
+        let (mut swaps, mut commits) = (Vec::new(), Vec::new());
+        let offer = &mut |act, _: &Heard| match act {
+            Act::Swap(swap) if !swaps.contains(&swap) => swaps.push(swap),
+            Act::Commit(sealed, state, holders) if sealed.is_empty() => commits.push((state, holders)),
+            _ => {}
+        };
+        for map in &world.maps {
+            Steps { world, map, config, coverage, offer }.offer_swaps();
+        }
+        swaps.into_iter().for_each(|swap| world.send(swap));
+        commits.iter().for_each(|(state, holders)| world.commit(*state, holders));
+        if !commits.is_empty() && world.violation.is_none() {
+            world.observe(config);
+            self.send_all(world);
+        }
+    }
+
+    fn settle(&self, mut world: World) -> World {
+        world.observe(&self.config);
+        world.tidy(&self.config);
+        if self.config.sends_at_once() {
+            self.send_all(&mut world);
+        }
+        world.violation.take_if(|violation| *violation > self.config.mildest);
+        world
     }
 }
 
@@ -47,64 +77,63 @@ impl Model for Bucket {
     type Action = Action;
 
     fn init_states(&self) -> Vec<World> {
-        let exists = |&replica: &Replica| replica != Replica::Incoming || self.config.budget.moves > 0;
-        let flaky = match self.config.flaky {
+        let Config { budget, flaky, has_calms, .. } = self.config;
+        let exists = |&replica: &Replica| replica != Replica::Incoming || budget.moves > 0;
+        let any_one = || Replica::ALL.into_iter().filter(exists).map(ReplicaSet::from).collect();
+        let flaky = match flaky {
             Flaky::None => vec![ReplicaSet::EMPTY],
-            Flaky::AnyOne => Replica::ALL.into_iter().filter(exists).map(ReplicaSet::from).collect(),
+            Flaky::AnyOne => any_one(),
             Flaky::All => vec![ReplicaSet::ALL],
         };
-        let mut worlds: Vec<_> = flaky.into_iter().map(|flaky| World::new(&self.config, flaky)).collect();
-        worlds.iter_mut().for_each(|world| world.observe(&self.config));
-        worlds
+        let begin = |flaky| {
+            let mut world = World::new(&self.config, flaky);
+            if let Some(calming) = world.begin_calming().filter(|_| has_calms) {
+                world.end_calming(calming);
+            }
+            self.settle(world)
+        };
+        flaky.into_iter().map(begin).collect()
     }
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
-        let Bucket { config, coverage, .. } = self;
-        if world.writers.0.len() > config.writers {
-            return actions.extend((0..world.writers.0.len()).map(Action::Stop));
-        }
-        for (index, writer) in world.writers.0.iter().enumerate() {
-            actions.extend(writer.next_swaps().into_iter().map(|disk| Action::GoOn(index, disk)));
-        }
+        let Bucket { config, coverage } = self;
         // Many hearings lead to the same act, and one of them is enough.
+        let mut acts: Vec<(Act, Heard)> = Vec::new();
         let mut offer = |act: Act, heard: &Heard| {
-            if !actions.iter().any(|action| matches!(action, Action::Step(known, _) if *known == act)) {
-                actions.push(Action::Step(act, Box::new(*heard)));
+            let is_idle = matches!(act, Act::Swap(swap) if config.sends_at_once() || !world.wins(swap));
+            if !is_idle && !acts.iter().any(|(known, _)| known.covers(&act)) {
+                acts.retain(|(known, _)| !act.covers(known));
+                acts.push((act, *heard));
             }
         };
         for map in &world.maps {
-            Steps { world, map, config, coverage, offer: &mut offer }.offer_all();
+            let mut steps = Steps { world, map, config, coverage, offer: &mut offer };
+            steps.offer_calls();
+            steps.offer_mending();
         }
-        if !world.is_available() {
-            offer(Act::Violate(Violation::Unavailable), &Heard::new(world.newest().group()));
-        }
+        world.judge_lone_steps(config, |violation, heard| offer(Act::Violate(violation), heard));
         if !self.fates_are_true(&world.ledger) {
             offer(Act::Violate(Violation::WrongFate), &Heard::new(world.newest().group()));
         }
-        match config.old_rules {
-            None => leader::changes(world, config, &mut |change| actions.push(Action::Leader(change))),
-            Some(rules) => {
-                old_rules::changes(world, rules, &mut |change| actions.push(Action::OldMender(change)))
-            }
-        }
+        actions.extend(acts.into_iter().map(|act| Action::Step(Box::new(act))));
+        actions.extend(world.sent.iter().filter(|&&swap| world.wins(swap)).map(|&swap| Action::Land(swap)));
+        leader::changes(world, config, &mut |change| actions.push(Action::Leader(change)));
     }
 
     fn next_state(&self, before: &World, action: Action) -> Option<World> {
         let mut world = before.clone();
         match action {
-            Action::Step(act, _) => step::apply(&mut world, act, &self.coverage),
-            Action::GoOn(index, disk) => {
-                let writer = world.writers.0.remove(index);
-                step::go_on(&mut world, writer, disk, &self.coverage);
+            Action::Step(step) => step.0.apply(&mut world, &self.config, &self.coverage),
+            Action::Land(swap) => world.land(swap),
+            Action::Leader(change) => {
+                // After this, a step may be unable to seal a replica, or to do without one.
+                if self.config.stale == Stale::Votes {
+                    self.send_all(&mut world);
+                }
+                leader::apply(&mut world, change, &self.config, &self.coverage);
             }
-            Action::Stop(index) => drop(world.writers.0.remove(index)),
-            Action::Leader(change) => leader::apply(&mut world, change, &self.config, &self.coverage),
-            Action::OldMender(change) => old_rules::apply(&mut world, change),
         }
-        world.observe(&self.config);
-        world.tidy(&self.config);
-        world.violation.take_if(|violation| *violation > self.config.mildest);
-        Some(world)
+        Some(self.settle(world))
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
@@ -138,7 +167,7 @@ pub fn exhaust(config: &Config, threads: usize) -> Outcome {
 pub fn walk(config: &Config, threads: usize, seed: u64, worlds: usize) -> Outcome {
     let start = Instant::now();
     let checker = checker(config, threads).target_state_count(worlds);
-    Outcome::of(&checker.spawn_simulation(seed, UniformChooser).join(), start)
+    Outcome::of(&checker.spawn_simulation(seed, Moody).join(), start)
 }
 
 impl Outcome {

@@ -1,39 +1,19 @@
-//! What a step does with what it has heard. Every decision here is the protocol crate's.
+//! What a get or a write does with what it has heard. Every decision here is the protocol crate's.
 //!
 //! A step may stop for good at any point, which covers a crashed server, a lost answer and a lost race. It may
 //! also wait for any time, which covers a swap that lands late. Whatever it would have done next, a new step does.
 
-use protocol::{
-    CatchUp, CaughtUp, Copying, Fenced, Heard, Need, Rank, Read, Repair, Replica, ReplicaSet, View, Write,
-};
+use protocol::{Heard, Next, Rank, Repair, ReplicaSet};
+use smallvec::{SmallVec, smallvec};
 
-use crate::config::Config;
+use crate::action::{Act, Disks, Swaps};
+use crate::config::{Config, Shape};
 use crate::coverage::{Branch, Coverage};
-use crate::hearing::Hearing;
+use crate::hearing::{Hearing, Scope};
 use crate::ledger::{StateId, Violation};
-use crate::map::{DiskId, Map};
-use crate::world::World;
-use crate::writer::Writer;
-
-/// What a step does to the world.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Act {
-    /// It takes a state for committed: it answers a read from it, or acknowledges the write.
-    Answer(StateId),
-    /// It would be misled.
-    Violate(Violation),
-    /// It makes the first swap of a write, on this disk.
-    Write(Writer, DiskId),
-    Copy(DiskId, StateId),
-    Raise(DiskId, StateId, View),
-    Quarantine(DiskId, Option<Rank>),
-    /// The disk gets back the bytes that it held before it was damaged.
-    Restore(DiskId),
-    /// A repair that has lost its swap on the primary overwrites this disk with its state, made from this one.
-    ReplaceWithLost(DiskId, Rank, StateId),
-    /// The bucket passes, which finishes the catch-up of this replica.
-    Pass(Replica, CaughtUp),
-}
+use crate::map::Map;
+use crate::slot::{Slot, Stage, Swap};
+use crate::world::{Repairing, World};
 
 /// Finds all that steps under one map can do next.
 pub struct Steps<'a> {
@@ -46,210 +26,169 @@ pub struct Steps<'a> {
 }
 
 impl Steps<'_> {
-    pub fn offer_all(&mut self) {
-        let (world, map, config) = (self.world, self.map, self.config);
-        self.copy();
-        Hearing::all(world, map, None, |hearing| {
-            self.read(hearing);
-            self.scrub(hearing);
-            self.restore(hearing);
-            if world.ledger.writes() < config.writes {
-                self.write(hearing);
+    pub fn offer_calls(&mut self) {
+        let (world, map) = (self.world, self.map);
+        Hearing::all(world, map, Scope::Stale, |hearing| {
+            self.finish(hearing);
+            self.raise(hearing);
+            if world.ledger.writes() < self.config.writes {
+                self.propose(hearing);
             }
         });
-        // The leader's map may be older or newer than that of its step.
-        let mut proofs = Vec::new();
-        for (shown, target) in world.maps.iter().flat_map(|shown| Replica::ALL.map(|target| (shown, target)))
-        {
-            proofs
-                .extend(Fenced::shown_by(&shown.membership, target).filter(|proof| !proofs.contains(proof)));
-        }
-        for fenced in proofs {
-            let catch_up = CatchUp::begin(fenced, config.own_disk, 0..1);
-            // Only a catch-up tells a replica that is damaged from one that is silent.
-            Hearing::all(world, map, Some(config), |hearing| self.catch_up(&catch_up, hearing));
+        Hearing::all(world, map, Scope::Fresh, |hearing| self.read(hearing));
+    }
+
+    /// Offers every swap and every commit of a get or a write.
+    pub fn offer_swaps(&mut self) {
+        Hearing::all(self.world, self.map, Scope::Stale, |hearing| {
+            self.finish(hearing);
+            self.raise(hearing);
+        });
+    }
+
+    /// Those of the swaps onto some replicas that can still win.
+    pub fn swaps(&self, hearing: &Hearing, gives: Slot, onto: ReplicaSet) -> Swaps {
+        let generation = self.map.membership.generation();
+        let swap = |replica| Swap::new(self.map.disk(replica), hearing.slot_of(replica), gives, generation);
+        (onto & self.map.reachable()).iter().map(swap).filter(|&swap| self.world.may_win(swap)).collect()
+    }
+
+    pub fn swap(&mut self, hearing: &Hearing, gives: Slot, onto: ReplicaSet) {
+        for swap in self.swaps(hearing, gives, onto) {
+            (self.offer)(Act::Swap(swap), &hearing.heard);
         }
     }
 
-    /// Any state may be in the hands of its author or of a reader, however long ago it left its primary.
-    ///
-    /// A swap that wins shows that the follower has not changed since it was heard, so it is heard now.
-    fn copy(&mut self) {
-        let (world, map) = (self.world, self.map);
-        for state in world.ledger.states().filter(|&state| world.old_mender.lets_copy(state)) {
-            let rank = world.ledger.rank(state);
-            for follower in (map.group().following(rank.view) & map.reachable()).iter() {
-                let heard = Hearing::now(world, map, follower.into()).heard;
-                let copying = heard.copy(follower, rank);
-                self.coverage.note(Branch::of_copy(copying));
-                if copying == Copying::Swap {
-                    (self.offer)(Act::Copy(map.disk(follower), state), &heard);
-                }
-            }
+    /// The state that the rules call committed at `rank`, which it must be.
+    pub fn committed(&mut self, hearing: &Hearing, rank: Rank) -> Slot {
+        let slot = hearing.decided_at(rank);
+        if !self.world.ledger.is_committed(slot.state) {
+            (self.offer)(Act::Violate(Violation::TakenForCommitted), &hearing.heard);
         }
+        slot
     }
 
-    fn answer(&mut self, state: StateId, heard: &Heard) {
-        if !self.world.ledger.descends(self.world.ledger.committed(), state) && self.world.can_secure(state) {
-            (self.offer)(Act::Answer(state), heard);
-        }
-    }
-
+    /// Only one replica goes back. So of all gets that begin now, those that hear everything now hear the least.
     fn read(&mut self, hearing: &Hearing) {
-        let (heard, ledger) = (&hearing.heard, &self.world.ledger);
-        for state in ledger.states().filter(|&state| heard.is_committed(ledger.rank(state))) {
-            if self.world.old_mender.lets_copy(state) {
-                self.answer(state, heard);
+        let ledger = &self.world.ledger;
+        let prompt = self.world.indispensable(self.map, self.config);
+        for heard in [hearing.heard].into_iter().chain(hearing.with_calms(self.world)) {
+            if heard.ceiling(prompt).is_ok_and(|ceiling| ceiling < ledger.rank(ledger.committed()).seq) {
+                (self.offer)(Act::Violate(Violation::StaleRead), &heard);
             }
-        }
-        if let Some(watermark) = heard.watermark() {
-            self.answer(hearing.state_at(watermark), heard);
-        }
-        let read = heard.read();
-        self.coverage.note(read.map_or_else(Branch::of_stuck, Branch::of_read));
-        if let Ok(Read::Committed(rank)) = read {
-            self.answer(hearing.state_at(rank), heard);
-        }
-
-        // No replica goes back. So of all steps that begin now, those that hear everything now hear the least.
-        if hearing.is_fresh() {
-            if let Ok(read) = read
-                && !ledger.descends(hearing.state_at(read.rank()), ledger.committed())
-            {
-                (self.offer)(Act::Violate(Violation::StaleRead), heard);
-            }
-            if heard.ceiling().is_some_and(|ceiling| ceiling < ledger.rank(ledger.committed())) {
-                (self.offer)(Act::Violate(Violation::LowCeiling), heard);
+            if heard.sound().len() == 2 && heard.ceiling(ReplicaSet::ALL).is_ok() {
+                self.coverage.note(Branch::GetFromTwo);
             }
         }
     }
 
-    /// Anybody may give a committed state to a replica that lags.
-    fn scrub(&mut self, hearing: &Hearing) {
-        let heard = &hearing.heard;
-        let Some(committed) = heard.watermark().filter(|_| self.config.old_rules.is_none()) else { return };
-        if self.config.has_witnesses && !heard.may_raise_to(committed) {
+    /// Follows [`Heard::next`], with any of the replicas taken for usable.
+    fn finish(&mut self, hearing: &Hearing) {
+        let (plain, sound) = (&hearing.heard, hearing.heard.sound());
+        let needed = self.world.indispensable(self.map, self.config);
+        if let Ok(Next::Done(rank)) = plain.next(sound) {
+            self.coverage.note(Branch::Done);
+            self.committed(hearing, rank);
             return;
         }
-        for lagging in (heard.holding(|vote| vote.rank < committed) & hearing.unchanged).iter() {
-            let vote = heard.vote(lagging).expect("it is sound").raised_to(committed);
-            (self.offer)(
-                Act::Raise(self.map.disk(lagging), hearing.state_at(vote.rank), vote.promised),
-                heard,
-            );
-        }
-    }
-
-    /// Damage that is not quarantined comes and goes as it likes here, so restoring it changes nothing. That is
-    /// why it is safe. This act shows only if the rules let a quarantined replica be restored.
-    fn restore(&mut self, hearing: &Hearing) {
-        for replica in (hearing.heard.restorable() & hearing.unchanged).iter() {
-            (self.offer)(Act::Restore(self.map.disk(replica)), &hearing.heard);
-        }
-    }
-
-    fn write(&mut self, hearing: &Hearing) {
-        let heard = &hearing.heard;
-        if heard.latest().is_err() {
-            return;
-        }
-        let lowest = heard.lowest_open_view();
-        let repairs = !heard.quarantined().is_empty() && self.config.old_rules.is_none();
-        // A plan that uses a replica which has changed loses a swap, so one such plan stands for all.
-        for usable in subsets(heard.sound() & hearing.unchanged).chain([ReplicaSet::ALL]) {
-            for at_least in [lowest, lowest.next()] {
-                match heard.write(usable, at_least) {
-                    Ok(write) => self.propose(hearing, write, None),
+        let mut calm: SmallVec<[Heard; 2]> = hearing.with_calms(self.world).collect();
+        calm.extend(calm.first().map(|&heard| Heard { steady: ReplicaSet::EMPTY, ..heard }));
+        for usable in
+            subsets(sound).filter(|&it| it.includes(needed) && (it == sound || plain.group.is_quorum(it)))
+        {
+            let next = plain.next(usable);
+            let others = calm.iter().map(|heard| (heard, heard.next(usable))).filter(|(_, it)| *it != next);
+            for (heard, next) in others.chain([(plain, next)]) {
+                match next {
+                    Ok(next) => self.follow(hearing, heard, next),
                     Err(stuck) => self.coverage.note(Branch::of_stuck(stuck)),
                 }
             }
-            if repairs && let Ok(repair) = Repair::begin(heard, usable) {
-                self.propose(hearing, repair.write(), Some(repair));
-            }
         }
     }
 
-    fn propose(&mut self, hearing: &Hearing, write: Write, repair: Option<Repair>) {
-        if write.rank.view.number > self.config.views {
+    /// The disks on which a seal changes something. `None` if it would fail, for a connection is broken.
+    fn sealed(&self, replicas: ReplicaSet) -> Option<Disks> {
+        let disks = replicas.iter().map(|replica| self.map.disks[replica]);
+        disks.filter(|disk| disk.is_none_or(|disk| !self.world.is_sealed(disk))).collect()
+    }
+
+    fn follow(&mut self, hearing: &Hearing, heard: &Heard, next: Next) {
+        self.coverage.note(Branch::of_next(next, heard));
+        match next {
+            Next::Commit { seal, holders } => {
+                let Some(sealed) = self.sealed(seal) else { return };
+                let mark = |holder| (self.map.disk(holder) as u8, hearing.slot_of(holder));
+                let marks: SmallVec<[_; 4]> = (holders & hearing.unchanged).iter().map(mark).collect();
+                let has_news = marks.iter().any(|mark| !self.world.marks.contains(mark));
+                for state in holders.iter().map(|holder| hearing.slot_of(holder).state) {
+                    if has_news || !self.world.ledger.is_committed(state) {
+                        (self.offer)(Act::Commit(sealed.clone(), state, marks.clone()), heard);
+                    }
+                }
+            }
+            Next::Swap { seal, vote, onto } if vote.round.number <= self.config.rounds => {
+                let gives = hearing.slot_for(vote);
+                let Some(sealed) = self.sealed(seal) else { return };
+                if sealed.is_empty() {
+                    return self.swap(hearing, gives, onto);
+                }
+                let swaps = self.swaps(hearing, gives, onto);
+                if !swaps.is_empty() {
+                    (self.offer)(Act::Seal(sealed, swaps), heard);
+                }
+            }
+            Next::Swap { .. } | Next::Hear(_) | Next::Done(_) => {}
+        }
+    }
+
+    /// Anybody may give a committed state to a replica that lags, and the patrol may fold it.
+    fn raise(&mut self, hearing: &Hearing) {
+        let heard = &hearing.heard;
+        let Some(rank) = heard.committed() else { return };
+        let slot = self.committed(hearing, rank);
+        if self.config.has_scrub || self.world.calming.is_some() {
+            self.swap(hearing, slot, heard.short_of(rank.seq));
+        }
+        if self.world.ledger.leap(slot.state) > 0 && slot.stage != Stage::Folded {
+            self.coverage.note(Branch::Folds);
+            let holders = heard.holding(|vote| vote.is_decided() && vote.rank == rank);
+            self.swap(hearing, Slot { stage: Stage::Folded, ..slot }, holders);
+        }
+    }
+
+    fn propose(&mut self, hearing: &Hearing) {
+        let (heard, ledger) = (&hearing.heard, &self.world.ledger);
+        let (base_rank, onto) = match heard.base(ReplicaSet::ALL) {
+            Ok(base) => base,
+            Err(stuck) => return self.coverage.note(Branch::of_stuck(stuck)),
+        };
+        let (base, own) = (self.committed(hearing, base_rank).state, ledger.next());
+        let fits = match self.config.shape {
+            Shape::Rivals => base == StateId::INITIAL,
+            Shape::Chain => base.id() + 1 == own.id(),
+            Shape::Any => true,
+        };
+        if !fits {
             return;
         }
-        if let Some(writer) = Writer::new(self.map, hearing, write, repair.clone()) {
-            self.coverage.note(Branch::of_write(write));
-            for disk in writer.next_swaps() {
-                (self.offer)(Act::Write(writer.clone(), disk), &hearing.heard);
-            }
-        } else if let Some(repair) = repair
-            && repair.outvoted(false, &Hearing::now(self.world, self.map, ReplicaSet::ALL).heard).is_some()
-        {
-            for replica in hearing.heard.quarantined().iter() {
-                let act =
-                    Act::ReplaceWithLost(self.map.disk(replica), write.rank, hearing.state_at(write.base));
-                (self.offer)(act, &hearing.heard);
-            }
+        let generation = heard.group.generation();
+        let rank = Rank { generation, seq: base_rank.next_seq(ledger.leap(base)) };
+        let stage = if self.config.shape == Shape::Chain { Stage::Firm(1) } else { Stage::Open(0) };
+        let swaps = self.swaps(hearing, Slot { state: own, stage }, onto);
+        let repair =
+            |it| Repairing { repair: Repair::begin(heard), own, disk: self.map.disk(it), generation };
+        let repairs = heard.quarantined().iter().map(repair).collect();
+        if !swaps.is_empty() || !heard.quarantined().is_empty() {
+            (self.offer)(Act::Propose { base, rank, swaps, repairs }, heard);
         }
     }
-
-    fn catch_up(&mut self, catch_up: &CatchUp, hearing: &Hearing) {
-        let is_exposed = |it| self.map.disks[it].is_some_and(|disk| self.world.disks[disk].is_exposed());
-        let unchecked = ReplicaSet::of(|replica| self.config.has_witnesses && is_exposed(replica));
-        let heard = &Heard { group: hearing.heard.group.with_unchecked(unchecked), ..hearing.heard };
-        let target = catch_up.target();
-        let Ok(need) = catch_up.need(&self.map.membership, heard) else { return };
-        self.coverage.note(Branch::of_need(&need));
-        let can_restore = self.config.has_only_flips() && !heard.restorable().is_empty();
-        let act = match need {
-            Need::Quarantine(_) | Need::Wait if can_restore => {
-                return self.coverage.note(Branch::CatchUpRestores);
-            }
-            Need::Quarantine(_) | Need::Wait if self.config.has_only_flips() => {
-                Act::Violate(Violation::NeedlessQuarantine)
-            }
-            Need::Nothing(passed) => {
-                let mut catch_up = catch_up.clone();
-                catch_up.pass(passed);
-                let proof = CaughtUp::of(catch_up.finished(), 1).expect("the partition has one bucket");
-                if !self.world.would_activate(&proof) {
-                    return;
-                }
-                Act::Pass(target, proof)
-            }
-            Need::Raise(vote) if hearing.unchanged.contains(target) => {
-                Act::Raise(self.map.disk(target), hearing.state_at(vote.rank), vote.promised)
-            }
-            Need::Quarantine(replica) if hearing.unchanged.contains(replica) => {
-                Act::Quarantine(self.map.disk(replica), heard.answers[replica].shown_rank())
-            }
-            // Any step may commit the latest state, so that needs no act of its own.
-            _ => return,
-        };
-        (self.offer)(act, heard);
-    }
-}
-
-pub fn apply(world: &mut World, act: Act, coverage: &Coverage) {
-    match act {
-        Act::Answer(state) => world.commit(state),
-        Act::Violate(violation) => world.violate(violation),
-        Act::Write(writer, disk) => go_on(world, writer, disk, coverage),
-        Act::Copy(disk, state) => world.swap(disk, state, world.ledger.rank(state).view),
-        Act::Raise(disk, state, promised) => world.swap(disk, state, promised),
-        Act::Quarantine(disk, trace) => world.quarantine(disk, trace),
-        Act::Restore(disk) => world.swap(disk, world.disks[disk].state, world.disks[disk].promised),
-        Act::ReplaceWithLost(disk, rank, base) => {
-            let state = world.make(rank, base);
-            world.swap(disk, state, rank.view);
-        }
-        Act::Pass(target, proof) => world.caught_up[target] = Some(proof),
-    }
-}
-
-/// A writer makes its next swap, and then waits.
-pub fn go_on(world: &mut World, writer: Writer, disk: DiskId, coverage: &Coverage) {
-    let rest = writer.swap(world, disk, coverage);
-    world.writers.0.extend(rest);
 }
 
 fn subsets(set: ReplicaSet) -> impl Iterator<Item = ReplicaSet> {
-    let all = (0..16).map(|bits| ReplicaSet::of(|replica| bits & 1 << replica as u8 != 0));
-    all.filter(move |&subset| set.includes(subset))
+    let mut all: SmallVec<[ReplicaSet; 16]> = smallvec![ReplicaSet::EMPTY];
+    for replica in set.iter() {
+        (0..all.len()).for_each(|index| all.push(all[index].with(replica)));
+    }
+    all.into_iter()
 }

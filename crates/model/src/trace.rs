@@ -2,15 +2,13 @@
 
 use std::fmt::Write as _;
 
-use protocol::{Answer, Heard, Remains, Replica};
+use protocol::{Answer, Heard, Remains, Replica, Vote};
 
-use crate::action::Action;
+use crate::action::{Act, Action};
 use crate::leader::Change;
-use crate::map::DiskId;
-use crate::old_rules::OldChange;
-use crate::step::Act;
-use crate::world::World;
-use crate::writer::{Stage, Writer};
+use crate::slot::DiskId;
+use crate::slot::{Slot, Swap};
+use crate::world::{CalmingStage, World};
 
 pub fn describe(path: Vec<(World, Option<Action>)>) -> String {
     let mut text = String::new();
@@ -25,21 +23,20 @@ pub fn describe(path: Vec<(World, Option<Action>)>) -> String {
 }
 
 fn describe_action(action: &Action, world: &World) -> String {
+    let vote = |slot: &Slot| describe_vote(slot.vote(&world.ledger));
     match action {
-        Action::Step(act, heard) => format!("{} {}", describe_step(heard), describe_act(act, world)),
-        Action::GoOn(index, disk) => {
-            format!("a step goes on, and {}", describe_swap(&world.writers.0[*index], *disk, world))
+        Action::Step(step) => format!("{} {}", describe_step(&step.1), describe_act(&step.0, world)),
+        Action::Land(swap) => format!("{} lands on {}", vote(&swap.gives), name(swap.disk(), world)),
+        Action::Leader(Change::OldDisk(replica, image)) => {
+            let check = if image.is_exposed { "fails" } else { "passes" };
+            format!("{replica:?} restarts on an old disk, which {check} its check")
         }
-        Action::Stop(index) => format!("the step that aims at {} stops", world.writers.0[*index].rank),
-        Action::Leader(Change::OldDisk(replica, image))
-        | Action::OldMender(OldChange::OldDisk(replica, image)) => {
-            format!("{replica:?} restarts on an old disk that holds {}", world.ledger.rank(*image))
-        }
+        Action::Leader(Change::Return(replica, _)) => format!("{replica:?} goes back with its memory"),
+        Action::Leader(Change::Lapse(replica, _)) => format!("{replica:?} silently forgets"),
         Action::Leader(Change::Quarantine(replica, _)) => {
             format!("{replica:?} is found damaged, and quarantined")
         }
         Action::Leader(change) => format!("{change:?}"),
-        Action::OldMender(change) => format!("{change:?}"),
     }
 }
 
@@ -51,34 +48,36 @@ fn describe_step(heard: &Heard) -> String {
 }
 
 fn describe_act(act: &Act, world: &World) -> String {
-    let rank = |&state| world.ledger.rank(state);
+    let vote = |slot: &Slot| describe_vote(slot.vote(&world.ledger));
+    let names = |disks: &[DiskId]| Vec::from_iter(disks.iter().map(|&disk| name(disk, world))).join(", ");
+    let targets = |swaps: &[Swap]| names(&Vec::from_iter(swaps.iter().map(|swap| swap.disk())));
     match act {
-        Act::Answer(state) => format!("takes {} for committed", rank(state)),
+        Act::Propose { base, rank, swaps, .. } => {
+            format!(
+                "sends #{} at {rank}, made from #{}, to [{}]",
+                world.ledger.next().id(),
+                base.id(),
+                targets(swaps)
+            )
+        }
+        Act::Seal(disks, swaps) => {
+            format!("seals [{}], and sends {} to [{}]", names(disks), vote(&swaps[0].gives), targets(swaps))
+        }
+        Act::Swap(swap) => format!("swaps {} onto {}", vote(&swap.gives), name(swap.disk(), world)),
+        Act::Commit(disks, state, _) => format!("seals [{}], and commits #{}", names(disks), state.id()),
         Act::Violate(violation) => format!("is misled: {violation:?}"),
-        Act::Write(writer, disk) => describe_swap(writer, *disk, world),
-        Act::Copy(disk, state) => format!("copies {} to {}", rank(state), name(*disk, world)),
-        Act::Raise(disk, state, _) => format!("raises {} to {}", name(*disk, world), rank(state)),
         Act::Quarantine(disk, _) => format!("quarantines {}", name(*disk, world)),
         Act::Restore(disk) => format!("restores {}", name(*disk, world)),
-        Act::ReplaceWithLost(disk, rank, _) => {
-            format!("loses {rank}, but repairs {} with it", name(*disk, world))
-        }
-        Act::Pass(target, _) => format!("passes {target:?}"),
+        Act::Replace(disk, slot) => format!("repairs {} with {}", name(*disk, world), vote(slot)),
+        Act::Pass(target, ..) => format!("passes {target:?}"),
+        Act::Calm(CalmingStage::AlarmsRead(_)) => "reads the alarms".to_string(),
+        Act::Calm(CalmingStage::TopHeard(_, top)) => format!("waits for the bucket to be even at {top}"),
+        Act::Calm(CalmingStage::Even(_)) => "calms the zone".to_string(),
     }
 }
 
-fn describe_swap(writer: &Writer, disk: DiskId, world: &World) -> String {
-    let (rank, disk) = (writer.rank, name(disk, world));
-    let purpose = if writer.repair.is_some() { ", for a repair" } else { "" };
-    match &writer.stage {
-        Stage::Proposing { promises, .. } if !promises.is_empty() => {
-            format!("has {disk} promise {}{purpose}", rank.view)
-        }
-        Stage::Proposing { base, .. } => {
-            format!("makes {rank} on {disk}, from {}{purpose}", world.ledger.rank(*base))
-        }
-        _ => format!("repairs {disk} with {rank}"),
-    }
+fn describe_vote(vote: Vote) -> String {
+    format!("#{} at {} {}", vote.id, vote.rank, vote.round)
 }
 
 fn name(disk: DiskId, world: &World) -> String {
@@ -92,13 +91,12 @@ fn name(disk: DiskId, world: &World) -> String {
 fn describe_answer(answer: Answer) -> String {
     match answer {
         Answer::Silent => "silent".to_string(),
-        Answer::Sound(vote) if vote.promised == vote.rank.view => vote.rank.to_string(),
-        Answer::Sound(vote) => format!("{} promised {}", vote.rank, vote.promised),
+        Answer::Sound(vote) => describe_vote(vote),
         Answer::Quarantined(None) => "quarantined".to_string(),
         Answer::Quarantined(Some(rank)) => format!("quarantined at {rank}"),
         Answer::Damaged(Remains::Nothing) => "damaged".to_string(),
         Answer::Damaged(Remains::Trace(rank)) => format!("damaged, trace of {rank}"),
-        Answer::Damaged(Remains::Exactly(rank)) => format!("damaged, exactly {rank}"),
+        Answer::Damaged(Remains::Exactly(vote)) => format!("damaged, exactly {}", describe_vote(vote)),
     }
 }
 
@@ -109,5 +107,5 @@ fn describe_replicas(world: &World) -> String {
         Some(format!("{replica:?} {answer}"))
     };
     let replicas: Vec<_> = Replica::ALL.into_iter().filter_map(describe).collect();
-    format!("{} | committed {}", replicas.join(" | "), world.ledger.rank(world.ledger.committed()))
+    format!("{} | committed #{}", replicas.join(" | "), world.ledger.committed().id())
 }

@@ -1,78 +1,79 @@
-//! One state of the model: the disks, the maps, the writers that are under way, and the ledger.
+//! One state of the model: the disks, the maps, the swaps that are under way, and the ledger.
 
-use std::hash::{BuildHasher, Hash, Hasher};
-
-use protocol::{Answer, CaughtUp, Generation, Membership, PerReplica, Rank, Replica, ReplicaSet, View, Vote};
+use protocol::{
+    Alarm, Answer, Calm, Calming, CaughtUp, Generation, Membership, PerReplica, Rank, Repair, Replica,
+    ReplicaSet,
+};
 use smallvec::SmallVec;
 
-use crate::config::{Budget, Config};
-use crate::ledger::{Ledger, StateId, StateSet, Violation};
-use crate::map::{DiskId, Map};
-use crate::writer::Writer;
+use crate::config::{Budget, Config, Flaw};
+use crate::ledger::{Ledger, StateId, Violation};
+use crate::map::Map;
+use crate::slot::DiskId;
+use crate::slot::{Slot, Swap};
 
 /// The storage of one replica. A move brings a new disk to a position.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Disk {
-    pub state: StateId,
-    pub promised: View,
+    pub slot: Slot,
+    pub alarm: Alarm,
     /// While it is quarantined, what it shows of its rank.
     pub quarantined: Option<Option<Rank>>,
     /// Whoever hears this disk may find it damaged. That covers damage that stays, heals, and comes again.
     pub flaky: bool,
     /// It came back as an old image, and has not been activated since.
     pub forgot: bool,
-    /// The last image that it came back as lacked nothing that was secured on it, so its witnesses did not expose it.
-    pub is_unnoticed: bool,
-    /// The states that it has ever held, which an old image may bring back.
-    pub images: StateSet,
+    /// That image was from before a seal, so its check fails.
+    pub is_exposed: bool,
+    /// All that it may go back to.
+    pub images: Vec<Image>,
 }
 
-impl Disk {
-    /// Whether its check fails, or has too few notes.
-    pub fn is_exposed(&self) -> bool {
-        self.forgot && !self.is_unnoticed
-    }
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Image {
+    pub slot: Slot,
+    pub alarm: Alarm,
+    /// The box has been secured since.
+    pub is_exposed: bool,
 }
 
-/// The writers that are between two swaps. They have no names, so their order does not tell two worlds apart.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Writers(pub Vec<Writer>);
-
-impl Hash for Writers {
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        let hashes = self.0.iter().map(|writer| foldhash::quality::FixedState::default().hash_one(writer));
-        hasher.write_u64(hashes.fold(0, u64::wrapping_add));
-    }
+/// A repair that has sent its proposal.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Repairing {
+    pub repair: Repair,
+    pub own: StateId,
+    pub disk: DiskId,
+    pub generation: Generation,
 }
 
-/// What the mender of format 2 remembers. Only searches under the old rules change it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct OldMender {
-    pub inactive: ReplicaSet,
-    pub repairing: Option<Replica>,
-    /// The states that no voter held at the last grace, so that no step has them any more.
-    pub gone: StateSet,
-}
-
-impl OldMender {
-    /// Always true under the present rules.
-    pub fn lets_copy(&self, state: StateId) -> bool {
-        !self.gone.contains(state)
-    }
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum CalmingStage {
+    AlarmsRead(Calming),
+    TopHeard(Calming, u64),
+    /// The words are written at once. To write one later, or never, only hides the calm.
+    Even(Calming),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct World {
-    pub disks: SmallVec<[Disk; 4]>,
+    pub disks: Vec<Disk>,
     /// Every map that a step may have, oldest first.
     pub maps: Vec<Map>,
-    pub writers: Writers,
+    /// The swaps that have been sent and may still win, in order.
+    pub sent: Vec<Swap>,
+    /// The votes that have taken part in a commit, with their disks, in order. Each may be heard as decided, or not.
+    pub marks: SmallVec<[(u8, Slot); 4]>,
+    pub repairs: Vec<Repairing>,
+    pub calming: Option<CalmingStage>,
+    /// Every calm that there has been.
+    pub calms: SmallVec<[Calm; 2]>,
     /// What any leader, present or deposed, has finished and may still activate.
     pub caught_up: PerReplica<Option<CaughtUp>>,
     pub ledger: Ledger,
     /// The faults that may still happen.
     pub budget: Budget,
-    pub old_mender: OldMender,
+    /// The disk that has silently forgotten something. Steps may do without no other.
+    pub lapsed: Option<DiskId>,
     /// The promise that the last action broke.
     pub violation: Option<Violation>,
 }
@@ -81,7 +82,7 @@ impl World {
     /// Three active replicas with an empty bucket. If the incoming replica is `flaky`, that of every move is.
     pub fn new(config: &Config, flaky: ReplicaSet) -> World {
         let spares = std::iter::repeat_n(Replica::Incoming, config.budget.moves.into());
-        let disk = |replica| Disk { flaky: flaky.contains(replica), ..Disk::default() };
+        let disk = |it| Disk { flaky: flaky.contains(it), ..Disk::default() };
         let map = Map {
             membership: Membership::new(Generation(0)),
             disks: PerReplica([Some(0), Some(1), Some(2), None]),
@@ -91,90 +92,119 @@ impl World {
         World {
             disks: Replica::POSITIONS.into_iter().chain(spares).map(disk).collect(),
             maps: vec![map],
-            writers: Writers::default(),
+            sent: Vec::new(),
+            marks: SmallVec::new(),
+            repairs: Vec::new(),
+            calming: None,
+            calms: SmallVec::new(),
             caught_up: PerReplica::default(),
             ledger: Ledger::new(),
             budget: config.budget,
-            old_mender: OldMender::default(),
+            lapsed: None,
             violation: None,
         }
     }
 
-    pub fn newest(&self) -> Map {
-        *self.maps.last().expect("the newest map is never dropped")
+    pub fn newest(&self) -> &Map {
+        self.maps.last().expect("the newest map is never dropped")
     }
 
     pub fn violate(&mut self, violation: Violation) {
         self.violation = Some(self.violation.map_or(violation, |earlier| earlier.min(violation)));
     }
 
-    pub fn vote(&self, disk: DiskId) -> Vote {
-        let disk = &self.disks[disk];
-        Vote { rank: self.ledger.rank(disk.state), promised: disk.promised }
-    }
-
-    /// What a disk answers when no new damage is found on it.
+    /// What a disk answers when it shows no mark and no new damage.
     pub fn answer(&self, disk: DiskId) -> Answer {
-        self.disks[disk].quarantined.map_or(Answer::Sound(self.vote(disk)), Answer::Quarantined)
+        let Disk { slot, quarantined, .. } = self.disks[disk];
+        quarantined.map_or(Answer::Sound(slot.vote(&self.ledger)), Answer::Quarantined)
     }
 
-    pub fn make(&mut self, rank: Rank, base: StateId) -> StateId {
-        if self.ledger.has_rank(rank) {
-            self.violate(Violation::RankGivenTwice);
-        }
-        self.ledger.make(rank, base)
+    /// The calm that a disk shows, as a bit that stands for one of [`World::calms`].
+    pub fn calm_on(&self, disk: DiskId, generation: Generation) -> u8 {
+        let calm = self.disks[disk].alarm.calm(generation);
+        self.calms.iter().position(|&it| Some(it) == calm).map_or(0, |index| 1 << index)
     }
 
-    /// How many positions have `state`, or one that descends from it.
-    pub fn holders(&self, state: StateId) -> usize {
-        let map = self.newest();
-        let holds =
-            |it| map.disks[it].is_some_and(|disk| self.ledger.descends(self.disks[disk].state, state));
-        map.group().positions_in(ReplicaSet::of(holds)).len()
+    /// The replicas that steps under `map` must not do without.
+    pub fn indispensable(&self, map: &Map, config: &Config) -> ReplicaSet {
+        let lapsed = self.lapsed.filter(|_| config.flaw != Some(Flaw::SecondIsMissed));
+        lapsed.map_or(ReplicaSet::EMPTY, |disk| map.membership.members().minus(map.replicas_on(disk)))
     }
 
-    /// Nobody answers from a state that its primary has lost unnoticed, until two others have it.
-    pub fn can_secure(&self, state: StateId) -> bool {
-        !self.disks.iter().any(|disk| disk.is_unnoticed) || self.holders(state) >= 2
-    }
-
-    pub fn commit(&mut self, state: StateId) {
-        if self.can_secure(state)
-            && let Err(violation) = self.ledger.commit(state)
-        {
+    pub fn commit(&mut self, state: StateId, holders: &[(u8, Slot)]) {
+        if let Err(violation) = self.ledger.commit(state) {
             self.violate(violation);
         }
+        self.marks.extend_from_slice(holders);
+        self.marks.sort_unstable();
+        self.marks.dedup();
     }
 
-    /// A swap that wins.
-    pub fn swap(&mut self, disk: DiskId, state: StateId, promised: View) {
-        if self.ledger.rank(state) < self.vote(disk).rank {
+    /// What a seal would write now. Only a calming can tell one random number from the next.
+    fn raised(&self, disk: DiskId) -> Alarm {
+        let alarm = self.disks[disk].alarm;
+        let matters = alarm.cleared != 0 || self.calming.is_some();
+        if matters { Alarm { raised: u64::from(self.budget.calmings) + 1, ..alarm } } else { alarm }
+    }
+
+    /// Raises the alarm, and secures the box.
+    pub fn seal(&mut self, disk: DiskId) {
+        self.disks[disk].alarm = self.raised(disk);
+        self.secure(disk);
+    }
+
+    /// Whether a seal would change nothing.
+    pub fn is_sealed(&self, disk: DiskId) -> bool {
+        let Disk { alarm, images, .. } = &self.disks[disk];
+        *alarm == self.raised(disk) && images.iter().all(|image| image.is_exposed)
+    }
+
+    pub fn secure(&mut self, disk: DiskId) {
+        self.disks[disk].images.iter_mut().for_each(|image| image.is_exposed = true);
+    }
+
+    pub fn wins(&self, swap: Swap) -> bool {
+        let disk = &self.disks[swap.disk()];
+        disk.slot == swap.expects && disk.quarantined.is_none()
+    }
+
+    /// Whether a swap wins now, or may after a lapse.
+    pub fn may_win(&self, swap: Swap) -> bool {
+        let level = |slot: Slot| slot.vote(&self.ledger).level();
+        let comes_again = |image: &Image| level(image.slot) <= level(swap.expects);
+        self.wins(swap) || (self.budget.lapses > 0 && self.disks[swap.disk()].images.iter().any(comes_again))
+    }
+
+    pub fn send(&mut self, swap: Swap) {
+        if !self.sent.iter().any(|sent| sent.covers(swap)) {
+            self.sent.retain(|&sent| !swap.covers(sent));
+            self.sent.insert(self.sent.partition_point(|&sent| sent < swap), swap);
+        }
+    }
+
+    pub fn land(&mut self, swap: Swap) {
+        self.sent.retain(|&sent| sent != swap);
+        self.overwrite(swap.disk(), swap.gives);
+    }
+
+    pub fn overwrite(&mut self, disk: DiskId, slot: Slot) {
+        if slot.vote(&self.ledger).level() < self.disks[disk].slot.vote(&self.ledger).level() {
             self.violate(Violation::WentBack);
         }
-        self.disks[disk] = Disk { state, promised, quarantined: None, ..self.disks[disk] };
-        self.writers.0.retain_mut(|writer| writer.survives_change_of(disk));
+        (self.disks[disk].slot, self.disks[disk].quarantined) = (slot, None);
+        self.repairs.retain(|repairing| repairing.disk != disk);
     }
 
     pub fn quarantine(&mut self, disk: DiskId, trace: Option<Rank>) {
         self.disks[disk].quarantined = Some(trace);
-        self.writers.0.retain_mut(|writer| writer.survives_change_of(disk));
-    }
-
-    /// The disk goes back to a state that its replica once held.
-    ///
-    /// Which promise it had then makes no difference, because only steps of a new generation will reach it.
-    pub fn roll_back(&mut self, disk: DiskId, state: StateId) {
-        let promised = self.ledger.rank(state).view;
-        self.disks[disk] = Disk { state, promised, quarantined: None, forgot: true, ..self.disks[disk] };
     }
 
     /// No verb of a step whose generation is `too_old` takes effect on `disk` any more.
     pub fn cut_off(&mut self, disk: DiskId, too_old: impl Fn(Generation) -> bool) {
         let old_maps = self.maps.iter_mut().filter(|map| too_old(map.membership.generation()));
         old_maps.for_each(|map| map.cut_off(disk));
-        self.writers
-            .0
-            .retain_mut(|writer| !too_old(writer.rank.view.generation) || writer.survives_loss_of(disk));
+        self.sent.retain(|swap| swap.disk() != disk || !too_old(swap.generation()));
+        self.repairs.retain(|repairing| repairing.disk != disk || !too_old(repairing.generation));
     }
 
     pub fn would_activate(&self, proof: &CaughtUp) -> bool {
@@ -189,26 +219,19 @@ impl World {
             let proof = self.caught_up[replica].take();
             self.caught_up[replica] = proof.filter(|proof| self.would_activate(proof));
         }
-        let mut writers = std::mem::take(&mut self.writers.0);
-        while let Some(writer) = writers.pop() {
-            let is_spent = self.ledger.writes() >= config.writes && writer.is_proposing();
-            if !is_spent && !writers.contains(&writer) {
-                self.writers.0.insert(0, writer);
+        let mut sent = std::mem::take(&mut self.sent);
+        sent.retain(|&swap| self.may_win(swap));
+        self.sent = sent;
+        for (id, disk) in self.disks.iter_mut().enumerate() {
+            if self.maps.iter().all(|map| map.replicas_on(id).is_empty()) {
+                disk.images.retain(|_| config.flaw == Some(Flaw::ForeignImage));
+                let images = std::mem::take(&mut disk.images);
+                *disk = Disk { flaky: disk.flaky, images, ..Disk::default() };
             }
         }
-        for disk in 0..self.disks.len() {
-            match self.maps.iter().find(|map| !map.replicas_on(disk).is_empty()) {
-                None if config.old_rules.is_none() => {
-                    let Disk { flaky, images, .. } = self.disks[disk];
-                    let images = if config.foreign_images { images } else { StateSet::default() };
-                    self.disks[disk] = Disk { flaky, images, ..Disk::default() };
-                }
-                // No step that can reach the disk is of a view below this promise.
-                Some(oldest) if self.disks[disk].promised <= oldest.membership.generation().first_view() => {
-                    self.disks[disk].promised = self.vote(disk).rank.view;
-                }
-                _ => {}
-            }
-        }
+        self.marks.retain(|&mut (disk, slot)| {
+            let disk = &self.disks[usize::from(disk)];
+            disk.slot == slot || disk.images.iter().any(|image| image.slot == slot)
+        });
     }
 }

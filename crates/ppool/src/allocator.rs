@@ -3,7 +3,7 @@
 //! Memory that is given back is soon needed again, and faulting it in stalls a thread for milliseconds, or for tens of
 //! them in a virtual machine. So a node keeps what it frees. But freed memory is not always reused by blocks of another
 //! size, so a gateway whose clients vary their commands would grow to three times what it holds at any moment. A
-//! gateway therefore gives freed memory back while it is larger than its flags allow.
+//! gateway therefore gives freed memory back while it is larger than `--memory-mib` and what its caches hold.
 
 #![allow(unsafe_code)]
 
@@ -32,11 +32,12 @@ pub fn keep_freed_memory() {
 
 /// From now on, freed memory is given back whenever the process has more than `limit_bytes`. Call it before there is
 /// another thread.
-pub fn give_back_beyond(limit_bytes: u64) -> io::Result<()> {
+pub fn give_back_beyond(limit_bytes: impl Fn() -> u64 + Send + 'static) -> io::Result<()> {
     // SAFETY: as above.
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, ONE_DAY) };
     let watch = move || {
         while let Some(resident_bytes) = gateway::resident_bytes() {
+            let limit_bytes = limit_bytes();
             if resident_bytes > limit_bytes {
                 // SAFETY: any thread may call this at any time. It touches only memory that is free.
                 unsafe { libmimalloc_sys::mi_collect(true) };

@@ -63,7 +63,7 @@ pub fn publish(
     let mut sample = move || Vec::from_iter(of_node().into_iter().chain(of_pool(health())));
     let (mut registry, latest) = (metrics::registry(), Arc::new(Latest(Mutex::new(sample()))));
     registry.register_collector(Box::new(latest.clone()));
-    metrics::serve(listen, registry)?;
+    metrics::serve(listen, registry, None)?;
     tokio::task::spawn_local(async move {
         loop {
             tokio::time::sleep(REFRESH).await;
@@ -177,6 +177,9 @@ pub fn of_meta(reports: &[meta::BoxReport], trend: &mut Trend) -> Vec<Family> {
         }),
         each("last_sweep_seconds", Gauge, "How long the last sweep took", |report| {
             report.last_sweep.as_secs_f64()
+        }),
+        each("sweep_strain", Gauge, "The share of the room that writes take during one sweep", |report| {
+            f64::from(report.strain.percent) / 100.0
         }),
         Family {
             name: "until_full_seconds",

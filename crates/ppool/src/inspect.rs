@@ -3,17 +3,25 @@
 use std::io::{self, IsTerminal, Write};
 use std::net::SocketAddr;
 use std::process::ExitCode;
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
+use fabric::{Host, PoolFile, tcp};
 use indicatif::HumanBytes;
 use mender::admin::{self, CheckReport, Comparison, Status};
+use replica::board;
 
 use crate::diagnosis::{self, Trouble};
+use crate::job::{Job, Threads};
+use crate::machine;
 use crate::membership::WITNESS_ADVICE;
 use crate::options::PoolPath;
 use crate::traffic::Traffic;
 
+const DISCOVERY_TIME_MAX: Duration = Duration::from_secs(2);
+const PAGE_TIME_MAX: Duration = Duration::from_secs(20);
+const PAGE_KEYS: usize = 1000;
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 /// Each takes 32 bytes from each of three boxes.
 const BUCKETS_COMPARED_MAX: u64 = 1 << 20;
@@ -47,6 +55,8 @@ pub struct CheckArgs {
     // journal entry covers the flag; docs/operations.md does.
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    threads: Threads,
 }
 
 pub fn status(args: StatusArgs) -> Result<()> {
@@ -221,6 +231,7 @@ fn write_status(output: &mut impl Write, status: &Status, comparison: Comparison
             "FULL      {address} has no room for puts; unless it is catching up on deletes, delete keys or add a box"
         )?;
     }
+    write_margins(output, &status.boxes)?;
     let (free, capacity) = (HumanBytes(status.free_bytes), HumanBytes(status.capacity_bytes));
     writeln!(output, "space     {free} free of {capacity}, in which each value is stored three times")?;
     writeln!(
@@ -258,6 +269,32 @@ fn write_status(output: &mut impl Write, status: &Status, comparison: Comparison
     Ok(())
 }
 
+/// Warns of what is about to run out. Each line names the box that is worst off.
+fn write_margins(output: &mut impl Write, boxes: &[admin::BoxStatus]) -> io::Result<()> {
+    let worst =
+        |measure: fn(&admin::BoxStatus) -> u16| boxes.iter().map(|it| (measure(it), &it.address)).max();
+    if let Some((percent @ meta::Strain::HIGH_PERCENT.., address)) = worst(|it| it.sweep_strain_percent) {
+        writeln!(
+            output,
+            "SWEEPS    writes take {percent}% of the room on {address} during one sweep, and wait from about 50%; give meta more threads, start another, or add a box"
+        )?;
+    }
+    if let Some((scans @ 2.., address)) = worst(|it| it.scans_per_sweep) {
+        writeln!(
+            output,
+            "SWEEPS    {address} is read {scans} times for one sweep; give meta more memory, or a larger --scan-memory"
+        )?;
+    }
+    let crowded = boxes.iter().filter(|it| it.leases > it.leases_max / 8 * 7).max_by_key(|it| it.leases);
+    if let Some(admin::BoxStatus { address, leases, leases_max, .. }) = crowded {
+        writeln!(
+            output,
+            "SERVERS   {address} has {leases} of at most {leases_max}; each thread of a gateway is one"
+        )?;
+    }
+    Ok(())
+}
+
 fn write_job(output: &mut impl Write, job: &admin::JobStatus) -> io::Result<()> {
     let admin::JobStatus { replicas_left, buckets_left, buckets_per_s, .. } = job;
     let kind = match job.kind {
@@ -276,9 +313,59 @@ fn write_job(output: &mut impl Write, job: &admin::JobStatus) -> io::Result<()> 
     writeln!(output)
 }
 
+fn check_on_threads(pool: &PoolFile, threads: usize) -> Result<CheckReport> {
+    let job = Job::new("checking", None);
+    let marks_max = (machine::memory_bytes() / 2 / meta::sweep::Marks::BYTES_EACH) as usize;
+    let shares = job.run(threads, Some(pool), |thread| {
+        let after_run = async |keys, worked| {
+            job.count(keys);
+            job.rest_after(worked).await;
+        };
+        let check = admin::Check { share: meta::Share { thread, threads }, marks_max, after_run };
+        tcp::block_on(async { Ok(check.run(tcp::host(pool)?, &pool.addresses()).await?) })
+    });
+    shares.map(CheckReport::of_shares)
+}
+
+async fn count_keys(host: Rc<dyn Host>, addresses: &[String]) -> Result<u64> {
+    let config = client::Config { timeout: PAGE_TIME_MAX, ..Default::default() };
+    let server = client::Server::connect(host, addresses, config).await?;
+    let (mut cursor, mut count) = (0, 0);
+    let outcome = loop {
+        match server.scan(cursor, PAGE_KEYS).await {
+            Ok((0, keys)) => break Ok(count + keys.len() as u64),
+            Ok((next, keys)) => (cursor, count) = (next, count + keys.len() as u64),
+            Err(error) => break Err(error.into()),
+        }
+    };
+    server.close().await;
+    outcome
+}
+
 pub fn check(args: CheckArgs) -> Result<ExitCode> {
+    let map = args
+        .pool
+        .operate(async |host, addresses| Ok(board::discover(&*host, addresses, DISCOVERY_TIME_MAX).await?))?;
+    let checked = check_on_threads(
+        &args.pool.load()?,
+        args.threads.fitting(map.all_buckets() / 2, map.members().count()),
+    );
     let report = args.pool.operate(async |host, addresses| {
-        let mut report = admin::check(host.clone(), addresses).await?;
+        let mut report = checked?;
+        if report.is_sound() {
+            let now = board::discover(&*host, addresses, DISCOVERY_TIME_MAX).await?;
+            let mut growths =
+                map.partitions.iter().zip(&now.partitions).map(|(old, new)| (old.growth, new.growth));
+            // A walk may meet a key both in its old bucket and in its new one. A scan does not.
+            if growths.any(|(old, new)| old != new || new.is_splitting()) {
+                match count_keys(host.clone(), addresses).await {
+                    Ok(keys) => report.keys = keys,
+                    Err(error) => report
+                        .problems
+                        .push(format!("the index is growing, so the count of keys is rough: {error}")),
+                }
+            }
+        }
         if report.unreachable_boxes > 0
             && let Ok(status) = admin::status(host.clone(), addresses).await
         {
@@ -310,6 +397,13 @@ fn write_report(output: &mut impl Write, report: &CheckReport) -> io::Result<()>
         writeln!(
             output,
             "{count} entries belong to transactions that are running, or that a mender will tidy up"
+        )?;
+    }
+    if report.nodes > 0 {
+        let (nodes, spare) = (report.nodes, report.nodes.saturating_sub(report.live_nodes));
+        writeln!(
+            output,
+            "large collections have {nodes} nodes, of which {spare} are being written or wait to be freed"
         )?;
     }
     if report.lost > 0 {

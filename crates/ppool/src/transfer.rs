@@ -4,34 +4,24 @@
 //! is refused before anything is written.
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::thread;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use client::{Server, ValueKind};
-use fabric::{PoolFile, tcp};
+use fabric::PoolFile;
 use former::{Header, Key, Region, Trust};
-use futures::{StreamExt, TryStreamExt, stream};
-use tokio::sync::mpsc;
 
+use crate::backup::calls::{Batch, CALL_TIME_MAX, CALLS_IN_FLIGHT_MAX, Gathering, call_for_each};
 use crate::backup::{self, Entry};
-use crate::options::{as_server, patiently, progress};
-
-const CALL_TIME_MAX: Duration = Duration::from_secs(10);
-/// For each thread. With the keys that wait for it, that is 80 MiB of the largest values.
-const CALLS_IN_FLIGHT: usize = 64;
-const KEYS_WAITING_MAX: usize = 16;
-const LOOK_EVERY: Duration = Duration::from_millis(20);
-/// Where there is no terminal to draw a bar on.
-const LOG_EVERY: Duration = Duration::from_secs(5);
+use crate::job::{Job, Threads};
+use crate::options::{on_own_server, patiently};
 
 #[derive(clap::Args, Default)]
 pub struct Options {
-    /// Threads that copy [default: half of the cores, and at most 8]
-    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
-    threads: Option<u16>,
+    #[command(flatten)]
+    threads: Threads,
     /// Where only two replicas are left, believe a disk that may be old. If it is, the writes that it lacks are lost
     #[arg(long)]
     accept_loss: bool,
@@ -66,16 +56,14 @@ impl Transfer {
         let trust = if options.accept_loss { Trust::DoubtedDisks } else { Trust::Refuse };
         let old = former::Pool::open(regions, trust)?;
         old.boxes_out().iter().for_each(|flaw| tracing::warn!("{flaw}; its keys are read from the others"));
-        let half_of_cores = thread::available_parallelism().map_or(1, |cores| (cores.get() / 2).clamp(1, 8));
-        let mut transfer =
-            Transfer { old, keys: 0, threads: options.threads.map_or(half_of_cores, usize::from) };
-        transfer.keys = transfer.pass("reading", None, |pass| {
-            pass.read(|_| {
-                pass.keys_done.fetch_add(1, Relaxed);
+        let threads = options.threads.fitting(old.buckets() / 2, pool.boxes.len());
+        let keys = pass("reading", None, threads, |job| {
+            read(&old, job, |entries| {
+                job.count(entries.len() as u64);
                 true
             })
         })?;
-        Ok(transfer)
+        Ok(Transfer { old, keys, threads })
     }
 
     /// Returns how many keys were past their deadlines. It may be run again, for as long as nobody else writes to the pool.
@@ -86,7 +74,7 @@ impl Transfer {
             }
             Ok(())
         };
-        self.pass("copying", Some(self.keys), |pass| pass.serve(pool, &copy))?;
+        pass("copying", Some(self.keys), self.threads, |job| self.serve(job, pool, &copy))?;
 
         let expired = AtomicU64::new(0);
         let compare = async |server: &Server, entry: &Entry| {
@@ -102,7 +90,8 @@ impl Transfer {
             }
             Ok(())
         };
-        let compared = self.pass("comparing", Some(self.keys), |pass| pass.serve(pool, &compare))?;
+        let compared =
+            pass("comparing", Some(self.keys), self.threads, |job| self.serve(job, pool, &compare))?;
         ensure!(
             compared == self.keys,
             "the old regions have changed while they were read; check their disks"
@@ -110,28 +99,27 @@ impl Transfer {
         Ok(expired.into_inner())
     }
 
-    /// Runs `work` on each thread, shows its progress, and returns how many keys it has dealt with.
-    fn pass(&self, name: &str, keys: Option<u64>, work: impl Fn(&Pass) -> Result<()> + Sync) -> Result<u64> {
-        let pass =
-            Pass { old: &self.old, next_partition: 0.into(), keys_done: 0.into(), has_failed: false.into() };
-        let (bar, mut logged_at) = (progress(keys, "keys"), Instant::now());
-        let of_all = keys.map(|keys| format!(" of {keys}")).unwrap_or_default();
-        tracing::info!("{name} the keys");
+    /// Makes a `call` for each key. Another thread reads them, so that a slow disk holds up no call that has begun.
+    fn serve(
+        &self,
+        job: &Job,
+        pool: &PoolFile,
+        call: &impl AsyncFn(&Server, &Entry) -> Result<()>,
+    ) -> Result<()> {
+        let (sender, batches) = async_channel::bounded(2);
+        let call_for_all = async move |server: Server| {
+            let server = server.with_timeout(CALL_TIME_MAX);
+            let call = async |entry: &Entry| {
+                call(&server, entry).await.with_context(|| format!("at \"{}\"", entry.key.escape_ascii()))
+            };
+            call_for_each(batches, CALLS_IN_FLIGHT_MAX, job, call).await
+        };
         thread::scope(|scope| {
-            let work = || work(&pass).inspect_err(|_| pass.has_failed.store(true, Relaxed));
-            let workers = Vec::from_iter((0..self.threads).map(|_| scope.spawn(work)));
-            while !workers.iter().all(|worker| worker.is_finished()) {
-                thread::sleep(LOOK_EVERY);
-                bar.set_position(pass.keys_done.load(Relaxed));
-                if bar.is_hidden() && logged_at.elapsed() > LOG_EVERY {
-                    tracing::info!("{name}: {}{of_all} keys", bar.position());
-                    logged_at = Instant::now();
-                }
-            }
-            bar.finish_and_clear();
-            workers.into_iter().try_for_each(|worker| worker.join().expect("a panic aborts"))
-        })?;
-        Ok(pass.keys_done.into_inner())
+            let send = move |entries| sender.send_blocking(Batch::new(entries)).is_ok();
+            let reader = scope.spawn(|| read(&self.old, job, send));
+            on_own_server(pool, call_for_all)?;
+            reader.join().expect("a panic aborts")
+        })
     }
 
     /// The last words of an upgrade.
@@ -143,54 +131,29 @@ impl Transfer {
     }
 }
 
-/// What the threads of one pass share.
-struct Pass<'a> {
-    old: &'a former::Pool,
-    next_partition: AtomicU32,
-    keys_done: AtomicU64,
-    has_failed: AtomicBool,
+/// Runs `work` on each thread, and returns how many keys it has dealt with.
+fn pass(
+    name: &'static str,
+    keys: Option<u64>,
+    threads: usize,
+    work: impl Fn(&Job) -> Result<()> + Sync,
+) -> Result<u64> {
+    tracing::info!("{name} the keys");
+    let job = Job::new(name, keys);
+    job.run(threads, None, |_| work(&job))?;
+    Ok(job.keys_done())
 }
 
-impl Pass<'_> {
-    /// Hands `take` the keys of the partitions that no other thread has begun.
-    fn read(&self, mut take: impl FnMut(Key) -> bool) -> Result<()> {
-        let mut goes_on = true;
-        while goes_on {
-            let partition = self.next_partition.fetch_add(1, Relaxed);
-            goes_on = partition < self.old.partitions() && !self.has_failed.load(Relaxed);
-            if goes_on {
-                self.old.walk(partition, |key| {
-                    goes_on = take(key) && !self.has_failed.load(Relaxed);
-                    goes_on
-                })?;
-            }
-        }
-        Ok(())
+/// Hands `take` the keys of the partitions that no other thread has begun, until that returns false.
+fn read(old: &former::Pool, job: &Job, mut take: impl FnMut(Vec<Entry>) -> bool) -> Result<()> {
+    let (mut batch, mut goes_on) = (Gathering::new(1, CALLS_IN_FLIGHT_MAX), true);
+    while goes_on && let Some(partition) = job.next_partition(old.partitions()) {
+        old.walk(partition, |Key { name, value, kind, expires_at_ms }| {
+            let entry = Entry { key: name.into(), value: value.into(), kind: ValueKind(kind), expires_at_ms };
+            goes_on = batch.add(entry).is_none_or(|entries| take(entries) && !job.is_stopped());
+            goes_on
+        })?;
     }
-
-    /// Makes a `call` for each key. Another thread reads them, so that a slow disk holds up no call that has begun.
-    fn serve(&self, pool: &PoolFile, call: &impl AsyncFn(&Server, &Entry) -> Result<()>) -> Result<()> {
-        let (sender, mut receiver) = mpsc::channel(KEYS_WAITING_MAX);
-        let keys = stream::poll_fn(move |task| receiver.poll_recv(task));
-        let call_for_each = async move |server: Server| {
-            let server = server.with_timeout(CALL_TIME_MAX);
-            let call_for = async |Key { name, value, kind, expires_at_ms }| {
-                let entry =
-                    Entry { key: name.into(), value: value.into(), kind: ValueKind(kind), expires_at_ms };
-                call(&server, &entry)
-                    .await
-                    .with_context(|| format!("at \"{}\"", entry.key.escape_ascii()))?;
-                self.keys_done.fetch_add(1, Relaxed);
-                Ok(())
-            };
-            keys.map(&call_for).buffer_unordered(CALLS_IN_FLIGHT).try_collect::<()>().await
-        };
-        thread::scope(|scope| {
-            let reader = scope.spawn(move || self.read(|key| sender.blocking_send(key).is_ok()));
-            tcp::block_on(
-                async move { as_server(tcp::host(pool)?, &pool.addresses(), call_for_each).await },
-            )?;
-            reader.join().expect("a panic aborts")
-        })
-    }
+    take(batch.entries);
+    Ok(())
 }

@@ -29,8 +29,7 @@ impl Belief {
 
     /// Makes them active, in the membership that showed the proof.
     ///
-    /// A generation begins. The two may leave out a state that only the third has, so no catch-up that is under way may
-    /// give it to them once they have begun to write.
+    /// A generation begins, so that no catching up which is under way counts any more.
     pub fn activate(self, membership: &mut Membership) {
         membership.begin_generation();
         self.restarted.iter().for_each(|replica| membership.activate(replica));

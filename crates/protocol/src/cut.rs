@@ -6,6 +6,7 @@
 //! For that the export has a **notice** on each box, which goes through three [`Phase`]s:
 //!
 //! 1. **Announced.** Grace follows. After it, every step that can reach the box knows of the notice.
+//!    The export then finishes each write that it finds cut short on any replica, for that may not have known.
 //! 2. **Closing.** The cut is the instant at which enough boxes have confirmed that.
 //! 3. **Made.** The export begins to read.
 //!
@@ -29,9 +30,9 @@
 //!
 //! A transaction needs no rule of its own. The export sees its intents and its decision as they were at the same instant.
 //!
-//! One write can escape: it began before the announcement, its server died before it was acknowledged, and one replica
-//! alone has it. The export holds it if it has been committed by the time that its bucket is read. That is also so if a
-//! get that could not reach that replica has missed it after the cut.
+//! **A write that was cut short on a box which the export has missed** keeps nothing, and yet takes effect only when somebody
+//! finishes it. So whoever would do that first removes the notices, unless it [may finish](may_finish) it. It escapes only if
+//! that box still shows the announcement, and the one who finishes it is then held up across the cut.
 
 use crate::voters::BoxSet;
 
@@ -62,6 +63,16 @@ pub fn side(shown: impl IntoIterator<Item = Phase>) -> Option<Side> {
         None | Some(Phase::Announced) => Some(Side::Before),
         Some(Phase::Closing) => None,
         Some(Phase::Made) => Some(Side::After),
+    }
+}
+
+/// Whether a write that keeps nothing may be finished without making the export fail. `shown` is as for [`side`]. `holder` was
+/// read later, on a box that has the write. It is `None` if that lacks the notice, or says that the export has missed it.
+pub fn may_finish(shown: impl IntoIterator<Item = Phase>, holder: Option<Phase>) -> bool {
+    match shown.into_iter().max() {
+        None => true,
+        Some(Phase::Announced | Phase::Closing) => holder.is_some(),
+        Some(Phase::Made) => holder >= Some(Phase::Closing),
     }
 }
 

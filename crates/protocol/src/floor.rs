@@ -38,8 +38,8 @@ pub struct Floor {
     since: Generation,
 }
 
-/// A random number that a map gets anew with each rise of a floor. Two steps whose maps have the same one have no
-/// restore between them.
+/// A random number that a map gets anew with each rise of a floor, and with each salvage. Two steps whose maps have the
+/// same one have no restore between them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timeline(pub u64);
 
@@ -72,7 +72,7 @@ impl Floor {
     /// Whether the state at `rank` was made on this floor. The versions of an earlier one are only in its record.
     #[inline]
     pub fn is_under(self, rank: Rank) -> bool {
-        rank.view.generation >= self.since
+        rank.generation >= self.since
     }
 }
 

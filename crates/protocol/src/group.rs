@@ -1,7 +1,7 @@
-//! The replicas of one bucket under one map: which sets of them are a quorum, and who is the primary.
+//! The replicas of one bucket under one map: which sets of them are a quorum, and in which order they stand.
 
 use crate::membership::Membership;
-use crate::rank::{Generation, View};
+use crate::rank::Generation;
 use crate::replica::{Replica, ReplicaSet};
 
 /// What a step needs to know of the map.
@@ -51,7 +51,7 @@ impl Group {
         self.unchecked
     }
 
-    /// The only generation in which the step makes or commits states.
+    /// That of the states which the step makes.
     #[inline]
     pub fn generation(self) -> Generation {
         self.generation
@@ -92,6 +92,9 @@ impl Group {
     #[inline]
     pub fn positions_in(self, set: ReplicaSet) -> ReplicaSet {
         let set = set & self.members;
+        if !self.is_moving() {
+            return set.without(Replica::Incoming);
+        }
         ReplicaSet::of(|position| position != Replica::Incoming && set.includes(self.at(position)))
     }
 
@@ -105,32 +108,29 @@ impl Group {
         (positions & self.active).len() >= 2 || positions.len() == 3
     }
 
-    /// The position that makes the states of `view`. Buckets take turns, which spreads that work over the boxes.
+    /// Whether `set` has all three positions.
     #[inline]
-    pub fn primary(self, view: View) -> Replica {
-        self.position_after(view, 0)
+    pub fn is_three(self, set: ReplicaSet) -> bool {
+        self.positions_in(set).len() == 3
     }
 
-    /// The two positions that take copies in `view`.
-    #[inline]
-    pub fn followers(self, view: View) -> [Replica; 2] {
-        [self.position_after(view, 1), self.position_after(view, 2)]
+    /// `set` without the half of a moving position, which counts for nothing alone.
+    pub fn whole_positions_in(self, set: ReplicaSet) -> ReplicaSet {
+        self.positions_in(set).iter().fold(ReplicaSet::EMPTY, |whole, position| whole | self.at(position))
     }
 
-    /// The replicas at those two positions.
+    /// Whether a position has two replicas.
     #[inline]
-    pub fn following(self, view: View) -> ReplicaSet {
-        self.members.minus(self.at(self.primary(view)))
+    pub fn is_moving(self) -> bool {
+        self.moving.is_some()
     }
 
+    /// The positions, in the order in which they break a tie. Buckets take turns, which spreads the work over the boxes.
+    /// A moving position comes last, for its two replicas may differ.
     #[inline]
-    fn position_after(self, view: View, places: u64) -> Replica {
-        Replica::POSITIONS[((u64::from(self.bucket) + view.number + places) % 3) as usize]
-    }
-
-    /// One CAS must decide a race, so a position that has two replicas cannot be the primary.
-    #[inline]
-    pub fn can_be_primary(self, position: Replica) -> bool {
-        self.moving != Some(position)
+    pub fn order(self) -> [Replica; 3] {
+        let first = self.moving.map_or(self.bucket as usize, |moving| moving as usize + 1);
+        let at = |place| Replica::POSITIONS[(first + place) % 3];
+        [at(0), at(1), at(2)]
     }
 }

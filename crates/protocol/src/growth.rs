@@ -24,7 +24,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::agreement::{Heard, Write};
+use crate::agreement::Heard;
 use crate::membership::Membership;
 use crate::rank::{Generation, Rank};
 
@@ -86,7 +86,7 @@ impl Growth {
     /// replica whose map was forgotten. Its keys count for nothing, for the parent may have taken writes since.
     #[inline]
     pub fn is_before_doubling(self, rank: Rank) -> bool {
-        rank.view.generation < self.since
+        rank.generation < self.since
     }
 }
 
@@ -97,20 +97,21 @@ pub struct Frozen(Rank);
 impl Frozen {
     /// Judges the state at `rank`, by what a step has heard whose map has begun the doubling.
     ///
-    /// A committed state of the step's generation stops every older step. To make one takes a write, which is not
-    /// needed if fences have stopped them, and none has left an uncommitted state behind.
+    /// A committed state of the step's generation stops every older step. A fence would not do, for a step of the new
+    /// generation may yet finish what an older one has begun.
     pub fn shown_by(heard: &Heard, rank: Rank) -> Option<Frozen> {
-        let group = heard.group;
-        let at_rest = heard.holding(|vote| vote.rank == rank) & group.active() & group.fenced();
-        let is_current = rank.view.generation == group.generation() && heard.is_committed(rank);
-        let is_unanimous = at_rest.len() == 3 && group.members() == at_rest && heard.latest().is_ok();
-        (is_current || is_unanimous).then_some(Frozen(rank))
+        let has_last_word = rank.generation == heard.group.generation();
+        (heard.committed() == Some(rank) && heard.require_current_map().is_ok() && has_last_word)
+            .then_some(Frozen(rank))
     }
 
-    /// Makes a write on top of an unborn child fit to add keys. The seq goes on from the parent's, because versions
-    /// are made from it and must never go back.
-    pub fn bear(self, write: Write) -> Write {
-        Write { rank: Rank { seq: write.rank.seq.max(self.0.seq + 1), ..write.rank }, ..write }
+    /// The **leap** of a child's state that has keys of this parent, given the parent's own: the seq
+    /// [goes on](Rank::next_seq) from there, because versions are made from it and must never go back.
+    ///
+    /// The birth itself cannot take that seq. Its rivals may have seen the parent at another, and the highest would win
+    /// even over a committed one.
+    pub fn leap(self, parents_leap: u64) -> u64 {
+        self.0.seq.max(parents_leap)
     }
 }
 
@@ -123,7 +124,7 @@ pub struct Taken {
 impl Taken {
     /// Judges the child's state at `rank`.
     pub fn shown_by(heard: &Heard, rank: Rank, is_unborn: bool) -> Option<Taken> {
-        heard.is_committed(rank).then_some(Taken { is_born: !is_unborn })
+        (heard.committed() == Some(rank)).then_some(Taken { is_born: !is_unborn })
     }
 
     /// Whether the parent may drop all the keys that move.

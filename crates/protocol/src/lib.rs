@@ -7,11 +7,11 @@
 //!
 //! Read the modules in this order:
 //!
-//! 1. [`rank`]: how states are ordered.
+//! 1. [`rank`]: how states are ordered, and what a vote is.
 //! 2. [`membership`]: what the map says of a partition's replicas, and how that may change.
-//! 3. [`group`]: which sets of replicas are a quorum, and who is the primary.
-//! 4. [`agreement`]: reads, writes and view changes.
-//! 5. [`doubt`]: what became of a write whose answer was lost.
+//! 3. [`group`]: which sets of replicas are a quorum.
+//! 4. [`agreement`]: reads and writes, and [`alarm`]: when they may be short.
+//! 5. [`fate`]: what became of a write that others have finished.
 //! 6. [`recovery`]: catching up, activation and repair.
 //! 7. [`growth`]: how a bucket is split in two.
 //! 8. [`transaction`]: how keys of several buckets change together.
@@ -23,29 +23,26 @@
 //!
 //! # Why no acknowledged write is lost
 //!
-//! **A rank is given once, by boxes that keep what they have flushed.** Only the primary of a view makes its states, each by one CAS. A replica that may
-//! have forgotten what it did is never again the primary of a view that it may have known. After a restart or a
-//! move, a new generation ends all old views. After damage to one bucket, the repair ends that bucket's view.
-//! A primary that forgets a swap while it runs can give a rank twice. This crate does not provide for that: the rules
-//! that make it harmless are in `twin.rs` of the `replica` crate.
+//! **One state is committed for each seq,** as [`agreement`] shows.
 //!
-//! **Every state descends from every committed state of a lower rank.** Within a view, each state is made from
-//! the one before. The first state of a view is made from the highest state on a quorum, and that quorum has
-//! promised to take nothing older. A committed state is on two replicas, and a quorum has one that remembers it.
+//! **Every state descends from all that are committed below it,** for a state is made only from a committed one.
 //!
-//! **Every answer comes from the highest state on a quorum, once that state is committed.**
+//! **Every answer comes from a committed state that is no lower than any seq on a quorum.** A committed state is on
+//! two replicas, and a quorum has one that remembers it.
 //!
-//! All this assumes that at most one replica of a bucket has forgotten something and not yet caught up. And an
-//! old disk holds an earlier content of the same replica, never that of an earlier replica on the same box.
+//! All this assumes that at most one replica of a bucket has forgotten something and not yet caught up. If it has done
+//! so silently, while it ran, no step may do without a second. And an old disk holds an earlier content of the same
+//! replica, never that of an earlier replica on the same box.
 
 #![warn(missing_docs)]
 
 pub mod agreement;
+pub mod alarm;
 pub mod belief;
 pub mod clock;
 pub mod cut;
-pub mod doubt;
 pub mod election;
+pub mod fate;
 pub mod floor;
 pub mod group;
 pub mod growth;
@@ -58,15 +55,16 @@ pub mod transaction;
 pub mod voters;
 pub mod witness;
 
-pub use agreement::{Answer, Copying, Heard, Read, Remains, Stuck, Vote, Write};
+pub use agreement::{Answer, Heard, Next, Remains, Stuck};
+pub use alarm::{Alarm, Calm, Calming};
 pub use belief::Belief;
-pub use doubt::Fate;
 pub use election::{Deadlock, Disk, Found, Labelled, Roll, Welcome};
+pub use fate::{Credit, Credits, Fate};
 pub use floor::{Floor, Timeline};
 pub use group::Group;
 pub use growth::{Frozen, Growth, Taken};
 pub use membership::{Membership, Move, Ruling, Status};
-pub use rank::{Generation, Mark, Rank, View};
+pub use rank::{Generation, Rank, Round, Vote};
 pub use recovery::{CatchUp, CaughtUp, Covered, Fenced, Need, Outvoted, OwnDisk, Passed, Repair};
 pub use replica::{PerReplica, Replica, ReplicaSet};
 pub use term::{Ballot, Term};

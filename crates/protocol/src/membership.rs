@@ -26,7 +26,7 @@ pub enum Status {
 }
 
 /// [`Replica::Incoming`] is being built to take over a position. Until it has, the two count as one replica,
-/// which answers only if both do and is never the primary. Where that would cost a quorum, a [`Ruling`] frees the old one.
+/// which has a vote only if both do. Where that would cost a quorum, a [`Ruling`] frees the old one.
 ///
 /// Switching at once would not be safe: {old, A} and {new, B} have no replica in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -42,8 +42,7 @@ pub struct Move {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Ruling {
     /// The move does not end by this pass. So under any map that names the pass, a step may act as if the incoming
-    /// replica had been [given up](Membership::give_up). To later passes it is like a step from before the move,
-    /// so they believe nothing uncommitted that the incoming replica has kept.
+    /// replica had been [given up](Membership::give_up). To later passes it is like a step from before the move.
     Veto,
     /// The mender may end the move by this pass.
     Consent,
@@ -84,7 +83,7 @@ impl Membership {
         }
     }
 
-    /// The only generation in which a step under this map makes or commits states.
+    /// That of the states which a step under this map makes.
     #[inline]
     pub fn generation(&self) -> Generation {
         self.generation
@@ -125,12 +124,12 @@ impl Membership {
         self.members() & ReplicaSet::of(|replica| self.fenced[replica] >= generation)
     }
 
-    /// Ends every view of every bucket.
+    /// Ends every [calm](crate::alarm), and lets the steps of earlier maps be fenced.
     pub fn begin_generation(&mut self) {
         self.generation = Generation(self.generation.0 + 1);
     }
 
-    /// Ends every view, also those of up to `forgotten` generations that this map does not know of.
+    /// The same, past up to `forgotten` generations that this map does not know of.
     pub fn leap_generations(&mut self, forgotten: u64) {
         self.generation = Generation(self.generation.0 + forgotten);
         self.begin_generation();
@@ -226,6 +225,8 @@ impl Membership {
                 self.fenced[position] = self.fenced[Replica::Incoming];
                 self.status[Replica::Incoming] = Status::Lost;
                 self.moving = None;
+                // A step that counts both replicas goes by the old one, so it must be fenced before the next calm.
+                self.begin_generation();
                 position
             }
             _ => replica,

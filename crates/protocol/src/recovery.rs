@@ -7,16 +7,16 @@
 //! one bucket         (quarantine) -> Repair -> (an ordinary write) -> Outvoted -> replace the damaged state
 //! ```
 //!
-//! Catching up copies only committed states, and never lowers a rank or a promise. So it can lose no write at
+//! Catching up copies only committed states, and never lowers a vote. So it can lose no write at
 //! any time, not even in the hands of a leader that has been deposed. So any number of workers may share the ranges
 //! of one replica, and it does no harm if two of them take the same.
 
 use std::ops::Range;
 
-use crate::agreement::{Answer, Heard, Remains, Stuck, Vote, Write};
+use crate::agreement::{Answer, Heard, Remains, Stuck};
 use crate::group::Group;
 use crate::membership::{Membership, Status};
-use crate::rank::{Generation, Rank};
+use crate::rank::{Generation, Rank, Vote};
 use crate::replica::{Replica, ReplicaSet};
 
 /// Proof that no step from before a replica was let in can commit anything unseen: it and a quorum are fenced.
@@ -55,10 +55,10 @@ pub enum OwnDisk {
 pub enum Need {
     /// The bucket is done.
     Nothing(Passed),
-    /// Swap in the committed state at this vote's rank, with this vote's promise.
-    Raise(Vote),
-    /// The latest state must first be committed, and be made again if it is of an older generation.
-    Commit,
+    /// Swap in the committed state at this rank, as a decided vote.
+    Raise(Rank),
+    /// A state at or above this seq must first be committed.
+    Commit(u64),
     /// Damage hides what the target should hold. Quarantine this replica, and keep what it holds readable.
     Quarantine(Replica),
     /// Damage hides it, and the partition is moving. An incoming target waits until the bucket has been repaired,
@@ -115,20 +115,29 @@ impl CatchUp {
     }
 
     /// What the target needs, given what a step under `membership` has heard. The first case that fits decides.
-    /// The **top** state is the highest on a sound replica.
+    /// The **top** is the highest seq on a sound replica.
     ///
     /// | case | need |
     /// |---|---|
-    /// | 1. The target's own vote is lost to damage, or is above the top state | to give in |
-    /// | 2. A fenced quorum shows that nothing above the top state was committed | that state, once it is committed |
-    /// | 3. Damage hides that, but the target's disk has passed, and no remains show a later state | nothing, once the damage is quarantined |
+    /// | 1. The target's own vote is lost to damage, or is above the top | to give in |
+    /// | 2. A fenced quorum shows that nothing above the top was committed | to be [past](Vote::is_past) the top |
+    /// | 3. Damage hides that, or the top cannot be committed. But the target's disk has passed, and no remains show a later state | nothing, once the damage is quarantined |
     /// | 4. Otherwise | to give in, once its disk has been checked |
     ///
     /// To **give in** is to be quarantined in this bucket, or to wait if the target is to replace a replica.
-    pub fn need(&self, membership: &Membership, heard: &Heard) -> Result<Need, Stuck> {
+    /// `roomless` replicas cannot be swapped. The step keeps the `goal`, which is the first top that case 2 has met, so that
+    /// it need not chase a writer.
+    pub fn need(
+        &self,
+        membership: &Membership,
+        heard: &Heard,
+        roomless: ReplicaSet,
+        goal: &mut Option<u64>,
+    ) -> Result<Need, Stuck> {
         let group = Group::new(membership, heard.group.bucket());
         assert!(heard.group == group.with_unchecked(heard.group.unchecked()));
-        if !self.holds_in(membership) || heard.lowest_open_view().generation > membership.generation() {
+        heard.require_current_map()?;
+        if !self.holds_in(membership) {
             return Err(Stuck::OldMap);
         }
         let target = self.target();
@@ -140,7 +149,7 @@ impl CatchUp {
             // It has given in already.
             Answer::Quarantined(_) if !replaces_one => return Ok(self.nothing(heard)),
             // Quarantine would take away a vote that the other two may need.
-            Answer::Damaged(Remains::Exactly(rank)) if !replaces_one => Vote { rank, promised: rank.view },
+            Answer::Damaged(Remains::Exactly(vote)) if !replaces_one => vote,
             Answer::Quarantined(_) | Answer::Damaged(_) => return Ok(give_in),
             Answer::Sound(vote) => vote,
         };
@@ -149,66 +158,42 @@ impl CatchUp {
         if !is_quorum(heard.sound() | heard.damaged()) {
             return Err(Stuck::NoQuorum);
         }
-        let Some(top) = heard.top().filter(|&top| own.rank <= top) else { return Ok(give_in) };
-        let need =
-            self.by_quorum(heard, is_quorum, own, top).or_else(|| self.by_own_disk(membership, heard, top));
-        // A quarantine lasts, and the target may pass its check in a moment.
-        let awaits_check = heard.group.unchecked().contains(target);
-        need.or((!awaits_check).then_some(give_in)).ok_or(Stuck::NoQuorum)
-    }
-
-    /// In place of [`Need::Raise`], if the target is the second follower, and holds another start of the top state's view.
-    /// Only a primary that forgets begins a view twice. The target's may be the one that was acknowledged, so it keeps it.
-    pub fn keep_own_start(&self, heard: &Heard) -> Passed {
-        Passed { fenced: self.fenced.clone(), bucket: heard.group.bucket() }
+        let Some(top) = heard.top().filter(|&top| own.rank.seq <= top) else { return Ok(give_in) };
+        // A damaged replica still counts if its vote is known, and a sound one has as much.
+        let is_known = |answer| matches!(answer, Answer::Damaged(Remains::Exactly(it)) if it.rank.seq <= top);
+        if is_quorum(heard.sound() | ReplicaSet::of(|replica| is_known(heard.answers[replica]))) {
+            let goal = *goal.insert(goal.map_or(top, |goal| goal.min(top)));
+            let can_commit = heard.group.is_quorum(heard.sound().minus(roomless));
+            if let Some(need) = self.by_quorum(heard, own, goal, can_commit) {
+                return Ok(need);
+            }
+        }
+        // A quarantine lasts, and the target may pass its check in a moment. Nor is want of room a reason for one.
+        let must_give_in = !heard.group.unchecked().contains(target) && !heard.damaged().is_empty();
+        self.by_own_disk(membership, heard, top).or(must_give_in.then_some(give_in)).ok_or(Stuck::NoQuorum)
     }
 
     fn nothing(&self, heard: &Heard) -> Need {
         Need::Nothing(Passed { fenced: self.fenced.clone(), bucket: heard.group.bucket() })
     }
 
-    /// Case 2. A damaged replica still counts if its rank is known, and a sound one has as much.
-    fn by_quorum(
-        &self,
-        heard: &Heard,
-        is_quorum: impl Fn(ReplicaSet) -> bool,
-        own: Vote,
-        top: Rank,
-    ) -> Option<Need> {
-        let known = |wanted: &dyn Fn(Rank) -> bool| {
-            let is_wanted =
-                |answer| matches!(answer, Answer::Damaged(Remains::Exactly(rank)) if wanted(rank));
-            heard.holding(|vote| wanted(vote.rank))
-                | ReplicaSet::of(|replica| is_wanted(heard.answers[replica]))
-        };
-        let is_committed = heard.is_committed_by(known(&|rank| rank == top), top);
-        // A step with a veto may have ended that state's view without the target. The end of the move would commit it.
-        let is_of_earlier_pass =
-            self.target() == Replica::Incoming && top.view.generation < self.fenced.since;
-        // The replica that is being replaced may have helped to begin a view without that state.
-        let is_lone = self.target() == Replica::Incoming
-            && heard.group.members() == ReplicaSet::ALL
-            && !heard.may_raise_to(top);
-        if !is_quorum(known(&|rank| rank <= top)) {
-            None
-        } else if is_lone || (!is_committed && (own.rank < top || is_of_earlier_pass)) {
-            // Only sound replicas can commit it.
-            is_quorum(heard.sound()).then_some(Need::Commit)
-        } else if own.rank == top {
-            Some(self.nothing(heard))
-        } else {
-            Some(Need::Raise(own.raised_to(top)))
+    /// Case 2. To hold the right state is not enough, for the target may have forgotten that it was firm.
+    fn by_quorum(&self, heard: &Heard, own: Vote, goal: u64, can_commit: bool) -> Option<Need> {
+        if own.is_past(goal) {
+            return Some(self.nothing(heard));
         }
+        let committed = heard.committed().filter(|rank| rank.seq >= goal);
+        committed.map(Need::Raise).or(can_commit.then_some(Need::Commit(goal)))
     }
 
-    /// Case 3. A damaged bucket counts as its box being out, unless what is left of it shows a later state.
-    fn by_own_disk(&self, membership: &Membership, heard: &Heard, top: Rank) -> Option<Need> {
+    /// Case 3. A damaged or full replica counts as its box being out, unless what is left of it shows a later state.
+    fn by_own_disk(&self, membership: &Membership, heard: &Heard, top: u64) -> Option<Need> {
         let target = self.target();
         let is_believed = self.own_disk == OwnDisk::Believed
             && !heard.group.unchecked().contains(target)
             && target != Replica::Incoming
             && heard.vote(target).is_some();
-        if !is_believed || heard.answers.0.iter().any(|answer| answer.shown_rank() > Some(top)) {
+        if !is_believed || heard.answers.0.iter().any(|answer| answer.shows_more_than(top)) {
             return None;
         }
         if membership.moving().is_some() {
@@ -282,45 +267,34 @@ impl CaughtUp {
 
 /// The repair of a replica whose state is damaged in one bucket. All of it must happen within one step.
 ///
-/// The replica has forgotten what it held and promised. So the others first commit a write without it, which
-/// makes all that worthless. The write shows that neither has promised a view above its own, so the damaged one
-/// has been the primary of no such view. And it moves both, so a view change that counted on a forgotten promise
-/// loses its CAS.
+/// The replica has forgotten its votes. So the others first commit a state that is proposed after the quarantine. That
+/// shows that no other was committed at its seq, and so that the replica has voted at no later one.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Repair {
-    write: Write,
-}
+pub struct Repair(());
 
 impl Repair {
-    /// Plans the write that comes first. Every damaged replica must be quarantined: then it cannot heal and vote
+    /// Must come before that proposal. Every damaged replica must be quarantined: then it cannot heal and vote
     /// meanwhile, and its head is one that never comes again.
-    pub fn begin(heard: &Heard, usable: ReplicaSet) -> Result<Repair, Stuck> {
+    pub fn begin(heard: &Heard) -> Repair {
         assert!(!heard.quarantined().is_empty() && heard.quarantined() == heard.damaged());
-        Ok(Repair { write: heard.write(usable, heard.lowest_open_view())? })
+        Repair(())
     }
 
-    /// The write to make and to commit. It need not change any key.
-    pub fn write(&self) -> Write {
-        self.write
-    }
-
-    /// `None` unless the write has won its swap, and a quorum of sound replicas now has it or a later state of
-    /// its view. The answers of the damaged replicas must still be those that the repair began with.
-    pub fn outvoted(self, won: bool, heard: &Heard) -> Option<Outvoted> {
-        let rank = self.write.rank;
-        let moved = heard.holding(|vote| vote.rank.view == rank.view && vote.rank >= rank);
-        (won && heard.group.is_quorum(moved)).then_some(Outvoted(rank))
+    /// `None` unless the repair's `own` proposal, which need not change any key, is committed.
+    pub fn outvoted(self, own: Vote, heard: &Heard) -> Option<Outvoted> {
+        let own = own.decided();
+        (!heard.holding(|vote| *vote == own).is_empty()).then_some(Outvoted(own))
     }
 }
 
 /// Proof that a quarantined replica may be overwritten, by a swap that expects the head that the repair began with.
 #[derive(Debug, PartialEq, Eq, Hash)]
-pub struct Outvoted(Rank);
+pub struct Outvoted(Vote);
 
 impl Outvoted {
     /// The vote to replace it with: the state of the repair's own write.
     pub fn replacement(&self) -> Vote {
-        Vote { rank: self.0, promised: self.0.view }
+        self.0
     }
 }
 
@@ -345,18 +319,21 @@ fn ranges_make_a_proof_only_without_a_gap_and_within_one_catching_up() {
 }
 
 #[test]
-fn a_later_pass_commits_what_the_incoming_replica_has_kept() {
+fn a_replica_beside_a_full_one_is_believed_where_the_top_cannot_be_committed() {
     let mut membership = Membership::new(Generation(0));
-    membership.begin_move(Replica::B);
-    let kept = Rank { view: membership.generation().first_view(), seq: 1 };
-    membership.repeat_pass();
-    Replica::ALL.into_iter().for_each(|it| membership.fence(it, membership.generation()));
-    let mut heard = Heard::new(Group::new(&membership, 0));
-    for (replica, rank) in [(Replica::A, kept), (Replica::B, Rank::default()), (Replica::Incoming, kept)] {
-        heard.answers[replica] = Answer::Sound(Vote { rank, promised: kept.view });
-    }
-    let fenced = Fenced::shown_by(&membership, Replica::Incoming).expect("all are fenced");
-    assert_eq!(CatchUp::begin(fenced, OwnDisk::Believed, 0..1).need(&membership, &heard), Ok(Need::Commit));
+    membership.restart(Replica::A);
+    Replica::POSITIONS.into_iter().for_each(|it| membership.fence(it, membership.generation()));
+    let need = |roomless, unchecked| {
+        let mut heard = Heard::new(Group::new(&membership, 0).with_unchecked(unchecked));
+        let open = Vote { rank: Rank { seq: 1, ..Rank::default() }, id: 7, round: crate::Round::FIRST };
+        (heard.answers[Replica::A], heard.answers[Replica::B]) = (Answer::Sound(open), Answer::Sound(open));
+        heard.answers[Replica::C] = Answer::Sound(Vote::default());
+        let fenced = Fenced::shown_by(&membership, Replica::A).expect("all are fenced");
+        CatchUp::begin(fenced, OwnDisk::Believed, 0..1).need(&membership, &heard, roomless, &mut None)
+    };
+    assert_eq!(need(ReplicaSet::EMPTY, ReplicaSet::EMPTY), Ok(Need::Commit(1)));
+    assert!(matches!(need(Replica::C.into(), ReplicaSet::EMPTY), Ok(Need::Nothing(_))));
+    assert_eq!(need(Replica::C.into(), Replica::A.into()), Err(Stuck::NoQuorum));
 }
 
 #[test]
@@ -366,11 +343,16 @@ fn a_replica_beside_damage_waits_for_its_check_and_is_not_quarantined() {
     Replica::POSITIONS.into_iter().for_each(|it| membership.fence(it, membership.generation()));
     let need = |unchecked| {
         let mut heard = Heard::new(Group::new(&membership, 0).with_unchecked(unchecked));
-        let sound = Answer::Sound(Vote { rank: Rank::default(), promised: Rank::default().view });
+        let sound = Answer::Sound(Vote::default());
         (heard.answers[Replica::A], heard.answers[Replica::B]) = (sound, sound);
         heard.answers[Replica::C] = Answer::Quarantined(None);
         let fenced = Fenced::shown_by(&membership, Replica::A).expect("all are fenced");
-        CatchUp::begin(fenced, OwnDisk::Believed, 0..1).need(&membership, &heard)
+        CatchUp::begin(fenced, OwnDisk::Believed, 0..1).need(
+            &membership,
+            &heard,
+            ReplicaSet::EMPTY,
+            &mut None,
+        )
     };
     assert_eq!(need(Replica::A.into()), Err(Stuck::NoQuorum));
     assert!(matches!(need(ReplicaSet::EMPTY), Ok(Need::Nothing(_))));

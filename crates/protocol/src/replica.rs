@@ -34,8 +34,8 @@ impl ReplicaSet {
     /// The replicas for which `belongs` is true.
     #[inline]
     pub fn of(belongs: impl Fn(Replica) -> bool) -> ReplicaSet {
-        let add = |set: ReplicaSet, replica| if belongs(replica) { set.with(replica) } else { set };
-        Replica::ALL.into_iter().fold(ReplicaSet::EMPTY, add)
+        let bit = |replica| u8::from(belongs(replica)) << replica as u8;
+        ReplicaSet(bit(Replica::A) | bit(Replica::B) | bit(Replica::C) | bit(Replica::Incoming))
     }
 
     #[inline]
@@ -75,7 +75,12 @@ impl ReplicaSet {
 
     #[inline]
     pub fn iter(self) -> impl Iterator<Item = Replica> + Clone {
-        Replica::ALL.into_iter().filter(move |&replica| self.contains(replica))
+        let mut left = self.0;
+        (0..self.len()).map(move |_| {
+            let first = Replica::ALL[left.trailing_zeros() as usize % Replica::ALL.len()];
+            left &= left - 1;
+            first
+        })
     }
 }
 

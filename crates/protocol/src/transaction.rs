@@ -36,13 +36,14 @@
 //!
 //! A salvage may bring it back without a decision, or with an old one. The other buckets must still end alike.
 //!
-//! - A tag that applies its intents keeps a **receipt** until all others have applied theirs.
+//! - A tag that applies its intents keeps a **receipt** until all others have applied theirs. Whoever knows that some
+//!   tag has applied its own may leave none in the others.
 //! - Before the salvage, each intent gets a **stay**: no verdict that was read before the stay counts for it. So the
 //!   other buckets stand still, and their [`Traces`] show whether any of them has acted on the decision.
 //! - If one has, the rest are made to do the same. If none has, any decision will do but a pending one, which could be
 //!   made a second time.
 
-use crate::doubt::Fate;
+use crate::fate::Fate;
 
 /// What an intent does to its key if the transaction commits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

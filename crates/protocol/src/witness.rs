@@ -7,9 +7,9 @@
 //! 1. **Check.** On each new connection to a box, read the notes and then the notch ([`Check`]). The connection
 //!    **passes** unless a note is higher. A box cannot go back without breaking it, so a [`Pass`] lasts as long as it does.
 //! 2. **Use.** Only a connection that has passed counts as one of two, or changes the notch. Any counts among three.
-//! 3. **Secure.** Before anything is concluded from two boxes, do this on each, once both have flushed what it rests on:
+//! 3. **Secure.** Before anything is concluded from two boxes, do this on each, once it has flushed what that rests on:
 //!    raise the notch, note it, and get one more reply ([`Securing`]). That reply shows that the box had not gone back,
-//!    and been checked by somebody else, before the notes were made.
+//!    and been checked by somebody else, before the notes were made. Each must also reply once the other has flushed.
 //! 4. **Pages.** The noted notch must be two pages above that at which the connection passed, and a page is turned only
 //!    after a notch of it has been noted. Otherwise a box could go back harmlessly, serve, and then return to the
 //!    abandoned image with its higher notch.
@@ -42,6 +42,12 @@ impl Notch {
     /// The highest notch that a box can have reached, if no later page than this one's has been noted.
     pub fn ceiling(self) -> Notch {
         Notch { count: Notch::COUNT_MAX, ..self.turned() }
+    }
+
+    /// The notch that many raises later, or earlier, if it is on the same page.
+    pub fn offset(self, raises: i16) -> Option<Notch> {
+        let count = self.count.checked_add_signed(raises).filter(|&count| count <= Notch::COUNT_MAX)?;
+        Some(Notch { count, ..self })
     }
 
     fn turned(self) -> Notch {

@@ -7,7 +7,7 @@ use fabric::wire::{LEASE_SLOT_BYTES, lease_address};
 use fabric::{Broken, ConnectError, Flush, Host, Link, Pass};
 use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
-use layout::{Epoch, Map, MapVersion, Notice, SERVER_SLOTS_START, Scratch, Shown};
+use layout::{Epoch, Lane, Map, MapVersion, Notice, SERVER_SLOTS_START, Scratch, Shown};
 use serde::de::DeserializeOwned;
 
 /// One slot of a lease table. A key of zero is a free slot.
@@ -44,6 +44,17 @@ pub async fn ask_for_map_above(link: &Link, version: MapVersion) -> Result<(), B
         }
     }
     Ok(())
+}
+
+/// For a node that reaches no box of its `map`. A restore may have brought back one that had left, at `address`. Returns that
+/// box's map once it is the newer one. A box that has merely left has no mender, so its old map never is.
+pub async fn look_back(host: &dyn Host, address: &str, map: &Map) -> Option<Map> {
+    let link = host.connect(address).await.ok()?;
+    let shown = fetch_map(&link).await.ok()?.filter(|shown| shown.pool() == map.pool())?;
+    if shown.version <= map.version {
+        ask_for_map_above(&link, map.version).await.ok()?;
+    }
+    Some(shown).filter(|shown| shown.version > map.version)
 }
 
 /// Revokes the leases in these slots and all after them, but for the caller's `own`.
@@ -170,7 +181,9 @@ pub async fn claim(host: &dyn Host, link: &Link) -> Result<Option<Pass>, Broken>
         if free.is_empty() {
             break;
         }
-        if let Some(pass) = replace(host, link, Pass { slot: free[pick(free.len())], key: 0 }).await? {
+        let with_posts = free.partition_point(|&slot| slot < Lane::POSTS_MAX);
+        let choices = if with_posts > 0 && attempt < 5 { with_posts } else { free.len() };
+        if let Some(pass) = replace(host, link, Pass { slot: free[pick(choices)], key: 0 }).await? {
             return Ok(Some(pass));
         }
     }

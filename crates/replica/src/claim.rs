@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use fabric::{Flush, Ticket};
 use layout::Scratch;
-use protocol::View;
 
 use crate::lease::Lease;
 use crate::step::Step;
@@ -43,13 +42,22 @@ impl ClaimWord {
 }
 
 impl Step {
-    /// Asks for the bucket's claim. It is on the primary of the first view, or else on the next box that is willing.
+    /// Asks for the bucket's claim. It is at the first position that is willing.
     pub fn ask_claims(&self) -> Option<Claims> {
+        self.ask_claims_on(self.bucket.to_word() + 1)
+    }
+
+    /// Asks for a second claim, which is made by those who wait for a transaction in the bucket.
+    pub fn ask_waiters(&self) -> Option<Claims> {
+        self.ask_claims_on(!self.bucket.to_word())
+    }
+
+    fn ask_claims_on(&self, subject: u64) -> Option<Claims> {
         let (group, willing) = (self.group(), self.willing());
-        let replicas = [group.primary(View::default())].into_iter().chain(group.followers(View::default()));
+        let replicas = group.order();
         let lease =
             self.route(replicas.into_iter().find(|&replica| willing.contains(replica))?).ok()?.lease.clone();
-        let hash = ((self.bucket.to_word() + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32;
+        let hash = (subject.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32;
         let answer =
             lease.link.read(Scratch::of(lease.link.greeting()).claims, Scratch::CLAIM_WORDS * 8, Flush::No);
         Some(Claims { answer, lease, hash })
@@ -57,6 +65,12 @@ impl Step {
 }
 
 impl Claims {
+    /// Waits up to `limit` for the answer, but not for a box that is late.
+    pub async fn answered(self, limit: Duration) -> Option<Claims> {
+        let context = &self.lease.context;
+        context.host.timeout(context.patience().min(limit), self.answer.clone()).await?.ok().map(|_| self)
+    }
+
     /// The claim on this bucket, if there is one and the answer has come.
     pub fn found(&self) -> Option<ClaimWord> {
         self.places()
@@ -81,21 +95,32 @@ impl Claims {
     }
 
     /// Where the bucket's claim is, or else where another bucket has less to lose.
-    fn address(&self) -> u64 {
+    fn place(&self) -> usize {
         let found = self.found();
         let loss = |&place: &usize| (Some(self.word(place)) != found).then(|| self.word(place).waited());
-        let place = self.places().into_iter().min_by_key(loss).expect("there are two");
-        Scratch::of(self.lease.link.greeting()).claims + place as u64 * 8
+        self.places().into_iter().min_by_key(loss).expect("there are two")
     }
 
     /// Replaces whatever claim there is. Once the claim ends, only those who have waited for `next` may go on at once.
     pub fn make(self, waited: Duration, next: Duration) -> Claim {
+        let claim = self.claim(waited, next);
+        self.lease.link.write(claim.address, &claim.word.to_le_bytes(), Flush::No);
+        claim
+    }
+
+    /// The same, but it leaves a claim that has been made since this read, and may be an older one.
+    pub fn make_unless_replaced(self, waited: Duration, next: Duration) -> Claim {
+        let claim = self.claim(waited, next);
+        self.lease.link.cas(claim.address, self.word(self.place()).0, claim.word, Flush::No);
+        claim
+    }
+
+    fn claim(&self, waited: Duration, next: Duration) -> Claim {
         let word_for = |waited: Duration| match waited.as_micros().min(u32::MAX.into()) as u64 {
             0 => 0,
             waited_us => u64::from(self.hash) << 32 | waited_us,
         };
-        let (word, next, address) = (word_for(waited), word_for(next), self.address());
-        self.lease.link.write(address, &word.to_le_bytes(), Flush::No);
-        Claim { lease: self.lease, address, word, next }
+        let address = Scratch::of(self.lease.link.greeting()).claims + self.place() as u64 * 8;
+        Claim { lease: self.lease.clone(), address, word: word_for(waited), next: word_for(next) }
     }
 }

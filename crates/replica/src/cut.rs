@@ -3,14 +3,15 @@
 //! A node reads a box's notice whenever it takes that box's epoch. So a write sends no verb for an export, but for the
 //! moment between the announcement of a cut and the news that it is made.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::{Broken, Flush, Link, Ticket, Time};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use layout::{Blob, CutId, Entry, Notice, Scratch, to_keep};
-use protocol::cut::{Phase, Side, side};
+use layout::{Blob, CutId, Entry, Notice, Scratch, State, at_cut, to_keep};
+use protocol::cut::{Phase, Side, may_finish, side};
 use protocol::{Replica, ReplicaSet};
 use smallvec::SmallVec;
 
@@ -102,6 +103,31 @@ impl Cuts {
         Ok(kept)
     }
 
+    /// For a `state` that is not committed yet. If it changes what the bucket had at a cut, and comes from boxes that the
+    /// export has missed, this makes that export fail.
+    pub(crate) async fn before_spreading(
+        &self,
+        step: &Step,
+        state: &State,
+        onto: ReplicaSet,
+    ) -> Result<(), Fault> {
+        let holders = step.judge(|heard| heard.holding(|vote| vote.id == state.id));
+        let mut replaced = Vec::new();
+        for replica in onto.minus(holders).iter() {
+            replaced.extend(step.sound_record(replica, false).await.ok().flatten());
+        }
+        for &(cut, _) in &self.0 {
+            let then = values_at(cut, state);
+            // Any reader of a guard sees what follows it, or makes that lose.
+            let is_harmless =
+                |old: &State| (old.guarded && old.rank.seq < state.rank.seq) || values_at(cut, old) == then;
+            if !holders.includes(onto) && !replaced.iter().any(|record| is_harmless(&record.header.state)) {
+                abandon_if_missed(step, cut, holders).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Makes their exports fail. The step may then change its bucket and keep nothing.
     pub async fn abandon(&self, step: &Step, reason: Notice) -> Result<(), Fault> {
         if !self.is_empty() {
@@ -109,6 +135,36 @@ impl Cuts {
         }
         Ok(())
     }
+}
+
+/// What tells apart the entries that an export would read from `state`.
+fn values_at(cut: CutId, state: &State) -> BTreeSet<(u64, u64)> {
+    at_cut(&state.entries, cut).iter().map(|entry| (entry.fingerprint.0, entry.version.0)).collect()
+}
+
+async fn abandon_if_missed(step: &Step, cut: CutId, holders: ReplicaSet) -> Result<(), Fault> {
+    let phase_on_holder = |notice: Notice| notice.phase_of(cut).filter(|_| !notice.was_missed());
+    let mut known =
+        holders.iter().filter_map(|holder| Some(step.route(holder).ok()?.lease.notice.shown.get()));
+    if known.any(|notice| may_finish([Phase::Made], phase_on_holder(notice))) {
+        return Ok(());
+    }
+    let read = |link: &Link| link.read(address(link), 8, Flush::No);
+    let mut shown = on_quorum(step, read).await?;
+    shown.retain(|(_, notice)| notice.phase_of(cut).is_some());
+    for holder in holders.iter() {
+        let ticket = read(&step.route(holder)?.lease.link);
+        let notice = layout::words(step.answer(holder, &ticket).await?).next().map(Notice);
+        if may_finish(shown.iter().filter_map(|(_, it)| it.phase_of(cut)), notice.and_then(phase_on_holder)) {
+            return Ok(());
+        }
+    }
+    // The others may have the notice of a later export.
+    for replica in shown.into_iter().map(|(replica, _)| replica) {
+        let link = &step.route(replica)?.lease.link;
+        step.answer(replica, &link.write(address(link), &Notice::NONE.0.to_le_bytes(), Flush::No)).await?;
+    }
+    Ok(())
 }
 
 async fn ask_for_side(step: &Step, cut: CutId) -> Result<Side, Fault> {
@@ -120,7 +176,7 @@ async fn ask_for_side(step: &Step, cut: CutId) -> Result<Side, Fault> {
     loop {
         let answers = on_quorum(step, |link| link.read(address(link), 8, Flush::No)).await?;
         let of_cut = |&(replica, notice): &(Replica, Notice)| {
-            notice.cut().filter(|&(shown, _)| shown == cut).map(|(_, phase)| (replica, notice, phase))
+            notice.phase_of(cut).map(|phase| (replica, notice, phase))
         };
         let shown = answers.iter().filter_map(of_cut);
         if let Some(side) = side(shown.clone().map(|(.., phase)| phase)) {
@@ -129,9 +185,12 @@ async fn ask_for_side(step: &Step, cut: CutId) -> Result<Side, Fault> {
             context.host.sleep(context.timing.tick).await;
             continue;
         }
-        for (replica, notice, _) in shown {
+        // Also beyond the quorum, or the next step would wait again.
+        for replica in step.reachable().iter() {
             let link = &step.route(replica)?.lease.link;
-            link.cas(address(link), notice.0, Notice::NONE.0, Flush::No);
+            for (_, notice, _) in shown.clone() {
+                link.cas(address(link), notice.0, Notice::NONE.0, Flush::No);
+            }
             link.fence();
         }
     }

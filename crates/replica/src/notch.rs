@@ -6,10 +6,14 @@ use std::time::Duration;
 
 use fabric::{Broken, Flush, Host, Link};
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use layout::{BoxId, Map, Series};
 use protocol::witness::{Check, Order, Pass, Secured, Securing};
 use protocol::{BoxSet, Notch, Verdict, Witnesses};
+
+/// Other nodes raise the same words, and a CAS that has guessed wrong costs a round trip. So this many more guesses travel with it.
+const GUESSES: i16 = 6;
 
 /// A witness, and a connection that may use its region.
 pub type Witness<'a> = (BoxId, &'a Link);
@@ -80,13 +84,15 @@ pub struct Passed {
     pub series: Series,
     pass: Pass,
     seen: Cell<Notch>,
+    /// Others have raised the notch during its last securing, or just before.
+    has_company: Cell<bool>,
     /// The word that each witness last had. It only saves a read.
     notes: RefCell<BTreeMap<BoxId, u64>>,
 }
 
 impl Passed {
     pub fn new(series: Series, pass: Pass, notes: BTreeMap<BoxId, u64>) -> Passed {
-        Passed { series, pass, seen: pass.notch().into(), notes: notes.into() }
+        Passed { series, pass, seen: pass.notch().into(), has_company: false.into(), notes: notes.into() }
     }
 
     /// The highest notch that it has had in an answer.
@@ -101,7 +107,31 @@ impl Passed {
         witnesses: Witnesses,
         in_reach: &[Witness<'_>],
     ) -> Result<Secured, Failure> {
-        self.run(link, Securing::begin(self.pass, witnesses, self.seen()), in_reach).await
+        let begin = |guess| {
+            let securing = Securing::begin(self.pass, witnesses, guess);
+            let Order::Raise { from, to } = securing.order() else { return None };
+            Some(async move { (securing, from, self.raise(link, from, to).await) })
+        };
+        // The highest goes first, so that only one wins.
+        let guesses = (0..=self.guesses()).rev().filter_map(|raises| self.seen().offset(raises));
+        let (seen, tries) = (self.seen(), join_all(guesses.filter_map(begin)).await);
+        let found = |word: &Result<u64, Broken>| word.ok().and_then(|word| self.series.notch(word));
+        let mut securing = Securing::begin(self.pass, witnesses, seen);
+        let winner = tries.iter().find(|(_, from, word)| found(word) == Some(*from));
+        if let Some((tried, _, word)) = winner.or(tries.last()) {
+            securing = *tried;
+            securing.found(found(word)).map_err(|_| Failure::Box)?;
+            self.seen.update(|seen| seen.max(securing.seen()));
+            self.has_company.set(found(word) != Some(seen));
+        } else {
+            // It begins with a read, which would not wait for the flushes ahead of it as a CAS does.
+            link.read(fabric::wire::SCRATCH, 0, Flush::No).await.map_err(|_| Failure::Box)?;
+        }
+        self.run(link, securing, in_reach).await
+    }
+
+    fn guesses(&self) -> i16 {
+        if self.has_company.get() { GUESSES } else { 0 }
     }
 
     /// The same, and it turns the page.
@@ -130,8 +160,10 @@ impl Passed {
                 Order::Read => link.read(Series::NOTCH_ADDRESS, 8, Flush::Yes).word().await,
                 Order::Raise { from, to } => self.raise(link, from, to).await,
             };
-            securing.found(found.ok().and_then(|word| self.series.notch(word))).map_err(|_| Failure::Box)?;
-            self.seen.update(|seen| seen.max(securing.seen()));
+            let found = found.ok().and_then(|word| self.series.notch(word));
+            securing.found(found).map_err(|_| Failure::Box)?;
+            self.has_company.update(|has| has || found > Some(securing.seen()));
+            self.seen.update(|seen| seen.max(securing.seen()).max(found.unwrap_or_default()));
         }
     }
 
@@ -181,6 +213,9 @@ impl Passed {
         let mut expected = self.notes.borrow().get(&witness).copied().filter(is_lower);
         // Each lost race raises the note, so this ends.
         loop {
+            for lower in (1..=self.guesses()).filter_map(|raises| notch.offset(-raises)) {
+                link.cas(address, self.series.word(witness, lower), new, Flush::Yes);
+            }
             let ticket = match expected {
                 Some(word) => link.cas(address, word, new, Flush::Yes),
                 None => link.read(address, 8, Flush::Yes),

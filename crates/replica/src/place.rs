@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use layout::{Blob, Entry, Extent, FULL_PERCENT, Head, Header, Role, State, Tier, room_for};
+use layout::{Blob, Entry, Extent, FULL_PERCENT, Head, Header, State, Tier, room_for};
 use protocol::Replica;
 use smallvec::SmallVec;
 
@@ -62,9 +62,15 @@ impl<'a> Placement<'a> {
     /// The space that `state` takes on the replica: the blobs that this step has, less those that the replica is
     /// known to hold. What was fetched for one that lags must not be charged to one that is full.
     pub fn demand(&self, state: &State, tier: Tier) -> Demand {
+        self.demand_for_rounds(state, tier, 1)
+    }
+
+    /// The same for so many `rounds`. Each later one takes another header.
+    pub fn demand_for_rounds(&self, state: &State, tier: Tier, rounds: u64) -> Demand {
         let is_fresh = |entry: &&Entry| self.step.has_blob(entry) && self.kept(entry).is_none();
         let mut fresh = state.entries.iter().filter(is_fresh);
-        let demand = Demand { bytes: room_for_swap(state, fresh.clone()), tier };
+        let later_bytes = (1..rounds).map(|_| room_for_swap(state, [].iter())).sum::<u64>();
+        let demand = Demand { bytes: room_for_swap(state, fresh.clone()) + later_bytes, tier };
         match self.step.route(self.replica) {
             Ok(route) if tier == Tier::Delete && fresh.next().is_none() => {
                 Demand { tier: route.lease.tier_for_header(demand), ..demand }
@@ -82,7 +88,11 @@ impl<'a> Placement<'a> {
         let old_entries = self.own.iter().flat_map(|own| &own.header.state.entries);
         let replaced = old_entries.filter(|old| !state.entries.iter().any(|new| new.same_blob(old)));
         let freed_bytes: u64 = replaced.map(|old| old.blob_bytes() as u64).sum();
-        Ok(if freed_bytes >= reserved_bytes { Tier::Settle } else { self.copy_tier(state, least) })
+        Ok(if freed_bytes >= reserved_bytes || self.has_all_blobs(state) {
+            Tier::Settle
+        } else {
+            self.copy_tier(state, least)
+        })
     }
 
     /// The tier for giving a prepared replica a state that another has already. It is `least`, but a copy that frees
@@ -98,6 +108,12 @@ impl<'a> Placement<'a> {
     #[inline]
     pub fn has_all_blobs(&self, state: &State) -> bool {
         state.entries.iter().all(|entry| self.kept(entry).is_some())
+    }
+
+    /// Whether the lease has room at hand for more than it must write.
+    pub fn has_ample_room(&self) -> bool {
+        let ample = Demand { bytes: self.step.geometry().part_bytes() as u64, tier: Tier::Put };
+        self.step.route(self.replica).is_ok_and(|route| route.lease.heap.borrow().has_room(ample))
     }
 
     /// Whether a write should do without the replica, which has no room at hand, if the others are enough.
@@ -201,7 +217,7 @@ impl<'a> Placement<'a> {
 
         let external =
             entries.len() > usize::from(inline.is_some()) || entries.iter().any(Entry::is_in_pieces);
-        let expires = entries.iter().any(|entry| entry.expires_at_ms.is_some() || entry.role != Role::Value);
+        let expires = entries.iter().any(Entry::may_lapse);
         let whole_bytes =
             if inline.is_some() { record_bytes(&entries[0]) } else { Head::round_up(header_bytes) };
         let scattered = match inline.is_some() || has_hole(whole_bytes) {
@@ -214,7 +230,7 @@ impl<'a> Placement<'a> {
             let extent = Extent { address: lease.heap.borrow_mut().allocate(bytes, tier)?, bytes };
             let head =
                 Head::Record { extent, external, expires }.to_word(self.step.geometry(), self.step.bucket);
-            // A summary left over from an earlier record at this address must not come true again.
+            // A mark left over from an earlier record at this address must not come true again.
             if !self.step.slot(self.replica).may_vouch_for(head) {
                 break (extent.address, head);
             }

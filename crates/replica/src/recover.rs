@@ -1,18 +1,18 @@
 //! Carrying out what [`protocol::recovery`] decides, for one bucket.
 
 use layout::Tier;
-use protocol::{CatchUp, Heard, Need, Passed, Rank, Repair, Replica, ReplicaSet, Stuck, Vote};
+use protocol::{CatchUp, Heard, Need, Passed, Repair, ReplicaSet, Round};
 
 use crate::place::Placement;
+use crate::register::{Committed, advance, raise_one, read};
 use crate::restore::restore;
+use crate::rounds::{Interest, settle};
 use crate::space::Earmark;
 use crate::step::{Fault, Step};
 pub use crate::swap::quarantine;
-use crate::twin;
-use crate::write::{Plan, advance, reach};
 
 /// How often one step acts on a bucket before it leaves the rest to the next.
-const ROUNDS_MAX: usize = 8;
+const MOVES_MAX: usize = 8;
 
 /// What came of catching up in one bucket.
 pub enum Progress {
@@ -26,7 +26,7 @@ pub enum Progress {
 /// Passes a bucket on its slots alone, if it can.
 /// `heard` is from [`Slots::heard`](crate::Slots::heard), of slots that the step has read.
 pub fn pass_by_slots(step: &Step, catch_up: &CatchUp, heard: &Heard) -> Option<Passed> {
-    match catch_up.need(&step.partition().membership, heard) {
+    match catch_up.need(&step.partition().membership, heard, ReplicaSet::EMPTY, &mut None) {
         Ok(Need::Nothing(passed)) => Some(passed),
         _ => None,
     }
@@ -41,102 +41,52 @@ pub async fn catch_up(
 ) -> Result<Progress, Fault> {
     let target = catch_up.target();
     step.insist_on(target.into());
-    step.ask(step.willing().minus(step.heard().sound()));
+    step.ask(step.willing().minus(step.heard().sound() | step.unread()));
     step.hear(ReplicaSet::ALL).await;
-    let mut has_heard_twice = false;
-    for _ in 0..ROUNDS_MAX {
-        let acted = match catch_up.need(&step.partition().membership, &step.heard())? {
-            Need::Nothing(passed) => return Ok(Progress::Passed(passed)),
-            Need::Raise(vote) => match raise(step, target, vote, tier, bytes_max).await {
-                Err(Fault::Damaged) if matches!(has_other_start(step, target, vote.rank).await, Ok(true)) => {
-                    let passed = catch_up.keep_own_start(&step.heard());
-                    return Ok(if target == Replica::Incoming {
-                        Progress::Waits
-                    } else {
-                        Progress::Passed(passed)
-                    });
+    let (mut has_heard_twice, mut goal) = (false, None);
+    for _ in 0..MOVES_MAX {
+        let acted =
+            match catch_up.need(&step.partition().membership, &step.heard(), step.skipped(), &mut goal)? {
+                Need::Nothing(passed) => return Ok(Progress::Passed(passed)),
+                Need::Raise(rank) => raise_one(step, target, rank, tier, bytes_max).await,
+                Need::Commit(seq) => match Box::pin(settle(step, seq, Interest::Mender)).await {
+                    Err(Fault::NoSpace { replica, lease, demand })
+                        if replica != target && lease.is_full(demand) =>
+                    {
+                        step.skip(replica.into());
+                        Ok(None)
+                    }
+                    settled => settled.map(|_| None),
+                },
+                Need::Quarantine(_) if Box::pin(restore(step)).await? => Ok(None),
+                // A quarantine cannot be undone, and a copy that was on its way may have made it needless.
+                Need::Quarantine(_) if !has_heard_twice => {
+                    has_heard_twice = true;
+                    step.ask(step.heard().sound());
+                    Ok(None)
                 }
-                raised => raised,
-            },
-            Need::Commit => {
-                let first = Rank { view: step.group().generation().first_view(), seq: 0 };
-                Box::pin(reach(step, first)).await.map(|_| None)
-            }
-            Need::Quarantine(_) if Box::pin(restore(step)).await? => Ok(None),
-            // A quarantine cannot be undone, and a copy that was on its way may have made it needless.
-            Need::Quarantine(_) if !has_heard_twice => {
-                has_heard_twice = true;
-                step.ask(step.heard().sound());
-                Ok(None)
-            }
-            Need::Quarantine(replica) => quarantine(step, replica).await.map(|()| None),
-            Need::Wait if Box::pin(repair(step)).await? => Ok(None),
-            Need::Wait => return Ok(Progress::Waits),
-        };
+                Need::Quarantine(replica) => quarantine(step, replica).await.map(|()| None),
+                Need::Wait if Box::pin(repair(step)).await? => Ok(None),
+                Need::Wait => return Ok(Progress::Waits),
+            };
         match acted {
             Ok(Some(bytes)) => return Ok(Progress::TooLarge(bytes)),
             // The step now knows more, so the protocol decides again.
-            Ok(None) | Err(Fault::Damaged | Fault::Raced) => step.hear(step.asked()).await,
+            Ok(None) | Err(Fault::Damaged | Fault::Raced) => step.hear(ReplicaSet::ALL).await,
             Err(fault) => return Err(fault),
         }
     }
     Err(Fault::Raced)
 }
 
-/// Whether `replica` is the second follower or its heir, and that follower holds another start of the view that the state
-/// at `rank` begins. See [`twin`].
-async fn has_other_start(step: &Step, replica: Replica, rank: Rank) -> Result<bool, Fault> {
-    let [_, second] = step.group().followers(rank.view);
-    let lags_in_view =
-        step.summary(second).is_some_and(|held| held.rank().view == rank.view && held.rank() < rank);
-    if !lags_in_view || !step.group().at(second).contains(replica) {
-        return Ok(false);
+/// The latest state, if the sound replicas are a quorum. It fails unless every value of that state can be read.
+async fn whole_state(step: &Step) -> Result<Option<Committed>, Fault> {
+    if !step.group().is_quorum(step.heard().sound()) {
+        return Ok(None);
     }
-    let (_, record) = step.record_at(rank, true).await?;
-    Ok(twin::is_second_start(step, &record.header.state))
-}
-
-/// Gives a replica that lags a committed state: `vote` is from [`Vote::raised_to`].
-/// If that state's values take more than `bytes_max`, it only returns their size.
-pub(crate) async fn raise(
-    step: &Step,
-    replica: Replica,
-    vote: Vote,
-    tier: Tier,
-    bytes_max: u64,
-) -> Result<Option<u64>, Fault> {
-    let head = step.slot(replica).head;
-    step.ask_record(replica, false);
-    let (holder, record) = step.record_at(vote.rank, true).await?;
-    if has_other_start(step, replica, vote.rank).await? {
-        return Err(Fault::Damaged);
-    }
-    let state = &record.header.state;
-    let bytes = state.entries.iter().map(|entry| entry.blob_bytes() as u64).sum();
-    if bytes > bytes_max {
-        return Ok(Some(bytes));
-    }
-    if step.summary(replica).is_some() {
-        step.record(replica, false).await?;
-    }
-    step.prepare(replica, state, holder).await?;
-    if step.slot(replica).head != head {
-        return Err(Fault::Raced);
-    }
-    step.replace(replica, state, vote.promised, Placement::on(step, replica).raise_tier(state, tier)?, &[])
-        .await
-        .map(|()| None)
-}
-
-/// Whether the sound replicas are a quorum, and every value of their latest state can be read.
-async fn has_whole_state(step: &Step) -> Result<bool, Fault> {
-    let latest = match step.heard().latest() {
-        Ok(latest) => latest,
-        Err(Stuck::NoQuorum) => return Ok(false),
-        Err(stuck) => return Err(stuck.into()),
-    };
-    let (holder, record) = step.record_at(latest, true).await?;
-    step.fetch(holder, &record.header.state.entries, None).await.map(|()| true)
+    let latest = read(step).await?;
+    let (holder, record) = step.record_at(latest.rank(), true).await?;
+    step.fetch(holder, &record.header.state.entries, None).await.map(|()| Some(latest))
 }
 
 /// Mends the replicas that the step has found damaged. Returns false, and changes nothing, if there are none, or
@@ -151,23 +101,23 @@ pub async fn repair(step: &Step) -> Result<bool, Fault> {
         if damaged.is_empty() {
             return Ok(false);
         }
-        let is_whole = has_whole_state(step).await;
+        let whole = Box::pin(whole_state(step)).await;
         let has_found_more = step.heard().damaged() != damaged;
         if !has_found_more {
-            return if is_whole? { outvote(step).await.map(|()| true) } else { Ok(false) };
+            let Some(latest) = whole? else { return Ok(false) };
+            return outvote(step, latest).await.map(|()| true);
         }
     }
 }
 
 /// Sets room aside on the damaged replicas, and makes sure that those which lag have it too, short of the reserve for
 /// deletes. Otherwise a repair would repeat its write for ever, or fill that reserve for good.
-async fn earmark_repair(step: &Step) -> Result<Vec<Earmark>, Fault> {
-    let latest = step.heard().latest()?;
-    let (_, record) = step.record_at(latest, true).await?;
+async fn earmark_repair(step: &Step, latest: Committed) -> Result<Vec<Earmark>, Fault> {
+    let (_, record) = step.record_at(latest.rank(), true).await?;
     let state = &record.header.state;
-    let lagging = step.heard().holding(|vote| vote.rank < latest) & step.group().active();
+    let lagging = step.heard().short_of(state.rank.seq) & step.group().active();
     let mut earmarks = Vec::new();
-    for replica in (lagging | step.heard().damaged()).iter().filter(|_| !state.entries.is_empty()) {
+    for replica in (lagging | step.heard().damaged()).iter() {
         if lagging.contains(replica) {
             step.record(replica, false).await?;
         }
@@ -184,19 +134,17 @@ async fn earmark_repair(step: &Step) -> Result<Vec<Earmark>, Fault> {
 /// Quarantines the damaged replicas, commits a write without them, and gives them that state.
 ///
 /// On a replica that is up to date, that write frees as much as it takes. So it may use the reserve for deletes.
-async fn outvote(step: &Step) -> Result<(), Fault> {
+async fn outvote(step: &Step, latest: Committed) -> Result<(), Fault> {
     let damaged = step.heard().damaged();
     for replica in damaged.minus(step.heard().quarantined()).iter() {
         quarantine(step, replica).await?;
     }
-    let _room = earmark_repair(step).await?;
-    let repair = Repair::begin(&step.heard(), step.usable())?;
-    let state = advance(step, Plan::new(step, repair.write()), Tier::Delete, |_| ()).await?;
-    let outvoted = repair.outvoted(true, &step.heard()).ok_or(Fault::Raced)?;
-    let vote = outvoted.replacement();
-    assert_eq!(vote.rank, state.rank);
+    let _room = earmark_repair(step, latest).await?;
+    let repair = Repair::begin(&step.heard());
+    let (_, state) = advance(step, latest, Tier::Delete, |_| ()).await?;
+    let vote = repair.outvoted(state.vote(Round::FIRST), &step.heard()).ok_or(Fault::Raced)?.replacement();
     for replica in damaged.iter() {
-        step.replace(replica, &state, vote.promised, Tier::Repair, &[]).await?;
+        step.replace(replica, &state, vote.round, Tier::Repair, &[]).await?;
     }
     Ok(())
 }

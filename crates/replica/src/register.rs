@@ -1,56 +1,25 @@
-//! A bucket as a register: what the client and the mender see of the agreement on it. They name no view, primary or
-//! follower, and cannot leave out one of its rules, for the modules that hold those are private.
+//! A bucket as a register: what the client and the mender see of the agreement on it. They name no round or alarm,
+//! and cannot leave out one of its rules, for the modules that carry those out are private.
 //!
 //! | to | call | and get |
 //! |---|---|---|
-//! | read | [`read()`] or [`read_state`], and [`Committed::confirm`] before the answer | [`Committed`] |
-//! | read by the slots alone | [`known_committed`], [`highest_committed`] or [`committed_summaries`] | [`Committed`] |
-//! | write | [`look`], [`Base::choose`], [`prepare`], [`propose()`], [`Won::commit`] | [`Outcome`] |
-//! | write what may be written twice | [`look`] and [`advance`] | [`Committed`] |
+//! | read | [`read()`], which is [`look`] and [`reach`]; or [`read_state`] | [`Committed`] |
+//! | read by the slots alone | [`known_committed`] | [`Committed`] |
+//! | write | [`read()`], [`plan`], [`prepare`], [`propose()`] | [`Outcome`] |
+//! | write what may be written twice | [`read()`] and [`advance`] | [`Committed`] |
 //! | learn what became of a write | [`resolve()`] | [`Fate`] |
 //! | mend | [`raise`], [`tend`], [`overwrite`] | |
 
-mod base;
-mod known;
 mod mend;
 mod propose;
 mod read;
 mod resolve;
 
 pub use protocol::Fate;
-use protocol::Rank;
 
-pub use self::base::{Base, is_unsettled, settle};
-pub use self::known::{Hints, committed_summaries, highest_committed, known_committed};
-pub use self::mend::{forget_stale_history, overwrite, raise, resume_overwrite, tend};
-pub use self::propose::{Outcome, Won, advance, plan, prepare, propose};
-pub use self::read::{finish, read, read_state, unfinished};
-pub use self::resolve::{InDoubt, resolve};
-use crate::secure;
-pub use crate::secured::secure_boxes;
-use crate::step::{Fault, Step};
-pub use crate::write::{Plan, Prepared, look};
-
-/// Proof that a state of a bucket is committed. Only the register makes one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Committed(Rank);
-
-impl Committed {
-    #[inline]
-    pub fn rank(self) -> Rank {
-        self.0
-    }
-
-    /// Must come before a call answers from the state, for a replica may lack it and its writer may have died.
-    /// After [`Fault::Raced`] the call must run again.
-    #[inline]
-    pub async fn confirm(self, step: &Step) -> Result<(), Fault> {
-        secure::secure_read(step, self.0).await
-    }
-
-    /// Whether [`confirm`](Self::confirm) would have nothing to do.
-    #[inline]
-    pub fn is_confirmed(self, step: &Step) -> bool {
-        step.judge(|heard| secure::is_secure(step.era(), step.bucket, heard, self.0))
-    }
-}
+pub(crate) use self::mend::{fold, raise_one};
+pub use self::mend::{is_ready_to_fold, overwrite, raise, rewrite, tend};
+pub use self::propose::{InDoubt, Manner, Outcome, Plan, Prepared, advance, plan, prepare, propose};
+pub use self::read::{Committed, known_committed, look, reach, read, read_state};
+pub use self::resolve::resolve;
+pub use crate::seal::secure_boxes;

@@ -7,12 +7,11 @@
 use std::rc::Rc;
 
 use layout::{Bucket, Entry, Fingerprint, Role, State, Summary, Tier, WriteId};
-use protocol::{Frozen, Rank, Taken, View};
+use protocol::{Frozen, Taken};
 
 use crate::lease::Lease;
-use crate::secure::secure_read;
+use crate::register::{advance, fold, read};
 use crate::step::{Blobs, Fault, Step};
-use crate::write::{advance, look, plan, reach};
 
 /// Calls wait for a split, so a round moves as much as there is sure to be room for, up to this.
 const ROUND_BYTES_MAX: u64 = 1 << 20;
@@ -32,7 +31,8 @@ pub struct Split {
 
 /// The keys that move in one round, with their values.
 pub struct Load {
-    frozen: Frozen,
+    /// See [`Frozen::leap`].
+    leap: u64,
     entries: Vec<Entry>,
     blobs: Blobs,
     is_last: bool,
@@ -86,18 +86,19 @@ fn spare_bytes(step: &Step) -> usize {
 }
 
 pub async fn freeze(step: &Step, split: &Split) -> Result<Load, Fault> {
-    step.hear_all().await;
-    let at_rest = step.heard().top().filter(|&top| Frozen::shown_by(&step.heard(), top).is_some());
-    let state = match at_rest {
-        Some(rank) => step.record_at(rank, true).await?.1.header.state.clone(),
-        None => Box::pin(reach(step, Rank { view: step.group().generation().first_view(), seq: 0 })).await?,
+    let latest = read(step).await?;
+    let (frozen, state) = match Frozen::shown_by(&step.heard(), latest.rank()) {
+        Some(frozen) => (frozen, step.record_at(latest.rank(), true).await?.1.header.state.clone()),
+        None => {
+            let (_, state) = advance(step, latest, Tier::Settle, |_| ()).await?;
+            (Frozen::shown_by(&step.heard(), state.rank).ok_or(Fault::Raced)?, state)
+        }
     };
-    let frozen = Frozen::shown_by(&step.heard(), state.rank).ok_or(Fault::Raced)?;
-    secure_read(step, state.rank).await?;
+    let leap = frozen.leap(state.leap);
     let is_slow = split.is_slow || step.is_hauling();
     if !split.is_announced {
         let (entries, blobs) = Default::default();
-        return Ok(Load { frozen, entries, blobs, is_last: false, is_slow, needs_shedding: false });
+        return Ok(Load { leap, entries, blobs, is_last: false, is_slow, needs_shedding: false });
     }
     let needs_shedding = state.entries.iter().any(|entry| split.moves(step, entry));
 
@@ -120,30 +121,35 @@ pub async fn freeze(step: &Step, split: &Split) -> Result<Load, Fault> {
         entries.extend_from_slice(parts);
     }
     step.fetch(step.source_of(state.rank), &entries, None).await?;
-    Ok(Load { frozen, entries, blobs: step.blobs.take(), is_last, is_slow, needs_shedding })
+    Ok(Load { leap, entries, blobs: step.blobs.take(), is_last, is_slow, needs_shedding })
 }
 
 /// Adds `load` to the child, unless somebody else has borne it. Returns how far the split has then come.
 pub async fn bear(step: &Step, split: &Split, load: &Load, tier: Tier) -> Result<Split, Fault> {
-    look(step).await?;
-    let (_, latest) = step.holder(step.heard().latest()?)?;
-    let state = if step.require_born(&latest).is_ok() {
-        Box::pin(reach(step, latest.rank())).await?
+    let latest = read(step).await?;
+    let is_born = step.require_born(&step.holder(latest.rank())?.1).is_ok();
+    let state = if is_born {
+        let (holder, record) = step.record_at(latest.rank(), false).await?;
+        // The parent is about to shed its copies, which may be the last sound ones.
+        if !step.judge(|heard| heard.group.is_quorum(heard.holding(|vote| vote.rank == latest.rank()))) {
+            step.fetch(holder, &record.header.state.entries, None).await?;
+        }
+        record.header.state.clone()
     } else {
-        let mut plan = plan(step, View::default())?;
-        plan.write = load.frozen.bear(plan.write);
         step.blobs.replace(load.blobs.clone());
         let add_load = |state: &mut State| {
             let is_new = |entry: &&Entry| state.parts(entry.fingerprint).next().is_none();
             state.entries = load.entries.iter().filter(is_new).chain(&state.entries).copied().collect();
-            state.unborn = !load.is_last;
+            (state.unborn, state.leap) = (!load.is_last, load.leap);
         };
         let tier = if tier == Tier::Delete && load.outgrows_reserve(step) { Tier::Settle } else { tier };
-        advance(step, plan, tier, add_load).await?
+        advance(step, latest, tier, add_load).await?.1
     };
     let is_unborn = step.is_unborn(state.rank, state.unborn);
     let taken = Taken::shown_by(&step.heard(), state.rank, is_unborn).ok_or(Fault::Raced)?;
-    secure_read(step, state.rank).await?;
+    if !is_born {
+        fold(step, &state).await;
+    }
     let keys = state.entries.iter().map(|entry| entry.fingerprint).collect();
     Ok(Split { taken: Some((taken, keys)), is_slow: load.is_slow, is_announced: true, ..*split })
 }
@@ -151,8 +157,8 @@ pub async fn bear(step: &Step, split: &Split, load: &Load, tier: Tier) -> Result
 /// Drops from the parent what its child has taken. If it `renews`, it also copies the first value that stays. That only
 /// saves time, so it may use no reserve.
 pub async fn shed(step: &Step, split: &Split, renews: bool, tier: Tier) -> Result<(), Fault> {
-    look(step).await?;
-    let (holder, record) = step.record_at(step.heard().latest()?, true).await?;
+    let latest = read(step).await?;
+    let (holder, record) = step.record_at(latest.rank(), true).await?;
     let base = &record.header.state;
     let mut kept = Vec::from_iter(base.entries.iter().filter(|it| !split.has_moved(step, it)).copied());
     if kept.len() == base.entries.len() {
@@ -167,10 +173,6 @@ pub async fn shed(step: &Step, split: &Split, renews: bool, tier: Tier) -> Resul
         first.checksum = first.checksum_of(step.geometry(), &blob.value);
         step.blobs.replace([(*first, blob)].into());
     }
-    let plan = plan(step, View::default())?;
-    if plan.write.base != base.rank {
-        return Err(Fault::Raced);
-    }
     let tier = if renews { Tier::Put } else { tier.max(Tier::Delete) };
-    advance(step, plan, tier, |state| state.entries = kept.into()).await.map(drop)
+    advance(step, latest, tier, |state| state.entries = kept.into()).await.map(drop)
 }

@@ -39,6 +39,8 @@ pub(crate) struct Standing {
     pub unheard: Cell<BoxSet>,
     /// A round that has not begun, and that steps may therefore still join.
     pub next_round: RefCell<Option<Round>>,
+    /// The alarm and the slot of each swap that it must follow, though that has not been answered.
+    pub unanswered: RefCell<Vec<(u64, u64)>>,
     /// A round has ended, or its steps should look at the time.
     pub changed: Signal,
 }

@@ -7,20 +7,20 @@
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::rc::Rc;
-use std::task::{self, Poll};
+use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fabric::{Ticket, Time};
 use layout::{Blob, BoxId, Bucket, Entry, Geometry, Header, Map, Partition, Slot, Summary};
-use protocol::{Answer, Group, Heard, PerReplica, Rank, Replica, ReplicaSet, Stuck};
+use protocol::{Answer, Group, Heard, PerReplica, Rank, Replica, ReplicaSet, Stuck, Vote};
 use smallvec::SmallVec;
 
-use crate::clock;
 use crate::context::Context;
 use crate::heap::Demand;
 use crate::lease::Lease;
 use crate::node::{Era, Node};
-use crate::stake::Title;
+use crate::standing::Round;
 
 /// Why a step stopped short.
 #[derive(Clone)]
@@ -48,7 +48,7 @@ impl From<Stuck> for Fault {
         match stuck {
             Stuck::NoQuorum => Fault::Silent,
             Stuck::OldMap => Fault::OldMap,
-            Stuck::Overtaken => Fault::Raced,
+            Stuck::Undecided => Fault::Raced,
         }
     }
 }
@@ -58,6 +58,8 @@ impl From<Stuck> for Fault {
 pub struct Route {
     pub lease: Rc<Lease>,
     pub address: u64,
+    /// That of its zone's alarm.
+    pub alarm: u64,
 }
 
 /// A record's header, and whatever was read along with it.
@@ -77,8 +79,25 @@ pub(crate) struct Sight {
     pub slot: Slot,
     pub summary: Option<Summary>,
     pub record: Option<Rc<Record>>,
-    pub slot_asked: Option<Ticket>,
+    /// The slot has told too little, and the record has not been read yet.
+    pub is_unread: bool,
+    /// The lease's [takes](Lease::takes) when the slot was asked for, or fewer.
+    pub takes: u64,
+    pub asked_at: Time,
+    pub slot_asked: Option<Asked>,
     pub record_asked: Option<Ticket>,
+}
+
+/// A read of a replica's alarm, and then of its slot.
+#[derive(Clone)]
+pub(crate) struct Asked {
+    pub alarm: Ticket,
+    pub slot: Ticket,
+    /// A head that the replica is known to have had before, or zero.
+    pub head_before: u64,
+    pub takes: u64,
+    /// It was sent no earlier.
+    pub at: Time,
 }
 
 pub struct Step {
@@ -97,14 +116,23 @@ pub struct Step {
     /// Replicas that are waited for even if their box is suspect.
     insisted_on: Cell<ReplicaSet>,
     given_up: Cell<ReplicaSet>,
+    pub(crate) only_reads: Cell<bool>,
     pub(crate) has_inherited: Cell<bool>,
     /// It may end as [`Fault::Revoked`], for its operation has the time for another step.
     pub(crate) awaits_leases: bool,
-    /// It has seen that a primary gave one rank twice.
-    pub(crate) has_met_twin: Cell<bool>,
-    /// Set if it is the author of a state that empties the bucket.
-    pub(crate) title: RefCell<Option<Rc<Title>>>,
-    heard: RefCell<Heard>,
+    /// The replicas that it sees as they were a moment ago, for their heads have moved on since.
+    pub(crate) outdated: Cell<ReplicaSet>,
+    /// It has found a state committed that its author has yet to mark.
+    pub(crate) awaits_mark: Cell<bool>,
+    /// Its operation has waited in vain for the author of this seq.
+    pub(crate) overdue: Cell<Option<u64>>,
+    /// Each CAS whose answer it has stopped waiting for, with the head that it expected.
+    pub(crate) abandoned: RefCell<Vec<(Ticket, u64)>>,
+    /// The rounds that have left behind its swaps, each with the head that it secures.
+    pub(crate) sealed_ahead: RefCell<Vec<(Replica, u64, Round)>>,
+    /// All three were known to hold this vote before its steady answers were asked for.
+    pub(crate) heard_on_all: Cell<Option<Vote>>,
+    pub(crate) heard: RefCell<Heard>,
     pub(crate) sights: RefCell<PerReplica<Sight>>,
 }
 
@@ -138,7 +166,8 @@ impl Step {
             let site =
                 partition.site(replica).filter(|_| group.members().minus(left_out).contains(replica))?;
             let lease = era.lease(site.box_id)?;
-            Some(Route { lease: lease.clone(), address: lease.plan.slot(site.array, bucket.index) })
+            let alarm = lease.zones.alarm(site.array, lease.zones.zone_of(bucket.index));
+            Some(Route { lease: lease.clone(), address: lease.plan.slot(site.array, bucket.index), alarm })
         };
         Step {
             bucket,
@@ -152,10 +181,15 @@ impl Step {
             roomless: roomless.into(),
             insisted_on: Cell::default(),
             given_up: Cell::default(),
+            only_reads: Cell::new(false),
             has_inherited: Cell::new(false),
             awaits_leases: false,
-            has_met_twin: Cell::new(false),
-            title: RefCell::default(),
+            overdue: Cell::default(),
+            abandoned: RefCell::default(),
+            sealed_ahead: RefCell::default(),
+            heard_on_all: Cell::default(),
+            outdated: Cell::default(),
+            awaits_mark: Cell::new(false),
             heard: RefCell::new(Heard::new(group)),
             sights: RefCell::default(),
             era,
@@ -178,6 +212,16 @@ impl Step {
         now + (now - self.began) * count <= self.last_deadline
     }
 
+    pub(crate) fn time_left(&self) -> Duration {
+        self.deadline.saturating_sub(self.context().host.now())
+    }
+
+    /// What it means for the step that the protocol is stuck.
+    pub(crate) fn fault(&self, stuck: Stuck) -> Fault {
+        let is_for_damage = stuck == Stuck::NoQuorum && !self.judge(Heard::damaged).is_empty();
+        if is_for_damage { Fault::Damaged } else { stuck.into() }
+    }
+
     pub fn node(&self) -> &Rc<Node> {
         &self.node
     }
@@ -197,7 +241,7 @@ impl Step {
     /// Whether a state of the step's bucket, which has this rank and this mark, is that of an unborn child.
     #[inline]
     pub fn is_unborn(&self, rank: Rank, is_marked: bool) -> bool {
-        self.partition().growth.is_unborn(rank, is_marked) && self.map().parent(self.bucket).is_some()
+        self.map().is_unborn(self.bucket, rank, is_marked)
     }
 
     /// Whether a write on top of the state at `rank` must leave out its keys: see [`protocol::Growth::is_before_doubling`].
@@ -265,14 +309,16 @@ impl Step {
 
     #[inline]
     pub(crate) fn note_summary(&self, replica: Replica, summary: Option<Summary>) {
-        self.sights.borrow_mut()[replica].summary = summary;
+        let sight = &mut self.sights.borrow_mut()[replica];
+        (sight.summary, sight.is_unread) = (summary, summary.is_none());
         self.heard.borrow_mut().answers[replica] =
             summary.map_or(Answer::Silent, |it| Answer::Sound(it.vote));
     }
 
     /// A replica that has been found damaged stays so for the rest of the step, unless the step mends it.
     pub(crate) fn note_damage(&self, replica: Replica, answer: Answer) {
-        self.sights.borrow_mut()[replica].summary = None;
+        let sight = &mut self.sights.borrow_mut()[replica];
+        (sight.summary, sight.is_unread) = (None, false);
         self.heard.borrow_mut().answers[replica] = answer;
     }
 
@@ -295,6 +341,20 @@ impl Step {
         let is_revoked = |route: &Route| route.lease.is_revoked();
         let waits = self.awaits_leases && self.routes.0.iter().flatten().any(is_revoked);
         if waits { Err(Fault::Revoked) } else { Ok(()) }
+    }
+
+    /// How old the youngest of its connections was, when the oldest answer that it has was asked for.
+    #[inline]
+    pub(crate) fn age_of_connections(&self) -> Duration {
+        let made_at = self.routes.0.iter().flatten().map(|route| route.lease.made_at).max();
+        let asked_at =
+            self.sights.borrow().0.iter().filter(|it| it.summary.is_some()).map(|it| it.asked_at).min();
+        asked_at.unwrap_or_default().saturating_sub(made_at.unwrap_or_default())
+    }
+
+    /// Says that it will build on no state. It then watches one replica for a write to end, and not all.
+    pub fn only_read(&self) {
+        self.only_reads.set(true);
     }
 
     /// The replicas that there is still a route to.
@@ -355,14 +415,17 @@ impl Step {
 
     /// Begins that check.
     pub fn ask_clock(&self) -> Option<(Replica, Ticket)> {
-        let replica = self.willing().iter().next()?;
-        Some((replica, clock::ask_for_table(&self.route(replica).ok()?.lease.link)))
+        self.ask_clock_on(self.willing().iter().next()?)
+    }
+
+    pub fn ask_clock_on(&self, replica: Replica) -> Option<(Replica, Ticket)> {
+        Some((replica, self.route(replica).ok()?.lease.ask_clocks()))
     }
 
     pub async fn finish_check_of_clock(&self, mut asked: Option<(Replica, Ticket)>) -> Result<(), Fault> {
         while let Some((replica, ticket)) = asked.take().or_else(|| self.ask_clock()) {
-            if let Ok(table) = self.answer(replica, &ticket).await {
-                self.context().clock.note_table(table);
+            if let (Ok(_), Some(route)) = (self.answer(replica, &ticket).await, &self.routes[replica]) {
+                route.lease.note_clocks(&ticket);
                 return Ok(());
             }
         }
@@ -375,25 +438,6 @@ impl Step {
         self.context().tick_at.get() >= self.deadline
     }
 
-    /// Whether `ticket` has its answer. Giving up on it gives up on the replica for the rest of the step.
-    #[inline]
-    pub(crate) fn poll_answer(
-        &self,
-        replica: Replica,
-        ticket: &Ticket,
-        task: &mut task::Context,
-    ) -> Poll<Result<(), Fault>> {
-        match ticket.peek() {
-            Some(Ok(_)) => return Poll::Ready(Ok(())),
-            None if self.waits_for(replica) => {
-                ticket.subscribe(task.waker());
-                return Poll::Pending;
-            }
-            _ => self.given_up.update(|given_up| given_up.with(replica)),
-        }
-        Poll::Ready(Err(Fault::Silent))
-    }
-
     /// Whether a replica is still worth waiting for. If so, its lease will nudge its waiters by the deadline.
     #[inline]
     pub(crate) fn waits_for(&self, replica: Replica) -> bool {
@@ -403,15 +447,25 @@ impl Step {
         route.inspect(|route| route.lease.nudge_by(self.deadline)).is_some()
     }
 
-    /// Waits for the answer to a verb that was sent to `replica`.
-    pub async fn answer<'t>(&self, replica: Replica, ticket: &'t Ticket) -> Result<&'t [u8], Fault> {
-        poll_fn(|task| self.poll_answer(replica, ticket, task)).await?;
-        ticket.peek().and_then(Result::ok).ok_or(Fault::Silent)
-    }
-
-    /// The same, as a word.
-    pub(crate) async fn word(&self, replica: Replica, ticket: Ticket) -> Result<u64, Fault> {
-        layout::words(self.answer(replica, &ticket).await?).next().ok_or(Fault::Silent)
+    /// Waits for the answer to a verb that was sent to `replica`. To give up on it is to give up on the replica, for the
+    /// rest of the step.
+    #[inline]
+    pub fn answer<'t>(
+        &self,
+        replica: Replica,
+        ticket: &'t Ticket,
+    ) -> impl Future<Output = Result<&'t [u8], Fault>> {
+        poll_fn(move |task| match ticket.peek() {
+            Some(Ok(answer)) => Poll::Ready(Ok(answer)),
+            None if self.waits_for(replica) => {
+                ticket.subscribe(task.waker());
+                Poll::Pending
+            }
+            _ => {
+                self.given_up.update(|given_up| given_up.with(replica));
+                Poll::Ready(Err(Fault::Silent))
+            }
+        })
     }
 
     /// The same, as bytes that can be kept.

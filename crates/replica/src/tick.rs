@@ -57,7 +57,7 @@ impl Node {
     /// Gives back the leases and the space held under them, which otherwise takes a sweep, and closes.
     pub async fn leave(&self) {
         let context = &self.context;
-        // Copies that go on behind their acknowledgements get a moment to finish.
+        // Marks that follow their acknowledgements get a moment to finish.
         context.host.sleep(context.round_trip.get() * 2 + context.timing.tick).await;
         self.closed.set(true);
         let era = self.era();

@@ -3,8 +3,8 @@
 
 use std::rc::Rc;
 
-use fabric::{Broken, Link, Time};
-use layout::BoxId;
+use fabric::{Broken, Flush, Link, Time};
+use layout::{BoxId, SLOT_BYTES};
 use protocol::{BoxSet, Verdict};
 
 use crate::lease::Lease;
@@ -14,6 +14,19 @@ use crate::standing::Round;
 
 fn borrow(links: &[(BoxId, Rc<Link>)]) -> Vec<Witness<'_>> {
     links.iter().map(|(box_id, link)| (*box_id, &**link)).collect()
+}
+
+/// Makes the swaps that a round follows durable before its first CAS, and raises their alarms.
+fn follow_swaps(lease: &Lease) {
+    let swaps = lease.standing.unanswered.take();
+    if !swaps.is_empty() {
+        // A flush follows writes, and a fence makes those follow the swaps.
+        lease.link.fence();
+    }
+    for (alarm, slot) in swaps {
+        lease.link.write(alarm, &lease.context.host.random().to_le_bytes(), Flush::No);
+        lease.link.flush(slot, SLOT_BYTES);
+    }
 }
 
 /// Keeps a connection among the node's witnesses until it is dropped.
@@ -91,6 +104,7 @@ impl Node {
             let (node, lease) = (self.clone(), lease.clone());
             self.context.host.spawn(Box::pin(async move {
                 let round = lease.standing.next_round.take().expect("only this task takes it");
+                follow_swaps(&lease);
                 round.set(Some(node.secure(&lease).await.is_some()));
                 lease.standing.changed.raise();
             }));

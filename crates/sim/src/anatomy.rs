@@ -2,7 +2,6 @@
 //!
 //! The random search knows the layout and the map's fields only through this module.
 
-mod chances;
 mod labels;
 mod maps;
 mod plant;
@@ -12,11 +11,11 @@ use std::ops::Range;
 
 use fabric::wire::{Flush, LEASE_SLOT_BYTES, SCRATCH, Verb};
 use layout::{
-    Array, Bucket, Entry, Extent, Head, Header, LevelPlace, Nameplate, Parsed, Piece, PieceList, Plan,
-    SLOT_BYTES, Scratch, Segment, Shown, Slot, Tier,
+    ALARM_BYTES, Array, Bucket, Entry, Extent, Head, Header, LevelPlace, Nameplate, Parsed, Piece, PieceList,
+    Plan, SLOT_BYTES, Scratch, Segment, Shown, Slot, Tier, Zones,
 };
+use protocol::{Alarm, Calm, Generation};
 
-pub use self::chances::Chances;
 pub use self::labels::{has_request_at, notch_in_image};
 pub use self::maps::{MapFacts, ReplicaFacts, describe_label};
 pub use self::plant::{Age, Organ, checksum_blinder};
@@ -40,11 +39,12 @@ pub enum Place {
         array: Array,
         index: u32,
     },
-    Summary {
+    Mark {
         array: Array,
         index: u32,
     },
-    LocationHint,
+    /// After the last array of a level.
+    Padding,
     SegmentWord {
         segment: u32,
     },
@@ -65,7 +65,12 @@ pub enum Place {
     Shown,
     StagedMap,
     WorkBoard,
-
+    /// Either word of a zone's alarm.
+    Alarm {
+        array: Array,
+        zone: u32,
+    },
+    Bell,
     Scratch {
         offset: u64,
     },
@@ -116,6 +121,10 @@ impl Anatomy<'_> {
             Place::Shown
         } else if address >= scratch.map(false) {
             Place::StagedMap
+        } else if address == scratch.bell {
+            Place::Bell
+        } else if let Some((array, zone)) = self.zone_at(address) {
+            Place::Alarm { array, zone }
         } else if address > scratch.epoch {
             Place::Scratch { offset: address - scratch.epoch }
         } else if address >= fabric::wire::lease_address(self.model.greeting().lease_slots) {
@@ -126,8 +135,8 @@ impl Anatomy<'_> {
         } else if let Some(LevelPlace { array, slot }) = plan.level_place(level, address) {
             match slot {
                 Some((index, 0)) => Place::Head { array, index },
-                Some((index, _)) => Place::Summary { array, index },
-                None => Place::LocationHint,
+                Some((index, _)) => Place::Mark { array, index },
+                None => Place::Padding,
             }
         } else if address >= plan.segment_start(0) {
             let (segment, offset) = divide(plan.segment_start(0), geometry.segment_bytes.into());
@@ -136,8 +145,8 @@ impl Anatomy<'_> {
             Place::Holes { segment: divide(plan.holes(0), geometry.holes_bytes() as u64).0 }
         } else if address >= plan.segment_table {
             Place::SegmentWord { segment: divide(plan.segment_table, 8).0 }
-        } else if address >= plan.location_hint(Array(0), 0) {
-            Place::LocationHint
+        } else if address >= plan.slot(Array(0), 0) + u64::from(geometry.arrays) * geometry.array_bytes() {
+            Place::Padding
         } else if address >= plan.slot(Array(0), 0) {
             let (array, offset) = divide(plan.slot(Array(0), 0), geometry.array_bytes());
             let array = Array(array);
@@ -145,7 +154,7 @@ impl Anatomy<'_> {
             if offset % SLOT_BYTES as u32 == 0 {
                 Place::Head { array, index }
             } else {
-                Place::Summary { array, index }
+                Place::Mark { array, index }
             }
         } else if address >= plan.deed_word(Array(0)) {
             Place::Deed
@@ -168,13 +177,39 @@ impl Anatomy<'_> {
         }
     }
 
-    /// The same, but a read of a record where the index now is counts as a read of the heap. Slots are read with a
-    /// flush, and a location hint is one word.
+    fn zones(self) -> Zones {
+        Zones::of(&Scratch::of(self.model.greeting()), &self.plan.geometry)
+    }
+
+    fn zone_at(self, address: u64) -> Option<(Array, u32)> {
+        let zones = (address >= SCRATCH).then(|| self.zones())?;
+        let nth = u32::try_from(address.checked_sub(zones.alarm(Array(0), 0))? / ALARM_BYTES as u64).ok()?;
+        (nth / zones.count < self.plan.geometry.arrays)
+            .then_some((Array(nth / zones.count), nth % zones.count))
+    }
+
+    /// The address of the alarm that covers a slot.
+    pub fn alarm(self, array: Array, index: u32) -> u64 {
+        let zones = self.zones();
+        zones.alarm(array, zones.zone_of(index))
+    }
+
+    /// The start of the alarm that has a word at `address`.
+    pub fn alarm_at(self, address: u64) -> u64 {
+        address - (address - self.alarm(Array(0), 0)) % ALARM_BYTES as u64
+    }
+
+    /// What the alarm that covers a slot says to a step of `generation`.
+    pub fn calm(self, array: Array, index: u32, generation: Generation) -> Option<Calm> {
+        let address = self.alarm(array, index);
+        Alarm { raised: self.model.word(address), cleared: self.model.word(address + 8) }.calm(generation)
+    }
+
+    /// The [place](Anatomy::place), but a read of a record where the index now is counts as a read of the heap. Slots are
+    /// read with a flush.
     pub fn place_meant_by(self, access: &Access) -> Place {
         let address = access.verb.span().0;
-        // The shortest record is one word, as long as a head or a hint.
-        let is_no_hint = access.whole.span().1 > 8 || matches!(self.place(address), Place::Head { .. });
-        let reads_record = matches!(access.whole, Verb::Read { flush: Flush::No, .. }) && is_no_hint;
+        let reads_record = matches!(access.whole, Verb::Read { flush: Flush::No, .. });
         match self.plan.segment_of(Extent { address, bytes: 0 }) {
             Some((segment, offset)) if reads_record => Place::Heap { segment, offset },
             _ => self.place(address),
@@ -208,13 +243,20 @@ impl Anatomy<'_> {
             .then_some(Bucket { partition, index })
     }
 
+    /// Whether a verb that begins in a slot is more than a mark, or a part of one.
+    pub fn covers_a_head(self, verb: Verb) -> bool {
+        let (address, length) = verb.span();
+        let offset = (address - self.plan.slot(Array(0), 0)) as usize % SLOT_BYTES;
+        offset == 0 || offset + length > SLOT_BYTES
+    }
+
     /// The arrays that a verb frees, gives to another partition, or writes over.
     pub fn arrays_destroyed_by(self, verb: Verb) -> Vec<Array> {
         let Verb::Write { address, bytes, .. } = verb else { return Vec::new() };
         match self.place(address) {
             // Its tables say nothing of what a node means to do.
             _ if self.model.mishandles_sectors.get() => Vec::new(),
-            Place::Head { array, .. } | Place::Summary { array, .. } => vec![array],
+            Place::Head { array, .. } | Place::Mark { array, .. } if self.covers_a_head(verb) => vec![array],
             Place::ArrayWord { array: first } => {
                 let changes = |&(array, word): &(Array, u64)| {
                     self.bucket(array, 0).is_some() && self.owner(array) != layout::array_owner(word)
@@ -396,14 +438,14 @@ impl Anatomy<'_> {
                     (false, true) => "",
                     (false, false) => "flipped ",
                 };
-                let Some(Header { promised, state }) = self.header(bucket, readable) else {
+                let Some(Header { round, state }) = self.header(bucket, readable) else {
                     return format!("{health}unsound {word:#x}");
                 };
                 let place = self.reach(bucket, readable).next().map(|it| self.place(it.address));
                 let at = place.map_or("folded".into(), |place| format!("{place:?}"));
-                let author = state.author as u16;
+                let id = state.id as u16;
                 let entries = state.entries.len();
-                format!("{health}{} promised {promised} by {author:04x}, {entries} entries, {at}", state.rank)
+                format!("{health}{} #{id:04x} {round}, {entries} entries, {at}", state.rank)
             }
             Place::SegmentWord { .. } => format!("{:?}", Segment::from_word(word)),
             Place::Shown => format!("{:?}", Shown::from_word(word)),

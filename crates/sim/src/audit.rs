@@ -2,7 +2,9 @@
 //!
 //! Checksums and the other two replicas would hide most of these slips from the history.
 
+mod ballots;
 mod boards;
+mod catch_ups;
 mod generations;
 mod hearing;
 mod labels;
@@ -10,13 +12,14 @@ mod ledger;
 mod lineage;
 mod quarantine;
 mod rejoins;
+mod rounds;
 mod vetoes;
 mod witnesses;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use fabric::wire::Verb;
 use layout::{Bucket, Map, PartitionId, Plan, Segment, Version};
@@ -31,7 +34,7 @@ pub use self::rejoins::RejoinAudit;
 use self::vetoes::Vetoes;
 use self::witnesses::Disks;
 pub use self::witnesses::WitnessAudit;
-use crate::anatomy::{Anatomy, Chances, MapFacts, Place, ReplicaFacts, span};
+use crate::anatomy::{Anatomy, MapFacts, Place, ReplicaFacts, span};
 use crate::machine::{Access, ModelBox, Observer, World};
 
 pub struct Auditor {
@@ -57,7 +60,7 @@ pub struct Auditor {
     changed_disks: RefCell<BTreeSet<String>>,
     /// The highest seq that a box had of a bucket when it lost its disk.
     lost_seqs: RefCell<BTreeMap<(Bucket, String), u64>>,
-    /// The lowest seq of a state in which a child has its keys.
+    /// The lowest seq whose versions a child may have made itself.
     birth_seqs: RefCell<BTreeMap<Bucket, u64>>,
     /// The floors that each partition has had.
     floors: RefCell<BTreeSet<(PartitionId, u64)>>,
@@ -70,7 +73,8 @@ pub struct Auditor {
     /// The newest map that a server may be using. That can be one which is staged, and not yet shown.
     /// It leaves out a move that has been vetoed.
     newest: RefCell<Option<Rc<Map>>>,
-    chances: Chances,
+    /// The random search has one.
+    ledger: RefCell<Weak<Ledger>>,
     boards: Boards,
     pub vetoes: Vetoes,
     pub hearing: Hearing,
@@ -107,7 +111,7 @@ impl Auditor {
             shown: RefCell::default(),
             announced: RefCell::default(),
             newest: RefCell::default(),
-            chances: Chances::default(),
+            ledger: RefCell::default(),
             boards: Boards::default(),
             vetoes: Vetoes::default(),
             hearing: Hearing::default(),
@@ -265,7 +269,14 @@ impl Auditor {
 
     /// Whatever a caller is told would survive a power loss on all boxes at this moment, on two of them.
     pub fn require_durable(&self, key: &[u8], version: u64) {
-        self.is_key_durable(key, version).unwrap_or_else(|breach| self.world.fail(breach));
+        let ledger = self.ledger.borrow().upgrade();
+        let is_committed = ledger.map_or(Ok(()), |ledger| ledger.note_answer(key, Version(version)));
+        self.is_key_durable(key, version).and(is_committed).unwrap_or_else(|breach| self.world.fail(breach));
+    }
+
+    /// Whether some state has had `key` with a version from the same step as this.
+    pub fn has_seen_version(&self, key: &[u8], version: u64) -> bool {
+        self.ledger.borrow().upgrade().is_some_and(|ledger| ledger.has_seen_version(key, Version(version)))
     }
 
     pub fn require_durable_at(&self, key: &[u8], seq: u64) {
@@ -343,15 +354,10 @@ impl Auditor {
         {
             let mut birth_seqs = self.birth_seqs.borrow_mut();
             let lowest = birth_seqs.entry(bucket).or_insert(u64::MAX);
-            *lowest = state.rank.seq.min(*lowest);
+            *lowest = state.next_seq.min(*lowest);
         }
-        anatomy.has_no_false_summary(bucket, slot, new)?;
-        anatomy.moves_forward(bucket, old, new)?;
-        // The ledger judges the mender, which may hand a committed state to any replica.
-        if by_server && anatomy.overrides_promise(bucket, old, new) {
-            return Err("breaks a promise".into());
-        }
-        Ok(())
+        anatomy.has_no_false_mark(bucket, slot, new)?;
+        anatomy.moves_forward(bucket, old, new)
     }
 }
 
@@ -360,7 +366,6 @@ impl Observer for Auditor {
         let anatomy = self.anatomy(target);
         let (address, length) = verb.span();
         let by_server = sender.name.starts_with("server");
-        let excused = by_server && self.chances.excuses(access, anatomy);
         let place = anatomy.place_meant_by(access);
         self.boards.note(access, place, self.world.now());
         if place == Place::WorkBoard && self.vetoes.note(access, anatomy) {
@@ -381,7 +386,7 @@ impl Observer for Auditor {
         let verdict = match (verb, place) {
             // No step gets to a closed box. A server that looks there for what it has seen may meet a format, and checks.
             (Verb::Read { .. } | Verb::Flush { .. }, _) if !anatomy.shown().is_open() => Ok(()),
-            (Verb::Read { .. }, Place::Heap { segment, .. }) if by_server && !excused => {
+            (Verb::Read { .. }, Place::Heap { segment, .. }) if by_server => {
                 let freed = anatomy.holes(segment, word_of(segment)).iter().any(|hole| overlap(hole, &bytes))
                     || overlap(&anatomy.index_span(), &bytes);
                 if freed { Err("reads bytes that have been freed".into()) } else { Ok(()) }

@@ -7,6 +7,7 @@ use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
 
+use client::internal::Reading;
 use client::{Condition, Error, Expiry, Server, Stats};
 use futures::future::join_all;
 use layout::Geometry;
@@ -37,8 +38,10 @@ pub enum Act {
     UpdateBesideCounter,
     /// The same, on another key of the bucket that the puts go to.
     UpdateBesideValue,
-    /// An update that also sets a time to live, as a rate limiter does.
+    /// An update that also reads the time and sets a deadline, as a rate limiter does.
     UpdateInTime,
+    /// An update that keeps its key closed for 20 ms, as a slow script does.
+    UpdateSlowly,
     Get,
     /// A get by an update that also asks for the time.
     GetInTime,
@@ -78,6 +81,9 @@ pub struct Crowd {
     pub starved_ms: usize,
     #[arg(long, default_value_t = 3)]
     pub boxes: usize,
+    /// The first box loses power before the calls begin.
+    #[arg(long)]
+    pub one_out: bool,
     /// How long calls are begun for, in round trips.
     #[arg(long, default_value_t = 2000)]
     pub round_trips: u32,
@@ -99,6 +105,11 @@ pub struct Fortunes {
 }
 
 impl Fortunes {
+    /// The mean, if the loners only get.
+    pub fn exchanges_of_a_get(&self) -> f64 {
+        self.loner_stats.exchanges as f64 / self.loner_stats.gets as f64
+    }
+
     /// The round trips within which this share of an act's calls ended.
     pub fn wait(&self, act: Act, share: f64) -> f64 {
         let waits = &self.waits[&act];
@@ -118,12 +129,15 @@ impl fmt::Display for Fortunes {
             writeln!(out, "round trips: median {median:.1}, p99 {p99:.1}, longest {longest:.1}")?;
         }
         writeln!(out, "{CALLS_AFTERWARDS} calls afterwards: {:.0} round trips", self.afterwards)?;
-        let Stats { exchanges, primary_swaps, view_changes, .. } = self.stats;
+        if self.loner_stats.gets > 0 {
+            writeln!(out, "a loner's get: {:.2} exchanges", self.exchanges_of_a_get())?;
+        }
+        let Stats { exchanges, proposals, later_rounds, seals, .. } = self.stats;
         let each = |count| count as f64 / self.waits.values().map(Vec::len).sum::<usize>() as f64;
-        let (exchanges, swaps) = (each(exchanges), each(primary_swaps));
+        let (exchanges, swaps) = (each(exchanges), each(proposals));
         write!(
             out,
-            "for each call {exchanges:.1} exchanges and {swaps:.2} swaps; {view_changes} view changes"
+            "for each call {exchanges:.1} exchanges and {swaps:.2} swaps; {later_rounds} later rounds, {seals} seals"
         )
     }
 }
@@ -173,7 +187,7 @@ impl Crowd {
         pool.init().await?;
         let calm = Weather { delay: round_trip * 4 / 5, ..Weather::CALM };
         pool.network.set_weather(Weather { late_one_in: self.late_one_in, lag: round_trip * 10, ..calm });
-        let new_process = |_| Process::new("operator", Clock::TRUE);
+        let new_process = |index| Process::new(format!("one of a crowd {index}"), Clock::TRUE);
         let mut processes = Vec::from_iter((0..self.servers + self.loners.len()).map(new_process));
         let connect = async |process| {
             let server =
@@ -183,6 +197,10 @@ impl Crowd {
         };
         let servers = futures::future::try_join_all(processes.iter().map(connect)).await?;
         world.sleep(ms(50)).await;
+        if self.one_out {
+            pool.network.boxes[0].lose_power(world);
+            world.sleep(ms(4000)).await;
+        }
 
         let end = world.now() + round_trip * self.round_trips;
         let keys: Vec<_> =
@@ -254,10 +272,17 @@ async fn call(world: &World, server: &Server, act: Act, key: usize) -> (Duration
                 update.put_expiring(
                     &value,
                     update.value_bytes(&value).to_string(),
-                    Expiry::After(ms(60_000)),
+                    Expiry::At(update.now() + ms(60_000)),
                 );
             };
             server.update([format!("{{value {key}}}")], renew).await
+        }
+        (Act::UpdateSlowly, _) => {
+            let reading = Reading::all();
+            let think = async |()| world.sleep(ms(20)).await;
+            let write = |update: &mut client::Update, ()| update.put(&value, "slowly");
+            let keys = vec![value.clone().into()];
+            server.update_slowly(keys, reading, Duration::ZERO, |_| (), think, write).await.map(drop)
         }
         (Act::Get, _) => server.get(value).await.map(drop),
         (Act::GetInTime, _) => server.update([value], |update| update.unix_ms()).await.map(drop),
@@ -269,7 +294,10 @@ async fn call(world: &World, server: &Server, act: Act, key: usize) -> (Duration
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use clap::Parser;
+    use rayon::prelude::*;
 
     use super::*;
 
@@ -277,6 +305,21 @@ mod tests {
         let fortunes = Crowd::parse_from(format!("crowd {flags}").split(' ')).gather().unwrap();
         assert!(fortunes.failures.is_empty(), "{fortunes}");
         fortunes
+    }
+
+    /// Runs the seeds side by side. Calls may fail.
+    fn on_seeds(seeds: Range<u64>, flags: &str) -> Vec<Fortunes> {
+        let crowd = Crowd::parse_from(format!("crowd {flags}").split(' '));
+        seeds.into_par_iter().map(|seed| Crowd { seed, ..crowd.clone() }.gather().unwrap()).collect()
+    }
+
+    /// The same, but no call may fail.
+    fn gather_on_seeds(seeds: Range<u64>, flags: &str) -> Vec<Fortunes> {
+        let runs = on_seeds(seeds.clone(), flags);
+        for (seed, fortunes) in seeds.zip(&runs) {
+            assert!(fortunes.failures.is_empty(), "seed {seed}: {fortunes}");
+        }
+        runs
     }
 
     /// The deadline is 330 round trips away.
@@ -287,40 +330,46 @@ mod tests {
         );
     }
 
-    /// docs/known-issues.md. One frame in twenty is up to 70 ms late. About one seed in thirty shows it.
+    /// One frame in twenty is up to ten round trips late.
+    const UNEVEN: &str = "--servers 200 --depth 8 --keys 30 --late-one-in 20 --round-trips 600";
+
+    /// The deadline is 285 round trips away. Few seeds have any failure, and docs/known-issues.md says how many.
+    #[test]
+    fn few_increments_fail_on_a_slow_and_uneven_network() {
+        for fortunes in on_seeds(0..19, &format!("{UNEVEN} --round-trip-us 7000")) {
+            let calls = fortunes.waits[&Act::Increment].len();
+            assert!(fortunes.failures.len() * 10 < calls, "it is worse than is documented: {fortunes}");
+        }
+    }
+
+    /// docs/known-issues.md. The deadline is 200 round trips away, and then any seed shows it.
     #[test]
     #[should_panic(expected = "increments have failed")]
     fn no_increment_fails_on_a_slow_and_uneven_network() {
-        let flags = "crowd --servers 200 --depth 8 --keys 30 --round-trip-us 7000 --late-one-in 20 \
-                     --round-trips 600";
-        for seed in 0..32 {
-            let fortunes = Crowd { seed, ..Crowd::parse_from(flags.split(' ')) }.gather().unwrap();
-            let calls = fortunes.waits[&Act::Increment].len();
-            assert!(fortunes.failures.len() * 10 < calls, "it is worse than the README says: {fortunes}");
-            assert!(fortunes.failures.is_empty(), "increments have failed: {fortunes}");
+        for (seeds, round_trip_us) in [(0..1, 10_000), (0..32, 7000)] {
+            for fortunes in on_seeds(seeds, &format!("{UNEVEN} --round-trip-us {round_trip_us}")) {
+                assert!(fortunes.failures.is_empty(), "increments have failed: {fortunes}");
+            }
         }
     }
 
     /// The deadline is 57 round trips away. If a post kept back all but a few, a quarter would be refused.
     #[test]
     fn a_post_leaves_its_combiner_time_when_round_trips_are_long() {
-        let flags = "crowd --servers 6 --depth 4 --round-trip-us 35000 --round-trips 400";
-        let run = |seed| Crowd { seed, ..Crowd::parse_from(flags.split(' ')) }.gather().unwrap();
-        let runs = Vec::from_iter((0..8).map(run));
+        let flags = "--servers 6 --depth 4 --round-trip-us 35000 --round-trips 400";
+        // Single seeds range from none to 9%, so a few would say little about the rate.
+        let runs = on_seeds(0..512, flags);
         let calls: usize = runs.iter().map(|it| it.waits[&Act::Increment].len()).sum();
         let failures: usize = runs.iter().map(|it| it.failures.len()).sum();
         assert!(failures * 40 < calls, "{failures} of {calls} increments have failed");
     }
 
     /// The first calls begin while round trips still seem short, and so would keep too little time for their commits.
-    /// Of 13,000 calls, 88 then ended unknown. As many do since answers wait for the second follower: docs/known-issues.md.
     #[test]
-    #[should_panic(expected = "writes have ended unknown")]
     fn few_writes_end_unknown_when_a_machine_suddenly_runs_short_of_cores() {
-        let flags = "crowd --servers 3 --depth 4 --starved-ms 90 --round-trips 10000";
-        let run = |seed| Crowd { seed, ..Crowd::parse_from(flags.split(' ')) }.gather().unwrap().failures;
-        let unknown = (0..400).flat_map(run).filter(|&(_, error)| error == Error::Unknown).count();
-        assert!(unknown < 130, "it is worse than the README says: {unknown}");
+        let flags = "--servers 3 --depth 4 --starved-ms 90 --round-trips 10000";
+        let failures = on_seeds(0..400, flags).into_iter().flat_map(|it| it.failures);
+        let unknown = failures.filter(|&(_, error)| error == Error::Unknown).count();
         assert!(unknown < 60, "{unknown} writes have ended unknown");
     }
 
@@ -368,21 +417,16 @@ mod tests {
     #[test]
     fn the_unluckiest_update_has_time_to_spare_at_that_rate() {
         let flags = "--servers 35 --depth 4 --acts update --round-trip-us 7000 --round-trips 1500";
-        let longest = |seed| gather(&format!("{flags} --seed {seed}")).wait(Act::Update, 1.0);
-        let mean = (48..60).map(longest).sum::<f64>() / 12.0;
+        let longest = |fortunes: &Fortunes| fortunes.wait(Act::Update, 1.0);
+        let mean = gather_on_seeds(48..60, flags).iter().map(longest).sum::<f64>() / 12.0;
         assert!(mean < 240.0, "the unluckiest waits for {mean:.0} round trips");
     }
 
     /// Their check of the clock must not make a turn longer.
     #[test]
     fn no_update_that_reads_the_time_fails_at_that_rate_either() {
-        let flags =
-            "crowd --servers 35 --depth 4 --acts update-in-time --round-trip-us 7000 --round-trips 1500";
-        for seed in 0..16 {
-            let fortunes = Crowd { seed, ..Crowd::parse_from(flags.split(' ')) }.gather().unwrap();
-            assert!(fortunes.failures.iter().all(|&(_, error)| error != Error::Unknown), "{fortunes}");
-            assert!(fortunes.failures.is_empty(), "{} updates have been refused", fortunes.failures.len());
-        }
+        let flags = "--servers 35 --depth 4 --acts update-in-time --round-trip-us 7000 --round-trips 1500";
+        gather_on_seeds(0..16, flags);
     }
 
     #[test]
@@ -415,14 +459,14 @@ mod tests {
         }
     }
 
-    /// One frame in ten is up to 100 ms late. If each such frame deposed a primary, one call in 200 would end unknown.
+    /// One frame in ten is up to 100 ms late. To do without its box each time would leave writers in doubt.
     #[test]
-    fn late_frames_depose_few_primaries() {
+    fn late_frames_seldom_leave_a_box_out() {
         let flags = "crowd --servers 12 --depth 300 --keys 100 --even --rest-round-trips 60 --round-trip-us 10000 \
                      --late-one-in 10 --round-trips 1000";
         let fortunes = Crowd::parse_from(flags.split(' ')).gather().unwrap();
         let unknown = fortunes.failures.iter().filter(|&&(_, error)| error == Error::Unknown).count();
-        assert!(fortunes.stats.view_changes < 200 && unknown < 10, "{fortunes}");
+        assert!(fortunes.stats.seals < 200 && unknown < 10, "{fortunes}");
     }
 
     /// An open bug. Even then, a few commits outlast the time that is kept for them, on about half of the seeds.
@@ -475,16 +519,18 @@ mod tests {
     fn puts_do_not_sleep_until_a_turn_that_they_do_not_need() {
         let acts = format!("{}put-if,put-if,put-if,increment", "put,".repeat(11));
         let servers = "--servers 16 --depth 30 --keys 100 --rest-round-trips 4";
-        let fortunes = gather(&format!("{servers} --acts {acts} --round-trip-us 600 --round-trips 600"));
+        let flags = format!("{servers} --acts {acts} --round-trip-us 600 --round-trips 600");
         // This limits what puts wait. `a_put_that_stands_back_ends_soon…` shows the rule that keeps them awake.
-        assert!(fortunes.wait(Act::Put, 0.99) < 21.0, "puts wait too long: {fortunes}");
+        for fortunes in gather_on_seeds(0..8, &flags) {
+            assert!(fortunes.wait(Act::Put, 0.99) < 21.0, "puts wait too long: {fortunes}");
+        }
     }
 
-    /// It waits for the swap before its own and both its copies, and then takes three round trips.
+    /// It waits for the swap before its own, and then takes one round trip.
     #[test]
-    fn a_busy_server_swaps_at_every_third_round_trip() {
+    fn a_busy_server_swaps_at_every_round_trip() {
         let fortunes = gather("--servers 1 --depth 50 --acts increment --rest-round-trips 5");
-        assert!(fortunes.wait(Act::Increment, 0.5) < 6.0, "{fortunes}");
+        assert!(fortunes.wait(Act::Increment, 0.5) < 2.5, "{fortunes}");
     }
 
     /// A get takes four exchanges with no writer. If it did the work of each writer that is late, it would take over eight.
@@ -493,6 +539,14 @@ mod tests {
         let fortunes = gather("--servers 300 --acts put --loners get --late-one-in 4");
         let exchanges = fortunes.loner_stats.exchanges as f64 / fortunes.waits[&Act::Get].len() as f64;
         assert!(exchanges < 6.5, "a get has taken {exchanges:.1} exchanges");
+    }
+
+    /// If some of them are wary and some bold, they split most races, and a get waits through the later rounds.
+    #[test]
+    fn a_crowd_of_writers_seldom_splits_a_race() {
+        let fortunes =
+            gather("--servers 300 --acts put --loners get,get,get --late-one-in 4 --round-trips 800");
+        assert!(fortunes.stats.later_rounds < 80 && fortunes.exchanges_of_a_get() < 4.6, "{fortunes}");
     }
 
     #[test]
@@ -507,8 +561,44 @@ mod tests {
         let acts = format!("{}put-if,put-if,put-if,increment,update-beside-value", "put,".repeat(150));
         let servers = "--servers 24 --depth 32 --keys 20 --rest-round-trips 5";
         // In some of these, two hot buckets have the same first place for their claims.
-        for seed in 0..8 {
-            gather(&format!("{servers} --acts {acts} --round-trip-us 15000 --round-trips 600 --seed {seed}"));
+        let flags = format!("{servers} --acts {acts} --round-trip-us 15000 --round-trips 600");
+        let longest = |fortunes: &Fortunes| fortunes.wait(Act::UpdateBesideValue, 1.0);
+        let mean = gather_on_seeds(0..16, &flags).iter().map(longest).sum::<f64>() / 16.0;
+        // An update is refused after about 114. With less to spare, these seeds would pass only by luck.
+        assert!(mean < 82.0, "the unluckiest update waits for {mean:.0} round trips");
+    }
+
+    /// It takes eight, each as long as the slower of two. Without the seals that leave behind the swaps it takes ten.
+    #[test]
+    fn a_put_beside_a_lost_box_takes_eight_round_trips() {
+        let fortunes = gather("--one-out --servers 1 --acts put --round-trips 300");
+        assert!(fortunes.wait(Act::Put, 0.5) < 9.8, "{fortunes}");
+    }
+
+    /// With one guess for each CAS of a notch or a note, it would be four.
+    #[test]
+    fn servers_that_seal_side_by_side_cost_a_put_two_round_trips_more() {
+        let fortunes =
+            gather("--one-out --servers 10 --depth 4 --acts put --keys 500 --even --round-trips 300");
+        assert!(fortunes.wait(Act::Put, 0.5) < 12.2, "{fortunes}");
+    }
+
+    /// The deadline is 130 round trips away, which two slow updates could fill by handing the key to each other.
+    #[test]
+    fn slow_updates_starve_no_plain_one() {
+        let crowd = "--servers 2 --acts update --loners update-slowly,update-slowly";
+        for fortunes in on_seeds(0..8, &format!("{crowd} --round-trip-us 15000 --round-trips 2000")) {
+            assert!(fortunes.failures.iter().all(|&(act, _)| act != Act::Update), "{fortunes}");
+            assert!(fortunes.failures.len() * 4 < fortunes.waits[&Act::UpdateSlowly].len(), "{fortunes}");
+        }
+    }
+
+    /// Each node has about a quarter of a core.
+    #[test]
+    fn slow_updates_starve_no_plain_one_on_a_machine_that_is_short_of_cores() {
+        let crowd = "--servers 2 --acts update --loners update-slowly,update-slowly";
+        for fortunes in on_seeds(0..8, &format!("{crowd} --starved-ms 20 --round-trips 100000")) {
+            assert!(fortunes.failures.iter().all(|&(act, _)| act != Act::Update), "{fortunes}");
         }
     }
 

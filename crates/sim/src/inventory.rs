@@ -30,13 +30,13 @@ pub fn note_inventory(pool: &Pool) {
         for (bucket, slot) in anatomy.slots() {
             let head = model.word(slot);
             let bytes: u64 = anatomy.reach(bucket, head).map(|it| u64::from(it.bytes)).sum();
-            let rank = anatomy.header(bucket, head).map(|header| header.state.rank);
+            let state = anatomy.header(bucket, head).map(|it| (it.state.rank.seq, it.state.id));
             let text = format!("{address}: {bytes} bytes, {}", anatomy.describe(slot, head));
-            buckets.entry(bucket).or_default().push((rank, text));
+            buckets.entry(bucket).or_default().push((state, text));
         }
     }
     for (bucket, replicas) in buckets {
-        if replicas.iter().map(|&(rank, _)| rank).collect::<BTreeSet<_>>().len() > 1 {
+        if replicas.iter().map(|&(state, _)| state).collect::<BTreeSet<_>>().len() > 1 {
             for (_, text) in replicas {
                 pool.world.note(format_args!("=== bucket {bucket} on {text}"));
             }
@@ -61,9 +61,9 @@ pub fn starved_buckets(pool: &Pool) -> Result<Vec<Bucket>, String> {
         let replicas = map.replicas(bucket.partition).filter(|replica| !replica.is_incoming);
         let looks = Vec::from_iter(replicas.filter_map(look));
         let states = looks.iter().filter_map(|(_, state)| state.as_ref());
-        let Some(latest) = states.max_by_key(|state| state.rank) else { continue };
+        let Some(latest) = states.max_by_key(|state| state.rank.seq) else { continue };
         for (anatomy, own) in
-            looks.iter().filter(|(_, own)| own.as_ref().is_none_or(|it| it.rank < latest.rank))
+            looks.iter().filter(|(_, own)| own.as_ref().is_none_or(|it| it.rank.seq < latest.rank.seq))
         {
             if !is_swept(*anatomy) || !lacks_room_for_copy(*anatomy, own.as_ref(), latest) {
                 return Err(format!(

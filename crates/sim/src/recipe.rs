@@ -41,6 +41,8 @@ pub struct Recipe {
     pub metas: usize,
     pub menders: usize,
     pub client: client::Config,
+    /// Each server has a cache of its own, of this size.
+    pub node_cache_bytes: usize,
     pub meta: meta::Config,
     pub mender: mender::Config,
     pub mix: Mix,
@@ -61,6 +63,8 @@ pub struct Recipe {
     pub plot_one_in: usize,
     /// The plots aim at sweeps, and not at recovery.
     pub plots_against_sweeps: bool,
+    /// Turns of the storm that play out a plot against the rounds of a write.
+    pub round_plot_one_in: usize,
     /// The box that all damage and all lost disks go to.
     pub victim: Option<usize>,
     /// A second box may be damaged, which is more than the pool promises to mend by itself.
@@ -120,8 +124,10 @@ fn draw_mix(dice: &Dice, geometry: &Geometry) -> Mix {
 }
 
 impl Recipe {
-    /// A pool with the basic faults alone, for scripts to adjust.
-    pub fn draw(dice: &Dice) -> Recipe {
+    /// A pool with the basic faults alone, for scripts to adjust. Each part has dice of its own, so a setting more or less
+    /// leaves the others as they are.
+    pub fn draw(whole: &Dice) -> Recipe {
+        let dice = &whole.named("shape");
         let (boxes, partitions) = (dice.pick(&[3, 3, 3, 4, 4, 5, 6]), dice.within(1..=4) as u32);
         let geometry = Geometry {
             hash_key: [dice.word(), dice.word()],
@@ -134,6 +140,7 @@ impl Recipe {
         let servers = dice.within(2..=4);
         // Sound clocks are up to 2 s off, either way.
         let clock = client::ClockConfig { beat: ms(15), tolerance: ms(5000) };
+        let dice = &whole.named("timing");
         let timing = Timing {
             tick: ms(2),
             suspect_after: ms(dice.pick(&[5, 12])),
@@ -144,29 +151,36 @@ impl Recipe {
             step_limit: ms(dice.pick(&[25, 80])),
             space_patience: ms(dice.pick(&[30, 150])),
             release_after: ms(dice.pick(&[20, 200])),
-            history_lifetime: ms(dice.pick(&[0, 5000])),
+            credit_lifetime: ms(dice.pick(&[0, 5000])),
             export_patience: ms(600),
             clock,
         };
+        let dice = &whole.named("client");
         let client = client::Config {
             timeout: ms(dice.pick(&[40, 200, 600])),
             cache_bytes: dice.pick(&[0, 2 << 10, 64 << 10, 64 << 10]),
+            node_cache: client::NodeCache::new(0),
             calls_max: 64,
             combine_after_races: dice.pick(&[1, 1, 2]),
+            tag_keys_max: client::TAG_KEYS_MAX,
             timing: timing.clone(),
         };
+        let dice = &whole.named("meta");
         let meta = meta::Config {
             poll_every: ms(dice.pick(&[8, 20])),
             idle_sweep_every: ms(dice.pick(&[10, 60, 300])),
             quiet_sweep_every: ms(1500),
             share: meta::Share::ALL,
+            only: Vec::new(),
             grace_patience: ms(dice.pick(&[15, 50, 150])),
             take_over_after: ms(dice.pick(&[80, 200])),
             marks_max: dice.pick(&[4, 1000, 1000]),
             scans_at_once_max: dice.pick(&[2, 8]),
             clock,
         };
+        let dice = &whole.named("mender");
         let mender = mender::Config {
+            calms: true,
             rebuild_after: ms(dice.pick(&[30, 200, 60_000, 60_000])),
             wait_for_third: ms(dice.pick(&[500, 10, 80])),
             range_buckets: [1, 4, 2048][(geometry.seed % 3) as usize],
@@ -184,6 +198,7 @@ impl Recipe {
             timeout: ms(300),
             timing,
         };
+        let dice = &whole.named("weather");
         let weather = Weather {
             late_one_in: dice.pick(&[0, 30, 300]),
             yield_one_in: dice.pick(&[0, 3, 10, 30]),
@@ -192,6 +207,7 @@ impl Recipe {
             lag: ms(dice.pick(&[10, 60, 200])),
             ..Weather::CALM
         };
+        let dice = &whole.named("the rest");
         let (faults, segments) =
             (some_of(dice, &Fault::BASIC, dice.pick(&[2, 3, 5])), dice.pick(&[28, 40, 64]));
         Recipe {
@@ -215,9 +231,10 @@ impl Recipe {
             metas: dice.pick(&[1, 1, 2]),
             menders: dice.pick(&[1, 2]),
             client,
+            node_cache_bytes: 1 << 20,
             meta,
             mender,
-            mix: draw_mix(dice, &geometry),
+            mix: draw_mix(&whole.named("mix"), &geometry),
             weather,
             drift: dice.one_in(3),
             wall_skew_ms: dice.pick(&[0, 0, 30, 2000]),
@@ -229,6 +246,7 @@ impl Recipe {
             follow_up_one_in: 0,
             plot_one_in: 0,
             plots_against_sweeps: false,
+            round_plot_one_in: 0,
             victim: None,
             harms_several_boxes: false,
             mishandles_sectors: false,
@@ -301,6 +319,9 @@ impl Recipe {
             recipe.add_transactions(dice);
         }
         recipe.has_witness_boxes = recipe.boxes > 3 || !dice.one_in(4);
+        let dice = &dice.named("rounds");
+        recipe.round_plot_one_in = dice.pick(&[0, 0, 0, 4, 2]);
+        recipe.mender.calms = !dice.one_in(8);
         recipe
     }
 
@@ -343,7 +364,7 @@ impl Recipe {
             self.mix.operations = vec![(Operation::Increment, 4), (Operation::Get, 1)];
         }
         self.client.timeout = ms(dice.pick(&[600, 3000]));
-        self.client.timing.history_lifetime = ms(5000);
+        self.client.timing.credit_lifetime = ms(5000);
         self.mender.wait_for_third = ms(dice.pick(&[500, 500, 500, 10]));
         self.mender.round_every = ms(dice.pick(&[15, 100, 400]));
         self.mender.scrub_rest = ms(dice.pick(&[30, 150]));
@@ -375,13 +396,13 @@ impl Recipe {
         self.faults_at_once_max = dice.pick(&[2, 3]);
         self.follow_up_one_in = dice.pick(&[1, 2, 4]);
         self.plot_one_in = dice.pick(&[0, 1, 1, 2]);
-        // The first box begins as the primary.
+        // The first box breaks ties.
         self.victim = Some(dice.pick(&[0, 0, 0, 1, 2]));
         self.fault_gap = ms(dice.pick(&[100, 300]));
         self.fault_length = ms(dice.pick(&[60, 200, 600]));
         self.storm = ms(1200);
         if self.plot_one_in == 1 {
-            // A standby that takes over, or a late frame that changes the view, would cut most plots short.
+            // A standby that takes over, or a late frame that finishes a write, would cut most plots short.
             self.menders = dice.pick(&[1, 1, 1, 2]);
             self.weather = Weather::CALM;
             self.mender.patience = ms(dice.pick(&[100, 500]));
@@ -400,6 +421,7 @@ impl Recipe {
         self.faults = some_of(dice, &[OldSector, MisdirectedSector, LostWrite, Crash, Outage], 2);
         self.faults.push((dice.pick(&[OldSector, MisdirectedSector, LostWrite]), 6));
         (self.follow_up_one_in, self.plot_one_in, self.ends_in_siege) = (0, 0, false);
+        self.round_plot_one_in = 0;
         self.fault_gap = ms(dice.pick(&[10, 30, 100]));
         self.weather = Weather::CALM;
         (self.perforates, self.fills_up, self.has_ballast, self.scans) = (false, false, false, false);

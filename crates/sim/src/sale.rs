@@ -6,8 +6,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use client::{Condition, Error, Expiry, Server};
+use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::join_all;
+use futures::future::{join_all, select};
 use replica::PoolTime;
 
 use crate::machine::{Clock, World};
@@ -143,7 +144,8 @@ async fn reach_for(pool: &Pool, node: &Node, seat: String) -> Option<Call> {
             lead.update(|lead| lead.max(Duration::from_millis(if time.is_vague() { lead_ms } else { 0 })));
         }
     };
-    pool.network.host(&node.process).spawn(Box::pin(async move {
+    let host = pool.network.host(&node.process);
+    host.clone().spawn(Box::pin(async move {
         let call = async {
             match kind {
                 0 => server.get(&seat).await.map(|item| item.is_none()),
@@ -151,7 +153,14 @@ async fn reach_for(pool: &Pool, node: &Node, seat: String) -> Option<Call> {
                 _ => take(&server, &seat).await,
             }
         };
-        let mut call = std::pin::pin!(call);
+        // A write runs in a task of its own, so its caller may sleep through a doubt.
+        let wake_often = std::pin::pin!(async {
+            loop {
+                host.sleep(ms(1) / 8).await;
+            }
+        });
+        let call = std::pin::pin!(call);
+        let mut call = std::pin::pin!(select(call, wake_often).map(|first| first.factor_first().0));
         let watch = std::future::poll_fn(|context| {
             note_lead(server.pool_time());
             call.as_mut().poll(context)
@@ -291,7 +300,7 @@ async fn upset_clocks(pool: &Rc<Pool>) -> Result<(), String> {
             0 => dice.pick(&[HOUR_MS, -HOUR_MS, 450, -450, 0]),
             _ => odd[0].process.stepped_ms.get(),
         };
-        // Two of the README's known issues: a new machine is alone for longer than its clock is off, and one that has
+        // Two limits of docs/guarantees.md: a new machine is alone for longer than its clock is off, and one that has
         // stood still with all its clocks is held up until they have reached the silent others' last readings.
         let is_near = fault == 1 || (TOLERANCE..HOLD * 2).contains(&ms(ahead_ms.unsigned_abs() as usize));
         if is_silent && (is_new && is_near && fault != 4 || is_behind && fault == 5) {

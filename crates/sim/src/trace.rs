@@ -19,10 +19,10 @@ impl Observer for Tracer {
         let place = anatomy.place(address);
         let found = || anatomy.describe(address, target.word(address));
         let (action, detail) = match (verb, place) {
-            // Polls and summaries would bury the rest.
+            // Polls, and what is read with each head, would bury the rest.
             (Verb::Read { length: 0, .. } | Verb::Fence, _)
-            | (Verb::Read { .. }, Place::Epoch)
-            | (_, Place::Summary { .. }) => return false,
+            | (Verb::Read { .. }, Place::Epoch | Place::Mark { .. } | Place::Alarm { .. })
+            | (_, Place::Bell) => return false,
             (Verb::Read { length: 8, .. }, _) | (Verb::Read { length: 32, .. }, Place::Head { .. }) => {
                 ("reads", found())
             }
@@ -42,6 +42,9 @@ impl Observer for Tracer {
             Place::Head { array, index } => {
                 anatomy.bucket(array, index).map_or(format!("{place:?}"), |it| format!("bucket {it}"))
             }
+            Place::Mark { array, index } => anatomy
+                .bucket(array, index)
+                .map_or(format!("{place:?}"), |it| format!("the mark of bucket {it}")),
             _ => format!("{place:?}"),
         };
         self.world.note(format_args!("{} {action} {} {place}: {detail}", sender.name, target.address));

@@ -7,8 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use client::Server;
 use client::internal::Recency;
+use futures::FutureExt;
 use futures::future::Either;
 use history::{Change, Condition, History, Key, Outcome, Reply, Request, Value};
+use layout::outlying_rank;
+use protocol::Rank;
 
 use crate::audit::Auditor;
 use crate::machine::{Clock, Dice, Process, World};
@@ -84,6 +87,9 @@ pub struct Workload {
     pub mix: Mix,
     pub history: RefCell<History>,
     pub abandoned: Cell<u64>,
+    /// Tags overflow in this run.
+    pub has_large_tags: bool,
+    pub outlying_answers: Cell<u64>,
     /// While this is set, no random call begins.
     pub held_back: Cell<bool>,
     /// The last version that anybody saw of each key.
@@ -105,7 +111,7 @@ pub struct Caller {
 }
 
 impl Workload {
-    pub fn new(auditor: Rc<Auditor>, mix: Mix, timeout: Duration) -> Workload {
+    pub fn new(auditor: Rc<Auditor>, mix: Mix, config: &client::Config) -> Workload {
         let (versions, unsettled) = (vec![Cell::new(0); mix.keys], vec![Cell::new(0); mix.keys]);
         let ((history, abandoned, tokens), began) = (Default::default(), auditor.world.now());
         Workload {
@@ -114,13 +120,15 @@ impl Workload {
             mix,
             history,
             abandoned,
+            has_large_tags: config.tag_keys_max < client::TAG_KEYS_MAX,
+            outlying_answers: Cell::default(),
             held_back: Cell::default(),
             versions,
             unsettled,
             tokens,
             is_balanced: Cell::new(true),
             began,
-            timeout,
+            timeout: config.timeout,
         }
     }
 
@@ -129,6 +137,19 @@ impl Workload {
             1 => format!("key{key}").into(),
             per_tag => format!("{{tag{}}}{key}", key / per_tag).into(),
         }
+    }
+
+    /// The name under which a key was stored when it got this version.
+    fn stored_name(&self, key: Bytes, version: u64) -> Bytes {
+        let outlying = self.has_large_tags.then(|| self.auditor.plan.geometry.outlying_name(&key));
+        // No state has a version that a later call of its step has deleted. One of the two buckets must have come that far.
+        let was_outlying = |name: &Bytes| {
+            self.auditor.has_seen_version(name, version)
+                || (!self.auditor.has_seen_version(&key, version) && !self.auditor.is_safe(&key, version))
+        };
+        let outlying = outlying.filter(was_outlying);
+        self.outlying_answers.update(|count| count + u64::from(outlying.is_some()));
+        outlying.unwrap_or(key)
     }
 
     /// Whether every call that has a deadline to keep has ended.
@@ -145,8 +166,7 @@ impl Workload {
         Value::Token(self.tokens.get())
     }
 
-    fn draw_value(&self) -> Value {
-        let dice = self.dice();
+    fn draw_value(&self, dice: &Dice) -> Value {
         if dice.one_in(self.mix.repeat_one_in) {
             Value::Number(dice.pick(&[7, 8]))
         } else {
@@ -154,8 +174,8 @@ impl Workload {
         }
     }
 
-    fn dice(&self) -> &Dice {
-        &self.world.dice
+    fn dice_of(&self, what: &str, caller: &Caller) -> Rc<Dice> {
+        self.world.dice_of(&format!("{what} of {}", caller.process.name))
     }
 
     /// The keys of a group are judged together, so they share a count.
@@ -174,17 +194,17 @@ impl Workload {
         self.unsettled_writes(request).is_none_or(|count| count.get() < 2 + spans.min(4))
     }
 
-    fn draw(&self) -> Request {
+    fn draw(&self, dice: &Dice) -> Request {
         loop {
-            let request = self.draw_any();
+            let request = self.draw_any(dice);
             if self.unsettled(&request).is_none_or(|count| count.get() < UNSETTLED_MAX) {
                 return request;
             }
         }
     }
 
-    fn draw_any(&self) -> Request {
-        let (dice, mix) = (self.dice(), &self.mix);
+    fn draw_any(&self, dice: &Dice) -> Request {
+        let mix = &self.mix;
         let key = dice.below(if dice.one_in(mix.hot_one_in) { mix.keys.min(2) } else { mix.keys }) as Key;
         let soon_ms = || Clock::TRUE.unix_ms(self.world.now() + mix.lifetime_min) + dice.below(100) as u64;
         let expiry = || dice.one_in(mix.expiring_one_in).then(soon_ms);
@@ -192,10 +212,10 @@ impl Workload {
         let tagged = mix.group_of(key).filter(|&other| other == key || !dice.one_in(3));
         match dice.weighted(&mix.operations).unwrap_or(Operation::Get) {
             Operation::Get => Request::Get { key },
-            Operation::Put => Request::Put { key, value: self.draw_value(), expires_at_ms: expiry() },
+            Operation::Put => Request::Put { key, value: self.draw_value(dice), expires_at_ms: expiry() },
             Operation::PutIf => {
                 let condition = dice.pick(&[Condition::Absent, Condition::Present, at_version, at_version]);
-                Request::PutIf { key, value: self.draw_value(), expires_at_ms: expiry(), condition }
+                Request::PutIf { key, value: self.draw_value(dice), expires_at_ms: expiry(), condition }
             }
             Operation::Delete => Request::Delete { key, condition: Condition::Present },
             Operation::DeleteIf => Request::Delete { key, condition: at_version },
@@ -225,7 +245,7 @@ impl Workload {
                 }
             }
             Operation::Update => {
-                let put = || Change::Put { value: self.draw_value(), expires_at_ms: expiry() };
+                let put = || Change::Put { value: self.draw_value(dice), expires_at_ms: expiry() };
                 let change = || dice.pick(&[Change::Keep, Change::Delete, Change::Add(1), put(), put()]);
                 Request::Update { changes: tagged.map(|key| (key, change())).collect() }
             }
@@ -234,13 +254,14 @@ impl Workload {
 
     /// Calls at random until `stop`.
     pub async fn keep_calling(&self, caller: &Caller, stop: impl Fn() -> bool) {
+        let dice = &self.dice_of("calls", caller);
         while !stop() {
             if self.held_back.get() {
                 self.world.sleep(Duration::from_millis(10)).await;
                 continue;
             }
-            let request = self.draw();
-            let abandons = self.may_abandon(&request) && self.dice().one_in(self.mix.abandoned_one_in);
+            let request = self.draw(dice);
+            let abandons = self.may_abandon(&request) && dice.one_in(self.mix.abandoned_one_in);
             // Where keys expire, even plain puts of unknown outcome widen the search.
             let put =
                 self.unsettled_writes(&request).filter(|_| abandons && self.unsettled(&request).is_none());
@@ -248,33 +269,40 @@ impl Workload {
             let call = self.call(caller, request);
             if abandons {
                 let first = self.history.borrow().calls.len();
-                let patience = self.world.sleep(self.dice().any_scale(Duration::from_millis(10)));
+                let patience = self.world.sleep(dice.any_scale(Duration::from_millis(10)));
                 futures::future::select(Box::pin(call), Box::pin(patience)).await;
                 let call = &mut self.history.borrow_mut().calls[first];
                 call.deadline_ns = None;
                 self.abandoned.update(|count| count + u64::from(call.returned_ns.is_none()));
                 put.filter(|_| call.returned_ns.is_some()).inspect(|count| count.update(|count| count - 1));
             } else if !matches!(call.await, Outcome::Done(_)) {
-                self.world.sleep(self.dice().up_to(self.timeout / 8)).await;
+                self.world.sleep(dice.up_to(self.timeout / 8)).await;
             }
-            self.world.sleep(self.dice().any_scale(self.mix.rest)).await;
+            self.world.sleep(dice.any_scale(self.mix.rest)).await;
         }
     }
 
     /// Asks for watermarks until `stop`. What one covers must be as durable as what a call has returned.
     pub async fn keep_glancing(&self, caller: &Caller, stop: impl Fn() -> bool) {
+        let dice = self.dice_of("glances", caller);
         while !stop() {
-            let name = self.name(self.dice().below(self.mix.keys) as Key);
-            let recency = self.dice().pick(&[Recency::Cheapest, Recency::Latest]);
+            let name = self.name(dice.below(self.mix.keys) as Key);
+            let recency = dice.pick(&[Recency::Cheapest, Recency::Latest]);
             let glance = Box::pin(caller.server.known_committed(&name, recency));
             let patience = Box::pin(self.world.sleep(self.timeout));
             if let Either::Left((Some(watermark), _)) = futures::future::select(glance, patience).await
                 && !stop()
             {
-                self.auditor.require_durable_at(&name, watermark.rank.seq);
-                watermark.version.inspect(|last| self.auditor.require_durable(&name, last.0));
+                let (stored, seq) = match watermark.rank.seq.checked_sub(outlying_rank(Rank::default()).seq) {
+                    Some(seq) => (self.auditor.plan.geometry.outlying_name(&name), seq),
+                    None => (name.clone(), watermark.rank.seq),
+                };
+                self.auditor.require_durable_at(&stored, seq);
+                if let Some(last) = watermark.version {
+                    self.auditor.require_durable(&stored, last.0);
+                }
             }
-            self.world.sleep(Duration::from_millis(1) + self.dice().up_to(Duration::from_millis(20))).await;
+            self.world.sleep(Duration::from_millis(1) + dice.up_to(Duration::from_millis(20))).await;
         }
     }
 
@@ -287,9 +315,12 @@ impl Workload {
         world.note(format_args!("{name} calls #{index} {request:?}"));
         let unsettled = self.unsettled(&request).inspect(|count| count.update(|count| count + 1));
         self.is_balanced.update(|is_balanced| is_balanced && keeps_balance(&request));
-        let encode = |key, value| self.encode(key, value);
+        let dice = self.dice_of("values", caller);
+        let encode = |key, value| self.encode(&dice, key, value);
         let outcome =
-            caller::call_with(&caller.server, &request, |key| self.name(key), encode, values::decode).await;
+            caller::call_with(&caller.server, &request, |key| self.name(key), encode, values::decode)
+                .boxed_local()
+                .await;
         self.note_versions(&request, &outcome);
         self.check_balance(&request, &outcome);
         world.note(format_args!("{name} ends #{index} {outcome:?}"));
@@ -306,7 +337,8 @@ impl Workload {
         let request = Request::Get { key };
         let called_ns = stamp_ns(self.world.now());
         let index = self.history.borrow_mut().begin(caller.id, request.clone(), called_ns, None);
-        let encode = |key, value| self.encode(key, value);
+        let dice = self.dice_of("values", caller);
+        let encode = |key, value| self.encode(&dice, key, value);
         let mut outcome =
             caller::call_with(&caller.server, &request, |key| self.name(key), encode, values::decode).await;
         if let Outcome::Done(Reply::Got(Some(item))) = &mut outcome {
@@ -317,14 +349,14 @@ impl Workload {
         outcome
     }
 
-    fn encode(&self, key: Key, value: Value) -> Bytes {
+    fn encode(&self, dice: &Dice, key: Key, value: Value) -> Bytes {
         if let Value::Token(token) = value
-            && self.dice().one_in(self.mix.twin_one_in)
+            && dice.one_in(self.mix.twin_one_in)
         {
             return values::encode_twin(&self.auditor.plan.geometry, key, &self.name(key), token);
         }
-        let limit = self.mix.value_bytes_max >> self.dice().pick(&[0, 0, 1, 3]);
-        value.encode(key, self.dice().below(limit + 1)).into()
+        let limit = self.mix.value_bytes_max >> dice.pick(&[0, 0, 1, 3]);
+        value.encode(key, dice.below(limit + 1)).into()
     }
 
     fn check_balance(&self, request: &Request, outcome: &Outcome) {
@@ -344,8 +376,9 @@ impl Workload {
     fn note_versions(&self, request: &Request, outcome: &Outcome) {
         let saw = |key: Key, version: Option<u64>| {
             if let Some(version) = version {
-                self.auditor.require_durable(&self.name(key), version);
-                self.auditor.require_secured(&self.name(key), version);
+                let name = self.stored_name(self.name(key), version);
+                self.auditor.require_durable(&name, version);
+                self.auditor.require_secured(&name, version);
                 self.versions[key as usize].set(version);
             }
         };

@@ -7,6 +7,10 @@ fn random_faults_break_no_promise_and_reach_the_rare_paths() {
     let never: Vec<_> = findings.counts.iter().filter(|&(_, &times)| times == 0).collect();
     assert!(never.is_empty(), "the search has gone blunt: {never:?}");
     assert!(findings.seeds_with["reads done"].min(findings.seeds_with["writes done"]) > 280);
+    for way in ["in a calm", "firm on three", "by a pair", "after a split race", "without the author"] {
+        assert!(findings.seeds_with[&format!("commits: {way}")] > 100, "few commits {way}");
+    }
+    assert!(findings.seeds_with["late marks"] > 100);
 }
 
 #[test]

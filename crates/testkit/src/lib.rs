@@ -7,6 +7,7 @@
 //! What the fault runs use returns errors, for a run that breaks off is still judged. The rest panics.
 
 mod command;
+mod cores;
 mod edit;
 mod load;
 mod node;
@@ -25,16 +26,20 @@ use std::time::{Duration, Instant};
 use tempfile::TempDir;
 
 pub use crate::command::{finish, ppool, ppool_path, refuses, succeeds};
+pub use crate::cores::Cores;
 pub use crate::load::Load;
 pub use crate::node::{Node, start_up};
 pub use crate::pool::Pool;
 pub use crate::ports::{free_address, reserve_address};
 pub use crate::process::{Process, is_running, signal};
 pub use crate::redis::{Redis, Reply, Wire, key, value};
-pub use crate::tools::{etcd_command, has_etcd, installed};
+pub use crate::tools::{etcd_command, has_etcd, has_valkey, installed, valkey_command};
 
 /// Only so that a broken pool fails its test rather than hanging it.
 pub const PATIENCE: Duration = Duration::from_secs(90);
+
+/// Too much for a serving thread on any machine, so a script that has it goes to the slow lane.
+pub const SLOWLY: &str = "local ballast = string.rep('x', 2e6) ";
 
 #[track_caller]
 pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {

@@ -27,7 +27,17 @@ pub fn etcd_command(directory: &str, url: &str) -> Command {
     etcd.args(["--data-dir", directory, "--initial-cluster", &format!("default={peers}")]);
     etcd.args(["--listen-client-urls", url, "--advertise-client-urls", url]);
     etcd.args(["--listen-peer-urls", &peers, "--initial-advertise-peer-urls", &peers]);
-    // PyPI's `etcd` is a script with the server as its child.
+    // In some packages `etcd` is a script with the server as its child.
     etcd.process_group(0);
     etcd
+}
+
+pub fn has_valkey() -> bool {
+    installed("Valkey", &["valkey-server", "--version"]).is_some()
+}
+
+pub fn valkey_command(directory: &str, address: &str) -> Command {
+    let (mut valkey, (host, port)) = (Command::new("valkey-server"), address.rsplit_once(':').unwrap());
+    valkey.args(["--bind", host, "--port", port, "--save", "", "--dir", directory]);
+    valkey
 }

@@ -282,7 +282,7 @@ impl Chaos<'_> {
         sleep(Duration::from_millis(self.run.random.random_range(min_ms..=max_ms)));
     }
 
-    /// Every worker still reaches two boxes, but no box is reached by all, so they fight over primaries.
+    /// Every worker still reaches two boxes, but no box is reached by all, so they race on different pairs.
     fn split(&mut self) -> Result<()> {
         for _ in 0..3 {
             self.run.pool.network.reset();

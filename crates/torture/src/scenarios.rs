@@ -281,12 +281,12 @@ pub fn race(run: &mut Run, settings: &Settings) -> Result<()> {
     let each_call = |counter, workers: &[u32]| {
         record.counter(counter, Some(workers)) as f64 / Tally::of(record.calls_of(workers)).done() as f64
     };
-    let swaps = [&racers, &putters, &counters].map(|workers| each_call("primary_swaps", workers));
+    let swaps = [&racers, &putters, &counters].map(|workers| each_call("proposals", workers));
     let slowest_ms =
         [&racers, &putters, &counters].map(|workers| Tally::of(record.calls_of(workers)).slowest_ms);
     let [calm, hot] = [calm_reader, hot_reader].map(|id| each_call("exchanges", &[id]));
     let figures = format!(
-        "primary swaps for each seat, put and increment {swaps:.2?} (limit {SWAPS_A_WRITE_MAX}), slowest {slowest_ms:?} ms; \
+        "proposals for each seat, put and increment {swaps:.2?} (limit {SWAPS_A_WRITE_MAX}), slowest {slowest_ms:?} ms; \
          exchanges a get {calm:.2} beside 10 writers, {hot:.2} beside {SERVERS} (limit {GET_COST_GROWTH_MAX} times)"
     );
     let kept = swaps.iter().all(|&swaps| swaps <= SWAPS_A_WRITE_MAX) && hot <= GET_COST_GROWTH_MAX * calm;

@@ -43,8 +43,19 @@ impl<'a> Reader<'a> {
         Ok(self.take(1)?[0])
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn number(&mut self) -> Result<u64> {
+        let number;
+        (number, self.0) = match *self.0 {
+            [low @ ..0x80, ref rest @ ..] => (low.into(), rest),
+            [low, high @ ..0x80, ref rest @ ..] => (u64::from(high) << 7 | u64::from(low & 0x7f), rest),
+            _ => return self.long_number(),
+        };
+        Ok(number)
+    }
+
+    #[cold]
+    fn long_number(&mut self) -> Result<u64> {
         let mut number = 0;
         for group in 0..10 {
             let byte = self.byte()?;
@@ -62,7 +73,7 @@ impl<'a> Reader<'a> {
         Ok(count as i64)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn string(&mut self) -> Result<&'a [u8]> {
         let len = self.number()?;
         self.take(len)

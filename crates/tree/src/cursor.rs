@@ -3,6 +3,7 @@
 //! The search goes by counts alone, so removed keys cost it nothing. It keeps a span of each layer on its path, and
 //! narrows all of them with each probe, until only the wanted key is left in any.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -107,22 +108,59 @@ impl<'a> Cursor<'a> {
         Ok(Cursor { path, spans, forward })
     }
 
+    /// The same, if `rank` is next to a trimmed interval, as it is in a run of pops. The tail knows the ranks of that
+    /// interval's ends, and to go down by a key is faster than by counts. Its first step may give nothing.
+    pub fn beside_cut(root: &'a Root, source: &dyn Source, rank: u64, forward: bool) -> Option<Cursor<'a>> {
+        let cut = if forward { root.tail.cuts.first() } else { root.tail.cuts.last() }?;
+        let (key, under_tail) = if forward { (&cut.end, cut.to) } else { (&cut.start, cut.from) };
+        if root.tail.rank(key, under_tail) != rank as i64 + i64::from(!forward) {
+            return None;
+        }
+        let (mut path, mut next) = (Path { root, nodes: SmallVec::new() }, root.top);
+        while let Some(link) = next {
+            let node = link.load(source).ok()?;
+            next = node.child_for(key).map(|child| child.link);
+            path.nodes.push(node);
+        }
+        // Where the walk leaves the leaf's interval.
+        let edge = path.nodes.iter().rev().find_map(|node| {
+            let index =
+                node.children_up_to(key).checked_sub(usize::from(!forward)).filter(|&index| index > 0)?;
+            Some(&node.children.get(index)?.low)
+        });
+        let span = |run: &Run| match forward {
+            true => run.seek(key)..edge.map_or(run.len(), |edge| run.seek(edge)),
+            false => edge.map_or(0, |edge| run.seek(edge))..run.seek(key),
+        };
+        let spans = (0..path.nodes.len() + 2).map(|layer| span(path.run(layer))).collect();
+        Some(Cursor { path, spans, forward })
+    }
+
     /// The next entry. `None` means that it is better found by another search.
     pub fn step(&mut self) -> Option<Entry<'_>> {
         let Cursor { path, spans, forward } = self;
         let head =
             |span: &Range<usize>| if *forward { span.clone().next() } else { span.clone().next_back() };
         for _ in 0..PATIENCE {
-            let heads = spans.iter().enumerate().filter_map(|(layer, span)| Some((layer, head(span)?)));
-            // Among equal keys the first wins, which is in the newest layer.
-            let (newest, entry) = heads
-                .map(|(layer, index)| (layer, path.run(layer).entry(index)))
-                .min_by(|(_, a), (_, b)| if *forward { a.key.cmp(b.key) } else { b.key.cmp(a.key) })?;
-            for (layer, span) in spans.iter_mut().enumerate().skip(newest) {
-                if head(span).is_some_and(|index| path.run(layer).at(index, entry.key).is_some()) {
-                    *span = if *forward { span.start + 1..span.end } else { span.start..span.end - 1 };
+            // Among equal keys the first wins, which is in the newest layer. All layers that have it move on.
+            let (mut nearest, mut layers) = (None::<(usize, &Run, usize)>, 0u128);
+            for (layer, index) in
+                spans.iter().enumerate().filter_map(|(layer, span)| Some((layer, head(span)?)))
+            {
+                let run = path.run(layer);
+                match nearest.map(|(_, other, at)| run.compare(index, other, at)) {
+                    Some(Ordering::Equal) => layers |= 1 << layer,
+                    Some(order) if order.is_gt() == *forward => {}
+                    _ => (nearest, layers) = (Some((layer, run, index)), 1 << layer),
                 }
             }
+            let (newest, run, index) = nearest?;
+            while layers != 0 {
+                let span = &mut spans[layers.trailing_zeros() as usize];
+                *span = if *forward { span.start + 1..span.end } else { span.start..span.end - 1 };
+                layers &= layers - 1;
+            }
+            let entry = run.entry(index);
             if entry.exists() && !path.is_hidden(newest, entry.key) {
                 return Some(entry);
             }

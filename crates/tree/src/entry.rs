@@ -58,7 +58,7 @@ impl<'a> Entry<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn decode(reader: &mut Reader<'a>) -> Result<Entry<'a>> {
         let head = reader.number()?;
         let key = reader.take(head >> 3)?;
@@ -71,7 +71,7 @@ impl<'a> Entry<'a> {
         Ok(Entry { key, value, existed: head & 1 == 1 })
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn decode_key(mut reader: Reader<'a>) -> Result<&'a [u8]> {
         let head = reader.number()?;
         reader.take(head >> 3)

@@ -4,10 +4,10 @@ use std::ops::Range;
 
 use crate::id::NodeId;
 
-/// The longest key.
-pub const MAX_KEY: usize = 16 << 10;
+/// The longest key: 16 KiB, and room for a prefix.
+pub const MAX_KEY: usize = (16 << 10) + 16;
 /// The longest value. With its key it makes a node of less than 1 MiB.
-pub const MAX_VALUE: usize = (1 << 20) - 2 * MAX_KEY;
+pub const MAX_VALUE: usize = 992 << 10;
 
 /// What this crate's calls return.
 pub type Result<T> = std::result::Result<T, Error>;
@@ -51,6 +51,28 @@ pub(crate) enum Goal {
         ranks: Range<u64>,
         values: bool,
     },
+    Several(Vec<Goal>),
+}
+
+/// Collects the results of reads. It goes on past those that miss, and joins their misses into one, so a command with
+/// many keys runs again once, and not once for each.
+pub fn gather<T, All: FromIterator<T>>(reads: impl IntoIterator<Item = Result<T>>) -> Result<All> {
+    let (mut nodes, mut goals) = (Vec::new(), Vec::new());
+    let answered = reads.into_iter().filter_map(|read| match read {
+        Err(Error::Miss(miss)) => {
+            nodes.extend(miss.nodes);
+            goals.push(miss.goal);
+            None
+        }
+        other => Some(other),
+    });
+    let all = answered.collect::<Result<All>>()?;
+    if nodes.is_empty() {
+        return Ok(all);
+    }
+    nodes.sort_unstable();
+    nodes.dedup();
+    Err(Error::Miss(Miss { nodes, goal: Goal::Several(goals) }))
 }
 
 impl Error {

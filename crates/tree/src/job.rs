@@ -1,5 +1,7 @@
 //! The life of a job, as its root sees it, and the rule by which a node is dead.
 
+use std::sync::Arc;
+
 use crate::error::{Goal, Result};
 use crate::id::{JobId, NodeId};
 use crate::layer::Layer;
@@ -16,7 +18,7 @@ const TRIMMED: i64 = 1024;
 pub struct Job {
     id: JobId,
     top: Option<Link>,
-    changes: Layer,
+    changes: Arc<Layer>,
 }
 
 /// What a job has to store and install, and what may be freed afterwards.
@@ -91,8 +93,7 @@ impl Root {
         }
         self.end_savepoint();
         if self.sealed.is_empty() {
-            let Layer { run, cuts } = std::mem::take(&mut self.tail);
-            self.sealed = Layer { run: run.slice(run.all()), cuts };
+            self.sealed = std::mem::take(&mut self.tail).into();
         }
         self.listing = Some(Listing { job: id, time });
         Some(Job { id, top: self.top, changes: self.sealed.clone() })
@@ -124,7 +125,7 @@ impl Root {
             return false;
         }
         self.end_savepoint();
-        (self.top, self.sealed) = (outcome.top, Layer::default());
+        (self.top, self.sealed) = (outcome.top, Arc::default());
         if outcome.built {
             self.advance_version();
         }

@@ -3,10 +3,13 @@
 use std::ops::{Bound, Range, RangeBounds};
 
 use crate::entry::{Entry, Value};
-use crate::error::{Goal, MAX_KEY, Result, check_lengths, ensure};
+use crate::error::{Error, Goal, MAX_KEY, Result, check_lengths, ensure};
 use crate::layer::Cut;
 use crate::node::{Source, resolve};
 use crate::root::{Root, Undo};
+
+/// Up to this many changes are made sooner one by one.
+const FEW_CHANGES: usize = 8;
 
 /// The bounds of all keys that begin with `prefix`, for [`Root::ranks`] and [`Root::trim`].
 pub fn prefixed(prefix: &[u8]) -> (Bound<Vec<u8>>, Bound<Vec<u8>>) {
@@ -39,10 +42,31 @@ fn half_open(bounds: impl RangeBounds<Vec<u8>>) -> (Vec<u8>, Option<Vec<u8>>) {
     (start, end)
 }
 
+/// A write for [`Root::apply`].
+#[derive(Clone, Copy, Debug)]
+pub struct Change<'a> {
+    /// The key.
+    pub key: &'a [u8],
+    /// Its new value. `None` removes it.
+    pub value: Option<&'a [u8]>,
+    /// Whether the collection has the key. A wrong claim damages the collection.
+    pub was_there: bool,
+}
+
 impl Root {
     /// The value of `key`.
     pub fn get(&self, source: &dyn Source, key: &[u8]) -> Result<Option<Vec<u8>>> {
-        let value = self.newest(source, key, |value| resolve(source, key, value));
+        self.read(source, key, <[u8]>::to_vec)
+    }
+
+    /// What `read` makes of the value of `key`.
+    pub fn read<T>(
+        &self,
+        source: &dyn Source,
+        key: &[u8],
+        read: impl FnOnce(&[u8]) -> T,
+    ) -> Result<Option<T>> {
+        let value = self.newest(source, key, |value| resolve(source, key, value, read));
         value.flatten().map_err(|error| error.towards(Goal::Value(key.to_vec())))
     }
 
@@ -78,6 +102,30 @@ impl Root {
         self.write(source, key, Value::Removed)
     }
 
+    /// Makes writes whose caller knows which of their keys are there, so it reads no node. The keys must ascend. Many
+    /// cost one pass over the tail together, where each [`insert`](Self::insert) costs one.
+    pub fn apply<'a>(&mut self, changes: impl ExactSizeIterator<Item = Change<'a>> + Clone) -> Result<()> {
+        changes.clone().try_for_each(|change| check_lengths(change.key, change.value.unwrap_or_default()))?;
+        if !changes.clone().is_sorted_by(|left, right| left.key < right.key) {
+            return Err(Error::OutOfOrder);
+        }
+        let entries = changes.map(|Change { key, value, was_there }| Entry {
+            key,
+            value: value.map_or(Value::Removed, Value::Inline),
+            existed: was_there,
+        });
+        if entries.len() > FEW_CHANGES {
+            let splice = self.tail.run.overlay_all(entries);
+            self.changed(Undo::Entries(splice));
+        } else {
+            for entry in entries {
+                let splice = self.tail.run.overlay(entry);
+                self.changed(Undo::Entries(splice));
+            }
+        }
+        Ok(())
+    }
+
     /// Removes all keys within `bounds`, and says how many there were. If none, the version stays.
     ///
     /// However many they are, it reads only the paths to the two ends and adds only the bounds to the tail. Keys
@@ -94,7 +142,8 @@ impl Root {
         if start >= end {
             return Ok(0);
         }
-        let (from, to) = (self.rank_under_tail(source, &start)?, self.rank_under_tail(source, &end)?);
+        let from = if start.is_empty() { 0 } else { self.rank_under_tail(source, &start)? };
+        let to = self.rank_under_tail(source, &end)?;
         let removed = self.tail.rank(&end, to) - self.tail.rank(&start, from);
         ensure((0..=self.count()).contains(&removed), "a rank is out of range")?;
         if removed > 0 {
@@ -110,16 +159,9 @@ impl Root {
 
     /// Says whether the key was there.
     fn write(&mut self, source: &dyn Source, key: &[u8], value: Value) -> Result<bool> {
-        let index = self.tail.run.seek(key);
-        let (replaced, was_there, existed) = match self.tail.run.at(index, key) {
-            Some(old) => (index..index + 1, old.exists(), old.existed),
-            None => {
-                let existed = self.under_tail(source, key, |value| value != Value::Removed)?;
-                (index..index, existed, existed)
-            }
-        };
+        let was_there = self.contains(source, key)?;
         if was_there || value != Value::Removed {
-            let splice = self.tail.run.replace(replaced, Some(Entry { key, value, existed }));
+            let splice = self.tail.run.overlay(Entry { key, value, existed: was_there });
             self.changed(Undo::Entries(splice));
         }
         Ok(was_there)
@@ -127,14 +169,9 @@ impl Root {
 
     /// Shows `read` what the newest layer that knows of `key` says.
     fn newest<T>(&self, source: &dyn Source, key: &[u8], read: impl FnOnce(Value) -> T) -> Result<T> {
-        match self.tail.run.find(key) {
-            Some(entry) => Ok(read(entry.value)),
-            None => self.under_tail(source, key, read),
+        if let Some(entry) = self.tail.run.find(key) {
+            return Ok(read(entry.value));
         }
-    }
-
-    /// The same, for a key that has no entry in the tail.
-    fn under_tail<T>(&self, source: &dyn Source, key: &[u8], read: impl FnOnce(Value) -> T) -> Result<T> {
         if self.tail.hides(key) {
             return Ok(read(Value::Removed));
         }
@@ -144,7 +181,7 @@ impl Root {
         let mut next = self.top.filter(|_| !self.sealed.hides(key));
         while let Some(link) = next {
             let node = link.load(source).map_err(|error| error.towards(Goal::Path(key.to_vec())))?;
-            if let Some(entry) = node.run.at(node.seek(key), key) {
+            if let Some(entry) = node.find(key) {
                 return Ok(read(entry.value));
             }
             next = node.child_for(key).map(|child| child.link);

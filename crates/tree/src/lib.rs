@@ -13,7 +13,7 @@
 //!
 //! | | |
 //! |---|---|
-//! | by key | [`get`](Root::get), [`contains`](Root::contains), [`insert`](Root::insert), [`remove`](Root::remove), [`trim`](Root::trim) |
+//! | by key | [`get`](Root::get), [`contains`](Root::contains), [`insert`](Root::insert), [`remove`](Root::remove), [`apply`](Root::apply), [`trim`](Root::trim) |
 //! | from keys to ranks | [`rank`](Root::rank), [`ranks`](Root::ranks), [`len`](Root::len) |
 //! | by rank, in either direction | [`select`](Root::select), [`range`](Root::range), [`keys`](Root::keys) |
 //! | the type's own fields | [`header`](Root::header), [`set_header`](Root::set_header) |
@@ -106,10 +106,10 @@ mod writer;
 
 pub use build::Builder;
 pub use check::Checker;
-pub use error::{Error, MAX_KEY, MAX_VALUE, Miss, Result};
+pub use error::{Error, MAX_KEY, MAX_VALUE, Miss, Result, gather};
 pub use id::{CollectionId, JobId, NodeId};
 pub use job::{Fate, Job, Outcome, Plan};
-pub use keyed::prefixed;
+pub use keyed::{Change, prefixed};
 pub use node::{Node, Source};
 pub use ranked::Pair;
 pub use root::{Listing, Root, Version};

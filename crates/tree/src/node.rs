@@ -17,7 +17,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crate::codec::{MAX_COUNT, Reader, put_number, put_string};
-use crate::entry::Value;
+use crate::entry::{Entry, Value};
 use crate::error::{Error, Result, ensure};
 use crate::id::NodeId;
 use crate::run::{Run, prefix};
@@ -28,6 +28,7 @@ const MAX_HEIGHT: u8 = 64;
 pub(crate) const MAX_CHILDREN: usize = 256;
 /// The entries from one guide to the next.
 const STRIDE: usize = 16;
+const KEYS_PER_WORD: usize = 8;
 
 /// The nodes that are at hand, such as a cache.
 pub trait Source {
@@ -99,6 +100,8 @@ pub struct Node {
     /// The prefixes of the children's lowest keys, and then of a few of the run's keys. A search mostly waits for
     /// memory, and these lie side by side.
     guides: Vec<u64>,
+    /// A Bloom filter of the prefixes in an inner node's buffer, which lacks most keys that are looked for.
+    filter: Box<[u64]>,
 }
 
 impl Node {
@@ -119,7 +122,22 @@ impl Node {
         run.shrink();
         let guides =
             children.iter().map(|child| prefix(&child.low)).chain(run.prefixes().step_by(STRIDE)).collect();
-        Ok(Node { height, locator: locator.to_vec(), run, children, count, value: Vec::new(), guides })
+        let mut filter =
+            vec![0; if height == 0 { 0 } else { run.len().div_ceil(KEYS_PER_WORD) }].into_boxed_slice();
+        for prefix in run.prefixes().filter(|_| height > 0) {
+            let (word, bits) = filter_bits(prefix, filter.len());
+            filter[word] |= bits;
+        }
+        Ok(Node {
+            height,
+            locator: locator.to_vec(),
+            run,
+            children,
+            count,
+            value: Vec::new(),
+            guides,
+            filter,
+        })
     }
 
     pub(crate) fn of_value(key: &[u8], value: &[u8]) -> Node {
@@ -132,6 +150,7 @@ impl Node {
             count: 0,
             value,
             guides: Vec::new(),
+            filter: Box::default(),
         }
     }
 
@@ -182,7 +201,14 @@ impl Node {
             + self.run.memory()
             + self.value.len()
             + children
-            + 8 * self.guides.capacity()
+            + 8 * (self.guides.capacity() + self.filter.len())
+    }
+
+    /// The nodes that this one links, each with whether it links any itself.
+    pub fn links(&self) -> impl Iterator<Item = (NodeId, bool)> {
+        let children =
+            self.children.iter().map(|Child { link, .. }| (link.id, link.height > 0 || link.has_aparts));
+        children.chain(self.run.aparts().map(|id| (id, false)))
     }
 
     pub(crate) fn is_value(&self) -> bool {
@@ -200,8 +226,20 @@ impl Node {
 
     /// The child whose interval has `key`. A leaf has none.
     pub(crate) fn child_for(&self, key: &[u8]) -> Option<&Child> {
+        self.children[..self.children_up_to(key)].last()
+    }
+
+    /// The number of children whose lowest key is not above `key`.
+    pub(crate) fn children_up_to(&self, key: &[u8]) -> usize {
         let ties = ties(&self.guides[..self.children.len()], key);
-        self.children[..ties.start + self.children[ties].partition_point(|child| *child.low <= *key)].last()
+        ties.start + self.children[ties].partition_point(|child| *child.low <= *key)
+    }
+
+    /// The run's entry for `key`.
+    pub(crate) fn find(&self, key: &[u8]) -> Option<Entry<'_>> {
+        let (word, bits) = filter_bits(prefix(key), self.filter.len());
+        let is_absent = self.filter.get(word).is_some_and(|word| word & bits != bits);
+        if is_absent { None } else { self.run.at(self.seek(key), key) }
     }
 
     /// The first index in the run whose key is not below `key`.
@@ -209,6 +247,13 @@ impl Node {
         let ties = ties(&self.guides[self.children.len()..], key);
         self.run.seek_in(ties.start.saturating_sub(1) * STRIDE..self.run.len().min(ties.end * STRIDE), key)
     }
+}
+
+/// The word of a filter that stands for a prefix, and three of its bits.
+fn filter_bits(prefix: u64, words: usize) -> (usize, u64) {
+    let hash = (prefix ^ prefix >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let bit = |shift: u32| 1 << (hash >> shift & 63);
+    ((((hash >> 40) * words as u64) >> 24) as usize, bit(34) | bit(28) | bit(22))
 }
 
 /// The place of those sorted prefixes that equal the key's. A scan's reads overlap, and a binary search's do not.
@@ -228,14 +273,19 @@ pub(crate) fn shares<'a>(run: &Run, lows: impl Iterator<Item = &'a [u8]>) -> Vec
     lows.map(Some).chain([None]).map(share).collect()
 }
 
-/// The bytes of a value, wherever they are.
-pub(crate) fn resolve(source: &dyn Source, key: &[u8], value: Value) -> Result<Option<Vec<u8>>> {
+/// Shows `read` the bytes of a value, wherever they are.
+pub(crate) fn resolve<T>(
+    source: &dyn Source,
+    key: &[u8],
+    value: Value,
+    read: impl FnOnce(&[u8]) -> T,
+) -> Result<Option<T>> {
     match value {
         Value::Removed => Ok(None),
-        Value::Inline(value) => Ok(Some(value.to_vec())),
+        Value::Inline(value) => Ok(Some(read(value))),
         Value::Apart(id) => {
             let node = source.node(id).ok_or_else(|| Error::miss(vec![id]))?;
-            Ok(Some(node.value_of(key)?.to_vec()))
+            Ok(Some(read(node.value_of(key)?)))
         }
     }
 }

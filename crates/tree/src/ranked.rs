@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use crate::cursor::Cursor;
+use crate::entry::Value;
 use crate::error::{Error, Goal, Result};
 use crate::node::{Source, resolve};
 use crate::root::Root;
@@ -26,7 +27,7 @@ impl Root {
         source: &'a dyn Source,
         ranks: Range<u64>,
     ) -> impl DoubleEndedIterator<Item = Result<Pair>> + 'a {
-        Walk::new(self, source, ranks, true)
+        self.walk(source, ranks, true, |key, value| (key.to_vec(), value.to_vec()))
     }
 
     /// Like [`range`](Self::range), but without the values, so it fetches no large one.
@@ -35,25 +36,35 @@ impl Root {
         source: &'a dyn Source,
         ranks: Range<u64>,
     ) -> impl DoubleEndedIterator<Item = Result<Vec<u8>>> + 'a {
-        Walk::new(self, source, ranks, false).map(|pair| Ok(pair?.0))
+        self.walk(source, ranks, false, |key, _| key.to_vec())
+    }
+
+    /// Like [`range`](Self::range), but gives what `read` makes of each key and value. Without `values`, those are
+    /// shown as empty.
+    pub fn walk<'a, T>(
+        &'a self,
+        source: &'a dyn Source,
+        ranks: Range<u64>,
+        values: bool,
+        read: impl FnMut(&[u8], &[u8]) -> T + 'a,
+    ) -> impl DoubleEndedIterator<Item = Result<T>> + 'a {
+        let ranks = ranks.start..ranks.end.min(self.len());
+        Walk { root: self, source, ranks, values, front: None, back: None, read }
     }
 }
 
-struct Walk<'a> {
+struct Walk<'a, Read> {
     root: &'a Root,
     source: &'a dyn Source,
     ranks: Range<u64>,
     values: bool,
     front: Option<Cursor<'a>>,
     back: Option<Cursor<'a>>,
+    read: Read,
 }
 
-impl<'a> Walk<'a> {
-    fn new(root: &'a Root, source: &'a dyn Source, ranks: Range<u64>, values: bool) -> Walk<'a> {
-        Walk { root, source, ranks: ranks.start..ranks.end.min(root.len()), values, front: None, back: None }
-    }
-
-    fn advance(&mut self, forward: bool) -> Option<Result<Pair>> {
+impl<T, Read: FnMut(&[u8], &[u8]) -> T> Walk<'_, Read> {
+    fn advance(&mut self, forward: bool) -> Option<Result<T>> {
         let ranks = self.ranks.clone();
         let rank = if forward { self.ranks.next() } else { self.ranks.next_back() }?;
         Some(self.read(rank, forward).map_err(|error| {
@@ -62,8 +73,11 @@ impl<'a> Walk<'a> {
         }))
     }
 
-    fn read(&mut self, rank: u64, forward: bool) -> Result<Pair> {
+    fn read(&mut self, rank: u64, forward: bool) -> Result<T> {
         let cursor = if forward { &mut self.front } else { &mut self.back };
+        if cursor.is_none() {
+            *cursor = Cursor::beside_cut(self.root, self.source, rank, forward);
+        }
         let entry = match cursor.as_mut().and_then(Cursor::step) {
             Some(entry) => entry,
             None => {
@@ -71,21 +85,22 @@ impl<'a> Walk<'a> {
                 cursor.step().ok_or(Error::Corrupt("the counts lead to no key"))?
             }
         };
-        let value = if self.values { resolve(self.source, entry.key, entry.value)? } else { None };
-        Ok((entry.key.to_vec(), value.unwrap_or_default()))
+        let value = if self.values { entry.value } else { Value::Inline(&[]) };
+        let item = resolve(self.source, entry.key, value, |value| (self.read)(entry.key, value))?;
+        Ok(item.expect("a cursor steps over removed keys"))
     }
 }
 
-impl Iterator for Walk<'_> {
-    type Item = Result<Pair>;
+impl<T, Read: FnMut(&[u8], &[u8]) -> T> Iterator for Walk<'_, Read> {
+    type Item = Result<T>;
 
-    fn next(&mut self) -> Option<Result<Pair>> {
+    fn next(&mut self) -> Option<Result<T>> {
         self.advance(true)
     }
 }
 
-impl DoubleEndedIterator for Walk<'_> {
-    fn next_back(&mut self) -> Option<Result<Pair>> {
+impl<T, Read: FnMut(&[u8], &[u8]) -> T> DoubleEndedIterator for Walk<'_, Read> {
+    fn next_back(&mut self) -> Option<Result<T>> {
         self.advance(false)
     }
 }

@@ -4,6 +4,8 @@
 //! root     flags | collection's id | changes | header | tail | top's link (flag 1) | sealed layer (2) | job's id, time (4)
 //! ```
 
+use std::sync::Arc;
+
 use crate::codec::{Reader, put_number, put_string};
 use crate::error::{Result, ensure};
 use crate::id::{CollectionId, JobId, NodeId};
@@ -60,7 +62,7 @@ pub struct Root {
     /// Takes all writes.
     pub(crate) tail: Layer,
     /// An earlier tail, which a job is to move into nodes. It stays as it is until one has.
-    pub(crate) sealed: Layer,
+    pub(crate) sealed: Arc<Layer>,
     pub(crate) top: Option<Link>,
     pub(crate) listing: Option<Listing>,
     savepoint: Option<Savepoint>,
@@ -73,7 +75,7 @@ impl Root {
             version: Version { collection, changes: 0 },
             header: Vec::new(),
             tail: Layer::default(),
-            sealed: Layer::default(),
+            sealed: Arc::default(),
             top: None,
             listing: None,
             savepoint: None,
@@ -93,7 +95,7 @@ impl Root {
             root.top = Some(Link::decode(&mut reader)?);
         }
         if flags & HAS_SEALED != 0 {
-            root.sealed = Layer::decode(&mut reader)?;
+            root.sealed = Layer::decode(&mut reader)?.into();
         }
         if flags & HAS_JOB != 0 {
             let job = JobId(u128::from_be_bytes(reader.array()?));
@@ -186,7 +188,6 @@ impl Root {
     pub fn savepoint(&mut self) {
         let mut log = self.savepoint.take().map(|old| old.log).unwrap_or_default();
         log.clear();
-        self.collect_garbage();
         self.savepoint = Some(Savepoint { changes: self.version.changes, log });
     }
 
@@ -199,7 +200,7 @@ impl Root {
         self.version.changes = savepoint.changes;
         while let Some(undo) = savepoint.log.pop() {
             match undo {
-                Undo::Entries(splice) => drop(self.tail.run.apply(splice)),
+                Undo::Entries(splice) => self.tail.run.undo(splice),
                 Undo::Cuts(cuts) => self.tail.cuts = cuts,
                 Undo::Header(header) => self.header = header,
             }
@@ -216,16 +217,8 @@ impl Root {
 
     pub(crate) fn changed(&mut self, undo: Undo) {
         self.advance_version();
-        match &mut self.savepoint {
-            Some(savepoint) => savepoint.log.push(undo),
-            None => self.collect_garbage(),
-        }
-    }
-
-    /// An undo log points into the tail's dead bytes, so there must be none.
-    fn collect_garbage(&mut self) {
-        if self.tail.run.is_wasteful() {
-            self.tail.run = self.tail.run.slice(self.tail.run.all());
+        if let Some(savepoint) = &mut self.savepoint {
+            savepoint.log.push(undo);
         }
     }
 }

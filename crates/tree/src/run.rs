@@ -6,9 +6,12 @@
 //!
 //! The pass that validates a run also builds its index, so the index is never sent or stored.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
-use crate::codec::{Reader, put_number};
+use smallvec::SmallVec;
+
+use crate::codec::{Reader, put_string};
 use crate::entry::Entry;
 use crate::error::{Result, ensure};
 use crate::id::NodeId;
@@ -31,21 +34,28 @@ pub(crate) fn prefix(key: &[u8]) -> u64 {
     }
 }
 
-/// An edit of a run's index. To apply one returns the edit that undoes it.
+/// Undoes an edit: `old` goes back in place of the entries in `range`.
 #[derive(Clone, Debug)]
 pub(crate) struct Splice {
     range: Range<usize>,
-    slots: smallvec::SmallVec<[Slot; 1]>,
+    old: Run,
 }
 
-#[derive(Clone, Debug, Default)]
+/// Its bytes are always its encoding, so that is one copy. An edit moves all that follows it.
+#[derive(Debug, Default)]
 pub(crate) struct Run {
     bytes: Vec<u8>,
     slots: Vec<Slot>,
-    /// The bytes of the entries that `slots` points to.
-    size: usize,
-    /// After an edit in place, `bytes` is out of order and has entries that no slot points to.
-    scattered: bool,
+}
+
+/// A copy is made to be changed, so it has room to grow without a second one.
+impl Clone for Run {
+    fn clone(&self) -> Run {
+        let mut copy = Run::with_capacity(self.bytes.len() * 5 / 4, self.len() * 5 / 4);
+        copy.bytes.extend_from_slice(&self.bytes);
+        copy.slots.extend_from_slice(&self.slots);
+        copy
+    }
 }
 
 impl Run {
@@ -63,16 +73,11 @@ impl Run {
             (last, sum) = (Some((prefix, entry.key)), sum + entry.weight());
             slots.push(Slot { prefix, at, sum });
         }
-        Ok(Run { bytes: bytes.to_vec(), slots, size: bytes.len(), scattered: false })
+        Ok(Run { bytes: bytes.to_vec(), slots })
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {
-        put_number(out, self.size as u64);
-        if self.scattered {
-            self.slots.iter().for_each(|slot| out.extend_from_slice(self.read(slot).1));
-        } else {
-            out.extend_from_slice(&self.bytes);
-        }
+        put_string(out, &self.bytes);
     }
 
     pub fn len(&self) -> usize {
@@ -85,16 +90,16 @@ impl Run {
 
     /// The encoded bytes of all entries.
     pub fn size(&self) -> usize {
-        self.size
+        self.bytes.len()
     }
 
     /// The encoded bytes of some entries.
     pub fn size_of(&self, range: Range<usize>) -> usize {
-        if self.scattered {
-            return self.slots[range].iter().map(|slot| self.read(slot).1.len()).sum();
-        }
-        let start = |index: usize| self.slots.get(index).map_or(self.size, |slot| slot.at as usize);
-        start(range.end) - start(range.start)
+        self.start_of(range.end) - self.start_of(range.start)
+    }
+
+    fn start_of(&self, index: usize) -> usize {
+        self.slots.get(index).map_or(self.size(), |slot| slot.at as usize)
     }
 
     pub fn memory(&self) -> usize {
@@ -106,17 +111,9 @@ impl Run {
         self.slots.shrink_to_fit();
     }
 
-    /// Whether edits in place have left more dead bytes than live ones.
-    pub fn is_wasteful(&self) -> bool {
-        self.bytes.len() > 2 * self.size + 1024
-    }
-
     #[inline]
-    fn read(&self, slot: &Slot) -> (Entry<'_>, &[u8]) {
-        let bytes = &self.bytes[slot.at as usize..];
-        let mut reader = Reader(bytes);
-        let entry = Entry::decode(&mut reader).expect("a run holds only valid entries");
-        (entry, &bytes[..bytes.len() - reader.0.len()])
+    fn read(&self, slot: &Slot) -> Entry<'_> {
+        Entry::decode(&mut Reader(&self.bytes[slot.at as usize..])).expect("a run holds only valid entries")
     }
 
     #[inline]
@@ -125,11 +122,18 @@ impl Run {
     }
 
     pub fn entry(&self, index: usize) -> Entry<'_> {
-        self.read(&self.slots[index]).0
+        self.read(&self.slots[index])
     }
 
     pub fn key(&self, index: usize) -> &[u8] {
         self.key_of(&self.slots[index])
+    }
+
+    /// How the key at `index` compares with the one at `at` in another run.
+    #[inline]
+    pub fn compare(&self, index: usize, other: &Run, at: usize) -> Ordering {
+        let (own, theirs) = (&self.slots[index], &other.slots[at]);
+        own.prefix.cmp(&theirs.prefix).then_with(|| self.key_of(own).cmp(other.key_of(theirs)))
     }
 
     pub fn entries(&self, range: Range<usize>) -> impl Iterator<Item = Entry<'_>> {
@@ -180,40 +184,29 @@ impl Run {
     /// The entry at `index`, if it has this key.
     pub fn at(&self, index: usize, key: &[u8]) -> Option<Entry<'_>> {
         let slot = self.slots.get(index).filter(|slot| slot.prefix == prefix(key))?;
-        Some(self.read(slot).0).filter(|entry| entry.key == key)
+        Some(self.read(slot)).filter(|entry| entry.key == key)
     }
 
     pub fn find(&self, key: &[u8]) -> Option<Entry<'_>> {
         self.at(self.seek(key), key)
     }
 
-    /// Stores an entry's bytes, and makes the slot that it would have at `index`.
-    fn store(&mut self, index: usize, entry: Entry) -> Slot {
-        let at = u32::try_from(self.bytes.len()).expect("a run has less than 4 GiB");
-        entry.encode(&mut self.bytes);
-        Slot { prefix: prefix(entry.key), at, sum: self.sum_before(index) as i32 + entry.weight() }
-    }
-
     /// Appends an entry whose key is above all others.
     pub fn push(&mut self, entry: Entry) {
         if entry.matters() {
-            let slot = self.store(self.len(), entry);
-            self.size += self.bytes.len() - slot.at as usize;
-            self.slots.push(slot);
+            let at = u32::try_from(self.size()).expect("a run has less than 4 GiB");
+            entry.encode(&mut self.bytes);
+            self.slots.push(Slot { prefix: prefix(entry.key), at, sum: self.sum() as i32 + entry.weight() });
         }
     }
 
     /// Appends entries whose keys are above all others.
     pub fn extend(&mut self, other: &Run, range: Range<usize>) {
-        if other.scattered || range.is_empty() {
-            return other.entries(range).for_each(|entry| self.push(entry));
-        }
-        let (from, size) = (other.slots[range.start].at, other.size_of(range.clone()));
+        let (from, size) = (other.start_of(range.start) as u32, other.size_of(range.clone()));
         let (to, weight) = (self.bytes.len() as u32, (self.sum() - other.sum_before(range.start)) as i32);
         self.bytes.extend_from_slice(&other.bytes[from as usize..][..size]);
         let moved = |slot: &Slot| Slot { at: slot.at - from + to, sum: slot.sum + weight, ..*slot };
         self.slots.extend(other.slots[range].iter().map(moved));
-        self.size += size;
     }
 
     pub fn slice(&self, range: Range<usize>) -> Run {
@@ -222,21 +215,18 @@ impl Run {
         slice
     }
 
-    /// Takes some entries out, and leaves no dead bytes.
+    /// Takes some entries out.
     pub fn extract(&mut self, range: Range<usize>) -> Run {
-        let mut rest = Run::with_capacity(self.size, self.len());
-        rest.extend(self, 0..range.start);
-        rest.extend(self, range.end..self.len());
-        std::mem::replace(self, rest).slice(range)
+        self.replace(range, None).old
     }
 
     fn with_capacity(size: usize, len: usize) -> Run {
-        Run { bytes: Vec::with_capacity(size), slots: Vec::with_capacity(len), ..Run::default() }
+        Run { bytes: Vec::with_capacity(size), slots: Vec::with_capacity(len) }
     }
 
     /// One layer that does what `newer` does on top of this one. `dropped` learns of the large values that it ends.
     pub fn merge(&self, newer: &Run, dropped: &mut Vec<NodeId>) -> Result<Run> {
-        let mut merged = Run::with_capacity(self.size + newer.size, self.len() + newer.len());
+        let mut merged = Run::with_capacity(self.size() + newer.size(), self.len() + newer.len());
         let mut next = 0;
         for mut entry in newer.entries(newer.all()) {
             let index = self.seek_in(next..self.len(), entry.key);
@@ -261,18 +251,72 @@ impl Run {
 
     /// Puts `entry`, or nothing, in place of the entries in `range`.
     pub fn replace(&mut self, range: Range<usize>, entry: Option<Entry>) -> Splice {
-        self.scattered = true;
-        let slots = entry.filter(Entry::matters).map(|entry| self.store(range.start, entry));
-        self.apply(Splice { range, slots: slots.into_iter().collect() })
+        let (old, end) = (self.slice(range.clone()), self.size());
+        let entry = entry.filter(Entry::matters);
+        entry.inspect(|entry| entry.encode(&mut self.bytes));
+        let bytes = SmallVec::<[u8; 256]>::from_slice(&self.bytes[end..]);
+        self.bytes.truncate(end);
+        let slot = entry.map(|entry| Slot { prefix: prefix(entry.key), at: 0, sum: entry.weight() });
+        Splice { range: self.put(range, &bytes, slot.as_slice()), old }
     }
 
-    pub fn apply(&mut self, Splice { range, slots }: Splice) -> Splice {
-        let (old_sum, new) = (self.sum_before(range.end), range.start..range.start + slots.len());
-        self.size -= self.size_of(range.clone());
-        let old = self.slots.splice(range, slots).collect();
-        self.size += self.size_of(new.clone());
-        let gain = (self.sum_before(new.end) - old_sum) as i32;
-        self.slots[new.end..].iter_mut().for_each(|slot| slot.sum += gain);
-        Splice { range: new, slots: old }
+    /// The entry that `newer` replaces, if any is at `from` or after it, and what then stands for both.
+    fn place<'a>(&self, from: usize, newer: Entry<'a>) -> (Range<usize>, Entry<'a>) {
+        let index = self.seek_in(from..self.len(), newer.key);
+        match self.at(index, newer.key) {
+            Some(old) => (index..index + 1, Entry { existed: old.existed, ..newer }),
+            None => (index..index, newer),
+        }
     }
+
+    /// Like a [`merge`](Self::merge) with one entry, but in place.
+    pub fn overlay(&mut self, newer: Entry) -> Splice {
+        let (range, entry) = self.place(0, newer);
+        self.replace(range, Some(entry))
+    }
+
+    /// The same for entries whose keys ascend.
+    pub fn overlay_all<'a>(&mut self, newer: impl ExactSizeIterator<Item = Entry<'a>>) -> Splice {
+        let (mut all, mut next) = (Run::with_capacity(self.size(), self.len() + newer.len()), 0);
+        for entry in newer {
+            let (range, entry) = self.place(next, entry);
+            all.extend(self, next..range.start);
+            all.push(entry);
+            next = range.end;
+        }
+        all.extend(self, next..self.len());
+        Splice { range: all.all(), old: std::mem::replace(self, all) }
+    }
+
+    pub fn undo(&mut self, Splice { range, old }: Splice) {
+        self.put(range, &old.bytes, &old.slots);
+    }
+
+    /// Puts the parts of a run in place of the entries in `range`, and returns their indexes.
+    fn put(&mut self, range: Range<usize>, bytes: &[u8], slots: &[Slot]) -> Range<usize> {
+        let (at, end) = (self.start_of(range.start), self.start_of(range.end));
+        let (before, through) = (self.sum_before(range.start), self.sum_before(range.end));
+        let new = range.start..range.start + slots.len();
+        splice(&mut self.bytes, at..end, bytes);
+        splice(&mut self.slots, range, slots);
+        shift(&mut self.slots[new.clone()], at, before);
+        let gain = self.sum_before(new.end) - through;
+        shift(&mut self.slots[new.end..], (at + bytes.len()).wrapping_sub(end), gain);
+        new
+    }
+}
+
+fn shift(slots: &mut [Slot], bytes: usize, weight: i64) {
+    for slot in slots {
+        (slot.at, slot.sum) = (slot.at.wrapping_add(bytes as u32), slot.sum.wrapping_add(weight as i32));
+    }
+}
+
+/// [`Vec::splice`], in two copies of memory.
+fn splice<T: Copy>(items: &mut Vec<T>, range: Range<usize>, new: &[T]) {
+    let len = items.len();
+    items.extend_from_slice(new);
+    items.copy_within(range.end..len, range.start + new.len());
+    items[range.start..][..new.len()].copy_from_slice(new);
+    items.truncate(len + new.len() - range.len());
 }

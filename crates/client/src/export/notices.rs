@@ -9,9 +9,10 @@ use std::time::Duration;
 use fabric::{Flush, Link};
 use futures::future::{join_all, select};
 use layout::{BoxId, CutId, Map, Notice, Partition, Scratch, Tier};
+use protocol::ReplicaSet;
 use protocol::cut::{Hosts, Phase};
 use replica::cut::HOLD_MAX;
-use replica::{Lease, Outlook, Signal, board};
+use replica::{Lease, Outlook, Signal, Step, board};
 
 use super::ExportError;
 use crate::error::Error;
@@ -31,6 +32,8 @@ struct Post {
     in_doubt: Cell<Option<Notice>>,
     /// It missed the grace or the closing.
     was_late: Cell<bool>,
+    /// It may have a write that was cut short, and has not been finished.
+    was_missed: Cell<bool>,
     /// The last round that had been asked for when a successful beat began.
     round: Cell<u64>,
     first_room_bytes: Cell<Option<u64>>,
@@ -115,6 +118,7 @@ impl<'a> Notices<'a> {
             notice: Some(notice).into(),
             in_doubt: Cell::default(),
             was_late: Cell::default(),
+            was_missed: Cell::default(),
             round: Cell::default(),
             first_room_bytes: Cell::default(),
         };
@@ -138,8 +142,8 @@ impl<'a> Notices<'a> {
         Ok(notices)
     }
 
-    /// It needs [`Notices::keep_alive`] to run beside it, as does [`Notices::confirm`].
-    pub async fn make_cut(&self) -> Result<(), ExportError> {
+    /// From then on every step knows of the cut, if it can reach a box that counts.
+    pub async fn await_grace(&self) {
         let (host, timing) = (self.shared.host(), &self.shared.context().timing);
         let patience = (timing.step_limit * 2).min(timing.hang_up_after / 2);
         let grace = async |post: &Post| {
@@ -148,7 +152,22 @@ impl<'a> Notices<'a> {
         };
         for (post, graced) in self.posts.iter().zip(join_all(self.posts.iter().map(grace)).await) {
             post.was_late.set(graced.is_none());
+            post.was_missed.set(graced.is_none());
         }
+    }
+
+    /// Notes that a search for writes that were cut short has `heard` only these replicas of the step's partition.
+    pub fn note_search(&self, step: &Step, heard: ReplicaSet) {
+        for (_, site) in step.partition().replicas().filter(|&(replica, _)| !heard.contains(replica)) {
+            self.posts
+                .iter()
+                .filter(|post| post.box_id == site.box_id)
+                .for_each(|post| post.was_missed.set(true));
+        }
+    }
+
+    /// It needs [`Notices::keep_alive`] to run beside it, as does [`Notices::confirm`].
+    pub async fn make_cut(&self) -> Result<(), ExportError> {
         // Writes wait from here to the next round. But with all boxes, the export can lose one later.
         let closing = self.beat_all(Phase::Closing, HOLD_MAX / 3).await?;
         self.posts.iter().filter(|post| post.round.get() != closing).for_each(|post| post.was_late.set(true));
@@ -241,7 +260,7 @@ impl<'a> Notices<'a> {
         // The node's ticks are what ends a wait for a silent box.
         self.shared.node.note_busy();
         let (lease, last) = (self.lease(post)?, post.notice.get()?);
-        let (link, next) = (&lease.link, last.next(phase));
+        let (link, next) = (&lease.link, last.next(phase).with_missed(post.was_missed.get()));
         let outlook = link.read(Outlook::ADDRESS, 8, Flush::No);
         let Ok(found) = link.cas(address(link), last.0, next.0, Flush::No).word().await.map(Notice) else {
             post.in_doubt.update(|earlier| earlier.or(Some(next)));

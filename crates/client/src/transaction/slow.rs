@@ -10,7 +10,7 @@ use fabric::Time;
 use futures::future::{Either, select};
 
 use super::attempt::{Attempt, Prepared};
-use super::{Coordinator, Reading, refresh};
+use super::{Coordinator, Reading, Run, refresh};
 use crate::error::Error;
 use crate::meet::SLOW_PATIENCE;
 use crate::shared::Shared;
@@ -35,11 +35,13 @@ pub async fn run_slowly<Seen, Thought, T>(
     shared.context().stats().transactions += 1;
     let outcome = async {
         let mut excerpts = coordinator.for_each(0..coordinator.tags.len(), |it| coordinator.read(it)).await?;
-        // Those who have waited for the slow transaction before this one go first.
-        shared
-            .host()
-            .sleep(shared.context().suspect_after().min(coordinator.errand().time_left()? / 8))
-            .await;
+        if !coordinator.progress.was_held_up.get() {
+            // Those who have waited for the slow transaction before this one go first: plain calls, and then the others.
+            let let_pass = |tag: usize| coordinator.errand().let_waiters_pass(&coordinator.tags[tag].keys[0]);
+            coordinator.for_each(0..coordinator.tags.len(), let_pass).await?;
+            let pause = shared.context().suspect_after().min(coordinator.errand().time_left()? / 8);
+            shared.host().sleep(pause).await;
+        }
         let attempt = coordinator.new_attempt(SLOW_PATIENCE)?;
         let prepared = coordinator.prepare_slowly(&attempt, &mut excerpts, look, think, change).await;
         drop(excerpts);
@@ -71,7 +73,7 @@ impl Coordinator {
         refresh(excerpts, newer);
 
         let now = self.shared.context().clock.now();
-        let seen = match self.apply_at(now, excerpts, look).output {
+        let seen = match Run::of(excerpts, &self.directory, now, look).output {
             Ok(seen) => seen,
             Err(error) => return Ok((Err(error), false)),
         };
@@ -82,7 +84,7 @@ impl Coordinator {
             Either::Left((thought, _)) => thought.ok_or(Error::Unavailable)?,
             Either::Right((error, _)) => return Err(error),
         };
-        let run = self.apply_at(now, excerpts, |update| change(update, thought));
+        let run = Run::of(excerpts, &self.directory, now, |update| change(update, thought));
         // These writes must end before the tidying up begins, whatever the beats find.
         let beats = async {
             beats.await;

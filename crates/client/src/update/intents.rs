@@ -7,7 +7,7 @@ use bytes::Bytes;
 use layout::{Blob, Entry, Fingerprint, Note, Role, TransactionId, Version, WriteId, intent_on};
 use protocol::transaction::{Decision, Effect, Verdict};
 
-use super::{KeyChange, Update, assemble};
+use super::{KeyChange, MOVED, Update, assemble};
 
 /// A value up to this long is written again when its intent is applied, if the step has it at hand.
 const RENEWED_BYTES_MAX: usize = 8 << 10;
@@ -116,7 +116,7 @@ impl Update {
     /// of an absent key.
     #[doc(hidden)]
     pub fn is_untidy(&self) -> bool {
-        self.is_guarded || self.entries.iter().any(Entry::is_untidy)
+        self.parts().iter().any(|part| part.is_unsettled) || self.entries.iter().any(Entry::is_untidy)
     }
 
     /// The call's first key must be the transaction's anchor.
@@ -189,9 +189,12 @@ impl Update {
         changes: &[KeyChange],
         closes: bool,
     ) {
+        if self.lacks_key() {
+            return self.fail(MOVED);
+        }
         self.staging = Some(id);
         // The coordinator reads the time next, so its clock must be checked as for any write that uses it.
-        self.began_lifetime |= closes;
+        self.began_lifetime.update(|began| began || closes);
         for (named, change) in self.keys.clone().into_iter().zip(changes) {
             let key = named.1;
             self.remove_where(|entry| is_staged_for(entry, key));

@@ -35,13 +35,18 @@ pub enum KeyChange {
 pub type Changes = Vec<Rc<[KeyChange]>>;
 
 /// The keys of a call as they were in its bucket.
-pub struct Excerpt(Update);
+pub struct Excerpt(pub(super) Update);
 
 impl Update {
     /// Where `key` is: here, or in one of the excerpts.
     #[inline]
     pub(super) fn of(&self, key: &[u8]) -> &Update {
         self.span.as_ref().map_or(self, |span| &span.excerpts[span.number_of(key)])
+    }
+
+    /// The updates that have the keys: the excerpts, or else this one.
+    pub(super) fn parts(&self) -> &[Update] {
+        self.span.as_ref().map_or(std::slice::from_ref(self), |span| &span.excerpts)
     }
 
     #[inline]
@@ -81,12 +86,15 @@ impl Update {
             blobs: self.values_of_keys().filter(|_| with_values).map(copy).collect(),
             keys: self.keys.clone(),
             told_time: false.into(),
+            began_lifetime: false.into(),
             new_deadlines: Vec::new(),
             saw_time: false.into(),
             is_disputed: false.into(),
+            is_unsettled: self.is_untidy() || self.has_changed_bucket(),
             full: false,
             run: Ok(false),
             span: None,
+            desk: None,
             ..*self
         })
     }
@@ -107,11 +115,13 @@ impl Update {
             blobs: SmallVec::new(),
             keys: Keys::new(),
             told_time: false.into(),
+            began_lifetime: false.into(),
             new_deadlines: Vec::new(),
             saw_time: false.into(),
             is_disputed: copies.iter().any(Update::has_disputed_key).into(),
             run: Ok(false),
             span: None,
+            desk: None,
             ..copies[0]
         };
         whole.span = Some(Box::new(Span { excerpts: copies, directory: directory.clone() }));
@@ -148,7 +158,8 @@ impl Update {
 
 impl Span {
     fn number_of(&self, key: &[u8]) -> usize {
-        *self.directory.get(key).expect("an update touches only the keys that it names")
+        let outlying = || self.directory.get(&self.excerpts[0].geometry.outlying_name(key));
+        *self.directory.get(key).or_else(outlying).expect("an update touches only the keys that it names")
     }
 }
 

@@ -37,11 +37,16 @@ impl Connector {
     }
 
     pub async fn connect(&self, address: &str) -> Result<(Connection, Welcome), Failure> {
-        let outcome = self.connect_as(&self.credentials, address).await;
+        self.connect_to(address, address).await
+    }
+
+    /// Whoever answers at `address` must go by `name`.
+    pub async fn connect_to(&self, address: &str, name: &str) -> Result<(Connection, Welcome), Failure> {
+        let outcome = self.connect_as(&self.credentials, address, name).await;
         if let Err(Failure::Rejected(_)) = outcome
             && let Some(former) = self.credentials.former()
         {
-            return Box::pin(self.connect_as(&former, address)).await;
+            return Box::pin(self.connect_as(&former, address, name)).await;
         }
         outcome
     }
@@ -50,6 +55,7 @@ impl Connector {
         &self,
         credentials: &Credentials,
         address: &str,
+        name: &str,
     ) -> Result<(Connection, Welcome), Failure> {
         let mut socket = TcpStream::connect(address).await?;
         // While a box on this machine is down, the kernel may pick its port for our end, and so connect the
@@ -68,7 +74,7 @@ impl Connector {
                 Box::new(stream)
             }
         };
-        let (welcome, signer, verifier) = handshake.finish_as_server(&mut *stream, address).await?;
+        let (welcome, signer, verifier) = handshake.finish_as_server(&mut *stream, name).await?;
         Ok((Connection { stream, signer, verifier }, welcome))
     }
 }
@@ -142,16 +148,22 @@ impl AcceptedSocket {
     }
 
     /// Moves the socket to the calling thread's event loop.
-    pub fn attach(self) -> io::Result<Box<dyn Stream>> {
+    pub fn move_here(&mut self) -> io::Result<()> {
+        let socket = match self {
+            AcceptedSocket::Plain(socket) => socket,
+            AcceptedSocket::Tls(stream) => stream.get_mut().0,
+        };
+        // A TLS stream cannot be taken apart and put together again, so a duplicate replaces the original.
+        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        Ok(())
+    }
+
+    /// The same, for good.
+    fn attach(mut self) -> io::Result<Box<dyn Stream>> {
+        self.move_here()?;
         Ok(match self {
-            AcceptedSocket::Plain(socket) => Box::new(TcpStream::from_std(socket.into_std()?)?),
-            AcceptedSocket::Tls(mut stream) => {
-                // A TLS stream cannot be taken apart and put together again, so a duplicate of its socket
-                // replaces the original.
-                let socket = stream.get_mut().0;
-                *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
-                stream
-            }
+            AcceptedSocket::Plain(socket) => Box::new(socket),
+            AcceptedSocket::Tls(stream) => stream,
         })
     }
 }

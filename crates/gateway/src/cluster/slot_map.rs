@@ -9,7 +9,7 @@ use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
 
 /// What a gateway tells the others.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Card {
     /// Where clients reach it.
     pub host: String,
@@ -48,7 +48,7 @@ pub struct SlotMap {
     partitions_out: u32,
     digest: u64,
     /// By hash slot: the index of the gateway that clients are sent to, if any.
-    redirects: Vec<Option<u8>>,
+    redirects: Vec<Option<u16>>,
 }
 
 impl SlotMap {
@@ -106,7 +106,8 @@ impl SlotMap {
     /// take effect in the wrong order.
     pub fn succeeding(mut self, previous: &SlotMap) -> SlotMap {
         let index_now = |old: &Card| {
-            self.cards.iter().position(|card| card.address() == old.address() && !self.is_cut_off(card))
+            let index = self.cards.binary_search_by_key(&old.address(), Card::address).ok();
+            index.filter(|&index| !self.is_cut_off(&self.cards[index]))
         };
         let indexes_now: Vec<_> = previous.cards.iter().map(index_now).collect();
         let as_before = |slot: usize| indexes_now[usize::from((*previous.redirects.get(slot)?)?)];
@@ -117,7 +118,7 @@ impl SlotMap {
                 true => Some(index),
                 false => as_before(slot),
             };
-            redirects.extend(run.map(|slot| u8::try_from(target(slot)?).ok()));
+            redirects.extend(run.map(|slot| u16::try_from(target(slot)?).ok()));
         }
         self.redirects = redirects;
         self
@@ -129,18 +130,23 @@ impl SlotMap {
     }
 }
 
-/// Gives each gateway that `serves` one grain, and shares the rest out by threads.
+/// Gives each gateway that `serves` two grains, and shares the rest out by threads. If they are too many for that, each
+/// gets one or two.
 fn starts_by_threads(cards: &[Card], serves: impl Fn(&Card) -> bool) -> Vec<usize> {
-    let weigh = |cards: &[Card]| {
-        let serving = cards.iter().filter(|card| serves(card));
-        serving.fold((0, 0), |(count, threads), card| (count + 1, threads + usize::from(card.threads.max(1))))
+    let (mut count, mut threads) = (0, 0);
+    let mut sums = vec![(0, 0)];
+    for card in cards {
+        if serves(card) {
+            (count, threads) = (count + 1, threads + usize::from(card.threads.max(1)));
+        }
+        sums.push((count, threads));
+    }
+    let start = |(count_before, threads_before): (usize, usize)| match (Share::GRAINS / 2).checked_sub(count)
+    {
+        Some(spare_pairs) => 2 * (count_before + spare_pairs * threads_before / threads),
+        None => Share::GRAINS * count_before / count,
     };
-    let (count, threads) = weigh(cards);
-    let start = |index: usize| {
-        let (count_before, threads_before) = weigh(&cards[..index]);
-        Share::GRAINS.min(count_before + Share::GRAINS.saturating_sub(count) * threads_before / threads)
-    };
-    (0..=cards.len()).map(start).collect()
+    sums.into_iter().map(start).collect()
 }
 
 #[cfg(test)]
@@ -179,6 +185,16 @@ mod tests {
         let first = map_of(&cards, 0).succeeding(&map_of(&cards[..1], 0));
         assert_eq!(ports_for(&first, [8191, 8192]), [None, None]);
         assert_eq!(ports_for(&agreed(&mut cards, &first), [8191, 8192]), [None, Some(1)]);
+    }
+
+    #[test]
+    fn each_of_a_thousand_gateways_has_hash_slots_and_is_sent_clients() {
+        for count in [512, 513, 1000, 1024] {
+            let map = agreed(&mut cards(&[4, 1].repeat(512)[..count]), &map_of(&cards(&[1]), 0));
+            for (card, run) in map.gateways().skip(1) {
+                assert_eq!(ports_for(&map, [run.start as u16, run.end as u16 - 1]), [Some(card.port); 2]);
+            }
+        }
     }
 
     #[test]

@@ -12,6 +12,7 @@ use crate::session::Session;
 use crate::words::lowercase;
 
 const SLOW_THRESHOLD: &str = "slowlog-log-slower-than";
+const EVENTS: &str = "notify-keyspace-events";
 
 /// What tools ask for, in the terms that come nearest to the truth.
 const FIXED_SETTINGS: [(&str, &str); 7] = [
@@ -32,6 +33,19 @@ pub fn config(session: &mut Session, words: &[Bytes]) -> Answer {
     }
 }
 
+/// [`config`], where it may wait for the other gateways. In a transaction it may not.
+pub async fn for_whole_pool(session: &mut Session, words: &[Bytes]) -> Answer {
+    let reply = config(session, words)?;
+    let worker = &session.store.worker;
+    let sets_events = reply == Reply::OK && words[2].eq_ignore_ascii_case(EVENTS.as_bytes());
+    if sets_events && !worker.shared.mesh.spread_events(&*worker.host).await {
+        return Err(Reply::fixed_error(
+            "UNKNOWN this gateway has the setting, but others may not have it yet",
+        ));
+    }
+    Ok(reply)
+}
+
 fn get(session: &Session, patterns: &[Bytes]) -> Answer {
     let patterns = patterns.iter().map(|word| Glob::new(word)).collect::<Result<Vec<_>, _>>()?;
     let shared = session.shared();
@@ -43,6 +57,7 @@ fn get(session: &Session, patterns: &[Bytes]) -> Answer {
     let fixed = FIXED_SETTINGS.map(|(name, value)| (name, Reply::bulk(value)));
     let settings =
         fixed.into_iter().chain(numbers.map(|(name, value)| (name, Reply::bulk(value.to_string()))));
+    let settings = settings.chain([(EVENTS, Reply::bulk(shared.mesh.events().to_string()))]);
     let is_wanted = |name: &str| patterns.iter().any(|pattern| pattern.matches(name.as_bytes()));
     Ok(Reply::Map(settings.filter(|(name, _)| is_wanted(name)).collect()))
 }
@@ -50,10 +65,18 @@ fn get(session: &Session, patterns: &[Bytes]) -> Answer {
 fn set(session: &Session, name: &[u8], value: &[u8]) -> Answer {
     let name = quoted(name).to_ascii_lowercase();
     // These choose among Redis's encodings of a value, which no command here can tell apart.
-    let is_about_encodings = name.contains("-max-ziplist-") || name.contains("-max-listpack-");
+    let is_about_encodings = ["-max-ziplist-", "-max-listpack-", "-max-intset-", "-compress-depth"]
+        .iter()
+        .any(|it| name.contains(it));
     if name == SLOW_THRESHOLD {
         // A negative one turns the log off.
         session.shared().activity.slow_log.threshold_us.store(integer(value)?.max(-1) as u64, Relaxed);
+    } else if name == EVENTS {
+        let bad = |why| {
+            Reply::error(format!("ERR CONFIG SET failed (possibly related to argument '{EVENTS}') - {why}"))
+        };
+        let events = String::from_utf8_lossy(value).parse().map_err(bad)?;
+        session.shared().mesh.set_events(events, session.store.worker.host.unix_ms());
     } else if !is_about_encodings {
         return Err(Reply::error(format!(
             "ERR CONFIG SET cannot change '{name}'; see `ppool gateway --help`"

@@ -4,7 +4,8 @@
 //! lost race runs it, only its last run counts.
 //!
 //! It runs on a thread that serves others, so its limits are [`TIGHT`]. One that reaches them is undone and answers
-//! [`Reply::Deferred`]. Then the slow lane runs it again in a process of its own, under [`WIDE`] limits.
+//! [`Reply::Deferred`]. Then the slow lane runs it again in a process of its own, under [`WIDE`] limits. One that
+//! uses a key which its draft does not [admit](Draft::admit) gives the same answer.
 
 use std::cell::OnceCell;
 use std::time::Duration;
@@ -13,10 +14,11 @@ use bytes::Bytes;
 
 use super::subcommand::bad_subcommand;
 use crate::draft::Draft;
-use crate::lua::{Ending, Interpreter, Limits, Run};
+use crate::lua::{Ending, Flagged, Interpreter, Limits, Run};
 use crate::reply::{Answer, REPLY_BYTES_MAX, Reply, integer, quoted};
 use crate::script_cache::{self, Digest, Script};
 use crate::session::Session;
+use crate::store::Access;
 use crate::words::{footprint_bytes, is_flush_mode, lowercase};
 
 pub const TIGHT: Limits = Limits {
@@ -49,11 +51,11 @@ fn with_interpreter<T>(work: impl FnOnce(&Interpreter) -> T) -> T {
     INTERPRETER.with(|interpreter| work(interpreter.get_or_init(|| Interpreter::new(TIGHT))))
 }
 
-/// Answers one command of a script, which has declared these keys. They are sorted.
+/// Answers one command of a script.
 ///
 /// An error that Redis would give too is a reply, which the script may catch. Any other ends the script: it would
 /// otherwise go on by a branch that it never takes in Redis, and store what it never stores there.
-pub type Call = fn(draft: &mut Draft, declared: &[Bytes], words: Vec<Bytes>) -> Answer;
+pub type Call = fn(draft: &mut Draft, access: Access, words: Vec<Bytes>) -> Answer;
 
 /// How many of the words after the first three are keys.
 pub fn key_count(words: &[Bytes]) -> Result<usize, Reply> {
@@ -66,35 +68,42 @@ pub fn key_count(words: &[Bytes]) -> Result<usize, Reply> {
     }
 }
 
-pub fn eval(draft: &mut Draft, words: &[Bytes], call: Call) -> Answer {
+pub fn eval(draft: &mut Draft, words: &[Bytes], access: Access, call: Call) -> Answer {
     if !draft.spend(words[1].len()) {
         return Ok(Reply::Nil);
     }
     let script = Script::new(&words[1]);
     script_cache::remember(&script);
-    run(draft, &script, words, call)
+    run(draft, &script, words, access, call)
 }
 
-pub fn eval_by_digest(draft: &mut Draft, words: &[Bytes], call: Call) -> Answer {
+pub fn eval_by_digest(draft: &mut Draft, words: &[Bytes], access: Access, call: Call) -> Answer {
     let unknown = Reply::fixed_error("NOSCRIPT No matching script. Please use EVAL.");
     let script = script_cache::find(&words[1]);
     // Redis may have had it: it was given to another gateway, or this one has forgotten it.
     draft.has_refused_script |= script.is_none() && Digest::parse(&words[1]).is_some();
-    run(draft, &script.ok_or(unknown)?, words, call)
+    run(draft, &script.ok_or(unknown)?, words, access, call)
 }
 
-fn run(draft: &mut Draft, script: &Script, words: &[Bytes], call: Call) -> Answer {
+fn run(draft: &mut Draft, script: &Script, words: &[Bytes], access: Access, call: Call) -> Answer {
     let (keys, arguments) = words[3..].split_at(key_count(words)?);
+    let access = match Flagged::parse(&script.source)?.writes {
+        Some(true) if access == Access::Read => {
+            return Err(Reply::fixed_error(
+                "ERR Can not execute a script with write flag using *_ro command.",
+            ));
+        }
+        Some(false) => Access::Read,
+        _ => access,
+    };
     let before = draft.savepoint();
     let mut time_used = draft.script_time;
     let run = Run { script, keys, arguments, time_used: &mut time_used };
-    let mut declared = keys.to_vec();
-    declared.sort_unstable();
     let mut refusal = None;
     let answer_command = |words: Vec<Bytes>| {
         draft.spend(footprint_bytes(&words));
-        let reply = call(draft, &declared, words).map_err(|error| refusal = Some(error)).ok()?;
-        draft.spend(0).then_some(reply)
+        let reply = call(draft, access, words).map_err(|error| refusal = Some(error)).ok()?;
+        (!draft.is_void()).then_some(reply)
     };
     let ending = with_interpreter(|interpreter| interpreter.run(run, answer_command));
     draft.script_time = time_used;

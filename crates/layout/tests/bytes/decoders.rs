@@ -1,10 +1,10 @@
 //! What must hold of each decoder for any input. `fuzz.rs` draws the inputs, and so does the fuzzer in `fuzz/`.
 //! Most are given the right checksum, which neither could find.
 
-use layout::{Extent, Nameplate, Summary};
 use layout::{
     Head, Header, Label, LabelError, Map, Order, Parsed, Post, Receipt, SLOT_BYTES, Segment, Shown, Slot,
 };
+use layout::{Nameplate, Summary};
 use twox_hash::XxHash3_64;
 
 use crate::samples::{self, BUCKET, GEOMETRY};
@@ -24,7 +24,8 @@ pub fn read_record(head: u64, bytes: &[u8]) -> Option<Header> {
         Parsed::Damaged => return None,
     };
     assert!(header.state.header_bytes() <= bytes.len());
-    Slot::summary_words(&GEOMETRY, BUCKET, head, &Summary::of(&header));
+    let slot = samples::marked(head, &Summary::of(&header));
+    assert!(slot.summary_with(&GEOMETRY, BUCKET, &header).is_some());
     for entry in &header.state.entries {
         GEOMETRY.plan(1 << 30).unwrap().segment_of(entry.extent());
         samples::largest_plan().segment_of(entry.extent());
@@ -54,6 +55,7 @@ pub fn noise(word: u64, bytes: &[u8]) {
     }
     for slot in bytes.chunks_exact(SLOT_BYTES).map(Slot::from_bytes) {
         can_be_quarantined(slot, word);
+        slot.marked_write_of(&GEOMETRY, BUCKET, layout::Fingerprint(word));
     }
 }
 
@@ -81,29 +83,31 @@ fn can_be_quarantined(slot: Slot, nonce: u64) {
 pub fn slot(word: u64, fields: u64, subject: u64) {
     let sum =
         checksum(GEOMETRY.seed, [BUCKET.to_word(), fields, subject].map(u64::to_le_bytes).as_flattened());
-    let extent = Extent { address: (word >> 25) * 8, bytes: 64 };
-    let sound = Head::Record { extent, external: false, expires: false }.to_word(&GEOMETRY, BUCKET);
+    let sound = samples::head_at((word >> 25) * 8);
     for head in [word, sound] {
-        let slot = Slot { head, summary: [fields, subject, head ^ sum << 14] };
+        let slot = Slot { head, mark: [fields, subject, head ^ sum << 14] };
         assert_eq!(Slot::from_bytes(&slot.to_bytes()[..SLOT_BYTES]), slot);
         can_be_quarantined(slot, subject);
         let found = slot.summary(&GEOMETRY, BUCKET);
         assert_eq!(found.is_some(), Head::from_word(head, &GEOMETRY, BUCKET).is_some());
         if let Some(found) = found {
-            let summary = Slot::summary_words(&GEOMETRY, BUCKET, head, &found).expect("it came from a slot");
-            assert_eq!(Slot { head, summary }.summary(&GEOMETRY, BUCKET), Some(found));
+            // A rank may fit several ways, and they have more or less room for the credits.
+            let again =
+                samples::marked(head, &found).summary(&GEOMETRY, BUCKET).expect("it came from a slot");
+            assert!((found.since..=found.rank().seq).contains(&again.since));
+            assert_eq!(Summary { since: found.since, ..again }, found);
         }
     }
 }
 
-pub fn record(entries: u16, marks: u8, bytes: &[u8]) {
+pub fn record(entries: u16, credits: u8, bytes: &[u8]) {
     let (head, mut record, entries) =
         (1, bytes.to_vec(), entries % (GEOMETRY.record_entries_max() as u16 + 1));
-    // The top bit of `marks` says that the bucket is unborn.
-    let length = 56 + usize::from(entries) * 56 + usize::from(marks & 0x7f) * 32;
+    // The top bit of `credits` says that the bucket is unborn.
+    let length = 56 + usize::from(entries) * 56 + usize::from(credits & 0x7f) * 16;
     record.resize(record.len().max(length), 0xff);
     record[48..50].copy_from_slice(&entries.to_le_bytes());
-    record[50] = marks;
+    record[50] = credits;
     let seed = checksum(GEOMETRY.seed, [BUCKET.to_word(), head].map(u64::to_le_bytes).as_flattened());
     let is_set = |&bit: &usize| record[8 + bit / 8] >> (bit % 8) & 1 == 1;
     let locator = (0..(length - 8) * 8).filter(is_set).fold(0, |sum, bit| sum ^ bit as u16);

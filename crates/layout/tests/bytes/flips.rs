@@ -28,17 +28,16 @@ proptest! {
 
     /// The summary and the header must each notice by itself.
     #[test]
-    fn a_head_or_summary(head in samples::record_head(), mut header in samples::header(), rank in rank(SUMMARY_WIDTHS)) {
-        (header.promised, header.state.rank, header.state.unborn) = (rank.view, rank, false);
+    fn a_head_or_summary(head in samples::record_head(), mut header in samples::header_within(SUMMARY_WIDTHS)) {
+        header.state.unborn = false;
         let head = head.to_word(&GEOMETRY, BUCKET);
-        let summary = Slot::summary_words(&GEOMETRY, BUCKET, head, &Summary::of(&header)).unwrap();
-        let slot = Slot { head, summary };
+        let slot = samples::marked(head, &Summary::of(&header));
         for flipped in flips(&slot.to_bytes()) {
             prop_assert_eq!(Slot::from_bytes(&flipped).summary(&GEOMETRY, BUCKET), None);
         }
         for bit in 0..64 {
-            let [fields, subject, tie] = summary;
-            let both = Slot { head: head ^ 1 << bit, summary: [fields, subject, tie ^ 1 << bit] };
+            let [fields, subject, tie] = slot.mark;
+            let both = Slot { head: head ^ 1 << bit, mark: [fields, subject, tie ^ 1 << bit] };
             prop_assert_eq!(both.summary(&GEOMETRY, BUCKET), None);
         }
         let record = encode(&header, head);
@@ -48,7 +47,7 @@ proptest! {
     #[test]
     fn a_folded_head(rank in rank(FOLDED_WIDTHS)) {
         for head in flips_of_word(Head::Folded(rank).to_word(&GEOMETRY, BUCKET)) {
-            prop_assert_eq!(Slot { head, summary: [0; 3] }.summary(&GEOMETRY, BUCKET), None);
+            prop_assert_eq!(Slot { head, mark: [0; 3] }.summary(&GEOMETRY, BUCKET), None);
             prop_assert!(!matches!(Head::from_word(head, &GEOMETRY, BUCKET), Some(Head::Folded(_))));
         }
     }

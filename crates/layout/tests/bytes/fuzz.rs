@@ -24,8 +24,8 @@ proptest! {
     }
 
     #[test]
-    fn records_with_a_right_checksum(record in bytes(600), entries in 0..8u16, marks in 0..10u8, unborn: bool) {
-        decoders::record(entries, marks | u8::from(unborn) << 7, &record);
+    fn records_with_a_right_checksum(record in bytes(600), entries in 0..8u16, credits in 0..50u8, unborn: bool) {
+        decoders::record(entries, credits | u8::from(unborn) << 7, &record);
     }
 
     #[test]

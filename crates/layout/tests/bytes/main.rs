@@ -2,12 +2,15 @@
 
 extern crate ppool_layout as layout;
 
+mod credits;
 mod decoders;
 mod flips;
 mod fuzz;
 mod labels;
+mod marks;
 mod places;
 mod ranks;
 mod remains;
 mod round_trips;
 mod samples;
+mod zones;

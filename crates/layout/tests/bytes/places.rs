@@ -1,14 +1,14 @@
 //! Bytes that are valid in another place, or were valid in this one, and noise on the largest boxes.
 
-use layout::{Bucket, Entry, Extent, Head, Header, PartitionId, Slot};
+use layout::{Bucket, Entry, Extent, Head, Header, PartitionId, Slot, Summary};
 
 use crate::decoders::fits_one_read;
 use crate::samples::{self, BUCKET, GEOMETRY, rank_of};
 
 fn folded(bucket: Bucket, seq: u64) -> Slot {
-    let header = Header::folded(rank_of([0, 0, seq]));
+    let header = Header::folded(rank_of([0, seq]));
     let head = Head::Folded(header.state.rank).to_word(&GEOMETRY, bucket);
-    Slot { head, summary: Slot::words_beside(&GEOMETRY, bucket, head, &header) }
+    Slot { head, mark: Slot::mark_for(&GEOMETRY, bucket, head, &Summary::of(&header)) }
 }
 
 fn record_head(bytes: u32) -> u64 {
@@ -33,25 +33,6 @@ fn a_folded_head_alone_is_sound_in_no_slot_near_its_own() {
     for head in [0, 7].map(|seq| folded(BUCKET, seq).head) {
         let fits = |&index: &u32| Head::from_word(head, &GEOMETRY, Bucket { index, ..BUCKET }).is_some();
         assert!((0..4096).filter(fits).eq([BUCKET.index]));
-    }
-}
-
-/// A record with an open promise has no summary, only a pledge.
-#[test]
-fn a_slot_disowns_any_record_but_its_own() {
-    let header = |seq, promised| Header {
-        promised: rank_of([0, promised, 0]).view,
-        ..Header::folded(rank_of([0, 0, seq]))
-    };
-    let (headers, head) =
-        ([header(1, 0), header(2, 0), header(2, 1), header(2, 2), header(3, 2)], record_head(64));
-    for own in &headers {
-        let slot = Slot { head, summary: Slot::words_beside(&GEOMETRY, BUCKET, head, own) };
-        assert_eq!(slot.summary(&GEOMETRY, BUCKET).is_some(), own.promised == own.state.rank.view);
-        assert!(headers.iter().all(|it| slot.disowns(&GEOMETRY, BUCKET, it) == (it != own)));
-        assert!(
-            headers.iter().all(|it| !Slot { head: record_head(72), ..slot }.disowns(&GEOMETRY, BUCKET, it))
-        );
     }
 }
 

@@ -3,7 +3,7 @@
 use layout::{Head, Slot};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use protocol::{Answer, Remains};
+use protocol::{Answer, Remains, Vote};
 
 use crate::flips::{flips, flips_of_word};
 use crate::samples::{self, BUCKET, GEOMETRY};
@@ -23,7 +23,7 @@ fn readable_head(slot: Slot) -> Option<u64> {
 /// One in some ten thousand would pass for the summary of a random rank, and an empty disk has millions.
 #[test]
 fn a_slot_that_is_wiped_or_freed_leaves_no_trace() {
-    let filled = |word| Slot { head: word, summary: [word; 3] };
+    let filled = |word| Slot { head: word, mark: [word; 3] };
     for slot in [filled(0), filled(!0), Slot::freed(&GEOMETRY, layout::Array(3))] {
         let tells =
             |&index: &u32| slot.remains(&GEOMETRY, layout::Bucket { index, ..BUCKET }).shown_rank().is_some();
@@ -38,8 +38,7 @@ fn noise_leaves_no_trace() {
     let noise = |word: u64| {
         word.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29).wrapping_mul(0xbf58_476d_1ce4_e5b9)
     };
-    let slots =
-        (1..1_000_000).map(|it| Slot { head: 0, summary: [0, 1, 2].map(|word| noise(it * 3 + word)) });
+    let slots = (1..1_000_000).map(|it| Slot { head: 0, mark: [0, 1, 2].map(|word| noise(it * 3 + word)) });
     assert!(slots.map(remains).all(|it| it.shown_rank().is_none()), "ranks have been read from noise");
 }
 
@@ -49,7 +48,7 @@ proptest! {
 
     #[test]
     fn a_sound_slot_tells_the_rank_of_a_damaged_record((slot, rank) in samples::slot()) {
-        prop_assert_eq!(remains(slot), Answer::Damaged(Remains::Exactly(rank)));
+        prop_assert_eq!(remains(slot), Answer::Damaged(Remains::Exactly(Vote::decided_at(rank))));
         prop_assert_eq!(readable_head(slot), Some(slot.head));
     }
 
@@ -58,7 +57,7 @@ proptest! {
     fn a_flipped_head_keeps_its_rank_and_is_not_quarantined((slot, rank) in samples::slot()) {
         for head in flips_of_word(slot.head) {
             let flipped = Slot { head, ..slot };
-            prop_assert_eq!(remains(flipped), Answer::Damaged(Remains::Exactly(rank)));
+            prop_assert_eq!(remains(flipped), Answer::Damaged(Remains::Exactly(Vote::decided_at(rank))));
             prop_assert_eq!(readable_head(flipped), Some(slot.head));
             prop_assert_eq!(quarantine(flipped, 1), quarantine(slot, 2));
         }
@@ -68,7 +67,7 @@ proptest! {
     fn a_flipped_head_without_a_summary_is_neither_sound_nor_quarantined(head in samples::head()) {
         for head in flips_of_word(head.to_word(&GEOMETRY, BUCKET)) {
             prop_assert_eq!(Head::from_word(head, &GEOMETRY, BUCKET), None);
-            let slot = Slot { head, summary: [0; 3] };
+            let slot = Slot { head, mark: [0; 3] };
             prop_assert!(!slot.is_quarantined());
         }
     }
@@ -89,7 +88,7 @@ proptest! {
             prop_assert_eq!(Head::from_word(flipped.head, &GEOMETRY, BUCKET), None);
             prop_assert_eq!(flipped.summary(&GEOMETRY, BUCKET), None);
             let answer = remains(flipped);
-            prop_assert!(!matches!(answer, Answer::Damaged(Remains::Exactly(other)) if other != rank));
+            prop_assert!(!matches!(answer, Answer::Damaged(Remains::Exactly(other)) if other.rank != rank));
             prop_assert!(readable_head(flipped).is_none_or(|head| head == slot.head));
         }
     }

@@ -1,9 +1,7 @@
 //! Every field survives its encoding, up to the limits of its width.
 
 use fabric::Pass;
-use layout::{
-    Array, Bucket, Extent, Fingerprint, Head, Header, Label, LocationHint, MapVersion, Order, Parsed,
-};
+use layout::{Array, Bucket, Extent, Fingerprint, Head, Header, Label, MapVersion, Order, Parsed};
 use layout::{
     Nameplate, PartitionId, Post, Receipt, SLOT_BYTES, Segment, Series, Shown, Slot, Summary, Tier,
 };
@@ -21,13 +19,13 @@ proptest! {
     fn summaries(
         rank in rank(SUMMARY_WIDTHS),
         subject: Option<u64>,
-        [neighbours, blind, read_record, plain] in any::<[bool; 4]>(),
+        [neighbours, blind, read_record, plain, author_knows] in any::<[bool; 5]>(),
         head in samples::record_head(),
     ) {
         let subject = subject.map(Fingerprint);
-        let summary = Summary { subject, neighbours, blind, read_record, plain, ..samples::summary_at(rank) };
+        let summary = Summary { subject, neighbours, blind, read_record, plain, author_knows, ..samples::summary_at(rank) };
         let head = head.to_word(&GEOMETRY, BUCKET);
-        let slot = Slot { head, summary: Slot::summary_words(&GEOMETRY, BUCKET, head, &summary).unwrap() };
+        let slot = samples::marked(head, &summary);
         prop_assert!(slot.may_vouch_for(head));
         prop_assert_eq!(Slot::from_bytes(&slot.to_bytes()).summary(&GEOMETRY, BUCKET), Some(summary));
         prop_assert_eq!(slot.summary(&GEOMETRY, Bucket { index: 0, ..BUCKET }), None);
@@ -88,14 +86,6 @@ proptest! {
     }
 
     #[test]
-    fn location_hints(head in samples::head(), rank in rank(SUMMARY_WIDTHS)) {
-        let hint = LocationHint::to(head.to_word(&GEOMETRY, BUCKET), rank);
-        let extent = if let Head::Record { extent, .. } = head { Some(extent) } else { None };
-        prop_assert_eq!(hint.extent(rank), extent);
-        prop_assert_eq!(hint.extent(protocol::Rank { seq: rank.seq + 1, ..rank }), None);
-    }
-
-    #[test]
     fn orders_and_receipts_belong_to_one_post(words: [u64; 3], numbers: [i64; 3], counts: [u32; 2]) {
         let ([fingerprint, nonce, deadline_ms], [by, least, most]) = (words, numbers);
         let fingerprint = Fingerprint(fingerprint);
@@ -132,7 +122,6 @@ proptest! {
             labels[1],
             [plan.array_word(Array(0)), plan.array_word(last_array) + 8],
             [plan.slot(Array(0), 0), plan.slot(last_array, last_index) + SLOT_BYTES as u64],
-            [plan.location_hint(Array(0), 0), plan.location_hint(last_array, last_index) + 8],
             [plan.segment_word(0), plan.segment_word(plan.segments)],
             [plan.holes(0), plan.holes(plan.segments)],
             [plan.segment_start(0), plan.segment_start(plan.segments)],

@@ -2,10 +2,10 @@
 
 use layout::{Array, BoxId, Bucket, Entry, Extent, Fingerprint, Geometry, Head, Header, Hole, Label, Role};
 use layout::{Map, MapVersion, Member, Owner, PARTS_MAX, Parsed, Partition, PartitionId, Site, Slot};
-use layout::{Nameplate, State, Summary, TagHash, Term, Version, ViewHistory, WriteId};
+use layout::{Nameplate, State, Summary, TagHash, Term, Version, WriteId};
 use proptest::collection::{btree_set, vec};
 use proptest::prelude::*;
-use protocol::{Generation, Mark, Rank, Replica, View, Vote};
+use protocol::{Credit, Credits, Generation, Rank, Replica, Round, Vote};
 
 pub const GEOMETRY: Geometry = Geometry {
     hash_key: [1, 2],
@@ -22,11 +22,11 @@ pub fn largest_plan() -> layout::Plan {
     Geometry { segment_bytes: 8 << 20, ..GEOMETRY }.plan(1536 << 30).expect("it has room")
 }
 
-/// The bits for a rank's generation, view number and seq.
-pub type Widths = [u32; 3];
-pub const SUMMARY_WIDTHS: &[Widths] = &[[8, 6, 43], [14, 6, 37], [12, 14, 31], [26, 6, 25]];
-pub const FOLDED_WIDTHS: &[Widths] = &[[10, 5, 21], [20, 4, 12]];
-pub const RECORD_WIDTHS: &[Widths] = &[[48, 48, 64]];
+/// The bits for a rank's generation and seq.
+pub type Widths = [u32; 2];
+pub const SUMMARY_WIDTHS: &[Widths] = &[[10, 28], [8, 36], [14, 32], [24, 24]];
+pub const FOLDED_WIDTHS: &[Widths] = &[[10, 26], [20, 16]];
+pub const RECORD_WIDTHS: &[Widths] = &[[64, 64]];
 
 pub fn encode(header: &Header, head: u64) -> Vec<u8> {
     let mut bytes = Vec::new();
@@ -47,8 +47,8 @@ pub fn bits(count: u32) -> impl Strategy<Value = u64> {
     prop_oneof![1 => Just(0), 1 => Just(most), 4 => 0..=most]
 }
 
-pub fn rank_of([generation, number, seq]: [u64; 3]) -> Rank {
-    Rank { view: View { generation: Generation(generation), number }, seq }
+pub fn rank_of([generation, seq]: [u64; 2]) -> Rank {
+    Rank { generation: Generation(generation), seq }
 }
 
 /// A rank that fits one of these ways.
@@ -56,19 +56,25 @@ pub fn rank(ways: &'static [Widths]) -> impl Strategy<Value = Rank> {
     proptest::sample::select(ways).prop_flat_map(|widths| widths.map(bits)).prop_map(rank_of)
 }
 
-/// The summary of an empty bucket that has promised nothing more.
+/// The summary of a committed state with no keys and no credits.
 pub fn summary_at(rank: Rank) -> Summary {
-    Summary { vote: Vote { rank, promised: rank.view }, ..Summary::default() }
+    Summary { vote: Vote::decided_at(rank), since: rank.seq, ..Summary::default() }
 }
 
-/// A sound slot and its rank: a folded head, or that of a record with its summary.
+pub fn marked(head: u64, summary: &Summary) -> Slot {
+    Slot { head, mark: Slot::mark_for(&GEOMETRY, BUCKET, head, summary) }
+}
+
+pub fn head_at(address: u64) -> u64 {
+    let extent = Extent { address, bytes: 64 };
+    Head::Record { extent, external: false, expires: false }.to_word(&GEOMETRY, BUCKET)
+}
+
+/// A sound slot and its rank: a folded head, or that of a record with its mark.
 pub fn slot() -> impl Strategy<Value = (Slot, Rank)> {
-    let folded = |rank| (Slot { head: Head::Folded(rank).to_word(&GEOMETRY, BUCKET), summary: [0; 3] }, rank);
-    let summarised = |(head, rank): (Head, Rank)| {
-        let head = head.to_word(&GEOMETRY, BUCKET);
-        let summary = Slot::summary_words(&GEOMETRY, BUCKET, head, &summary_at(rank)).expect("the rank fits");
-        (Slot { head, summary }, rank)
-    };
+    let folded = |rank| (Slot { head: Head::Folded(rank).to_word(&GEOMETRY, BUCKET), mark: [0; 3] }, rank);
+    let summarised =
+        |(head, rank): (Head, Rank)| (marked(head.to_word(&GEOMETRY, BUCKET), &summary_at(rank)), rank);
     prop_oneof![
         rank(FOLDED_WIDTHS).prop_map(folded),
         (record_head(), rank(SUMMARY_WIDTHS)).prop_map(summarised)
@@ -127,35 +133,40 @@ fn entry() -> impl Strategy<Value = Entry> {
 }
 
 pub fn header() -> impl Strategy<Value = Header> {
-    let marks = vec((rank(RECORD_WIDTHS), bits(64)).prop_map(|(rank, author)| Mark { rank, author }), 0..=8);
-    let history = (marks, any::<u32>()).prop_map(|(marks, made_at_s)| ViewHistory { marks, made_at_s });
+    header_within(RECORD_WIDTHS)
+}
 
-    (
-        rank(RECORD_WIDTHS),
-        rank(RECORD_WIDTHS),
-        bits(64),
-        any::<bool>(),
-        any::<bool>(),
-        history,
-        vec(entry(), 0..6),
-    )
-        .prop_map(|(promised, rank, author, blind, combined, history, entries)| Header {
-            promised: promised.view,
-            state: State {
-                plain: true,
+/// A header whose rank fits one of these ways.
+pub fn header_within(ways: &'static [Widths]) -> impl Strategy<Value = Header> {
+    let credits = (bits(32), vec((bits(32), bits(64), any::<u32>()), 0..=8));
+    let numbers = ([bits(64), bits(64), bits(31)], any::<u32>());
+    (rank(ways), numbers, any::<[bool; 4]>(), credits, vec(entry(), 0..6)).prop_map(
+        |(
+            rank,
+            ([id, leap, round], emptied_at_s),
+            [blind, combined, plain, is_firm],
+            (since, given),
+            entries,
+        )| {
+            let before = |distance| rank.seq.saturating_sub(distance);
+            let credit = |(distance, id, given_at_s)| Credit { seq: before(distance), id, given_at_s };
+            let state = State {
                 rank,
-                author,
+                id,
+                leap,
                 blind,
-                unborn: author % 8 == 0,
+                plain,
+                unborn: id % 8 == 0,
                 combined,
-                guarded: author % 3 == 0,
-                patience: layout::Patience::at_least(std::time::Duration::from_micros(
-                    author >> (author % 64),
-                )),
-                history,
+                guarded: id % 3 == 0,
+                patience: layout::Patience::at_least(std::time::Duration::from_micros(id >> (id % 64))),
+                credits: Credits { since: before(since), given: given.into_iter().map(credit).collect() },
+                emptied_at_s,
                 entries: entries.into(),
-            },
-        })
+            };
+            Header { round: Round { number: round as u32, is_firm }, state }
+        },
+    )
 }
 
 /// At least one hole of a segment, and at times more than its list has room for.

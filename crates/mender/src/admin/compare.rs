@@ -7,7 +7,6 @@ use std::time::Duration;
 use fabric::Host;
 use futures::{StreamExt, stream};
 use layout::Bucket;
-use protocol::Rank;
 use replica::{Fault, Node, Retry, Step, Timing};
 use serde::Serialize;
 
@@ -71,7 +70,7 @@ pub async fn compare_on(node: &Rc<Node>, buckets_max: u64) -> Comparison {
     }
     let second_looks = async {
         let looks = stream::iter(suspects)
-            .map(async |(bucket, owed)| Some(ranks(node, bucket).await?[0] < Some(owed)));
+            .map(async |(bucket, owed)| Some(seqs(node, bucket).await?[0] < Some(owed)));
         let mut looks = looks.buffer_unordered(BUCKETS_IN_FLIGHT_MAX * RUNS_IN_FLIGHT_MAX);
         while let Some(is_behind) = looks.next().await {
             comparison.buckets_compared += u64::from(is_behind.is_some());
@@ -95,8 +94,8 @@ fn runs(node: &Node, buckets_max: u64) -> Vec<(Bucket, u32)> {
     (0..turns).flat_map(|turn| map.each_partition().filter_map(move |(id, _)| run(turn, id))).collect()
 }
 
-/// How many buckets are the same on all three replicas, and for each other one the rank that two of them have.
-async fn look_at_run(node: &Rc<Node>, first: Bucket, count: u32) -> Option<(u64, Vec<(Bucket, Rank)>)> {
+/// How many buckets are the same on all three replicas, and for each other one the seq that two of them have.
+async fn look_at_run(node: &Rc<Node>, first: Bucket, count: u32) -> Option<(u64, Vec<(Bucket, u64)>)> {
     let mut rows = read_run(node, first, positions(), PATIENCE).await.0.ok()?;
     // The index may have doubled since the run was chosen.
     rows.retain(|row| {
@@ -104,13 +103,13 @@ async fn look_at_run(node: &Rc<Node>, first: Bucket, count: u32) -> Option<(u64,
     });
     let even = u64::from(count) - rows.len() as u64;
     let looks = stream::iter(rows)
-        .map(async |row| Some((row.bucket, ranks(node, row.bucket).await?[1].unwrap_or_default())));
+        .map(async |row| Some((row.bucket, seqs(node, row.bucket).await?[1].unwrap_or_default())));
     let uneven: Vec<_> = looks.buffer_unordered(BUCKETS_IN_FLIGHT_MAX).collect().await;
     Some((even, uneven.into_iter().flatten().collect()))
 }
 
 /// Those of the three replicas, lowest first. A damaged one has none.
-async fn ranks(node: &Rc<Node>, bucket: Bucket) -> Option<Vec<Option<Rank>>> {
+async fn seqs(node: &Rc<Node>, bucket: Bucket) -> Option<Vec<Option<u64>>> {
     let look = async |step: &Step| {
         step.insist_on(positions());
         step.hear_all().await;
@@ -118,9 +117,9 @@ async fn ranks(node: &Rc<Node>, bucket: Bucket) -> Option<Vec<Option<Rank>>> {
         if !(heard.sound() | heard.damaged()).includes(positions()) {
             return Err(Fault::Silent);
         }
-        let mut ranks = Vec::from_iter(positions().iter().map(|it| step.summary(it).map(|it| it.rank())));
-        ranks.sort();
-        Ok(ranks)
+        let mut seqs = Vec::from_iter(positions().iter().map(|it| step.summary(it).map(|it| it.rank().seq)));
+        seqs.sort();
+        Ok(seqs)
     };
     Retry::mending(node, bucket, PATIENCE).run(look).await.ok()
 }

@@ -5,13 +5,14 @@
 //!
 //! A box that is heard may have a **stray**: a replica whose move may or may not have ended. If it has, one of the
 //! three that the map names is stale, and nothing says which. The two others are not, so all three must be heard.
-//! With two strays in a partition even that is not enough.
+//! With two strays in a partition even that is not enough. A box that has lost its labels may also have lost every trace
+//! of a stray, so all three must be heard for each partition that it lacks.
 
 use std::collections::BTreeSet;
 
 use fabric::Host;
 use futures::future::try_join_all;
-use layout::{BoxId, Map, PartitionId};
+use layout::{BoxId, Map, Partition, PartitionId};
 use protocol::{BoxSet, Replica};
 
 use super::common::{Error, PATIENCE};
@@ -149,7 +150,22 @@ impl Evidence<'_> {
                 flags(undecided)
             )));
         }
-        Ok(Some(strays.iter().map(|stray| stray.0).collect()))
+        Ok(Some(strays.iter().map(|stray| stray.0).chain(self.unvouched(map)).collect()))
+    }
+
+    /// The partitions of which a box without a label may have been given a replica, and have forgotten that too. An operator
+    /// who has given up one of their three boxes has accepted the loss of what only that has. One whose move has been
+    /// followed is left out too, so that it serves without its third box, though a second move could be hidden.
+    fn unvouched(&self, map: &Map) -> Vec<PartitionId> {
+        let has_no_label = |it: &Session| it.found.label.is_err() && !self.is_given_up(&it.address);
+        let unlabelled =
+            Vec::from_iter(self.sessions().filter(|it| has_no_label(it.1)).filter_map(|it| it.0));
+        let is_unvouched = |partition: &Partition| {
+            let lacks_it = |&box_id| partition.on(|it| it == box_id).without(Replica::Incoming).is_empty();
+            let given_up = partition.on(|it| map.member(it).is_some_and(|it| self.is_given_up(&it.address)));
+            given_up.is_empty() && partition.followed.is_empty() && unlabelled.iter().any(lacks_it)
+        };
+        map.each_partition().filter(|it| is_unvouched(it.1)).map(|it| it.0).collect()
     }
 }
 

@@ -6,9 +6,11 @@ use fabric::wire::Refusal;
 use fabric::{BoxEntry, Broken, Flush, Host};
 use futures::future::try_join_all;
 use layout::{
-    BOXES_MAX, BoxId, Geometry, LabelError, Map, MapVersion, Member, Nameplate, Series, Term, WitnessBox,
+    BOXES_MAX, BoxId, Bucket, Geometry, LabelError, Map, MapVersion, Member, Nameplate, SLOT_BYTES, Series,
+    Slot, Term, WitnessBox,
 };
 use protocol::{Notch, Witnesses};
+use serde::{Deserialize, Serialize};
 
 use super::common::{Error, require_empty};
 use crate::session::Session;
@@ -20,6 +22,41 @@ use crate::{lists, placement};
 const BYTES_PER_KEY: u64 = 2048;
 const BUCKETS_PER_KEY: u64 = 2;
 
+/// All that is chosen for a new pool. With the same draft and the same boxes, every machine arrives at the same map.
+///
+/// It serves for one pool only: the seed is what tells a pool's bytes from those of an earlier one.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Draft {
+    /// Sizes the index.
+    pub keys: Option<u64>,
+    hash_key: [u64; 2],
+    seed: u64,
+}
+
+impl Draft {
+    pub fn new(host: &dyn Host, keys: Option<u64>) -> Draft {
+        Draft { keys, hash_key: [host.random(), host.random()], seed: host.random() }
+    }
+
+    async fn geometry(self, host: &Rc<dyn Host>, boxes: &[BoxEntry]) -> Result<Geometry, Error> {
+        let greetings =
+            try_join_all(boxes.iter().map(|entry| require_empty(&**host, &entry.address))).await?;
+        let sizes = || greetings.iter().map(|greeting| greeting.region_bytes);
+        let keys = self.keys.unwrap_or(sizes().sum::<u64>() / 3 / BYTES_PER_KEY);
+        let partitions = (boxes.len() as u32 * 16).max(128);
+        Ok(Geometry {
+            hash_key: self.hash_key,
+            seed: self.seed,
+            partitions,
+            buckets_per_partition: (keys.saturating_mul(BUCKETS_PER_KEY) / u64::from(partitions))
+                .clamp(16, 1 << 30) as u32,
+            arrays: 0,
+            segment_bytes: (sizes().min().unwrap_or(0) / 16384).next_power_of_two().clamp(128 << 10, 8 << 20)
+                as u32,
+        })
+    }
+}
+
 /// Formats running boxes, and opens them. Refuses boxes that hold data. `keys` sizes the index.
 /// `witnesses` are further boxes, which only keep notes.
 pub async fn init(
@@ -28,20 +65,7 @@ pub async fn init(
     witnesses: &[BoxEntry],
     keys: Option<u64>,
 ) -> Result<(), Error> {
-    let greetings = try_join_all(boxes.iter().map(|entry| require_empty(&*host, &entry.address))).await?;
-    let sizes = || greetings.iter().map(|greeting| greeting.region_bytes);
-    let keys = keys.unwrap_or(sizes().sum::<u64>() / 3 / BYTES_PER_KEY);
-    let partitions = (boxes.len() as u32 * 16).max(128);
-    let geometry = Geometry {
-        hash_key: [host.random(), host.random()],
-        seed: host.random(),
-        partitions,
-        buckets_per_partition: (keys.saturating_mul(BUCKETS_PER_KEY) / u64::from(partitions))
-            .clamp(16, 1 << 30) as u32,
-        arrays: 0,
-        segment_bytes: (sizes().min().unwrap_or(0) / 16384).next_power_of_two().clamp(128 << 10, 8 << 20)
-            as u32,
-    };
+    let geometry = Draft::new(&*host, keys).geometry(&host, boxes).await?;
     init_with(host, boxes, witnesses, geometry).await
 }
 
@@ -52,7 +76,54 @@ pub async fn init_with(
     witnesses: &[BoxEntry],
     geometry: Geometry,
 ) -> Result<(), Error> {
-    let refuse = |reason: &str| Error::Refused(reason.into());
+    let map = first_map(host.clone(), boxes, witnesses, geometry).await?;
+    write_pool(&*host, &map, false).await.map(drop).map_err(explain)
+}
+
+/// Writes the empty index of one of the `boxes`, which is nearly all the bytes of an `init`. The box still counts as empty.
+pub async fn prepare(
+    host: Rc<dyn Host>,
+    boxes: &[BoxEntry],
+    draft: Draft,
+    address: &str,
+) -> Result<(), Error> {
+    let map = first_map(host.clone(), boxes, &[], draft.geometry(&host, boxes).await?).await?;
+    let box_id = map.find(address).ok_or_else(|| refuse(&format!("the pool file has no box {address}")))?;
+    let session = Session::open(&*host, address).await?;
+    require_still_empty(&session)?;
+    write_index(&session, &map, box_id).await.map_err(explain)
+}
+
+/// As [`init`], but keeps each index that [`prepare`] has written from the same draft. Returns how many it kept.
+pub async fn init_drafted(
+    host: Rc<dyn Host>,
+    boxes: &[BoxEntry],
+    witnesses: &[BoxEntry],
+    draft: Draft,
+) -> Result<usize, Error> {
+    let map = first_map(host.clone(), boxes, witnesses, draft.geometry(&host, boxes).await?).await?;
+    write_pool(&*host, &map, true).await.map_err(explain)
+}
+
+fn refuse(reason: &str) -> Error {
+    Error::Refused(reason.into())
+}
+
+fn explain(setback: Setback) -> Error {
+    match setback {
+        Setback::Box(Broken::Refused(Refusal::Revoked)) => {
+            refuse("a mender took the boxes over; stop the menders, run `init` again, then start them")
+        }
+        other => other.into(),
+    }
+}
+
+async fn first_map(
+    host: Rc<dyn Host>,
+    boxes: &[BoxEntry],
+    witnesses: &[BoxEntry],
+    geometry: Geometry,
+) -> Result<Map, Error> {
     if boxes.len() < 3 || boxes.len() + witnesses.len() > BOXES_MAX {
         return Err(refuse("a pool has from 3 to 128 boxes"));
     }
@@ -113,31 +184,53 @@ pub async fn init_with(
             "a box is too small for an index of that many keys; use larger boxes or fewer keys",
         ));
     }
-
-    match write_pool(&*host, &map).await {
-        Err(Setback::Box(Broken::Refused(Refusal::Revoked))) => {
-            Err(refuse("a mender took the boxes over; stop the menders, run `init` again, then start them"))
-        }
-        written => Ok(written?),
-    }
+    Ok(map)
 }
 
-async fn write_pool(host: &dyn Host, map: &Map) -> Result<(), Setback> {
-    let sessions = try_join_all(map.addresses().map(|(_, address)| Session::open(host, address))).await?;
-    // Another init may have ended since the boxes were found empty. Now the sessions keep others out.
-    let is_empty =
-        |session: &Session| session.found.label == Err(LabelError::Empty) && !session.shown().is_open();
-    if !sessions.iter().all(is_empty) {
-        return Err(Setback::Changed("a box already holds data, from another `init`; see `ppool status`"));
+/// Another init may have ended since the box was found empty. From here on the session keeps others out.
+fn require_still_empty(session: &Session) -> Result<(), Setback> {
+    let is_empty = session.found.label == Err(LabelError::Empty) && !session.shown().is_open();
+    is_empty
+        .then_some(())
+        .ok_or(Setback::Changed("a box already holds data, from another `init`; see `ppool status`"))
+}
+
+async fn write_index(session: &Session, map: &Map, box_id: BoxId) -> Result<(), Setback> {
+    let plan = session.plan(map)?;
+    session.format(&plan).await?;
+    let arrays: Vec<_> = map.replicas_on(box_id).map(|(id, _, site)| (site.array, site.owner(id))).collect();
+    session.create_arrays(&plan, &arrays).await
+}
+
+/// Whether the last [`write_index`] on this box was for this map, and has ended. Each begins by clearing the table of
+/// arrays and ends by filling it in, and a slot shows whose seed it was made with.
+async fn has_index(session: &Session, map: &Map, box_id: BoxId) -> Result<bool, Setback> {
+    let plan = session.plan(map)?;
+    let table = meta::sweep::array_table(&session.link, &plan).await?;
+    let index = map.geometry.buckets_per_partition - 1;
+    for (partition, _, site) in map.replicas_on(box_id) {
+        let last = session.link.read(plan.slot(site.array, index), SLOT_BYTES, Flush::Yes).await?;
+        if table[site.array.0 as usize] != Some(site.owner(partition))
+            || Slot::from_bytes(&last) != Slot::initial(&map.geometry, Bucket { partition, index })
+        {
+            return Ok(false);
+        }
     }
+    let replicas = map.replicas_on(box_id).count();
+    Ok(replicas > 0 && replicas == table.iter().flatten().count())
+}
+
+/// Returns how many boxes had their index already. That is looked for only if they `may_be_prepared`.
+async fn write_pool(host: &dyn Host, map: &Map, may_be_prepared: bool) -> Result<usize, Setback> {
+    let sessions = try_join_all(map.addresses().map(|(_, address)| Session::open(host, address))).await?;
+    sessions.iter().try_for_each(require_still_empty)?;
     let all = || map.addresses().map(|it| it.0).zip(&sessions);
     let members = || all().filter(|it| map.member(it.0).is_some());
     let format = async |(box_id, session): (BoxId, &Session)| {
-        let plan = session.plan(map)?;
-        session.format(&plan).await?;
-        let arrays: Vec<_> =
-            map.replicas_on(box_id).map(|(id, _, site)| (site.array, site.owner(id))).collect();
-        session.create_arrays(&plan, &arrays).await
+        if may_be_prepared && has_index(session, map, box_id).await? {
+            return Ok(true);
+        }
+        write_index(session, map, box_id).await.map(|()| false)
     };
     let give_notches = async |(keeper, session): (BoxId, &Session)| {
         let kept = map.members_that(|box_id, it| box_id == keeper || it.witnesses.all().contains(keeper));
@@ -150,7 +243,7 @@ async fn write_pool(host: &dyn Host, map: &Map) -> Result<(), Setback> {
     let name = async |(box_id, session): (BoxId, &Session)| {
         session.write_nameplate(&Nameplate::of(map, box_id, (map.term, 0), None)).await
     };
-    try_join_all(members().map(format)).await?;
+    let prepared = try_join_all(members().map(format)).await?;
     try_join_all(all().map(give_notches)).await?;
     try_join_all(members().map(name)).await?;
     // Labels come last, so that an init that is cut short can nearly always be run again.
@@ -158,5 +251,5 @@ async fn write_pool(host: &dyn Host, map: &Map) -> Result<(), Setback> {
     try_join_all(all().filter(|it| map.member(it.0).is_none()).map(name)).await?;
     try_join_all(members().map(|(_, session)| session.stage(map))).await?;
     try_join_all(members().map(|(_, session)| session.show(None))).await?;
-    Ok(())
+    Ok(prepared.into_iter().filter(|&it| it).count())
 }

@@ -16,14 +16,14 @@ mod status;
 
 pub use catalog::catalog_failure;
 pub(crate) use catalog::report_failures;
-pub use check::{CheckReport, check};
+pub use check::{Check, CheckReport, check};
 pub(crate) use common::visit;
 pub use common::{Error, require_empty};
 pub(crate) use compare::compare_on;
 pub use compare::{Comparison, compare};
 pub use deadlock::{deadlock, recover_map};
 pub use disks::{Trusted, doubted_disks, trust_disk};
-pub use init::{init, init_with};
+pub use init::{Draft, init, init_drafted, init_with, prepare};
 pub use jobs::{JobKind, JobStatus};
 pub use request::request;
 pub use salvage::salvage;

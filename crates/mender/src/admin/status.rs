@@ -3,9 +3,12 @@
 use std::fmt;
 use std::rc::Rc;
 
-use fabric::{ConnectError, Host, Link};
+use fabric::{ConnectError, Flush, Host, Link};
 use futures::future::join_all;
-use layout::{BoxId, META_SLOT, Map, Member, Partition, SERVER_SLOTS_START, Segment, Tier, WitnessBox};
+use layout::{
+    BoxId, META_SLOT, Map, Member, Partition, SERVER_SLOTS_START, Scratch, Segment, Tier, WitnessBox,
+};
+use meta::Strain;
 use meta::sweep::segment_table;
 use protocol::Replica;
 use replica::{Outlook, board};
@@ -82,6 +85,11 @@ pub struct BoxStatus {
     /// `None` if its space could not be read.
     pub room_bytes: Option<u64>,
     pub leases: u32,
+    /// How many servers it has leases for.
+    pub leases_max: u32,
+    /// These two are meta's [`Strain`].
+    pub sweep_strain_percent: u16,
+    pub scans_per_sweep: u16,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -151,7 +159,7 @@ pub async fn status(host: Rc<dyn Host>, addresses: &[String]) -> Result<Status, 
         jobs: jobs(&*host, &map, &open, to_begin.max((leaving as usize).saturating_sub(moving + 1))).await,
         clock_dispute: super::clocks::dispute(&*host, &open).await,
         pace_bytes_per_s: map.mending.bytes_per_s,
-        buckets: map.each_partition().map(|(id, _)| u64::from(map.buckets(id))).sum(),
+        buckets: map.all_buckets(),
         buckets_to_split: map.partitions.iter().map(to_split).sum(),
         lists_to_change: map
             .members_that(|box_id, member| {
@@ -221,19 +229,24 @@ async fn box_status(host: &(dyn Host + 'static), map: &Map, box_id: BoxId, membe
         free_list_bytes: 0,
         room_bytes: None,
         leases: 0,
+        leases_max: 0,
+        sweep_strain_percent: 0,
+        scans_per_sweep: 0,
     };
     let look = async |link: Link| {
         let admitted = member.admits(link.greeting().boot) && board::shown(&link).await.ok()?.is_open();
         let (Some(plan), true) = (map.geometry.plan(member.region_bytes), admitted) else {
             return Some(None);
         };
+        let strain = link.read(Scratch::of(link.greeting()).strain, 8, Flush::No);
         let holders = board::holders(&link).await.ok()?;
+        let strain = Strain::from_word(strain.word().await.ok()?);
         let table = match visit(host, &link, segment_table(&link, &plan)).await {
             // Living servers have every lease slot. The box is up, but its space cannot be read.
             Err(Error::Refused(_)) => Vec::new(),
             table => table.ok()?,
         };
-        Some(Some((plan, holders, table)))
+        Some(Some((plan, holders, table, strain)))
     };
     let link = match host.timeout(PATIENCE, host.connect(&member.address)).await {
         Some(Ok(link)) => link,
@@ -243,12 +256,14 @@ async fn box_status(host: &(dyn Host + 'static), map: &Map, box_id: BoxId, membe
     match host.timeout(PATIENCE, look(link)).await.flatten() {
         None => {}
         Some(None) => status.state = BoxState::Restarted,
-        Some(Some((plan, holders, table))) => {
+        Some(Some((plan, holders, table, strain))) => {
             status.state = BoxState::Up;
             status.replicas_active = map
                 .replicas_on(box_id)
                 .filter(|&(id, replica, _)| map.partition(id).membership.active().contains(replica))
                 .count() as u32;
+            (status.sweep_strain_percent, status.scans_per_sweep) = (strain.percent, strain.scans);
+            status.leases_max = holders.len() as u32 - SERVER_SLOTS_START;
             status.leases =
                 holders[SERVER_SLOTS_START as usize..].iter().filter(|it| it.pass.key != 0).count() as u32;
             for segment in table.iter().map(|&word| Segment::from_word(word)) {

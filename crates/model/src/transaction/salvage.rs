@@ -1,5 +1,5 @@
 //! One transaction on an anchor and three other tags. The anchor's bucket is lost, and comes back with any decision that
-//! a box has ever held. That may be a commit which only a primary had, and which an abort has overtaken.
+//! a box has ever held. That may be a commit which only one replica had, and which an abort has overtaken.
 //!
 //! Beside the coordinator, two helpers may each act on a verdict that is as old as they like. The operator's command
 //! may begin again once. No two of the other tags may ever end differently.
@@ -13,6 +13,7 @@ const COMMANDS_MAX: u8 = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flaw {
     NoReceipt,
+    FirstLeavesNoReceipt,
     ReceiptRemovedEarly,
     NoStay,
     PendingIsKept,
@@ -69,6 +70,7 @@ enum Action {
     /// With an abort.
     ReadDecision(usize),
     CarryOut(usize, usize),
+    ApplyWithoutReceipt(usize, usize),
     RemoveReceipt(usize, usize),
     RemoveDecision(usize),
     Lose(Decision),
@@ -143,8 +145,9 @@ impl Model for Salvage {
         actions.extend([Commit, GiveUp, Proceed, BeginAgain]);
         for helper in [0, 1] {
             actions.extend([ReadDecision(helper), RemoveDecision(helper)]);
-            actions
-                .extend(TAGS.into_iter().flat_map(|tag| [CarryOut(helper, tag), RemoveReceipt(helper, tag)]));
+            actions.extend(TAGS.into_iter().flat_map(|tag| {
+                [CarryOut(helper, tag), ApplyWithoutReceipt(helper, tag), RemoveReceipt(helper, tag)]
+            }));
         }
     }
 
@@ -179,6 +182,13 @@ impl Model for Salvage {
                         helper.has_applied[number] |= verdict == Verdict::Apply;
                     }
                 }
+            }
+            Action::ApplyWithoutReceipt(helper, tag) if matches!(world.tags[tag], Tag::Intent { .. }) => {
+                let follows_another = world.helpers[helper].has_applied.contains(&true);
+                (follows_another || self.0 == Some(Flaw::FirstLeavesNoReceipt)).then_some(())?;
+                world = self.next_state(before, Action::CarryOut(helper, tag))?;
+                let Tag::Applied { has_receipt } = &mut world.tags[tag] else { return None };
+                *has_receipt = false;
             }
             Action::RemoveReceipt(helper, tag) if matches!(world.tags[tag], Tag::Applied { .. }) => {
                 let is_orphan = serves && world.decision == Decision::Absent;
@@ -236,7 +246,8 @@ fn a_salvage_tears_no_transaction_elsewhere() {
 #[test]
 fn each_rule_of_a_salvage_is_needed() {
     use Flaw::*;
-    for flaw in [NoReceipt, ReceiptRemovedEarly, NoStay, PendingIsKept, CommitIsTrusted] {
+    for flaw in [NoReceipt, FirstLeavesNoReceipt, ReceiptRemovedEarly, NoStay, PendingIsKept, CommitIsTrusted]
+    {
         assert!(search(Some(flaw), 2).is_some(), "{flaw:?}");
     }
 }

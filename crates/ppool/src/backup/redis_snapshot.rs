@@ -1,170 +1,71 @@
-//! Reads the strings and hashes of a Redis snapshot (an RDB file), and names each key that a pool cannot hold as it is.
+//! Turns the keys of a Redis snapshot into records, and names each that a pool cannot hold as it is.
 
-use std::cell::Cell;
-use std::fs::File;
-use std::io::{self, BufReader, Read, Seek};
+use std::io::Read;
 
-use anyhow::{Context, Result, ensure};
-use client::{KEY_BYTES_MAX, VALUE_BYTES_MAX, ValueKind};
-use crc_fast::{CrcAlgorithm, Digest};
-use rdb::constants::encoding_type;
-use rdb::types::{RdbValue, Type};
-use rdb::{Filter, RdbDecoder};
+use anyhow::Result;
+use client::internal::pieces_of;
+use client::{Bytes, KEY_BYTES_MAX, VALUE_BYTES_MAX, ValueKind};
+use rdb::Value;
+use tree::{CollectionId, Root};
+use types::Collection;
 
 use super::file::Entry;
 
-pub const MAGIC: &[u8] = b"REDIS";
-const CHECKSUM_BYTES: u64 = 8;
-const DAMAGED: &str = "the snapshot is damaged or cut short; have Redis write another, with SAVE";
-/// Under `rdbchecksum no`, Redis writes zeros. So does a crash that loses the end of a file.
-const NO_CHECKSUM: &str = "the snapshot has no checksum, so damage would go unnoticed; load it into a Redis that has `rdbchecksum yes`, and SAVE";
+const OTHER_DATABASES: &str = "keys of databases other than 0";
 
 /// Is told of each key that is left out, and what kind of keys that is among.
 pub type Leave<'a> = &'a dyn Fn(&[u8], &'static str);
 
-/// The parser asks about a key's database, then about its type, and last about the key, before it reads the value.
-struct Sieve<'a> {
-    leave: Leave<'a>,
-    objection: Cell<Option<&'static str>>,
-}
-
-impl Filter for Sieve<'_> {
-    fn matches_db(&self, database: u32) -> bool {
-        self.objection.set((database != 0).then_some("keys of databases other than 0"));
-        true
-    }
-
-    fn matches_type(&self, encoding: u8) -> bool {
-        let has_expiring_fields =
-            (encoding_type::HASH_METADATA_PRE_GA..=encoding_type::HASH_LIST_PACK_EX).contains(&encoding);
-        let objection = match Type::from_encoding(encoding) {
-            Ok(Type::Hash) if has_expiring_fields => "hashes with fields that expire",
-            // The parser reports an unknown type as an error.
-            Ok(Type::String | Type::Hash) | Err(_) => return true,
-            Ok(Type::List) => "lists",
-            Ok(Type::Set) => "sets",
-            Ok(Type::SortedSet) => "sorted sets",
-            Ok(Type::Stream) => "streams",
-            Ok(Type::Module) => "values of modules",
-        };
-        self.objection.update(|earlier| earlier.or(Some(objection)));
-        true
-    }
-
-    fn matches_key(&self, key: &[u8]) -> bool {
-        self.objection.get().inspect(|objection| (self.leave)(key, objection)).is_none()
-    }
-}
-
-/// The parser does not look at the checksum, and should not be handed damaged lengths.
-pub fn verify(mut file: &File) -> Result<()> {
-    file.rewind()?;
-    let covered_bytes = file.metadata()?.len().checked_sub(CHECKSUM_BYTES).context(DAMAGED)?;
-    let mut digest = Digest::new(CrcAlgorithm::Crc64Redis);
-    io::copy(&mut BufReader::new(file.take(covered_bytes)), &mut digest)?;
-    let mut checksum = [0; CHECKSUM_BYTES as usize];
-    file.read_exact(&mut checksum)?;
-    let checksum = u64::from_le_bytes(checksum);
-    ensure!(checksum != 0, NO_CHECKSUM);
-    ensure!(checksum == digest.finalize(), DAMAGED);
-    Ok(())
-}
-
-/// The parser allocates whatever a compressed string claims to hold, and no error can be made of an allocation that fails.
-/// So this watches what the parser reads, which is one field at a time, and refuses a claim that cannot be true.
-struct Guard<R> {
-    input: R,
-    /// The latest reads, the newest first: the length of each, and its bytes as a number.
-    fields: [(usize, u64); 5],
-}
-
-impl<R> Guard<R> {
-    /// A compressed string is this byte, its length, the length that it claims, and its bytes.
-    const COMPRESSED: u64 = 0xc3;
-    /// Three bytes of LZF stand for at most 264.
-    const RATIO_MAX: u64 = 88;
-    /// Other fields can look like a small claim by chance, and it does no harm.
-    const HARMLESS_BYTES: u64 = 16 << 20;
-
-    fn has_read_a_false_claim(&self) -> bool {
-        let [(4 | 8, claimed), (1, 0x80 | 0x81), before @ ..] = self.fields else { return false };
-        let is_false =
-            |length: u64| claimed > length.saturating_mul(Self::RATIO_MAX).max(Self::HARMLESS_BYTES);
-        let is_short = matches!(before, [(1, length @ ..0x40), (1, Self::COMPRESSED), _] if is_false(length));
-        is_short
-            || match before {
-                [(1, low), (1, high @ 0x40..0x80), (1, Self::COMPRESSED)] => {
-                    is_false((high & 0x3f) << 8 | low)
-                }
-                [(4 | 8, length), (1, 0x80 | 0x81), (1, Self::COMPRESSED)] => is_false(length),
-                _ => false,
-            }
-    }
-}
-
-impl<R: Read> Read for Guard<R> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.fields = Default::default();
-        self.input.read(buffer)
-    }
-
-    /// The parser reads numbers in this way, and strings in the other.
-    fn read_exact(&mut self, buffer: &mut [u8]) -> io::Result<()> {
-        self.input.read_exact(buffer)?;
-        self.fields.rotate_right(1);
-        self.fields[0] = (buffer.len(), buffer.iter().fold(0, |number, &byte| number << 8 | u64::from(byte)));
-        match self.has_read_a_false_claim() {
-            true => Err(io::Error::other("a compressed string claims more bytes than it can hold")),
-            false => Ok(()),
-        }
-    }
-}
-
 pub fn entries(input: impl Read, leave: Leave) -> Result<impl Iterator<Item = Result<Entry>>> {
-    let input = Guard { input, fields: Default::default() };
-    let sieve = Sieve { leave, objection: Cell::new(None) };
-    let items = RdbDecoder::new(input, sieve).context("cannot read this kind of Redis snapshot")?;
-    Ok(items.filter_map(move |item| item.map(|item| entry(item, leave)).context(DAMAGED).transpose()))
+    let mut reader = rdb::Reader::new(input, u64::MAX)?;
+    Ok(std::iter::from_fn(move || reader.next_key().transpose()).flat_map(move |key| match key {
+        Ok(rdb::Key { database, name, expires_at_ms, value }) => {
+            let name = Bytes::from(name);
+            let records =
+                if database == 0 { records(&name, expires_at_ms, value) } else { Err(OTHER_DATABASES) };
+            records.inspect_err(|kind| leave(&name, kind)).unwrap_or_default().into_iter().map(Ok).collect()
+        }
+        Err(error) => vec![Err(error.into())],
+    }))
 }
 
-fn entry(item: RdbValue, leave: Leave) -> Option<Entry> {
-    let (key, value, kind, expires_at_ms) = match item {
-        RdbValue::String { key, value, expiry } => (key, value.into(), ValueKind::STRING, expiry),
-        RdbValue::Hash { key, values, expiry } => {
-            (key, gateway::encode_hash(values), ValueKind::HASH, expiry)
+/// The error says what kind of keys this is among, which a pool cannot hold.
+pub fn records(
+    key: &Bytes,
+    mut expires_at_ms: Option<u64>,
+    value: Value,
+) -> Result<Vec<Entry>, &'static str> {
+    let (kind, values) = match value {
+        _ if key.len() > KEY_BYTES_MAX => return Err("keys longer than 1 KiB"),
+        _ if expires_at_ms.is_some_and(|deadline| layout::Entry::clamp_deadline(deadline) < deadline) => {
+            return Err("keys that expire after the year 10889");
         }
-        _ => return None,
+        Value::ExpiringHash(fields)
+            if fields.iter().any(|&(_, deadline_ms)| deadline_ms >= Some(1 << 47)) =>
+        {
+            return Err("hashes with fields that expire after the year 6429");
+        }
+        Value::Foreign(kind) => return Err(kind),
+        Value::String(string) if string.len() > VALUE_BYTES_MAX => return Err("values larger than 1 MiB"),
+        Value::String(string) => (ValueKind::STRING, vec![string.into()]),
+        value => collection(&value, &mut expires_at_ms)?,
     };
-    let objection = if key.len() > KEY_BYTES_MAX {
-        "keys longer than 1 KiB"
-    } else if value.len() > VALUE_BYTES_MAX {
-        "values larger than 1 MiB"
-    } else if expires_at_ms.is_some_and(|deadline| layout::Entry::clamp_deadline(deadline) < deadline) {
-        "keys that expire after the year 10889"
-    } else {
-        return Some(Entry { key: key.into(), value, kind, expires_at_ms });
-    };
-    leave(&key, objection);
-    None
+    Ok(values.into_iter().map(|value| Entry { key: key.clone(), value, kind, expires_at_ms }).collect())
 }
 
-#[test]
-fn a_compressed_string_cannot_claim_more_than_it_can_hold() {
-    let long = |length: u64| [&[0x81][..], &length.to_be_bytes()].concat();
-    let read = |length: &[u8], claim: &[u8], compressed: &[u8]| {
-        let file = [b"REDIS0011\x00\x01k\xc3", length, claim, compressed, b"\xff"].concat();
-        entries(&file[..], &|_, _| ())
-            .unwrap()
-            .collect::<Result<Vec<_>>>()
-            .map_err(|error| format!("{error:#}"))
-    };
-    for length in [&[2][..], &[0x40, 2], &[0x80, 0, 0, 0, 2], &long(2)] {
-        assert_eq!(read(length, &long(1), b"\x00v").unwrap()[0].value, "v");
-        for claim in [&[0x80, 0xff, 0xff, 0xff, 0xff][..], &long(1 << 60)] {
-            assert!(read(length, claim, b"\x00v").unwrap_err().contains("claims more"));
-        }
+/// Its kind, and the value of each of its records.
+fn collection(
+    value: &Value,
+    expires_at_ms: &mut Option<u64>,
+) -> Result<(ValueKind, Vec<Bytes>), &'static str> {
+    let mut root = Root::new(CollectionId(0));
+    match value.fill(Collection::in_memory(&mut root), expires_at_ms) {
+        Ok(Some(flat)) => Ok((ValueKind::HASH, vec![flat.into()])),
+        // Redis drops an empty one too.
+        Ok(None) if root.is_empty() => Ok((ValueKind::COLLECTION, Vec::new())),
+        Ok(None) => Ok((ValueKind::COLLECTION, pieces_of(&root))),
+        Err(types::Error::NotANumber) => Err("sorted sets with scores that are not numbers"),
+        Err(types::Error::Refused(_)) => Err("streams whose ids are out of order"),
+        Err(_) => Err("collections of over 2 GiB, or with members above 16 KiB or values above 992 KiB"),
     }
-    // It is sound, and left out only because it is too large.
-    let densest = [&b"\x00v"[..], &b"\xe0\xff\x00".repeat(100_000)].concat();
-    assert_eq!(read(&long(densest.len() as u64), &long(1 + 264 * 100_000), &densest), Ok(Vec::new()));
 }

@@ -1,7 +1,7 @@
 //! What `import` finds out before it writes, so that nothing is changed by a file that is damaged or does not fit.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -29,6 +29,8 @@ const SWEEPS_MAX: u32 = 3;
 const SWEEP_TIME: Duration = Duration::from_secs(1);
 /// What an entry takes in a record's header. The rest of a header takes as much.
 const ENTRY_BYTES: u64 = 56;
+/// Only from so many entries on are the keys of a bucket counted by tag. To count every tag would take too much memory.
+const UNCOUNTED_ENTRIES: u16 = 16;
 
 /// How the keys of a file would fill an index of one level.
 struct Fill {
@@ -70,9 +72,6 @@ pub async fn keeping_room<T>(
     // Again and again, for a box that restarts forgets it.
     let keep_saying = async {
         loop {
-            if level <= node.map().level() {
-                server.ask_for_index_only_when_refused();
-            }
             say(LevelLimit { level, said_at_ms: node.context.clock.now().unix_ms() }.to_word()).await;
             tokio::time::sleep(SAY_EVERY).await;
         }
@@ -86,18 +85,30 @@ pub async fn keeping_room<T>(
     Ok(output)
 }
 
+/// Runs the `stores` of one of an import's servers. Once the index has `level`, that asks for no more only to save time.
+pub async fn sparing_the_index<T>(server: &Server, level: u8, stores: impl Future<Output = T>) -> T {
+    let watch = async {
+        while server.node().map().level() < level {
+            server.node().next_map().await;
+        }
+        server.ask_for_index_only_when_refused();
+        std::future::pending().await
+    };
+    tokio::select! {
+        biased;
+        never = watch => never,
+        output = stores => output,
+    }
+}
+
 fn live<'a>(server: &'a Server, source: &'a Source) -> Result<impl Iterator<Item = Result<Entry>> + 'a> {
     let has_expired = |entry: &Entry| server.has_passed(entry.expires_at_ms);
-    Ok(source.entries()?.filter(move |entry| !entry.as_ref().is_ok_and(has_expired)))
+    Ok(source.records()?.filter(move |entry| !entry.as_ref().is_ok_and(has_expired)))
 }
 
 /// Prints each key that a pool cannot hold as it is, and fails if there is any, unless it `may_leave_out`.
 /// Returns how many other keys the file has.
-pub fn name_unfit_keys(server: &Server, source: &mut Source, may_leave_out: bool) -> Result<u64> {
-    // An export's tags are not checked, for whatever a pool has acknowledged must be taken.
-    if source.is_from_redis {
-        source.crowded_tags = crowded_tags(server, source)?;
-    }
+pub fn name_unfit_keys(source: &mut Source, may_leave_out: bool) -> Result<u64> {
     let counts = RefCell::new(BTreeMap::<&str, u64>::new());
     let unsaid = std::cell::Cell::new(None);
     let leave = |key: &[u8], kind| {
@@ -106,7 +117,13 @@ pub fn name_unfit_keys(server: &Server, source: &mut Source, may_leave_out: bool
         }
         *counts.borrow_mut().entry(kind).or_default() += 1;
     };
-    let count = source.sift(&leave)?.try_fold(0, |count, entry| entry.map(|_| count + 1))?;
+    let (mut count, mut has_large_collections) = (0, false);
+    for record in source.sift(&leave)? {
+        let record = record?;
+        count += u64::from(record.begins_key());
+        has_large_collections |= record.is_partial();
+    }
+    source.has_large_collections = has_large_collections;
     unsaid.take().map_or(Ok(()), Err)?;
     let counts = Vec::from_iter(counts.take().into_iter().map(|(kind, count)| format!("{kind}: {count}")));
     ensure!(
@@ -117,29 +134,6 @@ pub fn name_unfit_keys(server: &Server, source: &mut Source, may_leave_out: bool
     );
     counts.iter().try_for_each(|count| say!("leaving out {count}"))?;
     Ok(count)
-}
-
-/// Redis has no limits on a tag.
-fn crowded_tags(server: &Server, source: &Source) -> Result<BTreeSet<Vec<u8>>> {
-    let mut crowded = BTreeSet::new();
-    // The number of keys and the bytes of values.
-    let mut by_tag: HashMap<u64, (usize, usize)> = HashMap::new();
-    // A key without braces is its own tag, which others may name. To count all of those would take too much memory.
-    for has_braces in [true, false] {
-        for entry in live(server, source)? {
-            let Entry { key, value, .. } = entry?;
-            let (tag, hash) = (client::tag(&key), server.node().geometry.tag_hash(&key).0);
-            if (tag != key) != has_braces || !(has_braces || by_tag.contains_key(&hash)) {
-                continue;
-            }
-            let (keys, bytes) = by_tag.entry(hash).or_default();
-            (*keys, *bytes) = (*keys + 1, *bytes + value.len());
-            if *keys > TAG_KEYS_MAX || *bytes > TAG_VALUE_BYTES_MAX {
-                crowded.insert(tag.to_vec());
-            }
-        }
-    }
-    Ok(crowded)
 }
 
 fn least_level(map: &Map) -> u8 {
@@ -158,11 +152,26 @@ fn fill_at(server: &Server, source: &Source, level: u8) -> Result<Fill> {
     let mut entries = vec![0u16; geometry.partitions as usize * buckets];
     let mut bytes = vec![0; geometry.partitions as usize];
     let (mut fullest, mut occupied) = (0, 0);
+    // The number of keys and the bytes of values.
+    let mut by_tag: HashMap<u64, (usize, usize)> = HashMap::new();
     for entry in live(server, source)? {
-        let Entry { key, value, .. } = entry?;
+        let (begins_key, Entry { mut key, value, .. }) = entry.map(|entry| (entry.begins_key(), entry))?;
         let partition = geometry.locate(&key).0.partition.0 as usize;
-        let count =
-            &mut entries[partition * buckets + geometry.index_at(level, geometry.tag_hash(&key)) as usize];
+        if !begins_key {
+            // Its nodes have buckets of their own.
+            bytes[partition] += stored_bytes(geometry, &key, value.len());
+            continue;
+        }
+        let place =
+            |name: &[u8]| partition * buckets + geometry.index_at(level, geometry.tag_hash(name)) as usize;
+        if entries[place(&key)] >= UNCOUNTED_ENTRIES && geometry.may_leave(&key) {
+            let (keys, bytes) = by_tag.entry(geometry.tag_hash(&key).0).or_default();
+            (*keys, *bytes) = (*keys + 1, *bytes + value.len());
+            if *keys > TAG_KEYS_MAX || *bytes > TAG_VALUE_BYTES_MAX {
+                key = geometry.outlying_name(&key);
+            }
+        }
+        let count = &mut entries[place(&key)];
         let is_first = u64::from(*count == 0);
         *count = count.saturating_add(geometry.parts(value.len()) as u16);
         (fullest, occupied) = (fullest.max(usize::from(*count)), occupied + is_first);

@@ -257,6 +257,9 @@ impl Planner<'_> {
                 args.gateway_threads.unwrap_or_else(|| share_of_cores_up_to(2 * args.gateways, 16)),
             );
             node.argv.extend(args.gateway_order.iter().flat_map(|order| ["--order".into(), order.clone()]));
+            node.argv.extend(
+                args.gateway_timeout_ms.iter().flat_map(|ms| ["--timeout-ms".into(), ms.to_string()]),
+            );
             node.argv.extend(args.cluster.then(|| "--cluster".into()));
             node.argv.extend(args.allow_flush.then(|| "--allow-flush".into()));
             nodes.push(node);
@@ -316,6 +319,5 @@ fn share_of_cores(sharers: u16) -> u16 {
 }
 
 fn share_of_cores_up_to(sharers: u16, threads_max: usize) -> u16 {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    (cores / usize::from(sharers)).clamp(1, threads_max) as u16
+    (crate::machine::cores() / usize::from(sharers)).clamp(1, threads_max) as u16
 }

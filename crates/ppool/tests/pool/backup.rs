@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use crate::gateway::start_patient;
 use crc_fast::{CrcAlgorithm, Digest};
 use testkit::{Wire, installed};
 
@@ -168,7 +169,7 @@ fn an_export_that_is_killed_leaves_no_file() {
 #[test]
 fn a_redis_snapshot_is_imported_whole_unless_keys_may_be_left_out() {
     let Some(_) = installed("redis-server", &["redis-server", "--version"]) else { return };
-    let mut pool = Pool::start(&[]);
+    let mut pool = start_patient(&[]);
     let address = free_address();
     let flags =
         ["--bind", "127.0.0.1", "--port", address.rsplit(':').next().unwrap(), "--dir", &pool.path("")];
@@ -194,27 +195,67 @@ fn a_redis_snapshot_is_imported_whole_unless_keys_may_be_left_out() {
     flipped.last_chunk_mut::<8>().unwrap().fill(0);
     fs::write(pool.path("damaged.rdb"), flipped).unwrap();
     refuses(&mut pool.command(&["import", &pool.path("damaged.rdb")]), "no checksum");
-    theirs.pipeline(&Vec::from_iter((0..257).map(|index| format!("SET {{crowd}}{index} 1"))));
-    theirs.expect("SWAPDB 0 1 => +OK \n SAVE => +OK");
-    refuses(&mut pool.command(&["import", &file]), "more than 256 keys or 8 MiB: 257");
     assert_eq!(pool.check()["keys"], 0);
 
     fs::write(&file, whole).unwrap();
     refuses(&mut pool.command(&["import", &file]), "nothing was imported");
     assert_eq!(pool.check()["keys"], 0);
     let report = pool.run(&["import", &file, "--leave-out-unfit"]);
-    for key in ["huge", "queue", "fans", "log", "elsewhere"] {
+    for key in ["huge", "elsewhere"] {
         assert!(report.contains(&format!("cannot take \"{key}\"")), "{report}");
     }
-    for line in ["imported 505 keys", "lists: 1", "sets: 1", "streams: 1", "other than 0: 1", "1 MiB: 1"] {
+    for line in ["imported 508 keys", "other than 0: 1", "1 MiB: 1"] {
         assert!(report.contains(line), "{report}");
     }
     pool.redis().verify(0..500, 0, 300);
     Wire::connect(&pool.node("gateway0").addr).expect(&format!(
         "INCR count => :-11 \n PEXPIRETIME hold => :9000000000000 \n GET packed => $5000 {long}
-         HGETALL cart => *4 $4 seat $1 7 $3 row $1 a \n HSTRLEN wide f => :5000"
+         HGETALL cart => *4 $4 seat $1 7 $3 row $1 a \n HSTRLEN wide f => :5000
+         LRANGE queue 0 -1 => *1 $1 a \n SMEMBERS fans => *1 $1 a
+         XRANGE log - + => *1 *2 $3 1-1 *2 $1 f $1 v"
     ));
     assert_eq!(pool.run(&["get", "cart"]), "seat 7\nrow a\n");
+}
+
+#[test]
+fn the_collections_of_a_redis_snapshot_are_imported_in_each_encoding() {
+    let Some(_) = installed("redis-server", &["redis-server", "--version"]) else { return };
+    let mut pool = start_patient(&[]);
+    let address = free_address();
+    let flags =
+        ["--bind", "127.0.0.1", "--port", address.rsplit(':').next().unwrap(), "--dir", &pool.path("")];
+    pool.spawn_server("redis", Command::new("redis-server").args(flags), &address);
+    let (mut theirs, mut reads) = (Wire::connect(&address), Vec::new());
+    for (count, width) in [(3, 1), (3, 40), (30_000, 40)] {
+        let words = String::from_iter(
+            (0..2 * count).map(|number| format!(" {:0width$}", number * 7919 % 100_003 - 9000)),
+        );
+        let name = format!("{count}x{width}");
+        theirs.pipeline(
+            &["RPUSH l", "SADD s", "ZADD z", "HSET h"].map(|start| format!("{start}{name}{words}")),
+        );
+        theirs.call(&format!("PEXPIREAT z{name} 9000000000000"));
+        let each = format!(
+            "LRANGE l_ 0 -1,SORT s_,ZRANGE z_ 0 -1 WITHSCORES,ZMSCORE z_{words},HMGET h_{words},HLEN h_,PEXPIRETIME z_,RPUSH l_ x"
+        );
+        reads.extend(each.split(',').map(|read| read.replace('_', &name)));
+    }
+    theirs.call("SAVE");
+    assert!(pool.run(&["import", &pool.path("dump.rdb")]).contains("imported 12 keys"));
+    let mut ours = Wire::connect(&pool.node("gateway0").addr);
+    for read in reads {
+        // On a busy machine, 60,000 cold members can take longer than a call may.
+        let mut reply = String::new();
+        eventually("the read is answered", || {
+            reply = ours.call(&read);
+            !reply.starts_with("-UNAVAILABLE")
+        });
+        assert!(reply == theirs.call(&read), "{read:.50}: {reply:.200}");
+    }
+    assert_eq!(pool.run(&["get", "z3x1"]), "-1081 -9000\n14757 6838\n30595 22676\n");
+    for (key, lines) in [("l30000x40", 60_001), ("s30000x40", 60_000), ("h30000x40", 30_000)] {
+        assert_eq!(pool.run(&["get", key]).lines().count(), lines);
+    }
 }
 
 /// An export as release 0.1.0 wrote it, with its checksums.
@@ -236,21 +277,99 @@ fn write_export(path: &str, entries: impl IntoIterator<Item = (String, Vec<u8>)>
     fs::write(path, file).unwrap();
 }
 
+#[test]
+fn many_threads_export_one_instant_and_import_and_check_all_of_it() {
+    let (source, target) = (Pool::start(&[]), Pool::start(&[]));
+    let mut redis = source.redis();
+    redis.write(0..20_000, 0, 100);
+    let (file, is_over) = (source.path("backup"), AtomicBool::new(false));
+    // Each round overwrites the same keys in turn, so at any instant they have at most two rounds, the later one first.
+    let keys = Vec::from_iter((0..300).map(|index| format!("turn{index}")));
+    let mut write_round = |round: u32| {
+        keys.iter().for_each(|key| assert!(redis.call(&["SET", key, &round.to_string()]).is_ok()))
+    };
+    write_round(0);
+    let exported = std::thread::scope(|scope| {
+        scope.spawn(|| (1..).take_while(|_| !is_over.load(Ordering::Relaxed)).for_each(write_round));
+        let exported = source.command(&["export", &file, "--threads", "5"]).output().unwrap();
+        is_over.store(true, Ordering::Relaxed);
+        exported
+    });
+    assert!(exported.status.success(), "{exported:?}");
+    assert_eq!(target.run(&["import", &file, "--threads", "3"]), "imported 20300 keys; 0 had expired\n");
+    assert!(target.run(&["check", "--threads", "5"]).contains("sound: 20300 keys"));
+    target.redis().verify(0..20_000, 0, 100);
+    let asked = Vec::from_iter(keys.iter().map(|key| format!("INCRBY {key} 0")));
+    let rounds = Wire::connect(&target.node("gateway0").addr).pipeline(&asked);
+    let rounds = Vec::from_iter(rounds.iter().map(|it| it[1..].parse::<u32>().unwrap()));
+    assert!(rounds.is_sorted_by(|one, next| one >= next) && rounds[0] - rounds[299] <= 1, "{rounds:?}");
+}
+
+#[test]
+fn an_import_that_was_killed_goes_on_only_in_a_pool_that_has_its_first_keys() {
+    let (pool, other) = (Pool::start(&["--allow-flush"]), Pool::start(&[]));
+    let (file, checkpoint) = (pool.path("backup"), pool.path("backup.progress"));
+    other.redis().write(0..30_000, 0, 20);
+    other.run(&["export", &file]);
+    let resume = |pool: &Pool| pool.command(&["import", &file, "--resume"]);
+    refuses(&mut resume(&pool), "without --resume");
+    let stored =
+        || Some(serde_json::from_slice::<(serde_json::Value, u64)>(&fs::read(&checkpoint).ok()?).ok()?.1);
+    let begin = || {
+        _ = fs::remove_file(&checkpoint);
+        let mut import = pool.command(&["import", &file, "--threads", "2", "--depth", "2"]).spawn().unwrap();
+        eventually("it has a checkpoint", || stored() > Some(0));
+        import.kill().unwrap();
+        import.wait().unwrap();
+    };
+    begin();
+    refuses(&mut resume(&other), "into this pool");
+    assert!(pool.redis().call(&["FLUSHALL"]).is_ok());
+    refuses(&mut resume(&pool), "has been removed");
+
+    begin();
+    let before = stored().unwrap();
+    let report = format!("imported {} keys; 0 had expired, and {before} were done before\n", 30_000 - before);
+    assert_eq!(pool.run(&["import", &file, "--resume"]), report);
+    pool.redis().verify(0..30_000, 0, 20);
+    assert_eq!(stored(), None);
+}
+
+#[test]
+fn an_import_that_stopped_before_its_large_collections_goes_on_and_stores_them() {
+    let pool = start_patient(&[]);
+    let (mut redis, file, element) = (pool.redis(), pool.path("backup"), "x".repeat(200_000));
+    redis.write(0..10, 0, 20);
+    redis.call(&["RPUSH", "list", &element, &element, "last"]);
+    let list = pool.run(&["get", "list"]);
+    pool.run(&["export", &file]);
+    // A second name keeps the checkpoint that the import removes at its end.
+    let kept = pool.path("kept");
+    fs::write(&kept, "").unwrap();
+    fs::hard_link(&kept, pool.path("backup.progress.next")).unwrap();
+    pool.run(&["import", &file]);
+
+    // All is put as it was when the import had passed its eleven keys, and had yet to store the list.
+    let (identity, _): (serde_json::Value, u64) = serde_json::from_slice(&fs::read(kept).unwrap()).unwrap();
+    fs::write(pool.path("backup.progress"), serde_json::to_vec(&(identity, 11)).unwrap()).unwrap();
+    assert_eq!(pool.run(&["del", "list"]), "1\n");
+    pool.run(&["import", &file, "--resume"]);
+    assert!(pool.run(&["get", "list"]) == list);
+    redis.verify(0..10, 0, 20);
+}
+
 fn tagged(tag: &str, keys: usize, value_bytes: usize) -> impl Iterator<Item = (String, Vec<u8>)> + use<> {
     let tag = tag.to_string();
     (0..keys).map(move |index| (format!("{{{tag}}}{index}"), vec![b'v'; value_bytes]))
 }
 
-/// An earlier release could acknowledge such writes.
 #[test]
-fn an_export_with_tags_past_their_limits_is_imported() {
-    let pool = Pool::start(&[]);
+fn an_export_with_tags_that_overflow_is_imported() {
+    let pool = start_patient(&[]);
     let file = pool.path("backup");
     write_export(&file, tagged("many", 260, 1).chain(tagged("large", 9, 1 << 20)));
     let report = pool.run(&["import", &file]);
-    for line in ["imported 269 keys", "{many} has more than", "{large} has more than"] {
-        assert!(report.contains(line), "{report}");
-    }
+    assert!(report.contains("imported 269 keys"), "{report}");
     assert_eq!(pool.check()["keys"], 269);
     Wire::connect(&pool.node("gateway0").addr)
         .expect("GET {many}259 => $1 v \n STRLEN {large}8 => :1048576 \n DEL {large}7 {large}8 => :2 \n SET {large}7 v => +OK");
@@ -259,7 +378,7 @@ fn an_export_with_tags_past_their_limits_is_imported() {
 /// All its tags are in one partition, so most buckets stay empty.
 #[test]
 fn an_import_has_the_index_doubled_before_it_writes() {
-    let pool = Pool::start(&["--keys", "1024"]);
+    let pool = start_patient(&["--keys", "1024"]);
     let tags = (0..).map(|number: u32| number.to_string());
     let tags = tags.filter(|tag| client::HashSlot::of(tag.as_bytes()).run(1024) == 0);
     let status = pool.status();
@@ -330,21 +449,21 @@ fn any_key_that_a_pool_cannot_hold_stops_the_import_of_a_snapshot_and_is_named()
     let string = |key: &str| in_snapshot(0, key, b"\x01v");
     let large = [&b"\x80\x00\x10\x00\x01"[..], &vec![b'v'; (1 << 20) + 1]].concat();
     let expiring_field = [&[1; 8][..], b"\x01\x01\x01f\x01v"].concat();
-    // A key without braces counts for its tag too.
+    // A tag of any size is fit.
     let crowd = tagged("cart", 256, 0).map(|(key, _)| key).chain(["cart".into()]);
     let unfit = [
-        ("list", in_snapshot(1, "list", b"\x01\x01a")),
-        ("set", in_snapshot(2, "set", b"\x01\x01a")),
-        ("ranks", in_snapshot(3, "ranks", b"\x01\x01a\x011")),
+        ("list", in_snapshot(1, "list", &[&[1], &large[..]].concat())),
+        ("set", in_snapshot(2, "set", &[&[1], &large[..]].concat())),
+        ("ranks", in_snapshot(3, "ranks", b"\x01\x01a\xfd")),
         ("fields", in_snapshot(24, "fields", &expiring_field)),
+        ("module", in_snapshot(7, "module", b"\x01\x02\x07\x05\x01v\x00")),
         ("large", in_snapshot(0, "large", &large)),
         (&long, string(&long)),
         ("late", [&b"\xfc"[..], &(1u64 << 48).to_le_bytes(), &string("late")].concat()),
-        ("cart", crowd.flat_map(|key| string(&key)).collect()),
         ("elsewhere", [&b"\xfe\x01"[..], &string("elsewhere")].concat()),
     ];
     let names = |report: &str, key: &str| report.contains(&format!("cannot take \"{key}\""));
-    let mut all = string("fit");
+    let mut all = Vec::from_iter(crowd.chain(["fit".into()]).flat_map(|key| string(&key)));
     for (key, bytes) in &unfit {
         write_snapshot(&file, &[&string("fit")[..], bytes].concat());
         let output = pool.command(&["import", &file]).output().unwrap();
@@ -355,8 +474,8 @@ fn any_key_that_a_pool_cannot_hold_stops_the_import_of_a_snapshot_and_is_named()
 
     write_snapshot(&file, &all);
     let report = pool.run(&["import", &file, "--leave-out-unfit"]);
-    assert!(unfit.iter().all(|(key, _)| names(&report, key)) && names(&report, "{cart}0"), "{report}");
-    assert_eq!(pool.check()["keys"], 1);
+    assert!(unfit.iter().all(|(key, _)| names(&report, key)), "{report}");
+    assert_eq!(pool.check()["keys"], 258);
     assert_eq!(pool.run(&["get", "fit"]).trim_end(), "v");
 }
 

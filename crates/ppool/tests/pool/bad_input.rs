@@ -6,6 +6,7 @@ use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 
 use crate::common::*;
+use crate::gateway::start_patient;
 
 #[test]
 fn an_up_that_cannot_work_leaves_nothing_behind() {
@@ -45,7 +46,7 @@ fn up_does_not_touch_a_pool_that_is_running_or_that_it_did_not_make() {
 
 #[test]
 fn oversized_keys_and_values_are_refused() {
-    let pool = Pool::start(&[]);
+    let pool = start_patient(&[]);
     let long_key = "k".repeat(1025);
     refuses(&mut pool.command(&["put", &long_key, "value"]), "key");
     assert!(pool.redis().call(&["SET", &long_key, "value"]).is_error("ERR"));

@@ -1,14 +1,20 @@
 //! `ppool bench` against real pools.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::common::{Pool, Process, eventually, is_running, ppool, refuses, scratch, signal, succeeds};
+use crate::common::{
+    Pool, Process, eventually, free_address, has_valkey, is_running, ppool, refuses, scratch, signal,
+    succeeds, valkey_command,
+};
 
 /// Every kind of operation, in a closed loop and then in an open one.
 const WORKLOAD: &str = r#"
@@ -38,13 +44,24 @@ const WORKLOAD: &str = r#"
     value_bytes = [[100, 1]]
 "#;
 
+/// The first phase, with one kind of operation.
+fn only(kind: &str) -> String {
+    let first = WORKLOAD.rsplit_once("[[phase]]").unwrap().0;
+    let others = first.lines().filter(|line| !line.trim().starts_with("mix"));
+    format!("{}\nmix = {{ {kind} = 1 }}", Vec::from_iter(others).join("\n"))
+}
+
 /// A directory with the workload, and room for a pool.
 struct Bench(TempDir);
 
 impl Bench {
     fn new() -> Bench {
+        Bench::of(WORKLOAD)
+    }
+
+    fn of(workload: &str) -> Bench {
         let directory = scratch();
-        fs::write(directory.path().join("workload.toml"), WORKLOAD).unwrap();
+        fs::write(directory.path().join("workload.toml"), workload).unwrap();
         Bench(directory)
     }
 
@@ -85,7 +102,7 @@ fn pids(pool: &Path) -> Vec<u32> {
 #[test]
 fn runs_on_a_pool_of_its_own_and_removes_it() {
     let bench = Bench::new();
-    for flags in [&[][..], &["--ceiling"]] {
+    for flags in [&[][..], &["--ceiling"], &["--ceiling=serial"]] {
         let report = report(&mut bench.on_own_pool(flags));
         for figure in
             ["exchanges_per_op", "cas_per_write", "cpu_us_per_op", "worst_second_p99_us", "longest_stall_ms"]
@@ -133,6 +150,62 @@ fn runs_on_one_pool_through_the_library_and_then_through_its_gateway() {
 }
 
 #[test]
+fn purchases_add_up_while_a_box_is_killed_and_comes_back() {
+    let bench = Bench::of(&only("purchase"));
+    for route in ["--gateways=0", "--gateways=1"] {
+        report(&mut bench.on_own_pool(&[
+            route,
+            "--gateway-threads=1",
+            "--seconds=2",
+            "--fault=kill@0.5+0.4",
+        ]));
+    }
+}
+
+#[test]
+fn the_ceiling_sends_the_frames_of_the_pool() {
+    for (kind, cold, frames) in [("get", "0", 2.0), ("get", "0.5", 2.5), ("get", "1", 3.0), ("put", "1", 6.0)]
+    {
+        let flags = ["--ceiling", "--cold-share", cold, "--servers=1", "--depth=1"];
+        let phase = &report(&mut Bench::of(&only(kind)).on_own_pool(&flags))["phases"][0];
+        let [sent, done] =
+            [&phase["counts"]["exchanges"], &phase["ops_per_s"]].map(|it| it.as_f64().unwrap());
+        // The phase ends in the middle of a call.
+        assert!((sent / frames - done).abs() <= 2.0, "{kind}, {cold} cold: {sent} frames for {done} calls");
+    }
+}
+
+#[test]
+fn expiries_are_sent_as_times_to_live() {
+    if !has_valkey() {
+        return;
+    }
+    let (directory, address) = (scratch(), free_address());
+    let mut valkey = valkey_command(directory.path().to_str().unwrap(), &address);
+    let _valkey = Process(valkey.stdout(Stdio::null()).spawn().unwrap());
+    eventually("Valkey listens", || TcpStream::connect(&address).is_ok());
+    let mut monitor = TcpStream::connect(&address).unwrap();
+    monitor.write_all(b"MONITOR\r\n").unwrap();
+    monitor.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    report(&mut Bench::of(&only("put")).command(&["--redis", &address, "--rate=500", "--value-bytes=0"]));
+    let expiring =
+        BufReader::new(monitor).lines().map(Result::unwrap).find(|line| line.contains(r#""" "PX"#));
+    let expiring = expiring.unwrap();
+    let ttl_ms = expiring.split_once(r#""PX" "#).expect(&expiring).1.trim_matches('"');
+    assert!((10..=500).contains(&ttl_ms.parse::<u64>().unwrap()), "{expiring}");
+}
+
+#[test]
+fn a_directory_in_memory_gets_regions_that_are_faulted_in() {
+    let (bench, directory) = (Bench::new(), tempfile::tempdir_in("/dev/shm").unwrap());
+    let mut command = bench.command(&["--seconds=600", "--rate=100", "--box-size=32M", "--dir"]);
+    let _running = Process(command.arg(directory.path()).stdout(Stdio::null()).spawn().unwrap());
+    let pool = || Some(fs::read_dir(&directory).unwrap().next()?.unwrap().path());
+    eventually("six nodes run", || pool().is_some_and(|pool| pids(&pool).len() == 6));
+    assert!(fs::read_to_string(pool().unwrap().join("nodes.json")).unwrap().contains("--populate"));
+}
+
+#[test]
 fn leaves_nothing_behind_when_it_is_interrupted_or_killed() {
     let bench = Bench::new();
     for ending in [Signal::INT, Signal::KILL] {
@@ -151,4 +224,7 @@ fn refuses_what_it_cannot_run() {
     refuses(&mut bench.command(&["--phase=3"]), "from 1 to 2");
     refuses(&mut bench.command(&["--box-size=900T"]), "the pool needs");
     refuses(&mut bench.command(&["--fault=kill@9"]), "within the run");
+    refuses(&mut bench.command(&["--ceiling=serial", "--cold-share=0.5"]), "needs --ceiling=parallel");
+    refuses(&mut bench.command(&["--ceiling=parallel", "--cold-share=2"]), "from 0 to 1");
+    refuses(&mut Bench::of(&only("purchase")).command(&["--ceiling"]), "purchases cannot run");
 }

@@ -145,7 +145,7 @@ fn keep_a_pool(archive: &str) {
         buckets(&pool) > first_buckets && pool.status()["buckets_to_split"] == 0
     });
 
-    // Writes while a box is out leave view changes, and its return a new generation.
+    // Writes while a box is out leave later rounds, and its return a new generation.
     pool.kill("box0");
     let large = String::from_iter((0..50_000).map(|n| format!("{:03},", n % 997)));
     wire.expect(&format!(

@@ -200,9 +200,13 @@ fn init_ends_when_a_box_stops_answering_while_it_is_formatted() {
 }
 
 #[test]
-fn the_version_names_the_release_and_the_format() {
-    let expected =
-        format!("ppool {} (region format {})\n", env!("CARGO_PKG_VERSION"), layout::FORMAT_VERSION);
+fn the_version_names_the_release_the_format_and_the_commit() {
+    let expected = format!(
+        "ppool {} (region format {}), commit {}\n",
+        env!("CARGO_PKG_VERSION"),
+        layout::FORMAT_VERSION,
+        env!("BUILT_FROM")
+    );
     assert_eq!(succeeds(&mut ppool(&["--version"])), expected);
 }
 

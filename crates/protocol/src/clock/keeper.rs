@@ -34,6 +34,8 @@ pub struct Timekeeper {
     /// This node's wall clock, when the others last backed the kept time. Any other that disagrees may be right: the
     /// steady clock may have stood still, as in a virtual machine that was paused.
     outvoted_ms: Option<i64>,
+    /// This node's wall clock at its last check.
+    compared_ms: Option<i64>,
     /// Those who last backed the kept time. Silence is no evidence, so they go on voting for it.
     backers: Vec<Voter>,
     /// Other times by which the pool's deadlines may have been set.
@@ -77,6 +79,7 @@ impl Timekeeper {
             kept_ms: None,
             slewed_at_ms: 0,
             outvoted_ms: None,
+            compared_ms: None,
             backers: Vec::new(),
             doubts: None,
             rivals: None,
@@ -119,6 +122,14 @@ impl Timekeeper {
         self.kept_ms.is_some_and(|kept_ms| !explains(kept_ms)) && !self.outvoted_ms.is_some_and(explains)
     }
 
+    /// Whether the wall clock has jumped forward since the last check. The next may show that to be wrong, so until
+    /// then no time to live counts from it.
+    fn has_just_jumped(&self, own: Own) -> bool {
+        let was_earlier = |before_ms| before_ms + self.tolerance_ms < own.wall_ms;
+        let is_ahead = self.kept_ms.into_iter().chain(self.outvoted_ms).any(was_earlier);
+        is_ahead && self.doubts_wall(own) && !self.compared_ms.is_some_and(|ms| self.agree(ms, own.wall_ms))
+    }
+
     /// The clocks by which the pool's deadlines may have been set, but for those that are `ahead`.
     fn used(&self, own: Own) -> Span {
         let also_ms = match self.kept_ms {
@@ -151,7 +162,7 @@ impl Timekeeper {
         let may_be_behind = ahead_ms.is_some_and(|ahead_ms| !is_told(ahead_ms));
         let all = heard.and(ahead_ms.map(|ms| ms + allowance_ms));
         let is_vague = all.width_ms() > self.tolerance_ms;
-        let is_bounded = !self.is_alarmed || allowance_ms == 0;
+        let is_bounded = (!self.is_alarmed || allowance_ms == 0) && !(is_vague && self.has_just_jumped(own));
         let unix_ms = |clock_ms: i64| (own.steady_ms + clock_ms).max(0) as u64;
         PoolTime {
             earliest_ms: if self.is_checked { unix_ms(all.least_ms) } else { 0 },
@@ -241,7 +252,7 @@ impl Timekeeper {
             self.backers.clear();
             self.keep(if self.agree(kept.most_ms, own.wall_ms) { own.wall_ms } else { kept.most_ms }, own);
         }
-        self.is_alarmed = false;
+        (self.is_alarmed, self.compared_ms) = (false, Some(own.wall_ms));
         if self.kept_ms.is_none() {
             return self.find_first_time(&walls, kept, own);
         }

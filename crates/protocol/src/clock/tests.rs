@@ -83,6 +83,17 @@ fn a_fast_or_slow_clock_takes_the_time_of_the_majority_and_keeps_it_when_alone()
 }
 
 #[test]
+fn no_time_to_live_counts_from_a_jump_until_the_others_have_been_asked() {
+    for (others, start_ms) in [(&[(1, 0), (2, 0)][..], 0), (&[], HOUR_MS)] {
+        let mut node = Node::after(&[(1, 0), (2, 0)]);
+        node.set_clock(HOUR_MS);
+        assert_eq!(node.time().start_ms(), None);
+        node.hears(others, 1);
+        assert_eq!(node.time().start_ms(), node.deadline(start_ms));
+    }
+}
+
+#[test]
 fn the_processes_of_one_machine_do_not_outvote_two_machines() {
     let node = Node::after(&[(0, 0), (0, 0), (0, 0), (1, -HOUR_MS), (2, -HOUR_MS)]);
     assert_eq!(node.interval(), (-HOUR_MS, -HOUR_MS));

@@ -1,97 +1,106 @@
 //! What the mender does to a bucket on which no call waits.
 
-use layout::{State, Tier};
-use protocol::{Answer, Heard, Rank, Read, ReplicaSet, View};
+use futures::future::join_all;
+use layout::{Entry, Header, State, Tier};
+use protocol::{Heard, Rank, Replica, ReplicaSet, Round};
 
+use super::propose::advance;
+use super::read::{Committed, look};
+use crate::place::Placement;
+use crate::rounds::{Interest, settle};
 use crate::step::{Fault, Step};
-use crate::{commit_note, recover, secure, twin, write};
 
-/// Commits the latest state, and raises those of `replicas` that lag.
+/// Commits the latest state, and sees to it that each of `replicas` is [past](protocol::Vote::is_past) its seq.
 pub async fn raise(step: &Step, replicas: ReplicaSet) -> Result<(), Fault> {
-    let rank = match step.heard().read()? {
-        Read::Committed(rank) if step.heard().may_raise_to(rank) => rank,
-        read => {
-            let first = Rank { view: step.group().generation().first_view(), seq: 0 };
-            let rank = Box::pin(write::reach(step, read.rank().max(first))).await?.rank;
-            step.hear(step.asked()).await;
-            rank
-        }
-    };
+    let top = look(step).await?;
+    let rank = Box::pin(settle(step, top, Interest::Mender)).await?;
+    let short = || replicas & step.judge(|heard| heard.short_of(top));
+    // The write or its mark may be on its way.
+    step.ask(short());
+    step.hear(short() | step.unread()).await;
+    let mut outcome = if rank.seq >= top { Ok(()) } else { return Err(Fault::Raced) };
     for replica in replicas.iter() {
-        let vote = step.summary(replica).ok_or(Fault::Silent)?.vote;
-        if vote.rank < rank {
-            Box::pin(recover::raise(step, replica, vote.raised_to(rank), Tier::Repair, u64::MAX)).await?;
-        }
+        let raised = match step.summary(replica) {
+            Some(held) if held.vote.is_past(top) => continue,
+            Some(_) => Box::pin(raise_one(step, replica, rank, Tier::Repair, u64::MAX)).await,
+            None if step.is_damaged(replica) => Err(Fault::Damaged),
+            None => Err(Fault::Silent),
+        };
+        outcome = raised.and(outcome);
     }
-    Ok(())
+    outcome
+}
+
+/// Gives the committed state at `rank` to a replica that is [short of it](Heard::short_of).
+/// If that state's values take more than `bytes_max`, it only returns their size.
+pub(crate) async fn raise_one(
+    step: &Step,
+    replica: Replica,
+    rank: Rank,
+    tier: Tier,
+    bytes_max: u64,
+) -> Result<Option<u64>, Fault> {
+    let head = step.slot(replica).head;
+    step.ask_record(replica, false);
+    let (holder, record) = step.record_at(rank, true).await?;
+    let state = &record.header.state;
+    let bytes = state.entries.iter().map(|entry| entry.blob_bytes() as u64).sum();
+    if bytes > bytes_max {
+        return Ok(Some(bytes));
+    }
+    if step.summary(replica).is_some() {
+        step.record(replica, false).await?;
+    }
+    step.prepare(replica, state, holder).await?;
+    if step.slot(replica).head != head {
+        return Err(Fault::Raced);
+    }
+    let tier = Placement::on(step, replica).raise_tier(state, tier)?;
+    step.replace(replica, state, Round::DECIDED, tier, &[]).await.map(|()| None)
 }
 
 /// Finishes what writers have left undone, and raises replicas that lag.
 pub async fn tend(step: &Step) -> Result<(), Fault> {
-    step.hear(step.asked()).await;
-    if write::shun_primary_if_behind(step).await {
-        write::advance(step, write::plan(step, Default::default())?, Tier::Settle, |_| ()).await?;
+    let raised = raise(step, step.judge(Heard::sound) & step.group().active()).await;
+    let latest = Committed(step.judge(Heard::committed).ok_or(Fault::Raced)?);
+    let (_, record) = step.record_at(latest.rank(), false).await?;
+    if record.header.state.entries.iter().any(|entry| step.is_left_over(entry)) {
+        advance(step, latest, Tier::Settle, |_| ()).await?;
     }
-    let heard = step.heard();
-    let latest = heard.latest()?;
-    // A view change that nobody finished would keep that follower from taking copies.
-    let has_open_promise = !heard.holding(|vote| vote.promised > latest.view).is_empty();
-    let lagging = heard.holding(|vote| vote.rank < latest) & heard.group.active();
-    let is_lone =
-        !lagging.is_empty() && !heard.may_raise_to(latest) && !commit_note::is_noted(step, latest).await;
-    let (_, record) = step.record_at(latest, false).await?;
-    if has_open_promise || is_lone || record.header.state.entries.iter().any(|entry| step.is_left_over(entry))
-    {
-        let plan = write::plan(step, Default::default())?;
-        return write::advance(step, plan, Tier::Settle, |_| ()).await.map(drop);
-    }
-    // To commit a state again would take the last reserves of a box that lags, and keep them.
-    if heard.read()? != Read::Committed(latest) && !commit_note::is_noted(step, latest).await {
-        return write::reach(step, latest).await.map(drop);
-    }
-    twin::rule_out_second_start(step, &record.header.state).await?;
-    for replica in lagging.iter() {
-        let vote = step.summary(replica).filter(|it| it.rank() < latest).ok_or(Fault::Raced)?.vote;
-        let raised = recover::raise(step, replica, vote.raised_to(latest), Tier::Repair, u64::MAX).await;
-        if raised.is_err() {
-            // Its writer may have died before it could leave a commit note.
-            let _ = Box::pin(secure::secure_read(step, latest)).await;
-        }
-        raised?;
-    }
-    Ok(())
+    raised
 }
 
-/// Takes from a state that is about to get a new record what only a writer in doubt could need, once none can be.
-pub fn forget_stale_history(step: &Step, state: &mut State) {
-    if write::is_stale(step, &state.history) && !twin::may_be_second_start(step, state) {
-        state.history = Default::default();
+/// Gives a sound replica the vote that it has, in a new record. The blobs of `renew`, which the step must hold, get
+/// new places too. A state that [is ready](is_ready_to_fold) is folded.
+pub async fn rewrite(step: &Step, replica: Replica, renew: &[Entry]) -> Result<(), Fault> {
+    let state = &step.record(replica, false).await?.header.state;
+    let round = step.summary(replica).ok_or(Fault::Raced)?.vote.round;
+    match state.folded_rank().filter(|_| is_ready_to_fold(step, replica, state)) {
+        Some(rank) => step.replace(replica, &Header::folded(rank).state, round, Tier::Repair, &[]).await,
+        None => step.replace(replica, state, round, Tier::Repair, renew).await,
     }
 }
 
-/// For a salvage: puts `state` on every replica in `heard`, all of which are quarantined. It gets `seq`, in a rank that
-/// is above all that they showed, and above `also_shown`.
-pub async fn overwrite(
-    step: &Step,
-    heard: &Heard,
-    also_shown: Option<Rank>,
-    seq: u64,
-    state: State,
-) -> Result<(), Fault> {
-    let group = step.group();
-    let shown = heard.answers.0.iter().filter_map(Answer::shown_rank).chain(also_shown);
-    let in_generation = shown.map(|rank| rank.view).filter(|view| view.generation == group.generation());
-    let first = in_generation.fold(heard.lowest_open_view(), View::max).next();
-    let view = if group.can_be_primary(group.primary(first)) { first } else { first.next() };
-    let (primary, state) = (group.primary(view), State { rank: Rank { view, seq }, ..state });
-    resume_overwrite(step, primary.into(), &state).await?;
-    resume_overwrite(step, (heard.sound() | heard.damaged()).without(primary), &state).await
+/// Whether the `state` that a replica holds needs no record any more: it is committed and empty, and every author that
+/// could ask for its id has had its time.
+pub fn is_ready_to_fold(step: &Step, replica: Replica, state: &State) -> bool {
+    step.summary(replica).is_some_and(|it| it.vote.is_decided())
+        && state.folded_rank().is_some()
+        && step.context().has_had_its_time(state.emptied_at_s)
 }
 
-/// Carries on an [`overwrite`] that has not reached `replicas`.
-pub async fn resume_overwrite(step: &Step, replicas: ReplicaSet, state: &State) -> Result<(), Fault> {
+/// Folds a committed state at once, if it is empty. That is for one about which no author can be in doubt.
+pub(crate) async fn fold(step: &Step, state: &State) {
+    let Some(folded) = state.folded_rank().map(|rank| Header::folded(rank).state) else { return };
+    let holders = step.judge(|heard| heard.holding(|vote| *vote == state.vote(Round::DECIDED)));
+    join_all(holders.iter().map(|it| step.replace(it, &folded, Round::DECIDED, Tier::Put, &[]))).await;
+}
+
+/// For a salvage: puts `state` on `replicas`, all of which are quarantined. Its seq must be above all that any
+/// replica has had.
+pub async fn overwrite(step: &Step, replicas: ReplicaSet, state: &State) -> Result<(), Fault> {
     for replica in replicas.iter() {
-        step.replace(replica, state, state.rank.view, Tier::Repair, &[]).await?;
+        step.replace(replica, state, Round::DECIDED, Tier::Repair, &[]).await?;
     }
     Ok(())
 }

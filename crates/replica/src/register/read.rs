@@ -1,77 +1,57 @@
 //! Reading: hear the replicas, and finish the latest write if its author does not.
 
 use layout::State;
-use protocol::{Heard, Rank, Read};
+use protocol::{Heard, Rank, Replica, ReplicaSet};
 
-use super::{Committed, Hints};
-use crate::commit::{await_author, await_second, is_disputed, settle, straggler};
-use crate::commit_note::is_noted;
-use crate::secure::is_secure;
+use crate::rounds::{Interest, settle};
 use crate::step::{Fault, Step};
-use crate::write::{look, reach};
 
-/// A state that is no older than any that was committed when the step began. The call has lost `races` so far.
-///
-/// Unless the call has its [`ceiling`](Heard::ceiling) already, it gets that as soon as a quorum is heard.
-pub async fn read(
-    step: &Step,
-    hints: &Hints,
-    races: u32,
-    ceiling: &mut Option<Rank>,
-) -> Result<Committed, Fault> {
-    step.hear_quorum().await?;
-    *ceiling = ceiling.or(step.judge(Heard::ceiling));
-    let rank = match read_beside_writers(step, hints).await? {
-        Read::Committed(rank) if is_disputed(step, rank) => Box::pin(reach(step, rank)).await?.rank,
-        Read::Committed(rank) => rank,
-        Read::Copy(rank) | Read::ProposeAgain(rank) if Box::pin(is_noted(step, rank)).await => rank,
-        // If its copies keep being refused, a replica that was not heard has promised a later view.
-        Read::Copy(rank) if races < 2 => {
-            hints.note_write(step.bucket, rank);
-            settle(step, rank).await?
-        }
-        Read::Copy(rank) | Read::ProposeAgain(rank) => Box::pin(reach(step, rank)).await?.rank,
-    };
-    await_second(step, rank).await.map(Committed)
+/// Proof that a state of a bucket is committed, so that calls may answer from it. Only the register makes one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Committed(pub(super) Rank);
+
+impl Committed {
+    #[inline]
+    pub fn rank(self) -> Rank {
+        self.0
+    }
 }
 
-/// In a bucket where a get has run into a write before, the author of an unfinished one is probably at work.
-async fn read_beside_writers(step: &Step, hints: &Hints) -> Result<Read, Fault> {
-    let latest = step.heard().latest()?;
-    if hints.has_met_write(step.bucket)
-        && !step.judge(|heard| is_secure(step.era(), step.bucket, heard, latest))
-        && let Some(rank) = Box::pin(await_author(step)).await
-    {
-        return Ok(Read::Committed(rank));
-    }
-    Ok(step.heard().read()?)
+/// The latest state if `heard` shows it committed, and a replica to read it from. See [`Heard::ceiling`] for `prompt`.
+#[inline]
+pub fn known_committed(heard: &Heard, prompt: ReplicaSet) -> Option<(Committed, Replica)> {
+    let ceiling = heard.ceiling(prompt).ok()?;
+    let holds =
+        |replica| Some((Committed(heard.vote(replica).filter(|it| it.is_past(ceiling))?.rank), replica));
+    heard.group.order().into_iter().find_map(holds)
+}
+
+/// Hears enough replicas, and returns their [ceiling](Heard::ceiling). That is of no use if the step has
+/// [inherited](Step::inherit) some of their answers.
+#[inline]
+pub fn look(step: &Step) -> impl Future<Output = Result<u64, Fault>> {
+    step.hear_quorum()
+}
+
+/// A committed state at or above `seq`, which must be no higher than the ceiling of the step's own [`look`].
+#[inline]
+pub async fn reach(step: &Step, seq: u64) -> Result<Committed, Fault> {
+    let rank = match step.judge(Heard::committed).filter(|rank| rank.seq >= seq) {
+        Some(rank) => rank,
+        None => Box::pin(settle(step, seq, Interest::Reader)).await?,
+    };
+    // The only replica with that seq may have turned out to be damaged.
+    if rank.seq >= seq { Ok(Committed(rank)) } else { Err(Fault::Raced) }
+}
+
+/// A state that is no older than any that was committed when the step began.
+pub async fn read(step: &Step) -> Result<Committed, Fault> {
+    reach(step, look(step).await?).await
 }
 
 /// The same for a caller that needs all of the state.
 pub async fn read_state(step: &Step) -> Result<(Committed, State), Fault> {
-    look(step).await?;
-    let state = match step.heard().read()? {
-        // The follower that is left may have no room for a copy.
-        Read::Copy(rank) | Read::ProposeAgain(rank) if Box::pin(is_noted(step, rank)).await => {
-            step.record_at(rank, false).await?.1.header.state.clone()
-        }
-        _ => reach(step, Rank::default()).await?,
-    };
-    Ok((Committed(state.rank), state))
-}
-
-/// The latest state that the step has heard of, if its write is under way and anybody can [`finish`] it.
-pub fn unfinished(step: &Step) -> Result<Option<Rank>, Fault> {
-    Ok(match step.judge(Heard::read)? {
-        Read::Copy(rank) => Some(rank),
-        Read::Committed(rank) => {
-            (straggler(step, rank).is_some() && !is_disputed(step, rank)).then_some(rank)
-        }
-        Read::ProposeAgain(_) => None,
-    })
-}
-
-/// Sees the [`unfinished`] write at `rank` through. The state that comes of it may be a later one.
-pub async fn finish(step: &Step, rank: Rank) -> Result<Committed, Fault> {
-    await_second(step, settle(step, rank).await?).await.map(Committed)
+    let committed = read(step).await?;
+    let (_, record) = step.record_at(committed.rank(), false).await?;
+    Ok((committed, record.header.state.clone()))
 }

@@ -1,153 +1,50 @@
-//! Finding out what became of a write whose swap got no answer, or that no follower took. See [`protocol::doubt`].
+//! Finding out what became of a write whose step has ended before its race did. See [`protocol::fate`].
 
-use layout::State;
-use protocol::{Fate, Rank};
+use futures::future::join_all;
+use layout::Tier;
+use protocol::{Fate, Vote};
 
+use super::propose::{InDoubt, advance, find_fate};
+use super::read::look;
 use crate::context::Context;
-use crate::retry::Retry;
-use crate::secure;
 use crate::step::{Fault, Step};
-use crate::twin::{self, Identity};
-use crate::write::{Proposal, reach};
-
-/// A write that may or may not have happened. It must not be made again until it is [resolved](resolve).
-#[must_use]
-pub struct InDoubt {
-    proposal: Box<Proposal>,
-    has_met_twin: bool,
-}
-
-impl InDoubt {
-    pub(super) fn new(step: &Step, proposal: Proposal) -> InDoubt {
-        InDoubt { proposal: Box::new(proposal), has_met_twin: step.has_met_twin.get() }
-    }
-}
+use crate::swap::Swap;
 
 /// Fixes the fate of a write, and tells it. One that is [`Fate::Applied`] may be acknowledged at once.
-/// It takes new steps, and `pause` ends each that fails, as [`Retry::after`] does.
-pub async fn resolve<E>(
+/// It takes new steps from `begin`, and `pause` ends each that fails.
+pub async fn resolve<R, E>(
     context: &Context,
-    retry: &mut Retry,
-    InDoubt { mut proposal, has_met_twin }: InDoubt,
-    pause: impl AsyncFn(&mut Retry, Step, Fault) -> Result<(), E>,
+    retry: &mut R,
+    write: &InDoubt,
+    begin: impl Fn(&R) -> Step,
+    pause: impl AsyncFn(&mut R, Step, Fault) -> Result<(), E>,
 ) -> Result<Fate, E> {
-    proposal.give_up_copying();
     context.stats().doubts += 1;
-    let fate = find_out(context, retry, &pause, &proposal, has_met_twin).await?;
-    // A write that was dropped would come back if the state that has replaced it were lost.
-    if fate != Fate::Unknown && proposal.swap.won() != Some(false) {
-        secure(retry, &pause, proposal.state.rank).await?;
-    }
-    Ok(fate)
-}
-
-async fn find_out<E>(
-    context: &Context,
-    retry: &mut Retry,
-    pause: &impl AsyncFn(&mut Retry, Step, Fault) -> Result<(), E>,
-    Proposal { state, swap, title, .. }: &Proposal,
-    mut has_twin: bool,
-) -> Result<Fate, E> {
-    let own = Identity::of(state);
-    let fate = |committed: &State, is_proved: bool| match swap.won() {
-        Some(false) => Fate::Dropped,
-        won => protocol::doubt::fate(
-            state.mark(),
-            won.is_some() && is_proved,
-            committed.mark(),
-            &committed.history.marks,
-        ),
-    };
-    let (committed, mut is_proved) = loop {
-        if swap.won() == Some(false) {
-            return Ok(Fate::Dropped);
-        }
-        let step = retry.step();
-        has_twin |= swap.has_lost_to_own_head();
-        let reached = if has_twin {
-            Box::pin(end_view(&step, state.rank)).await
-        } else {
-            reach_on_second(&step, state.rank).await
-        };
-        match reached {
-            Ok(committed) if has_twin => break (committed, false),
-            Ok(committed) => {
-                has_twin = swap.won() == Some(true)
-                    && (own.is_twin_of(&committed) || twin::is_contested(&step, state).await);
-                if !has_twin {
-                    let is_open = fate(&committed, false) == Fate::Unknown;
-                    // The step may have used up its time, and a voucher that is not awaited counts as missing.
-                    drop(step);
-                    let is_proved = is_open && is_in_line(retry, pause, own, &committed).await?;
-                    break (committed, is_proved);
-                }
+    while !write.has_lost_everywhere() {
+        let step = begin(retry);
+        match fix_fate(&step, write.own).await {
+            Ok(Fate::Unknown) => {
+                drop(step);
+                // A box that was only slow will yet say whether its swap won.
+                let answers = join_all(write.swaps.iter().map(Swap::answered));
+                context.host.timeout(context.timing.step_limit, answers).await;
+                return Ok(if write.has_lost_everywhere() { Fate::Dropped } else { Fate::Unknown });
             }
-            Err(fault) => pause(retry, step, fault).await?,
-        }
-    };
-    if fate(&committed, is_proved) == Fate::Unknown {
-        // A box that was only slow will yet say whether the swap won.
-        context.host.timeout(context.timing.step_limit, swap.answered()).await;
-    }
-    // An author that may have lost its race must not spoil the winner's title.
-    if let Some(title) = title.as_ref().filter(|_| is_proved && swap.won() == Some(true)) {
-        is_proved = title.is_won(&retry.step()).await;
-    }
-    Ok(fate(&committed, is_proved))
-}
-
-/// Asks again if a step ends before the boxes have answered.
-async fn is_in_line<E>(
-    retry: &mut Retry,
-    pause: &impl AsyncFn(&mut Retry, Step, Fault) -> Result<(), E>,
-    own: Identity,
-    committed: &State,
-) -> Result<bool, E> {
-    loop {
-        let step = retry.step();
-        let is_in_line = twin::is_in_line(&step, own, committed).await;
-        if is_in_line || !step.is_over() {
-            return Ok(is_in_line);
-        }
-        pause(retry, step, Fault::Silent).await?;
-    }
-}
-
-/// [`reach`] does not wait for the second follower to have a state of an older generation.
-async fn reach_on_second(step: &Step, rank: Rank) -> Result<State, Fault> {
-    let committed = reach(step, rank).await?;
-    if secure::is_of_older_generation(step) {
-        Box::pin(secure::renew_if_left(step, committed.rank)).await?;
-    }
-    Ok(committed)
-}
-
-/// [Secures](secure::secure) the committed state at `rank`, or a later one. If one of its two holders is gone, that takes
-/// a new state.
-async fn secure<E>(
-    retry: &mut Retry,
-    pause: &impl AsyncFn(&mut Retry, Step, Fault) -> Result<(), E>,
-    rank: Rank,
-) -> Result<(), E> {
-    loop {
-        let step = retry.step();
-        let attempt = async {
-            let latest = reach(&step, rank).await?.rank;
-            if secure::secure(&step, latest).await.is_err() {
-                let next = reach(&step, Rank { seq: latest.seq + 1, ..latest }).await?.rank;
-                secure::secure(&step, next).await?;
-            }
-            Ok(())
-        };
-        match attempt.await {
-            Ok(()) => return Ok(()),
+            Ok(fate) => return Ok(fate),
             Err(fault) => pause(retry, step, fault).await?,
         }
     }
+    Ok(Fate::Dropped)
 }
 
-/// Each follower may have one of the twins at `rank`. Only a state of a later view decides between them.
-async fn end_view(step: &Step, rank: Rank) -> Result<State, Fault> {
-    twin::take_out_primary(step, rank).await?;
-    reach(step, Rank { view: rank.view.next(), seq: 0 }).await
+async fn fix_fate(step: &Step, own: Vote) -> Result<Fate, Fault> {
+    look(step).await?;
+    match find_fate(step, own).await? {
+        Ok(fate) => Ok(fate),
+        Err(latest) => {
+            // A swap may still land, so a rival that changes nothing takes the seq.
+            advance(step, latest, Tier::Settle, |_| ()).await?;
+            find_fate(step, own).await?.map_err(|_| Fault::Raced)
+        }
+    }
 }

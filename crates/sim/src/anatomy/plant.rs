@@ -10,26 +10,26 @@ use layout::{
     Bucket, Epoch, Extent, Geometry, Head, Header, Hole, MENDER_SLOT, META_SLOT, MapVersion, Nameplate,
     SERVER_SLOTS_START, SLOT_BYTES, Scratch, Segment, Series, Term,
 };
-use protocol::{Generation, Membership, Rank, View};
+use protocol::{Generation, Membership, Rank};
 
 use super::{Anatomy, span};
 use crate::machine::{Dice, World};
 
-/// The widths of a rank's generation, view and seq, at whose ends something changes.
-const RANK_WIDTHS: [[u32; 3]; 9] = [
+/// The widths of a rank's generation and seq, at whose ends something changes.
+const RANK_WIDTHS: [[u32; 2]; 9] = [
     // Folded heads.
-    [10, 5, 21],
-    [20, 4, 12],
+    [10, 26],
+    [20, 16],
     // Summaries.
-    [8, 6, 43],
-    [14, 6, 37],
-    [12, 14, 31],
-    [26, 6, 25],
-    // An array's birth, the two words of a view, and a location hint.
-    [8, 16, 17],
-    [32, 32, 32],
-    // A hundred years of a generation or a view every 25 µs, and a write every microsecond.
-    [47, 47, 52],
+    [10, 28],
+    [8, 36],
+    [14, 32],
+    [24, 24],
+    // A calm, and an array's birth.
+    [20, 17],
+    [32, 32],
+    // A hundred years of a generation every 25 µs, and a write every microsecond.
+    [47, 52],
 ];
 
 /// Where the counters of a new pool start, as if it had run for years.
@@ -46,13 +46,13 @@ impl Age {
     pub fn draw(dice: &Dice) -> Age {
         let near = |bits: u32| (1u64 << bits) - dice.within(2..=8) as u64;
         let counter = || near(dice.pick(&[4, 7, 16, 31, 32, 47]));
-        let [generation, number, seq] =
+        let [generation, seq] =
             dice.pick(&RANK_WIDTHS).map(|bits| if dice.one_in(3) { 1 } else { near(bits) });
         Age {
             term: Term(counter()),
             map_version: MapVersion(counter()),
             epoch: Epoch(counter()),
-            rank: Rank { view: View { generation: Generation(generation), number }, seq },
+            rank: Rank { generation: Generation(generation), seq },
         }
     }
 }
@@ -61,7 +61,7 @@ impl Age {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Organ {
     Head,
-    Summary,
+    Mark,
     Header,
     /// Anything that a head reaches.
     Record,
@@ -76,7 +76,7 @@ pub enum Organ {
 
 impl Organ {
     pub fn belongs_to_a_bucket(self) -> bool {
-        matches!(self, Organ::Head | Organ::Summary | Organ::Header | Organ::Record)
+        matches!(self, Organ::Head | Organ::Mark | Organ::Header | Organ::Record)
     }
 
     /// Damage here may cost a box all of its replicas.
@@ -98,7 +98,7 @@ impl Anatomy<'_> {
         label.map.term = age.term;
         label.map.version = age.map_version;
         for partition in &mut label.map.partitions {
-            partition.membership = Membership::new(age.rank.view.generation);
+            partition.membership = Membership::new(age.rank.generation);
         }
         let mut table = self.nameplate().expect("the box is formatted");
         table.heartbeat.0 = age.term;
@@ -119,7 +119,9 @@ impl Anatomy<'_> {
     fn plant_rank(self, rank: Rank) {
         let geometry = &self.plan.geometry;
         let segment = self.plan.segments - 1;
-        let header = Header::folded(rank);
+        let mut header = Header::folded(rank);
+        // Only a folded head stands for a state without an id.
+        header.state.id = 1;
         let bytes = Head::round_up(header.state.header_bytes());
         let addresses = (self.plan.segment_start(segment)..).step_by(bytes as usize);
         for ((bucket, slot), address) in self.slots().filter(|(bucket, _)| bucket.index < 4).zip(addresses) {
@@ -221,7 +223,7 @@ impl Anatomy<'_> {
         let held: Vec<_> = held.map(|(segment, _)| segment_word(segment)).collect();
         Some(match organ {
             Organ::Head => slot?.1..slot?.1 + 8,
-            Organ::Summary => slot?.1 + 8..slot?.1 + SLOT_BYTES as u64,
+            Organ::Mark => slot?.1 + 8..slot?.1 + SLOT_BYTES as u64,
             Organ::Header => {
                 reach()?.first().map(|record| record.start..record.end.min(record.start + 56))?
             }

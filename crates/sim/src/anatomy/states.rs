@@ -1,61 +1,41 @@
 //! What the audit needs to know of a bucket's states, with the layout left behind.
 
-use layout::{Bucket, Fingerprint, Head, Header, Piece, Slot, Summary};
-use protocol::Rank;
+use layout::{Bucket, Fingerprint, Head, Header, Piece, Role, Slot, Version};
+use protocol::{Credits, Rank};
 
 use super::{Anatomy, Behind};
 
 /// One state of a bucket. It is the same on every replica that holds it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct StateFacts {
     pub rank: Rank,
-    /// `None` where the replica does not keep it.
-    author: Option<u64>,
+    /// Zero for a folded head.
+    pub id: u64,
+    pub next_seq: u64,
+    pub credits: Credits,
     /// The entries, without their addresses.
     entries: Vec<layout::Entry>,
-    /// For a state that deposed a primary: the rank and the author of the state that it was built on.
-    base: Option<(Rank, Option<u64>)>,
     /// It is of a child that has not got its keys.
     pub is_unborn: bool,
 }
 
-fn known(author: u64) -> Option<u64> {
-    (author != 0).then_some(author)
-}
-
-fn may_be_equal(one: Option<u64>, other: Option<u64>) -> bool {
-    one.zip(other).is_none_or(|(one, other)| one == other)
-}
-
 impl StateFacts {
-    fn of(header: Header, is_child: bool) -> StateFacts {
-        let state = header.state;
-        let base = match state.history.marks[..] {
-            [first, base, ..] if first == state.mark() => Some((base.rank, known(base.author))),
-            _ => None,
-        };
-        let entries = state.entries.iter().map(layout::Entry::unplaced).collect();
-        let is_unborn = is_child && (state.unborn || state.rank == Rank::default());
-        StateFacts { rank: state.rank, author: known(state.author), entries, base, is_unborn }
+    /// Whether a folded head of this rank may stand for it.
+    pub fn folds_to(&self, rank: Rank) -> bool {
+        self.entries.is_empty() && Rank { seq: self.next_seq - 1, ..self.rank } == rank
     }
 
-    pub fn is_same_as(&self, other: &StateFacts) -> bool {
-        self.rank == other.rank && self.entries == other.entries && may_be_equal(self.author, other.author)
+    /// Whether it has a value of `other` that `parent` lacks. A birth takes its values from another bucket.
+    pub fn takes_value_from(&self, other: &StateFacts, parent: &StateFacts) -> bool {
+        let mut values = self.entries.iter().filter(|entry| entry.role == Role::Value);
+        !parent.is_unborn
+            && values.any(|entry| other.entries.contains(entry) && !parent.entries.contains(entry))
     }
 
-    pub fn names_its_base(&self) -> bool {
-        self.base.is_some()
-    }
-
-    /// Whether the ranks and authors allow that this state was made from `earlier` in one step.
-    pub fn may_follow(&self, earlier: &StateFacts) -> bool {
-        match self.base {
-            Some((rank, author)) => rank == earlier.rank && may_be_equal(author, earlier.author),
-            None => {
-                let is_birth = earlier.is_unborn && earlier.rank.seq < self.rank.seq;
-                (is_birth || earlier.rank.seq + 1 == self.rank.seq) && earlier.rank.view <= self.rank.view
-            }
-        }
+    /// Whether `key` has this version, or another from the same seq.
+    pub fn has_version_like(&self, key: Fingerprint, version: Version) -> bool {
+        let step = |version: Version| version.0 / Version::POSITIONS;
+        self.entries.iter().any(|entry| entry.fingerprint == key && step(entry.version) == step(version))
     }
 
     pub fn has_key(&self, key: Fingerprint) -> bool {
@@ -70,8 +50,19 @@ impl StateFacts {
 impl Anatomy<'_> {
     /// The state that the word `head` names, if both are sound.
     pub fn state(self, bucket: Bucket, head: u64) -> Option<StateFacts> {
+        self.header(bucket, head).map(|header| self.facts(bucket, &header))
+    }
+
+    pub fn facts(self, bucket: Bucket, Header { state, .. }: &Header) -> StateFacts {
         let is_child = bucket.index >= self.plan.geometry.buckets_per_partition;
-        self.header(bucket, head).map(|header| StateFacts::of(header, is_child))
+        StateFacts {
+            rank: state.rank,
+            id: state.id,
+            next_seq: state.rank.seq.max(state.leap) + 1,
+            credits: state.credits.clone(),
+            entries: state.entries.iter().map(layout::Entry::unplaced).collect(),
+            is_unborn: is_child && (state.unborn || state.rank == Rank::default()),
+        }
     }
 
     /// The head of a slot, and every other that a power loss could leave there.
@@ -80,19 +71,24 @@ impl Anatomy<'_> {
         medium.earlier_words(slot).chain([medium.word(slot)]).collect()
     }
 
-    /// The rank that a slot would show with `head` in it: by the record, or else by the summary.
+    /// The rank that a slot would show with `head` in it: by the record, or else by the mark.
     pub fn rank_shown(self, bucket: Bucket, slot: u64, head: u64) -> Option<Rank> {
         let head = self.readable_head(bucket, slot, head)?;
         let by_summary = || Some(self.slot_with(slot, head).summary(&self.plan.geometry, bucket)?.rank());
         self.header(bucket, head).map(|header| header.state.rank).or_else(by_summary)
     }
 
-    /// The highest rank that anything in a slot suggests, even a summary that belongs to no head.
-    pub fn rank_hinted(self, bucket: Bucket, slot: u64) -> Option<Rank> {
+    /// The seq of that rank.
+    pub fn seq_shown(self, bucket: Bucket, slot: u64, head: u64) -> Option<u64> {
+        self.rank_shown(bucket, slot, head).map(|rank| rank.seq)
+    }
+
+    /// The highest seq that anything in a slot suggests, even a mark that belongs to no head.
+    pub fn seq_hinted(self, bucket: Bucket, slot: u64) -> Option<u64> {
         let head = self.model.word(slot);
         let remains = self.slot_with(slot, head).remains(&self.plan.geometry, bucket);
         let trace = remains.shown_rank().filter(|_| !self.is_sound(bucket, slot));
-        self.rank_shown(bucket, slot, head).max(trace)
+        self.seq_shown(bucket, slot, head).max(trace.map(|rank| rank.seq))
     }
 
     /// Whether a replica's head, record and values are all free of damage.
@@ -108,10 +104,10 @@ impl Anatomy<'_> {
             && header.is_some_and(|header| header.state.entries.iter().all(opens))
     }
 
-    /// Whether `head` names the state with this `seq`, or a later one.
+    /// Whether `head` names the state with this `seq`, or a later one. A birth has reached the seq of its parent.
     pub fn has_reached(self, bucket: Bucket, slot: u64, head: u64, seq: u64) -> bool {
         let header = self.readable_head(bucket, slot, head).and_then(|head| self.header(bucket, head));
-        header.is_some_and(|header| header.state.rank.seq >= seq)
+        header.is_some_and(|header| header.state.rank.seq.max(header.state.leap) >= seq)
     }
 
     /// All that a new head reaches is sound, and durable already. Bytes that a fault has damaged are excused.
@@ -156,41 +152,34 @@ impl Anatomy<'_> {
         medium.is_durable(span.start as usize..span.end as usize) || span.step_by(8).all(has_only_damage)
     }
 
-    /// Whichever words of the summary a power loss leaves beside a new head, they tell the truth or nothing.
-    pub fn has_no_false_summary(self, bucket: Bucket, slot: u64, head: u64) -> Result<(), String> {
-        let Some(header) = self.header(bucket, head).filter(|_| !Head::is_folded(head)) else {
-            return Ok(());
-        };
+    /// Whichever words of the mark a power loss leaves beside a new head, they do not pass it off as what it is not.
+    pub fn has_no_false_mark(self, bucket: Bucket, slot: u64, head: u64) -> Result<(), String> {
+        let geometry = &self.plan.geometry;
+        let is_restored = self.readable_head(bucket, slot, self.model.word(slot)) == Some(head);
+        let Some(header) = self.header(bucket, head).filter(|_| !is_restored) else { return Ok(()) };
         let medium = self.model.medium.borrow();
         let words =
             |index: u64| medium.earlier_words(slot + index * 8).chain([medium.word(slot + index * 8)]);
-        let summaries = words(1).flat_map(|fields| {
-            words(2).flat_map(move |subject| words(3).map(move |sum| [fields, subject, sum]))
+        let mut marks = words(1).flat_map(|fields| {
+            words(2).flat_map(move |subject| words(3).map(move |tie| [fields, subject, tie]))
         });
-        let mut told =
-            summaries.filter_map(|summary| Slot { head, summary }.summary(&self.plan.geometry, bucket));
-        let truthful = told.all(|summary| summary == Summary::of(&header));
-        truthful.then_some(()).ok_or("publishes a head that an old summary vouches for".into())
-    }
-
-    /// A sound replica never goes back.
-    pub fn moves_forward(self, bucket: Bucket, old_head: u64, new_head: u64) -> Result<(), String> {
-        let Some((old, new)) = self.header(bucket, old_head).zip(self.header(bucket, new_head)) else {
-            return Ok(());
+        let is_true = |mark| {
+            Slot { head, mark }
+                .summary_with(geometry, bucket, &header)
+                .is_some_and(|it| it.vote == header.vote())
         };
-        if new.promised < old.promised {
-            Err("lowers a promise".into())
-        } else if new.state.rank < old.state.rank {
-            Err("replaces a state with an older one".into())
-        } else {
-            Ok(())
-        }
+        marks.all(is_true).then_some(()).ok_or("publishes a head that an old mark vouches for".into())
     }
 
-    /// Whether a swap brings a state of a view below the replica's promise. Only a committed state may come so.
-    pub fn overrides_promise(self, bucket: Bucket, old_head: u64, new_head: u64) -> bool {
-        let headers = self.header(bucket, old_head).zip(self.header(bucket, new_head));
-        headers
-            .is_some_and(|(old, new)| new.state.rank > old.state.rank && new.state.rank.view < old.promised)
+    /// A sound replica never goes back, and votes once in each round.
+    pub fn moves_forward(self, bucket: Bucket, old_head: u64, new_head: u64) -> Result<(), String> {
+        let vote = |head| Some(self.header(bucket, head)?.vote());
+        match vote(old_head).zip(vote(new_head)) {
+            Some((old, new)) if new.level() < old.level() => Err("replaces a vote with an older one".into()),
+            Some((old, new)) if new.level() == old.level() && new != old && !Head::is_folded(new_head) => {
+                Err("makes a replica vote twice in one round".into())
+            }
+            _ => Ok(()),
+        }
     }
 }

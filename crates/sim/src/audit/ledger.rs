@@ -1,119 +1,71 @@
 //! A record of every state that any box has held, and of which were committed. No node has this knowledge.
 //!
-//! A state counts as committed once it has been durable at two positions of the newest map. That is never earlier than
-//! the protocol's own rule says, so the ledger may miss a commit but never invents one. A commit is taken back
-//! only if one of its two holders loses it before it has been secured. The ledger demands:
+//! Beside the rules of [rounds](super::rounds), the ledger demands:
 //!
-//! - No rank is given to two states.
-//! - Every state above the last committed one descends from it, also in a disk image that would be believed.
-//! - Every quorum has the last committed state or a later one, also after a power loss.
-//! - No state comes to a replica against its promise, unless it is committed or two others have held it.
+//! - Every quorum has the last committed seq or a later one, also after a power loss.
+//! - So have all three replicas, while two of them show one calm.
+//! - A replica that has caught up has all that was committed before it began.
 //! - Nothing destroys the last evidence of a committed state.
-//! - A slot that is in use changes only by CAS.
+//! - A head that is in use changes only by CAS.
 //!
-//! A box that mishandles sectors breaks these rules by itself, so they hold only for the others. Once it has given a
-//! rank twice, or lost a state's parent, that bucket's family tree is unknown, and only the history judges the bucket.
+//! A box that mishandles sectors breaks these rules by itself, so they hold only for the others.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
+use fabric::Time;
 use fabric::wire::Verb;
-use fabric::{BootId, Time};
-use layout::{Array, Bucket, Series};
-use protocol::{Rank, View};
+use layout::{Array, Bucket, Version};
 
 use super::Auditor;
-use super::lineage::{Lineage, StateId};
-use crate::anatomy::{Anatomy, MapFacts, Place, ReplicaFacts, StateFacts};
+use super::catch_ups::CatchUps;
+use super::lineage::Lineage;
+use super::rounds::Rounds;
+use crate::anatomy::{Anatomy, MapFacts, Place, StateFacts};
 use crate::machine::{Access, ModelBox, Observer, Process};
-
-/// A swap that has landed and is not yet durable.
-struct Unflushed {
-    /// Of its box. A power loss ends the matter.
-    boot: BootId,
-    bucket: Bucket,
-    slot: u64,
-    head: u64,
-    state: StateId,
-}
-
-/// What a copy of a disk would have held just before the box lost something. The ledger judges it without
-/// rolling the box back.
-struct Image {
-    address: String,
-    series: Series,
-    notch: protocol::Notch,
-    /// Each with the address of its slot.
-    states: Vec<(Bucket, u64, StateId)>,
-}
 
 /// A node, a box and a slot.
 type SwapSite = (String, String, u64);
 
 pub struct Ledger {
     auditor: Rc<Auditor>,
-    lineages: RefCell<BTreeMap<Bucket, Lineage>>,
-    unflushed: RefCell<Vec<Unflushed>>,
-    images: RefCell<Vec<Image>>,
+    rounds: Rounds,
     /// An operator has accepted the loss of these, so no rule holds for them any more.
     salvaged: RefCell<BTreeSet<Bucket>>,
-    /// A box that mishandles sectors has given one of their ranks twice, or lost a link of their tree.
-    twinned: RefCell<BTreeSet<Bucket>>,
-    /// The heads that such a box has taken after it had lost their records, each with its slot.
-    hollow_heads: RefCell<BTreeSet<(u64, u64)>>,
-    /// The buckets in which that was while it could give a rank twice. Such a twin first shows on a sound box.
-    /// Each with the highest rank that had been given by then.
-    hollow_twins: RefCell<BTreeMap<Bucket, Rank>>,
-    /// The highest view that such a box has ever promised in each bucket.
-    promises: RefCell<BTreeMap<Bucket, View>>,
     /// An operator has given these boxes up, with whatever evidence they hold.
     written_off: RefCell<BTreeSet<String>>,
     /// By box: the newest map that had been shown when it last got another disk.
     disk_replaced_at: RefCell<BTreeMap<String, u64>>,
-    /// Each of these swaps has replaced the last evidence, a summary, and its head is to follow while its box runs.
-    summaries_replaced: RefCell<BTreeMap<SwapSite, (Bucket, Rc<Process>)>>,
+    /// Each of these swaps has wiped the last evidence, a mark, and its head is to follow while its box runs.
+    marks_wiped: RefCell<BTreeMap<SwapSite, (Bucket, Rc<Process>)>>,
+    catch_ups: CatchUps,
     maps_judged: Cell<usize>,
+    /// The last verb may have calmed a zone.
+    has_calmed: Cell<bool>,
 }
 
 impl Ledger {
-    pub fn new(auditor: Rc<Auditor>) -> Ledger {
-        Ledger {
-            auditor,
-            lineages: RefCell::default(),
-            unflushed: RefCell::default(),
-            images: RefCell::default(),
+    pub fn new(auditor: &Rc<Auditor>) -> Rc<Ledger> {
+        let ledger = Rc::new(Ledger {
+            auditor: auditor.clone(),
+            rounds: Rounds::new(auditor.clone()),
             salvaged: RefCell::default(),
-            twinned: RefCell::default(),
-            hollow_heads: RefCell::default(),
-            hollow_twins: RefCell::default(),
-            promises: RefCell::default(),
             written_off: RefCell::default(),
             disk_replaced_at: RefCell::default(),
-            summaries_replaced: RefCell::default(),
+            marks_wiped: RefCell::default(),
+            catch_ups: CatchUps::default(),
             maps_judged: Cell::default(),
-        }
+            has_calmed: Cell::default(),
+        });
+        auditor.ledger.replace(Rc::downgrade(&ledger));
+        ledger
     }
 
     pub fn accept_loss_of(&self, bucket: Bucket) {
         self.salvaged.borrow_mut().insert(bucket);
         self.auditor.unprovable.borrow_mut().insert(bucket);
-        self.forget(bucket);
-    }
-
-    /// Stops judging a bucket.
-    fn excuse_twins_of(&self, bucket: Bucket) {
-        self.twinned.borrow_mut().insert(bucket);
-        self.forget(bucket);
-    }
-
-    pub fn buckets_twinned(&self) -> u64 {
-        self.twinned.borrow().len() as u64
-    }
-
-    fn forget(&self, bucket: Bucket) {
-        self.lineages.borrow_mut().remove(&bucket);
-        self.unflushed.borrow_mut().retain(|swap| swap.bucket != bucket);
+        self.rounds.lineages.borrow_mut().remove(&bucket);
     }
 
     pub fn write_off(&self, address: &str) {
@@ -124,45 +76,36 @@ impl Ledger {
     pub fn note_replacement(&self, model: &ModelBox) {
         let version = self.auditor.shown.borrow().keys().last().copied().unwrap_or(0);
         self.disk_replaced_at.borrow_mut().insert(model.address.clone(), version);
-        self.note_harm(model);
-    }
-
-    /// To be called once a box has an old disk that its witnesses may let pass.
-    pub fn note_unexposed_disk(&self, model: &ModelBox) {
-        let (anatomy, Some(map)) = (self.auditor.anatomy(model), self.auditor.newest_map()) else { return };
-        for (&bucket, lineage) in self.lineages.borrow_mut().iter_mut() {
-            let states = anatomy.slots_of(bucket).filter_map(|slot| anatomy.state(bucket, model.word(slot)));
-            let held = states.map(|state| state.rank).max();
-            for holder in map.replicas(bucket.partition).filter(|it| it.address == model.address) {
-                lineage.go_back(&holder, held);
-            }
-        }
+        self.note_harm();
     }
 
     /// To be called just before a box is damaged.
-    pub fn note_harm(&self, model: &ModelBox) {
-        let anatomy = self.auditor.anatomy(model);
-        let series = self.auditor.newest_map().and_then(|map| map.series(map.find(&model.address)?));
-        let Some((series, notch)) = series.and_then(|series| Some((series, anatomy.notch(series)?))) else {
-            return;
-        };
-        let lineages = self.lineages.borrow();
-        let held = |(bucket, slot)| {
-            let state = anatomy.state(bucket, model.word(slot))?;
-            Some((bucket, slot, lineages.get(&bucket)?.find(&state)?))
-        };
-        self.images.borrow_mut().push(Image {
-            address: model.address.clone(),
-            series,
-            notch,
-            states: anatomy.slots().filter_map(held).collect(),
-        });
+    pub fn note_harm(&self) {
+        self.rounds.harmed_at.set(Some(self.auditor.world.now()));
+    }
+
+    /// How often each rare turn of the agreement has been taken.
+    pub fn counts(&self) -> BTreeMap<&'static str, u64> {
+        let mut counts = BTreeMap::from([("late marks", self.rounds.late_marks.get())]);
+        for (way, was_taken) in self.rounds.lineages.borrow().values().flat_map(Lineage::ways) {
+            *counts.entry(way).or_default() += u64::from(was_taken);
+        }
+        counts
+    }
+
+    pub(super) fn note_answer(&self, name: &[u8], version: Version) -> Result<(), String> {
+        self.rounds.tell(name, version)?;
+        self.auditor.homes(name).into_iter().try_for_each(|bucket| self.quorums_remember(bucket))
+    }
+
+    pub(super) fn has_seen_version(&self, name: &[u8], version: Version) -> bool {
+        self.rounds.made_in(name, version).is_some()
     }
 
     /// Whether `name` was in every committed state from `began` to `ended`, with no deadline.
     pub fn was_present_throughout(&self, name: &[u8], began: Time, ended: Time) -> bool {
         let (key, homes) = (self.auditor.plan.geometry.fingerprint(name), self.auditor.homes(name));
-        let lineages = self.lineages.borrow();
+        let lineages = self.rounds.lineages.borrow();
         let has_key = |state: &StateFacts| state.is_unborn || state.has_key_without_deadline(key);
         // From the key's last bucket back to the one that it had at first. Each counts until the next is born.
         let mut until = ended;
@@ -186,16 +129,16 @@ impl Ledger {
     /// Whether no replica had ever held `name` by the time `ended`.
     pub fn was_never_present(&self, name: &[u8], ended: Time) -> bool {
         let key = self.auditor.plan.geometry.fingerprint(name);
-        let lineages = self.lineages.borrow();
+        let lineages = self.rounds.lineages.borrow();
         let was_held = |lineage: &Lineage| lineage.made_by(ended).any(|state| state.has_key(key));
         let may_have_held =
             |bucket| self.salvaged.borrow().contains(bucket) || lineages.get(bucket).is_some_and(was_held);
         !self.auditor.homes(name).iter().any(may_have_held)
     }
 
-    /// To be called at the end of a run. Only the death of its link or its box may keep a head from following its summary.
+    /// To be called at the end of a run. Only the death of its link or its box may keep a head from following its wipe.
     pub fn has_no_head_overdue(&self) -> Result<(), String> {
-        let replaced = self.summaries_replaced.borrow();
+        let replaced = self.marks_wiped.borrow();
         let overdue = replaced.iter().find(|(_, (_, target))| target.is_alive());
         overdue.map_or(Ok(()), |((mender, address, _), (bucket, _))| {
             Err(format!(
@@ -204,153 +147,42 @@ impl Ledger {
         })
     }
 
-    fn committed_rank(&self, bucket: Bucket) -> Option<Rank> {
-        self.lineages.borrow().get(&bucket)?.committed_rank()
+    fn committed_seq(&self, bucket: Bucket) -> Option<u64> {
+        self.rounds.lineages.borrow().get(&bucket)?.committed_seq()
     }
 
-    fn note_swap(
-        &self,
-        target: &Rc<ModelBox>,
-        bucket: Bucket,
-        array: Array,
-        head: u64,
-    ) -> Result<(), String> {
-        let anatomy = self.auditor.anatomy(target);
-        let now = self.auditor.world.now();
-        let slot = anatomy.plan.slot(array, bucket.index);
-        let is_sound = !target.mishandles_sectors.get();
-        // A head comes back with its sector, or because two writers have been given the place of its record.
-        let was_given_twice = |record| {
-            anatomy.plan.segment_of(record).is_some_and(|(segment, _)| {
-                let plan = anatomy.plan;
-                target.was_harmed_in(plan.segment_word(segment)..plan.segment_word(segment + 1))
-                    || target.was_harmed_in(plan.holes(segment)..plan.holes(segment + 1))
-            })
-        };
-        let may_give_twice = !is_sound
-            && (target.was_harmed_in(slot..slot + 8)
-                || anatomy.reach(bucket, target.word(slot)).next().is_some_and(was_given_twice));
-        let Some(facts) = anatomy.state(bucket, head) else {
-            let top = self.lineages.borrow().get(&bucket).and_then(Lineage::top_rank);
-            self.hollow_twins.borrow_mut().extend(top.filter(|_| may_give_twice).map(|top| (bucket, top)));
-            self.hollow_heads.borrow_mut().extend((!is_sound).then_some((slot, head)));
-            return Ok(());
-        };
-        let rank = facts.rank;
-        let mut lineages = self.lineages.borrow_mut();
-        let lineage = lineages.entry(bucket).or_insert_with(|| self.first_lineage(bucket));
-        if may_give_twice {
-            lineage.allow_second_start(&facts, now);
-        }
-        let state = lineage.enter(facts, &target.address, now);
-        // The writer knows a state whose record the box has lost, and may build on it. The ledger does not.
-        let is_orphan = state.is_some_and(|state| lineage.would_undo_commit(state))
-            && self.hollow_heads.borrow().contains(&(slot, target.word(slot)));
-        let may_be_hollow = self.hollow_twins.borrow().get(&bucket).is_some_and(|&top| rank <= top);
-        let is_twin = state.is_none() && (may_give_twice || may_be_hollow);
-        if is_twin || (is_orphan && !is_sound) {
-            drop(lineages);
-            self.excuse_twins_of(bucket);
-            return Ok(());
-        }
-        let state = state.ok_or_else(|| format!("gives {rank} of bucket {bucket} to a second state"))?;
-        if is_sound
-            && anatomy.overrides_promise(bucket, target.word(slot), head)
-            && lineage.holders(state).len() < 3
-            && !lineage.was_committed(state)
-        {
-            return Err(format!("breaks a promise with {rank} of bucket {bucket}, which is not committed"));
-        }
-        if is_sound && lineage.would_undo_commit(state) {
-            return Err(format!("publishes {rank} of bucket {bucket}, which lacks a committed state"));
-        }
-        if let Some(header) = anatomy.header(bucket, head).filter(|_| !is_sound) {
-            let mut promises = self.promises.borrow_mut();
-            let promised = promises.entry(bucket).or_default();
-            *promised = header.promised.max(*promised);
-            if may_give_twice && rank.view < *promised {
-                // It may have forgotten that promise, and then this copy commits nothing.
-                return Ok(());
-            }
-        }
-        let boot = target.greeting().boot;
-        self.unflushed.borrow_mut().push(Unflushed { boot, bucket, slot, head, state });
-        Ok(())
+    /// Has the rounds take note of a verb, which may show a commit.
+    fn follow(&self, bucket: Bucket, note: impl FnOnce() -> Result<(), String>) -> Result<(), String> {
+        let before = self.committed_seq(bucket);
+        note()?;
+        if self.committed_seq(bucket) == before { Ok(()) } else { self.quorums_remember(bucket) }
     }
 
-    /// What the boxes hold of a bucket before its first swap.
-    fn first_lineage(&self, bucket: Bucket) -> Lineage {
-        let mut lineage = Lineage::default();
-        for model in &self.auditor.boxes {
-            let anatomy = self.auditor.anatomy(model);
-            for facts in anatomy.slots_of(bucket).filter_map(|slot| anatomy.state(bucket, model.word(slot))) {
-                lineage.enter(facts, &model.address, self.auditor.world.now());
-            }
-        }
-        lineage
-    }
-
-    fn note_durable(&self, swap: &Unflushed) -> Result<(), String> {
-        let bucket = swap.bucket;
-        let Some(map) = self.auditor.newest_map() else { return Ok(()) };
-        let replicas: Vec<_> = map.replicas(bucket.partition).collect();
-        let is_holder = |it: &&ReplicaFacts| {
-            it.boot == swap.boot && self.auditor.plan.slot(it.array, bucket.index) == swap.slot
-        };
-        let Some(holder) = replicas.iter().find(is_holder) else { return Ok(()) };
-        let mut lineages = self.lineages.borrow_mut();
-        let lineage = lineages.get_mut(&bucket).expect("the swap was entered");
-        if !lineage.note_durable(swap.state, holder, &replicas, self.auditor.world.now())? {
-            return Ok(());
-        }
-        for image in self.images.borrow().iter().filter(|image| !self.is_exposed(image)) {
-            let is_rival = |&(its, slot, state): &(Bucket, u64, StateId)| {
-                its == bucket
-                    && lineage.would_undo_commit(state)
-                    && self.is_kept(&image.address, bucket, slot)
-            };
-            if image.states.iter().any(is_rival) {
-                return Err(format!(
-                    "an image of {} that passes its check would undo a commit",
-                    image.address
-                ));
-            }
-        }
-        drop(lineages);
-        self.quorums_remember(bucket)
-    }
-
-    /// Whether the newest map would believe what a box has in this slot.
-    fn is_kept(&self, address: &str, bucket: Bucket, slot: u64) -> bool {
-        let shown = self.auditor.shown.borrow();
-        let mut replicas = shown.values().last().into_iter().flat_map(|map| map.replicas(bucket.partition));
-        replicas.any(|it| it.address == address && self.auditor.plan.slot(it.array, bucket.index) == slot)
-    }
-
-    fn is_exposed(&self, image: &Image) -> bool {
-        self.auditor.has_damaged_labels() || self.auditor.is_exposed(image.series, Some(image.notch))
+    fn all_quorums_remember(&self) -> Result<(), String> {
+        self.rounds.lineages.borrow().keys().try_for_each(|&bucket| self.quorums_remember(bucket))
     }
 
     /// A quorum is two active positions, or all three. A damaged replica is part of none.
     fn quorums_remember(&self, bucket: Bucket) -> Result<(), String> {
-        let lineages = self.lineages.borrow();
-        let Some((lineage, map)) = lineages.get(&bucket).zip(self.auditor.newest_map()) else {
+        let Some((seq, map)) = self.committed_seq(bucket).zip(self.auditor.newest_map()) else {
             return Ok(());
         };
-        let mut lagging = Vec::new();
+        let generation = map.partition(bucket.partition).membership.generation();
+        let (mut lagging, mut calms) = (Vec::new(), Vec::new());
         for replica in map.replicas(bucket.partition) {
             let model = self.auditor.running_box(&replica).filter(|it| !it.mishandles_sectors.get());
             let Some(model) = model else { continue };
             let anatomy = self.auditor.anatomy(model);
             let heads = anatomy.possible_heads(anatomy.plan.slot(replica.array, bucket.index));
-            let states: Vec<StateFacts> = heads.iter().filter_map(|&it| anatomy.state(bucket, it)).collect();
-            if !replica.is_incoming && states.iter().any(|state| Some(state.rank) < lineage.committed_rank())
-            {
+            calms.extend(anatomy.calm(replica.array, bucket.index, generation));
+            let mut headers = heads.iter().filter_map(|&it| anatomy.header(bucket, it));
+            if !replica.is_incoming && headers.any(|header| header.state.rank.seq < seq) {
                 lagging.push(replica);
             }
-            if states.iter().filter_map(|state| lineage.find(state)).any(|it| lineage.would_undo_commit(it)) {
-                return Err(format!("{} holds a rival of bucket {bucket}'s committed state", model.address));
-            }
+        }
+        let is_calm = (1..calms.len()).any(|nth| calms[..nth].contains(&calms[nth]));
+        if let Some(replica) = lagging.first().filter(|_| is_calm) {
+            return Err(format!("{} lacks bucket {bucket}'s committed state in a calm", replica.address));
         }
         if lagging.len() == 3 || lagging.iter().filter(|replica| replica.is_active).count() >= 2 {
             return Err(format!("a quorum lacks bucket {bucket}'s committed state"));
@@ -358,18 +190,18 @@ impl Ledger {
         Ok(())
     }
 
-    /// The slot at `slot` is about to show the rank `left`, or none.
+    /// The slot at `slot` is about to show the seq `left`, or none.
     fn spares_evidence(
         &self,
         target: Anatomy,
         bucket: Bucket,
         slot: u64,
-        left: Option<Rank>,
+        left: Option<u64>,
     ) -> Result<(), String> {
-        // The state in which every bucket begins is of no write, though promises may have been swapped in with it.
-        let committed = self.committed_rank(bucket).filter(|&rank| rank != Rank::default());
+        // The state in which every bucket begins is of no write.
+        let committed = self.committed_seq(bucket).filter(|&seq| seq != 0);
         let is_evidence = |anatomy: Anatomy, slot: u64| {
-            anatomy.rank_shown(bucket, slot, anatomy.model.word(slot)) >= committed
+            anatomy.seq_shown(bucket, slot, anatomy.model.word(slot)) >= committed
         };
         if self.written_off.borrow().contains(&target.model.address)
             || target.model.mishandles_sectors.get()
@@ -399,11 +231,9 @@ impl Ledger {
         last.is_none_or(|it| it.is_incoming || Some(it.owner) != self.auditor.anatomy(model).owner(array))
     }
 
-    fn judge(&self, &Access { sender, target, verb, .. }: &Access) -> Result<(), String> {
+    fn judge(&self, access @ &Access { sender, target, verb, .. }: &Access) -> Result<(), String> {
         let anatomy = self.auditor.anatomy(target);
         let bucket_at = |array, index| {
-            let is_excused =
-                |it: &Bucket| self.salvaged.borrow().contains(it) || self.twinned.borrow().contains(it);
             // Servers go by the map, whatever has become of the box's table of arrays.
             let mapped = || {
                 let map = self.auditor.newest_map().filter(|_| target.mishandles_sectors.get())?;
@@ -411,7 +241,9 @@ impl Ledger {
                     map.all_replicas().find(|it| it.address == target.address && it.array == array)?;
                 Some(Bucket { partition: replica.owner.partition, index })
             };
-            mapped().or(anatomy.bucket(array, index)).filter(|bucket| !is_excused(bucket))
+            mapped()
+                .or(anatomy.bucket(array, index))
+                .filter(|bucket| !self.salvaged.borrow().contains(bucket))
         };
 
         for array in
@@ -427,11 +259,11 @@ impl Ledger {
         let level = map.and_then(|map| Some(map.member(map.find(&target.address)?)?.level));
         let place = anatomy.place_at_level(level.unwrap_or(0).max(anatomy.level()), address);
         let swap_at = |slot| (sender.name.clone(), target.address.clone(), slot);
-        // Won or lost, such a swap must be of a state that is built on what the summary showed.
+        // Won or lost, such a swap must be of a state that is built on what the mark showed.
         if let (Verb::Cas { new, .. }, Place::Head { array, index }) = (verb, place)
-            && self.summaries_replaced.borrow_mut().remove(&swap_at(address)).is_some()
+            && self.marks_wiped.borrow_mut().remove(&swap_at(address)).is_some()
             && let Some(bucket) = bucket_at(array, index)
-            && anatomy.rank_shown(bucket, address, new) < self.committed_rank(bucket)
+            && anatomy.seq_shown(bucket, address, new) < self.committed_seq(bucket)
         {
             return Err(format!("has destroyed the last evidence of bucket {bucket}'s committed state"));
         }
@@ -439,25 +271,35 @@ impl Ledger {
             (Verb::Cas { expected, .. }, _) if target.word(address) != expected => Ok(()),
             (Verb::Cas { new, .. }, Place::Head { array, index }) => {
                 let Some(bucket) = bucket_at(array, index) else { return Ok(()) };
-                self.spares_evidence(anatomy, bucket, address, anatomy.rank_shown(bucket, address, new))?;
-                self.note_swap(target, bucket, array, new)
+                self.spares_evidence(anatomy, bucket, address, anatomy.seq_shown(bucket, address, new))?;
+                self.follow(bucket, || self.rounds.swap(access, bucket, array, new))
             }
-            (Verb::Cas { .. }, Place::Summary { array, index }) => {
+            (Verb::Write { bytes, .. }, Place::Alarm { array, .. }) => {
+                layout::words(bytes).take(1).for_each(|word| self.rounds.alarm(target, array, address, word));
+                self.has_calmed.set(anatomy.alarm_at(address) != address);
+                Ok(())
+            }
+            (Verb::Write { .. }, Place::Mark { array, index }) if !anatomy.covers_a_head(access.whole) => {
                 let Some(bucket) = bucket_at(array, index) else { return Ok(()) };
                 let slot = anatomy.plan.slot(array, index);
-                // Beside a sound record, the summary is no evidence of its own.
+                if let Verb::Write { bytes, .. } = access.whole
+                    && let Ok(mark) = Vec::from_iter(layout::words(bytes)).try_into()
+                {
+                    return self.follow(bucket, || self.rounds.mark(access, bucket, slot, mark));
+                }
+                // Beside a sound record, the mark is no evidence of its own.
                 let is_alone =
                     target.was_ever_damaged() && anatomy.state(bucket, target.word(slot)).is_none();
                 if is_alone && self.spares_evidence(anatomy, bucket, slot, None).is_err() {
-                    self.summaries_replaced.borrow_mut().insert(swap_at(slot), (bucket, target.process()));
+                    self.marks_wiped.borrow_mut().insert(swap_at(slot), (bucket, target.process()));
                 }
                 Ok(())
             }
-            (Verb::Write { .. }, Place::Head { array, index } | Place::Summary { array, index })
+            (Verb::Write { .. }, Place::Head { array, index } | Place::Mark { array, index })
                 if anatomy.bucket(array, index).is_some()
                     && !self.auditor.damaged.borrow().contains(&target.address) =>
             {
-                Err("writes to a slot without CAS".into())
+                Err("writes to a head without CAS".into())
             }
             // The auditor has just seen this verb, and noted its map.
             (Verb::Write { .. }, Place::Shown) => {
@@ -465,8 +307,8 @@ impl Ledger {
                 if self.maps_judged.replace(maps) == maps {
                     return Ok(());
                 }
-                self.images.borrow_mut().retain(|image| !self.is_exposed(image));
-                self.lineages.borrow().keys().try_for_each(|&bucket| self.quorums_remember(bucket))
+                self.catch_ups.judge_new_map(&self.auditor, &self.rounds.lineages.borrow())?;
+                self.all_quorums_remember()
             }
             _ => Ok(()),
         }
@@ -475,6 +317,9 @@ impl Ledger {
 
 impl Observer for Ledger {
     fn before(&self, access: &Access) -> bool {
+        if self.has_calmed.take() {
+            self.all_quorums_remember().unwrap_or_else(|breach| self.auditor.world.fail(breach));
+        }
         if !matches!(access.verb, Verb::Read { .. }) {
             self.auditor.report(access, self.judge(access));
         }
@@ -484,21 +329,10 @@ impl Observer for Ledger {
     fn hung_up(&self, sender: &Process, target: &ModelBox) {
         let is_cut_off =
             |(mender, address, _): &SwapSite| *mender == sender.name && *address == target.address;
-        self.summaries_replaced.borrow_mut().retain(|swap, _| !is_cut_off(swap));
+        self.marks_wiped.borrow_mut().retain(|swap, _| !is_cut_off(swap));
     }
 
     fn flushed(&self, target: &ModelBox) {
-        let anatomy = self.auditor.anatomy(target);
-        let is_decided = |swap: &mut Unflushed| {
-            swap.boot == target.greeting().boot && anatomy.possible_heads(swap.slot).len() == 1
-        };
-        let decided: Vec<_> = self.unflushed.borrow_mut().extract_if(.., is_decided).collect();
-        for swap in decided.iter().filter(|swap| target.word(swap.slot) == swap.head) {
-            if let Err(breach) = self.note_durable(swap) {
-                self.auditor
-                    .world
-                    .fail(format!("{breach}, once {} has flushed bucket {}", target.address, swap.bucket));
-            }
-        }
+        self.rounds.flushed(target);
     }
 }

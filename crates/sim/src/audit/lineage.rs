@@ -1,178 +1,209 @@
-//! The family tree of one bucket's states.
+//! The states of one bucket: the rivals for each seq, their votes, and the one that has been taken for committed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use fabric::Time;
-use protocol::{Rank, ReplicaSet};
+use protocol::{Rank, ReplicaSet, Round};
 
-use crate::anatomy::{ReplicaFacts, StateFacts};
+use super::ballots::{Ballot, Tally};
+use crate::anatomy::StateFacts;
 
 pub type StateId = usize;
 
 struct State {
     facts: StateFacts,
-    /// The state that it was made from. The first state of a generation does not say, so there may be several.
-    parents: Vec<StateId>,
     made_at: Time,
-    /// The boxes that have held it.
-    holders: BTreeSet<String>,
-    /// Those that have held it durably, while the map named their replica.
-    durable_on: BTreeSet<String>,
-    /// The positions at which it has been durable.
-    positions: ReplicaSet,
+    author: String,
+    /// Its author has said in a mark that it has seen the commit.
+    author_knows: bool,
+    ballots: Vec<Ballot>,
 }
 
 #[derive(Default)]
 pub struct Lineage {
     states: Vec<State>,
-    by_rank: BTreeMap<Rank, StateId>,
-    /// The states that were seen to commit, in order.
-    commits: Vec<(Time, StateId)>,
-    /// The states that one of their two holders has lost unnoticed. A node may still take them for committed.
-    shaken: BTreeSet<StateId>,
+    rivals: BTreeMap<u64, Vec<StateId>>,
+    /// By seq: the state that some node has treated as committed, and when that first showed.
+    commits: BTreeMap<u64, (Time, StateId)>,
 }
 
 impl Lineage {
-    pub fn find(&self, facts: &StateFacts) -> Option<StateId> {
-        self.by_rank.get(&facts.rank).copied().filter(|&it| self.states[it].facts.is_same_as(facts))
-    }
-
-    /// Notes that a box holds `facts`. Returns `None` if another state has had its rank.
-    pub fn enter(&mut self, facts: StateFacts, holder: &str, now: Time) -> Option<StateId> {
-        let state = if self.by_rank.contains_key(&facts.rank) {
-            self.find(&facts)?
-        } else {
-            self.add(facts, now, false)
-        };
-        self.states[state].holders.insert(holder.into());
-        Some(state)
-    }
-
-    /// A box that has forgotten the first state of a view may take another, whose parent is the one that it names.
-    pub fn allow_second_start(&mut self, facts: &StateFacts, now: Time) {
-        if facts.names_its_base() && !self.by_rank.contains_key(&facts.rank) {
-            self.add(facts.clone(), now, true);
+    /// Enters a state that a box had before the first swap.
+    pub fn begin_with(&mut self, facts: StateFacts, now: Time) {
+        let seq = facts.rank.seq;
+        if !self.commits.contains_key(&seq) {
+            let state = self.add(facts, "", now);
+            self.commits.insert(seq, (now, state));
         }
     }
 
-    fn add(&mut self, facts: StateFacts, made_at: Time, may_start_again: bool) -> StateId {
-        let may_be_parent = |&state: &StateId| facts.may_follow(&self.states[state].facts);
-        let mut lower = self.by_rank.range(..facts.rank).map(|(_, &state)| state).rev().peekable();
-        let is_first_of_view =
-            may_start_again || lower.peek().is_none_or(|&state| self.rank(state).view < facts.rank.view);
-        let parents =
-            lower.take(if is_first_of_view { usize::MAX } else { 1 }).filter(may_be_parent).collect();
-        self.by_rank.insert(facts.rank, self.states.len());
-        let (holders, durable_on) = Default::default();
-        self.states.push(State {
-            facts,
-            parents,
-            made_at,
-            holders,
-            durable_on,
-            positions: ReplicaSet::EMPTY,
-        });
+    fn add(&mut self, facts: StateFacts, author: &str, made_at: Time) -> StateId {
+        self.rivals.entry(facts.rank.seq).or_default().push(self.states.len());
+        let author = author.into();
+        self.states.push(State { facts, made_at, author, author_knows: false, ballots: Vec::new() });
         self.states.len() - 1
     }
 
-    pub fn holders(&self, state: StateId) -> &BTreeSet<String> {
-        &self.states[state].holders
+    fn rivals_for(&self, seq: u64) -> impl Iterator<Item = StateId> {
+        self.rivals.get(&seq).into_iter().flatten().copied()
     }
 
-    fn committed(&self) -> Option<StateId> {
-        self.commits.last().map(|&(_, state)| state)
-    }
-
-    fn is_committed(&self, state: StateId) -> bool {
-        self.committed().is_some_and(|last| self.descends(last, state))
-    }
-
-    /// When a child's keys were first seen to commit.
-    pub fn born_at(&self) -> Option<Time> {
-        self.commits.iter().find(|&&(_, state)| !self.states[state].facts.is_unborn).map(|&(time, _)| time)
-    }
-
-    pub fn committed_rank(&self) -> Option<Rank> {
-        self.committed().map(|state| self.rank(state))
-    }
-
-    pub fn top_rank(&self) -> Option<Rank> {
-        self.by_rank.keys().last().copied()
+    fn find(&self, seq: u64, id: u64) -> Option<StateId> {
+        self.rivals_for(seq).find(|&it| self.states[it].facts.id == id)
     }
 
     fn rank(&self, state: StateId) -> Rank {
         self.states[state].facts.rank
     }
 
-    /// The state itself, its parents, and so on, down to the rank `lowest`.
-    fn ancestors(&self, state: StateId, lowest: Rank) -> BTreeSet<StateId> {
-        let mut found = BTreeSet::new();
-        let mut open = vec![state];
-        while let Some(state) = open.pop() {
-            if self.rank(state) >= lowest && found.insert(state) {
-                open.extend(&self.states[state].parents);
-            }
-        }
-        found
+    /// The states from which one at `seq` may have been made.
+    fn before(&self, seq: u64) -> Vec<StateId> {
+        let leads_there = |&it: &StateId| self.states[it].facts.next_seq == seq;
+        let near = Vec::from_iter(self.rivals_for(seq.wrapping_sub(1)).filter(leads_there));
+        if near.is_empty() { (0..self.states.len()).filter(leads_there).collect() } else { near }
     }
 
-    fn descends(&self, state: StateId, ancestor: StateId) -> bool {
-        self.ancestors(state, self.rank(ancestor)).contains(&ancestor)
-    }
-
-    /// Whether a state ranks with the last committed one or above it, and yet does not descend from it.
-    pub fn would_undo_commit(&self, state: StateId) -> bool {
-        self.committed()
-            .is_some_and(|last| self.rank(state) >= self.rank(last) && !self.descends(state, last))
-    }
-
-    /// Notes that `holder`, one of `replicas`, has `state` durably. Returns whether that is a new commit.
-    pub fn note_durable(
+    /// Notes that `sender` gives a box this state, in this round.
+    pub fn enter(
         &mut self,
-        state: StateId,
-        holder: &ReplicaFacts,
-        replicas: &[ReplicaFacts],
-        now: Time,
-    ) -> Result<bool, String> {
-        // A new replica is empty from the start. A promise there is no copy of the bucket's first state.
-        if self.rank(state) == Rank::default() && holder.is_incoming {
-            return Ok(false);
+        facts: StateFacts,
+        round: Round,
+        sender: &str,
+        tally: &Tally,
+    ) -> Result<StateId, String> {
+        let rank = facts.rank;
+        if facts.id == 0 {
+            let mut folded = self.before(rank.seq + 1);
+            folded.retain(|&it| self.states[it].facts.folds_to(rank));
+            return self.commit_one_of(&folded, tally).map_err(|why| format!("folds {rank}, {why}"));
         }
-        let State { durable_on, positions, .. } = &mut self.states[state];
-        durable_on.insert(holder.address.into());
-        // A position that is being moved holds only what both its replicas do, and one that is lost holds nothing.
-        let at_position = || replicas.iter().filter(|it| it.position == holder.position);
-        let is_whole = at_position().all(|it| durable_on.contains(it.address))
-            && at_position().any(|it| !it.is_incoming);
-        if is_whole {
-            *positions = positions.with(holder.position);
+        let state = match self.find(rank.seq, facts.id) {
+            Some(known) if self.states[known].facts == facts => known,
+            Some(_) => return Err(format!("changes {rank} in a copy")),
+            None if round == Round::FIRST || tally.has_blind_spot() => {
+                self.descends(&facts, sender, tally).map_err(|why| format!("proposes {rank} {why}"))?;
+                self.add(facts, sender, tally.now)
+            }
+            None => return Err(format!("proposes {rank} {round}")),
+        };
+        if round == Round::DECIDED {
+            self.commit_one_of(&[state], tally).map_err(|why| format!("copies {rank} as decided, {why}"))?;
+        } else if round != Round::FIRST && self.states[state].ballots.iter().all(|it| it.round != round) {
+            self.may_advance(state, round, tally).map_err(|why| format!("puts {rank} {round}, {why}"))?;
         }
-        if !is_whole || positions.len() < 2 || self.is_committed(state) {
-            return Ok(false);
-        }
-        if let Some(last) = self.committed().filter(|&last| !self.descends(state, last)) {
-            return Err(format!("{} commits beside the committed {}", self.rank(state), self.rank(last)));
-        }
-        self.commits.push((now, state));
-        Ok(true)
+        Ok(state)
     }
 
-    /// `holder` has gone back to the rank `held`, and its witnesses cannot tell. So no later state had been secured there,
-    /// and unless all three have had it, that copy counts for nothing.
-    pub fn go_back(&mut self, holder: &ReplicaFacts, held: Option<Rank>) {
-        for (id, State { facts, durable_on, positions, .. }) in self.states.iter_mut().enumerate() {
-            if Some(facts.rank) > held && positions.len() < 3 && durable_on.remove(holder.address) {
-                self.shaken.extend((positions.len() == 2).then_some(id));
-                *positions = positions.without(holder.position);
+    /// A new state is made from the committed one before it, takes nothing from any other, and gives the credits due.
+    fn descends(&mut self, facts: &StateFacts, author: &str, tally: &Tally) -> Result<(), String> {
+        let parent = self.commit_one_of(&self.before(facts.rank.seq), tally);
+        let parent = &self.states[parent.map_err(|why| format!("on a state {why}"))?];
+        if facts.rank.generation < parent.facts.rank.generation {
+            return Err("on a state of a later generation".into());
+        }
+        let mut earlier = self.states.iter().rev().take(16).filter(|it| it.facts.rank.seq < facts.rank.seq);
+        if let Some(other) = earlier.find(|other| facts.takes_value_from(&other.facts, &parent.facts)) {
+            return Err(format!("with a value of {} that its parent lacks", other.facts.rank));
+        }
+        let credits = &facts.credits;
+        let is_given = |seq, id| seq <= credits.since || credits.given.iter().any(|it| it.id == id);
+        let knows = parent.author_knows || parent.author == author || tally.has_blind_spot();
+        if credits.since < parent.facts.credits.since
+            || !parent.facts.credits.given.iter().all(|it| is_given(it.seq, it.id))
+            || !(knows || is_given(parent.facts.rank.seq, parent.facts.id))
+        {
+            return Err("without a credit that an author may ask for".into());
+        }
+        let is_true = |seq, id| self.commits.get(&seq).is_none_or(|it| self.states[it.1].facts.id == id);
+        let are_true = credits.given.iter().all(|it| is_true(it.seq, it.id));
+        are_true.then_some(()).ok_or("with a credit for a state that has lost".into())
+    }
+
+    fn may_advance(&self, state: StateId, round: Round, tally: &Tally) -> Result<(), String> {
+        let (seq, own) = (self.rank(state).seq, &self.states[state].ballots);
+        let all = Vec::from_iter(self.rivals_for(seq).flat_map(|it| self.states[it].ballots.clone()));
+        tally.allows_round(round, own, &all)?;
+        // A box that forgets a vote may undo a majority that nobody has acted on.
+        let is_remembered = self.rivals_for(seq).all(|it| tally.remembers_since(self.states[it].made_at));
+        for other in self.rivals_for(seq).filter(|&it| it != state && is_remembered) {
+            if Tally::binds(&self.states[other].ballots, round) {
+                return Err("though a rival may have been committed".into());
+            } else if tally.outvotes(&self.states[other].ballots, round, &all) {
+                return Err("though all three were heard, and two of them hold a rival".into());
             }
         }
-        while self.committed().is_some_and(|last| self.states[last].positions.len() < 2) {
-            self.commits.pop();
-        }
+        Ok(())
     }
 
-    pub fn was_committed(&self, state: StateId) -> bool {
-        self.is_committed(state) || self.shaken.contains(&state)
+    /// A node treats one of these states as committed. The error completes a sentence about that state.
+    fn commit_one_of(&mut self, states: &[StateId], tally: &Tally) -> Result<StateId, String> {
+        let winner = |state| self.commits.get(&self.rank(state).seq).map(|it| it.1);
+        if let Some(&known) = states.iter().find(|&&it| winner(it) == Some(it)) {
+            return Ok(known);
+        }
+        let rounds = states.iter().map(|&it| Ok((tally.commit_round(&self.states[it].ballots)?, it)));
+        let best: Result<_, &str> = rounds.max_by_key(|it| it.ok()).ok_or("which no box has held")?;
+        let (_, state) = best?;
+        if winner(state).is_some() {
+            return Err("whose rival is committed".into());
+        }
+        self.commits.insert(self.rank(state).seq, (tally.now, state));
+        Ok(state)
+    }
+
+    /// Notes that `sender` marks a state, and whether the mark says that the author knows.
+    pub fn mark(&mut self, state: StateId, sender: &str, knows: bool, tally: &Tally) -> Result<(), String> {
+        let rank = self.rank(state);
+        self.commit_one_of(&[state], tally).map_err(|why| format!("marks {rank}, {why}"))?;
+        let state = &mut self.states[state];
+        if knows && !state.author_knows && state.author != sender && !tally.has_blind_spot() {
+            return Err(format!("speaks for the author of {rank}"));
+        }
+        state.author_knows |= knows;
+        Ok(())
+    }
+
+    /// Notes that a caller has been told of a version. Its seq, which is the first that `is_told`, must be committed.
+    /// The version does not tell the rivals apart, and a later call of the same step may have replaced it.
+    pub fn tell(&mut self, is_told: impl Fn(&StateFacts) -> bool, tally: &Tally) -> Result<(), String> {
+        let Some(first) = self.states.iter().find(|it| is_told(&it.facts)) else { return Ok(()) };
+        let rank = first.facts.rank;
+        let told = Vec::from_iter(self.rivals_for(rank.seq));
+        self.commit_one_of(&told, tally).map(drop).map_err(|why| format!("a caller saw {rank}, {why}"))
+    }
+
+    /// For each committed state but the first: which of the ways that the search must reach it has come by.
+    pub fn ways(&self) -> impl Iterator<Item = (&'static str, bool)> {
+        let written = self.commits.iter().filter(|(_, (_, state))| !self.states[*state].ballots.is_empty());
+        written.flat_map(|(&seq, &(_, state))| {
+            let State { ballots, author_knows, .. } = &self.states[state];
+            let firm = ReplicaSet::of(|at| ballots.iter().any(|it| it.position == at && it.round.is_firm));
+            [
+                ("commits: in a calm", firm.is_empty()),
+                ("commits: firm on three", firm.len() == 3),
+                ("commits: by a pair", firm.len() == 2),
+                ("commits: after a split race", self.rivals_for(seq).count() > 1),
+                ("commits: without the author", !author_knows),
+            ]
+        })
+    }
+
+    pub fn ballots(&mut self, state: StateId) -> &mut Vec<Ballot> {
+        &mut self.states[state].ballots
+    }
+
+    /// When a child's keys were first seen to commit.
+    pub fn born_at(&self) -> Option<Time> {
+        self.commits.values().find(|&&(_, state)| !self.states[state].facts.is_unborn).map(|&(time, _)| time)
+    }
+
+    pub fn committed_seq(&self) -> Option<u64> {
+        self.commits.keys().last().copied()
+    }
+
+    /// The last state that had been committed before `time`.
+    pub fn committed_before(&self, time: Time) -> Option<&StateFacts> {
+        self.commits.values().rfind(|it| it.0 < time).map(|it| &self.states[it.1].facts)
     }
 
     pub fn made_by(&self, time: Time) -> impl Iterator<Item = &StateFacts> {
@@ -181,11 +212,10 @@ impl Lineage {
 
     /// Every state that may have been the last committed one between two times. `None` if none was by the first.
     pub fn current_between(&self, began: Time, ended: Time) -> Option<Vec<&StateFacts>> {
-        let &(_, first) = self.commits.iter().rfind(|&&(time, _)| time < began)?;
-        let last = self.committed()?;
-        let certain = self.ancestors(last, self.rank(first)).into_iter();
-        let undecided = (0..self.states.len()).filter(|&state| self.rank(state) > self.rank(last));
-        let states = certain.chain(undecided).map(|state| &self.states[state]);
+        let first = self.committed_before(began)?.rank.seq;
+        let has_lost = |state| self.commits.get(&self.rank(state).seq).is_some_and(|it| it.1 != state);
+        let states = self.rivals.range(first..).flat_map(|(_, rivals)| rivals).filter(|&&it| !has_lost(it));
+        let states = states.map(|&it| &self.states[it]);
         Some(states.filter(|state| state.made_at <= ended).map(|state| &state.facts).collect())
     }
 }

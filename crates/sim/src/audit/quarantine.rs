@@ -9,7 +9,6 @@ use std::time::Duration;
 use fabric::Time;
 use fabric::wire::{self, Verb};
 use layout::{Bucket, Map, SLOT_BYTES};
-use protocol::Rank;
 
 use super::Auditor;
 use crate::anatomy::{Anatomy, MapFacts, Place, ReplicaFacts};
@@ -22,7 +21,7 @@ const STEP_AGE_MAX: Duration = Duration::from_millis(120);
 #[derive(Clone, Copy, PartialEq)]
 struct Look {
     is_sound: bool,
-    rank: Option<Rank>,
+    seq: Option<u64>,
 }
 
 impl Look {
@@ -31,9 +30,9 @@ impl Look {
         if !anatomy.model.was_ever_damaged()
             && let Some(header) = anatomy.header(bucket, anatomy.model.word(slot))
         {
-            return Look { is_sound: true, rank: Some(header.state.rank) };
+            return Look { is_sound: true, seq: Some(header.state.rank.seq) };
         }
-        Look { is_sound: anatomy.is_sound(bucket, slot), rank: anatomy.rank_hinted(bucket, slot) }
+        Look { is_sound: anatomy.is_sound(bucket, slot), seq: anatomy.seq_hinted(bucket, slot) }
     }
 }
 
@@ -110,7 +109,7 @@ impl QuarantineAudit {
         let is_unvouched = own.is_incoming || is_doubted;
         // A write or another disk may have taken the damage away since the mender looked.
         let has_just_healed = |replica: &ReplicaFacts| {
-            let is_ahead = look(replica).map(|it| it.rank) > look(own).map(|it| it.rank);
+            let is_ahead = look(replica).map(|it| it.seq) > look(own).map(|it| it.seq);
             let has_restarted = auditor.running_box(replica).is_none();
             auditor.damaged_buckets.borrow().contains(&(bucket, replica.address.into()))
                 && look(replica).is_some_and(|it| it.is_sound || has_restarted)
@@ -125,8 +124,8 @@ impl QuarantineAudit {
         for replica in &replicas {
             let Some(now) = look(replica) else { continue };
             let heard = self.readings(mender, bucket, replica.address).into_iter().map(|(_, look)| look);
-            let ranks = heard.chain([now]).filter(|it| it.is_sound == now.is_sound).map(|it| it.rank);
-            if now.is_sound { sound.extend(ranks.min()) } else { damaged.extend(ranks.max()) }
+            let seqs = heard.chain([now]).filter(|it| it.is_sound == now.is_sound).map(|it| it.seq);
+            if now.is_sound { sound.extend(seqs.min()) } else { damaged.extend(seqs.max()) }
         }
         if damaged.is_empty() {
             Err("quarantines a sound replica, though no other is damaged".into())

@@ -15,6 +15,12 @@ use crate::machine::{Access, ModelBox, Observer};
 /// A box as it was just before it got a state.
 struct Arrival {
     seq: u64,
+    footing: Footing,
+}
+
+/// What tells an image of a box's disk from later ones.
+#[derive(Clone, Copy)]
+pub struct Footing {
     series: Series,
     notch: Option<Notch>,
 }
@@ -110,10 +116,34 @@ impl Auditor {
 
     /// If only two boxes have ever had what a caller is told, neither can go back to before it unnoticed.
     pub fn require_secured(&self, key: &[u8], version: u64) {
-        if let [bucket] = self.homes(key)[..] {
-            self.is_secured(bucket, self.seq_of(key, version))
-                .unwrap_or_else(|breach| self.world.fail(breach));
+        self.is_key_secured(key, version).unwrap_or_else(|breach| self.world.fail(breach));
+    }
+
+    /// Whether a caller could be told of this version with no breach of durability.
+    pub fn is_safe(&self, key: &[u8], version: u64) -> bool {
+        self.is_key_durable(key, version).and(self.is_key_secured(key, version)).is_ok()
+    }
+
+    fn is_key_secured(&self, key: &[u8], version: u64) -> Result<(), String> {
+        match self.homes(key)[..] {
+            [bucket] => self.is_secured(bucket, self.seq_of(key, version)),
+            _ => Ok(()),
         }
+    }
+
+    pub(super) fn footing(&self, model: &ModelBox) -> Option<Footing> {
+        let map = self.newest_map()?;
+        let series = map.series(map.find(&model.address)?)?;
+        Some(Footing { series, notch: self.anatomy(model).notch(series) })
+    }
+
+    /// Whether an image with this footing is certain to have a chance at its check.
+    pub(super) fn could_go_back_to(&self, Footing { series, notch }: Footing) -> bool {
+        // A box that has lost something may have lost its notes.
+        let has_all_notes = !self.has_seen_damage() && self.disks.changed_at.borrow().is_empty();
+        // In a joint map the former list alone may expose it. The new one must, once that is settled.
+        let is_settled = |map: Rc<Map>| map.member(series.box_id).is_some_and(|it| it.witnesses.is_settled());
+        has_all_notes && self.newest_map().is_some_and(is_settled) && !self.is_exposed(series, notch)
     }
 
     fn is_secured(&self, bucket: Bucket, seq: u64) -> Result<(), String> {
@@ -122,16 +152,8 @@ impl Auditor {
         let holders = Vec::from_iter(
             on_boxes.filter_map(|(address, its)| Some((address, its.iter().find(|it| it.seq >= seq)?))),
         );
-        // A box that has lost something may have lost its notes.
-        if holders.len() != 2 || self.has_seen_damage() || !self.disks.changed_at.borrow().is_empty() {
-            return Ok(());
-        }
-        // In a joint map the former list alone may expose it. The new one must, once that is settled.
-        let is_settled = |box_id| self.newest_map()?.member(box_id).map(|it| it.witnesses.is_settled());
-        let is_unsecured = |it: &Arrival| {
-            is_settled(it.series.box_id) == Some(true) && !self.is_exposed(it.series, it.notch)
-        };
-        let unsecured = holders.iter().find(|(_, it)| is_unsecured(it));
+        let unsecured =
+            holders.iter().find(|(_, it)| holders.len() == 2 && self.could_go_back_to(it.footing));
         unsecured.map_or(Ok(()), |(address, _)| {
             Err(format!(
                 "a caller saw seq {seq} of {bucket:?} on two boxes, and {address} could lose it unnoticed"
@@ -211,16 +233,16 @@ impl WitnessAudit {
         Ok(())
     }
 
-    fn note_arrival(&self, map: &Map, anatomy: Anatomy, bucket: Bucket, head: u64) -> Option<()> {
+    fn note_arrival(&self, anatomy: Anatomy, bucket: Bucket, head: u64) -> Option<()> {
         let address = &anatomy.model.address;
-        let (seq, series) = (anatomy.state(bucket, head)?.rank.seq, map.series(map.find(address)?)?);
+        let (seq, footing) = (anatomy.state(bucket, head)?.rank.seq, self.0.footing(anatomy.model)?);
         let mut arrivals = self.0.disks.arrivals.borrow_mut();
         let its = arrivals.entry(bucket).or_default().entry(address.clone()).or_default();
-        // A promise brings no new state.
+        // A later round brings no new state.
         let held =
             anatomy.slots_of(bucket).filter_map(|slot| anatomy.state(bucket, anatomy.model.word(slot)));
         (held.map(|state| state.rank.seq).max() < Some(seq)).then_some(())?;
-        its.push(Arrival { seq, series, notch: anatomy.notch(series) });
+        its.push(Arrival { seq, footing });
         Some(())
     }
 
@@ -237,7 +259,7 @@ impl WitnessAudit {
                 Err("writes a note without CAS".into())
             }
             (Verb::Cas { new, .. }, Place::Head { array, index }) => {
-                anatomy.bucket(array, index).and_then(|bucket| self.note_arrival(&map, anatomy, bucket, new));
+                anatomy.bucket(array, index).and_then(|bucket| self.note_arrival(anatomy, bucket, new));
                 Ok(())
             }
             (Verb::Write { .. }, Place::Label) => {

@@ -102,7 +102,6 @@ impl Saboteur {
             pool.count("lost disks beside damage", 1);
             self.beyond_repair.set(true);
         }
-        let is_unexposed = passes_for_good;
         let passes_for_good = passes_for_good || self.loss.take().is_some_and(|loss| loss.passes_for_good);
         self.loss.replace(Some(Loss { model: model.clone(), passes_for_good, notches: self.notches() }));
         pool.auditor.note_image(model, &image);
@@ -112,9 +111,6 @@ impl Saboteur {
         }
         self.cut_power(model);
         model.medium.replace(Medium::new(image));
-        if is_unexposed {
-            self.ledger.note_unexposed_disk(model);
-        }
         // Only then does a write that the disk has lost hang on the third box.
         if self.dice().one_in(2) {
             self.cut_power(&self.dice().pick(&pool.network.boxes));
@@ -158,7 +154,7 @@ impl Saboteur {
             _ if dice.one_in(3) => {
                 dice.pick(&[SegmentWord, SegmentWord, SegmentWord, Holes, ArrayWord, Label, Nameplate, Notch])
             }
-            _ => dice.pick(&[Head, Head, Summary, Header, Record, Record]),
+            _ => dice.pick(&[Head, Head, Mark, Header, Record, Record]),
         };
         let anywhere = recipe.harms_several_boxes && fault != Fault::Damage;
         let model = if anywhere { model.clone() } else { self.victim_or(model) };
@@ -198,7 +194,7 @@ impl Saboteur {
         pool.world.note(format_args!("=== damage on {} in {:?}", model.address, anatomy.place(address)));
         pool.count("words damaged", 1);
         self.beyond_repair.update(|beyond| beyond || is_second);
-        self.ledger.note_harm(model);
+        self.ledger.note_harm();
         if organ.vouches_for_the_box() {
             pool.auditor.damaged_labels.borrow_mut().insert(model.address.clone());
         }

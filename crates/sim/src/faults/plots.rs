@@ -62,11 +62,16 @@ impl Saboteur {
     pub async fn rage(&self) {
         let (world, recipe, dice) = (&self.pool.world, &self.pool.recipe, self.dice());
         let end = world.now() + recipe.storm;
-        while world.now() < end {
+        for turn in (0..).take_while(|_| world.now() < end) {
+            dice.begin_round(turn);
             // Faults come in bursts, and so hit the recovery from the one before.
             let gap =
                 if dice.one_in(2) { dice.any_scale(recipe.fault_gap) } else { dice.up_to(recipe.fault_gap) };
             world.sleep(gap).await;
+            if dice.one_in(recipe.round_plot_one_in) {
+                self.plot_against_rounds().await;
+                continue;
+            }
             if dice.one_in(recipe.plot_one_in) {
                 self.plot().await;
                 continue;
@@ -96,12 +101,12 @@ impl Saboteur {
             0 if self.pool.recipe.spares > 0 => self.depose_amid_request().await,
             1 if self.pool.recipe.spares > 0 => self.roll_back_amid_move().await,
             0 => self.lose_a_write_on_one_box().await,
-            _ => self.make_a_primary_forget().await,
+            _ => self.make_a_voter_forget().await,
         }
     }
 
     /// Waits for `bait`, and strikes there with each of `faults`, in order.
-    async fn act(&self, bait: Bait, faults: &[Option<Fault>]) {
+    pub(super) async fn act(&self, bait: Bait, faults: &[Option<Fault>]) {
         let scene = self.trap.spring(&[bait], ms(self.dice().pick(&[200, 700]))).await;
         for &fault in faults.iter().flatten() {
             self.strike(fault, &scene);
@@ -109,7 +114,7 @@ impl Saboteur {
     }
 
     /// One of `faults`, or now and then none.
-    fn maybe(&self, faults: &[Fault]) -> Option<Fault> {
+    pub(super) fn maybe(&self, faults: &[Fault]) -> Option<Fault> {
         (!self.dice().one_in(4)).then(|| self.dice().pick(faults))
     }
 
@@ -133,13 +138,13 @@ impl Saboteur {
         strike(Some(RecentDisk), &holder);
     }
 
-    /// A primary forgets a state that only it has. Its recovery is disturbed, and then it forgets once more.
-    async fn make_a_primary_forget(&self) {
+    /// A replica forgets a vote that only it has. Its recovery is disturbed, and then it forgets once more.
+    async fn make_a_voter_forget(&self) {
         let dice = self.dice();
         let forgets = || Some(dice.pick(&[DamageHead, DamageHead, DamageHead, RecentDisk, EmptyDisk]));
         let stops = || Some(dice.pick(&[LongPause, Crash, Crash, Cut]));
         let restarts = dice.pick(&[None, None, Some(RestartOthers), Some(Restart)]);
-        // A call would change the view, and the primary would never get to give its rank again.
+        // A call would decide the seq, and the replica would never get to vote on it again.
         let is_quiet = !dice.one_in(4);
         let held_back = &self.pool.workload.held_back;
         if dice.one_in(3) {

@@ -8,7 +8,7 @@ use crate::anatomy::Organ::{self, *};
 use crate::machine::{ModelBox, Slip, Weather};
 
 const ORGANS: [Organ; 12] =
-    [Head, Head, Head, Summary, Header, Record, SegmentWord, Holes, ArrayWord, Label, Nameplate, Notch];
+    [Head, Head, Head, Mark, Header, Record, SegmentWord, Holes, ArrayWord, Label, Nameplate, Notch];
 
 impl Saboteur {
     pub(super) fn mishandle_sector(&self, fault: Fault) {
@@ -59,7 +59,7 @@ impl Saboteur {
             for _ in 0..100 {
                 world.sleep(delay / 2).await;
                 if read() != old {
-                    world.sleep(world.dice.up_to(delay * 6)).await;
+                    world.sleep(world.dice_of("sectors").up_to(delay * 6)).await;
                     world.note(format_args!("=== {sector:?} goes back"));
                     return model.overwrite(sector.start, &old);
                 }

@@ -2,7 +2,7 @@
 
 use tokio::io::{AsyncWriteExt, BufReader};
 
-use super::{Client, Scene};
+use super::{Client, ONE_THREAD, Scene};
 use crate::machine::{Weather, World};
 use crate::pool::Pool;
 use crate::recipe::{Recipe, ms};
@@ -23,7 +23,7 @@ fn play(script: impl AsyncFnOnce(Scene, Client) -> Result<(), String> + Copy + '
         (recipe.client.timeout, recipe.client.timing, recipe.wall_skew_ms) =
             (ms(2000), Default::default(), 0);
         let verdict = run(Pool::new(world, recipe), async move |pool| {
-            let scene = Scene::open(pool, 1).await?;
+            let scene = Scene::open(pool, ONE_THREAD).await?;
             let (ours, theirs) = tokio::io::duplex(SOCKET_BYTES);
             scene.threads.borrow()[0].service.accept(1 << 32, String::new(), (), theirs, Vec::new(), ms(0));
             let mut client = Client(BufReader::new(ours));

@@ -6,12 +6,12 @@ use std::rc::Rc;
 use client::HashSlot;
 use fabric::wire::Verb;
 
-use super::{Client, Clocks, Scene, run_seed};
+use super::{Client, Clocks, MANY_BOXES, Scene, run_seed};
 use crate::anatomy::Place;
 use crate::machine::{Access, Observer, Process, Weather};
 use crate::pool::Pool;
 
-const THREADS: usize = 3;
+const THREADS: usize = MANY_BOXES.0;
 const SEEDS: u64 = 8;
 /// Enough that some have their home on another thread than the connection's.
 const KEYS: usize = 6;
@@ -70,7 +70,7 @@ async fn pause_homes(scene: Scene) -> Result<(), String> {
 fn a_write_whose_home_pauses_after_its_swap_is_not_refused() {
     let mut in_doubt = 0;
     for seed in 0..SEEDS {
-        let verdict = run_seed(seed, THREADS, false, Clocks::True, pause_homes);
+        let verdict = run_seed(seed, MANY_BOXES, false, Clocks::True, pause_homes);
         assert_eq!(verdict.failure, None, "seed {seed}");
         in_doubt += verdict.counts.get(IN_DOUBT).unwrap_or(&0);
     }
@@ -131,7 +131,7 @@ async fn hold_up_homes(scene: Scene) -> Result<(), String> {
             let reply = ask(&mut client, command.clone()).await?;
             let was_held_up = countdown.verbs_left.take().is_none();
             pool.world.sleep(rest).await;
-            // Unlike a read, this builds on a swap that has reached the primary alone.
+            // Unlike a read, this builds on a swap that has reached one box alone.
             let length = insist(&mut client, format!("APPEND {key} 0")).await?;
             let is_refused = reply.starts_with("-UNAVAILABLE");
             if length != if is_refused { ":2" } else { ":3" } {
@@ -152,7 +152,7 @@ async fn hold_up_homes(scene: Scene) -> Result<(), String> {
 #[test]
 fn a_write_whose_home_is_late_is_refused_unless_it_has_been_sent() {
     for seed in 0..3 {
-        let verdict = run_seed(seed, THREADS, false, Clocks::True, hold_up_homes);
+        let verdict = run_seed(seed, MANY_BOXES, false, Clocks::True, hold_up_homes);
         assert_eq!(verdict.failure, None, "seed {seed}");
         let is_met = |count| verdict.counts.get(count).is_some_and(|&times| times > 0);
         assert!(is_met(REFUSED) && is_met(IN_DOUBT), "the test has gone blunt");
@@ -163,7 +163,7 @@ fn a_write_whose_home_is_late_is_refused_unless_it_has_been_sent() {
 #[test]
 #[should_panic(expected = "a write has ended unknown")]
 fn no_write_ends_unknown_though_its_home_is_late_after_its_swap() {
-    let verdict = run_seed(0, THREADS, false, Clocks::True, pause_homes);
+    let verdict = run_seed(0, MANY_BOXES, false, Clocks::True, pause_homes);
     assert_eq!(verdict.failure, None);
     assert!(!verdict.counts.contains_key(IN_DOUBT), "a write has ended unknown");
 }

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use futures::future::{join, join_all};
 use tokio::io::{AsyncWriteExt, BufReader};
 
-use super::{Client, Thread, start_gateway};
+use super::{Client, ONE_THREAD, Thread, start_gateway};
 use crate::machine::{Weather, World};
 use crate::pool::Pool;
 use crate::recipe::{Recipe, ms};
@@ -42,7 +42,8 @@ async fn ask(client: &mut Client, command: &str) -> Option<Vec<String>> {
 
 impl Cluster {
     fn start(&self, index: usize) {
-        self.gateways.borrow_mut()[index] = start_gateway(&self.pool, index, 1, Some(index as u16)).pop();
+        self.gateways.borrow_mut()[index] =
+            start_gateway(&self.pool, index, ONE_THREAD, Some(index as u16)).pop();
     }
 
     fn kill(&self, index: usize) {

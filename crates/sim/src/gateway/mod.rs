@@ -4,12 +4,16 @@
 //! saw. With `SEED` set, only that seed runs, and its trace is printed.
 
 mod backlogs;
+mod blocking;
 mod cut_off;
 mod deadlines;
+mod events;
 mod handover;
 mod listings;
 mod order;
+mod script_batches;
 mod slow_scripts;
+mod trips;
 
 use std::cell::{Cell, RefCell};
 use std::io;
@@ -17,7 +21,7 @@ use std::rc::Rc;
 
 use fabric::Host;
 use futures::future::join_all;
-use gateway::{Order, Service};
+use gateway::{Order, Service, Sharing};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, DuplexStream};
 
 use self::order::{Fate, Log, Sighting};
@@ -37,10 +41,21 @@ struct Thread {
     service: Rc<Service>,
 }
 
+/// How many threads a gateway has, and how they share its work.
+#[derive(Clone, Copy, Debug)]
+struct Shape(usize, Sharing);
+
+const ONE_THREAD: Shape = Shape(1, Sharing::ByLoad);
+/// Most calls are handed to another thread, their key's home.
+const MANY_BOXES: Shape = Shape(3, Sharing::Fixed);
+/// Each thread reads any key, and finds in the cache what the others have read. Connections move about.
+const FEW_BOXES: Shape = Shape(3, Sharing::AtRandom);
+const SHAPES: [Shape; 3] = [ONE_THREAD, MANY_BOXES, FEW_BOXES];
+
 struct Scene {
     pool: Rc<Pool>,
     keys: Vec<String>,
-    threads_per_gateway: usize,
+    shape: Shape,
     /// Gateway by gateway.
     threads: RefCell<Vec<Thread>>,
     connections_made: Cell<u64>,
@@ -48,13 +63,18 @@ struct Scene {
     ends_at: fabric::Time,
 }
 
-fn start_gateway(pool: &Pool, index: usize, threads: usize, cluster_port: Option<u16>) -> Vec<Thread> {
+fn start_gateway(
+    pool: &Pool,
+    index: usize,
+    Shape(threads, sharing): Shape,
+    cluster_port: Option<u16>,
+) -> Vec<Thread> {
     let wall_skew_ms = pool.recipe.wall_skew_ms as i64 * if index.is_multiple_of(2) { 1 } else { -1 };
     let process =
         |thread| Process::new(format!("gateway{index}.{thread}"), Clock { wall_skew_ms, ..Clock::TRUE });
     let processes: Vec<_> = (0..threads).map(process).collect();
     let hosts: Vec<_> = processes.iter().map(|process| pool.network.host(process)).collect();
-    let services = Service::standalone(&hosts, &pool.recipe.client, Order::Strict, cluster_port);
+    let services = Service::standalone(&hosts, &pool.recipe.client, Order::Strict, sharing, cluster_port);
     let start = |((process, host), service): ((_, Rc<dyn Host>), _)| {
         let service: Rc<Service> = Rc::new(service);
         let (running, addresses) = (service.clone(), pool.addresses());
@@ -94,18 +114,16 @@ impl Client {
 }
 
 impl Scene {
-    async fn open(pool: Rc<Pool>, threads_per_gateway: usize) -> Result<Scene, String> {
+    async fn open(pool: Rc<Pool>, shape: Shape) -> Result<Scene, String> {
         pool.init().await?;
         pool.network.set_weather(pool.recipe.weather);
         let dice = &pool.world.dice;
         let keys_per_tag = dice.pick(&[1, 1, 2]);
         Ok(Scene {
             keys: (0..dice.within(2..=5)).map(|key| format!("{{{}}}{key}", key / keys_per_tag)).collect(),
-            threads_per_gateway,
+            shape,
             threads: RefCell::new(
-                (0..GATEWAYS)
-                    .flat_map(|index| start_gateway(&pool, index, threads_per_gateway, None))
-                    .collect(),
+                (0..GATEWAYS).flat_map(|index| start_gateway(&pool, index, shape, None)).collect(),
             ),
             connections_made: Cell::new(0),
             log: RefCell::default(),
@@ -125,14 +143,17 @@ impl Scene {
     }
 
     fn connect(&self) -> Client {
-        self.connect_to(self.pool.world.dice.below(GATEWAYS * self.threads_per_gateway))
+        self.connect_to(self.pool.world.dice.below(GATEWAYS * self.shape.0))
     }
 
     fn connect_to(&self, thread: usize) -> Client {
-        let dice = &self.pool.world.dice;
-        let service = self.threads.borrow()[thread].service.clone();
         // A small buffer cuts requests and replies at any byte.
-        let (ours, theirs) = tokio::io::duplex(dice.pick(&[7, 100, 10_000]));
+        self.connect_with(thread, self.pool.world.dice.pick(&[7, 100, 10_000]))
+    }
+
+    fn connect_with(&self, thread: usize, buffer_bytes: usize) -> Client {
+        let service = self.threads.borrow()[thread].service.clone();
+        let (ours, theirs) = tokio::io::duplex(buffer_bytes);
         self.connections_made.update(|count| count + 1);
         service.accept(self.connections_made.get(), String::new(), (), theirs, Vec::new(), ms(0));
         Client(BufReader::new(ours))
@@ -208,9 +229,9 @@ impl Scene {
     }
 
     fn restart_gateway(&self, index: usize) {
-        let places = index * self.threads_per_gateway..(index + 1) * self.threads_per_gateway;
+        let places = index * self.shape.0..(index + 1) * self.shape.0;
         self.threads.borrow()[places.clone()].iter().for_each(|thread| self.pool.world.kill(&thread.process));
-        let new = start_gateway(&self.pool, index, self.threads_per_gateway, None);
+        let new = start_gateway(&self.pool, index, self.shape, None);
         self.threads.borrow_mut().splice(places, new);
     }
 
@@ -220,7 +241,7 @@ impl Scene {
         let dice = &world.dice;
         while self.goes_on() {
             world.sleep(dice.any_scale(recipe.fault_gap)).await;
-            let index = dice.below(GATEWAYS * self.threads_per_gateway);
+            let index = dice.below(GATEWAYS * self.shape.0);
             let gateway = self.threads.borrow()[index].process.clone();
             let model = dice.pick(&network.boxes);
             let length = dice.any_scale(recipe.fault_length);
@@ -232,7 +253,7 @@ impl Scene {
                 10..12 => network.stall(gateway, until),
                 12 => network.reset(length, |from, _| Rc::ptr_eq(from, &gateway)),
                 13 => gateway.pause_until(until),
-                14 => self.restart_gateway(index / self.threads_per_gateway),
+                14 => self.restart_gateway(index / self.shape.0),
                 _ => {
                     model.lose_power(world);
                     world.sleep(length).await;
@@ -257,6 +278,7 @@ enum Step {
 
 async fn storm(scene: Scene) -> Result<(), String> {
     scene.under_faults(join_all((0..=READERS).map(|client| scene.keep_sending(client == 0)))).await?;
+    scene.pool.count("moves", scene.threads.borrow()[0].service.moves());
     scene.log.borrow().judge()
 }
 
@@ -271,38 +293,27 @@ enum Clocks {
     Skewed,
 }
 
-fn run_seed(
-    seed: u64,
-    threads_per_gateway: usize,
-    traced: bool,
-    clocks: Clocks,
-    script: impl Script,
-) -> Verdict {
+fn run_seed(seed: u64, shape: Shape, traced: bool, clocks: Clocks, script: impl Script) -> Verdict {
     let world = World::new(seed, traced);
     let mut recipe = Recipe::draw(&world.dice);
     if let Clocks::True = clocks {
         recipe.wall_skew_ms = 0;
     }
-    run(Pool::new(world, recipe), async move |pool| {
-        script(Scene::open(pool, threads_per_gateway).await?).await
-    })
+    run(Pool::new(world, recipe), async move |pool| script(Scene::open(pool, shape).await?).await)
 }
-
-/// With several threads, most calls are handed to another one, their key's home.
-const THREADS_PER_GATEWAY: [usize; 2] = [1, 3];
 
 fn run_seeds(clocks: Clocks, script: impl Script) {
-    THREADS_PER_GATEWAY.into_iter().for_each(|threads| run_seeds_with(threads, clocks, script));
+    SHAPES.into_iter().for_each(|shape| run_seeds_with(shape, clocks, script));
 }
 
-fn run_seeds_with(threads_per_gateway: usize, clocks: Clocks, script: impl Script) {
+fn run_seeds_with(shape: Shape, clocks: Clocks, script: impl Script) {
     let chosen = std::env::var("SEED").ok().map(|seed| seed.parse().expect("SEED is a number"));
     let mut done = 0;
     let mut failed = 0;
     for seed in chosen.map_or(0..SEEDS, |seed| seed..seed + 1) {
-        let verdict = run_seed(seed, threads_per_gateway, chosen.is_some(), clocks, script);
+        let verdict = run_seed(seed, shape, chosen.is_some(), clocks, script);
         verdict.trace.iter().for_each(|line| println!("{line}"));
-        assert_eq!(verdict.failure, None, "seed {seed}");
+        assert_eq!(verdict.failure, None, "seed {seed}, {shape:?}");
         done += verdict.counts.get("commands done").unwrap_or(&0);
         failed += verdict.counts.get("commands failed").unwrap_or(&0);
     }
@@ -316,11 +327,18 @@ fn pipelines_take_effect_in_order() {
 }
 
 #[test]
+fn connections_move_between_threads_in_those_storms() {
+    let moves = |seed| run_seed(seed, FEW_BOXES, false, Clocks::Skewed, storm).counts.get("moves").copied();
+    let moves: u64 = (0..20).filter_map(moves).sum();
+    assert!(moves > 100, "the test has gone blunt: {moves} moves");
+}
+
+#[test]
 fn a_seed_with_gateways_replays_exactly() {
-    for (seed, threads) in (0..4).flat_map(|seed| THREADS_PER_GATEWAY.map(|threads| (seed, threads))) {
+    for (seed, shape) in (0..4).flat_map(|seed| SHAPES.map(|shape| (seed, shape))) {
         assert!(
-            run_seed(seed, threads, true, Clocks::Skewed, storm).trace
-                == run_seed(seed, threads, true, Clocks::Skewed, storm).trace,
+            run_seed(seed, shape, true, Clocks::Skewed, storm).trace
+                == run_seed(seed, shape, true, Clocks::Skewed, storm).trace,
             "seed {seed}"
         );
     }

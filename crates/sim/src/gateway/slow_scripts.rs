@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fabric::wire::Verb;
 
-use super::{Clocks, Scene, run_seed};
+use super::{Clocks, ONE_THREAD, Scene, run_seed};
 use crate::anatomy::Place;
 use crate::machine::{Access, Observer, Weather};
 use crate::pool::Pool;
@@ -62,7 +62,7 @@ fn a_slow_script_is_answered_within_one_timeout() {
         let mut struck = 0;
         for seed in 0..SEEDS {
             let script = async move |scene| hold_up_twice(scene, commands).await;
-            let verdict = run_seed(seed, 1, false, Clocks::True, script);
+            let verdict = run_seed(seed, ONE_THREAD, false, Clocks::True, script);
             assert_eq!(verdict.failure, None, "seed {seed}");
             struck += verdict.counts.get(STRUCK).unwrap_or(&0);
         }

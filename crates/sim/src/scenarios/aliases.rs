@@ -28,8 +28,8 @@ async fn delete_together(caller: &Caller, keys: Vec<String>) -> Result<usize, cl
 
 /// First as many keys as an update may name, in as many tags, and then with the longest names. All but one of those are
 /// absent, so they free nothing. Then keys that it holds.
-fn take_the_largest_deletes(box_bytes: u64) {
-    play_on_seeds(1, boxes_of(box_bytes), async |pool, caller| {
+fn take_the_largest_deletes(seeds: u64, box_bytes: u64) {
+    play_on_seeds(seeds, boxes_of(box_bytes), async |pool, caller| {
         // A round trip takes up to 0.1 ms. At the usual 1.6 ms, even an empty pool needs 4 s for the first delete.
         pool.network.set_weather(Weather { delay: Duration::from_micros(50), ..Weather::CALM });
         let most_tags = Vec::from_iter((0..4096).map(|index| format!("{index:0>250}")));
@@ -41,9 +41,15 @@ fn take_the_largest_deletes(box_bytes: u64) {
         stored.truncate(4096);
         for (present, keys) in [(1, most_tags), (1, longest), (stored.len(), stored)] {
             fill(pool, &caller, &format!("more{}-", keys[0].len())).await?;
-            let outcome = delete_together(&caller, keys).await;
-            require(outcome == Ok(present), &format!("the intents of a delete do not fit: {outcome:?}"))?;
-            pool.eventually(ms(60_000), async || crate::run::has_no_transaction_left(pool)).await?;
+            let outcome = delete_together(&caller, keys.clone()).await;
+            if let Err(refusal @ (client::Error::Unavailable | client::Error::Full)) = outcome {
+                require(caller.server.get(&keys[0]).await != Ok(None), "a refused delete has taken a key")?;
+                return Err(format!("a delete lacks room: it is refused as {refusal:?}"));
+            }
+            require(outcome == Ok(present), &format!("a delete has ended as {outcome:?}"))?;
+            let tidied =
+                pool.eventually(ms(60_000), async || crate::run::has_no_transaction_left(pool)).await;
+            tidied.map_err(|complaint| format!("a delete lacks room: {complaint}"))?;
             pool.world.sleep(ms(5000)).await;
         }
         Ok(())
@@ -65,13 +71,15 @@ fn the_largest_delete_fits_the_default_timeout_on_a_slow_link() {
 
 #[test]
 fn a_full_pool_with_boxes_of_16_mib_takes_the_largest_delete() {
-    take_the_largest_deletes(SMALL_BOX_BYTES);
+    take_the_largest_deletes(1, SMALL_BOX_BYTES);
 }
 
+/// docs/known-issues.md. The reserve is so near to what is needed that a delete may be refused, may be done and
+/// not be tidied up, or may go well.
 #[test]
-#[should_panic(expected = "the intents of a delete do not fit: Err(Unavailable)")]
+#[should_panic(expected = "a delete lacks room")]
 fn a_full_pool_with_the_smallest_boxes_takes_the_largest_delete() {
-    take_the_largest_deletes(SMALLEST_BOX_BYTES);
+    take_the_largest_deletes(8, SMALLEST_BOX_BYTES);
 }
 
 #[test]
@@ -98,7 +106,7 @@ async fn die_amid_a_delete(pool: &Rc<Pool>, caller: &Caller, swaps: u32) -> Resu
     pool.world.spawn(&node.process, Box::pin(async move { _ = delete_together(&dying, carts()).await }));
     _ = upon(pool, move |pool, access, place| {
         seen.update(|seen| seen + u32::from(swaps_head(access, place)));
-        (seen.get() == swaps).then(|| victim.process.pause_until(pool.world.now() + ms(600_000))).is_some()
+        (seen.get() == swaps).then(|| stop_short(pool, &victim.process, FOR_GOOD)).is_some()
     })
     .await;
     pool.kill(&node);

@@ -5,7 +5,8 @@ use client::{Server, Update};
 use super::answers::{Sleeper, be_patient};
 use super::*;
 
-/// An MSET's coordinator naps at its `nth` swap, and two boxes of its first key go out. Its other key has all three.
+/// An MSET's coordinator naps at its `nth` swap, and two boxes of its first key go out before they take another.
+/// Its other key has all three.
 fn other_key_is_served(nth: usize) {
     let adjust = |recipe: &mut Recipe| {
         be_patient(recipe);
@@ -13,10 +14,7 @@ fn other_key_is_served(nth: usize) {
         (recipe.client.timeout, recipe.mender.rebuild_after) = (ms(600), ms(60_000));
     };
     play_on_seeds(24, adjust, async move |pool, Caller { server, .. }| {
-        let boxes_of = |key: &str| {
-            let bucket = pool.plan.geometry.locate(key.as_bytes()).0;
-            [0, 1, 2].map(|index| box_of(pool, bucket, Replica::ALL[index]))
-        };
+        let boxes_of = |key: &str| boxes_of(pool, pool.plan.geometry.locate(key.as_bytes()).0);
         let of_anchor = boxes_of("a");
         let is_apart =
             |key: &String| boxes_of(key).iter().all(|it| of_anchor.iter().all(|own| !Rc::ptr_eq(it, own)));
@@ -31,11 +29,15 @@ fn other_key_is_served(nth: usize) {
                 })
                 .await
         };
+        let (swaps, doomed) = (Cell::new(0), of_anchor.clone());
+        drop(upon(pool, move |pool, access, place| {
+            swaps.update(|swaps| {
+                swaps + usize::from(is_from(access, Role::Server) && swaps_head(access, place))
+            });
+            let others = doomed.iter().rev().filter(|it| !Rc::ptr_eq(it, access.target)).take(2);
+            (swaps.get() == nth).then(|| others.for_each(|it| it.lose_power(&pool.world))).is_some()
+        }));
         let sleeper = Sleeper::begin(pool, nth, ms(20), set).await?;
-        let bucket = pool.plan.geometry.locate(b"a").0;
-        let primary = box_of(pool, bucket, first_primary(pool, bucket));
-        let followers = of_anchor.iter().filter(|model| !Rc::ptr_eq(model, &primary));
-        followers.for_each(|model| model.lose_power(&pool.world));
         // The get begins while the transaction still waits for those boxes.
         pool.world.sleep(ms(200)).await;
         let (found, outcome) = futures::join!(server.get(&other), sleeper.outcome(pool));
@@ -50,7 +52,7 @@ fn a_transaction_that_has_sent_no_commit_frees_its_other_keys() {
     other_key_is_served(4);
 }
 
-/// The commit is on the anchor's primary alone. See docs/known-issues.md.
+/// The commit is on one of the anchor's boxes alone. See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "a key is refused for another key's boxes")]
 fn a_commit_in_doubt_frees_its_other_keys() {

@@ -32,7 +32,7 @@ impl<T: 'static> Sleeper<T> {
         let asleep = upon(pool, move |pool, access, place| {
             let is_swap = Rc::ptr_eq(access.sender, &sleeper) && swaps_head(access, place);
             swaps.update(|swaps| swaps + usize::from(is_swap));
-            (swaps.get() == nth).then(|| sleeper.pause_until(pool.world.now() + nap)).is_some()
+            (swaps.get() == nth).then(|| stop_short(pool, &sleeper, nap)).is_some()
         });
         let outcome = Rc::new(Cell::new(None));
         let (told, host) = (outcome.clone(), caller.server.node().context.host.clone());
@@ -183,7 +183,7 @@ async fn add_slowly_to(
     nap: Duration,
     waited: Duration,
 ) -> Result<Option<()>, Error> {
-    let reading = Reading { values: true, may_write: true, may_keep: Box::new(|_| true) };
+    let reading = Reading::all();
     let think = async |count: i64| {
         server.node().context.host.sleep(nap).await;
         count + 10

@@ -1,11 +1,11 @@
-//! A get that waits for the author of an unfinished write, as it does in a bucket where it has run into one before.
+//! A get that waits for the author of an unfinished write.
 
 use std::time::Duration;
 
 use super::*;
 use crate::machine::{Hang, Weather};
 
-/// The boxes are those of key 0, the primary's first.
+/// The boxes are those of key 0, in their order.
 struct Scene {
     pool: Rc<Pool>,
     writer: Caller,
@@ -21,38 +21,28 @@ impl Scene {
             recipe.client.timeout = ms(2000);
         };
         play_on(adjust, async move |pool, writer| {
-            let (bucket, primary, [first, second]) = lone_key(pool, &writer).await;
+            let (bucket, _) = lone_key(pool, &writer).await;
             let reader = pool.start(Role::Server);
             pool.world.sleep(ms(200)).await;
             let reader = reader.caller().ok_or("no second server")?;
-            run_into_a_write(pool, &reader, &writer).await?;
-            let boxes = [primary, first, second].map(|it| box_of(pool, bucket, it));
+            // So that it has space on every box.
+            done(put(pool, &reader, 0).await)?;
+            pool.world.sleep(ms(200)).await;
+            let boxes = boxes_of(pool, bucket);
             story(Scene { pool: pool.clone(), writer, reader, boxes }).await
         });
     }
 
-    /// The writer falls asleep at its swap on one of the boxes. `meanwhile` begins a millisecond later.
+    /// The writer's put gets as far as the box at `index`, and is then held up for `nap`.
     async fn beside_late_put<T>(
         &self,
         index: usize,
         nap: Duration,
         meanwhile: impl Future<Output = Result<T, String>>,
     ) -> Result<T, String> {
-        let (writer, target) = (self.writer.process.clone(), self.boxes[index].clone());
-        let (wake, woken) = futures::channel::oneshot::channel();
-        let wake = Cell::new(Some(wake));
-        drop(upon(&self.pool, move |pool, access, place| {
-            let is_there = Rc::ptr_eq(access.sender, &writer) && Rc::ptr_eq(access.target, &target);
-            let strikes = is_there && swaps_head(access, place);
-            if strikes {
-                writer.pause_until(pool.world.now() + nap);
-                wake.take().map(|wake| wake.send(()));
-            }
-            strikes
-        }));
+        let stranded = strand(&self.pool, &self.writer.process, &self.boxes[..=index], nap);
         let meet = async {
-            woken.await.map_err(|_| "the writer has not swapped")?;
-            self.pool.world.sleep(ms(1)).await;
+            stranded.await?;
             meanwhile.await
         };
         futures::join!(meet, put(&self.pool, &self.writer, 0)).0
@@ -67,18 +57,7 @@ impl Scene {
     }
 }
 
-/// From then on the reader's gets wait for authors in the bucket of key 0.
-pub async fn run_into_a_write(pool: &Rc<Pool>, reader: &Caller, writer: &Caller) -> Result<(), String> {
-    let swapped = upon(pool, |pool, access, place| {
-        swaps_head(access, place).then(|| access.sender.pause_until(pool.world.now() + ms(100))).is_some()
-    });
-    let read = async { swapped.await.and(done(get(pool, reader, 0).await)) };
-    let (found, written) = futures::join!(read, put(pool, writer, 0));
-    pool.world.sleep(ms(200)).await;
-    found.and(done(written))
-}
-
-/// Neither at once, for a first follower that it has heard too early, nor in the background.
+/// Neither at once, for a box that it has heard too early, nor in the background.
 #[test]
 fn a_get_notches_nothing_that_its_author_brings_to_all_three_boxes() {
     for index in [0, 1] {
@@ -93,30 +72,29 @@ fn a_get_notches_nothing_that_its_author_brings_to_all_three_boxes() {
     }
 }
 
-/// The author misses the first follower, and falls asleep before it has notched anything.
+/// Both servers miss the second box. The author falls asleep in its firm round, before it has sealed that.
 #[test]
-fn a_get_that_has_waited_notches_what_only_the_second_follower_has_come_by() {
+fn a_get_that_has_waited_notches_what_only_a_pair_has_come_by() {
     Scene::play(async |scene| {
-        let (pool, writer, first) = (&scene.pool, scene.writer.process.clone(), scene.boxes[1].process());
-        pool.network.cut(Some(writer), Some(first), ms(600_000));
-        done(put(pool, &scene.writer, 0).await)?;
+        let pool = &scene.pool;
+        for caller in [&scene.reader, &scene.writer] {
+            pool.network.cut(Some(caller.process.clone()), Some(scene.boxes[1].process()), ms(600_000));
+            done(put(pool, caller, 0).await)?;
+        }
         pool.world.sleep(ms(200)).await;
-        // Its ticks would raise the notches too.
-        kill_all(pool, Role::Mender);
+        let swaps = Cell::new(0);
+        let is_firm = upon(pool, move |pool, access, place| {
+            swaps.update(|swaps| swaps + usize::from(swaps_head(access, place)));
+            (swaps.get() == 4).then(|| access.sender.pause_until(pool.world.now() + ms(300))).is_some()
+        });
         let read = async {
+            is_firm.await?;
             let before = scene.notches();
             scene.get().await?;
             let after = scene.notches();
             require(after[0] != before[0] && after[2] != before[2], "a holder is not notched")
         };
-        let (author, second) = (scene.writer.process.clone(), scene.boxes[2].clone());
-        drop(upon(pool, move |pool, access, place| {
-            let is_there = Rc::ptr_eq(access.sender, &author) && Rc::ptr_eq(access.target, &second);
-            (is_there && swaps_head(access, place))
-                .then(|| author.pause_until(pool.world.now() + ms(300)))
-                .is_some()
-        }));
-        scene.beside_late_put(0, ms(4), read).await
+        futures::join!(read, put(pool, &scene.writer, 0)).0
     });
 }
 
@@ -163,7 +141,7 @@ fn a_get_with_a_short_timeout_keeps_the_time_to_finish_a_write() {
 
 /// Each step takes longer than the rest between two searches for room, and must still know what the last one has found.
 #[test]
-fn a_get_on_a_slow_link_finishes_a_write_beside_a_full_follower() {
+fn a_get_on_a_slow_link_finishes_a_write_beside_a_full_box() {
     for index in [1, 2] {
         Scene::play(async move |scene| {
             let network = &scene.pool.network;

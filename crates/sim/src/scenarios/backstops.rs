@@ -3,17 +3,17 @@
 use client::Expiry;
 use fabric::Flush;
 use history::Condition;
-use layout::{LocationHint, Scratch};
+use layout::Scratch;
 use replica::board;
 
 use super::answers::said;
 use super::clocks::forget_clocks;
-use super::transactions::{another_server, begin_and_sleep};
+use super::transactions::another_server;
 use super::verbs::upon;
 use super::*;
 use crate::anatomy::Place;
 
-/// The first run only sets a guard. Nothing but its own length lies between the second and its swap.
+/// Nothing but its own length lies between the first run and its swap.
 #[test]
 fn a_time_to_live_is_not_spent_by_a_change_that_computes_for_long() {
     let adjust = |recipe: &mut Recipe| {
@@ -26,7 +26,7 @@ fn a_time_to_live_is_not_spent_by_a_change_that_computes_for_long() {
         let change = move |update: &mut client::Update| {
             update.put_expiring("hold", "new", Expiry::After(ms(100)));
             runs += 1;
-            if runs == 2 {
+            if runs == 1 {
                 world.compute_for(ms(150));
             }
         };
@@ -35,19 +35,19 @@ fn a_time_to_live_is_not_spent_by_a_change_that_computes_for_long() {
     });
 }
 
-/// An empty bucket is folded into its head, which names no author. So the rival's state looks like the doubter's own.
+/// Both states are empty, so only its id tells the rival's from the doubter's own.
 #[test]
 fn a_delete_in_doubt_does_not_take_a_rivals_delete_for_its_own() {
     play(async |pool, doubter| {
-        let (bucket, primary, _) = lone_key(pool, &doubter).await;
+        let (bucket, [first, ..]) = lone_key(pool, &doubter).await;
         let (_, rival) = another_server(pool).await?;
-        let (primary, process) = (box_of(pool, bucket, primary), doubter.process.clone());
+        let (first, process) = (box_of(pool, bucket, first), doubter.process.clone());
         let has_looked = upon(pool, move |pool, access, place| {
             let looks = Rc::ptr_eq(access.sender, &process)
-                && Rc::ptr_eq(access.target, &primary)
+                && Rc::ptr_eq(access.target, &first)
                 && matches!(place, Place::Head { .. });
             if looks {
-                pool.network.cut(Some(process.clone()), Some(primary.process()), pool.world.now() + ms(2000));
+                pool.network.cut(Some(process.clone()), Some(first.process()), pool.world.now() + ms(2000));
             }
             looks
         });
@@ -60,75 +60,41 @@ fn a_delete_in_doubt_does_not_take_a_rivals_delete_for_its_own() {
     });
 }
 
-/// A hint has no checksum and only a few bits of a rank, so it may name the old record of a follower that lags.
+/// A calm get hears two replicas, and reads the record of one. The mark of one that lags is whole, and true.
 #[test]
-fn a_location_hint_does_not_lead_a_get_to_a_follower_that_lags() {
+fn a_get_reads_no_record_of_a_replica_that_lags() {
     let adjust = |recipe: &mut Recipe| {
         recipe.on_disk = false;
         (recipe.mender.scrub_rest, recipe.client.timing.suspect_after) = (ms(60_000), ms(20));
     };
-    play_on(adjust, async |pool, writer| {
-        let (bucket, ..) = lone_key(pool, &writer).await;
-        let (_, reader) = another_server(pool).await?;
-        let [first, second] = LocationHint::replicas(bucket);
-        let array =
-            writer.server.node().map().partition(bucket.partition).site(first).ok_or("no site")?.array;
-        let (first, second) = (box_of(pool, bucket, first), box_of(pool, bucket, second));
-        pool.network.cut(Some(writer.process.clone()), Some(second.process()), pool.world.now() + ms(60_000));
-        done(put(pool, &writer, 0).await)?;
-        let rank = header_on(pool, &first, bucket).ok_or("no header")?.state.rank;
-        let hint = LocationHint::to(second.word(slot_on(pool, &second, bucket)), rank);
-        first.store(pool.plan.location_hint(array, bucket.index), &hint.0.to_le_bytes());
-        pool.world.sleep(ms(1)).await;
-        // The history fails if it returns the old value.
-        done(get(pool, &reader, 0).await)
-    });
-}
-
-/// A get waits for the second follower, so only the first may lag. In the next view, that is the one that hints lead to.
-#[test]
-fn a_location_hint_does_not_lead_a_get_to_a_first_follower_that_lags() {
-    let adjust = |recipe: &mut Recipe| {
-        recipe.on_disk = false;
-        (recipe.mender.scrub_rest, recipe.client.timing.suspect_after) = (ms(60_000), ms(20));
-    };
-    play_on(adjust, async |pool, deposer| {
-        let (bucket, primary, followers) = lone_key(pool, &deposer).await;
-        let ((_, writer), (_, reader)) = (another_server(pool).await?, another_server(pool).await?);
-        let [primary, keeper, target] =
-            [primary, followers[0], followers[1]].map(|it| box_of(pool, bucket, it));
-        for (caller, missed) in [(&deposer, &primary), (&writer, &target)] {
-            pool.network.cut(Some(caller.process.clone()), Some(missed.process()), ms(600_000));
-            done(put(pool, caller, 0).await)?;
-        }
-        // Only a state that this server has secured is left to the quick get.
-        pool.world.sleep(ms(100)).await;
-        done(get(pool, &reader, 0).await)?;
-        let site =
-            reader.server.node().map().partition(bucket.partition).site(followers[0]).ok_or("no site")?;
-        let rank = header_on(pool, &keeper, bucket).ok_or("no header")?.state.rank;
-        let hint = LocationHint::to(target.word(slot_on(pool, &target, bucket)), rank);
-        keeper.store(pool.plan.location_hint(site.array, bucket.index), &hint.0.to_le_bytes());
-        for _ in 0..5 {
-            pool.world.sleep(ms(7)).await;
-            // The history fails if it returns the old value.
+    for lagging in 0..3 {
+        play_on(adjust, async move |pool, writer| {
+            let (bucket, _) = lone_key(pool, &writer).await;
+            let (_, reader) = another_server(pool).await?;
             done(get(pool, &reader, 0).await)?;
-        }
-        Ok(())
-    });
+            let lagging = boxes_of(pool, bucket)[lagging].process();
+            pool.network.cut(Some(writer.process.clone()), Some(lagging), ms(600_000));
+            done(put(pool, &writer, 0).await)?;
+            for _ in 0..5 {
+                pool.world.sleep(ms(7)).await;
+                // The history fails if it returns the old value.
+                done(get(pool, &reader, 0).await)?;
+            }
+            Ok(())
+        });
+    }
 }
 
-/// A conditional put loses its race to a writer that stops at once. A follower has promised a later view, so the next
-/// attempt does not begin by committing what the primary has.
+/// A conditional put loses its race on two boxes, to a writer that stops at once.
 #[test]
 fn a_condition_is_not_found_false_in_a_state_that_is_not_committed() {
     // The loser keeps its space and its lease while it sleeps, and so gets as far as its swap.
     let adjust = |recipe: &mut Recipe| recipe.client.timing.release_after = ms(5000);
     play_on(adjust, async |pool, loser| {
-        let (bucket, primary, [first, _]) = lone_key(pool, &loser).await;
-        let ((_, bystander), key) = (another_server(pool).await?, pool.workload.name(0));
+        let (bucket, [first, ..]) = lone_key(pool, &loser).await;
+        let ((_, rival), key) = (another_server(pool).await?, pool.workload.name(0));
         let version = said(loser.server.get(&key).await)?.ok_or("the key is absent")?.version;
-        let (process, watched) = (loser.process.clone(), box_of(pool, bucket, primary));
+        let (process, watched) = (loser.process.clone(), box_of(pool, bucket, first));
         let has_looked = upon(pool, move |pool, access, place| {
             let looks = Rc::ptr_eq(access.sender, &process)
                 && Rc::ptr_eq(access.target, &watched)
@@ -137,19 +103,16 @@ fn a_condition_is_not_found_false_in_a_state_that_is_not_committed() {
         });
         let overtake = async {
             has_looked.await?;
-            let put = Request::Put { key: 0, value: pool.workload.fresh_value(), expires_at_ms: None };
-            begin_and_sleep(pool, put, 1, ms(60_000)).await?;
-            tamper(&bystander, bucket, first, |header| header.promised.number += 1).await;
-            Ok::<_, String>(())
+            let stranded = strand(pool, &rival.process, &boxes_of(pool, bucket)[..2], FOR_GOOD);
+            futures::join!(stranded, put(pool, &rival, 0)).0
         };
         let lose = async {
             said(
                 loser.server.put_if(key.clone(), "late", Expiry::Never, client::Condition::At(version)).await,
             )?;
-            let rank_on = |model: &Rc<ModelBox>| Some(header_on(pool, model, bucket)?.state.rank);
-            let mut ranks: Vec<_> = pool.network.boxes.iter().map(rank_on).collect();
-            ranks.sort();
-            require(ranks[1] == ranks[2], "a call has answered from a state that one box has")
+            let votes =
+                boxes_of(pool, bucket).map(|model| header_on(pool, &model, bucket).map(|it| it.vote()));
+            require(votes == [votes[0]; 3], "a call has answered from a state that is not committed")
         };
         futures::try_join!(overtake, lose).map(drop)
     });
@@ -185,9 +148,9 @@ fn an_acknowledgement_passes_no_read_on_the_second_connection() {
         recipe.on_disk = true;
     };
     play_on(adjust, async |pool, caller| {
-        let (bucket, primary, _) = lone_key(pool, &caller).await;
+        let (bucket, [first, ..]) = lone_key(pool, &caller).await;
         super::cards::stop_meta_once_grace_is_quick(pool).await;
-        let model = box_of(pool, bucket, primary);
+        let model = box_of(pool, bucket, first);
         let link = pool.operator().connect(&model.address).await.map_err(|error| error.to_string())?;
         let (address, lands_at) = (slot_on(pool, &model, bucket), pool.world.now() + ms(400));
         pool.network.delay(move |access| (access.verb.span() == (address, 8)).then_some(lands_at));
@@ -207,10 +170,9 @@ fn play_revocation_beside_a_slot_that_goes_back(is_lease_late: bool) {
     for call in [Request::Get { key: 0 }, INCREMENT] {
         let adjust = |recipe: &mut Recipe| recipe.client.timing.suspect_after = ms(20);
         play_on(adjust, async move |pool, writer| {
-            let (bucket, primary, followers) = lone_key(pool, &writer).await;
+            let (bucket, _) = lone_key(pool, &writer).await;
             let (_, other) = another_server(pool).await?;
-            let [primary, forgetful, lagging] =
-                [primary, followers[0], followers[1]].map(|it| box_of(pool, bucket, it));
+            let [holder, forgetful, lagging] = boxes_of(pool, bucket);
             super::cards::stop_meta_once_grace_is_quick(pool).await;
             let slot = slot_on(pool, &forgetful, bucket);
             let old = super::sectors::bytes_at(&forgetful, slot, layout::SLOT_BYTES);
@@ -222,14 +184,14 @@ fn play_revocation_beside_a_slot_that_goes_back(is_lease_late: bool) {
             done(put(pool, &writer, 0).await)?;
             pool.world.sleep(ms(1)).await;
             super::sectors::overwrite(pool, &forgetful, slot, &old);
-            pool.anatomy(&primary).revoke_servers();
+            pool.anatomy(&holder).revoke_servers();
             let server = other.process.clone();
             let _claim = upon(pool, move |pool, access, place| {
-                let is_meant = Rc::ptr_eq(access.target, &primary) && Rc::ptr_eq(access.sender, &server);
+                let is_meant = Rc::ptr_eq(access.target, &holder) && Rc::ptr_eq(access.sender, &server);
                 let is_late = is_lease_late && is_meant && matches!(place, Place::LeaseKey { .. });
                 let until = pool.world.now() + ms(1000);
                 is_late
-                    .then(|| pool.network.cut(Some(server.clone()), Some(primary.process()), until))
+                    .then(|| pool.network.cut(Some(server.clone()), Some(holder.process()), until))
                     .is_some()
             });
             let call_after = async |delay| {
@@ -258,13 +220,13 @@ fn a_box_that_has_revoked_a_lease_is_heard_however_late_the_next_one_comes() {
 #[test]
 fn a_call_that_has_waited_for_one_lease_waits_for_another() {
     play(async |pool, caller| {
-        let (bucket, _, followers) = lone_key(pool, &caller).await;
+        let (bucket, [_, others @ ..]) = lone_key(pool, &caller).await;
         super::cards::stop_meta_once_grace_is_quick(pool).await;
         let mut retry = replica::Retry::new(caller.server.node(), bucket, pool.world.now() + ms(4000));
-        for follower in followers {
-            pool.anatomy(&box_of(pool, bucket, follower)).revoke_servers();
+        for other in others {
+            pool.anatomy(&box_of(pool, bucket, other)).revoke_servers();
             let step = retry.step();
-            let Err(fault @ replica::Fault::Revoked) = step.hear_quorum().await else {
+            let Err(fault @ replica::Fault::Revoked) = replica::register::look(&step).await else {
                 return Err("a step does without a box that has only revoked its lease".into());
             };
             retry.after(step, fault).await.map_err(|error| error.to_string())?;

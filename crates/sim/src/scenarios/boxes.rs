@@ -193,6 +193,8 @@ fn disturb_catch_up(disturbed: usize, restarts: bool) {
         make_roomy(recipe, 3, 1);
         recipe.geometry.buckets_per_partition = 8 * SURVEY_BUCKETS;
         recipe.mender.range_buckets = 8 * SURVEY_BUCKETS;
+        // The read of a zone would pass for a survey.
+        recipe.mender.calms = false;
         recipe.mender.wait_for_third = ms(60_000);
     };
     play_on(adjust, async move |pool, caller| {

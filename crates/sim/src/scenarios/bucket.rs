@@ -5,46 +5,38 @@ use client::Expiry;
 use client::internal::Recency;
 use history::{Condition, Refusal};
 use layout::{Entry, Version};
-use protocol::{Rank, View};
+use protocol::{Rank, Round};
 
 use super::space::{put_and_release, spare_one_segment};
 use super::*;
 
-/// The primary has an uncommitted state, one follower has promised to refuse it, and the other is down.
+/// The first replica has one proposal, another has its rival, and the third is down.
 #[test]
-fn a_get_finishes_an_abandoned_view_change() {
+fn a_get_finishes_an_abandoned_race() {
     for down in [0, 1] {
         play(async move |pool, caller| {
-            let (bucket, primary, followers) = lone_key(pool, &caller).await;
-            tamper(&caller, bucket, primary, |header| header.state.rank.seq += 1).await;
-            tamper(&caller, bucket, followers[1 - down], |header| header.promised = header.promised.next())
-                .await;
-            box_of(pool, bucket, followers[down]).lose_power(&pool.world);
+            let (bucket, [first, others @ ..]) = lone_key(pool, &caller).await;
+            propose_on(&caller, bucket, &[first], |_| ()).await;
+            propose_on(&caller, bucket, &[others[1 - down]], |_| ()).await;
+            box_of(pool, bucket, others[down]).lose_power(&pool.world);
             pool.world.sleep(ms(100)).await;
-            match pool.workload.call(&caller, Request::Get { key: 0 }).await {
-                Outcome::Done(_) => Ok(()),
-                outcome => Err(format!("the get ended as {outcome:?}")),
-            }
+            done(get(pool, &caller, 0).await)
         });
     }
 }
 
-/// The primary has a delete whose writer died, and one follower never had the key.
+/// The first replica has a delete whose writer died, and another never had the key.
 #[test]
 fn a_scan_misses_no_key_that_a_get_finds() {
-    for lagging in [0, 1] {
+    for lagging in [1, 2] {
         play(async move |pool, caller| {
             let (writer, map) = (pool.start(Role::Server), caller.server.node().map());
             let (bucket, _) = map.geometry.locate(&pool.workload.name(0));
-            let deaf = box_of(pool, bucket, map.group(bucket).followers(View::default())[lagging]);
+            let deaf = box_of(pool, bucket, order(pool, bucket)[lagging]);
             pool.world.sleep(ms(200)).await;
             pool.network.cut(Some(writer.process.clone()), Some(deaf.process()), pool.world.now() + ms(5000));
-            let (_, primary, _) = lone_key(pool, &writer.caller().ok_or("no writer")?).await;
-            let delete = |header: &mut Header| {
-                header.state.entries.clear();
-                header.state.rank.seq += 1;
-            };
-            tamper(&caller, bucket, primary, delete).await;
+            let (_, [first, ..]) = lone_key(pool, &writer.caller().ok_or("no writer")?).await;
+            propose_on(&caller, bucket, &[first], |state| state.entries.clear()).await;
             let (_, listed) = caller.server.scan(bucket.to_word(), 1).await.unwrap();
             let found = caller.server.get(&pool.workload.name(0)).await.unwrap();
             (found.is_none() || !listed.is_empty()).then_some(()).ok_or("the scan missed the key".into())
@@ -52,10 +44,10 @@ fn a_scan_misses_no_key_that_a_get_finds() {
     }
 }
 
-/// A power loss left the summary of a record that is gone, whole or without its subject, and the next record
+/// A power loss left the mark of a record that is gone, whole or without its subject, and the next record
 /// returns to that address.
 #[test]
-fn an_old_summary_never_comes_true() {
+fn an_old_mark_never_comes_true() {
     for torn in [false, true] {
         play_on(
             |recipe| recipe.mix.value_bytes_max = 0,
@@ -64,34 +56,39 @@ fn an_old_summary_never_comes_true() {
                     (&pool.network.boxes[0], Request::Delete { key: 0, condition: Condition::Present });
                 spare_one_segment(pool, &caller);
                 let whole = pool.anatomy(model).segments().collect::<Vec<_>>();
-                let summary = slot_on(pool, model, lone_key(pool, &caller).await.0) + 8;
+                let (bucket, replicas) = lone_key(pool, &caller).await;
+                let mark = slot_on(pool, model, bucket) + 8;
                 let old =
-                    [0, 1, 2].map(|word| if torn && word == 1 { 0 } else { model.word(summary + word * 8) });
+                    [0, 1, 2].map(|word| if torn && word == 1 { 0 } else { model.word(mark + word * 8) });
                 done(pool.workload.call(&caller, delete).await)?;
+                for replica in replicas {
+                    tamper(&caller, bucket, replica, |header| *header = Header::folded(header.state.rank))
+                        .await;
+                }
                 let swept = || pool.anatomy(model).segments().eq(whole.iter().copied());
                 pool.eventually(ms(5000), async || swept().then_some(()).ok_or("no sweep".into())).await?;
-                model.store(summary, old.map(u64::to_le_bytes).as_flattened());
+                model.store(mark, old.map(u64::to_le_bytes).as_flattened());
                 put_and_release(pool, &caller, 0).await
             },
         );
     }
 }
 
-/// Leaves key 0 with a state that a get must copy to the one follower that is up, which it returns.
+/// Leaves key 0 with a state that a get must copy to the one other box that is up, which it returns.
 async fn uncommitted_key(pool: &Pool, caller: &Caller) -> Rc<ModelBox> {
-    let (bucket, primary, followers) = lone_key(pool, caller).await;
+    let (bucket, [first, second, third]) = lone_key(pool, caller).await;
     kill_all(pool, Role::Meta);
-    tamper(caller, bucket, primary, |header| header.state.rank.seq += 1).await;
-    box_of(pool, bucket, followers[0]).lose_power(&pool.world);
+    propose_on(caller, bucket, &[first], |_| ()).await;
+    box_of(pool, bucket, second).lose_power(&pool.world);
     pool.world.sleep(ms(100)).await;
-    box_of(pool, bucket, followers[1])
+    box_of(pool, bucket, third)
 }
 
 #[test]
 fn a_get_can_copy_when_deletes_have_no_room() {
     play(async |pool, caller| {
-        let follower = uncommitted_key(pool, &caller).await;
-        hog(pool, &caller, &follower, |tier| tier == Tier::Settle);
+        let lagging = uncommitted_key(pool, &caller).await;
+        hog(pool, &caller, &lagging, |tier| tier == Tier::Settle);
         done(pool.workload.call(&caller, Request::Get { key: 0 }).await)
     });
 }
@@ -99,8 +96,8 @@ fn a_get_can_copy_when_deletes_have_no_room() {
 #[test]
 fn a_get_that_has_no_room_to_copy_is_told_to_try_again() {
     play(async |pool, caller| {
-        let follower = uncommitted_key(pool, &caller).await;
-        hog(pool, &caller, &follower, |_| false);
+        let lagging = uncommitted_key(pool, &caller).await;
+        hog(pool, &caller, &lagging, |_| false);
         let outcome = caller.server.get(pool.workload.name(0)).await;
         require(outcome == Err(client::Error::Unavailable), &format!("the get ends as {outcome:?}"))
     });
@@ -112,8 +109,8 @@ fn a_get_that_waits_for_space_keeps_its_deadline() {
     play_on(
         |recipe| recipe.client.timing.space_patience = ms(5000),
         async |pool, caller| {
-            let follower = uncommitted_key(pool, &caller).await;
-            hog(pool, &caller, &follower, |_| false);
+            let lagging = uncommitted_key(pool, &caller).await;
+            hog(pool, &caller, &lagging, |_| false);
             let hang_up = async {
                 pool.world.sleep(pool.recipe.client.timeout - ms(8)).await;
                 pool.network.reset(ms(0), |_, _| true);
@@ -128,7 +125,11 @@ fn a_get_that_waits_for_space_keeps_its_deadline() {
 
 #[test]
 fn a_watermark_covers_what_is_committed_and_nothing_else() {
-    play(async |pool, caller| {
+    Replica::POSITIONS.into_iter().for_each(play_watermarks);
+}
+
+fn play_watermarks(lacking: Replica) {
+    play(async move |pool, caller| {
         let (server, name) = (&caller.server, pool.workload.name(0));
         let (bucket, ..) = lone_key(pool, &caller).await;
         let sight = async || server.find(&name).await.unwrap().sight();
@@ -143,19 +144,19 @@ fn a_watermark_covers_what_is_committed_and_nothing_else() {
             assert!(!watermark.covers(sight().await));
             pool.world.sleep(ms(100)).await;
         }
-        // Whichever replica is asked, it is the primary of one of these views, and alone in having its state.
-        let uncommitted = 1000;
-        for view in [3, 4, 5].map(|number| View { number, ..View::default() }) {
-            let swap = |header: &mut Header| {
-                (header.promised, header.state.rank) = (view, Rank { view, seq: uncommitted });
+        // Whichever replicas are asked, two of them come to have a proposal that the third lacks.
+        let rank = sight().await.rank;
+        let rank = Rank { seq: rank.seq + 1, ..rank };
+        let version = Version::first_of(server.node().map().partition(bucket.partition).floor, rank.seq);
+        for replica in Replica::POSITIONS.into_iter().filter(|&it| it != lacking) {
+            let propose = |header: &mut Header| {
+                (header.round, header.state.rank, header.state.id) = (Round::FIRST, rank, 7);
             };
-            tamper(&caller, bucket, server.node().map().group(bucket).primary(view), swap).await;
-            let watermark = server.known_committed(&name, Recency::Latest).await;
-            let version =
-                Version::first_of(server.node().map().partition(bucket.partition).floor, uncommitted);
-            let sight =
-                client::internal::Sight { rank: Rank { view, seq: uncommitted }, version: Some(version) };
-            assert!(!watermark.is_some_and(|it| it.covers(sight)));
+            tamper(&caller, bucket, replica, propose).await;
+            for recency in [Recency::Cheapest, Recency::Latest] {
+                let sight = client::internal::Sight { rank, version: Some(version) };
+                assert!(!server.known_committed(&name, recency).await.is_some_and(|it| it.covers(sight)));
+            }
         }
         (covered == 2).then_some(()).ok_or("a glance did not cover a key at rest".into())
     });
@@ -215,7 +216,7 @@ fn colliding_values() -> [Bytes; 2] {
 }
 
 /// A key's value is replaced by one that a client has made to collide with it, while one box is away. No replica
-/// may keep the old blob for the new: not the primary, not the follower, and not the one that catches up.
+/// may keep the old blob for the new: neither the two that take it, nor the one that catches up.
 #[test]
 fn equal_checksums_do_not_make_equal_values() {
     let adjust = |recipe: &mut Recipe| {
@@ -259,7 +260,7 @@ fn equal_checksums_do_not_make_equal_values() {
     });
 }
 
-/// A writer has cleared a key's deadline on the primary, and is held up until long after that deadline. A reader
+/// A writer has cleared a key's deadline on the first replica, and is held up until long after that deadline. A reader
 /// with no room at all can neither delete the key nor commit that write, so it cannot know.
 #[test]
 fn a_get_without_room_calls_no_key_absent_that_may_come_back() {
@@ -275,11 +276,9 @@ fn a_get_without_room_calls_no_key_absent_that_may_come_back() {
         for key in ["{hold}neighbour", key] {
             assert_eq!(writer.server.put_expiring(key, "1", Expiry::After(ms(1000))).await, Ok(()));
         }
-        let persist = |header: &mut Header| {
-            header.state.entries.iter_mut().for_each(|entry| entry.expires_at_ms = None);
-            header.state.rank.seq += 1;
-        };
-        tamper(&writer, bucket, roles(&writer, bucket).await.0, persist).await;
+        let persist =
+            |state: &mut layout::State| state.entries.iter_mut().for_each(|entry| entry.expires_at_ms = None);
+        propose_on(&writer, bucket, &order(pool, bucket)[..1], persist).await;
         pool.network.boxes.iter().for_each(|model| hog(pool, &writer, model, |_| false));
         pool.world.sleep(pool.recipe.client.timing.clock.tolerance * 3).await;
 
@@ -290,7 +289,7 @@ fn a_get_without_room_calls_no_key_absent_that_may_come_back() {
     });
 }
 
-/// The values that a call only reads stay where they are, on the followers too.
+/// The values that a call only reads stay where they are, on all replicas.
 #[test]
 fn a_delete_needs_no_room_for_what_it_only_reads() {
     let adjust = |recipe: &mut Recipe| make_roomy(recipe, 3, 1);

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use fabric::card::Flushing;
 use fabric::{Link, Time};
+use futures::FutureExt;
+use protocol::Round;
 use replica::{Retry, Step, board};
 
 use super::*;
@@ -60,7 +62,7 @@ async fn abandon_a_swap(pool: &Rc<Pool>, caller: &Caller, bucket: Bucket, replic
         step.hear_all().await;
         let header = step.record(replica, false).await?.header.clone();
         pool.world.sleep(pause).await;
-        step.swap(replica, &header.state, header.promised, Tier::Settle, &[])?;
+        step.replace(replica, &header.state, Round::DECIDED, Tier::Settle, &[]).now_or_never().transpose()?;
         delay_next_swap(pool, ms(200));
         Ok(())
     };
@@ -74,12 +76,12 @@ fn an_acknowledgement_passes_no_swap() {
         recipe.client.timing.release_after = ms(5000);
     };
     play_on(keeps_its_space, async |pool, caller| {
-        let (bucket, primary, _) = lone_key(pool, &caller).await;
+        let (bucket, [first, ..]) = lone_key(pool, &caller).await;
         stop_meta_once_grace_is_quick(pool).await;
-        let model = box_of(pool, bucket, primary);
+        let model = box_of(pool, bucket, first);
         let link = connect(pool, &model).await?;
         // The step lasts until its server has learnt of the epoch.
-        let step = abandon_a_swap(pool, &caller, bucket, primary, ms(100));
+        let step = abandon_a_swap(pool, &caller, bucket, first, ms(100));
         futures::join!(step, nothing_lands_after_grace(pool, &link, &model, bucket, ms(1000))).1
     });
 }
@@ -87,11 +89,11 @@ fn an_acknowledgement_passes_no_swap() {
 #[test]
 fn grace_waits_for_a_paused_agent() {
     play_on(behind_cards, async |pool, caller| {
-        let (bucket, primary, _) = lone_key(pool, &caller).await;
+        let (bucket, [first, ..]) = lone_key(pool, &caller).await;
         kill_all(pool, Role::Meta);
-        let model = box_of(pool, bucket, primary);
+        let model = box_of(pool, bucket, first);
         let link = connect(pool, &model).await?;
-        abandon_a_swap(pool, &caller, bucket, primary, ms(0)).await;
+        abandon_a_swap(pool, &caller, bucket, first, ms(0)).await;
         model.card_state.agent_paused_until.set(pool.world.now() + ms(400));
         nothing_lands_after_grace(pool, &link, &model, bucket, ms(20)).await
     });
@@ -100,11 +102,11 @@ fn grace_waits_for_a_paused_agent() {
 #[test]
 fn a_segment_is_given_back_after_the_swaps_that_name_it() {
     play_on(behind_cards_that_never_flush, async |pool, caller| {
-        let (bucket, primary, _) = lone_key(pool, &caller).await;
+        let (bucket, [first, ..]) = lone_key(pool, &caller).await;
         stop_meta_once_grace_is_quick(pool).await;
-        let model = box_of(pool, bucket, primary);
+        let model = box_of(pool, bucket, first);
         model.store(fabric::wire::lease_address(layout::META_SLOT), &[0; 8]);
-        abandon_a_swap(pool, &caller, bucket, primary, ms(0)).await;
+        abandon_a_swap(pool, &caller, bucket, first, ms(0)).await;
         // By then the idle server has sent its segments back.
         pool.world.sleep(ms(80)).await;
         pool.start(Role::Meta);
@@ -113,22 +115,22 @@ fn a_segment_is_given_back_after_the_swaps_that_name_it() {
     });
 }
 
-/// The reader's flushes come before a writer's copies, and its reads run again after them.
+/// The reader's flushes come before a writer's swaps, and its reads run again after them.
 #[test]
 fn a_read_that_runs_twice_returns_no_unflushed_head() {
     play_on(behind_cards, async |pool, reader| {
-        let (bucket, primary, _) = lone_key(pool, &reader).await;
+        let (bucket, [first, ..]) = lone_key(pool, &reader).await;
         let writer = pool.start(Role::Server);
         pool.world.sleep(ms(200)).await;
         let writer = writer.caller().ok_or("the writer has not connected")?;
-        let (primary, owner, now) = (box_of(pool, bucket, primary), pool.clone(), pool.world.now());
+        let (first, owner, now) = (box_of(pool, bucket, first), pool.clone(), pool.world.now());
         let (reading, writing) = (reader.process.clone(), writer.process.clone());
         pool.network.delay(move |access| -> Option<Time> {
             let place = owner.anatomy(access.target).place(access.verb.span().0);
             let is_by = |process| Rc::ptr_eq(access.sender, process) && matches!(place, Place::Head { .. });
             match access.verb {
                 Verb::Read { .. } if is_by(&reading) => Some(now + ms(40)),
-                Verb::Flush { address, .. } if is_by(&writing) && !Rc::ptr_eq(access.target, &primary) => {
+                Verb::Flush { address, .. } if is_by(&writing) && !Rc::ptr_eq(access.target, &first) => {
                     let has_swapped = owner.anatomy(access.target).possible_heads(address).len() > 1;
                     has_swapped.then_some(now + ms(200))
                 }

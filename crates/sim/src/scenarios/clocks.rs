@@ -56,6 +56,56 @@ fn one_clock_that_jumps_again_and_again_makes_no_second_winner() {
     });
 }
 
+/// Takes holds without a pause, so that each jump meets some on their way. Returns how many were refused.
+async fn hold_beside_jumps(pool: &Rc<Pool>, jumps_ms: &[i64], gap: Duration) -> Result<usize, String> {
+    let jumper = [start(pool, Role::Server, 7, 0)];
+    let server = connected(pool, &jumper[0]).await?;
+    let (is_over, refusals) = (std::cell::Cell::new(false), std::cell::Cell::new(0));
+    let hold = async |keys: &'static [&'static str]| {
+        while !is_over.get() {
+            let hold = move |update: &mut client::Update| {
+                keys.iter().for_each(|key| update.put_expiring(key, "held", Expiry::After(HOLD)));
+                update.get(keys[0]).and_then(|item| item.expires_at_ms())
+            };
+            let Ok(ends_ms) = server.update(keys.iter().copied(), hold).await else {
+                refusals.update(|count| count + 1);
+                continue;
+            };
+            let due_ms = Clock::TRUE.unix_ms(pool.world.now() + HOLD * 2);
+            require(ends_ms <= Some(due_ms), &format!("a hold of {keys:?} lasts too long"))?;
+        }
+        Ok(())
+    };
+    let jumps = async {
+        pool.world.sleep(HOLD).await;
+        for &ahead_ms in jumps_ms {
+            set_clocks(&jumper, ahead_ms);
+            pool.world.sleep(gap).await;
+        }
+        is_over.set(true);
+        Ok::<_, String>(())
+    };
+    futures::try_join!(hold(&["seat"]), hold(&["other seat", "cart"]), jumps)?;
+    Ok(refusals.get())
+}
+
+#[test]
+fn a_hold_that_is_on_its_way_when_one_clock_jumps_is_taken_and_ends_on_time() {
+    play_on(strict, async |pool, _| {
+        let refusals =
+            hold_beside_jumps(pool, &[HOUR_MS, 0, -HOUR_MS, HOUR_MS, 2 * HOUR_MS], ms(200)).await?;
+        require(refusals == 0, "a hold is refused")
+    });
+}
+
+#[test]
+fn a_clock_that_jumps_between_any_two_checks_lengthens_no_hold() {
+    play_on(strict, async |pool, _| {
+        let jumps_ms = Vec::from_iter((1..100).map(|hours| hours * HOUR_MS));
+        hold_beside_jumps(pool, &jumps_ms, ms(10)).await.map(drop)
+    });
+}
+
 #[test]
 fn one_clock_that_creeps_makes_no_second_winner() {
     play_on(strict, async |pool, _| {
@@ -546,7 +596,7 @@ fn a_pause_shows_to_a_machine_that_looks_only_when_it_has_reached_the_last_readi
 
 /// The writer is paused before its look, or between its run and its swap.
 #[test]
-fn a_time_to_live_runs_from_when_its_write_takes_effect() {
+fn a_time_to_live_counts_from_shortly_before_its_write_leaves() {
     const LIFE: Expiry = Expiry::After(Duration::from_millis(200));
     for (kind, after_run) in (0..4).flat_map(|kind| [(kind, false), (kind, true)]) {
         let adjust =

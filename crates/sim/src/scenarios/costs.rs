@@ -1,9 +1,11 @@
 //! What one call asks of the cards. `journal/fewer-atomics.md` has these figures, and what follows from them.
 
+use client::{Condition, Expiry};
 use fabric::card::{Flushing, Request as Work};
 use fabric::wire::SCRATCH;
 use layout::{SLOT_BYTES, Slot};
 
+use super::answers::said;
 use super::*;
 use crate::machine::{Card, Observer, Weather};
 
@@ -37,8 +39,48 @@ impl Observer for Cell<Cost> {
     }
 }
 
-/// `expected` is for an insert, an overwrite and a get: frames, requests, atomics, fences and round trips.
-fn costs_are(flushing: Flushing, expected: [[usize; 5]; 3]) {
+#[derive(Clone, Copy, Debug)]
+enum Call {
+    Put,
+    Get,
+    /// What `SET NX EX` does.
+    Hold {
+        wins: bool,
+    },
+    GetOfHold,
+    Expire,
+    PutForAWhile,
+}
+
+const PLAIN: [Call; 3] = [Call::Put, Call::Put, Call::Get];
+const HOLDS: [Call; 5] = [
+    Call::Hold { wins: true },
+    Call::Hold { wins: false },
+    Call::GetOfHold,
+    Call::Expire,
+    Call::PutForAWhile,
+];
+
+impl Call {
+    async fn make(self, pool: &Pool, caller: &Caller, key: Key) -> Result<(), String> {
+        let (server, seat, ten_minutes) =
+            (&caller.server, pool.workload.name(key), Expiry::After(ms(600_000)));
+        match self {
+            Call::Put => done(put(pool, caller, key).await),
+            Call::Get => done(get(pool, caller, key).await),
+            Call::Hold { wins } => {
+                let version = said(server.put_if(seat, "held", ten_minutes, Condition::Absent).await)?;
+                require(version.is_some() == wins, "a hold has the wrong outcome")
+            }
+            Call::Expire => require(said(server.expire(seat, ten_minutes).await)?, "a hold is gone"),
+            Call::PutForAWhile => said(server.put_expiring(seat, "held", ten_minutes).await),
+            Call::GetOfHold => require(said(server.get(seat).await)?.is_some(), "a hold is gone"),
+        }
+    }
+}
+
+/// The calls go to one new key. `expected` has the frames, requests, atomics, fences and round trips of each.
+fn costs_are<const N: usize>(flushing: Flushing, calls: [Call; N], expected: [[usize; 5]; N]) {
     let adjust = |recipe: &mut Recipe| {
         make_roomy(recipe, 3, 1);
         recipe.card = Some(Card { flushing, late_one_in: 0 });
@@ -47,6 +89,12 @@ fn costs_are(flushing: Flushing, expected: [[usize; 5]; 3]) {
     play_on(adjust, async move |pool, caller| {
         // This takes space, which later calls find at hand.
         lone_key(pool, &caller).await;
+        if matches!(calls[0], Call::Hold { .. }) {
+            // A server asks for the clocks ahead once it has had to do with deadlines.
+            Call::PutForAWhile.make(pool, &caller, 0).await?;
+            Call::GetOfHold.make(pool, &caller, 0).await?;
+            Call::Put.make(pool, &caller, 0).await?;
+        }
         kill_all(pool, Role::Meta);
         let weather = Weather { is_steady: true, ..Weather::CALM };
         pool.network.set_weather(weather);
@@ -57,9 +105,9 @@ fn costs_are(flushing: Flushing, expected: [[usize; 5]; 3]) {
         let bucket_of = |key| pool.plan.geometry.locate(&pool.workload.name(key)).0;
         let key = (1..KEYS).find(|&key| bucket_of(key) != bucket_of(0)).ok_or("all keys share a bucket")?;
         let mut costs = Vec::new();
-        for is_put in [true, true, false] {
+        for call in calls {
             let began = pool.world.now();
-            done(if is_put { put(pool, &caller, key).await } else { get(pool, &caller, key).await })?;
+            call.make(pool, &caller, key).await?;
             let round_trips = (pool.world.now() - began).as_nanos() / (weather.delay * 2).as_nanos();
             pool.world.sleep(ms(10)).await;
             costs.push(Cost { round_trips, ..tally.take() });
@@ -71,42 +119,48 @@ fn costs_are(flushing: Flushing, expected: [[usize; 5]; 3]) {
             fences,
             round_trips: round_trips as u128,
         });
-        require(costs == expected, &format!("an insert, an overwrite and a get cost {costs:?}"))
+        require(costs == expected, &format!("{calls:?} cost {costs:?}"))
     });
 }
 
 #[test]
-fn a_put_takes_twelve_atomics_and_no_fence_where_visible_is_durable() {
-    costs_are(Flushing::Needless, [[7, 22, 12, 0, 4], [9, 24, 12, 0, 4], [3, 5, 0, 0, 2]]);
+fn a_put_takes_three_atomics_and_no_fence_where_visible_is_durable() {
+    costs_are(Flushing::Needless, PLAIN, [[9, 15, 3, 0, 2], [9, 15, 3, 0, 2], [3, 3, 0, 0, 2]]);
 }
 
 #[test]
-fn flushes_add_a_fence_to_each_look_and_two_to_each_swap() {
-    costs_are(Flushing::ByRequest, [[7, 32, 12, 9, 4], [9, 34, 12, 9, 4], [3, 8, 0, 3, 2]]);
+fn flushes_add_a_fence_to_each_look_and_mark_and_two_to_each_swap() {
+    costs_are(Flushing::ByRequest, PLAIN, [[9, 27, 3, 12, 2], [9, 27, 3, 12, 2], [3, 5, 0, 2, 2]]);
 }
 
-/// A writer sleeps before its copies, and another overtakes it with a put of the same key or of its neighbour.
+/// An `expire` reads the record first, as any update does.
 #[test]
-fn a_copy_that_loses_leaves_its_followers_slots_alone() {
+fn a_time_to_live_adds_nothing_to_the_cost_of_a_write_or_a_get() {
+    costs_are(
+        Flushing::Needless,
+        HOLDS,
+        [[9, 15, 3, 0, 2], [4, 4, 0, 0, 2], [3, 3, 0, 0, 2], [12, 18, 3, 0, 3], [9, 15, 3, 0, 2]],
+    );
+}
+
+/// A writer has reached only the first box, and another overtakes it with a put of the same key or of its neighbour.
+#[test]
+fn a_swap_that_loses_leaves_its_slot_alone() {
     let adjust = |recipe: &mut Recipe| {
         (recipe.client.timing.release_after, recipe.meta.idle_sweep_every) = (ms(60_000), ms(60_000));
     };
     play_on(adjust, async |pool, sleeper| {
         let rival = pool.start(Role::Server);
-        let (bucket, _, followers) = lone_key(pool, &sleeper).await;
+        let (bucket, replicas) = lone_key(pool, &sleeper).await;
         kill_all(pool, Role::Meta);
         let rival = rival.caller().ok_or("the rival has not connected")?;
         let slots = || {
             let read =
                 |model: Rc<ModelBox>| model.peek(slot_on(pool, &model, bucket), SLOT_BYTES, Slot::from_bytes);
-            followers.map(|follower| read(box_of(pool, bucket, follower)))
+            replicas.map(|replica| read(box_of(pool, bucket, replica)))
         };
         for sleepers_key in [0, 1] {
-            let has_swapped = upon(pool, |pool, access, place| {
-                swaps_head(access, place)
-                    .then(|| access.sender.pause_until(pool.world.now() + ms(100)))
-                    .is_some()
-            });
+            let has_swapped = strand(pool, &sleeper.process, &boxes_of(pool, bucket)[..1], ms(100));
             let overtake = async {
                 has_swapped.await?;
                 done(put(pool, &rival, 0).await)?;
@@ -117,47 +171,29 @@ fn a_copy_that_loses_leaves_its_followers_slots_alone() {
             done(slept)?;
             pool.world.sleep(ms(50)).await;
             let has_summary = |slot: &Slot| slot.summary(&pool.plan.geometry, bucket).is_some();
-            require(slots().iter().all(has_summary), "a follower is left without a summary")?;
+            require(slots().iter().all(has_summary), "a replica is left without a mark")?;
             require(slots() == left_by_rival?, "the loser has touched the slots")?;
         }
         Ok(())
     });
 }
 
-/// A rival's swap gets the first word of a follower's summary, and no more.
+/// Otherwise one late mark would keep the scrub from ever resting.
 #[test]
-fn a_copy_that_wins_only_some_words_mends_its_followers_summary() {
+fn the_scrub_mends_a_mark_that_a_late_one_has_spoiled() {
     play(async |pool, caller| {
-        let (bucket, _, [follower, _]) = lone_key(pool, &caller).await;
-        let model = box_of(pool, bucket, follower);
-        let (address, target) = (slot_on(pool, &model, bucket), model.clone());
-        let torn = upon(pool, move |_, access, _| {
-            let strikes =
-                Rc::ptr_eq(access.target, &target) && is_cas(access) && access.verb.span().0 == address + 8;
-            strikes.then(|| target.store(address + 8, &[7; 8])).is_some()
-        });
-        done(put(pool, &caller, 0).await).and(torn.await)?;
-        pool.world.sleep(ms(50)).await;
-        let slot = model.peek(address, SLOT_BYTES, Slot::from_bytes);
-        require(slot.summary(&pool.plan.geometry, bucket).is_some(), "the follower is left without a summary")
-    });
-}
-
-/// Otherwise one lost race would keep the scrub from ever resting.
-#[test]
-fn the_scrub_mends_a_summary_that_a_loser_has_spoiled() {
-    play(async |pool, caller| {
-        let (bucket, primary, _) = lone_key(pool, &caller).await;
-        let model = box_of(pool, bucket, primary);
+        let (bucket, [first, ..]) = lone_key(pool, &caller).await;
+        let model = box_of(pool, bucket, first);
         let address = slot_on(pool, &model, bucket);
         let slot = || model.peek(address, SLOT_BYTES, Slot::from_bytes);
         let has_summary = || slot().summary(&pool.plan.geometry, bucket).is_some();
-        let of_another_head = slot().summary;
+        let of_another_head = slot().mark;
         done(put(pool, &caller, 0).await)?;
+        pool.world.sleep(ms(10)).await;
         model.store(address + 8, of_another_head.map(u64::to_le_bytes).as_flattened());
-        require(!has_summary(), "the summary is not spoiled")?;
+        require(!has_summary(), "the mark is not spoiled")?;
         pool.start(Role::Mender);
-        pool.eventually(ms(3000), async || require(has_summary(), "the summary stays spoiled")).await?;
+        pool.eventually(ms(3000), async || require(has_summary(), "the mark stays spoiled")).await?;
         done(get(pool, &caller, 0).await)
     });
 }

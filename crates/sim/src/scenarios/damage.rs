@@ -4,15 +4,15 @@ use history::Refusal;
 
 use super::*;
 
-/// A repair makes a primary forget a state that only it had, and an increment follows. Before the next
+/// A repair makes a replica forget a state that only it had, and an increment follows. Before the next
 /// tick that box comes back with a disk from just before the damage.
 #[test]
 fn a_disk_from_before_a_repair_is_old() {
     play(async |pool, caller| {
-        let (world, (bucket, primary, _)) = (&pool.world, lone_key(pool, &caller).await);
-        let (target, image) = (box_of(pool, bucket, primary), Rc::new(Cell::new(Vec::new())));
+        let (world, (bucket, [first, ..])) = (&pool.world, lone_key(pool, &caller).await);
+        let (target, image) = (box_of(pool, bucket, first), Rc::new(Cell::new(Vec::new())));
         kill_all(pool, Role::Meta);
-        tamper(&caller, bucket, primary, |header| header.state.rank.seq += 1).await;
+        propose_on(&caller, bucket, &[first], |_| ()).await;
         let slot = slot_on(pool, &target, bucket);
         spoil_head(pool, &target, bucket);
         start_dogged_mender(pool, |config| (config.round_every, config.scrub_rest) = (ms(5000), ms(100)));
@@ -31,12 +31,12 @@ fn a_disk_from_before_a_repair_is_old() {
     });
 }
 
-/// A repair's swap wins and its answer is lost. Before it is tried again, that replica promises a view.
+/// A repair's swap wins and its answer is lost. Before it is tried again, that replica votes for one of two rivals.
 #[test]
 fn a_repair_leaves_alone_a_replica_that_votes_again() {
     play(async |pool, caller| {
-        let (world, (bucket, primary, [_, follower])) = (&pool.world, lone_key(pool, &caller).await);
-        let target = box_of(pool, bucket, follower);
+        let (world, (bucket, [first, _, third])) = (&pool.world, lone_key(pool, &caller).await);
+        let target = box_of(pool, bucket, third);
         kill_all(pool, Role::Meta);
         start_dogged_mender(pool, |config| config.patience = ms(500));
         world.sleep(ms(200)).await;
@@ -45,9 +45,9 @@ fn a_repair_leaves_alone_a_replica_that_votes_again() {
         report_damage(&target, bucket);
         repaired.await?;
         world.sleep(ms(100)).await;
-        tamper(&caller, bucket, primary, |header| header.state.rank.seq += 1).await;
-        tamper(&caller, bucket, follower, |header| header.promised = header.promised.next()).await;
-        // The head is sound again, so the audit can watch over its promise.
+        propose_on(&caller, bucket, &[first], |_| ()).await;
+        propose_on(&caller, bucket, &[third], |_| ()).await;
+        // The head is sound again, so the audit can watch over its vote.
         let flipped = pool.auditor.damaged.take();
         world.sleep(ms(600)).await;
         pool.auditor.damaged.replace(flipped);
@@ -74,8 +74,8 @@ fn a_repair_that_is_tried_again_gives_no_rank_twice() {
     let adjust = |recipe: &mut Recipe| recipe.client.timeout = ms(5000);
     play_on(adjust, async |pool, caller| {
         let (world, other) = (&pool.world, pool.start(Role::Server));
-        let (bucket, primary, _) = lone_key(pool, &caller).await;
-        let target = box_of(pool, bucket, primary);
+        let (bucket, [first, ..]) = lone_key(pool, &caller).await;
+        let target = box_of(pool, bucket, first);
         kill_all(pool, Role::Meta);
         start_dogged_mender(pool, |config| config.patience = ms(500));
         world.sleep(ms(200)).await;
@@ -84,9 +84,7 @@ fn a_repair_that_is_tried_again_gives_no_rank_twice() {
         report_damage(&target, bucket);
         repaired.await?;
         world.sleep(ms(150)).await;
-        // The repair has ended the old view, so the second flip goes to whichever replica has the increment alone.
-        let target = box_of(pool, bucket, roles(&caller, bucket).await.0);
-        let swapped = pause_next_swapper(pool);
+        let swapped = strand(pool, &caller.process, std::slice::from_ref(&target), ms(1500));
         let meanwhile = async {
             swapped.await?;
             spoil_head(pool, &target, bucket);
@@ -101,19 +99,19 @@ fn a_repair_that_is_tried_again_gives_no_rank_twice() {
     });
 }
 
-/// The followers restart, and perhaps the primary, whose head is damaged just as catching up begins. Later it comes
+/// Two replicas restart, and perhaps the third, whose head is damaged just as catching up begins. Later it comes
 /// back with an image from before the damage.
 fn disk_from_before_a_rejoin(primary_restarts: bool, misses_ticks: bool, is_ahead: bool) {
     for has_witness_boxes in [false, true] {
         let adjust = |recipe: &mut Recipe| choose_witnesses(recipe, has_witness_boxes);
         play_on(adjust, async move |pool, caller| {
-            let (world, (bucket, primary, followers)) = (&pool.world, lone_key(pool, &caller).await);
-            let (target, image) = (box_of(pool, bucket, primary), Rc::new(Cell::new(Vec::new())));
+            let (world, (bucket, [first, others @ ..])) = (&pool.world, lone_key(pool, &caller).await);
+            let (target, image) = (box_of(pool, bucket, first), Rc::new(Cell::new(Vec::new())));
             kill_all(pool, Role::Meta);
             if is_ahead {
-                tamper(&caller, bucket, primary, |header| header.state.rank.seq += 1).await;
+                propose_on(&caller, bucket, &[first], |_| ()).await;
             }
-            restart(pool, &followers.map(|replica| box_of(pool, bucket, replica)));
+            restart(pool, &others.map(|replica| box_of(pool, bucket, replica)));
             restart(pool, primary_restarts.then_some(&target));
             start_dogged_mender(pool, |config| (config.round_every, config.scrub_rest) = (ms(5000), ms(100)));
             let (taken, flipped) = (image.clone(), target.clone());
@@ -163,14 +161,14 @@ fn an_active_replica_that_missed_its_tick_loses_no_write() {
 }
 
 /// A put is on two replicas. One comes back with an old disk, and the other's record is damaged.
-/// Its summary still shows the put, so the two that agree on the state before must not overrule it.
+/// Its mark still shows the put, so the two that agree on the state before must not overrule it.
 #[test]
 fn a_sound_summary_of_a_later_state_is_not_overruled() {
     for (has_witness_boxes, is_trusted) in [(false, false), (true, false), (true, true)] {
         let adjust = |recipe: &mut Recipe| choose_witnesses(recipe, has_witness_boxes);
         play_on(adjust, async move |pool, mut caller| {
-            let (world, (bucket, primary, [first, second])) = (&pool.world, lone_key(pool, &caller).await);
-            let [old, witness, lagging] = [primary, first, second].map(|it| box_of(pool, bucket, it));
+            let (world, (bucket, _)) = (&pool.world, lone_key(pool, &caller).await);
+            let [old, witness, lagging] = boxes_of(pool, bucket);
             let image = image_of(&old);
             lagging.lose_power(world);
             done(put(pool, &caller, 0).await)?;
@@ -245,36 +243,35 @@ fn a_damaged_witness_is_not_quarantined_while_the_others_are_silent() {
     });
 }
 
-/// A put has reached the primary, whose record is then damaged. The mender hears the follower just before the copy lands
+/// A put has reached one replica, whose record is then damaged. The mender hears a second just before the copy lands
 /// there. Had it landed first, the two sound replicas would have shown the third what it needs.
 #[test]
 fn no_replica_is_quarantined_for_a_copy_that_was_on_its_way() {
     play_on(one_partition, async |pool, caller| {
-        let (world, (bucket, primary, followers)) = (&pool.world, lone_key(pool, &caller).await);
-        let [primary, follower, restarted] =
-            [primary, followers[0], followers[1]].map(|it| box_of(pool, bucket, it));
+        let (world, (bucket, _)) = (&pool.world, lone_key(pool, &caller).await);
+        let [damaged, second, restarted] = boxes_of(pool, bucket);
         kill_all(pool, Role::Meta);
-        let slot = slot_on(pool, &follower, bucket);
-        let read_slot = || follower.peek(slot, layout::SLOT_BYTES, <[u8]>::to_vec);
+        let slot = slot_on(pool, &second, bucket);
+        let read_slot = || second.peek(slot, layout::SLOT_BYTES, <[u8]>::to_vec);
         restarted.lose_power(world);
         let before = read_slot();
         done(put(pool, &caller, 0).await)?;
         world.sleep(ms(100)).await;
         // The copy is taken back. It lands again once a worker has read the slots, and goes on to the damaged record.
         let after = read_slot();
-        follower.store(slot, &before);
-        let head = primary.word(slot_on(pool, &primary, bucket));
-        let record = pool.anatomy(&primary).reach(bucket, head).next().ok_or("no record")?;
-        pool.auditor.damaged.borrow_mut().push(primary.address.clone());
-        flip_two_bits(&primary, record.address);
+        second.store(slot, &before);
+        let head = damaged.word(slot_on(pool, &damaged, bucket));
+        let record = pool.anatomy(&damaged).reach(bucket, head).next().ok_or("no record")?;
+        pool.auditor.damaged.borrow_mut().push(damaged.address.clone());
+        flip_two_bits(&damaged, record.address);
         restarted.boot(world);
         let (has_begun, target) = (Cell::new(false), restarted.clone());
         let landed = upon(pool, move |_, access, place| {
             // Only catching up counts, which is claimed on its target's board. Other work reads the record earlier.
             let claims = is_cas(access) && place == Place::WorkBoard && Rc::ptr_eq(access.target, &target);
             has_begun.update(|it| it || claims);
-            let reads_record = Rc::ptr_eq(access.target, &primary) && access.verb.span().0 == record.address;
-            (has_begun.get() && reads_record).then(|| follower.store(slot, &after)).is_some()
+            let reads_record = Rc::ptr_eq(access.target, &damaged) && access.verb.span().0 == record.address;
+            (has_begun.get() && reads_record).then(|| second.store(slot, &after)).is_some()
         });
         start_dogged_mender(pool, |_| ());
         landed.await?;

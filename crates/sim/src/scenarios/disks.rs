@@ -9,8 +9,8 @@ use super::*;
 fn a_pair_does_not_resume_without_a_third_box_that_is_up() {
     let adjust = |recipe: &mut Recipe| recipe.mender.wait_for_third = ms(10);
     play_on(adjust, async |pool, caller| {
-        let (world, (bucket, primary, [first, second])) = (&pool.world, lone_key(pool, &caller).await);
-        let [old, witness, lagging] = [primary, first, second].map(|it| box_of(pool, bucket, it));
+        let (world, (bucket, _)) = (&pool.world, lone_key(pool, &caller).await);
+        let [old, witness, lagging] = boxes_of(pool, bucket);
         let image = old.medium.borrow().image();
         lagging.lose_power(world);
         done(put(pool, &caller, 0).await)?;

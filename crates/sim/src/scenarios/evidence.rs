@@ -18,8 +18,8 @@ fn keeps_its_replica(pool: &Pool, model: &ModelBox) -> Result<(), String> {
 #[test]
 fn a_sweep_scans_an_array_whose_word_is_damaged() {
     play_on(one_partition, async |pool, caller| {
-        let (bucket, primary, _) = lone_key(pool, &caller).await;
-        let model = box_of(pool, bucket, primary);
+        let (bucket, [first, ..]) = lone_key(pool, &caller).await;
+        let model = box_of(pool, bucket, first);
         let anatomy = pool.anatomy(&model);
         let head = model.word(slot_on(pool, &model, bucket));
         let record = anatomy.reach(bucket, head).next().ok_or("no record")?;
@@ -30,7 +30,7 @@ fn a_sweep_scans_an_array_whose_word_is_damaged() {
     });
 }
 
-/// The writer has read the primary's record, and its new one points to the same value of a neighbour. The audit
+/// The writer has read a replica's record, and its new one points to the same value of a neighbour. The audit
 /// fails the run if that value is freed.
 #[test]
 fn a_sweep_spares_a_value_that_was_passed_on_from_a_damaged_record() {
@@ -165,7 +165,7 @@ fn a_disk_is_not_blank_while_its_table_names_any_array() {
 /// Starts a mender whose scrub has just ended its one pass, so that only vetting looks at buckets.
 async fn start_idle_mender(pool: &Rc<Pool>) {
     kill_all(pool, Role::Mender);
-    start_dogged_mender(pool, |config| config.patience = ms(1000));
+    start_dogged_mender(pool, |config| (config.patience, config.calms) = (ms(1000), false));
     pool.world.sleep(ms(500)).await;
 }
 
@@ -173,8 +173,8 @@ async fn start_idle_mender(pool: &Rc<Pool>) {
 #[test]
 fn an_old_disk_is_kept_until_two_other_replicas_have_its_writes() {
     play_on(one_partition, async |pool, caller| {
-        let (world, (bucket, primary, [first, second])) = (&pool.world, lone_key(pool, &caller).await);
-        let [witness, old, lagging] = [primary, first, second].map(|it| box_of(pool, bucket, it));
+        let (world, (bucket, _)) = (&pool.world, lone_key(pool, &caller).await);
+        let [witness, old, lagging] = boxes_of(pool, bucket);
         start_idle_mender(pool).await;
         pool.network.cut(Some(caller.process.clone()), Some(lagging.process()), world.now() + ms(5000));
         done(put(pool, &caller, 0).await)?;
@@ -182,13 +182,13 @@ fn an_old_disk_is_kept_until_two_other_replicas_have_its_writes() {
         pool.network.reset(ms(0), |node, _| Rc::ptr_eq(node, &caller.process));
         let image = image_of(&old);
         world.sleep(ms(500)).await;
-        let rank_on = |model| header_on(pool, model, bucket).map(|header| header.state.rank);
-        require(rank_on(&lagging) < rank_on(&witness), "the script has left no replica behind")?;
+        let seq = |model| seq_on(pool, model, bucket);
+        require(seq(&lagging) < seq(&witness), "the script has left no replica behind")?;
         roll_back(pool, &old, image);
         old.boot(world);
         let is_given_up = async || require(keeps_its_replica(pool, &old).is_err(), "the old disk stays");
         pool.eventually(ms(3000), is_given_up).await?;
-        require(rank_on(&lagging) == rank_on(&witness), "a write has been left with one copy")
+        require(seq(&lagging) == seq(&witness), "a write has been left with one copy")
     });
 }
 
@@ -250,8 +250,8 @@ fn an_empty_disk_is_not_let_in_while_another_replica_is_away() {
 #[test]
 fn a_disk_with_an_earlier_replica_is_not_believed() {
     play_on(one_partition, async |pool, caller| {
-        let (bucket, primary, _) = lone_key(pool, &caller).await;
-        let model = box_of(pool, bucket, primary);
+        let (bucket, [first, ..]) = lone_key(pool, &caller).await;
+        let model = box_of(pool, bucket, first);
         let owner = pool.anatomy(&model).owner(Array(0)).ok_or("no array")?;
         let earlier = Owner { birth: owner.birth.wrapping_sub(1), ..owner };
         model.damage(pool.plan.array_word(Array(0)), layout::array_word(Some(earlier)));
@@ -395,8 +395,8 @@ fn a_restarted_replica_does_not_wait_for_a_third_box_that_is_out() {
     });
 }
 
-/// A get has heard one follower, and waits for the other. Meanwhile that follower's record is moved, and a sweep
-/// begins. The step that takes over is in the sweep's epoch, and waits for the primary until the old record is free.
+/// A get has heard one replica, and waits for a second. Meanwhile that replica's record is moved, and a sweep
+/// begins. The step that takes over is in the sweep's epoch, and waits for the third until the old record is free.
 #[test]
 fn a_get_follows_no_head_from_an_earlier_era() {
     let adjust = |recipe: &mut Recipe| {
@@ -406,7 +406,7 @@ fn a_get_follows_no_head_from_an_earlier_era() {
     };
     play_on(adjust, async |pool, reader| {
         let (world, other) = (&pool.world, pool.start(Role::Server));
-        let (bucket, primary, [heard, silent]) = lone_key(pool, &reader).await;
+        let (bucket, [heard, silent, third]) = lone_key(pool, &reader).await;
         // The lease of the dead mender would hold up the sweep.
         world.sleep(ms(1000)).await;
         kill_all(pool, Role::Meta);
@@ -424,7 +424,7 @@ fn a_get_follows_no_head_from_an_earlier_era() {
             tamper(&other, bucket, heard, |_| ()).await;
             pool.start(Role::Meta);
             world.sleep(ms(240)).await;
-            hold_up(primary, ms(250));
+            hold_up(third, ms(250));
         };
         done(futures::join!(get(pool, &reader, 0), meanwhile).0)
     });

@@ -169,6 +169,81 @@ fn a_write_that_is_held_up_across_the_cut_does_not_land_before_it() {
     });
 }
 
+#[test]
+fn a_write_that_a_dead_server_has_left_on_one_box_is_not_exported_and_then_missed() {
+    exports_beside_a_stranded_write(Holder::IsInReach);
+}
+
+#[test]
+fn a_stranded_write_is_not_exported_though_its_box_was_out_as_the_export_began() {
+    exports_beside_a_stranded_write(Holder::MissesTheNotice);
+}
+
+#[test]
+fn a_stranded_write_is_not_exported_though_its_box_was_out_just_after_the_announcement() {
+    exports_beside_a_stranded_write(Holder::GetsOnlyTheNotice);
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Holder {
+    IsInReach,
+    MissesTheNotice,
+    GetsOnlyTheNotice,
+}
+
+fn exports_beside_a_stranded_write(case: Holder) {
+    const KEYS: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
+    for (key, position) in KEYS.into_iter().zip((0..3).cycle()) {
+        play_on_seeds(2, few_buckets, async move |pool, caller| {
+            for key in KEYS {
+                said(caller.server.put(key, "1").await)?;
+            }
+            kill_all(pool, Role::Mender);
+            let map = caller.server.node().map();
+            let partition = map.partition(map.locate(key.as_bytes()).0.partition);
+            let box_id = partition.replicas().nth(position).map(|(_, site)| site.box_id);
+            let holder =
+                pool.network.boxes.iter().find(|it| map.find(&it.address) == box_id).ok_or("no box")?;
+            let (node, author) = another_server(pool).await?;
+            let stranded =
+                verbs::strand(pool, &author.process, std::slice::from_ref(holder), verbs::FOR_GOOD);
+            let put = async move { _ = author.server.put(key, "2").await };
+            pool.network.host(&node.process).spawn(Box::pin(put));
+            stranded.await?;
+            pool.kill(&node);
+
+            let export = Export::begin(pool, ms(400)).await?;
+            let (exporter, model) = (export.node.process.clone(), holder.clone());
+            let cut_off = move |pool: &Rc<Pool>| {
+                let is_due = case == Holder::MissesTheNotice
+                    || (case == Holder::GetsOnlyTheNotice && phase_on(&model).is_some());
+                let until = pool.world.now() + ms(60_000);
+                is_due
+                    .then(|| pool.network.cut(Some(exporter.clone()), Some(model.process()), until))
+                    .is_some()
+            };
+            if !cut_off(pool) {
+                drop(upon(pool, move |pool, _, _| cut_off(pool)));
+            }
+            pool.eventually(ms(5000), async || require(export.has_begun_to_read.get(), "it reads nothing"))
+                .await?;
+            pool.network.cut(
+                Some(caller.process.clone()),
+                Some(holder.process()),
+                pool.world.now() + ms(150),
+            );
+            let seen = said(caller.server.get(key).await)?.map(|item| number(&item.value));
+            pool.world.sleep(ms(200)).await;
+            said(caller.server.increment(key, 10, i64::MIN..=i64::MAX).await)?;
+            let exported = match export.end(pool, &Traffic::default()).await? {
+                Err(ExportError::LostTrack) if case != Holder::IsInReach => return Ok(()),
+                outcome => outcome.map_err(|error| error.to_string())?[key],
+            };
+            require(Some(exported) <= seen, "the export has a write that a get after its cut has missed")
+        });
+    }
+}
+
 /// All of it happens while the export sleeps, and the index doubles too.
 #[test]
 fn an_export_holds_what_is_deleted_or_expires_after_its_cut_and_nothing_that_is_added() {

@@ -39,21 +39,21 @@ fn is_not_freed(pool: &Pool, model: &ModelBox, kept: &[Extent]) -> Result<(), St
     require(!is_freed, "a sweep has freed what a restored replica needs")
 }
 
-/// A put loses its CAS to a flipped head. It has written its summary by then, which shows a rank that never existed,
-/// and no longer names the head. Sweeps run, and then a follower restarts.
+/// A put loses its CAS to a flipped head. Sweeps run, and another replica restarts.
 #[test]
 fn a_swap_that_loses_to_a_flipped_head_costs_no_bucket() {
     for has_witness_boxes in [false, true] {
         let adjust = |recipe: &mut Recipe| choose_witnesses(recipe, has_witness_boxes);
         play_on(adjust, async |pool, caller| {
-            let (bucket, _, [follower, _]) = lone_key(pool, &caller).await;
+            let (bucket, _) = lone_key(pool, &caller).await;
+            let [weak, second, _] = boxes_of(pool, bucket);
             let flipped = upon(pool, move |pool, access, place| {
                 let stages = matches!((access.verb, place), (Verb::Write { .. }, Place::Heap { .. }));
-                stages && flip(pool, access.target, bucket, Part::Head).is_ok()
+                stages && Rc::ptr_eq(access.target, &weak) && flip(pool, &weak, bucket, Part::Head).is_ok()
             });
             let restarted = async {
                 flipped.await?;
-                restart(pool, [&box_of(pool, bucket, follower)]);
+                restart(pool, [&second]);
                 Ok::<_, String>(())
             };
             futures::join!(restarted, put(pool, &caller, 0)).0?;
@@ -71,8 +71,8 @@ fn a_swap_that_loses_to_a_flipped_head_costs_no_bucket() {
 fn a_flipped_bit_in_the_last_copy_of_a_write_is_undone() {
     for part in [Part::Head, Part::Header, Part::Value] {
         play(async move |pool, caller| {
-            let (world, (bucket, primary, [first, second])) = (&pool.world, lone_key(pool, &caller).await);
-            let [old, witness, lagging] = [primary, first, second].map(|it| box_of(pool, bucket, it));
+            let (world, (bucket, _)) = (&pool.world, lone_key(pool, &caller).await);
+            let [old, witness, lagging] = boxes_of(pool, bucket);
             let image = image_of(&old);
             lagging.lose_power(world);
             done(put(pool, &caller, 0).await)?;
@@ -95,16 +95,16 @@ fn a_flipped_bit_in_the_last_copy_of_a_write_is_undone() {
 #[test]
 fn a_value_is_read_behind_a_damaged_head() {
     play(async |pool, caller| {
-        let (world, (bucket, primary, [first, second])) = (&pool.world, lone_key(pool, &caller).await);
-        let [primary, follower, lagging] = [primary, first, second].map(|it| box_of(pool, bucket, it));
+        let (world, (bucket, _)) = (&pool.world, lone_key(pool, &caller).await);
+        let [first, second, lagging] = boxes_of(pool, bucket);
         pool.network.cut(Some(caller.process.clone()), Some(lagging.process()), world.now() + ms(1000));
         done(put(pool, &caller, 0).await)?;
         pool.network.reset(ms(0), |_, _| true);
         world.sleep(ms(1500)).await;
-        let entry = header_on(pool, &primary, bucket).ok_or("no record")?.state.entries[0];
-        pool.auditor.damaged.borrow_mut().push(primary.address.clone());
-        flip_two_bits(&primary, span(entry.extent()).start);
-        spoil_head(pool, &follower, bucket);
+        let entry = header_on(pool, &first, bucket).ok_or("no record")?.state.entries[0];
+        pool.auditor.damaged.borrow_mut().push(first.address.clone());
+        flip_two_bits(&first, span(entry.extent()).start);
+        spoil_head(pool, &second, bucket);
         pool.start(Role::Mender);
         world.sleep(ms(3000)).await;
         done(get(pool, &caller, 0).await)?;

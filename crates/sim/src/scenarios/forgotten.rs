@@ -188,7 +188,7 @@ fn a_value_does_not_pass_for_a_child_behind_a_level_word() {
     play_on(with_two_idle_boxes, async |pool, caller| {
         let (holders, idle) = stop_idle_boxes(pool, &caller);
         let mut rank = protocol::Rank::default();
-        rank.view.generation.0 = 500;
+        rank.generation.0 = 500;
         let map = caller.server.node().map();
         for model in &holders {
             for (.., site) in map.replicas_on(map.find(&model.address).ok_or("no box")?) {
@@ -365,10 +365,20 @@ async fn forget_a_child(
     done(put(pool, caller, first_key_in(pool, 1)).await)?;
     let (holders, idle) = stop_idle_boxes(pool, caller);
     start_growing_mender(pool);
+    let is_meant = move |it: Header| if with_keys { !it.state.entries.is_empty() } else { it.state.unborn };
     let has_child = move |pool: &Pool, model: &ModelBox| {
         let header = pool.anatomy(model).slots_of(CHILD).next().and_then(|_| header_on(pool, model, CHILD));
-        header.is_some_and(|it| if with_keys { !it.state.entries.is_empty() } else { it.state.unborn })
+        header.is_some_and(is_meant)
     };
+    let all = holders.clone();
+    drop(upon(pool, move |pool, access, place| {
+        let Verb::Cas { new, .. } = access.verb else { return false };
+        let strikes =
+            swaps_head(access, place) && pool.anatomy(access.target).header(CHILD, new).is_some_and(is_meant);
+        let others = all.iter().filter(|model| strikes && !Rc::ptr_eq(model, access.target));
+        others.for_each(|model| model.lose_power(&pool.world));
+        strikes
+    }));
     mender_dies_once(pool, has_child).await?;
     let (late, early): (Boxes, Boxes) = holders.iter().cloned().partition(|it| has_child(pool, it));
     require(late.len() == 1, "the child is not on one replica")?;
@@ -776,7 +786,13 @@ fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
         }
         stop(pool, &holders[2]);
         holders[..2].iter().chain(&others).for_each(|model| restart_without_label(pool, model));
-        recover_map(pool, &out).await?;
+        if matches!(deed, DeedIs::Sound | DeedIs::GoneBackWithHeap) {
+            recover_map(pool, &out).await?;
+        } else {
+            // With that box given up, only the traces of the move can make the key wait for it.
+            out.iter().for_each(|model| model.boot(&pool.world));
+            recover_without(pool, std::slice::from_ref(&holders[2].address)).await?;
+        }
         start_dogged_mender(pool, |config| config.wait_for_third = ms(10));
         if deed != DeedIs::Sound {
             pool.world.sleep(ms(2000)).await;
@@ -865,9 +881,8 @@ fn a_recovered_map_loses_no_write_to_a_box_that_has_forgotten_a_whole_replica() 
     recovers_a_map_from_before_one_move(DeedIs::GoneBackWithAllSlots, Second::ComesBack);
 }
 
-/// docs/known-issues.md. Nothing is left that could tell of the move.
+/// Nothing is left that could tell of the move.
 #[test]
-#[should_panic(expected = "a get answers without the last write")]
 fn a_recovered_map_loses_no_write_to_a_box_that_has_forgotten_a_replica_and_its_records() {
     recovers_a_map_from_before_one_move(DeedIs::GoneBackWithHeap, Second::ComesBack);
 }
@@ -909,7 +924,7 @@ fn a_record_is_told_without_its_head() {
                 && !header.state.entries.is_empty()
             {
                 let tell = |address, from| layout::Header::identify(plan, address, bytes, &suspects(from));
-                let generation = header.state.rank.view.generation;
+                let generation = header.state.rank.generation;
                 require(tell(extent.address, generation) == Some(bucket.partition), "a record is missed")?;
                 require(tell(extent.address + 8, generation).is_none(), "a copy passes for a record")?;
                 let later = protocol::Generation(generation.0 + 1);

@@ -44,9 +44,8 @@ pub async fn leave_a_child_unborn(pool: &Rc<Pool>, caller: &Caller) -> Result<Bu
     pool.world.sleep(ms(200)).await;
     let child = Bucket { index: 1, ..Bucket::default() };
     let touch = async |step: &replica::Step| {
-        replica::register::look(step).await?;
-        let plan = replica::register::plan(step)?;
-        replica::register::advance(step, plan, Tier::Settle, |_| ()).await.map(drop)
+        let latest = replica::register::read(step).await?;
+        replica::register::advance(step, latest, Tier::Settle, |_| ()).await.map(drop)
     };
     in_steps(caller, child, touch).await;
     Ok(child)
@@ -100,10 +99,10 @@ fn a_deposed_mender_does_not_empty_the_new_slots() {
         put_all(pool, &caller).await?;
         pool.world.sleep(ms(100)).await;
         let child = Bucket { index: 1, ..Bucket::default() };
-        let rank_on = |model: &Rc<ModelBox>| header_on(pool, model, child).map(|header| header.state.rank);
-        let before = Vec::from_iter(pool.network.boxes.iter().map(rank_on));
+        let seq = |model: &Rc<ModelBox>| seq_on(pool, model, child);
+        let before = Vec::from_iter(pool.network.boxes.iter().map(seq));
         pool.world.sleep(ms(3500)).await;
-        let is_kept = pool.network.boxes.iter().zip(before).all(|(model, rank)| rank_on(model) >= rank);
+        let is_kept = pool.network.boxes.iter().zip(before).all(|(model, before)| seq(model) >= before);
         require(is_kept, "a new slot has been emptied")?;
         pool.kill(&first);
         pool.network.boxes.iter().for_each(|model| pool.anatomy(model).revoke_servers());

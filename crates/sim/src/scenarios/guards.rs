@@ -7,7 +7,7 @@ use client::{Condition, Expiry, Item, Server, Update};
 use futures::future::join_all;
 use layout::Version;
 
-use super::answers::{Sleeper, be_patient, said};
+use super::answers::{be_patient, said};
 use super::late::is_listed;
 use super::transactions::another_server;
 use super::*;
@@ -34,9 +34,9 @@ fn sees_new(update: &Update) -> bool {
     update.get(KEY).is_some_and(|item| item.value == "new")
 }
 
-/// A put lies on its primary alone. An update finds it there, and falls asleep. Later a get hears only the followers.
+/// A put lies on its first box alone. An update finds it there, and falls asleep. Later a get hears only the others.
 /// Returns what the update said in the end, and when that get began, if it missed the put.
-async fn look_at_a_put_that_is_not_copied<T: 'static>(
+async fn look_at_a_put_on_one_box<T: 'static>(
     pool: &Rc<Pool>,
     lifetime: Option<Duration>,
     look: impl Fn(&mut Update) -> T + 'static,
@@ -44,7 +44,7 @@ async fn look_at_a_put_that_is_not_copied<T: 'static>(
     kill_all(pool, Role::Mender);
     let ((getting, getter), (looking, looker)) = (another_server(pool).await?, another_server(pool).await?);
     said(looker.server.put(KEY, "old").await)?;
-    let put = async move |server: Server| {
+    let put = move |server: Server| async move {
         server
             .put_expiring(
                 KEY,
@@ -53,7 +53,11 @@ async fn look_at_a_put_that_is_not_copied<T: 'static>(
             )
             .await
     };
-    let putter = Sleeper::begin(pool, 1, ms(450), put).await?;
+    let boxes = boxes_of(pool, pool.plan.geometry.locate(KEY.as_bytes()).0);
+    let (_, putter) = another_server(pool).await?;
+    let stranded = strand(pool, &putter.process, &boxes[..1], ms(450));
+    let written = spawn(&putter.server, put(putter.server.clone()));
+    stranded.await?;
     let (server, wakes_at) = (looker.server.clone(), pool.world.now() + ms(400));
     let look_and_sleep = move |update: &mut Update| {
         looking.process.pause_until(wakes_at);
@@ -61,12 +65,11 @@ async fn look_at_a_put_that_is_not_copied<T: 'static>(
     };
     let told = spawn(&looker.server, async move { server.update([KEY], look_and_sleep).await });
     pool.world.sleep(ms(150)).await;
-    let bucket = pool.plan.geometry.locate(KEY.as_bytes()).0;
-    let primary = box_of(pool, bucket, first_primary(pool, bucket));
-    pool.network.cut(Some(getting.process.clone()), Some(primary.process()), wakes_at);
+    pool.network.cut(Some(getting.process.clone()), Some(boxes[0].process()), wakes_at);
     let got_at_ms = getter.server.latest_ms();
     let has_missed = said(getter.server.get(KEY).await)?.is_some_and(|item| item.value == "old");
-    said(putter.outcome(pool).await?)?;
+    said(pool.eventually(ms(9000), async || written.take().ok_or("the put has not ended".into())).await?)?;
+    pool.world.sleep(ms(100)).await;
     let told = said(told.take().ok_or("the update has not ended")?)?;
     Ok(has_missed.then_some((told, got_at_ms)))
 }
@@ -75,7 +78,7 @@ async fn look_at_a_put_that_is_not_copied<T: 'static>(
 fn a_read_is_told_no_time_before_the_commit_of_what_it_sees() {
     play_on(keep_space, async |pool, _| {
         let look = |update: &mut Update| sees_new(update).then_some(update.unix_ms());
-        let missed = look_at_a_put_that_is_not_copied(pool, None, look).await?;
+        let missed = look_at_a_put_on_one_box(pool, None, look).await?;
         let was_seen_before = matches!(missed, Some((Some(seen_ms), missed_ms)) if seen_ms < missed_ms);
         require(!was_seen_before, "a get missed a put that had been seen at an earlier time")
     });
@@ -84,7 +87,7 @@ fn a_read_is_told_no_time_before_the_commit_of_what_it_sees() {
 #[test]
 fn a_read_finds_no_key_alive_that_is_committed_only_after_its_deadline() {
     play_on(keep_space, async |pool, _| {
-        let missed = look_at_a_put_that_is_not_copied(pool, Some(ms(100)), |it| sees_new(it)).await?;
+        let missed = look_at_a_put_on_one_box(pool, Some(ms(100)), |it| sees_new(it)).await?;
         require(
             !matches!(missed, Some((true, _))),
             "a get after its deadline missed a put that was seen alive",
@@ -117,7 +120,7 @@ fn a_call_does_not_rest_on_a_deadline_of_its_own_batch_that_has_passed_since() {
     });
 }
 
-/// A put with a time to live is held up, and so takes effect before a second put begins. It wins the race all the same.
+/// A put is held up in a batch that has read the time, and so takes effect before a second put begins. It wins the race all the same.
 #[test]
 fn a_put_is_not_absorbed_by_one_that_has_an_earlier_time() {
     play_on(keep_space, async |pool, Caller { server, .. }| {
@@ -188,14 +191,14 @@ struct Sighting {
     until_ms: u64,
 }
 
-/// One call of any kind, and what it shows. A time to live shows when its write took effect.
+/// One call of any kind, and what it shows. The deadline of a write that was told the time shows when that took effect.
 async fn call_at_random(pool: &Pool, server: &Server) -> Result<Vec<Sighting>, client::Error> {
     let (began_ms, lifetime) = (server.latest_ms(), Expiry::After(Duration::from_millis(LIFETIME_MS)));
     let read = |update: &mut Update| (update.get(KEY), None);
     let read_in_time = |update: &mut Update| (update.get(KEY), Some(update.unix_ms()));
     let renew = move |update: &mut Update| {
         let before = read_in_time(update);
-        update.put_expiring(KEY, "", lifetime);
+        update.put_expiring(KEY, "told", lifetime);
         before
     };
     let (item, told_ms): (Option<Item>, _) = match pool.world.dice.below(12) {
@@ -220,7 +223,8 @@ async fn call_at_random(pool: &Pool, server: &Server) -> Result<Vec<Sighting>, c
     let Some(item) = item else { return Ok(Vec::new()) };
     let between = |(from_ms, until_ms)| Sighting { version: item.version, from_ms, until_ms };
     let seen = told_ms.map_or((began_ms, server.latest_ms()), |told_ms| (told_ms, told_ms));
-    let written = item.expires_at_ms().map(|deadline_ms| deadline_ms - LIFETIME_MS);
+    let written =
+        item.expires_at_ms().filter(|_| item.value == "told").map(|deadline_ms| deadline_ms - LIFETIME_MS);
     Ok([Some(seen), written.map(|at_ms| (at_ms, at_ms))].into_iter().flatten().map(between).collect())
 }
 

@@ -49,6 +49,35 @@ fn server_of(node: &crate::pool::Node) -> Server {
     node.caller().expect("it has connected").server
 }
 
+/// Most of these puts are absorbed. They are answered from another's state, which
+/// may be replaced before they have confirmed it.
+#[test]
+fn calls_that_rest_on_the_writes_of_others_are_answered_when_a_box_dies() {
+    for victim in 0..3 {
+        play_with_servers_on_seeds(4, 12, ms(1), async move |pool, nodes| {
+            let lifetime = ms(20) + pool.world.dice.up_to(ms(10));
+            let (dies_at, end) = (pool.world.now() + lifetime, pool.world.now() + ms(200));
+            let keep_writing = async |node: &Rc<crate::pool::Node>| {
+                while pool.world.now() < end {
+                    let began = pool.world.now();
+                    match server_of(node).put("hot", "").await {
+                        // Its box has failed while it was in flight.
+                        Err(Error::Unknown) if (began..=pool.world.now()).contains(&dies_at) => {}
+                        outcome => outcome?,
+                    }
+                }
+                Ok::<_, Error>(())
+            };
+            let kill = async {
+                pool.world.sleep(lifetime).await;
+                pool.network.boxes[victim].lose_power(&pool.world);
+            };
+            let outcome = futures::join!(try_join_all(nodes.iter().map(keep_writing)), kill).0;
+            outcome.map(drop).map_err(|error| format!("two boxes run, and a put ends as {error:?}"))
+        });
+    }
+}
+
 /// 100 servers are more than the key can take. But a call that is short of time can still be refused before its swap.
 #[test]
 fn an_overloaded_key_refuses_calls_and_leaves_none_unknown() {
@@ -57,14 +86,14 @@ fn an_overloaded_key_refuses_calls_and_leaves_none_unknown() {
     assert!(fortunes.failures.iter().all(|&(_, error)| error != Error::Unknown), "{fortunes}");
 }
 
-/// The writer's thread loses its core for 600 ms. Meanwhile other servers find each primary in turn 25 ms late.
+/// The writer's thread loses its core for 600 ms. Meanwhile other servers find each box in turn 25 ms late.
 /// Each does so once, for one server would learn to wait.
 #[test]
-fn a_write_is_not_unknown_for_seven_view_changes() {
+fn a_write_is_not_unknown_for_seven_later_rounds() {
     play_with_servers(9, ms(1), async |pool, nodes| {
         let (slow, others) = (nodes[0].clone(), &nodes[1..]);
         let writer = server_of(&slow);
-        let view_changes = || others.iter().map(|other| server_of(other).stats().view_changes).sum::<u64>();
+        let later_rounds = || others.iter().map(|other| server_of(other).stats().later_rounds).sum::<u64>();
         let (bucket, _) = pool.plan.geometry.locate(b"seat");
         require(writer.put("seat", "warm").await.is_ok(), "the first put has failed")?;
         pool.world.sleep(ms(20)).await;
@@ -74,15 +103,18 @@ fn a_write_is_not_unknown_for_seven_view_changes() {
         });
         let meanwhile = async {
             paused.await?;
-            // The first put is absorbed, and changes no view, if the scrub happens to commit the sleeper's meanwhile.
-            for other in others.iter().take_while(|_| view_changes() < 7) {
+            // The first put is absorbed, and takes no round, if the scrub happens to commit the sleeper's meanwhile.
+            for (other, late) in others.iter().zip(boxes_of(pool, bucket).iter().cycle()) {
                 let rival = other.caller().expect("it has connected");
-                let primary = box_of(pool, bucket, roles(&rival, bucket).await.0).process();
-                pool.network.cut(Some(primary), Some(other.process.clone()), pool.world.now() + ms(25));
+                pool.network.cut(
+                    Some(late.process()),
+                    Some(other.process.clone()),
+                    pool.world.now() + ms(25),
+                );
                 require(rival.server.put("seat", "rival").await.is_ok(), "the rival has failed")?;
                 pool.world.sleep(ms(45)).await;
             }
-            require(view_changes() >= 7, "too few view changes")
+            require(later_rounds() >= 7, "too few later rounds")
         };
         let (outcome, staged) = futures::join!(writer.put("seat", "first"), meanwhile);
         staged.and(require(outcome.is_ok(), &format!("the put ended as {outcome:?}")))
@@ -124,34 +156,51 @@ fn a_frozen_combiner_fails_no_increment_that_it_never_had() {
     });
 }
 
-/// docs/known-issues.md. Each server in turn is frozen for a little less than the timeout.
+/// Waits until a combiner has claimed an increment of `key`, and pauses it for `pause` at its next look at the bucket.
+async fn pause_combiner_at_work(pool: &Rc<Pool>, key: &str, pause: Duration) -> Result<(), String> {
+    let (fingerprint, claimant) = (pool.plan.geometry.locate(key.as_bytes()).1, RefCell::new(None));
+    upon(pool, move |pool, access, place| {
+        if claims_stub(access, fingerprint) {
+            claimant.replace(Some(access.sender.clone()));
+        }
+        let is_claimant = claimant.borrow().as_ref().is_some_and(|it| Rc::ptr_eq(it, access.sender));
+        let is_at_work = is_claimant && matches!(place, Place::Head { .. });
+        is_at_work.then(|| access.sender.pause_until(pool.world.now() + pause)).is_some()
+    })
+    .await
+}
+
+/// docs/known-issues.md. Servers are frozen for a little less than the timeout: each in turn, and then combiners at work.
 #[test]
 #[should_panic(expected = "an increment was refused")]
 fn no_increment_is_refused_when_its_combiner_comes_back_late() {
     play_with_servers(8, ms(4), async |pool, nodes| {
         let (world, is_over) = (&pool.world, Cell::new(false));
-        let frozen_until = RefCell::new(vec![Time::default(); nodes.len()]);
-        let count = async |(index, node): (usize, &Rc<crate::pool::Node>)| {
+        let (timeout, pause) = (pool.recipe.client.timeout, pool.recipe.client.timeout * 19 / 20);
+        let count = async |node: &Rc<crate::pool::Node>| {
             while !is_over.get() {
                 let began = world.now();
                 let outcome = server_of(node).increment("sold", 1, 0..=i64::MAX).await;
-                let is_excused = outcome == Err(Error::Unknown) || began <= frozen_until.borrow()[index];
+                let is_excused = outcome == Err(Error::Unknown) || began <= node.process.paused_until();
                 require(outcome.is_ok() || is_excused, "an increment was refused")?;
             }
             Ok::<_, String>(())
         };
         let faults = async {
-            for (index, node) in nodes.iter().enumerate() {
+            for node in &nodes {
                 world.sleep(ms(500)).await;
-                let until = world.now() + pool.recipe.client.timeout * 19 / 20;
-                frozen_until.borrow_mut()[index] = until;
-                node.process.pause_until(until);
-                world.sleep(pool.recipe.client.timeout).await;
+                node.process.pause_until(world.now() + pause);
+                world.sleep(timeout).await;
+            }
+            for _ in &nodes {
+                world.sleep(ms(500)).await;
+                pause_combiner_at_work(pool, "sold", pause).await?;
+                world.sleep(timeout).await;
             }
             is_over.set(true);
+            Ok(())
         };
-        let (counted, ()) = futures::join!(join_all(nodes.iter().enumerate().map(count)), faults);
-        counted.into_iter().collect()
+        futures::try_join!(try_join_all(nodes.iter().map(count)), faults).map(drop)
     });
 }
 
@@ -184,8 +233,8 @@ fn a_writer_in_doubt_waits_for_its_voucher() {
     }
 }
 
-/// Each of three servers has long been cut off from another box. The rival commits the writer's state on the follower that
-/// the writer lacks, and builds on it. The third then deposes the primary, and so names only the rival's state.
+/// Each of three servers has long been cut off from another box. The rival commits the writer's state with the box that
+/// the writer lacks, and builds on it. The third then does without the only box that both of them have.
 #[test]
 fn a_write_is_not_unknown_though_each_server_lacks_another_box() {
     for lacked in [0, 1] {
@@ -196,8 +245,8 @@ fn a_write_is_not_unknown_though_each_server_lacks_another_box() {
             kill_all(pool, Role::Mender);
             require(add(&writer).await.is_ok(), "the first write has failed")?;
             let (bucket, _) = pool.plan.geometry.locate(b"seats");
-            let (primary, followers) = roles(&nodes[0].caller().expect("it has connected"), bucket).await;
-            for (node, replica) in nodes.iter().zip([followers[lacked], followers[1 - lacked], primary]) {
+            let [first, others @ ..] = order(pool, bucket);
+            for (node, replica) in nodes.iter().zip([others[lacked], others[1 - lacked], first]) {
                 let model = box_of(pool, bucket, replica).process();
                 pool.network.cut(Some(node.process.clone()), Some(model), world.now() + ms(60_000));
             }
@@ -401,9 +450,8 @@ fn a_snapshot_is_not_starved_by_transfers() {
     play_snapshots_and_transfers(2, true);
 }
 
-/// The mean call takes a third of the timeout, most of it in its server's line. About one seed in five has a refusal.
+/// A call spends most of its time in its server's line.
 #[test]
-#[should_panic(expected = "a call ended as Err(Unavailable)")]
 fn no_call_is_refused_in_a_long_line_of_transfers() {
     play_snapshots_and_transfers(48, false);
 }

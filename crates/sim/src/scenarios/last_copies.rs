@@ -11,24 +11,20 @@ fn the_end_of_a_move_frees_no_last_copy() {
         recipe.boxes = 4;
     };
     play_on(adjust, async |pool, caller| {
-        let (world, (bucket, primary, [follower, third])) = (&pool.world, lone_key(pool, &caller).await);
-        let [leaving, second, lagging] = [primary, follower, third].map(|it| box_of(pool, bucket, it));
+        let (world, (bucket, _)) = (&pool.world, lone_key(pool, &caller).await);
+        let [leaving, second, lagging] = boxes_of(pool, bucket);
         let incoming = pool.network.boxes[idle_box(&caller.server.node().map())?].clone();
         let old_disk = image_of(&second);
         // Its one scrub is over before the write.
-        start_dogged_mender(pool, |config| config.wait_for_third = ms(10));
+        start_dogged_mender(pool, |config| (config.wait_for_third, config.calms) = (ms(10), false));
         world.sleep(ms(1000)).await;
 
         pool.network.cut(Some(caller.process.clone()), Some(lagging.process()), world.now() + ms(2000));
         done(put(pool, &caller, 0).await)?;
         pool.anatomy(&lagging).revoke_servers();
         world.sleep(ms(2100)).await;
-        let rank_on = |pool: &Pool, model: &ModelBox| {
-            let slot = pool.anatomy(model).slots_of(Bucket::default()).next()?;
-            Some(pool.anatomy(model).header(Bucket::default(), model.word(slot))?.state.rank)
-        };
-        let written = rank_on(pool, &leaving);
-        require(rank_on(pool, &lagging) < written, "one replica was to lag")?;
+        let written = seq_on(pool, &leaving, bucket);
+        require(seq_on(pool, &lagging, bucket) < written, "one replica was to lag")?;
 
         let harmed = upon(pool, move |pool, access, _| {
             let board = layout::WorkBoard::of(incoming.greeting(), &pool.plan.geometry);
@@ -36,7 +32,7 @@ fn the_end_of_a_move_frees_no_last_copy() {
                 if address == board.row(layout::Array(0)) && new >> 61 == layout::TaskState::Finished as u64);
             let strikes = Rc::ptr_eq(access.target, &incoming) && says_finished;
             if strikes {
-                assert_eq!(rank_on(pool, &incoming), written);
+                assert_eq!(seq_on(pool, &incoming, bucket), written);
                 let state = header_on(pool, &incoming, bucket).expect("it has caught up").state;
                 pool.auditor.damaged.borrow_mut().push(incoming.address.clone());
                 flip_two_bits(&incoming, state.entries[0].address);

@@ -17,9 +17,8 @@ fn is_answered_past_an_old_guard(read: impl AsyncFn(&client::Server) -> bool + C
             said(caller.server.put("seat", "A").await)?;
         }
         let set_guard = async |step: &replica::Step| {
-            step.hear_all().await;
-            let plan = replica::register::plan(step)?;
-            replica::register::advance(step, plan, Tier::Put, |state| state.guarded = true).await.map(drop)
+            let base = replica::register::read(step).await?;
+            replica::register::advance(step, base, Tier::Put, |state| state.guarded = true).await.map(drop)
         };
         in_steps(&caller, Bucket::default(), set_guard).await;
         let hasty = caller.server.with_timeout(ms(12 * 4));

@@ -5,14 +5,14 @@ use bytes::Bytes;
 use super::*;
 use crate::pool::Node;
 
-/// A leader is cut off from the box that it is catching up, and deposed. Its successor lets that box vote,
-/// and the box promises a view. The audit sees to it that the old leader does not override that promise.
+/// A leader is cut off from the box that it is catching up, and deposed. Its successor lets that box in,
+/// and the box votes for one of two rivals. The audit sees to it that the old leader does not take back that vote.
 fn deposed_while_catching_up(successor_sees_all: bool) {
     play_on(
         |recipe| (recipe.geometry.partitions, recipe.mender.wait_for_third) = (1, ms(10)),
         async move |pool, caller| {
-            let (world, (bucket, primary, [_, follower])) = (&pool.world, lone_key(pool, &caller).await);
-            let target = box_of(pool, bucket, follower);
+            let (world, (bucket, [first, _, third])) = (&pool.world, lone_key(pool, &caller).await);
+            let target = box_of(pool, bucket, third);
             kill_all(pool, Role::Meta);
             target.lose_power(world);
             done(put(pool, &caller, 0).await)?;
@@ -35,19 +35,17 @@ fn deposed_while_catching_up(successor_sees_all: bool) {
             pool.catalog.depose(world.now() + ms(5000));
             let successor = start_dogged_mender(pool, |config| config.patience = ms(40));
             if !successor_sees_all {
-                let hidden = box_of(pool, bucket, primary).process();
+                let hidden = box_of(pool, bucket, first).process();
                 pool.network.cut(Some(successor.process.clone()), Some(hidden), world.now() + ms(1000));
             }
             all_active(pool).await?;
             pool.kill(&successor);
             world.sleep(ms(50)).await;
-            // The bucket gets a view of the new generation.
+            // The bucket gets a state of the new generation.
             done(put(pool, &caller, 0).await)?;
             world.sleep(ms(10)).await;
-            let (primary, followers) = roles(&caller, bucket).await;
-            let follower = if primary == follower { followers[0] } else { follower };
-            tamper(&caller, bucket, primary, |header| header.state.rank.seq += 1).await;
-            tamper(&caller, bucket, follower, |header| header.promised = header.promised.next()).await;
+            propose_on(&caller, bucket, &[first], |_| ()).await;
+            propose_on(&caller, bucket, &[third], |_| ()).await;
             world.sleep(ms(1500)).await;
             kill_all(pool, Role::Mender);
             pool.start(Role::Mender);
@@ -57,17 +55,17 @@ fn deposed_while_catching_up(successor_sees_all: bool) {
 }
 
 #[test]
-fn a_deposed_leader_overrides_no_promise() {
+fn a_deposed_leader_overrides_no_vote() {
     deposed_while_catching_up(true);
 }
 
 #[test]
-fn a_deposed_leader_overrides_no_promise_of_a_pair() {
+fn a_deposed_leader_overrides_no_vote_of_a_pair() {
     deposed_while_catching_up(false);
 }
 
-/// An increment is on the primary alone when that head is damaged, and its copies are held up. The repaired
-/// primary must not give the same rank to a second increment.
+/// An increment is on one replica alone when that head is damaged, and its other swaps are held up. The repaired
+/// replica has forgotten its vote, and must not give a second increment one for the same seq.
 #[test]
 fn a_repair_outlasts_the_writes_that_the_damage_took() {
     play(async |pool, caller| {
@@ -76,7 +74,7 @@ fn a_repair_outlasts_the_writes_that_the_damage_took() {
         kill_all(pool, Role::Meta);
         done(pool.workload.call(&caller, increment()).await)?;
         let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(0));
-        let primary = box_of(pool, bucket, first_primary(pool, bucket));
+        let [target, ..] = boxes_of(pool, bucket);
         let first = async {
             world.sleep(ms(50)).await;
             pool.workload.call(&caller, increment()).await
@@ -84,14 +82,10 @@ fn a_repair_outlasts_the_writes_that_the_damage_took() {
         let second = async {
             world.sleep(ms(40)).await;
             kill_all(pool, Role::Mender);
-            upon(pool, |pool, access, place| {
-                let cut = || pool.network.cut(Some(access.sender.clone()), None, pool.world.now() + ms(500));
-                (swaps_head(access, place)).then(cut).is_some()
-            })
-            .await?;
-            spoil_head(pool, &primary, bucket);
+            strand(pool, &caller.process, std::slice::from_ref(&target), ms(500)).await?;
+            spoil_head(pool, &target, bucket);
             pool.start(Role::Mender);
-            let repaired = async || header_on(pool, &primary, bucket).ok_or("the head stays damaged".into());
+            let repaired = async || header_on(pool, &target, bucket).ok_or("the head stays damaged".into());
             pool.eventually(ms(3000), repaired).await?;
             done(pool.workload.call(&other.caller().ok_or("no second server")?, increment()).await)
         };
@@ -108,21 +102,20 @@ async fn increment_twice_when_active(pool: &Pool, server: &Node) -> Result<(), S
     done(pool.workload.call(&caller, INCREMENT).await)
 }
 
-/// An increment is on the primary alone when that disk is lost. Others follow on the rebuilt replica,
+/// An increment is on one replica alone when that disk is lost. Others follow on the rebuilt replica,
 /// and the first writer sees them under the map from just before that replica was activated.
 #[test]
-fn a_writer_in_doubt_distrusts_a_primary_that_is_being_rebuilt() {
+fn a_writer_in_doubt_distrusts_a_replica_that_is_being_rebuilt() {
     let adjust = |recipe: &mut Recipe| (recipe.geometry.partitions, recipe.client.timeout) = (1, ms(5000));
     play_on(adjust, async |pool, caller| {
         let (world, other) = (&pool.world, pool.start(Role::Server));
-        let (bucket, primary, followers) = lone_key(pool, &caller).await;
-        let (lost, map) = (box_of(pool, bucket, primary), caller.server.node().map());
-        let followers = followers.map(|replica| map.partitions[0].site(replica).expect("it exists").box_id);
-        let passes =
-            || followers.map(|box_id| caller.server.node().era().lease(box_id).map(|lease| lease.pass));
+        let (bucket, [first, others @ ..]) = lone_key(pool, &caller).await;
+        let (lost, map) = (box_of(pool, bucket, first), caller.server.node().map());
+        let others = others.map(|replica| map.partitions[0].site(replica).expect("it exists").box_id);
+        let passes = || others.map(|box_id| caller.server.node().era().lease(box_id).map(|lease| lease.pass));
         let revoked = passes();
         kill_all(pool, Role::Meta);
-        let swapped = pause_next_swapper(pool);
+        let swapped = strand(pool, &caller.process, &[box_of(pool, bucket, first)], ms(1500));
         let rebuild = async {
             swapped.await?;
             world.sleep(ms(50)).await;
@@ -147,25 +140,25 @@ fn a_writer_in_doubt_distrusts_a_primary_that_is_being_rebuilt() {
     });
 }
 
-/// The same, but the primary's head is damaged, and the two followers restart. If its slot still shows the increment,
+/// The same, but its head is damaged, and the other two restart. If its slot still shows the increment,
 /// the bucket may answer with an error.
 #[test]
-fn a_writer_in_doubt_distrusts_a_primary_that_was_repaired_during_a_rejoin() {
+fn a_writer_in_doubt_distrusts_a_replica_that_was_repaired_during_a_rejoin() {
     let adjust =
         |recipe: &mut Recipe| (recipe.client.timeout, recipe.mender.wait_for_third) = (ms(5000), ms(10));
     for leaves_evidence in [false, true] {
         play_on(adjust, async move |pool, caller| {
             let (world, other) = (&pool.world, pool.start(Role::Server));
-            let (bucket, primary, followers) = lone_key(pool, &caller).await;
+            let (bucket, [first, others @ ..]) = lone_key(pool, &caller).await;
             kill_all(pool, Role::Meta);
-            let swapped = pause_next_swapper(pool);
+            let swapped = strand(pool, &caller.process, &[box_of(pool, bucket, first)], ms(1500));
             let rejoin = async {
                 swapped.await?;
                 let damage = if leaves_evidence { spoil_head } else { wipe_slot };
-                damage(pool, &box_of(pool, bucket, primary), bucket);
-                let followers = followers.map(|replica| box_of(pool, bucket, replica));
-                restart(pool, &followers);
-                followers.iter().for_each(|model| trust(pool, model));
+                damage(pool, &box_of(pool, bucket, first), bucket);
+                let others = others.map(|replica| box_of(pool, bucket, replica));
+                restart(pool, &others);
+                others.iter().for_each(|model| trust(pool, model));
                 start_dogged_mender(pool, |config| config.scrub_rest = ms(100));
                 world.sleep(ms(500)).await;
                 if leaves_evidence {
@@ -180,11 +173,11 @@ fn a_writer_in_doubt_distrusts_a_primary_that_was_repaired_during_a_rejoin() {
     }
 }
 
-/// The abandoned view's primary lacks a large value, and the two boxes that have it are nearly full.
+/// A write has been left on one replica. Another lacks a large value, and the two boxes that have it are nearly full.
 #[test]
-fn a_view_change_needs_room_only_for_what_a_replica_lacks() {
+fn an_abandoned_write_needs_room_only_for_what_a_replica_lacks() {
     play(async |pool, caller| {
-        let (bucket, primary, [lagging, promiser]) = lone_key(pool, &caller).await;
+        let (bucket, [first, lagging, holder]) = lone_key(pool, &caller).await;
         let (world, deaf) = (&pool.world, box_of(pool, bucket, lagging));
         kill_all(pool, Role::Meta);
         let writer = pool.start(Role::Server);
@@ -193,9 +186,9 @@ fn a_view_change_needs_room_only_for_what_a_replica_lacks() {
         let value = Bytes::from(vec![7; 6 * pool.plan.geometry.part_bytes()]);
         let writer = writer.caller().ok_or("no writer")?;
         assert_eq!(writer.server.put(pool.workload.name(0), value).await, Ok(()));
-        tamper(&caller, bucket, promiser, |header| header.promised = header.promised.next()).await;
+        propose_on(&caller, bucket, &[holder], |_| ()).await;
         world.sleep(ms(100)).await;
-        for replica in [primary, promiser] {
+        for replica in [first, holder] {
             let mut spared = false;
             hog(pool, &caller, &box_of(pool, bucket, replica), |tier| {
                 tier == Tier::Settle && !std::mem::replace(&mut spared, true)
@@ -203,7 +196,7 @@ fn a_view_change_needs_room_only_for_what_a_replica_lacks() {
         }
         pool.start(Role::Mender);
         let rank = |replica| header_on(pool, &box_of(pool, bucket, replica), bucket).map(|it| it.state.rank);
-        let are_equal = || rank(lagging) == rank(primary) && rank(lagging) == rank(promiser);
+        let are_equal = || rank(lagging) == rank(first) && rank(lagging) == rank(holder);
         pool.eventually(ms(5000), async || are_equal().then_some(()).ok_or("a replica lags for good".into()))
             .await
     });

@@ -431,9 +431,8 @@ fn marking_freed_arrays_holds_up_no_rebuild() {
     });
 }
 
-/// An open bug. `recover-map` would take it for a replica that a lost map had moved there.
+/// `recover-map` would take it for a replica that a lost map had moved there.
 #[test]
-#[should_panic(expected = "an array stays unmarked")]
 fn an_array_that_a_mender_has_left_unmarked_is_marked_by_the_next() {
     let adjust = |recipe: &mut Recipe| {
         one_partition(recipe);
@@ -446,11 +445,13 @@ fn an_array_that_a_mender_has_left_unmarked_is_marked_by_the_next() {
         let model = back.clone();
         back.boot(&pool.world);
         upon(pool, move |pool, access, _| {
-            let strikes = model.word(pool.plan.array_word(Array(0))) == 0 && is_from(access, Role::Mender);
+            let strikes = layout::array_owner(model.word(pool.plan.array_word(Array(0)))).is_none()
+                && is_from(access, Role::Mender);
             strikes.then(|| access.sender.pause_until(pool.world.now() + ms(60_000))).is_some()
         })
         .await?;
         kill_all(pool, Role::Mender);
+        require(!is_marked(pool, back, arrays[0]), "it has been marked, so this shows nothing")?;
         pool.start(Role::Mender);
         let is_done = async || require(is_marked(pool, back, arrays[0]), "an array stays unmarked");
         pool.eventually(ms(5000), is_done).await
@@ -470,7 +471,7 @@ fn an_array_that_is_used_again_between_two_turns_gets_no_mark() {
             let (Verb::Write { bytes, .. }, Place::Head { array, .. }) = (access.verb, place) else {
                 return false;
             };
-            let is_free = access.target.word(pool.plan.array_word(array)) == 0;
+            let is_free = layout::array_owner(access.target.word(pool.plan.array_word(array))).is_none();
             if bytes.starts_with(&layout::Slot::freed(&pool.plan.geometry, array).to_bytes()) {
                 if !is_free {
                     pool.world.fail("a mark has overwritten a replica".into());
@@ -508,7 +509,7 @@ fn a_deposed_mender_marks_no_replica() {
             let (model, seen) = (back.clone(), Cell::new(0));
             back.boot(&pool.world);
             upon(pool, move |pool, access, _| {
-                let is_free = model.word(pool.plan.array_word(Array(0))) == 0;
+                let is_free = layout::array_owner(model.word(pool.plan.array_word(Array(0)))).is_none();
                 let counts = is_free && is_from(access, Role::Mender) && Rc::ptr_eq(access.target, &model);
                 let strikes = counts && seen.replace(seen.get() + 1) == verbs;
                 strikes.then(|| access.sender.pause_until(pool.world.now() + ms(3000))).is_some()

@@ -211,8 +211,8 @@ fn each_witness_keeps_all_its_notes_in_a_pool_of_33() {
 #[test]
 fn gets_of_one_state_share_its_notches_while_a_box_is_out() {
     play_on(patient, async |pool, caller| {
-        let (bucket, _, [_, second]) = lone_key(pool, &caller).await;
-        box_of(pool, bucket, second).lose_power(&pool.world);
+        let (bucket, [.., third]) = lone_key(pool, &caller).await;
+        box_of(pool, bucket, third).lose_power(&pool.world);
         done(put(pool, &caller, 0).await)?;
         let (reader, name) = (servers(pool, 1).await?.remove(0).server, pool.workload.name(0));
         let raises = Rc::new(Cell::new(0));
@@ -249,11 +249,11 @@ fn grace_spares_a_lease_that_was_claimed_after_it_began() {
     });
 }
 
-/// A writer that is gone has left a state on two boxes. Then `strike` gets the primary, the holder and the box that lags.
+/// A writer that is gone has left a state on two boxes. Then `strike` gets those two, and the box that lags.
 fn is_read_from_two_boxes(strike: impl Fn(&Pool, &Caller, [Rc<ModelBox>; 3]) + Copy + 'static) {
     play_on(patient, async move |pool, caller| {
-        let (bucket, primary, [first, second]) = lone_key(pool, &caller).await;
-        let boxes = [primary, first, second].map(|replica| box_of(pool, bucket, replica));
+        let (bucket, _) = lone_key(pool, &caller).await;
+        let boxes = boxes_of(pool, bucket);
         let reader = servers(pool, 1).await?.remove(0);
         pool.network.cut(
             Some(caller.process.clone()),
@@ -298,20 +298,48 @@ fn a_state_on_two_boxes_is_read_from_a_pool_without_any_room() {
     }
 }
 
-/// The writer falls asleep before its first copy, and the primary goes as soon as the key has been read.
+/// The writer reaches only the first box, which goes as soon as the key has been read.
 #[test]
-fn a_get_returns_nothing_that_only_the_primary_has() {
+fn a_get_returns_nothing_that_only_one_box_has() {
     play_on(patient, async |pool, caller| {
-        let (bucket, primary, _) = lone_key(pool, &caller).await;
+        let boxes = boxes_of(pool, lone_key(pool, &caller).await.0);
         let reader = servers(pool, 1).await?.remove(0);
-        let swapped = pause_next_swapper(pool);
+        let swapped = strand(pool, &caller.process, &boxes[..1], ms(1500));
         let read = async {
             swapped.await?;
             pool.world.sleep(ms(10)).await;
             done(get(pool, &reader, 0).await)?;
-            box_of(pool, bucket, primary).lose_power(&pool.world);
+            boxes[0].lose_power(&pool.world);
             done(get(pool, &reader, 0).await)
         };
         futures::join!(put(pool, &caller, 0), read).1
+    });
+}
+
+/// A new connection begins to secure by a read, which waits for no flush. Another node's raise after that read would pass for
+/// one after the swap.
+#[test]
+fn no_notch_is_read_before_the_swap_that_it_secures_is_durable() {
+    play_on(patient, async |pool, _| {
+        let bucket = pool.plan.geometry.locate(&pool.workload.name(0)).0;
+        pool.network.boxes[0].lose_power(&pool.world);
+        kill_all(pool, Role::Mender);
+        let newcomer = &servers(pool, 1).await?[0];
+        pool.world.sleep(ms(1000)).await;
+        let (process, reads) = (newcomer.process.clone(), Rc::new(Cell::new(0)));
+        let counted = reads.clone();
+        drop(upon(pool, move |pool, access, _| {
+            let reads_notch = matches!(access.verb, Verb::Read { address: Series::NOTCH_ADDRESS, .. });
+            if reads_notch && Rc::ptr_eq(access.sender, &process) {
+                counted.update(|count| count + 1);
+                if pool.anatomy(access.target).possible_heads(slot_on(pool, access.target, bucket)).len() > 1
+                {
+                    pool.world.fail("a notch is read beside a swap that a power loss could undo".to_string());
+                }
+            }
+            false
+        }));
+        done(put(pool, newcomer, 0).await)?;
+        require(reads.get() > 0, "no notch was read, so this shows nothing")
     });
 }

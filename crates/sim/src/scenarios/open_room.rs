@@ -1,4 +1,4 @@
-//! Calls that are still refused for want of room. The README has each among its known issues.
+//! Calls that are still refused for want of room. Each is in docs/known-issues.md.
 
 use super::room::{adjust, crowd_on, delete_all, fill};
 use super::*;
@@ -40,15 +40,14 @@ fn deletes_go_on_beside_a_lost_box_and_a_full_one_that_lags() {
     });
 }
 
-/// This passes, and is what a cure for the two above must not break. The primary goes out with a delete that nobody else has.
-/// A later write goes on without that delete, and so needs a second copy of the value that the primary has dropped.
+/// This passes, and is what a cure for the two above must not break. A replica goes out with a delete that nobody else has.
+/// A later write goes on without that delete, and so needs a second copy of the value that this replica has dropped.
 #[test]
 fn a_value_keeps_two_copies_beside_a_full_box_when_its_delete_is_abandoned() {
     play_on_seeds(2, adjust, async |pool, caller| {
         kill_all(pool, Role::Mender);
         let (bucket, _) = pool.plan.geometry.locate(b"{cart}");
-        let primary = box_of(pool, bucket, first_primary(pool, bucket));
-        let full = pool.network.boxes.iter().find(|it| !Rc::ptr_eq(it, &primary)).ok_or("no follower")?;
+        let [first, full, _] = &boxes_of(pool, bucket);
         full.process().pause_until(pool.world.now() + ms(5000));
         for index in 0..40 {
             assert_eq!(caller.server.put(format!("{{cart}}{index}"), vec![1; 900]).await, Ok(()));
@@ -57,7 +56,7 @@ fn a_value_keeps_two_copies_beside_a_full_box_when_its_delete_is_abandoned() {
         hog(pool, &caller, full, |tier| tier > Tier::Repair);
 
         let (node, dying) = super::transactions::another_server(pool).await?;
-        let asleep = pause_next_swapper(pool);
+        let asleep = strand(pool, &node.process, std::slice::from_ref(first), FOR_GOOD);
         pool.world.spawn(&node.process, Box::pin(async move { _ = dying.server.delete("{cart}0").await }));
         asleep.await?;
         pool.world.sleep(ms(100)).await;
@@ -71,7 +70,7 @@ fn a_value_keeps_two_copies_beside_a_full_box_when_its_delete_is_abandoned() {
         let states = Vec::from_iter(
             pool.network.boxes.iter().filter_map(|it| Some((it, header_on(pool, it, bucket)?.state))),
         );
-        let (_, latest) = states.iter().max_by_key(|(_, state)| state.rank).ok_or("no state")?;
+        let (_, latest) = states.iter().max_by_key(|(_, state)| state.rank.seq).ok_or("no state")?;
         let copies = |entry: &layout::Entry| {
             let is_sound = |model: &ModelBox, own: &layout::Entry| {
                 own.open(&pool.plan.geometry, pool.anatomy(model).blob(own).bytes.into(), None).is_some()
@@ -131,8 +130,9 @@ fn a_box_that_is_not_full_catches_up_on_a_large_tag() {
         pool.world.sleep(ms(21_000)).await;
         pool.start(Role::Mender);
         pool.world.sleep(ms(20_000)).await;
-        let rank =
-            |model| header_on(pool, model, pool.plan.geometry.locate(b"{hall}").0).map(|it| it.state.rank);
+        let rank = |model| {
+            header_on(pool, model, pool.plan.geometry.locate(b"{hall}").0).map(|it| it.state.rank.seq)
+        };
         let has_caught_up = rank(late) == rank(&pool.network.boxes[0]);
         require(has_caught_up, "the old and the new values of a tag do not fit side by side")
     });

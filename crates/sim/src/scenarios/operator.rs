@@ -4,12 +4,47 @@ use fabric::wire::lease_address;
 use layout::SERVER_SLOTS_START;
 use mender::admin;
 
-use super::space::{make_garbage, put_and_release, spare_one_segment};
+use super::space::{fill_as_before, make_garbage, spare_one_segment};
 use super::*;
 
 async fn is_sound(pool: &Pool) -> Result<(), String> {
     let report = admin::check(pool.operator(), &pool.addresses()).await.map_err(|error| error.to_string())?;
     report.is_sound().then_some(()).ok_or(format!("{report:?}"))
+}
+
+/// A dead lease draws each sweep out, and the writes rise slowly.
+#[test]
+fn status_shows_that_sweeps_are_strained_before_a_put_is_refused() {
+    let adjust = |recipe: &mut Recipe| {
+        make_roomy(recipe, 3, 1);
+        (recipe.meta.grace_patience, recipe.meta.take_over_after) = (ms(3000), ms(1000));
+    };
+    play_on_seeds(2, adjust, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        let model = &pool.network.boxes[0];
+        let mut slots = (SERVER_SLOTS_START..).map(lease_address);
+        let dead = slots.find(|&address| model.word(address) == 0).ok_or("no free slot")?;
+        let strain = async || {
+            let status = admin::status(pool.operator(), &pool.addresses()).await.ok()?;
+            status.boxes.iter().map(|it| it.sweep_strain_percent).max()
+        };
+        let mut puts_per_s = 0;
+        while strain().await < Some(meta::Strain::HIGH_PERCENT) {
+            puts_per_s += 1;
+            require(puts_per_s < 100, "status has not warned")?;
+            for _ in 0..puts_per_s {
+                model.store(dead, &model.word(dead).max(1).to_le_bytes());
+                let put = caller.server.put("key", vec![0; 900]);
+                let (outcome, ()) = futures::join!(put, pool.world.sleep(ms(1000) / puts_per_s));
+                outcome.map_err(|error| format!("a put ends as {error:?} before any warning"))?;
+            }
+        }
+        require(puts_per_s > 10, "status warns of a few writes")?;
+        pool.eventually(ms(30_000), async || require(strain().await == Some(0), "the warning stays")).await?;
+        kill_all(pool, Role::Server);
+        pool.start(Role::Mender);
+        Ok(())
+    });
 }
 
 #[test]
@@ -79,7 +114,7 @@ fn check_takes_no_segment_that_was_reused_for_a_leak() {
             })
             .await?;
             world.sleep(ms(100)).await;
-            put_and_release(pool, &caller, 2).await?;
+            fill_as_before(pool, &caller).await?;
             assert_eq!(table(), before, "the segment's word was to come back");
             pool.start(Role::Meta);
             Ok(())
@@ -135,10 +170,9 @@ fn a_request_that_was_left_behind_is_not_granted_later() {
 #[test]
 fn a_comparison_that_has_left_out_a_bucket_does_not_say_that_none_lags() {
     play_on(one_partition, async |pool, caller| {
-        let (bucket, primary, [follower, _]) = lone_key(pool, &caller).await;
-        for replica in [primary, follower] {
-            tamper(&caller, bucket, replica, |header| header.state.rank.seq += 1).await;
-        }
+        let (bucket, _) = lone_key(pool, &caller).await;
+        let [.., lagging] = boxes_of(pool, bucket);
+        done(super::salvage::without(pool, &caller, &lagging, put(pool, &caller, 0)).await)?;
         let (host, addresses) = (pool.operator(), pool.addresses());
         let compare = async || mender::admin::compare(host.clone(), &addresses, 1000).await.known_behind();
         require(compare().await == Some(1), "the lag is not found")?;

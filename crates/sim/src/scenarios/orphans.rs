@@ -12,7 +12,7 @@ use crate::run::has_no_transaction_left;
 
 const NAMES: [&str; 3] = ["anchor", "first", "second"];
 
-/// By this swap the decision and all intents are in, and the commit goes to the anchor's primary.
+/// By this swap the decision and all intents are in, and the commit reaches one of the anchor's replicas.
 const COMMIT: usize = 10;
 
 fn adjust(recipe: &mut Recipe) {
@@ -57,6 +57,30 @@ fn the_other_keys_end_alike_wherever_the_coordinator_has_died() {
     }
 }
 
+/// Most of its tags apply their intents without a receipt.
+#[test]
+fn the_other_keys_of_a_large_transaction_end_alike_too() {
+    for nth in (50..92).step_by(3) {
+        play_on_seeds(1, adjust, async move |pool, Caller { server, .. }| {
+            kill_all(pool, Role::Mender);
+            let mut buckets = std::collections::BTreeSet::from([bucket_of(pool, NAMES[0])]);
+            let names = (0..).map(|number| format!("k{number}"));
+            let others = Vec::from_iter(names.filter(|name| buckets.insert(bucket_of(pool, name))).take(16));
+            let keys = [&others[..], &[NAMES[0].into()]].concat();
+            let put_all = async move |server: Server| {
+                server
+                    .update(keys.clone(), move |update| keys.iter().for_each(|key| update.put(key, "1")))
+                    .await
+            };
+            pool.kill(&Sleeper::begin(pool, nth, ms(1000), put_all).await?.node);
+            lose_and_salvage(pool).await?;
+            let found =
+                futures::future::try_join_all(others.iter().map(|name| is_there(&server, name))).await?;
+            require(found.iter().all(|&it| it == found[0]), &format!("swap {nth} leaves {found:?}"))
+        });
+    }
+}
+
 /// The coordinator sleeps through the salvage, between its commit and its tidying up.
 #[test]
 fn a_verdict_from_before_a_salvage_does_not_count() {
@@ -74,22 +98,28 @@ fn a_verdict_from_before_a_salvage_does_not_count() {
     }
 }
 
-/// Only the primary has the commit. While that is away, the transaction is aborted, and one intent is discarded. Then
-/// the primary's state is all that is left.
+/// Only one replica has the commit. While that is away, the transaction is aborted, and one intent is discarded. Then
+/// its state is all that is left.
 #[test]
 fn a_commit_that_an_abort_has_overtaken_does_not_come_back() {
     play_on(adjust, async |pool, Caller { server, .. }| {
         let bucket = bucket_of(pool, NAMES[0]);
-        let primary = box_of(pool, bucket, first_primary(pool, bucket));
+        let [first, others @ ..] = boxes_of(pool, bucket);
+        let (swaps, missed) = (Cell::new(0), others.clone());
+        drop(upon(pool, move |pool, access, place| {
+            swaps.update(|swaps| swaps + usize::from(swaps_head(access, place)));
+            (swaps.get() == COMMIT - 1)
+                .then(|| hold_up_swaps(pool, access.sender, missed.to_vec(), FOR_GOOD))
+                .is_some()
+        }));
         pool.kill(&begin(pool, COMMIT, ms(1000)).await?.node);
         pool.world.sleep(ms(100)).await;
-        let entries = header_on(pool, &primary, bucket).ok_or("no record")?.state.entries;
+        let entries = header_on(pool, &first, bucket).ok_or("no record")?.state.entries;
         require(entries.iter().any(layout::Entry::is_key), "no commit was sent, so this shows nothing")?;
-        primary.lose_power(&pool.world);
+        first.lose_power(&pool.world);
         require(!said(server.delete("first").await)?, "it has committed, so this shows nothing")?;
-        let followers = pool.network.boxes.iter().filter(|model| !Rc::ptr_eq(model, &primary));
-        followers.for_each(|model| wipe_slot(pool, model, bucket));
-        primary.boot(&pool.world);
+        others.iter().for_each(|model| wipe_slot(pool, model, bucket));
+        first.boot(&pool.world);
         mend_what_can_be(pool).await?;
         salvage(pool, bucket).await?;
         require(!is_there(&server, "second").await?, "half of an aborted transaction has come back")

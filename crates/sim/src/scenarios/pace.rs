@@ -15,7 +15,7 @@ fn gets_do_not_wait_behind_a_put_that_waits_for_the_disks() {
                 .iter()
                 .for_each(|model| model.hang.set(Hang { until, spares_clean_bytes: true }));
             let later_get = async {
-                // By then the put has given up on its primary, and is stuck on another box too.
+                // By then the put has waited for so long that all boxes are suspect.
                 pool.world.sleep(ms(150)).await;
                 done(get(pool, &caller, 0).await)?;
                 require(pool.world.now() < until, "the get waited for the disks")

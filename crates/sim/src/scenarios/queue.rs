@@ -95,7 +95,7 @@ async fn hold_cart(pool: &Pool, server: &Server) {
 }
 
 async fn hold_cart_for(pool: &Pool, server: &Server, time: Duration) {
-    let reading = Reading { values: true, may_write: true, may_keep: Box::new(|_| true) };
+    let reading = Reading::all();
     let think = async |()| pool.world.sleep(time).await;
     _ = server
         .update_slowly(vec!["{7}cart".into()], reading, Duration::ZERO, |_| (), think, |_, ()| ())
@@ -408,7 +408,7 @@ fn a_slow_update_gets_its_turn_beside_a_busy_server() {
     });
 }
 
-/// A server is paused just after its swap on the primary, or its first copy. A rival then does `overtake`, and only after
+/// A server is paused just after its first swap, or its second. A rival then does `overtake`, and only after
 /// that does `late` begin. It waits for the paused batch, and so inherits a state that is out of date.
 fn play_overtaken_chain(
     overtake: impl AsyncFnOnce(&Server) -> bool + Clone + 'static,

@@ -93,9 +93,8 @@ fn a_repair_that_cannot_end_spends_nothing() {
 #[test]
 fn a_repair_does_not_fill_the_reserve_for_deletes() {
     play_on_seeds(3, roomy, async |pool, caller| {
-        let (bucket, primary, [holder, _]) = lone_key(pool, &caller).await;
-        let lagging = Replica::POSITIONS.into_iter().find(|it| ![primary, holder].contains(it));
-        let lagging = box_of(pool, bucket, lagging.ok_or("no third replica")?);
+        let (bucket, _) = lone_key(pool, &caller).await;
+        let [damaged, _, lagging] = boxes_of(pool, bucket);
         let writer = pool.start(Role::Server);
         let for_ever = pool.world.now() + ms(60_000);
         pool.network.cut(Some(writer.process.clone()), Some(lagging.process()), for_ever);
@@ -103,7 +102,7 @@ fn a_repair_does_not_fill_the_reserve_for_deletes() {
         let server = writer.caller().ok_or("no writer")?.server;
         assert_eq!(server.put(pool.workload.name(0), vec![1; 3000]).await, Ok(()));
         stop_workers(pool).await;
-        spoil_head(pool, &box_of(pool, bucket, primary), bucket);
+        spoil_head(pool, &damaged, bucket);
         hog(pool, &caller, &lagging, |tier| tier >= Tier::Delete);
         let before = rooms_in(pool, Tier::Delete);
         pool.start(Role::Mender);
@@ -149,15 +148,24 @@ fn many_servers_share_the_reserves() {
 }
 
 /// The mender dies as a move begins, and so do meta and another box. The old and the incoming replica count as one, so
-/// some gets must first copy their buckets to the incoming one, whose box has nothing left but the last reserve.
-/// Then they veto the move.
+/// a get that finds no mark must first copy its bucket to the incoming one, whose box has nothing left but the last
+/// reserve. Then they veto the move.
 #[test]
 fn gets_beside_a_stalled_move_go_on_when_the_last_reserve_is_gone() {
+    get_beside_a_stalled_move(false);
+}
+
+#[test]
+fn gets_of_marked_states_leave_a_stalled_move_alone() {
+    get_beside_a_stalled_move(true);
+}
+
+fn get_beside_a_stalled_move(has_marks: bool) {
     const VALUE_BYTES: usize = 900;
     play_on_seeds(
         2,
         |recipe| make_roomy(recipe, 4, 1),
-        async |pool, caller| {
+        async move |pool, caller| {
             let keys = Vec::from_iter((0..150).map(|index| format!("key{index}")));
             for key in &keys {
                 assert_eq!(caller.server.put(key.clone(), vec![1; VALUE_BYTES]).await, Ok(()));
@@ -176,13 +184,17 @@ fn gets_beside_a_stalled_move_go_on_when_the_last_reserve_is_gone() {
             .await?;
             stop_workers(pool).await;
             dying.lose_power(&pool.world);
+            for model in pool.network.boxes.iter().filter(|it| !has_marks && !Rc::ptr_eq(it, &dying)) {
+                let slots = Vec::from_iter(pool.anatomy(model).slots());
+                slots.into_iter().for_each(|(_, slot)| model.store(slot + 8, &[0; 24]));
+            }
             hog(pool, &caller, incoming, |tier| tier == Tier::Settle);
 
             for key in &keys {
                 require(caller.server.get(key).await.is_ok(), "a get is refused beside two sound replicas")?;
             }
             let group = caller.server.node().era().group(Bucket::default());
-            require(!group.members().contains(Replica::Incoming), "the reserve was to run out")
+            require(group.is_moving() == has_marks, "the reserve was to run out exactly if gets must copy")
         },
     );
 }

@@ -475,7 +475,8 @@ fn the_scrub_leaves_the_last_reserves_of_a_full_box_alone_after_the_loss_of_anot
         hog(pool, &caller, full, |tier| tier > Tier::Repair);
         pool.network.boxes[0].lose_power(&pool.world);
         let before = pool.anatomy(full).live_bytes();
-        start_dogged_mender(pool, |config| config.timeout = ms(500));
+        // A less patient mender would revoke the server, and so free its segments.
+        start_dogged_mender(pool, |config| (config.timeout, config.patience) = (ms(500), ms(1000)));
         pool.world.sleep(ms(10_000)).await;
         require(pool.anatomy(full).live_bytes() <= before, "the scrub has filled the last reserves")
     });
@@ -484,17 +485,6 @@ fn the_scrub_leaves_the_last_reserves_of_a_full_box_alone_after_the_loss_of_anot
 /// The same without a mender, but the last write of each key depends on the time and has lost a race, so it leaves its guard.
 #[test]
 fn guarded_keys_that_a_full_box_has_missed_are_read_after_the_loss_of_another() {
-    read_guarded_keys_beside_a_full_box(false);
-}
-
-/// The same, but the last writer dies between its guard and its swap. See docs/known-issues.md.
-#[test]
-#[should_panic(expected = "two sound replicas run, and a get ends as Err(Unavailable)")]
-fn a_key_that_a_dead_writer_has_guarded_is_read_beside_a_full_box_and_a_lost_one() {
-    read_guarded_keys_beside_a_full_box(true);
-}
-
-fn read_guarded_keys_beside_a_full_box(writer_dies: bool) {
     play_on_seeds(2, adjust, async move |pool, caller| {
         kill_all(pool, Role::Mender);
         let (node, holder) = super::transactions::another_server(pool).await?;
@@ -508,32 +498,13 @@ fn read_guarded_keys_beside_a_full_box(writer_dies: bool) {
             let (process, wakes_at, held) = (node.process.clone(), pool.world.now() + ms(20), key.clone());
             let hold = move |update: &mut client::Update| {
                 process.pause_until(wakes_at);
-                update.put_expiring(&held, vec![2; 900], Expiry::After(ms(600_000)));
+                update.put_expiring(&held, vec![2; 900], Expiry::At(update.now() + ms(600_000)));
             };
             let rival = async {
                 pool.world.sleep(ms(5)).await;
                 caller.server.put(key.clone(), vec![3; 900]).await
             };
             assert_eq!(futures::join!(holder.server.update([key.clone()], hold), rival), (Ok(()), Ok(())));
-        }
-        if writer_dies {
-            for key in &keys[..40] {
-                let (process, held, mut runs) = (node.process.clone(), key.clone(), 0);
-                let (wakes_at, server) = (pool.world.now() + ms(60_000), holder.server.clone());
-                // All of them have set their guards by the time that this one runs again.
-                let is_last = key == &keys[39];
-                let hold = move |update: &mut client::Update| {
-                    runs += 1;
-                    if is_last && runs == 2 {
-                        process.pause_until(wakes_at);
-                    }
-                    update.put_expiring(&held, vec![2; 900], Expiry::After(ms(600_000)));
-                };
-                let (key, host) = (key.clone(), server.node().context.host.clone());
-                host.spawn(Box::pin(async move { _ = server.update([key], hold).await }));
-            }
-            pool.world.sleep(ms(500)).await;
-            pool.kill(&node);
         }
         pool.world.sleep(ms(16_000)).await;
         hog(pool, &caller, full, |tier| tier > Tier::Repair);

@@ -34,14 +34,13 @@ pub(super) fn spoil_value(pool: &Pool, model: &ModelBox, bucket: Bucket, key: Ke
     Ok(())
 }
 
-/// The boxes of a bucket's primary and of its followers.
-async fn boxes_of(pool: &Pool, caller: &Caller, bucket: Bucket) -> [Rc<ModelBox>; 3] {
-    let (primary, [first, second]) = roles(caller, bucket).await;
-    [primary, first, second].map(|replica| box_of(pool, bucket, replica))
-}
-
 /// Runs `calls` while the caller cannot reach `lagging`. What it has sent there never arrives.
-async fn without<T>(pool: &Pool, caller: &Caller, lagging: &ModelBox, calls: impl Future<Output = T>) -> T {
+pub async fn without<T>(
+    pool: &Pool,
+    caller: &Caller,
+    lagging: &ModelBox,
+    calls: impl Future<Output = T>,
+) -> T {
     pool.network.cut(Some(caller.process.clone()), Some(lagging.process()), pool.world.now() + ms(2000));
     let outcome = calls.await;
     pool.anatomy(lagging).revoke_servers();
@@ -75,9 +74,15 @@ pub async fn salvage(pool: &Pool, bucket: Bucket) -> Result<LostBucket, String> 
     told.take().ok_or("the bucket is not lost, so this shows nothing".into())
 }
 
-/// The change reaches only the primary before a power loss on all boxes. Nothing that was acknowledged is harmed, so both
-/// keys must have their old values.
+/// The change reaches only one replica before a power loss on the others, or on all. Nothing that was acknowledged is
+/// harmed, so both keys must have their old values.
 fn after_an_uncommitted_change(one_was_never_written: bool, one_is_moving: bool) {
+    for all_restart in [false, true] {
+        after_a_power_loss(all_restart, one_was_never_written, one_is_moving);
+    }
+}
+
+fn after_a_power_loss(all_restart: bool, one_was_never_written: bool, one_is_moving: bool) {
     let adjust = |recipe: &mut Recipe| {
         one_partition(recipe);
         recipe.boxes = 3 + usize::from(one_is_moving);
@@ -85,25 +90,31 @@ fn after_an_uncommitted_change(one_was_never_written: bool, one_is_moving: bool)
     play_on(adjust, async move |pool, caller| {
         let bucket = Bucket::default();
         kill_all(pool, Role::Mender);
-        let [primary, followers @ ..] = boxes_of(pool, &caller, bucket).await;
+        let [first, others @ ..] = boxes_of(pool, bucket);
         if one_was_never_written {
-            followers[1].lose_power(&pool.world);
+            others[1].lose_power(&pool.world);
         }
         done(put_both(pool, &caller, PAIR).await)?;
         pool.world.sleep(ms(100)).await;
         let acknowledged = values(pool, &caller, PAIR).await?;
-        let (watched, cut) = (primary.clone(), followers.clone());
+        let (watched, cut) = (first.clone(), others.clone());
+        hold_up_swaps(pool, &caller.process, others.to_vec(), ms(600));
         let power_loss = upon(pool, move |pool, access, place| {
             let strikes = Rc::ptr_eq(access.target, &watched) && swaps_head(access, place);
             strikes.then(|| cut.iter().for_each(|model| model.lose_power(&pool.world))).is_some()
         });
         futures::join!(power_loss, put_both(pool, &caller, PAIR)).0?;
-        spoil_value(pool, &primary, bucket, PAIR[0])?;
-        restart(pool, [&primary]);
-        followers.iter().for_each(|model| model.boot(&pool.world));
+        spoil_value(pool, &first, bucket, PAIR[0])?;
+        restart(pool, all_restart.then_some(&first));
+        others.iter().for_each(|model| model.boot(&pool.world));
         mend_what_can_be(pool).await?;
+        // The damaged replica has no mark. If it is the first to catch up, the others need no operator to go on.
+        if let Ok(found) = values(pool, &caller, PAIR).await {
+            require(all_restart, "the bucket is not lost, so this shows nothing")?;
+            return require(found == acknowledged, "an acknowledged value is gone");
+        }
         if one_is_moving {
-            ask(pool, Wish::Drain { address: followers[0].address.clone() }).await?;
+            ask(pool, Wish::Drain { address: others[0].address.clone() }).await?;
             let moves = |map: &Map| map.partitions[0].membership.moving().is_some();
             await_map(pool, "no move begins", moves).await?;
         }
@@ -128,22 +139,22 @@ fn salvage_does_not_count_a_replica_that_is_moving_in() {
     after_an_uncommitted_change(false, true);
 }
 
-/// The change is committed without one follower. The other follower's copy is damaged too, or it loses its disk.
+/// The change is committed without one replica. A second copy is damaged too, or it loses its disk.
 fn after_a_committed_change(loses_its_disk: bool) {
     play_on(one_partition, async move |pool, caller| {
         let (bucket, ..) = lone_key(pool, &caller).await;
-        let [primary, follower, lagging] = boxes_of(pool, &caller, bucket).await;
+        let [first, second, lagging] = boxes_of(pool, bucket);
         let [old, _] = values(pool, &caller, PAIR).await?;
         let change = async {
             done(put_both(pool, &caller, PAIR).await)?;
             values(pool, &caller, PAIR).await
         };
         let [_, new] = without(pool, &caller, &lagging, change).await?;
-        spoil_value(pool, &primary, bucket, PAIR[0])?;
+        spoil_value(pool, &first, bucket, PAIR[0])?;
         if loses_its_disk {
-            replace_disk(pool, &follower);
+            replace_disk(pool, &second);
         } else {
-            spoil_value(pool, &follower, bucket, PAIR[0])?;
+            spoil_value(pool, &second, bucket, PAIR[0])?;
         }
         mend_what_can_be(pool).await?;
         let told = salvage(pool, bucket).await?;
@@ -163,7 +174,7 @@ fn salvage_takes_no_rebuilt_replica_for_a_witness() {
     after_a_committed_change(true);
 }
 
-/// A child is born without one follower, and its second key is deleted. The parent still has both keys.
+/// A child is born without one replica, and its second key is deleted. The parent still has both keys.
 #[test]
 fn salvage_amid_a_split_reads_the_parent_and_brings_back_no_deleted_key() {
     play_on(one_partition_of_many_keys, async |pool, caller| {
@@ -173,7 +184,7 @@ fn salvage_amid_a_split_reads_the_parent_and_brings_back_no_deleted_key() {
         let [kept, _] = values(pool, &caller, pair).await?;
         let child = leave_a_child_unborn(pool, &caller).await?;
         pool.world.sleep(ms(100)).await;
-        let [primary, follower, lagging] = boxes_of(pool, &caller, child).await;
+        let [first, second, lagging] = boxes_of(pool, child);
         let birth_and_delete = async {
             let split = Split::new(child, 1);
             let load = in_steps(&caller, Bucket::default(), async |step| freeze(step, &split).await).await;
@@ -181,8 +192,8 @@ fn salvage_amid_a_split_reads_the_parent_and_brings_back_no_deleted_key() {
             pool.workload.call(&caller, Request::Delete { key: pair[1], condition: Condition::Present }).await
         };
         done(without(pool, &caller, &lagging, birth_and_delete).await)?;
-        spoil_value(pool, &primary, child, pair[0])?;
-        replace_disk(pool, &follower);
+        spoil_value(pool, &first, child, pair[0])?;
+        replace_disk(pool, &second);
         mend_what_can_be(pool).await?;
         salvage(pool, child).await?;
         let found = values(pool, &caller, pair).await?;
@@ -221,9 +232,9 @@ fn an_interrupted_salvage_has_named_its_keys() {
 #[test]
 fn versions_go_on_rising_after_the_loss_of_a_busy_bucket() {
     play_on(one_partition, async |pool, caller| {
-        let (bucket, primary, [first, second]) = lone_key(pool, &caller).await;
+        let (bucket, order) = lone_key(pool, &caller).await;
         let (seq, floor) = (1 << 41, caller.server.node().map().partition(bucket.partition).floor);
-        for replica in [primary, first, second] {
+        for replica in order {
             tamper(&caller, bucket, replica, |header| header.state.rank.seq = seq).await;
         }
         for model in &pool.network.boxes {

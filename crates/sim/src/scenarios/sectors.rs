@@ -1,6 +1,6 @@
 //! One box of three writes to the wrong place, loses writes, or brings old sectors back. All its bytes were valid once.
 
-use layout::SLOT_BYTES;
+use layout::{Head, SLOT_BYTES, Slot, Summary};
 
 use super::*;
 
@@ -19,18 +19,21 @@ pub(super) fn overwrite(pool: &Pool, model: &ModelBox, address: u64, bytes: &[u8
 }
 
 /// The first `length` bytes of the slot of a bucket whose key has come and gone land in the slot of key 0.
-fn play_misdirected_slot(length: usize) {
+fn play_misdirected_slot(length: usize, is_folded: bool) {
     play_on(roomy, async move |pool, caller| {
-        let (bucket, _, [follower, _]) = lone_key(pool, &caller).await;
+        let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(0));
+        let [_, model, _] = boxes_of(pool, bucket);
         let bucket_of = |name: &String| pool.plan.geometry.locate(name.as_bytes()).0;
         let other = (0..).map(|it| format!("hold{it}")).find(|it| bucket_of(it) != bucket).expect("endless");
         for _ in 0..3 {
             assert_eq!(caller.server.put(other.clone(), "x").await, Ok(()));
             assert!(caller.server.delete(other.clone()).await.is_ok());
         }
-        pool.world.sleep(ms(100)).await;
-        let model = box_of(pool, bucket, follower);
-        let foreign = bytes_at(&model, slot_on(pool, &model, bucket_of(&other)), length);
+        let slot = slot_on(pool, &model, bucket_of(&other));
+        let is_ready = async || require(Head::is_folded(model.word(slot)) == is_folded, "it is not folded");
+        pool.eventually(ms(30_000), is_ready).await?;
+        lone_key(pool, &caller).await;
+        let foreign = bytes_at(&model, slot, length);
         overwrite(pool, &model, slot_on(pool, &model, bucket), &foreign);
         done(get(pool, &caller, 0).await)?;
         pool.start(Role::Mender);
@@ -42,12 +45,12 @@ fn play_misdirected_slot(length: usize) {
 
 #[test]
 fn the_slot_of_another_bucket_counts_as_damage() {
-    play_misdirected_slot(SLOT_BYTES);
+    [false, true].into_iter().for_each(|is_folded| play_misdirected_slot(SLOT_BYTES, is_folded));
 }
 
 #[test]
 fn the_head_of_another_bucket_counts_as_damage() {
-    play_misdirected_slot(8);
+    [false, true].into_iter().for_each(|is_folded| play_misdirected_slot(8, is_folded));
 }
 
 /// A new record lands where an earlier one of its bucket was, so the two have the same head. Each box in turn loses
@@ -58,7 +61,7 @@ fn an_earlier_record_under_the_same_head_counts_as_damage() {
         kill_all(pool, Role::Mender);
         let (geometry, server) = (&pool.plan.geometry, &caller.server);
         let (bucket, _) = geometry.locate(b"stock");
-        for (turn, model) in pool.network.boxes.iter().cycle().take(12).enumerate() {
+        for model in pool.network.boxes.iter().cycle().take(12) {
             assert_eq!(server.put("stock", "10").await, Ok(()));
             pool.world.sleep(ms(20)).await;
             let mut earlier = header_on(pool, model, bucket).ok_or("no record")?;
@@ -82,10 +85,6 @@ fn an_earlier_record_under_the_same_head_counts_as_damage() {
             if model.word(slot_on(pool, model, bucket)) == head {
                 overwrite(pool, model, record.address, &written);
             }
-            // Which follower a get reads depends on the seq.
-            if turn % 3 == 2 {
-                assert_eq!(server.put("stock", "0").await, Ok(()));
-            }
         }
         Ok(())
     });
@@ -93,12 +92,12 @@ fn an_earlier_record_under_the_same_head_counts_as_damage() {
 
 /// With no mender, nothing else would give the bucket its third copy again.
 #[test]
-fn a_put_replaces_a_record_that_a_follower_has_lost() {
-    for victim in 0..2 {
+fn a_put_replaces_a_record_that_a_replica_has_lost() {
+    for victim in 0..3 {
         play_on(roomy, async move |pool, caller| {
-            let (bucket, primary, followers) = lone_key(pool, &caller).await;
+            let (bucket, order) = lone_key(pool, &caller).await;
             kill_all(pool, Role::Mender);
-            let model = box_of(pool, bucket, followers[victim]);
+            let model = box_of(pool, bucket, order[victim]);
             let head = model.word(slot_on(pool, &model, bucket));
             let record = pool.anatomy(&model).reach(bucket, head).next().ok_or("no record")?;
             overwrite(pool, &model, record.address, &[0; 16]);
@@ -106,24 +105,30 @@ fn a_put_replaces_a_record_that_a_follower_has_lost() {
             done(put(pool, &caller, 0).await)?;
             pool.world.sleep(ms(20)).await;
             let rank_on = |model: &ModelBox| header_on(pool, model, bucket).map(|it| it.state.rank);
-            require(rank_on(&model) == rank_on(&box_of(pool, bucket, primary)), "the put has two copies")?;
-            require(caller.server.node().context.stats().damage_found > 0, "the damage is not counted")?;
+            require(
+                rank_on(&model) == rank_on(&box_of(pool, bucket, order[(victim + 1) % 3])),
+                "the put has two copies",
+            )?;
+            require(
+                pool.anatomy(&model).is_sound(bucket, slot_on(pool, &model, bucket)),
+                "the damage stays",
+            )?;
             done(get(pool, &caller, 0).await)
         });
     }
 }
 
 /// The slot of one replica goes back by a put. With `lagging`, another replica has never had that put.
-/// Replicas are counted from the primary. There is no mender, so only `meet` can notice.
+/// Replicas are counted in their bucket's order. There is no mender, so only `meet` can notice.
 fn play_slot_that_goes_back(
     victim: usize,
     lagging: Option<usize>,
     meet: impl AsyncFnOnce(&Rc<Pool>, &Caller) -> Result<(), String> + Clone + 'static,
 ) {
     play_on_seeds(2, roomy, async move |pool, caller| {
-        let (bucket, primary, [first, second]) = lone_key(pool, &caller).await;
+        let (bucket, _) = lone_key(pool, &caller).await;
         kill_all(pool, Role::Meta);
-        let boxes = [primary, first, second].map(|it| box_of(pool, bucket, it));
+        let boxes = boxes_of(pool, bucket);
         let slot = slot_on(pool, &boxes[victim], bucket);
         let old = bytes_at(&boxes[victim], slot, SLOT_BYTES);
         let (world, writer) = (&pool.world, pool.start(Role::Server));
@@ -168,8 +173,8 @@ fn a_slot_that_goes_back_absorbs_no_put() {
 #[test]
 fn a_swap_that_its_box_drops_counts_for_nothing() {
     play_on(roomy, async |pool, caller| {
-        let (bucket, primary, _) = lone_key(pool, &caller).await;
-        let model = box_of(pool, bucket, primary);
+        let (bucket, [first, ..]) = lone_key(pool, &caller).await;
+        let model = box_of(pool, bucket, first);
         let slot = slot_on(pool, &model, bucket);
         let old = bytes_at(&model, slot, SLOT_BYTES);
         let rival = pool.start(Role::Server);
@@ -177,9 +182,9 @@ fn a_swap_that_its_box_drops_counts_for_nothing() {
         let rival = rival.caller().ok_or("no second server")?;
         let has_swapped = Cell::new(false);
         let dropped = upon(pool, move |pool, access, place| {
-            let strikes =
-                Rc::ptr_eq(access.target, &model) && has_swapped.get() && access.verb.span().0 == slot;
-            has_swapped.update(|so_far| so_far || swaps_head(access, place));
+            let is_in_slot = Rc::ptr_eq(access.target, &model) && access.verb.span().0 == slot;
+            let strikes = is_in_slot && has_swapped.get();
+            has_swapped.update(|so_far| so_far || (is_in_slot && swaps_head(access, place)));
             if strikes {
                 overwrite(pool, &model, slot, &old);
                 access.sender.pause_until(pool.world.now() + ms(200));
@@ -196,14 +201,14 @@ fn a_swap_that_its_box_drops_counts_for_nothing() {
 }
 
 /// A box that has lost the taking of a segment gives the same space to two writers. So the loser of a race writes its
-/// record over the winner's, with the same head and the same summary.
+/// record over the winner's, with the same head, and the winner's mark fits it.
 fn overwrite_the_winners_record(winner_sleeps: bool) {
     let adjust = |recipe: &mut Recipe| {
         roomy(recipe);
         recipe.client.timing.release_after = ms(5000);
     };
     play_on(adjust, async move |pool, caller| {
-        let (bucket, primary, _) = lone_key(pool, &caller).await;
+        let (bucket, [first, ..]) = lone_key(pool, &caller).await;
         let rival = pool.start(Role::Server);
         pool.world.sleep(ms(200)).await;
         let rival = rival.caller().ok_or("no second server")?;
@@ -217,14 +222,17 @@ fn overwrite_the_winners_record(winner_sleeps: bool) {
             let reads_record = matches!((access.verb, place), (Verb::Read { .. }, Place::Heap { .. }));
             reads_record.then(|| access.sender.pause_until(pool.world.now() + ms(200))).is_some()
         });
-        let (model, loser) = (box_of(pool, bucket, primary), caller.process.clone());
+        let (model, loser) = (box_of(pool, bucket, first), caller.process.clone());
         let overwritten = upon(pool, move |pool, access, place| {
             let Verb::Cas { address, new: head, .. } = access.verb else { return false };
-            let strikes = swaps_head(access, place) && Rc::ptr_eq(access.sender, &loser);
+            let strikes = swaps_head(access, place)
+                && Rc::ptr_eq(access.sender, &loser)
+                && Rc::ptr_eq(access.target, &model);
             if strikes {
                 let header = pool.anatomy(&model).header(bucket, head).expect("its record has been written");
-                let summary = layout::Slot::words_beside(&pool.plan.geometry, bucket, head, &header);
-                overwrite(pool, &model, address, &layout::Slot { head, summary }.to_bytes());
+                let mark = Slot::mark_for(&pool.plan.geometry, bucket, head, &Summary::of(&header));
+                let length = if winner_sleeps { 8 } else { SLOT_BYTES };
+                overwrite(pool, &model, address, &Slot { head, mark }.to_bytes()[..length]);
             }
             strikes
         });
@@ -233,7 +241,7 @@ fn overwrite_the_winners_record(winner_sleeps: bool) {
             if !winner_sleeps {
                 return add(&rival, 10).await;
             }
-            let paused = pause_next_swapper(pool);
+            let paused = strand(pool, &rival.process, &[box_of(pool, bucket, first)], ms(1500));
             // Its call outlasts its deadline.
             let excused =
                 async { paused.await.map(|()| pool.workload.history.borrow_mut().excuse(rival.id)) };
@@ -250,7 +258,7 @@ fn a_loser_that_has_overwritten_the_winners_record_takes_the_replica_out() {
     overwrite_the_winners_record(false);
 }
 
-/// No follower has the winner's state, so there is no twin to be met.
+/// No other replica has the winner's state, so all three show the loser's.
 #[test]
 fn a_loser_that_has_overwritten_the_only_record_of_the_winner_does_not_count_twice() {
     overwrite_the_winners_record(true);
@@ -271,7 +279,7 @@ fn a_damaged_table_of_arrays_crashes_no_mender_while_the_index_doubles() {
             if strikes {
                 let (array, geometry) = (layout::Array(1), &plan.geometry);
                 let extent = layout::Extent { address: plan.segment_start(plan.segments - 1), bytes: 64 };
-                let record = layout::Head::Record { extent, external: false, expires: false };
+                let record = Head::Record { extent, external: false, expires: false };
                 let head = record.to_word(geometry, Bucket::default());
                 for index in 0..geometry.buckets_per_partition {
                     overwrite(pool, &model, plan.slot(array, index), &head.to_le_bytes());

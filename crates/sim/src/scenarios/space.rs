@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use history::{Change, Condition, Refusal};
+use replica::Step;
+use replica::register::{advance, read};
 
 use super::*;
 use crate::machine::Weather;
@@ -139,13 +141,24 @@ pub fn spare_one_segment(pool: &Pool, caller: &Caller) {
     });
 }
 
-/// Leaves one dead record on each box, with no meta or mender about.
+/// Leaves two dead records on each box, with no meta or mender about.
 pub async fn make_garbage(pool: &Pool, caller: &Caller) -> Result<(), String> {
     [Role::Meta, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
     put_and_release(pool, caller, 0).await?;
     done(pool.workload.call(caller, Request::Delete { key: 0, condition: Condition::Present }).await)?;
     pool.world.sleep(ms(100)).await;
+    let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(0));
+    for replica in Replica::POSITIONS {
+        tamper(caller, bucket, replica, |header| *header = Header::folded(header.state.rank)).await;
+    }
     Ok(())
+}
+
+/// Takes just as much space as [`make_garbage`], and leaves key 2 in it.
+pub async fn fill_as_before(pool: &Pool, caller: &Caller) -> Result<(), String> {
+    let touch = async |step: &Step| advance(step, read(step).await?, Tier::Put, |_| ()).await.map(drop);
+    in_steps(caller, pool.plan.geometry.locate(&pool.workload.name(0)).0, touch).await;
+    put_and_release(pool, caller, 2).await
 }
 
 /// Starts a meta, and holds up what it sends to the first box once it is about to free space there.
@@ -209,7 +222,7 @@ fn a_meta_that_was_replaced_frees_nothing() {
             let successor = pool.start(Role::Meta);
             pool.world.sleep(ms(1000)).await;
             pool.kill(&successor);
-            put_and_release(pool, &caller, 2).await?;
+            fill_as_before(pool, &caller).await?;
             assert_eq!(table(), before, "the segment's word was to come back");
             pool.world.sleep(ms(1000)).await;
             done(pool.workload.call(&caller, Request::Get { key: 2 }).await)
@@ -228,7 +241,7 @@ fn a_flipped_bit_frees_no_segment_that_is_held() {
             |recipe| (recipe.mix.value_bytes_max, recipe.client.timing.release_after) = (0, ms(5000)),
             async move |pool, caller| {
                 let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(0));
-                let model = box_of(pool, bucket, first_primary(pool, bucket));
+                let [model, ..] = boxes_of(pool, bucket);
                 let (rival, mut spared) = (pool.start(Role::Server), false);
                 hog(pool, &caller, &model, |tier| tier != Tier::Put || !std::mem::replace(&mut spared, true));
                 lone_key(pool, &caller).await;
@@ -245,7 +258,7 @@ fn a_flipped_bit_frees_no_segment_that_is_held() {
     }
 }
 
-/// Two servers want key 1, and `caller` is overtaken on the primary, `model`.
+/// Two servers want key 1, and `caller` is overtaken on `model`.
 async fn race_for_key(
     pool: &Rc<Pool>,
     caller: &Caller,

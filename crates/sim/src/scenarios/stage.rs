@@ -3,8 +3,8 @@
 use std::rc::Rc;
 
 use history::Outcome;
-use layout::{BoxId, Bucket, Header, Map, SLOT_BYTES, Scratch, Segment, Tier};
-use protocol::{Replica, View};
+use layout::{BoxId, Bucket, Header, Map, SLOT_BYTES, Scratch, Segment, State, Tier};
+use protocol::{Rank, Replica, Round};
 use replica::{Fault, Retry, Step};
 
 use super::{kill_all, put};
@@ -35,8 +35,14 @@ pub fn box_of(pool: &Pool, bucket: Bucket, replica: Replica) -> Rc<ModelBox> {
     pool.network.boxes[site.box_id.index()].clone()
 }
 
-pub fn first_primary(pool: &Pool, bucket: Bucket) -> Replica {
-    pool.map().expect("a box shows a map").group(bucket).primary(View::default())
+/// A bucket's positions. A get hears the first two, and the first wins a tie.
+pub fn order(pool: &Pool, bucket: Bucket) -> [Replica; 3] {
+    pool.map().expect("a box shows a map").group(bucket).order()
+}
+
+/// Their boxes.
+pub fn boxes_of(pool: &Pool, bucket: Bucket) -> [Rc<ModelBox>; 3] {
+    order(pool, bucket).map(|position| box_of(pool, bucket, position))
 }
 
 pub fn slot_on(pool: &Pool, model: &ModelBox, bucket: Bucket) -> u64 {
@@ -45,6 +51,10 @@ pub fn slot_on(pool: &Pool, model: &ModelBox, bucket: Bucket) -> u64 {
 
 pub fn header_on(pool: &Pool, model: &ModelBox, bucket: Bucket) -> Option<Header> {
     pool.anatomy(model).header(bucket, model.word(slot_on(pool, model, bucket)))
+}
+
+pub fn seq_on(pool: &Pool, model: &ModelBox, bucket: Bucket) -> Option<u64> {
+    header_on(pool, model, bucket).map(|header| header.state.rank.seq)
 }
 
 /// The least damage that the mender cannot undo. Doing it again undoes it.
@@ -158,37 +168,40 @@ pub async fn in_steps<T>(
     Retry::mending(caller.server.node(), bucket, ms(600)).run(attempt).await.expect("the replicas answer")
 }
 
-/// Gives one replica of a key's bucket what `change` makes of its header, as a writer that then died might.
+/// Gives one replica of a bucket what `change` makes of its header. A vote that is decided gets its mark.
 pub async fn tamper(caller: &Caller, bucket: Bucket, replica: Replica, change: impl Fn(&mut Header)) {
     let swap = async |step: &Step| {
         step.ask(replica.into());
         step.hear(replica.into()).await;
-        step.summary(replica).ok_or(Fault::Silent)?;
-        let mut header = step.record(replica, false).await?.header.clone();
+        let round = step.summary(replica).ok_or(Fault::Silent)?.vote.round;
+        let mut header = Header { round, ..step.record(replica, false).await?.header.clone() };
         change(&mut header);
-        step.replace(replica, &header.state, header.promised, Tier::Settle, &[]).await
+        step.replace(replica, &header.state, header.round, Tier::Settle, &[]).await
     };
     in_steps(caller, bucket, swap).await;
 }
 
-/// The primary and the followers of a bucket's latest state.
-pub async fn roles(caller: &Caller, bucket: Bucket) -> (Replica, [Replica; 2]) {
-    let look = async |step: &Step| {
-        step.hear_all().await;
-        let view = step.heard().latest()?.view;
-        Ok((step.group().primary(view), step.group().followers(view)))
+/// Proposes what `change` makes of the latest state on `replicas` alone, as a writer that then died might.
+pub async fn propose_on(caller: &Caller, bucket: Bucket, replicas: &[Replica], change: impl Fn(&mut State)) {
+    let node = caller.server.node();
+    let (id, generation) = (node.context.host.random() | 1, node.map().group(bucket).generation());
+    let propose = |Header { round, state }: &mut Header| {
+        (*round, state.id, state.rank) = (Round::FIRST, id, Rank { generation, seq: state.next_seq() });
+        (state.leap, state.blind, state.plain) = (0, false, false);
+        change(state);
     };
-    in_steps(caller, bucket, look).await
+    for &replica in replicas {
+        tamper(caller, bucket, replica, propose).await;
+    }
 }
 
-/// Puts key 0 with no mender about. Returns its bucket, and the bucket's primary and followers.
-pub async fn lone_key(pool: &Pool, caller: &Caller) -> (Bucket, Replica, [Replica; 2]) {
+/// Puts key 0 with no mender about. Returns its bucket, and that bucket's [`order`].
+pub async fn lone_key(pool: &Pool, caller: &Caller) -> (Bucket, [Replica; 3]) {
     kill_all(pool, Role::Mender);
     assert!(matches!(put(pool, caller, 0).await, Outcome::Done(_)));
     pool.world.sleep(ms(100)).await;
     let (bucket, _) = pool.plan.geometry.locate(&pool.workload.name(0));
-    let (primary, followers) = roles(caller, bucket).await;
-    (bucket, primary, followers)
+    (bucket, order(pool, bucket))
 }
 
 /// With a witness-only box, two replicas also go ahead of a third that is merely slow.

@@ -46,7 +46,7 @@ pub async fn begin_and_sleep(
         swaps.update(|swaps| {
             swaps + usize::from(Rc::ptr_eq(access.sender, &sleeper) && swaps_head(access, place))
         });
-        (swaps.get() == nth).then(|| sleeper.pause_until(pool.world.now() + nap)).is_some()
+        (swaps.get() == nth).then(|| stop_short(pool, &sleeper, nap)).is_some()
     });
     let (called, id) = (pool.clone(), caller.id);
     caller
@@ -56,7 +56,7 @@ pub async fn begin_and_sleep(
         .host
         .clone()
         .spawn(Box::pin(async move { _ = called.workload.call(&caller, request).await }));
-    // Each of its five writes may leave out one copy, and it then ends without a nap.
+    // Each of its five writes may leave out one box, and it then ends without a nap.
     asleep.await.or_else(|complaint| require(nth > SWAPS - 5, &complaint))?;
     pool.workload.history.borrow_mut().excuse(id);
     pool.world.sleep(ms(2)).await;

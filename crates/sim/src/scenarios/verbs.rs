@@ -1,13 +1,16 @@
 //! Waiting for a verb, so that a script can strike at an exact point of the protocol.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
-use fabric::wire::Verb;
-use layout::{Label, Map, Nameplate, Scratch};
+use fabric::Time;
+use fabric::wire::{Verb, open_request};
+use futures::StreamExt;
+use layout::{Fingerprint, Label, Map, Nameplate, Scratch};
 
 use crate::anatomy::Place;
-use crate::machine::{Access, Observer};
+use crate::machine::{Access, ModelBox, Observer, Process};
 use crate::pool::{Pool, Role};
 use crate::recipe::ms;
 
@@ -39,11 +42,122 @@ pub fn upon<F: Fn(&Rc<Pool>, &Access, Place) -> bool + 'static>(
     }
 }
 
-/// The next writer sleeps between its swap on the primary and its copies.
-pub fn pause_next_swapper(pool: &Rc<Pool>) -> impl Future<Output = Result<(), String>> + use<> {
-    upon(pool, |pool, access, place| {
-        swaps_head(access, place).then(|| access.sender.pause_until(pool.world.now() + ms(1500))).is_some()
-    })
+pub struct Sieve {
+    pool: Rc<Pool>,
+    author: Rc<Process>,
+    missed: Vec<Rc<ModelBox>>,
+    span: Duration,
+    is_due: fn(Verb, Place) -> bool,
+    until: Cell<Option<Time>>,
+}
+
+impl Sieve {
+    /// Waits until it holds something up, and then lets the author sleep for as long.
+    pub async fn put_author_to_sleep(&self) -> Result<(), String> {
+        for _ in 0..3000 {
+            let until = self.until.get();
+            // The author's other frames leave meanwhile.
+            self.pool.world.sleep(ms(1)).await;
+            if let Some(until) = until {
+                self.author.pause_until(until);
+                return Ok(());
+            }
+        }
+        Err("the awaited verb was never sent".into())
+    }
+}
+
+impl Observer for Sieve {
+    fn before(&self, _: &Access) -> bool {
+        false
+    }
+
+    fn sent(&self, sender: &Process, target: &ModelBox, frame: &[u8]) {
+        let is_due = |verb: Verb| (self.is_due)(verb, self.pool.anatomy(target).place(verb.span().0));
+        let has_come = || open_request(frame).is_ok_and(|(_, verbs)| verbs.flatten().any(is_due));
+        if self.until.get().is_none() && std::ptr::eq(sender, &*self.author) && has_come() {
+            let until = self.pool.world.now() + self.span;
+            self.until.set(Some(until));
+            for model in &self.missed {
+                self.pool.network.cut(Some(self.author.clone()), Some(model.process()), until);
+            }
+        }
+    }
+}
+
+/// Holds up all that `author` sends to the `missed` boxes for `span`, from its next frame with a verb that `is_due` on.
+pub fn hold_up_frames(
+    pool: &Rc<Pool>,
+    author: &Rc<Process>,
+    missed: Vec<Rc<ModelBox>>,
+    span: Duration,
+    is_due: fn(Verb, Place) -> bool,
+) -> Rc<Sieve> {
+    let sieve = Rc::new(Sieve {
+        pool: pool.clone(),
+        author: author.clone(),
+        missed,
+        span,
+        is_due,
+        until: Cell::new(None),
+    });
+    pool.network.add_observer(sieve.clone());
+    sieve
+}
+
+/// The same from its next swap of a head on.
+pub fn hold_up_swaps(
+    pool: &Rc<Pool>,
+    author: &Rc<Process>,
+    missed: Vec<Rc<ModelBox>>,
+    span: Duration,
+) -> Rc<Sieve> {
+    let is_swap = |verb: Verb, place| matches!((verb, place), (Verb::Cas { .. }, Place::Head { .. }));
+    hold_up_frames(pool, author, missed, span, is_swap)
+}
+
+/// A span that outlasts any script.
+pub const FOR_GOOD: Duration = Duration::from_secs(600);
+
+/// The next write of `author` lands on the `reached` boxes alone, and the future waits for that. For `span` its other
+/// swaps are on their way, and its author hears nothing.
+pub fn strand(
+    pool: &Rc<Pool>,
+    author: &Rc<Process>,
+    reached: &[Rc<ModelBox>],
+    span: Duration,
+) -> impl Future<Output = Result<(), String>> + use<> {
+    let is_missed = |model: &&Rc<ModelBox>| !reached.iter().any(|it| Rc::ptr_eq(it, model));
+    let missed = pool.network.boxes.iter().filter(is_missed).cloned().collect();
+    let sieve = hold_up_swaps(pool, author, missed, span);
+    let awaited = RefCell::new(reached.to_vec());
+    let (tell, mut landed) = futures::channel::mpsc::unbounded();
+    drop(upon(pool, move |pool, access, place| {
+        let is_meant = Rc::ptr_eq(access.sender, &sieve.author) && swaps_head(access, place);
+        let Some(until) = sieve.until.get().filter(|_| is_meant) else { return false };
+        awaited.borrow_mut().retain(|model| !Rc::ptr_eq(model, access.target));
+        let is_last = awaited.borrow().is_empty();
+        if is_last && span == FOR_GOOD {
+            // Its call must still end.
+            pool.network.cut(Some(sieve.author.clone()), None, until);
+        } else if is_last {
+            sieve.author.pause_until(until);
+        }
+        is_last.then(|| tell.unbounded_send(())).is_some()
+    }));
+    let pool = pool.clone();
+    // A short span would be over before `upon` had looked again.
+    async move {
+        pool.operator().timeout(ms(3000), landed.next()).await.ok_or("the awaited swaps never came")?;
+        pool.world.sleep(ms(1)).await;
+        Ok(())
+    }
+}
+
+/// Pauses a process, and holds up what it has sent. Amid a write, that is the swaps which have not landed yet.
+pub fn stop_short(pool: &Pool, process: &Rc<Process>, span: Duration) {
+    process.pause_until(pool.world.now() + span);
+    pool.network.cut(Some(process.clone()), None, pool.world.now() + span);
 }
 
 pub fn is_from(access: &Access, role: Role) -> bool {
@@ -56,6 +170,13 @@ pub fn is_cas(access: &Access) -> bool {
 
 pub fn swaps_head(access: &Access, place: Place) -> bool {
     is_cas(access) && matches!(place, Place::Head { .. })
+}
+
+pub fn writes_mark(pool: &Pool, access: &Access) -> bool {
+    let follows_head = |address: u64| {
+        matches!(pool.anatomy(access.target).place(address.saturating_sub(8)), Place::Head { .. })
+    };
+    matches!(access.whole, Verb::Write { address, .. } if follows_head(address))
 }
 
 pub fn quarantines(pool: &Pool, access: &Access, place: Place) -> bool {
@@ -72,6 +193,14 @@ pub fn ends_quarantine(pool: &Pool, access: &Access, place: Place) -> bool {
 
 fn scratch(access: &Access) -> Scratch {
     Scratch::of(access.target.greeting())
+}
+
+/// A combiner, or else the server that has posted it, takes the stub of an increment.
+pub fn claims_stub(access: &Access, counter: Fingerprint) -> bool {
+    let lane = scratch(access).lane(counter);
+    let posts = lane.post(0)..lane.post(access.target.greeting().lease_slots);
+    matches!(access.verb, Verb::Cas { address, expected, new: 0, .. }
+        if posts.contains(&address) && access.target.word(address) == expected)
 }
 
 /// Both grace and the showing of a map do this.

@@ -1,10 +1,9 @@
 //! A move must not cost the old replica its vote, also while no mender runs.
 
-use fabric::Time;
 use layout::{Array, RulingWord, TaskState, WorkBoard};
 use protocol::Ruling;
 
-use super::answers::{Sleeper, said};
+use super::answers::said;
 use super::*;
 
 /// The boxes of a move that has got stuck, for its mender sleeps.
@@ -98,13 +97,13 @@ fn misses_a_write(restarts: bool) {
             model.boot(&pool.world);
         }
         let (bucket, _) = pool.plan.geometry.locate(b"key");
-        let rank_on = |model| header_on(pool, model, bucket).map(|header| header.state.rank);
-        let written = rank_on(witness);
-        require(rank_on(&scene.incoming) < written, "the new replica was to miss the write")?;
+        let held_by = |model| seq_on(pool, model, bucket);
+        let written = held_by(witness);
+        require(held_by(&scene.incoming) < written, "the new replica was to miss the write")?;
         let incoming = scene.incoming.clone();
         let has_ended = move |pool: &Pool| Rc::ptr_eq(&box_of(pool, bucket, Replica::A), &incoming);
         pool.eventually(ms(20_000), async || require(has_ended(pool), "the move does not end")).await?;
-        require(rank_on(&scene.incoming) >= written, "the move has ended without a write")?;
+        require(held_by(&scene.incoming) >= written, "the move has ended without a write")?;
         holds(&caller, "new").await
     });
 }
@@ -182,7 +181,7 @@ fn has_vetoed(caller: &Caller) -> bool {
     node.map().group(Bucket::default()) != node.era().group(Bucket::default())
 }
 
-/// Only one server has vetoed, so it makes the old replica a primary, which the other never would.
+/// Only one server has vetoed, so it counts the old replica alone, which the other never would.
 #[test]
 fn a_server_that_has_vetoed_shares_its_keys_with_one_that_has_not() {
     for dying in 0..2 {
@@ -255,10 +254,9 @@ fn no_write_of_a_vetoing_server_is_missed_after_an_early_consent() {
     });
 }
 
-/// The first follower is being moved, and a writer falls asleep when only its old replica has the copy.
+/// A writer stops when its put is on one replica that stays, and on the old one of a move.
 #[test]
 fn no_put_is_absorbed_by_one_that_half_of_a_move_has() {
-    // A server that hears the second follower waits for that one in any case.
     [false, true].into_iter().for_each(play_put_beside_half_of_a_move);
 }
 
@@ -270,38 +268,30 @@ fn play_put_beside_half_of_a_move(misses_second: bool) {
     play_on(adjust, async move |pool, Caller { server, process, .. }| {
         let (_, caller) = super::transactions::another_server(pool).await?;
         let scene = stall_move(pool, &caller, ms(60_000), |_, it, _| raises_epoch(it)).await?;
-        let bucket_of = |key: &String| pool.plan.geometry.locate(key.as_bytes()).0;
-        let is_led_by_a = |key: &String| layout::LocationHint::replicas(bucket_of(key))[0] == Replica::A;
-        let key = (0..).map(|number| format!("key{number}")).find(is_led_by_a).expect("a third are");
-        let bucket = bucket_of(&key);
-        assert_eq!(server.put(&key, "old").await, Ok(()));
-        let (primary, [first, second]) = roles(&caller, bucket).await;
-        require(first == Replica::A, "the first follower is not the one that moves")?;
+        let (key, [first, second]) = ("contested", scene.staying.clone());
+        let bucket = pool.plan.geometry.locate(key.as_bytes()).0;
+        assert_eq!(server.put(key, "old").await, Ok(()));
         if misses_second {
-            pool.network.cut(
-                Some(process.clone()),
-                Some(box_of(pool, bucket, second).process()),
-                ms(600_000),
-            );
+            pool.network.cut(Some(process.clone()), Some(second.process()), ms(600_000));
             pool.world.sleep(ms(2000)).await;
         }
-        let primary = box_of(pool, bucket, primary);
+        let reached = [first.clone(), scene.leaving.clone()];
         let has_looked = upon(pool, move |pool, access, place| {
             let looks = Rc::ptr_eq(access.sender, &process)
-                && Rc::ptr_eq(access.target, &primary)
+                && Rc::ptr_eq(access.target, &first)
                 && matches!(place, Place::Head { .. });
             looks.then(|| process.pause_until(pool.world.now() + ms(200))).is_some()
         });
         let overtake = async {
             has_looked.await?;
-            let key = key.clone();
-            Sleeper::begin(pool, 2, ms(60_000), async move |rival| rival.put(key, "rival's").await).await
+            let stranded = strand(pool, &caller.process, &reached, FOR_GOOD);
+            futures::join!(stranded, caller.server.put(key, "rival's")).0
         };
-        let (put, rival) = futures::join!(server.put(&key, "own"), overtake);
+        let (put, rival) = futures::join!(server.put(key, "own"), overtake);
         rival.and(said(put))?;
-        let rank_on = |model: &ModelBox| header_on(pool, model, bucket).map(|header| header.state.rank);
-        let others = rank_on(&scene.incoming).max(rank_on(&box_of(pool, bucket, second)));
-        require(others >= rank_on(&scene.leaving), "a put was absorbed by one that is not committed")
+        let held_by = |model: &ModelBox| seq_on(pool, model, bucket);
+        let others = held_by(&scene.incoming).max(held_by(&second));
+        require(others >= held_by(&scene.leaving), "a put was absorbed by one that is not committed")
     });
 }
 
@@ -357,56 +347,47 @@ fn a_pass_that_follows_a_veto_can_be_vetoed() {
     });
 }
 
-/// One put gets to its primary and the new replica alone. In the second pass, a server with a veto leaves a put of another
-/// key on another primary alone. That box is not heard in the third pass, nor when the first key is read.
-///
-/// The end of a move also commits each bucket that it reads back. So the old replica must show no promise, for which the
-/// fences stand in, and all three boxes must then be heard.
+/// One put gets to a box that stays and the new replica alone. In the second pass, a server with a veto leaves a put of
+/// another key on the other box that stays. That box is not heard in the third pass, nor when the first key is read.
 #[test]
 fn a_write_that_was_read_after_a_vetoed_move_does_not_vanish() {
     let adjust = |recipe: &mut Recipe| {
         adjust(recipe);
         (recipe.mender.scrub_rest, recipe.mender.range_buckets) = (ms(60_000), 128);
     };
-    play_on(adjust, async |pool, caller| {
+    play_on_seeds(16, adjust, async |pool, caller| {
         let locate = |tag: &str| pool.plan.geometry.locate(tag.as_bytes()).0;
-        let fits =
-            |tag: &String| first_primary(pool, locate(tag)) == Replica::C && locate(tag) != locate("key");
+        let fits = |tag: &String| locate(tag) != locate("key");
         let tag = (0..100).map(|number| format!("{{{number}}}")).find(fits).ok_or("no tag fits")?;
         let (bucket, first, second) = (locate(&tag), format!("{tag}first"), format!("{tag}second"));
         let scene = stall_move(pool, &caller, ms(4000), ends_pass).await?;
-        let [primary, next] = &scene.staying;
-        let rank_on = |model: &ModelBox| header_on(pool, model, bucket).map(|it| it.state.rank);
-        let is_ahead = |model: &ModelBox| rank_on(model) > rank_on(&scene.leaving);
+        let [holder, next] = &scene.staying;
+        let held_by = |model: &ModelBox| seq_on(pool, model, bucket);
+        let is_ahead = |model: &ModelBox| held_by(model) > held_by(&scene.leaving);
         let cut_from_next = |node: &crate::pool::Node, time| cut_off(pool, node, [next, next], time);
-        // From its swap on `last` on, a server does not reach the old replica.
-        let loses_old_one = |node: &crate::pool::Node, last: &Rc<ModelBox>| {
-            let (process, last, leaving) = (node.process.clone(), last.clone(), scene.leaving.clone());
-            drop(upon(pool, move |pool, access, place| {
-                let strikes = Rc::ptr_eq(access.sender, &process) && Rc::ptr_eq(access.target, &last);
-                let cut = || pool.network.cut(Some(process.clone()), Some(leaving.process()), Time::MAX);
-                (strikes && swaps_head(access, place)).then(cut).is_some()
-            }));
+        // From its next swap on, a server does not reach the old replica.
+        let loses_old_one = |node: &crate::pool::Node| {
+            hold_up_swaps(pool, &node.process, vec![scene.leaving.clone()], FOR_GOOD)
         };
 
         let writer = super::transactions::another_server(pool).await?;
         cut_from_next(&writer.0, ms(60_000));
-        // The first of these changes the view, and the second gets to all replicas.
+        // The first of these takes space, and the second gets to all replicas.
         for Caller { server, .. } in [&writer.1, &caller] {
             let put = async || server.put(second.clone(), "old").await.map_err(|it| it.to_string());
             pool.eventually(ms(2000), put).await?;
             pool.world.sleep(ms(50)).await;
         }
-        loses_old_one(&writer.0, primary);
+        loses_old_one(&writer.0);
         dies_amid_put(pool, writer, &first, || is_ahead(&scene.incoming)).await?;
 
         let vetoer = super::transactions::another_server(pool).await?;
-        cut_off(pool, &vetoer.0, [primary, &scene.incoming], ms(60_000));
+        cut_off(pool, &vetoer.0, [holder, &scene.incoming], ms(60_000));
         pool.eventually(ms(2000), async || holds(&vetoer.1, "old").await).await?;
         stall_next_pass(pool, &scene).await?;
-        loses_old_one(&vetoer.0, next);
-        let was = rank_on(next);
-        dies_amid_put(pool, vetoer, &second, || rank_on(next) > was).await?;
+        loses_old_one(&vetoer.0);
+        let was = held_by(next);
+        dies_amid_put(pool, vetoer, &second, || held_by(next) > was).await?;
 
         let (second_pass, unheard) = (pool.map().and_then(pass_in), next.clone());
         drop(upon(pool, move |pool, access, _| {

@@ -60,6 +60,13 @@ impl World {
             self.model.retain(|key, _| !bounds.contains(key));
             let removed = self.store.call(|root, cache| root.trim(cache, bounds.clone()));
             assert_eq!(removed as usize, len - self.model.len());
+            let rank = self.store.call(|root, cache| root.ranks(cache, bounds.clone())).start;
+            let beside: Vec<_> = self.store.call(|root, cache| {
+                let before = root.keys(cache, rank.saturating_sub(30)..rank).rev();
+                before.chain(root.keys(cache, rank..rank + 30)).collect()
+            });
+            let (keys, rank) = (self.model.keys(), rank as usize);
+            assert!(keys.clone().take(rank).rev().take(30).chain(keys.skip(rank).take(30)).eq(&beside));
             removed > 0
         } else if self.dice.random_ratio(if growing { 9 } else { 1 }, 10) {
             let new = self.store.call(|root, cache| root.insert(cache, &key, &value));
@@ -71,6 +78,30 @@ impl World {
             removed
         };
         assert_eq!(self.store.root.version() != before, changed);
+    }
+
+    /// Reads a few keys or many with one miss at most, and then writes them without a node.
+    fn write_several(&mut self) {
+        let count = self.dice.random_range(0..20);
+        let writes = BTreeMap::from_iter(
+            (0..count).map(|_| (self.key(), self.dice.random::<bool>().then(|| self.value()))),
+        );
+        let World { store, model, .. } = self;
+        let (reruns, before) = (store.reruns, store.root.encode());
+        let found: Vec<_> =
+            store.call(|root, cache| gather(writes.keys().map(|key| root.contains(cache, key))));
+        assert!(store.reruns <= reruns + 1);
+        let changes = writes.iter().zip(found).map(|((key, value), was_there)| Change {
+            key,
+            value: value.as_deref(),
+            was_there,
+        });
+        store.root.apply(changes.clone()).unwrap();
+        store.root.rollback();
+        assert_eq!(store.root.encode(), before);
+        store.root.apply(changes).unwrap();
+        model.retain(|key, _| !writes.contains_key(key));
+        model.extend(writes.into_iter().filter_map(|(key, value)| Some((key, value?))));
     }
 
     fn undo(&mut self) {
@@ -179,7 +210,8 @@ impl World {
 
     fn step(&mut self, growing: bool) {
         match self.dice.random_range(0..200) {
-            0..120 => self.write(growing),
+            0..116 => self.write(growing),
+            116..120 => self.write_several(),
             120..135 => self.read(),
             135..140 => self.undo(),
             140..155 => self.begin(),

@@ -2,13 +2,16 @@
 //! memory were made before it was charged.
 
 use testkit::redis::encode;
-use testkit::{Pool, Wire};
+use testkit::{Pool, Wire, free_address, metric};
 
 use super::{port, spawn_gateway};
 
 const LIMIT_MIB: u64 = 64;
 const CACHE_MIB: u64 = 8;
 const VALUE_BYTES: usize = 1_000_000;
+const FEW_BOXES: u64 = 3;
+/// Four busy threads then hand three calls in four to each other.
+const MANY_BOXES: u64 = 12;
 
 struct Scene {
     pool: Pool,
@@ -21,17 +24,18 @@ struct Scene {
 impl Scene {
     /// A gateway with a large value under the key `big`.
     fn start() -> Scene {
-        Scene::with_threads(1, 1)
+        Scene::with_threads(1, FEW_BOXES)
     }
 
-    fn with_threads(threads: u64, homes: u64) -> Scene {
-        Scene::with_limit(LIMIT_MIB, threads, homes)
+    fn with_threads(threads: u64, boxes: u64) -> Scene {
+        Scene::with_limit(LIMIT_MIB, threads, boxes)
     }
 
-    fn with_limit(limit_mib: u64, threads: u64, homes: u64) -> Scene {
-        let mut pool = Pool::start(&["--gateways", "0", "--box-size", "256M"]);
+    fn with_limit(limit_mib: u64, threads: u64, boxes: u64) -> Scene {
+        let (count, size) = (boxes.to_string(), format!("{}M", 768 / boxes));
+        let mut pool = Pool::start(&["--gateways", "0", "--boxes", &count, "--box-size", &size]);
         let flags = format!(
-            "--memory-mib {limit_mib} --cache-mib {CACHE_MIB} --timeout-ms 60000 --threads {threads} --home-threads {homes}"
+            "--memory-mib {limit_mib} --cache-mib {CACHE_MIB} --timeout-ms 60000 --threads {threads}"
         );
         let address = spawn_gateway(&mut pool, &Vec::from_iter(flags.split(' ')));
         let mut bystander = Wire::connect(&address);
@@ -117,12 +121,12 @@ fn large_values_are_fetched_a_few_at_a_time() {
 /// Here the calls are made by other threads than those whose clients are charged, and closed.
 #[test]
 fn large_values_are_fetched_a_few_at_a_time_by_home_threads() {
-    flood_with_large_reads(Scene::with_threads(4, 2));
+    flood_with_large_reads(Scene::with_threads(4, MANY_BOXES));
 }
 
 #[test]
-fn large_values_are_fetched_a_few_at_a_time_by_threads_that_do_both() {
-    flood_with_large_reads(Scene::with_threads(4, 4));
+fn large_values_are_fetched_a_few_at_a_time_by_threads_that_keep_their_calls() {
+    flood_with_large_reads(Scene::with_threads(4, FEW_BOXES));
 }
 
 fn flood_with_large_reads(mut scene: Scene) {
@@ -143,13 +147,36 @@ fn flood_with_large_reads(mut scene: Scene) {
     }
 }
 
+/// Its reply has been begun, so it can spare only the buffer into which it reads ahead. Each newcomer needs just as much.
+#[test]
+fn a_hoarder_that_has_nothing_to_give_back_is_not_evicted_again_and_again() {
+    let (mut pool, metrics) = (Pool::start(&["--gateways", "0"]), free_address());
+    let flags = ["--memory-mib", "16", "--threads", "1", "--timeout-ms", "60000", "--metrics", &metrics];
+    let address = spawn_gateway(&mut pool, &flags);
+    let evictions = || metric(&metrics, "ppool_gateway_evictions_total").unwrap();
+    let mut hoarder = Wire::connect(&address);
+    hoarder.expect(&format!("SETRANGE big {} v => :{VALUE_BYTES}", VALUE_BYTES - 1));
+    // No socket holds so many blank lines, so the gateway is reading ahead once they have been sent.
+    hoarder.send(&("GET big\r\n".repeat(100) + &format!("{:1022}\r\n", "").repeat(16 << 10))).unwrap();
+
+    let mut newcomers = Vec::new();
+    while metric(&metrics, "ppool_gateway_clients").unwrap() > newcomers.len() as f64 {
+        let mut newcomer = Wire::connect(&address);
+        newcomer.expect("PING => +PONG");
+        newcomers.push(newcomer);
+        // Each must cost the hoarder one of its replies, or its connection.
+        assert!(evictions() <= 101.0, "one hoarder has been evicted {} times", evictions());
+    }
+    assert!(evictions() > 0.0, "the hoarder has been closed for another reason");
+}
+
 #[test]
 fn replies_on_their_way_to_a_busy_thread_are_counted() {
-    let mut scene = Scene::with_threads(2, 1);
+    let mut scene = Scene::with_threads(4, MANY_BOXES);
     for index in 0..32 {
         scene.bystander.expect(&format!("SETRANGE small{index} 49999 v => :50000"));
     }
-    // This keeps the clients' thread compiling, and it never gets to the end.
+    // This keeps the threads compiling, and they never get to the end.
     let work = encode(&["SCRIPT", "LOAD", &format!("return {{{}", "function()end,".repeat(500))]).repeat(4);
     for _ in 0..3 {
         let [mut busy, mut readers] =
@@ -170,7 +197,7 @@ fn replies_on_their_way_to_a_busy_thread_are_counted() {
 /// Each transaction is short, but its helper is sent 15 MB of scripts, or would send as much back.
 #[test]
 fn what_goes_to_slow_scripts_and_comes_back_fits_a_small_gateway() {
-    let mut scene = Scene::with_limit(16, 1, 1);
+    let mut scene = Scene::with_limit(16, 1, FEW_BOXES);
     let load = |index| {
         let loaded = scene.bystander.call(&format!("SCRIPT LOAD --{index}{}", "x".repeat(VALUE_BYTES)));
         format!("EVALSHA {} 0", loaded.strip_prefix("$40 ").unwrap())

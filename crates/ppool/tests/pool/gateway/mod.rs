@@ -1,26 +1,38 @@
 //! The gateway, as Redis clients meet it.
 
+mod bits;
+mod blocking;
 mod clients;
 mod cluster;
 mod commands;
 mod deadlines;
 mod differential;
+mod events;
 mod hostile;
 mod memory;
 mod operators;
 mod order;
 mod pipelines;
+mod pubsub;
 mod scripts;
 mod security;
 mod stops;
 mod strangers;
+mod threads;
 mod transactions;
+mod types;
 
 use testkit::redis::encode;
 use testkit::{Pool, Wire, free_address, installed};
 
+/// For tests of neither speed nor faults: the calls of its gateways outlast any delay of a busy machine.
+#[track_caller]
+pub fn start_patient(flags: &[&str]) -> Pool {
+    Pool::start(&[&["--gateway-timeout-ms", "60000"], flags].concat())
+}
+
 /// Starts one more gateway, and returns its address.
-fn spawn_gateway(pool: &mut Pool, flags: &[&str]) -> String {
+pub fn spawn_gateway(pool: &mut Pool, flags: &[&str]) -> String {
     let address = free_address();
     let mut command = pool.command(&[&["gateway", "--listen", &address], flags].concat());
     pool.spawn_server(&format!("gateway-{}", port(&address)), &mut command, &address);

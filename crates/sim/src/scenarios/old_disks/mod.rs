@@ -15,13 +15,13 @@ use self::story::*;
 use super::*;
 
 /// Three boxes with one bucket. Ticks are so rare that an image and a write fit between two, and so are patrols, which
-/// would copy that write.
+/// would copy that write. So would the calming of its zone.
 fn three(recipe: &mut Recipe) {
     one_partition(recipe);
     recipe.mender.wait_for_third = ms(50);
     (recipe.mender.round_every, recipe.mender.quiet_round_every) = (ms(200), ms(200));
     (recipe.mender.scrub_rest, recipe.mender.quiet_rest) = (ms(8000), ms(8000));
-    recipe.mender.patience = ms(400);
+    (recipe.mender.patience, recipe.mender.calms) = (ms(400), false);
 }
 
 fn four(recipe: &mut Recipe) {

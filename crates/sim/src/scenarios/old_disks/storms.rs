@@ -7,7 +7,7 @@ fn outlasts_a_storm(adjust: fn(&mut Recipe)) {
     let adjust = |recipe: &mut Recipe| {
         adjust(recipe);
         (recipe.mender.round_every, recipe.mender.quiet_round_every) = (ms(30), ms(30));
-        recipe.lease_slots = 24;
+        (recipe.lease_slots, recipe.mender.calms) = (24, true);
     };
     play_on(adjust, async |pool, caller| {
         let (world, dice, is_over) = (&pool.world, &pool.world.dice, Cell::new(false));

@@ -131,9 +131,26 @@ pub fn raises_notch(access: &Access, place: Place) -> bool {
     is_cas(access) && place == Place::Notch && access.verb.span().0 == layout::Series::NOTCH_ADDRESS
 }
 
+/// These menders do not calm, but a story should begin as on a healthy pool.
+fn calm_if_unwritten(pool: &Pool, holders: &[Rc<ModelBox>; 3]) {
+    let (bucket, map) = (Bucket::default(), pool.map().expect("a box shows a map"));
+    let partition = map.partition(bucket.partition);
+    let is_unwritten = holders.iter().all(|model| seq_on(pool, model, bucket) == Some(0));
+    let calming =
+        protocol::Calming::begin(&partition.membership, Default::default(), 1).filter(|_| is_unwritten);
+    for (position, site) in partition.replicas() {
+        let Some(cleared) = calming.and_then(|it| it.cleared(&partition.membership, position)) else {
+            return;
+        };
+        let model = box_of(pool, bucket, position);
+        model.store(pool.anatomy(&model).alarm(site.array, bucket.index) + 8, &cleared.to_le_bytes());
+    }
+}
+
 impl Story {
     pub fn new(pool: &Rc<Pool>, writer: Caller, cast: [Replica; 3]) -> Story {
         let holders = cast.map(|it| box_of(pool, Bucket::default(), it));
+        calm_if_unwritten(pool, &holders);
         let part = |(index, model): (usize, &Rc<ModelBox>)| {
             let other = if index < pool.recipe.boxes { REST } else { SPARE };
             (
@@ -314,8 +331,8 @@ impl Story {
             Judge => self.tell(&[Wait(4000), Read, Up(THIRD), Recovers]).await?,
 
             Lags => {
-                let rank = |who| header_on(pool, self.the(who), Bucket::default()).map(|it| it.state.rank);
-                require(rank(LAGGING) < rank(THIRD), "no box lags, so the script shows nothing")?
+                let seq = |who| seq_on(pool, self.the(who), Bucket::default());
+                require(seq(LAGGING) < seq(THIRD), "no box lags, so the script shows nothing")?
             }
             Served => is_served(pool).await?,
             Refused => {

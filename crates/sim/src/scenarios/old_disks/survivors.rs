@@ -125,9 +125,8 @@ fn a_transaction_that_outlives_a_restore_notices_what_was_written_since() {
     });
 }
 
-/// docs/known-issues.md. Every box of the copy had been replaced, so the server knows none of them.
+/// Every box of the copy had been replaced, so the server knows none of them.
 #[test]
-#[should_panic(expected = "the server is refused for good")]
 fn a_server_that_outlives_a_restore_finds_boxes_that_had_all_left() {
     let adjust = |recipe: &mut Recipe| recipe.spares = 3;
     play_unaudited(1, adjust, async |pool| {
@@ -181,5 +180,28 @@ fn a_thread_of_a_meta_sweeps_a_box_that_a_restore_has_made_its_own() {
             _ => false,
         };
         pool.eventually(ms(8000), async || require(is_swept(), "a box has no meta")).await
+    });
+}
+
+#[test]
+fn a_meta_that_outlives_a_restore_finds_boxes_that_had_all_left() {
+    let adjust = |recipe: &mut Recipe| recipe.spares = 3;
+    play_unaudited(1, adjust, async |pool| {
+        let (world, (boxes, spares)) = (&pool.world, pool.network.boxes.split_at(3));
+        kill_all(pool, Role::Server);
+        let backup = Backup::of(pool);
+        for (old, new) in boxes.iter().zip(spares) {
+            ask(pool, Wish::Add { address: new.address.clone(), rack: pool.rack_of(&old.address) }).await?;
+            drain(pool, old).await?;
+        }
+        world.sleep(ms(2000)).await;
+        boxes.iter().chain(spares).for_each(|model| model.lose_power(world));
+        world.sleep(ms(2000)).await;
+        backup.restore(pool).await;
+        let is_swept = |model: &Rc<ModelBox>| {
+            let outlook = replica::Outlook::from_word(model.word(replica::Outlook::ADDRESS));
+            outlook.beat != 0 && !outlook.is_stand_in
+        };
+        pool.eventually(ms(20_000), async || require(boxes.iter().all(is_swept), "no box is swept")).await
     });
 }

@@ -37,26 +37,25 @@ impl Look {
 #[derive(Clone, Copy, Debug)]
 struct Plot {
     cast: [Replica; 3],
-    /// The writer dies as such a verb lands on the follower that it reaches.
+    /// The writer dies as such a verb lands on the second box that it reaches.
     stop: fn(&Access, Place) -> bool,
     is_delete: bool,
     /// What happens before the reader looks.
     meanwhile: &'static [Event],
-    /// Another writer has begun a view change, and has died after its promise on the lagging box.
-    is_promised: bool,
+    /// Another writer has died after it has proposed a rival on the lagging box.
+    has_rival: bool,
     look: Look,
     /// The reader finds one holder, and no room for a second copy.
     may_be_refused: bool,
 }
 
-/// The casts in which the primary is one of the two holders.
 fn plots() -> impl Iterator<Item = Plot> {
-    casts().into_iter().filter(|cast| cast[1] != Replica::A).map(|cast| Plot {
+    casts().into_iter().map(|cast| Plot {
         cast,
         stop: swaps_head,
         is_delete: false,
         meanwhile: &[],
-        is_promised: false,
+        has_rival: false,
         look: Look::Get,
         may_be_refused: false,
     })
@@ -83,8 +82,8 @@ fn is_never_undone(plot: Plot) {
             };
             story.die_amid(write, if plot.cast[0] == Replica::A { THIRD } else { OLD }, plot.stop).await?;
             story.tell(plot.meanwhile).await?;
-            if plot.is_promised {
-                tamper(&reader, Bucket::default(), plot.cast[1], |header| header.promised.number += 2).await;
+            if plot.has_rival {
+                propose_on(&reader, Bucket::default(), &[plot.cast[1]], |_| ()).await;
             }
             let seen = match plot.look.through(&reader.server).await {
                 Err(_) if plot.may_be_refused => return Ok(()),
@@ -128,10 +127,10 @@ fn what_was_read_while_any_box_was_out_is_never_undone() {
 }
 
 #[test]
-fn what_was_read_amid_a_view_change_is_never_undone() {
+fn what_was_read_beside_a_rival_is_never_undone() {
     let outages: [&[Event]; 2] = [&[Reset(OLD), Down(OLD)], &[Reset(THIRD), Down(THIRD)]];
     for meanwhile in outages {
-        plots().for_each(|plot| is_never_undone(Plot { meanwhile, is_promised: true, ..plot }));
+        plots().for_each(|plot| is_never_undone(Plot { meanwhile, has_rival: true, ..plot }));
     }
 }
 
@@ -173,20 +172,18 @@ fn the_write_that_stood_in_for_a_put_is_never_undone() {
     });
 }
 
-/// The primary loses power as the commit note is about to reach it, or holds a later write that nobody has copied.
+/// A holder loses power as the mark is about to reach it, or has a later write that is not committed.
 #[test]
-fn a_write_is_never_undone_if_its_primary_goes_down_amid_it_or_the_next() {
+fn a_write_is_never_undone_if_a_holder_goes_down_amid_it_or_the_next() {
     let cast = [Replica::B, Replica::C, Replica::A];
     tell(6, three, cast, &[Miss(0), DieAt(THIRD, swaps_head), GoBack, Judge]);
     play_on(three, async move |pool, caller| {
         let story = Story::new(pool, caller, cast);
         story.tell(&[Miss(0), Wait(20), Shelve(OLD)]).await?;
-        let primary = story.the(THIRD).clone();
-        let cut = upon(pool, move |pool, access, place| {
-            let is_note = place == Place::LocationHint && is_from(access, Role::Server);
-            (is_note && Rc::ptr_eq(access.target, &primary))
-                .then(|| primary.lose_power(&pool.world))
-                .is_some()
+        let holder = story.the(THIRD).clone();
+        let cut = upon(pool, move |pool, access, _| {
+            let is_mark = writes_mark(pool, access) && is_from(access, Role::Server);
+            (is_mark && Rc::ptr_eq(access.target, &holder)).then(|| holder.lose_power(&pool.world)).is_some()
         });
         story.tell(&[TryPut]).await.and(cut.await)?;
         story.tell(&[KillServers, GoBack, Judge]).await

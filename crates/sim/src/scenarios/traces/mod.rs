@@ -34,9 +34,12 @@ enum Command {
         server: String,
         #[arg(key)]
         pause_after: Option<String>,
-        /// From its swap on, the server hears nothing from the primary's box.
+        /// Only its swap on this box lands. The others are on their way for as long as a pause lasts.
+        #[arg(key)]
+        only: Option<String>,
+        /// The answers to its swaps come only after its step has ended.
         #[arg(key, optional)]
-        lose_answer: bool,
+        lose_answers: bool,
     },
     Resume,
     /// Cuts the power of boxes.
@@ -69,7 +72,7 @@ fn recipe(world: &World) -> Recipe {
     recipe.geometry =
         layout::Geometry { partitions: 1, buckets_per_partition: 1, arrays: 2, ..recipe.geometry };
     recipe.client = client::Config { timeout: PAUSE * 2, cache_bytes: 0, ..Default::default() };
-    recipe.client.timing.step_limit = PAUSE * 2;
+    recipe.client.timing.step_limit = PAUSE + ms(100);
     recipe.client.timing.release_after = ms(3_600_000);
     recipe.mender = mender::Config { rebuild_after: ms(500), levels_max: 0, ..Default::default() };
     recipe
@@ -138,8 +141,8 @@ impl Stage {
                 let outcome = self.server(&server).1.get(KEY).await;
                 return Some(answer(&server, outcome.map(|item| item.map_or("no such key".into(), text))));
             }
-            Command::Increment { server, pause_after, lose_answer } => {
-                return self.increment(server, pause_after, lose_answer).await;
+            Command::Increment { server, pause_after, only, lose_answers } => {
+                return self.increment(server, pause_after, only, lose_answers).await;
             }
             Command::Resume => return self.paused.take().expect("a call has been paused").await.ok(),
             Command::Stop(names) => names.iter().for_each(|name| self.model(name).lose_power(world)),
@@ -163,23 +166,24 @@ impl Stage {
         &self,
         name: String,
         pause_after: Option<String>,
-        lose_answer: bool,
+        only: Option<String>,
+        lose_answers: bool,
     ) -> Option<String> {
         let (process, server) = self.server(&name).clone();
         let pauses = pause_after.is_some();
         let sender = process.clone();
+        if let Some(only) = only {
+            let missed = self.pool.network.boxes.iter().filter(|it| it.address != only).cloned().collect();
+            hold_up_swaps(&self.pool, &process, missed, PAUSE - ms(50));
+        }
         drop(upon(&self.pool, move |pool, access, place| {
             let is_due = is_cas(access) || pause_after.as_deref() == Some("read");
             let strikes = is_due && Rc::ptr_eq(access.sender, &sender) && matches!(place, Place::Head { .. });
             if strikes && pauses {
                 sender.pause_until(pool.world.now() + PAUSE);
             }
-            if strikes && lose_answer {
-                pool.network.cut(
-                    Some(access.target.process()),
-                    Some(sender.clone()),
-                    pool.world.now() + PAUSE * 2,
-                );
+            if strikes && lose_answers {
+                pool.network.cut(None, Some(sender.clone()), pool.world.now() + PAUSE + ms(200));
             }
             strikes
         }));

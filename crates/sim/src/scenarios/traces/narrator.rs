@@ -6,13 +6,13 @@ use std::rc::Rc;
 
 use fabric::Time;
 use fabric::wire::Verb;
-use layout::{Bucket, Map, Partition};
-use protocol::{Replica, Status};
+use layout::{Bucket, Map, Partition, SLOT_BYTES, Scratch, Slot};
+use protocol::{Fenced, Replica, Round, Status, Vote};
 
 use crate::anatomy::Place;
 use crate::machine::{Access, Observer};
 use crate::pool::{Pool, Role};
-use crate::scenarios::verbs::{is_from, map_staged};
+use crate::scenarios::verbs::{is_from, map_staged, writes_mark};
 
 /// Part of a line of the trace.
 struct Event {
@@ -33,6 +33,8 @@ pub struct Narrator {
     events: RefCell<Vec<Event>>,
     /// When a swap has just won on which box. The read that comes with it tells nothing new.
     won: RefCell<Vec<(Time, String)>>,
+    /// The ids of the states of each seq.
+    rivals: RefCell<BTreeMap<u64, Vec<u64>>>,
     /// Where each node's last verb on each box's region went.
     last_places: RefCell<BTreeMap<(String, String), Place>>,
 }
@@ -45,6 +47,7 @@ impl Narrator {
             map,
             events: RefCell::default(),
             won: RefCell::default(),
+            rivals: RefCell::default(),
             last_places: RefCell::default(),
         }
     }
@@ -64,16 +67,18 @@ impl Narrator {
             let parts: Vec<_> = latest.iter().map(|(subject, detail)| format!("{subject}{detail}")).collect();
             format!("{} {}", events[0].opening, parts.join(", ")).trim_end().to_string()
         };
-        events.chunk_by(|one, next| one.opening == next.opening).map(line).collect()
+        let is_one_wave = |one: &Event, next: &Event| one.at == next.at || !one.opening.contains(" swaps ");
+        events.chunk_by(|one, next| one.opening == next.opening && is_one_wave(one, next)).map(line).collect()
     }
 
     fn tell(&self, opening: String, subject: String, detail: String) {
         self.events.borrow_mut().push(Event { at: self.pool.world.now(), opening, subject, detail });
     }
 
-    fn tell_of_head(&self, access: &Access, replica: Replica) {
-        let who = if is_from(access, Role::Mender) { "mender" } else { &access.sender.name };
-        let head = access.target.word(access.verb.span().0);
+    fn tell_of_head(&self, access: &Access, address: u64, replica: Replica) {
+        let who = actor(access);
+        let slot = access.target.peek(address, SLOT_BYTES, Slot::from_bytes);
+        let head = slot.head;
         let vote = |head| Some(self.pool.anatomy(access.target).header(Bucket::default(), head)?.vote());
         let tell = |deed: &str| self.tell(format!("{who} {deed}"), format!("{replica:?}"), String::new());
         let here = (self.pool.world.now(), access.target.address.clone());
@@ -82,43 +87,46 @@ impl Narrator {
             Verb::Read { .. } if who != "mender" && !self.won.borrow().contains(&here) => {
                 let held = match vote(head) {
                     None => "damaged".into(),
-                    Some(vote) if vote.promised == vote.rank.view => vote.rank.to_string(),
-                    Some(vote) => format!("{} (promised {})", vote.rank, vote.promised),
+                    Some(vote)
+                        if vote.is_decided()
+                            || slot.is_marked(&self.pool.plan.geometry, Bucket::default()) =>
+                    {
+                        self.name(vote)
+                    }
+                    Some(vote) => format!("{} ({})", self.name(vote), vote.round),
                 };
                 self.tell(format!("{who} hears"), format!("{replica:?}"), format!(" {held}"));
             }
             Verb::Cas { expected, .. } if expected != head && who != "mender" => tell("loses its swap on"),
             Verb::Cas { expected, new, .. } if expected == head && new != head => {
                 self.won.borrow_mut().push(here);
-                let is_primary = |view| self.map.borrow().group(Bucket::default()).primary(view) == replica;
                 match (vote(head), vote(new)) {
-                    (_, None) if (layout::Slot { head: new, ..Default::default() }).is_quarantined() => {
+                    (_, None) if (Slot { head: new, ..Default::default() }).is_quarantined() => {
                         tell("quarantines")
                     }
                     (_, None) => tell("damages"),
                     (None, Some(new)) => tell(&format!("puts {} in place of the damage on", new.rank)),
                     (Some(old), Some(new)) if old == new => {}
-                    (Some(old), Some(new)) if old.rank == new.rank => {
-                        tell(&format!("gets a promise of view {} from", new.promised));
+                    (_, Some(new)) if new.is_decided() => tell(&format!("copies {} to", self.name(new))),
+                    (_, Some(new)) if new.round == Round::FIRST => {
+                        tell(&format!("swaps {} onto", self.name(new)))
                     }
-                    (_, Some(new)) if is_primary(new.rank.view) && !self.has_been_made(new.rank) => {
-                        tell(&format!("swaps {} onto the primary", new.rank));
-                    }
-                    (_, Some(new)) => tell(&format!("copies {} to", new.rank)),
+                    (_, Some(new)) => tell(&format!("swaps {} ({}) onto", self.name(new), new.round)),
                 }
             }
+            Verb::Write { .. } if who != "mender" => tell("marks"),
             _ => {}
         }
     }
 
-    /// Whether some box has the state already.
-    fn has_been_made(&self, rank: protocol::Rank) -> bool {
-        self.pool.network.boxes.iter().any(|model| {
-            let anatomy = self.pool.anatomy(model);
-            let mut headers =
-                anatomy.slots().filter_map(|(bucket, slot)| anatomy.header(bucket, model.word(slot)));
-            headers.any(|header| header.state.rank == rank)
-        })
+    /// A state's rank, with a prime for each rival that was seen before it.
+    fn name(&self, vote: Vote) -> String {
+        let mut rivals = self.rivals.borrow_mut();
+        let ids = rivals.entry(vote.rank.seq).or_default();
+        if !ids.contains(&vote.id) {
+            ids.push(vote.id);
+        }
+        format!("{}{}", vote.rank, "'".repeat(ids.iter().take_while(|&&id| id != vote.id).count()))
     }
 
     fn tell_of_map(&self, next: Map) {
@@ -148,6 +156,10 @@ impl Narrator {
     }
 }
 
+fn actor<'a>(access: &Access<'a>) -> &'a str {
+    if is_from(access, Role::Mender) { "mender" } else { &access.sender.name }
+}
+
 fn changes(before: &Partition, after: &Partition) -> Vec<String> {
     let (old, new) = (&before.membership, &after.membership);
     let mut changes = Vec::new();
@@ -175,18 +187,20 @@ fn changes(before: &Partition, after: &Partition) -> Vec<String> {
             _ => Some(format!("{replica:?} catches up")),
         });
     }
-    // A replica that is let in is fenced from the start, which needs no telling.
-    let fenced = new.fenced_at(new.generation()).minus(old.fenced_at(new.generation()));
-    let fenced: Vec<_> = fenced.iter().map(|replica| format!("{replica:?}")).collect();
-    if new.generation() == old.generation() && !fenced.is_empty() && changes.is_empty() {
-        changes.push(format!("{} fenced", fenced.join(", ")));
+    // Which replicas are fenced first is up to the dice.
+    let may_catch_up = |membership| {
+        Replica::ALL.into_iter().filter(|&it| Fenced::shown_by(membership, it).is_some()).count()
+    };
+    if may_catch_up(new) > may_catch_up(old) && changes.is_empty() {
+        changes.push("a quorum is fenced".into());
     }
     changes
 }
 
 impl Observer for Narrator {
     fn before(&self, access: &Access) -> bool {
-        let place = self.pool.anatomy(access.target).place(access.verb.span().0);
+        let address = access.verb.span().0 - if writes_mark(&self.pool, access) { 8 } else { 0 };
+        let place = self.pool.anatomy(access.target).place(address);
         let pair = (access.sender.name.clone(), access.target.address.clone());
         let is_in_region =
             access.verb.span().0 < fabric::wire::SCRATCH && !matches!(place, Place::Nameplate | Place::Notch);
@@ -199,7 +213,14 @@ impl Observer for Narrator {
                 Some(site.box_id) == map.find(&access.target.address) && site.array == array
             };
             if let Some((replica, _)) = map.partitions[0].replicas().find(|&(_, site)| is_here(site)) {
-                self.tell_of_head(access, replica);
+                self.tell_of_head(access, address, replica);
+            }
+        }
+        if matches!(access.verb, Verb::Write { .. }) && address == Scratch::of(access.target.greeting()).bell
+        {
+            let map = self.map.borrow();
+            for replica in map.partitions[0].on(|it| Some(it) == map.find(&access.target.address)).iter() {
+                self.tell(format!("{} seals", actor(access)), format!("{replica:?}"), String::new());
             }
         }
         if let Some(map) = map_staged(access).filter(|map| map.version > self.map.borrow().version) {

@@ -1,0 +1,50 @@
+//! A thread that compiles long scripts. Lua's compiler cannot be interrupted, and its time can grow with the square of the
+//! source. To load what it has made is quick, so a serving thread may do that. Until then a script takes the slow lane.
+
+use std::io;
+use std::sync::{OnceLock, mpsc};
+
+use bytes::Bytes;
+use mlua::chunk::ChunkMode;
+use mlua::{Lua, LuaOptions, StdLib};
+
+use super::flags::Flagged;
+use crate::script_cache::{self, Script};
+
+/// The compiler takes a few tenths of a second for this much, at worst. And no constant is much longer than the strings
+/// that the [watch](super::watch) calls short.
+const SOURCE_BYTES_MAX: usize = 64 << 10;
+/// A script that finds no place asks again at its next run.
+const WAITING_MAX: usize = 64;
+
+/// The name by which errors call a script.
+pub const CHUNK_NAME: &str = "@user_script";
+
+static ORDERS: OnceLock<mpsc::SyncSender<Script>> = OnceLock::new();
+
+/// The thread inherits the cores of the caller, who must not be pinned.
+pub fn start() -> io::Result<()> {
+    let (orders, scripts) = mpsc::sync_channel::<Script>(WAITING_MAX);
+    std::thread::Builder::new().name("long-scripts".into()).spawn(move || {
+        for script in scripts.iter().filter(|script| script_cache::bytecode(script.digest).is_none()) {
+            script_cache::remember_bytecode(script.digest, compile(&script.source).unwrap_or_default());
+        }
+    })?;
+    _ = ORDERS.set(orders);
+    Ok(())
+}
+
+/// `None` if the script is too long, does not compile, or has yet to be compiled.
+pub fn bytecode(script: &Script) -> Option<Bytes> {
+    let bytecode = script_cache::bytecode(script.digest);
+    if bytecode.is_none() && script.source.len() <= SOURCE_BYTES_MAX {
+        _ = ORDERS.get()?.try_send(script.clone());
+    }
+    bytecode.filter(|bytecode| !bytecode.is_empty())
+}
+
+fn compile(source: &[u8]) -> Option<Bytes> {
+    let lua = Lua::new_with(StdLib::NONE, LuaOptions::new()).ok()?;
+    let chunk = lua.load(Flagged::parse(source).ok()?.body).set_mode(ChunkMode::Text).set_name(CHUNK_NAME);
+    Some(chunk.into_function().ok()?.dump(false).into_boxed_slice().into())
+}
