@@ -3,8 +3,8 @@
 **Problem.** A sorted set of ten million members must change by one swap of one value, as a string does, and still answer ranks. Boxes run no code,
 and any server may die halfway through anything.
 
-**Chosen:** a counted, copy-on-write tree with a buffer in each inner node ([`crates/tree`](../crates/tree/src/lib.rs)). Commands change only the root, and jobs move
-its changes into nodes.
+**Chosen:** a counted, copy-on-write tree with a buffer in each inner node. Commands change only the root, and jobs move
+its changes into nodes. The store has no collections, so nothing used the tree, and it was deleted. Commit a151d91d has it in `crates/tree`.
 
 ## Figures
 

@@ -1,6 +1,0 @@
-//! The tree, through its public interface.
-
-mod cases;
-mod damage;
-mod model;
-mod store;
