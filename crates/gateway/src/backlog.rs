@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 
 use crate::reply::Reply;
+use crate::request::WATCH_TOO_LARGE;
 use crate::words::lowercase;
 
 const CHUNK_BYTES: usize = 16 << 10;
@@ -57,6 +58,7 @@ impl Refused {
                 *self = Refused { count: self.count, ends_transaction: true, ..Refused::default() };
             }
             Ok(b"watch") => self.watches = true,
+            Err(&error) if *error == WATCH_TOO_LARGE => self.watches = true,
             Ok(b"multi") => self.multi_at = self.multi_at.or(Some(self.count)),
             _ => {}
         }

@@ -1,10 +1,12 @@
 //! Sends one command where it belongs.
 
 use crate::commands::{Action, Request, info, keyspace, local};
-use crate::execute;
 use crate::reply::{Answer, Reply};
+use crate::request::WATCH_TOO_LARGE;
+use crate::script_cache::CacheDraft;
 use crate::session::Session;
 use crate::transaction::Transaction;
+use crate::{execute, script_command};
 
 /// Runs one command to its end.
 pub async fn run(
@@ -15,6 +17,7 @@ pub async fn run(
     let request = match request {
         Ok(request) => request,
         Err(error) if error == Reply::wrong_arity("exec") => return Err(transaction.abort(error)),
+        Err(error) if error == WATCH_TOO_LARGE => return Err(transaction.refuse_watch(error)),
         Err(error) => return Err(transaction.spoil(error)),
     };
     let name = request.command.name;
@@ -33,7 +36,13 @@ pub async fn run(
         }
         _ if transaction.is_open() && name != "quit" => transaction.enqueue(request),
         Action::Unwatch => transaction.unwatch(),
-        Action::Keyed { .. } => execute::alone(&session.store, &request).await,
+        Action::Keyed { .. } => execute::alone(&session.store, &request.bound()).await,
+        Action::Scripts => {
+            let (store, mut cache) = (&session.store, CacheDraft::default());
+            script_command::run(store, &mut cache, &request.words, store.worker.now())
+                .await
+                .inspect(|_| cache.commit())
+        }
         Action::Local(_) if name == "info" => info::with_fresh_key_count(session, &request.words).await,
         Action::Local(run) => run(session, &request.words),
         Action::Keyspace(walk) => keyspace::walk(session, walk, &request.words).await,

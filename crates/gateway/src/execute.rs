@@ -133,7 +133,7 @@ async fn in_one_update(store: &Store, requests: &[Request]) -> Result<Vec<Reply>
 }
 
 fn are_gets_and_sets(requests: &[Request]) -> bool {
-    requests.iter().all(|Request { command, words }| {
+    requests.iter().all(|Request { command, words, .. }| {
         matches!((command.name, words.len()), ("get", 2) | ("set", 3)) && words[1] == requests[0].words[1]
     })
 }

@@ -23,10 +23,12 @@ pub struct Glob {
 }
 
 impl Glob {
+    pub fn check_length(pattern: &[u8]) -> Result<(), Reply> {
+        if pattern.len() <= PATTERN_BYTES_MAX { Ok(()) } else { Err(TOO_LONG) }
+    }
+
     pub fn new(mut pattern: &[u8]) -> Result<Glob, Reply> {
-        if pattern.len() > PATTERN_BYTES_MAX {
-            return Err(TOO_LONG);
-        }
+        Glob::check_length(pattern)?;
         let none = Places::default();
         let mut glob = Glob { naming: Box::new([none; 256]), negated: none, starred: none, last_place: 0 };
         loop {

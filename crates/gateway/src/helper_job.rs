@@ -1,37 +1,58 @@
 //! What a gateway sends to a helper process, what the helper does with it, and what it sends back.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use client::ValueKind;
 use client::internal::PoolTime;
+use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 
-use crate::commands::{self, Request, scripts};
+use crate::commands::scripts::{self, Binding};
+use crate::commands::{self, COMMANDS, Request};
 use crate::draft::{Changes, Draft, Snapshot, Value};
 use crate::helpers;
 use crate::reply::Reply;
-use crate::script_cache;
+use crate::script_cache::{Digest, Script};
 
 /// How much the commands of one job may read, copy and write in all.
 const WORK_BYTES_MAX: usize = 256 << 20;
 /// The gateway must decode this much without a pause, and hold it.
 const OUTCOME_BYTES_MAX: usize = 16 << 20;
 
-const TOO_MUCH_MEMORY: &str =
-    "ERR the script needs more than 64 MiB, or returns more than 16; nothing was changed, make it do less";
+const TOO_MUCH_MEMORY: Reply = Reply::fixed_error(
+    "ERR the script needs more than 64 MiB, or returns more than 16; nothing was changed, make it do less",
+);
 const BEYOND_SHARE: Reply = Reply::fixed_error(
     "ERR a slow script may take or return only a sixteenth of --memory-mib; nothing was changed, make it do less",
 );
 
 #[derive(Serialize, Deserialize)]
-pub struct Job {
-    /// The sources that the commands name by their digests.
-    scripts: Vec<Word>,
-    commands: Vec<Vec<Word>>,
+pub enum Job {
+    Run(Commands),
+    /// A source. The only reply is its error, if it has one.
+    Compile(Word),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Commands {
+    /// Each source that the requests are bound to, once.
+    sources: Vec<Word>,
+    requests: Vec<SentRequest>,
     keys: Vec<Word>,
     values: Vec<Option<SentValue>>,
     time: PoolTime,
     /// The most that the gateway can spare for the job, and again for its outcome.
     share_bytes: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SentRequest {
+    /// In [`COMMANDS`].
+    place: u8,
+    words: Vec<Word>,
+    /// A script goes by its place among the job's sources.
+    binding: Option<Binding<usize, SentReply>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -71,50 +92,91 @@ impl<'de> Deserialize<'de> for Word {
     }
 }
 
+fn send(words: &[Bytes]) -> Vec<Word> {
+    words.iter().cloned().map(Word).collect()
+}
+
+fn receive(words: Vec<Word>) -> Vec<Bytes> {
+    words.into_iter().map(|word| word.0).collect()
+}
+
+impl SentRequest {
+    fn new(request: &Request, sources: &mut IndexMap<Digest, Word>) -> SentRequest {
+        let mut words = send(&request.words);
+        let binding = request.binding.clone().map(|binding| {
+            // It may be the source once more.
+            words[1] = Word(Bytes::new());
+            let place =
+                |script: Arc<Script>| sources.insert_full(script.digest, Word(script.source.clone())).0;
+            binding.map(place, |error| (*error).into())
+        });
+        SentRequest { place: request.place(), words, binding }
+    }
+
+    fn open(self, scripts: &[Arc<Script>]) -> Request {
+        let binding =
+            self.binding.map(|it| it.map(|place| scripts[place].clone(), |error| Box::new(error.into())));
+        Request { command: &COMMANDS[usize::from(self.place)], words: receive(self.words), binding }
+    }
+}
+
 impl Job {
-    pub fn new(
+    pub fn to_run(
         requests: &[Request],
         keys: &[Bytes],
         snapshot: &Snapshot,
         share_bytes: usize,
     ) -> Result<Job, Reply> {
-        let send = |words: &[Bytes]| words.iter().cloned().map(Word).collect();
-        let by_digest = requests.iter().filter(|request| request.command.name.starts_with("evalsha"));
-        let names: std::collections::BTreeSet<_> = by_digest.map(|request| &request.words[1]).collect();
-        let job = Job {
-            scripts: names.iter().filter_map(|name| Some(Word(script_cache::find(name)?.source))).collect(),
-            commands: requests.iter().map(|request| send(&request.words)).collect(),
+        let mut sources = IndexMap::new();
+        let requests = requests.iter().filter(|request| request.runs_on_draft());
+        let job = Commands {
+            requests: requests.map(|request| SentRequest::new(request, &mut sources)).collect(),
+            sources: sources.into_values().collect(),
             keys: send(keys),
             values: snapshot.values.iter().map(|value| value.clone().map(Into::into)).collect(),
             time: snapshot.time,
             share_bytes,
         };
         let values = job.values.iter().flatten().map(|value| &value.0);
-        let words = job.commands.iter().flatten().chain(&job.scripts).chain(&job.keys).chain(values);
+        let words = job.requests.iter().flat_map(|request| &request.words);
+        let words = words.chain(&job.sources).chain(&job.keys).chain(values);
         let job_bytes: usize = words.map(|word| word.0.len()).sum();
-        if job_bytes <= share_bytes { Ok(job) } else { Err(BEYOND_SHARE) }
+        if job_bytes <= share_bytes { Ok(Job::Run(job)) } else { Err(BEYOND_SHARE) }
+    }
+
+    pub fn to_compile(script: &Script) -> Job {
+        Job::Compile(Word(script.source.clone()))
     }
 
     fn run(self) -> Result<Outcome, Reply> {
         scripts::widen_limits();
-        self.scripts.iter().for_each(|source| script_cache::remember(&script_cache::Script::new(&source.0)));
-        let receive = |words: Vec<Word>| Vec::from_iter(words.into_iter().map(|word| word.0));
-        let requests = self.commands.into_iter().map(|words| Request::new(receive(words)));
-        let requests = requests.collect::<Result<Vec<_>, _>>()?;
+        match self {
+            Job::Run(commands) => commands.run(),
+            Job::Compile(Word(source)) => match scripts::check_syntax(&Script::new(&source)).err() {
+                Some(Reply::Deferred) => Err(TOO_MUCH_MEMORY),
+                error => Ok(Outcome::Done { replies: convert(Vec::from_iter(error)), changes: Vec::new() }),
+            },
+        }
+    }
+}
+
+impl Commands {
+    fn run(self) -> Result<Outcome, Reply> {
+        let scripts = Vec::from_iter(self.sources.iter().map(|source| Arc::new(Script::new(&source.0))));
+        let requests = Vec::from_iter(self.requests.into_iter().map(|request| request.open(&scripts)));
         let values = self.values.into_iter().map(|value| value.map(Into::into)).collect();
         let snapshot = Snapshot { values, time: self.time };
 
         let apply = |draft: &mut Draft| commands::apply_all(&requests, draft);
-        let too_much = Reply::fixed_error(TOO_MUCH_MEMORY);
         let ran = Draft::run_on_snapshot(snapshot, &receive(self.keys), WORK_BYTES_MAX, apply);
-        let (replies, changes) = ran.map_err(|void| void.reply(too_much.clone()))?;
+        let (replies, changes) = ran.map_err(|void| void.reply(TOO_MUCH_MEMORY))?;
         let replies =
-            replies.map_err(|error| if error == Reply::Deferred { too_much.clone() } else { error })?;
+            replies.map_err(|error| if error == Reply::Deferred { TOO_MUCH_MEMORY } else { error })?;
         let changed_bytes =
             changes.iter().filter_map(|(_, value)| value.as_ref()).map(|value| value.bytes.len());
         let outcome_bytes: usize = changed_bytes.chain(replies.iter().map(Reply::footprint_bytes)).sum();
         if outcome_bytes > OUTCOME_BYTES_MAX {
-            return Err(too_much);
+            return Err(TOO_MUCH_MEMORY);
         } else if outcome_bytes > self.share_bytes {
             return Err(BEYOND_SHARE);
         }

@@ -8,7 +8,7 @@
 //! | `service` | One thread: joins the pool, and serves the byte streams that it is handed. |
 //! | `connection`, `intake`, `input`, `output` | One client's bytes. |
 //! | `pipeline`, `read_batch` | Which of a client's commands may run together, and still take effect in order. |
-//! | `dispatch`, `transaction`, `execute` | How commands become calls. |
+//! | `dispatch`, `transaction`, `script_command`, `execute` | How commands become calls. |
 //! | `slow_lane`, `helper_job` | Scripts that are too slow for a thread that serves. |
 //! | `commands`, `session`, `lua`, `script_cache` | What each command does. |
 //! | `store`, `draft` | Every call to the pool, with its deadline and the memory that it takes. |
@@ -45,11 +45,11 @@ pub mod metrics;
 mod output;
 mod pipeline;
 mod post;
-mod queued_scripts;
 mod read_batch;
 mod reply;
 mod request;
 mod script_cache;
+mod script_command;
 mod service;
 mod session;
 mod shared;
@@ -84,7 +84,7 @@ pub fn run_garbage_script(source: &[u8], argument: &[u8]) {
     let keys = ["{t}a", "{t}b"].map(Bytes::from);
     let eval = |source: &[u8]| {
         let words = [&b"EVAL"[..], source, b"2", &keys[0], &keys[1], argument].map(Bytes::copy_from_slice);
-        let request = commands::Request::new(words.into()).ok()?;
+        let request = commands::Request::new(words.into()).ok()?.bound();
         let snapshot =
             draft::Snapshot { values: vec![None, None], time: client::internal::PoolTime::exactly(1 << 40) };
         Some(draft::Draft::run_on_snapshot(snapshot, &keys, 6 << 20, |draft| request.apply(draft)).ok()?.0)

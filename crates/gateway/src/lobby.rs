@@ -120,7 +120,9 @@ impl Lobby {
                         received_at = Instant::now();
                     }
                     Ok(Some(Parsed::Words(words))) => break self.judge(&words, peer).await,
-                    Ok(Some(Parsed::TooLarge | Parsed::Abandoned)) => break Verdict::Close(local::NO_AUTH),
+                    Ok(Some(Parsed::TooLarge(_) | Parsed::Abandoned)) => {
+                        break Verdict::Close(local::NO_AUTH);
+                    }
                     Err(malformed) => break Verdict::Close(malformed.into()),
                 }
             };

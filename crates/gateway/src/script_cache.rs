@@ -1,12 +1,18 @@
 //! The scripts that this process has been sent, by their SHA-1. When there are too many the oldest are forgotten,
 //! and a client that is told NOSCRIPT sends its script again.
+//!
+//! The source of an EVAL is remembered before anybody has compiled it. So whoever finds a script here that does not
+//! compile takes it for absent, as it would be in Redis.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
-use std::sync::RwLock;
+use std::sync::{Arc, OnceLock, RwLock};
 
 use aws_lc_rs::digest::{SHA1_FOR_LEGACY_USE_ONLY, digest};
 use bytes::Bytes;
+use indexmap::IndexMap;
+
+use crate::reply::Reply;
 
 const BYTES_MAX: usize = 16 << 20;
 /// What a script costs beyond its source.
@@ -16,6 +22,8 @@ const OVERHEAD_BYTES: usize = 256;
 pub struct Digest([u8; 20]);
 
 impl Digest {
+    pub const TEXT_BYTES: usize = 2 * size_of::<Digest>();
+
     pub fn of(bytes: &[u8]) -> Digest {
         Digest(digest(&SHA1_FOR_LEGACY_USE_ONLY, bytes).as_ref().try_into().expect("SHA-1 has 20 bytes"))
     }
@@ -34,51 +42,93 @@ impl fmt::Display for Digest {
 pub struct Script {
     pub digest: Digest,
     pub source: Bytes,
+    /// Set once SCRIPT has had to find out whether it compiles.
+    pub syntax_error: OnceLock<Option<Reply>>,
 }
 
 impl Script {
     pub fn new(source: &Bytes) -> Script {
-        Script { digest: Digest::of(source), source: source.clone() }
+        Script { digest: Digest::of(source), source: source.clone(), syntax_error: OnceLock::new() }
     }
 }
 
 struct Cache {
-    sources: BTreeMap<Digest, Bytes>,
+    scripts: BTreeMap<Digest, Arc<Script>>,
     oldest_first: VecDeque<Digest>,
     held_bytes: usize,
 }
 
-const EMPTY: Cache = Cache { sources: BTreeMap::new(), oldest_first: VecDeque::new(), held_bytes: 0 };
+const EMPTY: Cache = Cache { scripts: BTreeMap::new(), oldest_first: VecDeque::new(), held_bytes: 0 };
 const NO_PANICS: &str = "nothing panics with the lock held";
 
 static CACHE: RwLock<Cache> = RwLock::new(EMPTY);
 
-/// `name` is a digest in hexadecimal.
-pub fn find(name: &[u8]) -> Option<Script> {
-    let digest = Digest::parse(name)?;
-    Some(Script { digest, source: CACHE.read().expect(NO_PANICS).sources.get(&digest)?.clone() })
-}
-
-pub fn remember(script: &Script) {
-    if CACHE.read().expect(NO_PANICS).sources.contains_key(&script.digest) {
-        return;
-    }
-    let cache = &mut *CACHE.write().expect(NO_PANICS);
-    if cache.sources.insert(script.digest, script.source.clone()).is_none() {
-        cache.oldest_first.push_back(script.digest);
-        cache.held_bytes += script.source.len() + OVERHEAD_BYTES;
-    }
-    while cache.held_bytes > BYTES_MAX
-        && let Some(source) = cache.oldest_first.pop_front().and_then(|oldest| cache.sources.remove(&oldest))
-    {
-        cache.held_bytes -= source.len() + OVERHEAD_BYTES;
+impl Cache {
+    fn insert(&mut self, script: Arc<Script>) {
+        if self.scripts.insert(script.digest, script.clone()).is_none() {
+            self.oldest_first.push_back(script.digest);
+            self.held_bytes += script.source.len() + OVERHEAD_BYTES;
+        }
+        while self.held_bytes > BYTES_MAX
+            && let Some(oldest) =
+                self.oldest_first.pop_front().and_then(|oldest| self.scripts.remove(&oldest))
+        {
+            self.held_bytes -= oldest.source.len() + OVERHEAD_BYTES;
+        }
     }
 }
 
 pub fn count() -> usize {
-    CACHE.read().expect(NO_PANICS).sources.len()
+    CACHE.read().expect(NO_PANICS).scripts.len()
 }
 
-pub fn flush() {
-    *CACHE.write().expect(NO_PANICS) = EMPTY;
+/// The cache as one command or one transaction sees and changes it. Nobody else sees that before it is committed.
+#[derive(Default)]
+pub struct CacheDraft {
+    is_flushed: bool,
+    /// Since the flush, if there was one.
+    added: IndexMap<Digest, Arc<Script>>,
+}
+
+impl CacheDraft {
+    pub fn get(&self, digest: Digest) -> Option<Arc<Script>> {
+        match self.added.get(&digest) {
+            None if !self.is_flushed => CACHE.read().expect(NO_PANICS).scripts.get(&digest).cloned(),
+            added => added.cloned(),
+        }
+    }
+
+    /// `name` is a digest in hexadecimal.
+    pub fn find(&self, name: &[u8]) -> Option<Arc<Script>> {
+        self.get(Digest::parse(name)?)
+    }
+
+    pub fn remember(&mut self, script: &Arc<Script>) {
+        if self.get(script.digest).is_none() {
+            self.added.insert(script.digest, script.clone());
+        }
+    }
+
+    pub fn flush(&mut self) {
+        *self = CacheDraft { is_flushed: true, ..CacheDraft::default() };
+    }
+
+    pub fn is_flushed(&self) -> bool {
+        self.is_flushed
+    }
+
+    pub fn commit(self) {
+        if !self.is_flushed && self.added.is_empty() {
+            return;
+        }
+        let cache = &mut *CACHE.write().expect(NO_PANICS);
+        if self.is_flushed {
+            *cache = EMPTY;
+        }
+        self.added.into_values().for_each(|script| cache.insert(script));
+    }
+
+    pub fn commit_without_flush(self) {
+        CacheDraft { is_flushed: false, ..self }.commit();
+    }
 }

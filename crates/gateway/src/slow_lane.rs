@@ -18,6 +18,7 @@ use crate::draft::{Changes, Draft, Snapshot};
 use crate::helper_job::{Job, Outcome};
 use crate::helpers::Turn;
 use crate::reply::Reply;
+use crate::script_cache::Script;
 use crate::store::{Access, Footprint, Store};
 
 const ATTEMPTS_MAX: usize = 16;
@@ -73,7 +74,7 @@ pub async fn run(
 ) -> Result<Vec<Reply>, Reply> {
     let began_at = waited_since.unwrap_or_else(|| store.worker.now());
     let helpers = &store.worker.shared.helpers;
-    let job = |snapshot| Job::new(requests, keys, &snapshot, store.worker.shared.thread_memory.job_bytes);
+    let job = |snapshot| Job::to_run(requests, keys, &snapshot, store.worker.shared.thread_memory.job_bytes);
     let needs = needs_of(requests);
     let writes = needs.access == Access::Write && !keys.is_empty();
     let (check, owned) = (precondition.clone(), requests.clone());
@@ -110,6 +111,13 @@ pub async fn run(
         }
     }
     Err(OVERTAKEN)
+}
+
+/// The error of a script that does not compile, however long it is. Fails if it cannot tell.
+pub async fn syntax_error(store: &Store, script: &Script, began_at: Time) -> Result<Option<Reply>, Reply> {
+    let turn = store.wait(began_at, store.worker.shared.helpers.turn(), NO_TURN).await?;
+    let (mut errors, _) = run_helper(store, began_at, turn, Job::to_compile(script)).await?;
+    Ok(errors.pop())
 }
 
 async fn run_helper(

@@ -24,10 +24,24 @@ const FIXED_SETTINGS: [(&str, &str); 7] = [
     ("proto-max-bulk-len", "1048576"),
 ];
 
+/// The name of every other setting that Redis can change has a hyphen.
+const PLAIN_NAMES_IN_REDIS: &str = "activedefrag activerehashing appendfsync appendonly bind dbfilename dir hz loglevel \
+    masterauth masteruser maxclients maxmemory port rdbcompression requirepass save timeout";
+
+/// Fails for a CONFIG that Redis may carry out, and [`config`] does not.
+pub fn check_supported(words: &[Bytes]) -> Result<(), Reply> {
+    if words[1].eq_ignore_ascii_case(b"get") {
+        return words[2..].iter().try_for_each(|pattern| Glob::check_length(pattern));
+    }
+    let is_in_redis =
+        |name: &String| name.contains('-') || PLAIN_NAMES_IN_REDIS.split(' ').any(|it| it == name);
+    words[2..].iter().step_by(2).map(name_in).filter(is_in_redis).try_for_each(|name| check_changeable(&name))
+}
+
 pub fn config(session: &mut Session, words: &[Bytes]) -> Answer {
     match (&lowercase(&words[1])[..], &words[2..]) {
         (b"get", patterns @ [_, ..]) => get(session, patterns),
-        (b"set", [name, value]) => set(session, name, value),
+        (b"set", settings @ [_, _, ..]) => set(session, settings),
         _ => Err(bad_subcommand("config", &words[1], &["get", "set"])),
     }
 }
@@ -47,17 +61,32 @@ fn get(session: &Session, patterns: &[Bytes]) -> Answer {
     Ok(Reply::Map(settings.filter(|(name, _)| is_wanted(name)).collect()))
 }
 
-fn set(session: &Session, name: &[u8], value: &[u8]) -> Answer {
-    let name = quoted(name).to_ascii_lowercase();
-    // These choose among Redis's encodings of a value, which no command here can tell apart.
-    let is_about_encodings = name.contains("-max-ziplist-") || name.contains("-max-listpack-");
-    if name == SLOW_THRESHOLD {
-        // A negative one turns the log off.
-        session.shared().activity.slow_log.threshold_us.store(integer(value)?.max(-1) as u64, Relaxed);
-    } else if !is_about_encodings {
-        return Err(Reply::error(format!(
-            "ERR CONFIG SET cannot change '{name}'; see `ppool gateway --help`"
-        )));
+fn set(session: &Session, settings: &[Bytes]) -> Answer {
+    let (pairs, []) = settings.as_chunks() else { return Err(Reply::SYNTAX) };
+    let mut threshold_us = None;
+    for [name, value] in pairs {
+        let name = name_in(name);
+        check_changeable(&name)?;
+        if name == SLOW_THRESHOLD {
+            // A negative one turns the log off.
+            threshold_us = Some(integer(value)?.max(-1) as u64);
+        }
+    }
+    if let Some(threshold_us) = threshold_us {
+        session.shared().activity.slow_log.threshold_us.store(threshold_us, Relaxed);
     }
     Ok(Reply::OK)
+}
+
+fn name_in(word: &Bytes) -> String {
+    quoted(word).to_ascii_lowercase()
+}
+
+fn check_changeable(name: &str) -> Result<(), Reply> {
+    // These choose among Redis's encodings of a value, which no command here can tell apart.
+    let is_about_encodings = name.contains("-max-ziplist-") || name.contains("-max-listpack-");
+    if name == SLOW_THRESHOLD || is_about_encodings {
+        return Ok(());
+    }
+    Err(Reply::error(format!("ERR CONFIG SET cannot change '{name}'; see `ppool gateway --help`")))
 }

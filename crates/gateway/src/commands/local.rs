@@ -11,6 +11,7 @@ use crate::words::{lowercase, parse_integer};
 pub const NO_AUTH: Reply = Reply::fixed_error("NOAUTH Authentication required.");
 pub const WRONG_PASSWORD: Reply =
     Reply::fixed_error("WRONGPASS invalid username-password pair or user is disabled.");
+pub const NO_SUCH_DATABASE: Reply = Reply::fixed_error("ERR DB index is out of range");
 const HELLO_WITHOUT_AUTH: Reply = Reply::fixed_error(
     "NOAUTH HELLO must be called with the client already authenticated, or with AUTH <user> <pass>",
 );
@@ -51,11 +52,7 @@ pub fn wait(_: &mut Session, words: &[Bytes]) -> Answer {
 }
 
 pub fn select(_: &mut Session, words: &[Bytes]) -> Answer {
-    if integer(&words[1])? == 0 {
-        Ok(Reply::OK)
-    } else {
-        Err(Reply::fixed_error("ERR DB index is out of range"))
-    }
+    if integer(&words[1])? == 0 { Ok(Reply::OK) } else { Err(NO_SUCH_DATABASE) }
 }
 
 pub fn quit(session: &mut Session, _: &[Bytes]) -> Answer {
@@ -174,8 +171,14 @@ pub fn hello(session: &mut Session, words: &[Bytes]) -> Answer {
 }
 
 pub fn client_name(name: &Bytes) -> Result<Bytes, Reply> {
-    if name.len() <= CLIENT_NAME_BYTES_MAX && name.iter().all(u8::is_ascii_graphic) {
+    check_name_length(name)?;
+    if name.iter().all(u8::is_ascii_graphic) {
         return Ok(name.clone());
     }
     Err(Reply::fixed_error("ERR Client names cannot contain spaces, newlines or special characters."))
+}
+
+pub fn check_name_length(name: &[u8]) -> Result<(), Reply> {
+    let too_long = Reply::fixed_error("ERR Client names cannot have more than 1024 bytes.");
+    if name.len() <= CLIENT_NAME_BYTES_MAX { Ok(()) } else { Err(too_long) }
 }

@@ -7,6 +7,7 @@ pub mod cluster;
 mod config;
 pub mod expiry;
 mod floats;
+mod gaps;
 pub mod hashes;
 pub mod info;
 mod inspect;
@@ -23,11 +24,14 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 
 use self::expiry::Clock;
-pub use self::subcommand::check_subcommand;
+pub use self::gaps::check_supported;
+use self::scripts::{Binding, Naming};
+pub use self::subcommand::{bad_subcommand, check_subcommand};
 use crate::activity::Label;
 use crate::draft::Draft;
 use crate::glob;
 use crate::reply::{Answer, REPLY_BYTES_MAX, Reply};
+use crate::script_cache::CacheDraft;
 use crate::session::Session;
 use crate::store::{Access, Needs};
 use crate::words::{WORD_OVERHEAD_BYTES, lowercase};
@@ -48,10 +52,12 @@ pub enum Action {
     Keyed {
         keys: Keys,
         writes: bool,
-        run: OnKeys,
+        run: Run,
     },
     /// Answered without the pool.
     Local(OnSession),
+    /// SCRIPT.
+    Scripts,
     Keyspace(keyspace::Walk),
     Multi,
     Exec,
@@ -59,6 +65,13 @@ pub enum Action {
     Watch,
     Unwatch,
     Reset,
+}
+
+#[derive(Clone, Copy)]
+pub enum Run {
+    Function(OnKeys),
+    /// The one that the request is [bound](Request::bind) to.
+    Script(Naming),
 }
 
 /// Which arguments are keys.
@@ -80,15 +93,15 @@ const fn command(name: &'static str, arity: i64, action: Action) -> Command {
 }
 
 const fn read(name: &'static str, arity: i64, run: OnKeys) -> Command {
-    command(name, arity, Action::Keyed { keys: Keys::First, writes: false, run })
+    command(name, arity, Action::Keyed { keys: Keys::First, writes: false, run: Run::Function(run) })
 }
 
 const fn write(name: &'static str, arity: i64, run: OnKeys) -> Command {
-    command(name, arity, Action::Keyed { keys: Keys::First, writes: true, run })
+    command(name, arity, Action::Keyed { keys: Keys::First, writes: true, run: Run::Function(run) })
 }
 
-const fn script(name: &'static str, writes: bool, run: OnKeys) -> Command {
-    command(name, -3, Action::Keyed { keys: Keys::Counted, writes, run })
+const fn script(name: &'static str, writes: bool, naming: Naming) -> Command {
+    command(name, -3, Action::Keyed { keys: Keys::Counted, writes, run: Run::Script(naming) })
 }
 
 impl Command {
@@ -128,7 +141,11 @@ pub static COMMANDS: &[Command] = &[
     read("exists", -2, strings::exists).on_keys(1),
     read("touch", -2, strings::exists).on_keys(1),
     read("type", 2, strings::kind),
-    command("memory", -3, Action::Keyed { keys: Keys::Second, writes: false, run: strings::memory_usage }),
+    command(
+        "memory",
+        -3,
+        Action::Keyed { keys: Keys::Second, writes: false, run: Run::Function(strings::memory_usage) },
+    ),
     write("rename", 3, strings::rename).on_keys(1),
     write("renamenx", 3, strings::rename_if_absent).on_keys(1),
     write("expire", -3, |draft, words| expiry::expire(draft, words, Clock::SECONDS)),
@@ -155,11 +172,11 @@ pub static COMMANDS: &[Command] = &[
     read("hexists", 3, hashes::exists),
     read("hstrlen", 3, hashes::length),
     read("hscan", -3, hashes::scan),
-    script("eval", true, |draft, words| scripts::eval(draft, words, call_from_script)),
-    script("evalsha", true, |draft, words| scripts::eval_by_digest(draft, words, call_from_script)),
-    script("eval_ro", false, |draft, words| scripts::eval(draft, words, read_from_script)),
-    script("evalsha_ro", false, |draft, words| scripts::eval_by_digest(draft, words, read_from_script)),
-    command("script", -2, Action::Local(scripts::script)),
+    script("eval", true, Naming::Source),
+    script("evalsha", true, Naming::Digest),
+    script("eval_ro", false, Naming::Source),
+    script("evalsha_ro", false, Naming::Digest),
+    command("script", -2, Action::Scripts),
     command("function", -2, Action::Local(scripts::function)),
     command("scan", -2, Action::Keyspace(keyspace::Walk::Page)),
     command("keys", 2, Action::Keyspace(keyspace::Walk::List)),
@@ -244,6 +261,8 @@ fn describe(command: &Command) -> Reply {
 pub struct Request {
     pub command: &'static Command,
     pub words: Vec<Bytes>,
+    /// Present once a script has been [bound](Request::bind).
+    pub binding: Option<Binding>,
 }
 
 impl Request {
@@ -253,10 +272,27 @@ impl Request {
         if matches!(command.action, Action::Local(_)) && words.len() > LOCAL_WORDS_MAX {
             Err(Reply::wrong_arity(command.name))
         } else if count == command.arity || (command.arity < 0 && count >= -command.arity) {
-            Ok(Request { command, words })
+            Ok(Request { command, words, binding: None })
         } else {
             Err(Reply::wrong_arity(command.name))
         }
+    }
+
+    /// Settles which script it runs, unless it runs none or that has been settled.
+    pub fn bind(&mut self, cache: &mut CacheDraft) {
+        if let Action::Keyed { run: Run::Script(naming), .. } = self.command.action {
+            self.binding.get_or_insert_with(|| scripts::bind(cache, naming, &self.words));
+        }
+    }
+
+    /// The same outside a transaction, where the cache changes at once.
+    pub fn bound(mut self) -> Request {
+        if self.is_script() {
+            let mut cache = CacheDraft::default();
+            self.bind(&mut cache);
+            cache.commit();
+        }
+        self
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
@@ -272,9 +308,13 @@ impl Request {
         self.words[range].iter().step_by(step)
     }
 
+    /// Of its command in [`COMMANDS`].
+    pub fn place(&self) -> u8 {
+        COMMANDS.element_offset(self.command).expect("every command is in the table") as u8
+    }
+
     pub fn label(&self) -> Label {
-        let place = COMMANDS.element_offset(self.command).expect("every command is in the table");
-        Label::new(place as u8, self.keys().next().map(|key| &key[..]))
+        Label::new(self.place(), self.keys().next().map(|key| &key[..]))
     }
 
     pub fn only_key(&self) -> Option<&Bytes> {
@@ -308,7 +348,7 @@ impl Request {
         self.writes().is_some() && !is_blind
     }
 
-    fn is_script(&self) -> bool {
+    pub fn is_script(&self) -> bool {
         matches!(self.command.action, Action::Keyed { keys: Keys::Counted, .. })
     }
 
@@ -319,13 +359,22 @@ impl Request {
 
     /// Runs a command that [runs on a draft](Request::runs_on_draft), which must cover all its keys.
     pub fn apply(&self, draft: &mut Draft) -> Reply {
-        let Action::Keyed { run, .. } = self.command.action else { return local::time_at(draft.unix_ms()) };
+        let Action::Keyed { run, writes, .. } = self.command.action else {
+            return local::time_at(draft.unix_ms());
+        };
         // Each word may name a key, which takes a search and a place in the reply.
         if !draft.spend(self.words.len() * WORD_OVERHEAD_BYTES) {
             return Reply::Nil;
         }
         draft.begin_command();
-        Reply::of(run(draft, &self.words))
+        Reply::of(match run {
+            Run::Function(run) => run(draft, &self.words),
+            Run::Script(naming) => {
+                let binding = self.binding.as_ref().expect("a script is bound before it runs");
+                let call = if writes { call_from_script } else { read_from_script };
+                scripts::run(draft, binding, naming, &self.words, call)
+            }
+        })
     }
 }
 
@@ -350,15 +399,16 @@ fn is_own_limit(reply: &Reply) -> bool {
 
 /// Runs those of `requests` that run on a draft, in order. After an error the draft has no changes.
 ///
-/// As in Redis, they go on past a command that fails. But if Redis would have carried that out, all of them fail.
-/// The others alone might be half of a transfer.
+/// As in Redis, they go on past a command that fails. But if Redis would have carried that out, or a part of it, all
+/// of them fail. The others alone might be half of a transfer.
 pub fn apply_all(requests: &[Request], draft: &mut Draft) -> Result<Vec<Reply>, Reply> {
     let mut replies = Vec::with_capacity(requests.len());
     let mut reply_bytes = 0;
     for request in requests.iter().filter(|request| request.runs_on_draft()) {
         let reply = request.apply(draft);
         reply_bytes += reply.footprint_bytes();
-        let fails_all = reply == Reply::Deferred || is_own_limit(&reply) || draft.has_refused_script;
+        // A script may return any error, and keeps its writes then.
+        let fails_all = if request.is_script() { draft.differs_from_redis } else { is_own_limit(&reply) };
         if fails_all || reply_bytes > REPLY_BYTES_MAX {
             draft.discard_changes();
             return Err(if fails_all { reply } else { Reply::TOO_LARGE });

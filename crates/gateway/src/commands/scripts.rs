@@ -1,21 +1,22 @@
-//! EVAL, EVALSHA and SCRIPT.
+//! EVAL and EVALSHA.
 //!
 //! A script is a command on keys like any other: one function over a [`Draft`]. So it is atomic, and however often a
-//! lost race runs it, only its last run counts.
+//! lost race runs it, only its last run counts. Which script that is has been settled before: see [`Binding`].
 //!
 //! It runs on a thread that serves others, so its limits are [`TIGHT`]. One that reaches them is undone and answers
 //! [`Reply::Deferred`]. Then the slow lane runs it again in a process of its own, under [`WIDE`] limits.
 
 use std::cell::OnceCell;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
-use super::subcommand::bad_subcommand;
 use crate::draft::Draft;
 use crate::lua::{Ending, Interpreter, Limits, Run};
 use crate::reply::{Answer, REPLY_BYTES_MAX, Reply, integer, quoted};
-use crate::script_cache::{self, Digest, Script};
+use crate::script_cache::{CacheDraft, Digest, Script};
 use crate::session::Session;
 use crate::words::{footprint_bytes, is_flush_mode, lowercase};
 
@@ -35,6 +36,8 @@ const WIDE: Limits = Limits {
     library_steps: f64::INFINITY,
     decoded_bytes: 2 << 20,
 };
+
+pub const NO_SCRIPT: Reply = Reply::fixed_error("NOSCRIPT No matching script. Please use EVAL.");
 
 thread_local! {
     static INTERPRETER: OnceCell<Interpreter> = const { OnceCell::new() };
@@ -66,24 +69,75 @@ pub fn key_count(words: &[Bytes]) -> Result<usize, Reply> {
     }
 }
 
-pub fn eval(draft: &mut Draft, words: &[Bytes], call: Call) -> Answer {
-    if !draft.spend(words[1].len()) {
-        return Ok(Reply::Nil);
+/// What the second word of a command is.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Naming {
+    Source,
+    Digest,
+}
+
+/// Which script a request runs. That is settled once, in the order of the connection's commands, before any of a turn
+/// or a transaction runs. Runs may then overlap, be repeated, or move to the slow lane, and none touches the cache.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Binding<Held = Arc<Script>, Error = Box<Reply>> {
+    Script(Held),
+    /// Redis would run none either.
+    Failed(Error),
+    /// Redis might have run one.
+    Refused(Error),
+}
+
+impl<Held, Error> Binding<Held, Error> {
+    pub fn map<H, E>(self, script: impl FnOnce(Held) -> H, error: impl FnOnce(Error) -> E) -> Binding<H, E> {
+        match self {
+            Binding::Script(held) => Binding::Script(script(held)),
+            Binding::Failed(reply) => Binding::Failed(error(reply)),
+            Binding::Refused(reply) => Binding::Refused(error(reply)),
+        }
     }
-    let script = Script::new(&words[1]);
-    script_cache::remember(&script);
-    run(draft, &script, words, call)
 }
 
-pub fn eval_by_digest(draft: &mut Draft, words: &[Bytes], call: Call) -> Answer {
-    let unknown = Reply::fixed_error("NOSCRIPT No matching script. Please use EVAL.");
-    let script = script_cache::find(&words[1]);
-    // Redis may have had it: it was given to another gateway, or this one has forgotten it.
-    draft.has_refused_script |= script.is_none() && Digest::parse(&words[1]).is_some();
-    run(draft, &script.ok_or(unknown)?, words, call)
+pub fn bind(cache: &mut CacheDraft, naming: Naming, words: &[Bytes]) -> Binding {
+    if naming == Naming::Digest && words[1].len() != Digest::TEXT_BYTES {
+        return Binding::Failed(NO_SCRIPT.into());
+    } else if let Err(error) = key_count(words) {
+        return Binding::Failed(error.into());
+    }
+    let script = match naming {
+        Naming::Source => of_source(cache, &words[1]).inspect(|script| cache.remember(script)),
+        Naming::Digest => match cache.find(&words[1]) {
+            None if cache.is_flushed() || Digest::parse(&words[1]).is_none() => {
+                return Binding::Failed(NO_SCRIPT.into());
+            }
+            // Redis may have had it: it was given to another gateway, or this one has forgotten it.
+            found => found.ok_or(NO_SCRIPT),
+        },
+    };
+    script.map_or_else(|error| Binding::Refused(error.into()), Binding::Script)
 }
 
-fn run(draft: &mut Draft, script: &Script, words: &[Bytes], call: Call) -> Answer {
+/// Fails for a source that only Redis takes.
+pub fn of_source(cache: &CacheDraft, source: &Bytes) -> Result<Arc<Script>, Reply> {
+    if source.starts_with(b"#!") {
+        return Err(Reply::fixed_error(
+            "ERR Passive Pool's scripts have no #! line; leave it out, and use EVAL_RO for a script that only reads",
+        ));
+    }
+    let script = Script::new(source);
+    Ok(cache.get(script.digest).unwrap_or_else(|| script.into()))
+}
+
+/// See [`Interpreter::check_syntax`].
+pub fn check_syntax(script: &Script) -> Result<(), Reply> {
+    with_interpreter(|interpreter| interpreter.check_syntax(script))
+}
+
+pub fn run(draft: &mut Draft, binding: &Binding, naming: Naming, words: &[Bytes], call: Call) -> Answer {
+    draft.differs_from_redis |= matches!(binding, Binding::Refused(_));
+    let script = match binding {
+        Binding::Script(script) => script,
+        Binding::Failed(error) | Binding::Refused(error) => return Err(Reply::clone(error)),
+    };
     let (keys, arguments) = words[3..].split_at(key_count(words)?);
     let before = draft.savepoint();
     let mut time_used = draft.script_time;
@@ -98,40 +152,22 @@ fn run(draft: &mut Draft, script: &Script, words: &[Bytes], call: Call) -> Answe
     };
     let ending = with_interpreter(|interpreter| interpreter.run(run, answer_command));
     draft.script_time = time_used;
-    draft.has_refused_script |= refusal.is_some() || matches!(ending, Ending::Refused(_));
-    let error = match ending {
+    let (error, is_as_in_redis) = match ending {
         Ending::Returned(reply) => {
             draft.spend(reply.footprint_bytes());
             return Ok(reply);
         }
-        Ending::Failed(error) | Ending::Refused(error) => error,
-        Ending::Stopped => refusal.unwrap_or(Reply::Deferred),
+        Ending::Invalid(_) if naming == Naming::Digest => (NO_SCRIPT, false),
+        Ending::Invalid(error) => (error, true),
+        // Redis keeps what the script has written so far.
+        Ending::Failed(error) => (error, !draft.has_written_since(&before)),
+        Ending::Refused(error) => (error, false),
+        Ending::Stopped => (refusal.unwrap_or(Reply::Deferred), false),
     };
+    draft.differs_from_redis |= !is_as_in_redis;
     draft.roll_back(before);
     draft.spend(error.footprint_bytes());
     Err(error)
-}
-
-pub fn script(_: &mut Session, words: &[Bytes]) -> Answer {
-    match (&lowercase(&words[1])[..], &words[2..]) {
-        (b"load", [source]) => {
-            let script = Script::new(source);
-            with_interpreter(|interpreter| interpreter.check_syntax(&script))?;
-            script_cache::remember(&script);
-            Ok(Reply::bulk(script.digest.to_string()))
-        }
-        (b"exists", names @ [_, ..]) => {
-            Ok(Reply::Array(names.iter().map(|name| script_cache::find(name).is_some().into()).collect()))
-        }
-        (b"flush", options) if is_flush_mode(options) => {
-            script_cache::flush();
-            Ok(Reply::OK)
-        }
-        (b"flush", _) => Err(Reply::fixed_error("ERR SCRIPT FLUSH only support SYNC|ASYNC option")),
-        // No script keeps a gateway busy.
-        (b"kill", []) => Err(Reply::fixed_error("NOTBUSY No scripts in execution right now.")),
-        _ => Err(bad_subcommand("script", &words[1], &["load", "exists", "flush", "kill"])),
-    }
 }
 
 /// There are no functions, so there are none to list or to flush. Tools ask all the same.

@@ -56,7 +56,9 @@ impl Limits {
 /// How a run ended.
 pub enum Ending {
     Returned(Reply),
-    /// It did not compile, or raised an error.
+    /// It did not compile.
+    Invalid(Reply),
+    /// It raised an error.
     Failed(Reply),
     /// It needs something that only Redis has.
     Refused(Reply),
@@ -111,12 +113,9 @@ impl Interpreter {
         Ok(Interpreter { lua, limits, globals, runner, forget, compiled, live_bytes, watch })
     }
 
-    /// The error, if `script` does not compile. One that is beyond the limits is not looked at.
+    /// The error, if `script` does not compile. That is [`Reply::Deferred`] if the limits do not let it tell.
     pub fn check_syntax(&self, script: &Script) -> Result<(), Reply> {
-        match self.within_memory(|| self.compile(script)) {
-            Ok(Err(error)) => Err(error),
-            _ => Ok(()),
-        }
+        self.within_memory(|| self.compile(script)).unwrap_or(Err(Reply::Deferred)).map(drop)
     }
 
     /// `call` answers one of the script's commands, or stops the script by returning `None`.
@@ -182,7 +181,7 @@ impl Interpreter {
     fn try_run(&self, run: &Run, mut call: impl FnMut(Vec<Bytes>) -> Option<Reply>) -> mlua::Result<Ending> {
         let function = match self.compile(run.script)? {
             Ok(function) => function,
-            Err(error) => return Ok(Ending::Failed(error)),
+            Err(error) => return Ok(Ending::Invalid(error)),
         };
         let room_bytes = self.limits.memory_bytes;
         let keys = values::list(&self.lua, run.keys)?;

@@ -220,7 +220,7 @@ mod published_holes {
                 Ending::Returned(count) => {
                     assert!(matches!(count, Reply::Integer(0..=4)), "{first} to {last}")
                 }
-                Ending::Failed(_) | Ending::Refused(_) | Ending::Stopped => {}
+                Ending::Invalid(_) | Ending::Failed(_) | Ending::Refused(_) | Ending::Stopped => {}
             }
         }
     }

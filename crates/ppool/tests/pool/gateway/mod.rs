@@ -15,6 +15,7 @@ mod security;
 mod stops;
 mod strangers;
 mod transactions;
+mod whole_or_nothing;
 
 use testkit::redis::encode;
 use testkit::{Pool, Wire, free_address, installed};
