@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio_rustls::rustls;
 pub use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::directory::create_directory;
 use crate::private_file::{read_private, write_private};
 
 /// A certificate with this name is good for a box at any address, so a pool can grow without a new one. Which box
@@ -55,7 +56,7 @@ impl TlsFiles {
             node.use_authority_key_identifier_extension = true;
             let key = KeyPair::generate()?;
 
-            std::fs::create_dir_all(directory)?;
+            create_directory(directory)?;
             let write = |name: &str, text: String| {
                 let path = std::path::absolute(directory.join(name))?;
                 write_private(&path, &text).map(|()| path)

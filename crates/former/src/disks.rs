@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::path::Path;
 
 use crate::bits::{bits, checksum_words, majority};
 use crate::error::Error;
@@ -171,8 +172,7 @@ impl Pool {
         let claim = |(index, region)| Some((index, Claim::of(region, &map)?));
         let claims = regions.iter().enumerate().filter_map(claim).collect();
         let evidence = Evidence { map: &map, regions: &regions, claims };
-        let members = (0..).zip(&map.members).filter_map(|(box_id, member)| Some((box_id, member.as_ref()?)));
-        let disks = members.map(|(box_id, member)| Ok((box_id, evidence.judge(box_id, member)?)));
+        let disks = map.members().map(|(box_id, member)| Ok((box_id, evidence.judge(box_id, member)?)));
         let disks = disks.collect::<Result<_, Error>>()?;
         let pool = Pool { map, disks, trust, regions };
         pool.require_voters()?;
@@ -201,6 +201,16 @@ impl Pool {
     /// The size of its index.
     pub fn buckets(&self) -> u64 {
         self.map.partitions.iter().map(|it| u64::from(self.map.geometry.added_at(it.level).end)).sum()
+    }
+
+    /// Its boxes, with their ids.
+    pub fn members(&self) -> impl Iterator<Item = (u8, &Member)> {
+        self.map.members()
+    }
+
+    /// The regions that are read.
+    pub fn files(&self) -> impl Iterator<Item = &Path> {
+        self.disks.values().flatten().map(|disk| self.regions[disk.region].path.as_path())
     }
 
     /// Names each box that is not read, and says why.

@@ -30,6 +30,7 @@ use std::ops::RangeInclusive;
 pub use disks::{Pool, Trust};
 pub use error::Error;
 pub use keys::Key;
+pub use map::Member;
 pub use region::{Header, Region};
 
 /// The formats that this crate reads.

@@ -10,7 +10,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::places::{Geometry, label_room_bytes};
-use crate::region::Region;
+use crate::region::{HEADER_BYTES, Region};
 
 const STAMPS: [u64; 2] = [64, 2080];
 const STAMPS_ROOM_BYTES: u64 = 2016;
@@ -50,6 +50,8 @@ pub struct Map {
 
 pub struct Member {
     pub address: String,
+    pub rack: String,
+    pub is_draining: bool,
     pub region_bytes: u64,
     pub boot: u64,
     /// How many doublings of the index its disk has slots for.
@@ -143,10 +145,21 @@ impl Fields<'_> {
     }
 
     fn member(&mut self) -> Option<Member> {
-        let (address, _rack): (String, String) = self.take()?;
-        let (region_bytes, boot, _draining, level, lowest_stamp): (_, _, bool, _, _) = self.take()?;
+        let (address, rack): (String, String) = self.take()?;
+        let (region_bytes, boot, is_draining, level, lowest_stamp): (_, _, bool, _, _) = self.take()?;
         let (doubt, cleared, aside) = self.take_new()?;
-        Some(Member { address, region_bytes, boot, level, lowest_stamp, doubt, cleared, aside })
+        Some(Member {
+            address,
+            rack,
+            is_draining,
+            region_bytes,
+            boot,
+            level,
+            lowest_stamp,
+            doubt,
+            cleared,
+            aside,
+        })
     }
 
     fn partition(&mut self) -> Option<Partition> {
@@ -176,7 +189,18 @@ impl Label {
     }
 }
 
+impl Member {
+    /// The `--size` of its box.
+    pub fn file_bytes(&self) -> u64 {
+        HEADER_BYTES + self.region_bytes
+    }
+}
+
 impl Map {
+    pub fn members(&self) -> impl Iterator<Item = (u8, &Member)> {
+        (0..).zip(&self.members).filter_map(|(box_id, member)| Some((box_id, member.as_ref()?)))
+    }
+
     pub fn member(&self, box_id: u8) -> Option<&Member> {
         self.members.get(usize::from(box_id))?.as_ref()
     }

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use crate::bits::{checksum, number};
 use crate::error::Error;
 
-const HEADER_BYTES: u64 = 4096;
+pub const HEADER_BYTES: u64 = 4096;
 /// The nodes of an `up` that was killed take a moment to end.
 const LOCK_PATIENCE: Duration = Duration::from_secs(3);
 /// A box mixed this into the mark of its medium, where it could read it.

@@ -17,6 +17,8 @@ use crate::salvage;
 use crate::session::{Session, Standing};
 use crate::setback::Setback;
 
+const WITH_REPLICAS: &str = "a box with replicas";
+const WITNESS_ONLY: &str = "a witness-only box";
 const DAMAGED_KNOWN_MAX: usize = 4096;
 /// Consent to a loss is for now, and a command that is interrupted leaves its request behind. So it counts only if the
 /// leader has found the mailbox without it this recently. A command that still runs asks again.
@@ -70,7 +72,7 @@ impl Request {
                 !old.any(|(id, _, site)| map.partition(id).replicas().any(|(_, now)| now == site))
             }
             Request::Add { address, .. } | Request::AddWitness { address, .. } => {
-                map.find_any(address).is_some()
+                map.find_any(address).is_some() && self.objection(map).is_none()
             }
             Request::Drain { address } => {
                 map.members().all(|(_, it)| it.address != *address || it.draining)
@@ -88,8 +90,8 @@ impl Request {
                 let reason = "some of its partitions lack another replica too; wait until that one is active";
                 (!map.replicas_on(map.find(address)?).all(can_spare)).then(|| reason.into())
             }
-            Request::Add { .. } | Request::AddWitness { .. } => (map.addresses().count() >= BOXES_MAX)
-                .then(|| format!("a pool has at most {BOXES_MAX} boxes")),
+            Request::Add { address, rack } => objection_to_adding(map, address, rack, WITH_REPLICAS),
+            Request::AddWitness { address, rack } => objection_to_adding(map, address, rack, WITNESS_ONLY),
             Request::Drain { address } => {
                 // A box that is not in the map may have left just now, at an earlier request.
                 let leaving = map.find(address)?;
@@ -105,6 +107,29 @@ impl Request {
             }
         }
     }
+}
+
+/// A box that is in the map just as it is asked for has been added by an earlier request.
+fn objection_to_adding(map: &Map, address: &str, rack: &str, role: &str) -> Option<String> {
+    let members = map.members().map(|(_, it)| (&it.address, &it.rack, it.draining, WITH_REPLICAS));
+    let witnesses = map.witness_boxes.values().map(|it| (&it.address, &it.rack, it.draining, WITNESS_ONLY));
+    let Some((_, its_rack, is_draining, its_role)) = members.chain(witnesses).find(|it| it.0 == address)
+    else {
+        return (map.addresses().count() >= BOXES_MAX)
+            .then(|| format!("a pool has at most {BOXES_MAX} boxes"));
+    };
+    let difference = if is_draining {
+        "is leaving the pool".into()
+    } else if its_role != role {
+        format!("is in the pool as {its_role}")
+    } else if its_rack == rack {
+        return None;
+    } else if its_rack.is_empty() {
+        "is in the pool with no rack".into()
+    } else {
+        format!("is in the pool as {address}@{its_rack}")
+    };
+    Some(format!("{address} {difference}; to add it anew, let `drain-box` end, and start it on a new file"))
 }
 
 pub async fn run(leader: &Leader<'_>) -> Setback {

@@ -14,7 +14,8 @@ use client::{Server, ValueKind};
 use fabric::{PoolFile, tcp};
 use former::{Header, Key, Region, Trust};
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::sync::mpsc;
+use replica::ClockConfig;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::backup::{self, Entry};
 use crate::options::{as_server, patiently, progress};
@@ -78,20 +79,24 @@ impl Transfer {
         Ok(transfer)
     }
 
-    /// Returns how many keys were past their deadlines. It may be run again, for as long as nobody else writes to the pool.
+    /// Returns how many keys were past their deadlines. It does not look for keys that only the new pool has.
     pub fn copy_and_compare(&self, pool: &PoolFile) -> Result<u64> {
         let copy = async |server: &Server, entry: &Entry| {
+            server.ask_for_index_only_when_refused();
             if !server.has_passed(entry.expires_at_ms) {
                 backup::store(server, entry).await?;
             }
             Ok(())
         };
-        self.pass("copying", Some(self.keys), |pass| pass.serve(pool, &copy))?;
+        self.keeping_room(pool, || self.pass("copying", Some(self.keys), |pass| pass.serve(pool, &copy)))?;
 
         let expired = AtomicU64::new(0);
+        let tolerance_ms = ClockConfig::default().tolerance.as_millis() as u64;
         let compare = async |server: &Server, entry: &Entry| {
+            // The mender goes by its own clock, which may be a little ahead.
+            let may_go_at_ms = entry.expires_at_ms.map(|at_ms| at_ms.saturating_sub(tolerance_ms));
             match patiently(|| server.get(&entry.key)).await? {
-                None if server.has_passed(entry.expires_at_ms) => drop(expired.fetch_add(1, Relaxed)),
+                None if server.has_passed(may_go_at_ms) => drop(expired.fetch_add(1, Relaxed)),
                 item => ensure!(
                     item.is_some_and(|it| {
                         (&it.value, it.kind, it.expires_at_ms())
@@ -108,6 +113,26 @@ impl Transfer {
             "the old regions have changed while they were read; check their disks"
         );
         Ok(expired.into_inner())
+    }
+
+    /// Runs `copy` with an index no larger than the old one, for a larger one could take the room that the keys need.
+    fn keeping_room(&self, pool: &PoolFile, copy: impl FnOnce() -> Result<u64> + Send) -> Result<u64> {
+        thread::scope(|scope| {
+            let keep = async |server: Server| {
+                let geometry = server.node().geometry;
+                let first = u64::from(geometry.partitions) * u64::from(geometry.buckets_per_partition);
+                let level_for = |buckets: u64| (buckets / first).checked_ilog2().unwrap_or(0) as u8;
+                // A partition fills before the next is begun, so the mender would see the need late.
+                backup::await_level(&server, level_for(self.old.buckets().min(self.keys))).await;
+                let copy = async {
+                    let (sender, copied) = oneshot::channel();
+                    scope.spawn(move || drop(sender.send(copy())));
+                    copied.await?
+                };
+                backup::keeping_room(&server, level_for(self.old.buckets()), copy).await
+            };
+            tcp::block_on(async { as_server(tcp::host(pool)?, &pool.addresses(), keep).await })
+        })
     }
 
     /// Runs `work` on each thread, shows its progress, and returns how many keys it has dealt with.

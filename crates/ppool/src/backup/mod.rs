@@ -21,7 +21,7 @@ pub use self::file::Entry;
 use self::file::Writer;
 use self::partial::Partial;
 use self::source::Source;
-pub use self::survey::await_level;
+pub use self::survey::{await_level, keeping_room};
 use crate::options::{PoolPath, patiently, progress};
 use crate::say::say;
 

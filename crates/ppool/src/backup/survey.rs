@@ -67,14 +67,18 @@ pub async fn keeping_room<T>(
         let writes = Vec::from_iter(node.era().leases().map(write));
         tokio::time::timeout(SAY_EVERY, join_all(writes)).await.ok();
     };
+    let say_limit = async || {
+        if level <= node.map().level() {
+            server.ask_for_index_only_when_refused();
+        }
+        say(LevelLimit { level, said_at_ms: node.context.clock.now().unix_ms() }.to_word()).await;
+    };
+    say_limit().await;
     // Again and again, for a box that restarts forgets it.
     let keep_saying = async {
         loop {
-            if level <= node.map().level() {
-                server.ask_for_index_only_when_refused();
-            }
-            say(LevelLimit { level, said_at_ms: node.context.clock.now().unix_ms() }.to_word()).await;
             tokio::time::sleep(SAY_EVERY).await;
+            say_limit().await;
         }
     };
     let output = tokio::select! {

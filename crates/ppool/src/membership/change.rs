@@ -8,10 +8,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use fabric::{BoxEntry, Host, PoolFile};
 use indicatif::HumanBytes;
-use mender::admin::{self, BoxState, BoxStatus, Request, Status};
+use mender::admin::{self, BoxState, BoxStatus, Request, Status, WitnessStatus};
 
 use super::names::{parse_box, same_box};
-use super::witness;
 use crate::options::{PoolPath, parse_seconds, progress};
 use crate::say::say;
 
@@ -65,14 +64,11 @@ pub struct ReplaceArgs {
 }
 
 pub fn add(args: AddArgs) -> Result<()> {
-    if args.witness {
-        return witness::change(&args.common.pool, Some(args.new), None, args.common.wait);
-    }
-    change(&args.common, Some(args.new), None, false)
+    change(&args.common, Change { new: Some(args.new), is_witness: args.witness, ..Change::default() })
 }
 
 pub fn drain(args: DrainArgs) -> Result<()> {
-    change(&args.common, None, Some(args.old), args.lost)
+    change(&args.common, Change { old: Some(args.old), is_lost: args.lost, ..Change::default() })
 }
 
 pub fn replace(args: ReplaceArgs) -> Result<()> {
@@ -80,16 +76,23 @@ pub fn replace(args: ReplaceArgs) -> Result<()> {
         args.drain.old != args.new.address,
         "a box that keeps its address needs no command: start it on its new disk, and the mender refills it"
     );
-    change(&args.drain.common, Some(args.new), Some(args.drain.old), args.drain.lost)
+    let DrainArgs { common, old, lost } = args.drain;
+    change(&common, Change { new: Some(args.new), old: Some(old), is_lost: lost, is_witness: false })
 }
 
-fn change(common: &Common, new: Option<BoxEntry>, old: Option<String>, lost: bool) -> Result<()> {
+#[derive(Default)]
+struct Change {
+    new: Option<BoxEntry>,
+    /// Otherwise `new` takes the role of `old`, or holds replicas.
+    is_witness: bool,
+    old: Option<String>,
+    is_lost: bool,
+}
+
+/// Adds the new box before the old one leaves.
+fn change(common: &Common, Change { new, mut is_witness, old, is_lost }: Change) -> Result<()> {
     let file = &common.pool;
-    if let Some(old) = &old
-        && witness::is_witness_only(file, old)?
-    {
-        return witness::change(file, new, Some(old), common.wait);
-    }
+    let listed = file.load()?;
     file.operate(async |host, addresses| {
         let before = admin::status(host.clone(), addresses).await?;
         if before.boxes.iter().any(|entry| entry.state != BoxState::Up)
@@ -97,36 +100,46 @@ fn change(common: &Common, new: Option<BoxEntry>, old: Option<String>, lost: boo
         {
             bail!("{deadlock}");
         }
-        let mut old_in_file = Vec::new();
         if let Some(old) = &old {
-            check_old(&host, &before, addresses, old, lost).await?;
-            old_in_file = same_box(&host, old, &Vec::from_iter(addresses.iter().map(String::as_str))).await;
+            check_old(&host, &before, &listed, old, is_lost).await?;
+            // If it has left at an earlier run of this command, the new one has its role.
+            let mut both = [old].into_iter().chain(new.as_ref().map(|new| &new.address));
+            is_witness = match both.find(|it| members(&before).contains(&it.as_str())) {
+                Some(address) => find_witness(&before, address).is_some(),
+                None => listed.witnesses.iter().any(|entry| entry.address == *old),
+            };
         }
-        if let Some(new) = &new {
-            let is_witness = before.witness_boxes.iter().any(|it| it.address == new.address);
-            ensure!(!is_witness, "{} is in the pool as a witness-only box; drain it first", new.address);
-            if find(&before, &new.address).is_none() {
-                refuse_other_name(&host, &before, &new.address).await?;
-                let request = Request::Add { address: new.address.clone(), rack: new.rack.clone() };
-                admin::request(host.clone(), addresses, request).await?;
+        if let Some(BoxEntry { address, rack }) = new.clone() {
+            if !members(&before).contains(&address.as_str()) {
+                refuse_other_name(&host, &before, &address).await?;
             }
-            if !addresses.contains(&new.address) {
-                edit_boxes(file, |boxes| boxes.push(new.clone()))?;
-            }
+            let request = match is_witness {
+                true => Request::AddWitness { address, rack },
+                false => Request::Add { address, rack },
+            };
+            admin::request(host.clone(), addresses, request).await?;
+            list_boxes(file, &admin::status(host.clone(), addresses).await?)?;
         }
-        if let Some(old) = old.clone().filter(|old| find(&before, old).is_some()) {
+        if let Some(old) = &old {
             admin::request(host.clone(), addresses, Request::Drain { address: old.clone() }).await?;
-            if lost {
-                admin::request(host.clone(), addresses, Request::WriteOff { address: old }).await?;
+            if is_lost {
+                admin::request(host.clone(), addresses, Request::WriteOff { address: old.clone() }).await?;
             }
         }
-        let goal = Goal { joining: new.as_ref().map(|new| new.address.as_str()), leaving: old.as_deref() };
-        follow_moves(&host, &file.load()?.addresses(), goal, common.wait).await?;
-        if let Some(new) = new {
-            say!("{} has its share of the replicas", new.address)?;
+        let joining = new.as_ref().map(|new| new.address.as_str());
+        let goal = Goal { joining, leaving: old.as_deref(), is_witness };
+        // The pool file may name no box but the one that leaves.
+        let in_map = before.boxes.iter().map(|entry| entry.address.as_str());
+        let in_map = Vec::from_iter(in_map.chain(joining.filter(|_| !is_witness)).map(String::from));
+        let after = follow_moves(&host, &in_map, goal, common.wait).await?;
+        list_boxes(file, &after)?;
+        if let Some(new) = joining {
+            match find_witness(&after, new) {
+                Some(witness) => say!("{new} is a witness of {} boxes", witness.witness_of)?,
+                None => say!("{new} has its share of the replicas")?,
+            }
         }
         if let Some(old) = old {
-            edit_boxes(file, |boxes| boxes.retain(|entry| !old_in_file.contains(&entry.address.as_str())))?;
             say!("{old} has left the pool and can be switched off")?;
         }
         say!("updated {}; copy it to the other machines when convenient", file.path.display())?;
@@ -138,8 +151,14 @@ fn find<'a>(status: &'a Status, address: &str) -> Option<&'a BoxStatus> {
     status.boxes.iter().find(|entry| entry.address == address)
 }
 
+fn find_witness<'a>(status: &'a Status, address: &str) -> Option<&'a WitnessStatus> {
+    status.witness_boxes.iter().find(|entry| entry.address == address)
+}
+
+/// Of either role.
 fn members(status: &Status) -> Vec<&str> {
-    status.boxes.iter().map(|entry| entry.address.as_str()).collect()
+    let witnesses = status.witness_boxes.iter().map(|entry| entry.address.as_str());
+    status.boxes.iter().map(|entry| entry.address.as_str()).chain(witnesses).collect()
 }
 
 /// A box that only the pool file names has left since an earlier run of the command, or else the map has it under
@@ -147,21 +166,20 @@ fn members(status: &Status) -> Vec<&str> {
 async fn check_old(
     host: &Rc<dyn Host>,
     status: &Status,
-    listed: &[String],
+    listed: &PoolFile,
     old: &str,
     lost: bool,
 ) -> Result<()> {
-    if let Some(entry) = find(status, old) {
-        ensure!(!lost || entry.state == BoxState::Unreachable, "{old} is running; leave out --lost");
+    if members(status).contains(&old) {
+        let is_down = find(status, old).is_none_or(|entry| entry.state == BoxState::Unreachable);
+        ensure!(!lost || is_down, "{old} is running; leave out --lost");
         return Ok(());
     }
     refuse_other_name(host, status, old).await?;
-    ensure!(
-        listed.iter().any(|name| name == old),
-        "{old} is not in this pool; `ppool status` lists its boxes"
-    );
+    let is_listed = |name: &str| listed.boxes.iter().chain(&listed.witnesses).any(|it| it.address == name);
+    ensure!(is_listed(old), "{old} is not in this pool; `ppool status` lists its boxes");
     let mut unlisted = members(status);
-    unlisted.retain(|member| !listed.iter().any(|name| name == member));
+    unlisted.retain(|member| !is_listed(member));
     ensure!(
         unlisted.is_empty(),
         "the map does not name {old}, but has {}, which the pool file lacks; if that is the same box, use the \
@@ -178,9 +196,12 @@ async fn refuse_other_name(host: &Rc<dyn Host>, status: &Status, address: &str) 
     }
 }
 
-fn edit_boxes(file: &PoolPath, edit: impl FnOnce(&mut Vec<BoxEntry>)) -> Result<()> {
+/// Writes both lists of the pool file from the map.
+fn list_boxes(file: &PoolPath, status: &Status) -> Result<()> {
+    let entry = |address: &str, rack: &str| BoxEntry { address: address.into(), rack: rack.into() };
     let mut pool = PoolFile::load_as_written(&file.path)?;
-    edit(&mut pool.boxes);
+    pool.boxes = status.boxes.iter().map(|it| entry(&it.address, &it.rack)).collect();
+    pool.witnesses = status.witness_boxes.iter().map(|it| entry(&it.address, &it.rack)).collect();
     Ok(pool.save(&file.path)?)
 }
 
@@ -188,21 +209,36 @@ fn edit_boxes(file: &PoolPath, edit: impl FnOnce(&mut Vec<BoxEntry>)) -> Result<
 struct Goal<'a> {
     joining: Option<&'a str>,
     leaving: Option<&'a str>,
+    /// No replica moves then: only the boxes' lists of witnesses change.
+    is_witness: bool,
 }
 
 impl Goal<'_> {
     fn is_reached(self, status: &Status) -> bool {
+        if self.leaving.is_some_and(|old| members(status).contains(&old)) {
+            return false;
+        }
+        if self.is_witness {
+            return status.lists_to_change == 0
+                && self.joining.is_none_or(|new| find_witness(status, new).is_some_and(|it| !it.draining));
+        }
         // The mender plans no move to a box that is out, or for a partition that lacks one. So `moves_left` can be
         // zero although the new box has nothing yet.
-        let has_share =
-            |new| status.healthy && find(status, new).is_some_and(|entry| entry.state == BoxState::Up);
-        status.moves_left == 0
-            && self.joining.is_none_or(has_share)
-            && self.leaving.is_none_or(|old| find(status, old).is_none())
+        let has_share = |new| {
+            status.healthy
+                && find(status, new).is_some_and(|entry| entry.state == BoxState::Up && !entry.draining)
+        };
+        status.moves_left == 0 && self.joining.is_none_or(has_share)
     }
 
     /// The likely reason why nothing moves. The boxes do not show the mender's own reasons.
     fn obstacle(self, status: &Status) -> String {
+        if self.is_witness {
+            return format!(
+                "{} boxes have yet to change their witnesses, which takes a mender and most of the old ones",
+                status.lists_to_change
+            );
+        }
         if status.boxes.iter().any(|entry| entry.state != BoxState::Up) {
             return "moves wait for boxes that do not serve; bring those back, or replace them".into();
         }
@@ -225,15 +261,15 @@ async fn follow_moves(
     addresses: &[String],
     goal: Goal<'_>,
     wait: Duration,
-) -> Result<()> {
+) -> Result<Status> {
     let bar = progress(Some(0), "replicas moved");
     let mut most_left = 0;
     let mut least_work = u32::MAX;
     let mut last_progress = Instant::now();
     let mut last_complaint = Instant::now();
-    loop {
+    let status = loop {
         let obstacle = match admin::status(host.clone(), addresses).await {
-            Ok(status) if goal.is_reached(&status) => break,
+            Ok(status) if goal.is_reached(&status) => break status,
             Ok(status) => {
                 let work = status.moves_left + status.partitions_at_risk + 2 * status.partitions_down;
                 // New work, as when a box dies, starts the count again. Its amount is bounded, so this ends.
@@ -261,7 +297,7 @@ async fn follow_moves(
             last_complaint = Instant::now();
         }
         host.sleep(POLL).await;
-    }
+    };
     bar.finish_and_clear();
-    Ok(())
+    Ok(status)
 }

@@ -8,7 +8,6 @@ mod init;
 mod names;
 mod recover;
 mod secret;
-mod witness;
 
 pub use self::change::{AddArgs, DrainArgs, ReplaceArgs, add, drain, replace};
 pub use self::disks::{TrustArgs, trust_disk};

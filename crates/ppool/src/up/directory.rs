@@ -23,13 +23,22 @@ const LOG_BYTES_MAX: u64 = 16 << 20;
 pub const NODES: &str = "nodes.json";
 
 /// What a reopened pool must remember.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct State {
     pub formatted: bool,
     pub boxes: u16,
     pub box_size_bytes: u64,
+    /// By index, for boxes that were added by hand before an upgrade.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub other_sizes_bytes: BTreeMap<u16, u64>,
     /// The ports that `up` chose, by what listens on them.
     pub ports: BTreeMap<String, u16>,
+}
+
+impl State {
+    pub fn size_bytes(&self, index: u16) -> u64 {
+        self.other_sizes_bytes.get(&index).copied().unwrap_or(self.box_size_bytes)
+    }
 }
 
 const LOCK_PATIENCE: Duration = Duration::from_secs(3);
@@ -44,7 +53,7 @@ pub struct Directory {
 impl Directory {
     pub fn lock(path: &Path) -> Result<Directory> {
         let created = !path.exists();
-        let handle = fs::create_dir_all(path).and_then(|()| File::open(path)).with_context(|| {
+        let handle = fabric::create_directory(path).and_then(|()| File::open(path)).with_context(|| {
             format!("cannot use {} as a directory; choose another with --dir", path.display())
         })?;
         // The child of an `up` that was killed shares its lock, until that child has started its own program.
@@ -183,8 +192,8 @@ impl Directory {
         );
         if let Some(aside) = aside {
             for name in [POOL, CERTIFICATES, LOGS].into_iter().filter(|name| self.join(name).exists()) {
-                let moved =
-                    fs::create_dir_all(aside).and_then(|()| fs::rename(self.join(name), aside.join(name)));
+                let moved = fabric::create_directory(aside)
+                    .and_then(|()| fs::rename(self.join(name), aside.join(name)));
                 moved.with_context(|| format!("cannot move {name} to {}", aside.display()))?;
                 tracing::warn!("an earlier `up` did not finish; its {name} is now in {}", aside.display());
             }

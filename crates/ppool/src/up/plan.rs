@@ -80,7 +80,7 @@ impl Plan {
             // A drained box stays off.
             nodes.retain(|node| node.file.is_none() || is_listed(node));
         }
-        check_disk(directory, &nodes, state.box_size_bytes)?;
+        check_disk(directory, &nodes, &state)?;
         check_ports(&nodes).await?;
 
         state.ports = planner.ports;
@@ -116,7 +116,13 @@ pub fn fresh(args: &Args, directory: &Directory) -> Result<State> {
     let box_size_bytes = args.box_size.unwrap_or(BOX_BYTES_DEFAULT);
     ensure!(box_size_bytes >= BOX_BYTES_MIN, "--box-size must be at least {}", HumanBytes(BOX_BYTES_MIN));
     directory.ensure_unused(boxes)?;
-    Ok(State { formatted: false, boxes, box_size_bytes, ports: BTreeMap::new() })
+    Ok(State {
+        formatted: false,
+        boxes,
+        box_size_bytes,
+        other_sizes_bytes: BTreeMap::new(),
+        ports: BTreeMap::new(),
+    })
 }
 
 fn reopened(args: &Args, state: State) -> State {
@@ -148,15 +154,11 @@ fn needs_stand_in(args: &Args, directory: &Directory) -> Result<bool> {
     Ok(true)
 }
 
-fn check_disk(directory: &Directory, nodes: &[Node], box_size_bytes: u64) -> Result<()> {
-    let lacking =
-        |file: &PathBuf| box_size_bytes.saturating_sub(file.metadata().map_or(0, |file| file.blocks() * 512));
-    let regions_bytes: u64 = nodes
-        .iter()
-        .filter(|node| node.role == Role::Box)
-        .filter_map(|node| node.file.as_ref())
-        .map(lacking)
-        .sum();
+fn check_disk(directory: &Directory, nodes: &[Node], state: &State) -> Result<()> {
+    let is_run = |&index: &u16| nodes.iter().any(|node| node.file == Some(directory.region(index)));
+    let taken = |index| directory.region(index).metadata().map_or(0, |file| file.blocks() * 512);
+    let lacking = |index| state.size_bytes(index).saturating_sub(taken(index));
+    let regions_bytes: u64 = (0..state.boxes).filter(is_run).map(lacking).sum();
     let (needed, free) = (regions_bytes + SPARE_DISK_BYTES, directory.free_bytes()?);
     ensure!(
         regions_bytes == 0 || needed <= free,
@@ -211,7 +213,7 @@ impl Planner<'_> {
         for index in 0..state.boxes {
             let (name, file) = (format!("box{index}"), self.directory.region(index));
             let mut node = self.node(Role::Box, "box", name, None)?;
-            node.flag("--file", file.display()).flag("--size", state.box_size_bytes).listen();
+            node.flag("--file", file.display()).flag("--size", state.size_bytes(index)).listen();
             give_threads(&mut node, args.box_threads.unwrap_or_else(|| share_of_cores(2 * state.boxes)));
             node.argv.extend(args.populate.then(|| "--populate".into()));
             node.argv.extend(args.boxes_share_cores.then(|| "--shared-core".into()));

@@ -21,7 +21,7 @@ pub fn set_wrong_clock(pool: &Pool, ahead_s: i64) {
     fs::rename(pool.path("ahead.new"), pool.path("ahead")).unwrap();
 }
 
-fn with_wrong_clock(pool: &Pool, mut command: Command) -> Command {
+pub fn with_wrong_clock(pool: &Pool, mut command: Command) -> Command {
     let library = pool.path("wrong_clock.so");
     if !fs::exists(&library).unwrap() {
         succeeds(Command::new("cc").args(["-shared", "-fPIC", "-o", &library, SOURCE]));

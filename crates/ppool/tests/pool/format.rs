@@ -3,6 +3,7 @@
 //! A **kept pool** is an archive of a small pool that was killed: its pool file, regions and catalog, an export, and
 //! `contents.txt`, which says what its keys must answer. These were run as on real machines. [`upgrade`](crate::upgrade) has one that `up` made.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::net::UdpSocket;
 use std::process::Command;
@@ -42,6 +43,18 @@ fn the_kept_pool_of_each_former_format_is_upgraded_as_the_manual_says() {
         wire.expect("EXISTS k0 => :0");
         assert!(old.iter().map(|file| fs::read(file).unwrap()).eq(before), "an old region has been changed");
     }
+}
+
+/// Commit a151d91d wrote it, and was killed amid transactions and a doubling of the index.
+#[test]
+fn the_kept_pool_of_format_6_opens_whole() {
+    let addresses = ["127.72.0.1:7100", "127.72.0.2:7100", "127.72.0.3:7100", "127.72.0.4:7100"];
+    let _addresses = take(&addresses);
+    let mut pool = unpack("format-6-killed");
+    addresses.iter().enumerate().for_each(|(index, address)| start_box_at(&mut pool, index, address));
+    let mut wire = start_servers(&mut pool);
+    assert_no_transaction_is_torn(&pool, &mut wire);
+    assert_serves(&pool, &mut wire);
 }
 
 /// Format 4 has no doubts about a copy, so this is also the test of two disks that are believed by their stamps.
@@ -96,26 +109,36 @@ fn write_the_kept_pool() {
     assert_serves(&pool, &mut wire);
 }
 
-/// Waits until no other test on this machine uses [`BOXES`], and keeps them out while the result lives.
 fn take_the_addresses() -> UdpSocket {
+    take(&BOXES)
+}
+
+/// Waits until no other test on this machine uses these addresses, and keeps them out while the result lives.
+pub fn take(addresses: &[&str]) -> UdpSocket {
     let mut claim = None;
     eventually("the kept pool's addresses are free", || {
-        claim = UdpSocket::bind(BOXES[0]).ok();
+        claim = UdpSocket::bind(addresses[0]).ok();
         claim.is_some()
     });
     claim.unwrap()
 }
 
 fn start_box(pool: &mut Pool, index: usize) {
-    let (name, address) = (format!("box{index}"), BOXES[index]);
+    start_box_at(pool, index, BOXES[index]);
+}
+
+fn start_box_at(pool: &mut Pool, index: usize, address: &str) {
+    let name = format!("box{index}");
+    // Any further box is a witness.
+    let size = if index < BOXES.len() { "16M" } else { "1M" };
     let file = pool.path(&format!("{name}.region"));
     let mut command =
-        pool.command(&["box", "--file", &file, "--size", "16M", "--volatile", "--listen", address]);
+        pool.command(&["box", "--file", &file, "--size", size, "--volatile", "--listen", address]);
     pool.spawn_server(&name, &mut command, address);
 }
 
 /// Starts all but the boxes, and connects to the gateway.
-fn start_servers(pool: &mut Pool) -> Wire {
+pub fn start_servers(pool: &mut Pool) -> Wire {
     for role in ["meta", "mender"] {
         pool.spawn(role, &mut pool.command(&[role]));
     }
@@ -201,6 +224,15 @@ pub fn unpack(name: &str) -> Pool {
 
 pub fn contents(kept: &Pool) -> String {
     fs::read_to_string(kept.path("contents.txt")).unwrap()
+}
+
+pub fn assert_no_transaction_is_torn(kept: &Pool, wire: &mut Wire) {
+    for keys in fs::read_to_string(kept.path("transactions.txt")).unwrap().lines() {
+        let values = BTreeSet::from_iter(
+            wire.pipeline(&Vec::from_iter(keys.split(' ').map(|key| format!("GET {key}")))),
+        );
+        assert_eq!(values.len(), 1, "a transaction is torn: {values:?} in {keys:.60}");
+    }
 }
 
 /// Returns the old region files.

@@ -171,3 +171,23 @@ fn up_keeps_the_secret_of_a_pool_whose_regions_are_elsewhere() {
     let mut entries = fs::read_dir(pool.path("")).unwrap().flatten();
     assert!(entries.any(|entry| fs::read(entry.path().join("pool.toml")).is_ok_and(|kept| kept == secret)));
 }
+
+#[test]
+fn the_names_of_new_directories_are_synced() {
+    if testkit::installed("strace", &["strace", "--version"]).is_none() {
+        return;
+    }
+    let init = ["init", "--write-only", "a:1", "b:1", "c:1", "--pool", "new/pool/pool.toml"];
+    // This one ends once it has made its directory.
+    let up = ["up", "--box-size", "1M", "--dir", "new/pool"];
+    for words in [&init[..], &up] {
+        let parent = testkit::scratch();
+        let mut traced = std::process::Command::new("strace");
+        traced.args(["-y", "-e", "trace=fsync"]).arg(testkit::ppool_path()).args(words).current_dir(&parent);
+        let syncs = String::from_utf8(testkit::finish(&mut traced).stderr).unwrap();
+        let parent = parent.path().canonicalize().unwrap();
+        for directory in [parent.join("new"), parent] {
+            assert!(syncs.contains(&format!("<{}>)", directory.display())), "{words:?}:\n{syncs}");
+        }
+    }
+}

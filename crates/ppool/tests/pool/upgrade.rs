@@ -8,9 +8,9 @@
 //! - `transactions.txt`: in each line, keys that were only ever changed together, and to one value;
 //! - `box2.earlier`: that box's region from before the load.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt, chown};
 use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -19,7 +19,7 @@ use fabric::{PoolFile, TlsFiles};
 use serde_json::Value;
 use testkit::{Pool, Process, Wire, eventually, free_address, ppool, refuses, succeeds};
 
-use crate::format::{contents, expect_all, unpack};
+use crate::format::{assert_no_transaction_is_torn, contents, expect_all, unpack};
 
 const STAGE: &str = "upgrade-in-progress";
 
@@ -78,12 +78,7 @@ fn assert_has_all_acknowledged_writes(pool: &mut Pool) -> Wire {
     pool.open(&[]);
     let mut wire = Wire::connect(&pool.node("gateway0").addr);
     expect_all(&mut wire, &contents(pool));
-    for keys in fs::read_to_string(pool.path("transactions.txt")).unwrap().lines() {
-        let values = BTreeSet::from_iter(
-            wire.pipeline(&Vec::from_iter(keys.split(' ').map(|key| format!("GET {key}")))),
-        );
-        assert_eq!(values.len(), 1, "a transaction is torn: {values:?} in {keys:.60}");
-    }
+    assert_no_transaction_is_torn(pool, &mut wire);
     assert!(!Path::new(&pool.path(STAGE)).exists());
     wire
 }
@@ -254,4 +249,71 @@ fn a_pool_that_runs_or_has_no_room_or_has_another_pools_region_is_left_alone() {
 
     fs::copy(unpack("format-5").path("box0.region"), pool.path("box0.region")).unwrap();
     assert_is_refused_and_left_alone(&pool, "belongs to another pool");
+}
+
+/// Of its four boxes of 16 MiB, `box0` was drained and `box1` replaced by one of 24 MiB. Then one of 20 MiB was added.
+#[test]
+fn boxes_that_were_added_by_hand_keep_their_sizes_racks_and_ports() {
+    // Their ports are in the map, so only one test on this machine can have them.
+    let _addresses = crate::format::take(&["127.0.0.1:7111"]);
+    for deleted in [&[][..], &["box0.region", "box1.region"]] {
+        let mut pool = unpack("format-5-rearranged");
+        deleted.iter().for_each(|name| fs::remove_file(pool.path(name)).unwrap());
+        let own = [free_address(), free_address()];
+        let port = |index: usize| own[index].rsplit_once(':').unwrap().1.parse::<u16>().unwrap();
+        let mut state = state(&pool);
+        state["ports"] = serde_json::json!({ "box2": port(0), "box3": port(1) });
+        fs::write(pool.path("up.json"), state.to_string()).unwrap();
+        // The boxes were added with another copy of this file.
+        edit_pool_file(&pool, |file| {
+            file.boxes.truncate(2);
+            file.boxes.iter_mut().zip(&own).for_each(|(entry, address)| entry.address.clone_from(address));
+        });
+        assert!(succeeds(&mut upgrade(&pool)).contains("upgraded 400 keys"));
+        assert!(succeeds(&mut upgrade(&pool)).contains("already"));
+
+        pool.open(&[]);
+        expect_all(&mut Wire::connect(&pool.node("gateway0").addr), &contents(&pool));
+        let describe = |entry: &Value| {
+            let node = pool.nodes().into_iter().find(|node| entry["address"] == node.addr).unwrap();
+            let mib = fs::metadata(node.flag("--file").unwrap()).unwrap().len() >> 20;
+            (node.addr, format!("{} {mib}", entry["rack"].as_str().unwrap()))
+        };
+        let boxes = BTreeMap::from_iter(pool.status()["boxes"].as_array().unwrap().iter().map(describe));
+        let expected = [
+            (own[0].as_str(), "rack2 16"),
+            (own[1].as_str(), "rack3 16"),
+            ("127.0.0.1:7111", "east 24"),
+            ("127.0.0.1:7112", "west 20"),
+        ];
+        assert_eq!(boxes, expected.map(|(address, rest)| (address.into(), rest.into())).into());
+        assert!(!Path::new(&pool.path("larger.region")).exists(), "an old region is left");
+        pool.kill_everything();
+    }
+}
+
+#[test]
+fn a_directory_without_regions_is_not_said_to_be_upgraded() {
+    let (mut pool, elsewhere) = (kept_pool(), testkit::scratch());
+    let moved = ["box0.region", "box1.region", "box2.region"].map(|name| {
+        fs::rename(pool.path(name), elsewhere.path().join(name)).unwrap();
+        elsewhere.path().join(name)
+    });
+    refuses(&mut upgrade(&pool), "no region in the directory holds data");
+    let said = succeeds(upgrade(&pool).args(&moved));
+    assert!(said.contains("upgraded"), "{said}");
+    assert_has_all_acknowledged_writes(&mut pool);
+}
+
+#[test]
+fn an_upgrade_by_root_leaves_the_files_to_the_pools_user() {
+    if testkit::installed("root's rights", &["sh", "-c", "test $(id -u) = 0"]).is_none() {
+        return;
+    }
+    let pool = kept_pool();
+    files(&pool).keys().for_each(|name| chown(pool.path(name), Some(65534), Some(65534)).unwrap());
+    succeeds(&mut upgrade(&pool));
+    for name in files(&pool).keys() {
+        assert_eq!(fs::metadata(pool.path(name)).unwrap().uid(), 65534, "{name}");
+    }
 }

@@ -1,0 +1,89 @@
+//! `upgrade` into a pool that runs, as on real machines.
+//!
+//! The kept pool is of format 5. It has 8,000 holds in 2,048 buckets, and one of them ends in each millisecond from [`HOLDS_END_S`].
+
+use std::process::Command;
+use std::time::{Duration, UNIX_EPOCH};
+
+use fabric::PoolFile;
+use former::{Header, Region, Trust};
+use testkit::{Pool, eventually, free_address, succeeds};
+
+use crate::clocks::{set_wrong_clock, with_wrong_clock};
+use crate::format::{expect_all, start_servers, unpack};
+
+const HOLDS_END_S: i64 = 4_000_000_000;
+const OLD: [&str; 3] = ["box0.region", "box1.region", "box2.region"];
+
+/// New boxes beside the old regions, with an index of the same size.
+fn formatted() -> Pool {
+    let mut pool = unpack("format-5-holds");
+    let mut file = PoolFile::load(pool.path("pool.toml").as_ref()).unwrap();
+    file.boxes.iter_mut().for_each(|entry| entry.address = free_address());
+    file.save(pool.path("pool.toml").as_ref()).unwrap();
+    for (index, entry) in file.boxes.iter().enumerate() {
+        pool.spawn_box(&format!("new{index}"), &entry.address);
+    }
+    pool.run(&["init", "--keys", "1024"]);
+    pool
+}
+
+fn upgrade(pool: &Pool) -> Command {
+    let mut command = pool.command(&["upgrade", "--threads", "1"]);
+    command.args(OLD.map(|name| pool.path(name)));
+    command
+}
+
+fn mark(pool: &Pool) -> String {
+    let open =
+        |file: String| Region::open(file.as_ref(), Header::of(file.as_ref()).unwrap().unwrap()).unwrap();
+    let old = former::Pool::open(OLD.map(|name| open(pool.path(name))).into(), Trust::Refuse).unwrap();
+    format!("ppool-upgrade-{:016x}", old.id())
+}
+
+#[test]
+fn a_second_run_drops_the_keys_that_the_old_pool_has_deleted_since_the_first() {
+    let mut pool = formatted();
+    let mut wire = start_servers(&mut pool);
+    // What the first run has left.
+    wire.expect(&format!(
+        "SET {} unfinished => +OK\nSET deleted 1 => +OK\nSET h7 earlier => +OK",
+        mark(&pool)
+    ));
+    succeeds(&mut upgrade(&pool));
+    wire.expect("EXISTS deleted => :0\nSTRLEN h7 => :0\nDBSIZE => :8000");
+}
+
+/// A larger index could take the room of the keys that are yet to come.
+#[test]
+fn the_index_does_not_outgrow_the_old_one_until_the_copy_has_ended() {
+    let mut pool = formatted();
+    let mut wire = start_servers(&mut pool);
+    pool.spawn("upgrade", &mut upgrade(&pool));
+    eventually("the copy has begun", || ![":0", ":1"].contains(&wire.call("DBSIZE").as_str()));
+    pool.kill("upgrade");
+    // It may have ended first, on a machine that kept this test waiting.
+    if wire.call("DBSIZE")[1..].parse::<u32>().unwrap() < 8000 {
+        expect_all(&mut wire, &String::from_iter((0..4000).map(|n| format!("SET h{n} copied => +OK\n"))));
+        // Nothing shows that the mender has looked and done nothing. On a busy machine this can only miss the bug.
+        std::thread::sleep(Duration::from_secs(8));
+        assert_eq!(pool.status()["buckets"], 2048);
+    }
+}
+
+#[test]
+fn holds_that_a_mender_with_a_slightly_fast_clock_deletes_do_not_fail_the_comparison() {
+    let mut pool = formatted();
+    let (own, fast) = (Pool::unstarted(testkit::scratch()), Pool::unstarted(testkit::scratch()));
+    let mut meta = with_wrong_clock(&own, pool.command(&["meta"]));
+    let mut mender = with_wrong_clock(&fast, pool.command(&["mender"]));
+    let mut upgrade = with_wrong_clock(&own, upgrade(&pool));
+    let ahead_s = HOLDS_END_S - UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
+    set_wrong_clock(&own, ahead_s - 1);
+    set_wrong_clock(&fast, ahead_s);
+    pool.spawn("meta", &mut meta);
+    pool.spawn("mender", &mut mender);
+    pool.wait_until_healthy();
+    let said = succeeds(&mut upgrade);
+    assert!(said.contains("and compared them"), "{said}");
+}
