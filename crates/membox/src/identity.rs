@@ -25,7 +25,7 @@ impl Identity {
         let listen = config.listen.to_string();
         if !config.advertise.is_empty() {
             Identity::Configured(config.advertise.clone())
-        } else if config.pool.addresses().contains(&listen) {
+        } else if config.pool.boxes.iter().chain(&config.pool.witnesses).any(|it| it.address == listen) {
             Identity::Configured(vec![listen])
         } else {
             Identity::Learned { address: learned_address.map(OnceCell::from).unwrap_or_default(), file }

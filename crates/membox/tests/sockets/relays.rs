@@ -74,18 +74,27 @@ fn a_box_that_is_told_its_address_does_not_pass_for_another() {
     }
 }
 
-#[test]
-fn a_new_box_that_the_pool_file_lists_does_not_pass_for_another() {
+fn assert_listed_box_passes_for_no_other(list: fn(&mut fabric::PoolFile) -> &mut Vec<BoxEntry>) {
     let (_directory, mut config) = config(IN_MEMORY);
     let (dead_port, dead_box) = listen();
     // The same port on another loopback address, which nobody else can be given while we hold it here.
     config.listen = SocketAddr::from(([127, 0, 0, 2], dead_port.local_addr().unwrap().port()));
-    config.pool.boxes = vec![BoxEntry { address: config.listen.to_string(), rack: String::new() }];
+    *list(&mut config.pool) = vec![BoxEntry { address: config.listen.to_string(), rack: String::new() }];
     let (running, target) = start(&config);
 
     forward(&dead_port, running.address());
     assert_other_box(dial(&config, &dead_box));
     dial(&config, &target.address).unwrap();
+}
+
+#[test]
+fn a_new_box_that_the_pool_file_lists_does_not_pass_for_another() {
+    assert_listed_box_passes_for_no_other(|pool| &mut pool.boxes);
+}
+
+#[test]
+fn a_new_witness_that_the_pool_file_lists_does_not_pass_for_another() {
+    assert_listed_box_passes_for_no_other(|pool| &mut pool.witnesses);
 }
 
 #[test]
