@@ -56,7 +56,7 @@ impl Store for Embedded {
                     return Ok(None);
                 }
                 // The boxes hold all that the catalog does, so a damaged one is not worth an outage.
-                Err(DatabaseError::Storage(error)) if is_damage(&error) => {
+                Err(error) if is_damage(&error) => {
                     // It may be no catalog at all, so it is kept, and so is any that was set aside before.
                     let mut aside = self.path.with_added_extension("damaged");
                     while aside.exists() {
@@ -92,10 +92,16 @@ impl Store for Embedded {
     }
 }
 
-fn is_damage(error: &StorageError) -> bool {
+fn is_damage(error: &DatabaseError) -> bool {
     match error {
-        StorageError::Io(error) => matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof),
-        other => matches!(other, StorageError::Corrupted(_)),
+        DatabaseError::Storage(StorageError::Io(error)) => {
+            matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
+        }
+        // No release has written an earlier version of redb's format.
+        other => matches!(
+            other,
+            DatabaseError::Storage(StorageError::Corrupted(_)) | DatabaseError::UpgradeRequired(_)
+        ),
     }
 }
 
@@ -105,6 +111,19 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[test]
+    fn a_flipped_bit_in_the_version_of_a_catalog_counts_as_damage() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("catalog.redb");
+        drop(Database::create(&path).unwrap());
+        let mut bytes = std::fs::read(&path).unwrap();
+        bytes[64] ^= 1;
+        std::fs::write(&path, bytes).unwrap();
+        assert!(matches!(Database::create(&path), Err(DatabaseError::UpgradeRequired(_))));
+        let mut catalog = Embedded { path, pool_id: "pool".into(), database: None, has_stood_by: false };
+        assert_eq!(catalog.hold_lead().unwrap(), Some(LEAD));
+    }
 
     #[test]
     fn a_standby_takes_over_the_lock_and_the_memo_of_a_catalog_that_was_damaged() {
