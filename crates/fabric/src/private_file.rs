@@ -45,3 +45,8 @@ pub fn read_private(path: &Path) -> io::Result<String> {
     }
     fs::read_to_string(path)
 }
+
+/// The password in the text of a file or a variable, without the byte order mark and the line's end that an editor adds.
+pub fn password_in(text: &str) -> &str {
+    text.trim_start_matches('\u{feff}').trim_end_matches(['\r', '\n'])
+}

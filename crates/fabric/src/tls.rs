@@ -147,6 +147,13 @@ pub fn provider() -> Arc<rustls::crypto::CryptoProvider> {
     Arc::new(rustls::crypto::aws_lc_rs::default_provider())
 }
 
+/// Fails unless rustls can show this chain of certificates, and sign for it with this key. Both are PEM files.
+pub fn check_identity(chain: &Path, key: &Path) -> Result<(), Box<dyn Error + Send + Sync>> {
+    let chain = CertificateDer::pem_file_iter(chain)?.collect::<Result<_, _>>()?;
+    rustls::sign::CertifiedKey::from_der(chain, PrivateKeyDer::from_pem_file(key)?, &provider())?;
+    Ok(())
+}
+
 fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Box<dyn Error>> {
     let found: Vec<_> = CertificateDer::pem_file_iter(path)?.collect::<Result<_, _>>()?;
     if found.is_empty() { Err("it holds no certificate".into()) } else { Ok(found) }

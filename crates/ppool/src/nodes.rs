@@ -234,7 +234,7 @@ pub fn run_meta(args: MetaArgs) -> Result<()> {
 fn etcd_login((user, file): (String, PathBuf)) -> Result<EtcdLogin> {
     let text = fabric::read_private(&file)
         .with_context(|| format!("cannot read the password for etcd from {}", file.display()))?;
-    Ok(EtcdLogin { user, password: text.trim_end_matches(['\r', '\n']).into() })
+    Ok(EtcdLogin { user, password: fabric::password_in(&text).into() })
 }
 
 pub fn run_mender(args: MenderArgs) -> Result<()> {

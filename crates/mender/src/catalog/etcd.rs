@@ -131,6 +131,8 @@ impl Etcd {
         // Every member would give the other answers alike.
         if matches!(cause, Cause::Unreachable | Cause::Refused) {
             self.endpoints.rotate_left(1);
+            // An etcd that has been restored holds back, for ever, any request whose token is newer than its log.
+            self.token = None;
         }
         Err(Explained { cause, details: format!("{url}: {said}") })
     }
@@ -184,6 +186,14 @@ fn tls_config(config: &EtcdConfig) -> Result<TlsConfig, OpenError> {
     let roots = config.authority.as_ref().map(|path| from_pem(path, certificates)).transpose()?;
     let mut identity = None;
     if let Some((chain, key)) = &config.identity {
+        // ureq would panic.
+        fabric::tls::check_identity(chain, key).map_err(|failure| {
+            OpenError(format!(
+                "cannot use {} with {} for TLS to etcd: {failure}; it takes a certificate of X.509 version 3, and its own key",
+                chain.display(),
+                key.display()
+            ))
+        })?;
         let key = from_pem(key, |pem| Ok(PrivateKey::from_pem(pem)?))?;
         identity = Some(ClientCert::new_with_certs(&from_pem(chain, certificates)?, key));
     }
@@ -207,4 +217,49 @@ fn certificates(pem: &[u8]) -> Result<Vec<Certificate<'static>>, Failure> {
         }
     }
     if found.is_empty() { Err("it holds no certificate".into()) } else { Ok(found) }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use super::*;
+
+    /// It is silent to any request with the first token that it has given out.
+    fn serve_as_restored(listener: TcpListener) {
+        let (mut tokens, mut open) = (0, Vec::new());
+        for mut stream in listener.incoming().map(Result::unwrap) {
+            let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+            let head = String::from_iter(lines.take_while(|line| !line.is_empty()));
+            tokens += u32::from(head.contains("authenticate"));
+            let reply = if head.contains("authenticate") || head.contains("<token ") {
+                json!({"header": {}, "token": format!("<token {tokens}>"), "ID": "7", "succeeded": true})
+            } else {
+                json!({"error": "user name is empty"})
+            };
+            if !head.contains("<token 1>") {
+                let length = reply.to_string().len();
+                let _ = write!(
+                    stream,
+                    "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n{reply}"
+                );
+            }
+            open.push(stream);
+        }
+    }
+
+    #[test]
+    fn a_token_to_which_etcd_is_silent_is_replaced() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoints = vec![listener.local_addr().unwrap().to_string()];
+        std::thread::spawn(|| serve_as_restored(listener));
+        let login = Some(EtcdLogin { user: "pool".into(), password: "word".into() });
+        fabric::tcp::block_on(async {
+            let catalog =
+                etcd(EtcdConfig { endpoints, authority: None, identity: None, login }, "pool").unwrap();
+            let host = fabric::tcp::host(&fabric::PoolFile::generate(Vec::new())).unwrap();
+            host.timeout(Duration::from_secs(60), catalog.campaign()).await.expect("it never leads");
+        });
+    }
 }

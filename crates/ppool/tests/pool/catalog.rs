@@ -178,3 +178,31 @@ fn a_full_etcd_is_named_as_the_cause_of_a_closed_pool_and_no_loss_is_advised() {
     start_mender(&mut pool, "mender", &url, &[]);
     assert_cause_is_named(&pool, "mender", "etcd is out of space");
 }
+
+#[test]
+fn a_certificate_for_etcd_with_another_key_is_refused_by_name() {
+    let pool = Pool::unstarted(scratch());
+    pool.run(&["init", "--write-only", &free_address(), &free_address(), &free_address()]);
+    let [own, other] =
+        ["own", "other"].map(|name| fabric::TlsFiles::generate(pool.path(name).as_ref(), &[]).unwrap());
+    let mut mender = pool.command(&["mender", "--etcd", &free_address()]);
+    mender.arg("--etcd-ca").arg(own.authority).arg("--etcd-cert").arg(own.certificate);
+    refuses(mender.arg("--etcd-key").arg(other.key), "other/key.pem for TLS to etcd");
+}
+
+#[test]
+fn the_fullest_log_holds_nothing_that_is_sent_to_etcd() {
+    if !has_etcd() {
+        return;
+    }
+    let mut pool = Pool::start(&["--box-size", "16M", "--gateways", "0"]);
+    let (url, metrics) = (move_to_etcd(&mut pool, &[]), free_address());
+    pool.spawn(
+        "loud",
+        pool.command(&["mender", "--etcd", &url, "--metrics", &metrics]).env("PPOOL_LOG", "trace"),
+    );
+    eventually("it leads", || metric(&metrics, "ppool_mender_leading") == Some(1.0));
+    let log = fs::read_to_string(pool.path("loud.log")).unwrap();
+    assert!(log.contains("DEBUG"), "the level was not taken");
+    assert_eq!(log.lines().find(|line| line.contains("TRACE ureq")), None);
+}

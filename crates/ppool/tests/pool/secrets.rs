@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use testkit::{Load, Pool, ppool, refuses, reserve_address, succeeds};
+use testkit::{Load, Pool, Wire, free_address, ppool, refuses, reserve_address, succeeds};
 
 #[test]
 fn a_box_that_the_certificate_does_not_name_is_added_to_a_pool_with_tls() {
@@ -40,4 +40,27 @@ fn the_secret_is_changed_one_node_at_a_time_with_no_failed_call() {
         testkit::eventually("the gateway serves", || pool.redis().call(&["SET", "rounds", "0"]).is_ok());
     }
     refuses(&mut get_with_former(), "another secret");
+}
+
+#[test]
+fn a_byte_order_mark_is_no_part_of_a_password() {
+    let mut pool = Pool::start(&["--box-size", "16M", "--gateways", "0"]);
+    let (file, address) = (pool.path("password"), free_address());
+    let words = ["gateway", "--threads", "1", "--listen", &address, "--password-file", &file];
+    fs::write(&file, "\u{feff}word\r\n").unwrap();
+    pool.spawn_server("gateway", &mut pool.command(&words), &address);
+    Wire::connect(&address).expect("AUTH word => +OK");
+    pool.kill("gateway");
+    fs::write(&file, "\u{feff}\r\n").unwrap();
+    refuses(&mut pool.command(&words), "the password is empty");
+}
+
+#[test]
+fn no_node_can_dump_its_memory() {
+    let pool = Pool::start(&["--box-size", "16M"]);
+    for node in pool.nodes() {
+        let limits = fs::read_to_string(format!("/proc/{}/limits", node.pid)).unwrap();
+        let core = limits.lines().find_map(|line| line.strip_prefix("Max core file size")).unwrap();
+        assert_eq!(Vec::from_iter(core.split_whitespace()), ["0", "0", "bytes"], "{}", node.name);
+    }
 }
