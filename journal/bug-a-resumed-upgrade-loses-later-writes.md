@@ -6,9 +6,12 @@
 
 **Cause.** The point of no return was the move of `box0.region`, on the belief that the old `up` trips over that file. It never opens a drained box's file. Nodes that are started by hand do without any one box.
 
-**Fix.** Before any new file enters, the pool file and every old region get a second name, and their own names become links that lead nowhere (`up/upgrade/switch.rs`). A run that finds no new region moved puts them back, and copies anew.
+**Fix.** Before any new file enters, the pool file is renamed, and every old region gets a second name, while its own becomes a link that leads nowhere (`up/upgrade/switch.rs`). A run that finds no new region moved puts them back, and copies anew.
 
 **Rejected.** Another first file still trusts the old `up` to trip. A plain rename leaves names vacant: old boxes then make empty regions, and the old mender formats those, after which the files that are aside count as old disks. With a link in the way, the old pool only sees a box that is down.
+
+**An independent test of the fix** killed it past the point of no return, and unpacked a copy of the old directory over it. The next run still deleted those regions. It now refuses, and says how to keep either pool (`an_old_pool_that_was_put_back…`).
+It also found that a hard link of the pool file fails for a user who may only read it. So that file is renamed.
 
 **What stays.** Files outside the directory are never touched, for they may be read-only copies. If most boxes lie there, the old release can be started on them by hand with another copy of the pool file, as it can after an upgrade that has ended.
 

@@ -208,9 +208,9 @@ impl Pool {
         self.map.members()
     }
 
-    /// The regions that are read.
-    pub fn files(&self) -> impl Iterator<Item = &Path> {
-        self.disks.values().flatten().map(|disk| self.regions[disk.region].path.as_path())
+    /// `None` if that box is not read.
+    pub fn file(&self, box_id: u8) -> Option<&Path> {
+        Some(&self.regions[self.disk(box_id).ok()?.region].path)
     }
 
     /// Names each box that is not read, and says why.

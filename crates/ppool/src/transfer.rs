@@ -17,8 +17,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use replica::ClockConfig;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::backup::{self, Entry};
+use crate::backup::{self, Entry, Present};
 use crate::options::{as_server, patiently, progress};
+use crate::upgrade_mark::Mark;
 
 const CALL_TIME_MAX: Duration = Duration::from_secs(10);
 /// For each thread. With the keys that wait for it, that is 80 MiB of the largest values.
@@ -80,11 +81,15 @@ impl Transfer {
     }
 
     /// Returns how many keys were past their deadlines. It does not look for keys that only the new pool has.
-    pub fn copy_and_compare(&self, pool: &PoolFile) -> Result<u64> {
+    pub fn copy_and_compare(&self, pool: &PoolFile, mark: Option<&Mark>) -> Result<u64> {
         let copy = async |server: &Server, entry: &Entry| {
             server.ask_for_index_only_when_refused();
             if !server.has_passed(entry.expires_at_ms) {
-                backup::store(server, entry).await?;
+                if let Some(mark) = mark {
+                    mark.require_recently_own(server).await?;
+                }
+                // If this run has been overtaken, a key that is there may be an application's.
+                backup::store(server, entry, Present::Keep).await?;
             }
             Ok(())
         };

@@ -3,18 +3,22 @@
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use client::{Condition, Server};
+use futures::future::{ready, try_join_all};
 use futures::{Stream, TryStreamExt, stream};
 
 use crate::options::{PoolPath, patiently};
 use crate::say::say;
 use crate::transfer::{Options, Transfer, former_header};
 use crate::up;
+use crate::upgrade_mark::Mark;
 
 const PROCEDURE: &str = "name the old region file of each box. Before that, stop all nodes, move those files aside, start the \
     boxes on new files, run `ppool init`, and start a meta and a mender; docs/operations.md has the steps";
+const IN_USE: &str = "the new pool has keys, so it has been upgraded or is in use, and nothing was changed; to begin again, \
+    start its boxes on new files";
 const STOPPED: &str = "the upgrade has stopped, and can be run again; the old regions are as they were";
 const KEYS_PER_PAGE: usize = 1000;
 const DELETES_IN_FLIGHT: usize = 64;
@@ -58,40 +62,52 @@ fn into_running_pool(args: &Args) -> Result<String> {
     let pool = args.pool.load()?;
     ensure!(!args.regions.is_empty(), PROCEDURE);
     let transfer = Transfer::survey(&args.regions, &pool, &args.options).context("nothing was changed")?;
-    let mark = format!("ppool-upgrade-{:016x}", transfer.old.id());
-    let run = Bytes::from(format!("unfinished run {:016x}", rand::random::<u64>()));
-    args.pool.with_server(async |server| {
-        if patiently(|| server.get(&mark)).await?.is_none() {
-            ensure!(
-                pin!(keys(&server)).try_next().await?.is_none(),
-                "the new pool has keys, so it has been upgraded or is in use, and nothing was changed; to begin again, \
-                 start its boxes on new files"
-            );
+    let mark = args.pool.with_server(async |server| {
+        let mark = Mark::lock(&server, transfer.old.id())?;
+        if mark.take(&server, Condition::Present).await? {
+            empty(&server, &mark).await.context(STOPPED)?;
+            return Ok(mark);
         }
-        patiently(|| server.put(mark.clone(), run.clone())).await?;
-        let delete = async |key: Bytes| match key == mark {
-            true => Ok(()),
-            false => patiently(|| server.delete(key.clone())).await.map(drop),
-        };
-        keys(&server).try_for_each_concurrent(DELETES_IN_FLIGHT, &delete).await.context(STOPPED)
+        ensure!(is_empty(&server, &mark).await? && mark.take(&server, Condition::Absent).await?, IN_USE);
+        // A whole run may have passed between those two.
+        if !is_empty(&server, &mark).await? {
+            mark.remove(&server).await?;
+            bail!(IN_USE);
+        }
+        Ok(mark)
     })?;
-    let expired = transfer.copy_and_compare(&pool).context(STOPPED)?;
-    let remove_mark = async |server: Server| {
-        let overtaken = "another upgrade has begun meanwhile; let it end, and run only one at a time";
-        let own = patiently(|| server.get(&mark)).await?.filter(|it| it.value == run).context(overtaken)?;
-        patiently(|| server.delete_if(mark.clone(), Condition::At(own.version))).await?;
-        ensure!(patiently(|| server.get(&mark)).await?.is_none(), overtaken);
-        Ok(())
-    };
-    args.pool.with_server(remove_mark).context(STOPPED)?;
+    let expired = transfer.copy_and_compare(&pool, Some(&mark)).context(STOPPED)?;
+    args.pool.with_server(async |server| mark.remove(&server).await).context(STOPPED)?;
     Ok(transfer.summary(expired))
 }
 
-fn keys(server: &Server) -> impl Stream<Item = Result<Bytes, client::Error>> {
-    let pages = stream::try_unfold(Some(0), move |cursor| async move {
-        let Some(cursor) = cursor else { return Ok::<_, client::Error>(None) };
+async fn is_empty(server: &Server, mark: &Mark) -> Result<bool> {
+    pages(server).try_all(|keys| ready(keys.iter().all(|key| *key == mark.key))).await
+}
+
+/// Deletes all keys but the mark.
+async fn empty(server: &Server, mark: &Mark) -> Result<()> {
+    let mut pages = pin!(pages(server));
+    while let Some(mut keys) = pages.try_next().await? {
+        keys.retain(|key| *key != mark.key);
+        for keys in keys.chunks(DELETES_IN_FLIGHT) {
+            let items = try_join_all(keys.iter().map(|key| patiently(move || server.get(key)))).await?;
+            mark.require_own(server).await?;
+            let seen = keys.iter().zip(items).filter_map(|(key, item)| Some((key, item?.version)));
+            let delete = |(key, at): (&Bytes, _)| {
+                let key = key.clone();
+                patiently(move || server.delete_if(key.clone(), Condition::At(at)))
+            };
+            try_join_all(seen.map(delete)).await?;
+        }
+    }
+    Ok(())
+}
+
+fn pages(server: &Server) -> impl Stream<Item = Result<Vec<Bytes>>> {
+    stream::try_unfold(Some(0), move |cursor| async move {
+        let Some(cursor) = cursor else { return Ok(None) };
         let (next, keys) = patiently(|| server.scan(cursor, KEYS_PER_PAGE)).await?;
-        Ok(Some((stream::iter(keys.into_iter().map(Ok)), (next != 0).then_some(next))))
-    });
-    pages.try_flatten()
+        Ok(Some((keys, (next != 0).then_some(next))))
+    })
 }

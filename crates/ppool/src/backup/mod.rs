@@ -98,7 +98,9 @@ pub fn import(ImportArgs { args, leave_out_unfit }: ImportArgs) -> Result<()> {
         let import_one = async |entry: Entry| {
             let is_live = !server.has_passed(entry.expires_at_ms);
             let name = || format!("cannot store \"{}\"", entry.key.escape_ascii());
-            if is_live && store(&server, &entry).await.with_context(name)? == Stored::PastLimits {
+            if is_live
+                && store(&server, &entry, Present::Replace).await.with_context(name)? == Stored::PastLimits
+            {
                 overgrown.borrow_mut().insert(client::tag(&entry.key).to_vec());
             }
             bar.inc(1);
@@ -131,11 +133,11 @@ pub enum Stored {
     PastLimits,
 }
 
-pub async fn store(server: &Server, entry: &Entry) -> Result<Stored, client::Error> {
+pub async fn store(server: &Server, entry: &Entry, present: Present) -> Result<Stored, client::Error> {
     let began = Instant::now();
     let mut waives_limits = false;
     loop {
-        match patiently(|| put(server, entry, waives_limits)).await {
+        match patiently(|| put(server, entry, present, waives_limits)).await {
             Err(client::Error::Invalid(_)) if !waives_limits => waives_limits = true,
             // Its bucket is full, for the pool had keys of its own there. The refusal has asked for a larger index.
             Err(client::Error::Invalid(_)) if began.elapsed() < survey::GROWTH_PATIENCE * 2 => {
@@ -147,14 +149,29 @@ pub async fn store(server: &Server, entry: &Entry) -> Result<Stored, client::Err
     }
 }
 
-async fn put(server: &Server, entry: &Entry, waives_limits: bool) -> Result<Stored, client::Error> {
+/// What becomes of a key that the pool has already.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Present {
+    Replace,
+    Keep,
+}
+
+async fn put(
+    server: &Server,
+    entry: &Entry,
+    present: Present,
+    waives_limits: bool,
+) -> Result<Stored, client::Error> {
     let Entry { kind, expires_at_ms, .. } = *entry;
     let (key, value) = (entry.key.clone(), entry.value.clone());
-    if kind == ValueKind::STRING && !waives_limits {
+    if kind == ValueKind::STRING && present == Present::Replace && !waives_limits {
         return server.put_expiring(key, value, expiry_at_ms(expires_at_ms)).await.map(|()| Stored::Plainly);
     }
     let keys = [key.clone()];
     let change = move |update: &mut Update| {
+        if present == Present::Keep && update.version(&key).is_some() {
+            return Stored::Plainly;
+        }
         update.put_kind(&key, value.clone(), kind, expires_at_ms);
         if waives_limits && update.waive_tag_limits() { Stored::PastLimits } else { Stored::Plainly }
     };

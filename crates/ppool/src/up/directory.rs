@@ -18,7 +18,7 @@ use crate::options::PoolPath;
 
 pub const STATE: &str = "up.json";
 pub const POOL: &str = "pool.toml";
-const LOGS: &str = "logs";
+pub const LOGS: &str = "logs";
 const LOG_BYTES_MAX: u64 = 16 << 20;
 pub const NODES: &str = "nodes.json";
 

@@ -317,3 +317,15 @@ fn an_upgrade_by_root_leaves_the_files_to_the_pools_user() {
         assert_eq!(fs::metadata(pool.path(name)).unwrap().uid(), 65534, "{name}");
     }
 }
+
+#[test]
+fn an_old_pool_that_was_put_back_by_hand_after_the_point_of_no_return_is_left_alone() {
+    let mut pool = kept_pool();
+    fs::create_dir(pool.path(STAGE)).unwrap();
+    for name in ["compared.json", "up.json", "box1.region"] {
+        fs::write(pool.path(&format!("{STAGE}/{name}")), "stale").unwrap();
+    }
+    assert_is_refused_and_left_alone(&pool, "the old pool may have served");
+    fs::remove_dir_all(pool.path(STAGE)).unwrap();
+    assert_has_all_acknowledged_writes(&mut pool);
+}

@@ -7,7 +7,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use fabric::PoolFile;
 use former::{Header, Region, Trust};
-use testkit::{Pool, eventually, free_address, succeeds};
+use rustix::process::{Pid, Signal, kill_process};
+use testkit::{Pool, eventually, free_address, is_running, refuses, succeeds};
 
 use crate::clocks::{set_wrong_clock, with_wrong_clock};
 use crate::format::{expect_all, start_servers, unpack};
@@ -86,4 +87,23 @@ fn holds_that_a_mender_with_a_slightly_fast_clock_deletes_do_not_fail_the_compar
     pool.wait_until_healthy();
     let said = succeeds(&mut upgrade);
     assert!(said.contains("and compared them"), "{said}");
+}
+
+#[test]
+fn a_paused_run_keeps_others_out_and_replaces_no_value_if_it_is_overtaken_from_elsewhere() {
+    let mut pool = formatted();
+    let mut wire = start_servers(&mut pool);
+    pool.spawn("upgrade", &mut upgrade(&pool));
+    eventually("the copy has begun", || ![":0", ":1"].contains(&wire.call("DBSIZE").as_str()));
+    // It may have ended first, on a machine that kept this test waiting. `freeze` would wait for ever then.
+    kill_process(Pid::from_raw(pool.pid("upgrade") as i32).unwrap(), Signal::STOP).unwrap();
+    if wire.call(&format!("EXISTS {}", mark(&pool))) == ":1" {
+        refuses(&mut upgrade(&pool), "another upgrade of this pool runs on this machine");
+    }
+    wire.call(&format!("DEL {}", mark(&pool)));
+    let each = |script: fn(u32) -> String| String::from_iter((0..500).map(script));
+    expect_all(&mut wire, &each(|n| format!("SET h{n} new => +OK\n")));
+    pool.thaw("upgrade");
+    eventually("it has ended", || !is_running(pool.pid("upgrade")));
+    expect_all(&mut wire, &each(|n| format!("GET h{n} => $3 new\n")));
 }

@@ -58,6 +58,14 @@ pub fn upgrade(path: &Path, elsewhere: &[PathBuf], options: &Options) -> Result<
     let own =
         Vec::from_iter((0..state.boxes).map(|index| directory.region(index)).filter(|it| is_former(it)));
     if switch.is_past_return() {
+        if let Some(file) = regions_in(path)?.iter().find(|it| is_former(it) && switch.is_put_back(it)) {
+            bail!(
+                "an upgrade stopped while it moved its files, and the old pool may have served from {} since. To keep that \
+                 pool, delete {STAGE} and each file that ends in .before-upgrade. To finish the upgrade with the keys that \
+                 it copied, take the old regions away",
+                file.display()
+            );
+        }
         switch.finish(&own)?;
         return Ok(Some("finished an upgrade that had compared all keys".into()));
     }
@@ -74,7 +82,7 @@ pub fn upgrade(path: &Path, elsewhere: &[PathBuf], options: &Options) -> Result<
     let pool = directory.pool_file().load()?;
     let transfer = Transfer::survey(&files, &pool, options).with_context(unchanged)?;
     let mut members = regions_in(path)?;
-    members.retain(|file| transfer.old.files().any(|read| read == file));
+    members.retain(|file| transfer.old.members().any(|(box_id, _)| transfer.old.file(box_id) == Some(file)));
     let expired = fill_stage(&directory, &state, &pool, &transfer).inspect_err(|_| drop(switch.clear()));
     let expired = expired.with_context(unchanged)?;
     let stopped = "the upgrade has stopped while it moved its files; run it again";
@@ -134,6 +142,9 @@ fn fill_stage(directory: &Directory, state: &State, pool: &PoolFile, transfer: &
             HumanBytes(free)
         );
         let stage = Directory::lock(&directory.join(STAGE))?;
+        // Also now, so that its user can remove it if this is killed.
+        fs::create_dir(stage.join(directory::LOGS))?;
+        hand_over(&stage, &made_by)?;
         match fill(&stage, &shape, pool, transfer) {
             Err(error) if attempts < ATTEMPTS_MAX && is_for_lack_of_room(&error) => {
                 attempts += 1;
@@ -190,7 +201,7 @@ fn fill(stage: &Directory, shape: &Shape, pool: &PoolFile, transfer: &Transfer) 
         }?;
         Ok(plan)
     });
-    let expired = started.and_then(|plan| transfer.copy_and_compare(&plan.pool));
+    let expired = started.and_then(|plan| transfer.copy_and_compare(&plan.pool, None));
     supervisor.stop_all();
     expired
 }

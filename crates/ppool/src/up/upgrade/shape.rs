@@ -23,8 +23,12 @@ impl Shape {
         for (box_id, member) in old.members().filter(|(_, member)| !member.is_draining) {
             let Member { address, rack, .. } = member;
             let (in_map, own) = (local_port(address), made.ports.get(&format!("box{box_id}")).copied());
-            // The directory may be a copy that has been given ports of its own.
-            let port = if !listed.contains(&in_map) && listed.contains(&own) { own } else { in_map };
+            // The directory may be a copy in which `up`'s own boxes have been given other ports. But ids are used again.
+            let has_moved = !listed.contains(&in_map)
+                && listed.contains(&own)
+                && old.file(box_id).is_none_or(|file| file.ends_with(format!("box{box_id}.region")))
+                && old.members().all(|(_, other)| local_port(&other.address) != own);
+            let port = if has_moved { own } else { in_map };
             state.ports.extend(port.map(|port| (format!("box{}", state.boxes), port)));
             let least_bytes = if own.is_some() && port == own { made.box_size_bytes } else { 0 };
             let bytes = member.file_bytes().max(least_bytes);

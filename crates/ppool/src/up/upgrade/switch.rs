@@ -1,7 +1,7 @@
 //! Puts the files of the new pool in the place of the old pool's. It may be killed at any step, and either release run next.
 //!
-//! First the pool file and each old region are **retired**: the file gets a second name, and its own becomes a link that leads
-//! nowhere. No node starts on that. A vacant name would not do, for a box would make an empty region there.
+//! First the pool file and each old region are **retired** under another name, so that no node starts. A region's own name
+//! becomes a link that leads nowhere, for a box would make an empty region under a vacant one.
 //!
 //! The move of the first new region is the point of no return. Until then the old pool may have served again, so the next run
 //! puts its files back, and copies anew. From then on it cannot have, so the next run moves the rest.
@@ -50,11 +50,21 @@ impl<'a> Switch<'a> {
         self.stage().join(COMPARED).exists() && !self.stage().join(FIRST_REGION).exists()
     }
 
+    /// Whether somebody has put this old region back by hand after the point of no return, so that it may have served.
+    pub fn is_put_back(&self, old_region: &Path) -> bool {
+        self.stage().join(STATE).exists()
+            && (self.directory.join(POOL).exists() || retired(old_region).exists())
+    }
+
     /// `old_regions` are those in the directory that are not yet retired. They are gone afterwards.
     pub fn finish(&self, old_regions: &[PathBuf]) -> Result<()> {
         let (stage, pool_file) = (self.stage(), self.directory.join(POOL));
         if stage.join(STATE).exists() {
-            for file in [&pool_file].into_iter().chain(old_regions).filter(|file| file.is_file()) {
+            if pool_file.exists() {
+                fs::rename(&pool_file, retired(&pool_file))?;
+                (self.sync)(self.directory)?;
+            }
+            for file in old_regions.iter().filter(|file| file.is_file()) {
                 self.retire(file).with_context(|| format!("cannot move {} aside", file.display()))?;
             }
             let stays = |file: &Path| [POOL, STATE, NODES, COMPARED].iter().any(|name| file.ends_with(name));
