@@ -32,3 +32,20 @@ impl Signal {
         })
     }
 }
+
+#[test]
+#[should_panic(expected = "waits that have ended are kept")]
+fn a_wait_that_is_given_up_leaves_nothing_behind() {
+    struct Task;
+    impl std::task::Wake for Task {
+        fn wake(self: std::sync::Arc<Self>) {
+            unreachable!("nothing is raised");
+        }
+    }
+    let signal = Signal::default();
+    for _ in 0..100 {
+        let waker = Waker::from(std::sync::Arc::new(Task));
+        assert!(std::pin::pin!(signal.next()).poll(&mut std::task::Context::from_waker(&waker)).is_pending());
+    }
+    assert_eq!(signal.waiters.borrow().len(), 0, "waits that have ended are kept");
+}

@@ -313,11 +313,11 @@ fn an_import_that_does_not_fit_changes_nothing_and_one_that_does_can_be_run_agai
 }
 
 /// A key in a snapshot, after the byte that gives its type.
-fn in_snapshot(kind: u8, key: &str, value: &[u8]) -> Vec<u8> {
+pub fn in_snapshot(kind: u8, key: &str, value: &[u8]) -> Vec<u8> {
     [&[kind, 0x80][..], &(key.len() as u32).to_be_bytes(), key.as_bytes(), value].concat()
 }
 
-fn write_snapshot(path: &str, keys: &[u8]) {
+pub fn write_snapshot(path: &str, keys: &[u8]) {
     let mut snapshot = [b"REDIS0012", keys, b"\xff"].concat();
     snapshot.extend(crc_fast::checksum(CrcAlgorithm::Crc64Redis, &snapshot).to_le_bytes());
     fs::write(path, snapshot).unwrap();
