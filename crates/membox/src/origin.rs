@@ -33,24 +33,38 @@ pub fn of(file: &File, machine_generation: Option<&[u8]>) -> u64 {
     crc_fast::crc32_iscsi(&marks).into()
 }
 
-/// Counts the frames that have changed the region, both in the file's header and in memory. If the file's count is
-/// ever the lower, an earlier copy has been written over it. No connection need have broken, so only the box can tell.
+/// Counts the frames that have changed the region, both in the file's header and in memory. If the two ever
+/// part, a copy has been written over the file. No connection need have broken, so only the box can tell.
 pub struct Odometer {
     mapping: Arc<Mapping>,
+    /// What the file says until the first change of this run.
+    initial: u64,
+    has_begun: AtomicBool,
     least: AtomicU64,
     has_gone_back: AtomicBool,
 }
 
 impl Odometer {
+    /// Each run counts from a random number. A copy of another file, or from a run that was undone, may have counted further.
     pub fn new(mapping: Arc<Mapping>) -> Odometer {
-        let start = mapping.words()[ODOMETER_AT / 8].load(SeqCst);
-        Odometer { mapping, least: start.into(), has_gone_back: false.into() }
+        let initial = mapping.words()[ODOMETER_AT / 8].load(SeqCst);
+        let least = AtomicU64::new(rand::random::<u64>() >> 1);
+        Odometer { mapping, initial, has_begun: false.into(), least, has_gone_back: false.into() }
     }
 
     /// Fails from the moment that the region has gone back. `has_changed` counts one more frame.
     #[inline]
     pub fn check(&self, has_changed: bool) -> Result<(), Refusal> {
         let (least, word) = (self.least.load(SeqCst), &self.mapping.words()[ODOMETER_AT / 8]);
+        if !self.has_begun.load(SeqCst) {
+            if has_changed {
+                // It loses to another frame that has done the same, or to a copy, which the check below then finds.
+                _ = word.compare_exchange(self.initial, least, SeqCst, SeqCst);
+                self.has_begun.store(true, SeqCst);
+            } else if word.load(SeqCst) == self.initial && !self.has_gone_back.load(SeqCst) {
+                return Ok(());
+            }
+        }
         let found = if has_changed { word.fetch_add(1, SeqCst) } else { word.load(SeqCst) };
         if found.wrapping_sub(least) >= 1 << 32 {
             self.has_gone_back.store(true, SeqCst);

@@ -180,6 +180,7 @@ async fn renew_pass(
         (Verdict::Passed(pass), None) => pass.notch(),
         (Verdict::Unknown, None) => return None,
         (Verdict::NoNotch, Some(passed)) => {
+            session.require_disk_of(series).await.ok()?;
             tracing::warn!(session.address, "rewriting a damaged notch");
             passed.mend(reading, witnesses, links).await?
         }

@@ -94,6 +94,33 @@ fn a_box_answers_nothing_once_an_old_copy_is_written_over_its_file() {
     }
 }
 
+/// The box has been filled again since, and its new file has seen fewer writes.
+#[test]
+fn a_box_answers_nothing_once_a_copy_of_an_earlier_file_is_written_over_its_own() {
+    for medium in [IN_MEMORY, ON_DISK] {
+        let (_directory, config) = config(medium);
+        let (running, target) = start(&config);
+        tcp::block_on(async {
+            let link = target.lease(0).await;
+            for _ in 0..4 {
+                link.write(0, b"old seat", Flush::Yes).await.unwrap();
+            }
+        });
+        drop(running);
+        let image = fs::read(&config.file).unwrap();
+        fs::remove_file(&config.file).unwrap();
+        let (running, target) = start(&config);
+        tcp::block_on(async {
+            let link = target.lease(0).await;
+            link.write(0, b"new seat", Flush::Yes).await.unwrap();
+            fs::File::options().write(true).open(&config.file).unwrap().write_all_at(&image, 0).unwrap();
+            let read = link.read(0, 8, Flush::Yes).await;
+            assert!(read.is_err(), "it answers {read:?}");
+        });
+        assert!(matches!(running.wait(), Error::WentBack));
+    }
+}
+
 /// `failing_disk` shows why, but needs root.
 #[test]
 fn a_box_starts_without_the_pages_that_the_last_run_left_in_the_cache() {

@@ -2,6 +2,7 @@
 
 mod images;
 mod outages;
+mod refills;
 mod small_pools;
 mod storms;
 mod story;
