@@ -15,7 +15,7 @@ use protocol::{BoxId, BoxSet, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::geometry::{LABELS_START, PoolId, label_room_bytes};
-use crate::map::{Map, MapVersion};
+use crate::map::{Map, MapVersion, TRUST_MAPS_LEAP};
 
 /// The first word of a region. It is read only to explain why there is no label.
 pub const MAGIC: [u8; 8] = [b'p', b'p', b'o', b'o', b'l', FORMAT_VERSION, format_check(FORMAT_VERSION), 0];
@@ -53,6 +53,17 @@ pub struct Label {
 impl Label {
     pub fn place(region_bytes: u64) -> Twin {
         Twin::at(LABELS_START, label_room_bytes(region_bytes))
+    }
+
+    /// Whether its disk is not the one that `map` has seen serve. A box is labelled with the map that lets it in before any of
+    /// its replicas is active, so along one history the two agree on that boot. Otherwise the disk is older, or is from a
+    /// future that a restore has given up. No witness exposes the latter, for its notch is the higher.
+    ///
+    /// A map that has leapt knows that it has forgotten others, and takes their disks back.
+    pub fn is_disowned_by(&self, map: &Map) -> bool {
+        let boots = self.map.serving_boot(self.box_id).zip(map.serving_boot(self.box_id));
+        let has_leapt = map.version.0 > self.map.version.0 + TRUST_MAPS_LEAP / 2;
+        boots.is_some_and(|(own, known)| own != known) && !has_leapt
     }
 
     /// What counts of this second copy, if it was written after the `first`. Its write may never have ended, so it

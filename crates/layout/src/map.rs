@@ -78,6 +78,9 @@ pub struct Member {
     pub is_superseded: bool,
 }
 
+/// Boot ids are random, so no box has this one.
+const FORGOTTEN_BOOT: u64 = 0;
+
 impl Member {
     /// A box that has just been formatted, for the map of this version.
     pub fn new(address: &str, rack: &str, greeting: Greeting, version: MapVersion) -> Member {
@@ -111,8 +114,7 @@ impl Member {
 
     /// From now on the box must be let in by a mender, as if it had restarted.
     pub fn forget_boot(&mut self) {
-        // Any other id will do. This one differs only in its upper half, which is random.
-        self.boot = self.boot.wrapping_add(1 << 32);
+        self.boot = FORGOTTEN_BOOT;
     }
 }
 
@@ -232,6 +234,9 @@ impl Partition {
 
 /// `recover-map` skips this many terms and maps: more than the boxes that it gives up can be ahead.
 pub const MAPS_LEAP: u64 = 1 << 24;
+/// An election that counts a trusted disk may have missed later maps, which only that disk and the absent boxes had. So it
+/// skips this many. `recover-map` skips more, for it may forget such a leap.
+pub const TRUST_MAPS_LEAP: u64 = MAPS_LEAP / 16;
 
 impl Map {
     pub fn pool(&self) -> PoolId {
@@ -334,8 +339,15 @@ impl Map {
 
     /// Whether a box has an active replica under this boot.
     pub fn is_serving(&self, box_id: BoxId, boot: BootId) -> bool {
-        self.member(box_id).is_some_and(|member| member.admits(boot))
-            && self.partitions.iter().any(|partition| partition.active_boxes().any(|it| it == box_id))
+        self.serving_boot(box_id) == Some(boot)
+    }
+
+    /// The boot under which a box has an active replica. That takes a later map than the one which let it in.
+    pub fn serving_boot(&self, box_id: BoxId) -> Option<BootId> {
+        let boot = self.member(box_id)?.boot;
+        let is_active =
+            self.partitions.iter().any(|partition| partition.active_boxes().any(|it| it == box_id));
+        (is_active && boot != FORGOTTEN_BOOT).then_some(BootId(boot))
     }
 
     pub fn to_ballot(&self) -> Ballot {

@@ -162,6 +162,9 @@ fn holders(geometry: &Geometry, row: &Row, rank: Rank) -> usize {
 
 /// Whether an array that the map no longer names shows a state which no replica does, in a bucket where one is out or
 /// damaged. If all three are sound, that state was never committed.
+///
+/// After a [fork](protocol::Fork) only two are left, and the third may have no other array to be rebuilt in. Its states from
+/// before the fork have been given up, so they count only where the two are not whole.
 pub async fn is_evidence(
     leader: &Leader<'_>,
     session: &Session,
@@ -182,7 +185,21 @@ pub async fn is_evidence(
             let rank = Slot::from_bytes(bytes).remains(geometry, bucket).shown_rank()?;
             (rank != Rank::default()).then_some((bucket, rank))
         };
-        let shown = Vec::from_iter(run.clone().zip(bytes.chunks(SLOT_BYTES)).filter_map(shown));
+        let mut shown = Vec::from_iter(run.clone().zip(bytes.chunks(SLOT_BYTES)).filter_map(shown));
+        let Partition { membership, floor, .. } = *leader.node.map().partition(partition);
+        let pair = membership.members().without(Replica::Incoming);
+        let given_up = shown.extract_if(.., |&mut (_, rank)| pair.len() == 2 && !floor.is_under(rank));
+        let is_needed = async |(bucket, _)| {
+            leader.retry(bucket).run(async |step| is_whole(step, pair).await).await != Ok(true)
+        };
+        if stream::iter(given_up)
+            .map(is_needed)
+            .buffer_unordered(BUCKETS_IN_FLIGHT_MAX)
+            .any(async |it| it)
+            .await
+        {
+            return Ok(true);
+        }
         if shown.is_empty() {
             continue;
         }

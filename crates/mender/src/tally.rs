@@ -7,7 +7,7 @@ use std::time::Duration;
 use fabric::{Flush, Time};
 use futures::future::join_all;
 use layout::{BoxId, Map, TaskState, WorkBoard};
-use protocol::{CaughtUp, Replica, Status};
+use protocol::{CaughtUp, Replica};
 use serde::{Deserialize, Serialize};
 
 use crate::leader::Leader;
@@ -103,9 +103,10 @@ pub async fn run(leader: &Leader<'_>) -> Setback {
 }
 
 async fn read_boards(leader: &Leader<'_>, map: &Map, laggards: &[Laggard], meter: &mut Meter) -> [Tally; 2] {
-    leader.waiting.borrow_mut().retain(|&(id, replica)| {
-        matches!(map.partition(id).membership.status(replica), Status::CatchingUp { .. })
-    });
+    leader
+        .waiting
+        .borrow_mut()
+        .retain(|&(id, replica)| map.partition(id).membership.status(replica).since().is_some());
     let read = async |laggard: &Laggard| {
         let session = leader.council.serving(laggard.site.box_id)?;
         leader.host().timeout(leader.config.patience, laggard.read_tasks(map, &session.link)).await?.ok()

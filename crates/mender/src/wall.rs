@@ -2,7 +2,7 @@
 
 use fabric::Host;
 
-/// The time by which [floors](protocol::floor) rise.
+/// The time by which [floors](protocol::floor) rise, and terms [leap](protocol::Term::leap).
 #[allow(
     clippy::disallowed_methods,
     reason = "clocks are compared on open boxes, and a floor comes before any is open"

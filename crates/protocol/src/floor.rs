@@ -8,6 +8,10 @@
 //! **No write comes before the new floor.** A box that was put back serves only once a map has let it in, and a step
 //! needs two boxes. The map that lets the second one in leaves at most one replica active, and that raises the floor.
 //!
+//! **Every fork raises the floor.** History also [forks](crate::Fork) when a disk that an operator has trusted serves
+//! without the third. After either kind, a rank may name another state than before. So whatever rests on an earlier step
+//! holds only on that step's floor.
+//!
 //! **The new floor is above the lost versions.** It rises by four million a second. So that holds unless one bucket
 //! has lost more writes than this for each second since the last rise. A floor that falls short, for that or by a wrong
 //! clock, still repeats a version only if it hits the narrow range that the key's bucket has used.
@@ -44,9 +48,9 @@ pub struct Floor {
 pub struct Timeline(pub u64);
 
 impl Floor {
-    /// Whether a change of the map may be the one after which restored boxes serve.
+    /// Whether a change of the map may be the one after which restored boxes serve, or a trusted one.
     pub fn must_rise(before: &Membership, after: &Membership) -> bool {
-        after.generation() > before.generation() && after.active().len() < 2
+        after.generation() > before.generation() && (after.active().len() < 2 || !before.trusted().is_empty())
     }
 
     /// The floor of a `generation` that begins at this time. `random` must differ between two restores of one copy.

@@ -59,7 +59,7 @@ pub mod voters;
 pub mod witness;
 
 pub use agreement::{Answer, Copying, Heard, Read, Remains, Stuck, Vote, Write};
-pub use belief::Belief;
+pub use belief::{Belief, Fork};
 pub use doubt::Fate;
 pub use election::{Deadlock, Disk, Found, Labelled, Roll, Welcome};
 pub use floor::{Floor, Timeline};

@@ -23,6 +23,22 @@ pub enum Status {
     /// It does not exist, or has been given up.
     #[default]
     Lost,
+    /// It is catching up, and its disk counts on an operator's word. So it may lack states that were answered with its
+    /// help, though it passes its checks: see [`Fork`](crate::Fork).
+    Trusted {
+        /// The generation that began when it was let in.
+        since: Generation,
+    },
+}
+
+impl Status {
+    /// The generation since which the replica has been catching up.
+    pub fn since(self) -> Option<Generation> {
+        match self {
+            Status::CatchingUp { since } | Status::Trusted { since } => Some(since),
+            Status::Active | Status::Lost => None,
+        }
+    }
 }
 
 /// [`Replica::Incoming`] is being built to take over a position. Until it has, the two count as one replica,
@@ -104,7 +120,7 @@ impl Membership {
 
     /// The generation in which the incoming replica began its present pass.
     pub fn pass(&self) -> Option<Generation> {
-        if let Status::CatchingUp { since } = self.status[Replica::Incoming] { Some(since) } else { None }
+        self.status[Replica::Incoming].since()
     }
 
     /// The replicas that exist.
@@ -117,6 +133,11 @@ impl Membership {
     #[inline]
     pub fn active(&self) -> ReplicaSet {
         ReplicaSet::of(|replica| self.status[replica] == Status::Active)
+    }
+
+    /// The replicas that are [`Status::Trusted`].
+    pub fn trusted(&self) -> ReplicaSet {
+        ReplicaSet::of(|replica| matches!(self.status[replica], Status::Trusted { .. }))
     }
 
     /// The members that no step of a generation below `generation` can reach.
@@ -160,6 +181,14 @@ impl Membership {
         self.begin_pass();
     }
 
+    /// Marks a replica whose disk counts on an operator's word, in a generation that has just begun. An incoming one is never
+    /// believed, so it needs no mark.
+    pub fn trust(&mut self, replica: Replica) {
+        if replica != Replica::Incoming {
+            self.status[replica] = Status::Trusted { since: self.generation };
+        }
+    }
+
     /// Has the incoming replica catch up once more, after a veto. It keeps what it has.
     pub fn repeat_pass(&mut self) {
         self.begin_generation();
@@ -183,6 +212,7 @@ impl Membership {
     /// was complete, so it counts as one that has restarted. A move that was under way has ended, one way or the other.
     pub fn follow_move(&mut self, position: Replica) {
         self.forget(Replica::Incoming);
+        self.forget(position);
         self.let_in(position);
     }
 
@@ -196,7 +226,10 @@ impl Membership {
 
     fn let_in(&mut self, replica: Replica) {
         self.begin_generation();
-        self.status[replica] = Status::CatchingUp { since: self.generation };
+        self.status[replica] = match self.status[replica] {
+            Status::Trusted { .. } => Status::Trusted { since: self.generation },
+            _ => Status::CatchingUp { since: self.generation },
+        };
         // Older maps name neither this boot of a box nor this incoming replica, so their steps cannot reach it.
         self.fenced[replica] = self.generation;
     }

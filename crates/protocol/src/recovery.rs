@@ -15,7 +15,7 @@ use std::ops::Range;
 
 use crate::agreement::{Answer, Heard, Remains, Stuck, Vote, Write};
 use crate::group::Group;
-use crate::membership::{Membership, Status};
+use crate::membership::Membership;
 use crate::rank::{Generation, Rank};
 use crate::replica::{Replica, ReplicaSet};
 
@@ -29,7 +29,7 @@ pub struct Fenced {
 impl Fenced {
     /// `None` if `target` is not catching up, or the map does not show enough fences yet.
     pub fn shown_by(membership: &Membership, target: Replica) -> Option<Fenced> {
-        let Status::CatchingUp { since } = membership.status(target) else { return None };
+        let since = membership.status(target).since()?;
         let fenced = membership.fenced_at(since);
         (fenced.contains(target) && Group::new(membership, 0).is_quorum(fenced))
             .then_some(Fenced { target, since })
@@ -37,7 +37,7 @@ impl Fenced {
 
     /// False once the target has restarted again, has been given up, or has been activated.
     fn holds_in(&self, membership: &Membership) -> bool {
-        membership.status(self.target) == Status::CatchingUp { since: self.since }
+        membership.status(self.target).since() == Some(self.since)
     }
 }
 

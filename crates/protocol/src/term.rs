@@ -11,6 +11,13 @@ impl Term {
     pub fn after(found: impl Iterator<Item = Term>) -> Term {
         Term(found.max().unwrap_or_default().0 + 1)
     }
+
+    /// A term above those of boxes that are left out, and may be up to `ahead` terms further. They may have leapt too,
+    /// but at an earlier time, and an election takes more than a millisecond.
+    pub fn leap(self, ahead: u64, unix_ms: u64) -> Term {
+        // A clock beyond the year 2248 must not use up the terms.
+        Term((self.0 + ahead).max(unix_ms.min(1 << 43)))
+    }
 }
 
 /// Of two maps, an election takes the one with the higher ballot.

@@ -134,6 +134,8 @@ impl Step {
         let era = node.era();
         let partition = era.map.partition(bucket.partition);
         let group = era.group(bucket);
+        // A restore may have undone the doubling that added the bucket. Its slots are then part of the heap.
+        let left_out = if era.map.contains(bucket) { left_out } else { ReplicaSet::ALL };
         let route = |replica| {
             let site =
                 partition.site(replica).filter(|_| group.members().minus(left_out).contains(replica))?;
@@ -162,9 +164,11 @@ impl Step {
         }
     }
 
-    /// A step on another bucket, which ends when this one does.
+    /// A step on another bucket, which ends when this one does. On another floor it reaches no replica.
     pub fn beside(&self, bucket: Bucket) -> Step {
-        Step::begin(&self.node, bucket, self.deadline, ReplicaSet::EMPTY, ReplicaSet::EMPTY)
+        let has_lapsed = self.node.floor(bucket.partition) != self.map().partition(bucket.partition).floor;
+        let left_out = if has_lapsed { ReplicaSet::ALL } else { ReplicaSet::EMPTY };
+        Step::begin(&self.node, bucket, self.deadline, left_out, ReplicaSet::EMPTY)
     }
 
     /// That of the whole operation.

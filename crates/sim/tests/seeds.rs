@@ -1,4 +1,4 @@
-use ppool_sim::{SECTOR_SEEDS_START, run_seed, scale, search};
+use ppool_sim::{FORK_SEEDS_START, SECTOR_SEEDS_START, run_seed, scale, search};
 
 #[test]
 fn random_faults_break_no_promise_and_reach_the_rare_paths() {
@@ -15,6 +15,15 @@ fn one_box_that_mishandles_its_sectors_breaks_no_promise() {
     assert_eq!(findings.failures, [], "see why with `cargo run --release -p ppool-sim -- --trace SEED`");
     for fault in ["OldSector", "MisdirectedSector", "LostWrite"] {
         assert!(findings.seeds_with[&format!("fault: {fault}")] > 10);
+    }
+}
+
+#[test]
+fn nothing_from_before_a_restore_or_a_trusted_disk_is_believed_after_it() {
+    let findings = search(FORK_SEEDS_START..FORK_SEEDS_START + 150, &[], 2, 1);
+    assert_eq!(findings.failures, [], "see why with `cargo run --release -p ppool-sim -- --trace SEED`");
+    for what in ["forks by a restore", "forks by trust-disk", "writes in flight at a fork"] {
+        assert!(findings.seeds_with[what] > 40, "only {} seeds have {what}", findings.seeds_with[what]);
     }
 }
 

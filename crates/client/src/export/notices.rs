@@ -190,9 +190,8 @@ impl<'a> Notices<'a> {
         for ((id, partition), hosts) in map.each_partition().zip(self.hosts.borrow_mut().iter_mut()) {
             hosts.known = partition.replicas().fold(hosts.known, |known, (_, site)| known.with(site.box_id));
             // A replica moves only in a new generation, and this map shows the last of those.
-            let generations =
-                partition.membership.generation().0 - before.partition(id).membership.generation().0;
-            hosts.unknown += unseen_maps.min(generations.saturating_sub(1));
+            let [then, now] = [before.partition(id), partition].map(|it| it.membership.generation().0);
+            hosts.unknown += unseen_maps.min(now.saturating_sub(then + 1));
         }
     }
 

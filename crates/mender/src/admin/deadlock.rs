@@ -7,7 +7,7 @@ use std::time::Duration;
 use fabric::{Flush, Host, Link, Pass};
 use futures::future::{join_all, try_join_all};
 use layout::MAPS_LEAP;
-use layout::{BoxId, Map, MapVersion, Member, Nameplate, Term};
+use layout::{BoxId, Map, MapVersion, Member, Nameplate};
 use protocol::{Deadlock, Disk, Replica, Voters};
 use replica::board;
 
@@ -208,7 +208,7 @@ async fn rewrite_labels(
     let has_voters = |map: &&Map| voters.all().iter().all(|it| map.member(it).is_some());
     let maps = staged.iter().flatten().filter(has_voters).chain([&canvass.map]);
     let found = maps.max_by_key(|map| map.to_ballot()).unwrap_or(&canvass.map);
-    let term = Term(canvass.term().0 + MAPS_LEAP);
+    let term = canvass.term().leap(MAPS_LEAP, time_for_floors(host));
     let mut map = Map { term, version: MapVersion(found.version.0 + MAPS_LEAP), voters, ..found.clone() };
     map.partitions.iter_mut().for_each(forgotten::doubt);
     // Their witnesses may be among the boxes that are given up.
@@ -247,6 +247,7 @@ async fn rewrite_labels(
         }
         traces.apply(&mut map);
     }
+    evidence.trust_what_is_unproved(&mut map);
     map.raise_all_floors(time_for_floors(host));
     map.partitions.iter_mut().for_each(|partition| partition.floor = partition.floor.above_forgotten());
     begun_from.get_or_insert(found.version);

@@ -11,8 +11,8 @@ use std::collections::BTreeSet;
 
 use fabric::Host;
 use futures::future::try_join_all;
-use layout::{BoxId, Map, PartitionId};
-use protocol::{BoxSet, Replica};
+use layout::{BoxId, Map, Member, PartitionId};
+use protocol::{BoxSet, Disk, Replica};
 
 use super::common::{Error, PATIENCE};
 use crate::canvass::Canvass;
@@ -71,6 +71,38 @@ impl Evidence<'_> {
             ));
         }
         Ok(())
+    }
+
+    /// Marks as [trusted](protocol::Status::Trusted) each replica that may lack answered writes. That is so if its box has
+    /// restarted and no witness vouches for it, or if a lost map may have moved it to a box that is given up.
+    /// An heir is taken not to have moved again, so that the third of them can still take its position later.
+    pub fn trust_what_is_unproved(&self, map: &mut Map) {
+        let is_unproved = |&(box_id, disk, ref session): &(BoxId, Disk, Session)| {
+            (self.believed.contains(box_id) && disk != Disk::Fresh && session.passed().is_none())
+                .then_some(box_id)
+        };
+        let unproved: BoxSet = self.canvass.members.iter().filter_map(is_unproved).collect();
+        for box_id in map.members_that(|_, _| true).iter() {
+            let may_lack = |(id, replica, _): (PartitionId, Replica, _)| {
+                let partition = map.partition(id);
+                let is_elsewhere = |address: &String| {
+                    partition.on(|it| Some(it) == map.find(address)).without(Replica::Incoming).is_empty()
+                };
+                let is_heir = partition.followed.iter().any(|deed| deed.position == replica);
+                (
+                    id,
+                    replica,
+                    unproved.contains(box_id) || (!is_heir && self.given_up.iter().any(is_elsewhere)),
+                )
+            };
+            let replicas = Vec::from_iter(map.replicas_on(box_id).map(may_lack));
+            if replicas.iter().any(|it| it.2) {
+                map.member_mut(box_id).into_iter().for_each(Member::forget_boot);
+            }
+            for (id, replica, _) in replicas.into_iter().filter(|it| it.2) {
+                map.partition_mut(id).membership.trust(replica);
+            }
+        }
     }
 
     /// The boxes that lost maps have added, and that have not been reached. Only the nameplates of later maps show them.

@@ -1,7 +1,7 @@
 //! Finding out what became of a write whose swap got no answer, or that no follower took. See [`protocol::doubt`].
 
 use layout::State;
-use protocol::{Fate, Rank};
+use protocol::{Fate, Floor, Rank};
 
 use crate::context::Context;
 use crate::retry::Retry;
@@ -15,11 +15,16 @@ use crate::write::{Proposal, reach};
 pub struct InDoubt {
     proposal: Box<Proposal>,
     has_met_twin: bool,
+    floor: Floor,
 }
 
 impl InDoubt {
     pub(super) fn new(step: &Step, proposal: Proposal) -> InDoubt {
-        InDoubt { proposal: Box::new(proposal), has_met_twin: step.has_met_twin.get() }
+        InDoubt {
+            proposal: Box::new(proposal),
+            has_met_twin: step.has_met_twin.get(),
+            floor: step.partition().floor,
+        }
     }
 }
 
@@ -28,9 +33,10 @@ impl InDoubt {
 pub async fn resolve<E>(
     context: &Context,
     retry: &mut Retry,
-    InDoubt { mut proposal, has_met_twin }: InDoubt,
+    InDoubt { mut proposal, has_met_twin, floor }: InDoubt,
     pause: impl AsyncFn(&mut Retry, Step, Fault) -> Result<(), E>,
 ) -> Result<Fate, E> {
+    retry.keep_to(floor);
     proposal.give_up_copying();
     context.stats().doubts += 1;
     let fate = find_out(context, retry, &pause, &proposal, has_met_twin).await?;

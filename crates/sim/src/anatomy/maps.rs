@@ -69,10 +69,7 @@ impl MapFacts for Map {
                 owner: site.owner(id),
                 boot: BootId(member.boot),
                 is_active: partition.membership.status(replica) == Status::Active,
-                catching_up_since: match membership.status(replica) {
-                    Status::CatchingUp { since } => Some(since),
-                    Status::Active | Status::Lost => None,
-                },
+                catching_up_since: membership.status(replica).since(),
                 fence: generations.find(|&it| membership.fenced_at(it).contains(replica))?,
                 rack: &member.rack,
             })

@@ -1,0 +1,204 @@
+//! A disk comes back from a future that a restore, or `recover-map`, has given up.
+
+use bytes::Bytes;
+use client::{Error, Server};
+
+use super::answers::said;
+use super::growth::start_growing_mender;
+use super::timelines::play_unaudited;
+use super::transactions::another_server;
+use super::*;
+use crate::forks::{copy, restore};
+
+fn seats() -> impl Iterator<Item = String> {
+    (0..16).map(|number| format!("seat {number}"))
+}
+
+async fn write_all(pool: &Pool, server: &Server, value: &'static str) -> Result<(), String> {
+    for seat in seats() {
+        pool.eventually(ms(10_000), async || said(server.put(seat.clone(), value).await)).await?;
+    }
+    Ok(())
+}
+
+async fn read_all(server: &Server) -> Vec<Result<Option<Bytes>, Error>> {
+    let found = server.with_timeout(ms(1000)).multi_get(&Vec::from_iter(seats())).await;
+    found.into_iter().map(|item| Ok(item?.map(|it| it.value))).collect()
+}
+
+async fn all_are(pool: &Pool, server: &Server, value: &'static str) -> Result<(), String> {
+    let look = async || {
+        let found = read_all(server).await;
+        require(found.iter().all(|it| *it == Ok(Some(value.into()))), &format!("gets end as {found:?}"))
+    };
+    pool.eventually(ms(10_000), look).await
+}
+
+/// Gets may be refused.
+async fn none_but(server: &Server, value: &'static str) -> Result<(), String> {
+    let found = read_all(server).await;
+    require(
+        found.iter().flatten().all(|it| *it == Some(value.into())),
+        &format!("gets answer with {found:?}"),
+    )
+}
+
+fn four_partitions(recipe: &mut Recipe) {
+    make_roomy(recipe, recipe.boxes, 4);
+    (recipe.geometry.buckets_per_partition, recipe.client.timing.reconnect_every) = (2, ms(40));
+}
+
+/// Writes "copied", copies the stopped boxes, and writes "given up" once they serve again.
+async fn outlive_a_copy(pool: &Rc<Pool>, server: &Server) -> Result<crate::forks::Images, String> {
+    write_all(pool, server, "copied").await?;
+    pool.world.sleep(ms(100)).await;
+    let images = copy(pool);
+    restart(pool, &pool.network.boxes);
+    for _ in 0..3 {
+        pool.world.sleep(ms(1500)).await;
+        write_all(pool, server, "given up").await?;
+    }
+    Ok(images)
+}
+
+/// After a restore all is written anew. Then one box starts on the disk that it had before. If it `was_down`, it has not
+/// served since. Returns that box.
+async fn bring_back_a_disk(pool: &Rc<Pool>, server: &Server, was_down: bool) -> Result<Rc<ModelBox>, String> {
+    let (images, model) = (outlive_a_copy(pool, server).await?, pool.network.boxes[2].clone());
+    let abandoned = image_of(&model);
+    let cut_off = upon(pool, move |pool, access, _| {
+        let is_aimed =
+            Rc::ptr_eq(access.target, &pool.network.boxes[2]) && pool.map_on(access.target).is_none();
+        (is_aimed && was_down).then(|| access.target.process().pause_until(pool.world.now() + ms(60_000)));
+        is_aimed
+    });
+    restore(pool, &images).await;
+    cut_off.await?;
+    write_all(pool, server, "restored").await?;
+    pool.world.sleep(ms(500)).await;
+    roll_back(pool, &model, abandoned);
+    model.boot(&pool.world);
+    for _ in 0..20 {
+        pool.world.sleep(ms(50)).await;
+        none_but(server, "restored").await?;
+    }
+    Ok(model)
+}
+
+#[test]
+fn a_disk_from_before_a_restore_undoes_no_later_write() {
+    for was_down in [false, true] {
+        play_unaudited(4, four_partitions, async move |pool, Caller { server, .. }| {
+            let model = bring_back_a_disk(pool, &server, was_down).await?;
+            roll_back(pool, &model, empty_disk(pool));
+            model.boot(&pool.world);
+            all_are(pool, &server, "restored").await
+        });
+    }
+}
+
+/// A known issue. Its notes of the other boxes are above their notches, so those count as old disks.
+#[test]
+#[should_panic(expected = "gets end as [Err(Unavailable)")]
+fn keys_are_served_beside_a_disk_from_before_a_restore() {
+    play_unaudited(4, four_partitions, async |pool, Caller { server, .. }| {
+        bring_back_a_disk(pool, &server, false).await?;
+        pool.network.reset(ms(0), |_, _| true);
+        pool.world.sleep(ms(500)).await;
+        all_are(pool, &server, "restored").await
+    });
+}
+
+#[test]
+fn a_box_that_was_added_after_the_copy_does_not_mix_its_keys_into_a_restore() {
+    let adjust = |recipe: &mut Recipe| {
+        (recipe.boxes, recipe.spares) = (6, 1);
+        four_partitions(recipe);
+    };
+    play_unaudited(4, adjust, async |pool, Caller { server, .. }| {
+        let (mut images, added) = (outlive_a_copy(pool, &server).await?, pool.network.boxes[6].clone());
+        ask(pool, Wish::Add { address: added.address.clone(), rack: String::new() }).await?;
+        let serves = |map: &Map| map.find(&added.address).is_some_and(|it| map.serving_boot(it).is_some());
+        await_map(pool, "the new box gets no replica", serves).await?;
+        *images.last_mut().expect("there are boxes") = image_of(&added);
+        restore(pool, &images).await;
+        pool.world.sleep(ms(2000)).await;
+        none_but(&server, "copied").await?;
+        added.lose_power(&pool.world);
+        all_are(pool, &server, "copied").await
+    });
+}
+
+async fn recover_without(pool: &Pool, lost: &[Rc<ModelBox>]) -> Result<(), String> {
+    let lost = Vec::from_iter(lost.iter().map(|model| model.address.clone()));
+    mender::admin::recover_map(pool.operator(), &pool.addresses(), &lost)
+        .await
+        .map(drop)
+        .map_err(|it| it.to_string())
+}
+
+/// One replica lags, and one is out and rebuilt elsewhere. Only those two are left when the map is recovered.
+#[test]
+fn writes_that_were_given_up_with_their_boxes_do_not_come_back_with_them() {
+    let adjust = |recipe: &mut Recipe| {
+        one_partition(recipe);
+        (recipe.boxes, recipe.more_witness_boxes) = (5, 2);
+        (recipe.mender.rebuild_after, recipe.client.timing.reconnect_every) = (ms(200), ms(40));
+    };
+    play_unaudited(4, adjust, async |pool, Caller { server, .. }| {
+        let put =
+            async |value| pool.eventually(ms(10_000), async || said(server.put("seat", value).await)).await;
+        put("free").await?;
+        pool.world.sleep(ms(100)).await;
+        let left = [Replica::A, Replica::B].map(|it| box_of(pool, Bucket::default(), it));
+        left[0].lose_power(&pool.world);
+        await_map(pool, "no rebuild", |map| is_all_active(map) && !has_replica(map, &left[0])).await?;
+        kill_all(pool, Role::Mender);
+        left[1].lose_power(&pool.world);
+        for address in layout::Label::place(pool.recipe.region_bytes).addresses {
+            flip_two_bits(&left[1], address + 20);
+        }
+        put("given up").await?;
+        let mut lost = pool.network.boxes.clone();
+        lost.retain(|model| model.process().is_alive());
+        lost.iter().for_each(|model| model.lose_power(&pool.world));
+        left.iter().for_each(|model| model.boot(&pool.world));
+        recover_without(pool, &lost).await?;
+        pool.start(Role::Mender);
+        let get = async || Ok(said(server.get("seat").await)?.map(|it| it.value));
+        let before = pool.eventually(ms(10_000), get).await?;
+        lost.iter().for_each(|model| model.boot(&pool.world));
+        pool.world.sleep(ms(3000)).await;
+        let after = pool.eventually(ms(10_000), get).await?;
+        require(before == after, &format!("with no write, {before:?} has become {after:?}"))?;
+        all_active(pool).await
+    });
+}
+
+/// The two boxes that the map is recovered from have missed a doubling. The other three come back on their right disks.
+#[test]
+fn boxes_that_return_after_recover_map_with_a_larger_index_are_let_in() {
+    let adjust = |recipe: &mut Recipe| {
+        make_roomy(recipe, 5, 10);
+        (recipe.more_witness_boxes, recipe.geometry.buckets_per_partition) = (2, 1);
+    };
+    play_unaudited(4, adjust, async |pool, Caller { server, .. }| {
+        write_all(pool, &server, "sold").await?;
+        let (left, lost) = pool.network.boxes.split_at(2);
+        kill_all(pool, Role::Mender);
+        left.iter().for_each(|model| model.lose_power(&pool.world));
+        start_dogged_mender(pool, |config| (config.levels_max, config.rebuild_after) = (1, ms(200)));
+        let has_doubled =
+            |map: &Map| map.partitions.iter().any(|it| it.growth.level() == 1 && !it.growth.is_splitting());
+        pool.eventually(ms(20_000), async || await_map(pool, "no doubling", has_doubled).await).await?;
+        kill_all(pool, Role::Mender);
+        lost.iter().for_each(|model| model.lose_power(&pool.world));
+        left.iter().for_each(|model| model.boot(&pool.world));
+        recover_without(pool, lost).await?;
+        start_growing_mender(pool);
+        pool.world.sleep(ms(1000)).await;
+        lost.iter().for_each(|model| model.boot(&pool.world));
+        pool.world.sleep(ms(3000)).await;
+        all_are(pool, &another_server(pool).await?.1.server, "sold").await
+    });
+}
