@@ -20,6 +20,8 @@ pub struct Glob {
     negated: Places,
     starred: Places,
     last_place: usize,
+    /// In Redis, two stars match any text but the empty one.
+    matches_empty: bool,
 }
 
 impl Glob {
@@ -30,7 +32,14 @@ impl Glob {
     pub fn new(mut pattern: &[u8]) -> Result<Glob, Reply> {
         Glob::check_length(pattern)?;
         let none = Places::default();
-        let mut glob = Glob { naming: Box::new([none; 256]), negated: none, starred: none, last_place: 0 };
+        let matches_empty = matches!(pattern, b"" | b"*");
+        let mut glob = Glob {
+            naming: Box::new([none; 256]),
+            negated: none,
+            starred: none,
+            last_place: 0,
+            matches_empty,
+        };
         loop {
             let place = glob.last_place;
             pattern = match pattern {
@@ -73,6 +82,9 @@ impl Glob {
     }
 
     pub fn matches(&self, text: &[u8]) -> bool {
+        if text.is_empty() {
+            return self.matches_empty;
+        }
         let mut reached = Places::default();
         insert(&mut reached, 0);
         for &byte in text {

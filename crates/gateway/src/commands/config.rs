@@ -47,7 +47,8 @@ pub fn config(session: &mut Session, words: &[Bytes]) -> Answer {
 }
 
 fn get(session: &Session, patterns: &[Bytes]) -> Answer {
-    let patterns = patterns.iter().map(|word| Glob::new(word)).collect::<Result<Vec<_>, _>>()?;
+    let globs =
+        patterns.iter().map(|word| Glob::new(&word.to_ascii_lowercase())).collect::<Result<Vec<_>, _>>()?;
     let shared = session.shared();
     let numbers = [
         ("maxclients", shared.clients_max as i64),
@@ -57,8 +58,13 @@ fn get(session: &Session, patterns: &[Bytes]) -> Answer {
     let fixed = FIXED_SETTINGS.map(|(name, value)| (name, Reply::bulk(value)));
     let settings =
         fixed.into_iter().chain(numbers.map(|(name, value)| (name, Reply::bulk(value.to_string()))));
-    let is_wanted = |name: &str| patterns.iter().any(|pattern| pattern.matches(name.as_bytes()));
-    Ok(Reply::Map(settings.filter(|(name, _)| is_wanted(name)).collect()))
+    let pair_if_wanted = |(name, value): (&'static str, Reply)| {
+        let pattern = &patterns[globs.iter().position(|glob| glob.matches(name.as_bytes()))?];
+        // Redis answers a plain name as its client has spelt it.
+        let name = if pattern.eq_ignore_ascii_case(name.as_bytes()) { pattern.clone() } else { name.into() };
+        Some([Reply::Bulk(name), value])
+    };
+    Ok(Reply::Pairs(settings.filter_map(pair_if_wanted).flatten().collect()))
 }
 
 fn set(session: &Session, settings: &[Bytes]) -> Answer {

@@ -123,10 +123,10 @@ pub fn set(draft: &mut Draft, words: &[Bytes]) -> Answer {
             Some(Lifetime::Keep) => old.as_ref().and_then(|old| old.expires_at_ms),
             _ => options.deadline_in(draft, &words[0])?,
         };
+        // Even if the key is gone at once, for a WATCH must notice the write.
+        draft.put(&words[1], words[2].clone(), deadline_ms);
         if draft.has_passed(deadline_ms) {
             draft.delete(&words[1]);
-        } else {
-            draft.put(&words[1], words[2].clone(), deadline_ms);
         }
     }
     Ok(match (options.get, allowed) {
@@ -159,7 +159,8 @@ pub fn get_and_expire(draft: &mut Draft, words: &[Bytes]) -> Answer {
     let Some(item) = draft.get_string(&words[1])? else { return Ok(Reply::Nil) };
     if options.lifetime.is_some() {
         let deadline_ms = options.deadline_in(draft, &words[0])?;
-        if deadline_ms != item.expires_at_ms {
+        // To set the same deadline again is a write, as for EXPIRE. To clear none is not.
+        if deadline_ms.or(item.expires_at_ms).is_some() {
             set_deadline(draft, &words[1], deadline_ms);
         }
     }

@@ -12,6 +12,7 @@ mod order;
 mod pipelines;
 mod scripts;
 mod security;
+mod small_answers;
 mod stops;
 mod strangers;
 mod transactions;
