@@ -4,13 +4,16 @@
 //! outside. A process can: the operating system ends a helper once it has used a second of processor time.
 
 use std::io::{self, Read, Write};
+use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex, mpsc};
 
 use client::HashSlot;
-use rustix::process::{Resource, Rlimit, setrlimit};
+use nix::sys::signal::{SigSet, Signal};
+use rustix::process::{DumpableBehavior, Resource, Rlimit, set_dumpable_behavior, setrlimit};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::reply::Reply;
@@ -28,6 +31,9 @@ const CANNOT_START: Reply = Reply::fixed_error(
 const STOPPED: Reply = Reply::fixed_error(
     "ERR the script ran for a whole second, or overflowed its stack; nothing was changed, make it do less",
 );
+
+const KILLED: Reply =
+    Reply::fixed_error("UNAVAILABLE the process of a slow script was killed; nothing was changed, try again");
 
 struct Order {
     job: Vec<u8>,
@@ -58,12 +64,20 @@ impl Helpers {
 
     /// Starts the threads that start the processes. Those inherit the cores of the caller, who must not be pinned.
     pub fn start() -> io::Result<Helpers> {
+        // If whoever started the gateway ignores SIGCHLD, the system would discard each helper's status. The handler
+        // that this installs stays for good.
+        fabric::tcp::block_on(async { signal(SignalKind::child()).map(drop) })?;
         let (orders, queue) = mpsc::channel::<Order>();
         let queue = Arc::new(Mutex::new(queue));
         for _ in 0..HELPERS_AT_ONCE {
             let queue = queue.clone();
             let next = move || queue.lock().ok()?.recv().ok();
             std::thread::Builder::new().name("slow-scripts".into()).spawn(move || {
+                // Ctrl-C and systemd signal all of a gateway's processes, but it must still answer the scripts that run.
+                // A helper has this thread's mask from its birth.
+                SigSet::from_iter([Signal::SIGINT, Signal::SIGTERM])
+                    .thread_block()
+                    .expect("the signals are valid");
                 while let Some(order) = next() {
                     let _ = order.result.send(run_process(&order.job));
                 }
@@ -111,7 +125,13 @@ fn run_process(job: &[u8]) -> Result<Vec<u8>, Reply> {
     });
     match output {
         Ok(output) if output.status.success() => Ok(output.stdout),
-        Ok(_) => Err(STOPPED),
+        Ok(output) => match output.status.signal().map(Signal::try_from) {
+            Some(Ok(Signal::SIGXCPU | Signal::SIGSEGV | Signal::SIGABRT)) => Err(STOPPED),
+            _ => {
+                tracing::warn!(status = %output.status, "the process of a slow script has ended without an answer");
+                Err(KILLED)
+            }
+        },
         Err(error) => {
             tracing::warn!(%error, "cannot start a process for a slow script");
             Err(CANNOT_START)
@@ -123,11 +143,14 @@ fn run_process(job: &[u8]) -> Result<Vec<u8>, Reply> {
 pub fn serve<Job: DeserializeOwned, Output: Serialize>(
     work: impl FnOnce(Job) -> Output,
 ) -> anyhow::Result<()> {
-    for (resource, limit) in
-        [(Resource::Cpu, PROCESSOR_SECONDS_MAX), (Resource::Core, 0), (Resource::Nofile, 0)]
-    {
-        setrlimit(resource, Rlimit { current: Some(limit), maximum: Some(limit) })?;
+    // The first limit sends SIGXCPU, by which the gateway tells it from a kill for any other reason.
+    let seconds = Rlimit { current: Some(PROCESSOR_SECONDS_MAX), maximum: Some(PROCESSOR_SECONDS_MAX + 1) };
+    setrlimit(Resource::Cpu, seconds)?;
+    for resource in [Resource::Core, Resource::Nofile] {
+        setrlimit(resource, Rlimit { current: Some(0), maximum: Some(0) })?;
     }
+    // That signal dumps core, and a system that pipes cores to a program ignores their limit.
+    set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     let mut job = Vec::new();
     io::stdin().read_to_end(&mut job)?;
     let mut output = io::stdout();
