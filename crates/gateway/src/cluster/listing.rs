@@ -6,7 +6,7 @@
 //!
 //! - while the gateways' maps differ;
 //! - during the **overlap** after a change, which lasts until the scans from before it have ended, and a minute more;
-//! - on a connection from before a change, until its client has shown that it knows the new map.
+//! - on a connection from before a change, until its client has [shown](super::known_map) that it knows the new map.
 //!
 //! Two gateways that see each other thus never list shares by two maps within one overlap. A scan keeps the share that
 //! it began with.
@@ -20,8 +20,6 @@ use super::slot_map::{Card, SlotMap};
 /// The longest that a client may pause between taking the list and its first page, or between two pages.
 const OVERLAP: Duration = Duration::from_secs(60);
 const OVERLAP_BEATS: u32 = (OVERLAP.as_millis() / Roster::<Card>::BEAT.as_millis()) as u32;
-/// A client with an old map is most unlikely to send so many calls in a row to the right gateway.
-const CALLS_TO_PROVE: u8 = 16;
 
 /// A gateway's part in the overlap. It lasts for all while it lasts for one.
 #[derive(Default)]
@@ -62,34 +60,6 @@ impl Overlap {
     pub fn note_page(&mut self, map: &SlotMap, share: Share) {
         if share != Share::ALL && self.lasts(map) {
             self.beats_left = OVERLAP_BEATS;
-        }
-    }
-}
-
-/// The map that a connection's client is taken to know. Clients fetch a new one only once they are sent away, so
-/// one that has been idle may have a list of gateways of any age.
-#[derive(Clone, Copy, Default)]
-pub struct KnownMap {
-    digest: u64,
-    calls_served: u8,
-}
-
-impl KnownMap {
-    pub fn new(map: &SlotMap) -> KnownMap {
-        KnownMap { digest: map.digest(), calls_served: 0 }
-    }
-
-    pub fn is(self, map: &SlotMap) -> bool {
-        self.digest == map.digest()
-    }
-
-    /// The client has named a key, which `map` has here or not.
-    pub fn note_call(&mut self, map: &SlotMap, is_at_home: bool) {
-        if !self.is(map) {
-            self.calls_served = if is_at_home { self.calls_served + 1 } else { 0 };
-            if self.calls_served == CALLS_TO_PROVE {
-                *self = KnownMap::new(map);
-            }
         }
     }
 }

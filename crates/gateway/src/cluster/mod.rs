@@ -5,6 +5,7 @@
 //! serving a hash slot until its new home has the same map. Hash slots move only when gateways come or go, since some
 //! clients fail calls that meet a move.
 
+mod known_map;
 mod listing;
 mod slot_map;
 
@@ -15,7 +16,7 @@ use client::internal::{Roster, Share};
 use client::{Error, HashSlot, Server};
 use fabric::{Host, Time};
 
-pub use self::listing::KnownMap;
+pub use self::known_map::KnownMap;
 use self::listing::Overlap;
 pub use self::slot_map::{Card, SlotMap};
 use crate::reply::Reply;
@@ -88,7 +89,7 @@ impl Cluster {
     }
 
     /// What a listing is of that begins at this moment. See [`listing`].
-    pub fn share_to_list(&self, known: KnownMap) -> Share {
+    pub fn share_to_list(&self, known: &KnownMap) -> Share {
         let State { map, overlap, .. } = &mut *self.state();
         overlap.note_client();
         if overlap.is_over(map) && known.is(map) { map.own_share() } else { Share::ALL }
@@ -185,7 +186,7 @@ impl Redirector {
         let stays = self.is_watching || self.is_queueing || self.reads_anything && !writes;
         let map = self.map.as_ref().filter(|_| !stays)?;
         let slot = HashSlot::of(keys.next()?);
-        known.note_call(map, map.own_share().slots().contains(&slot.index()));
+        known.note_call(map, slot);
         let home = map.redirect(slot).filter(|_| keys.all(|key| HashSlot::of(key) == slot))?;
         Some(format!("MOVED {} {}:{}", slot.0, home.host, home.port))
     }

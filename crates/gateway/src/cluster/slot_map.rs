@@ -25,7 +25,7 @@ pub struct Card {
 }
 
 impl Card {
-    fn address(&self) -> (&str, u16) {
+    pub fn address(&self) -> (&str, u16) {
         (&self.host, self.port)
     }
 

@@ -242,3 +242,24 @@ fn a_client_that_was_idle_when_a_gateway_joined_misses_no_key() {
         (keys.len() == KEYS).then_some(()).ok_or("keys repeat".into())
     });
 }
+
+#[test]
+fn a_client_that_kept_reading_the_same_keys_when_a_gateway_joined_misses_no_key() {
+    play(0, async |cluster| {
+        let mut clients = Vec::from_iter((0..3).flat_map(|index| cluster.connect(index)));
+        let before = join_all((0..3).map(|index| cluster.ask(index, "KEYS *"))).await;
+        cluster.start(3);
+        cluster.pause(OVERLAP_MS).await;
+        let mut keys = Vec::new();
+        for ((index, client), before) in clients.iter_mut().enumerate().zip(before) {
+            // It has not moved, so the client is never sent away, and keeps its map.
+            let now = cluster.ask(index, "KEYS *").await.unwrap();
+            let key = before.unwrap().into_iter().find(|key| now.contains(key)).unwrap();
+            for _ in 0..40 {
+                ask(client, &format!("GET {key}")).await.unwrap();
+            }
+            keys.extend(ask(client, "KEYS *").await.unwrap());
+        }
+        expect_all(&keys)
+    });
+}
