@@ -44,7 +44,10 @@ pub async fn run(
                 .inspect(|_| cache.commit())
         }
         Action::Local(_) if name == "info" => info::with_fresh_key_count(session, &request.words).await,
-        Action::Local(run) => run(session, &request.words),
+        Action::Local(run) => {
+            local::check_guess(session, name, &request.words).await?;
+            run(session, &request.words)
+        }
         Action::Keyspace(walk) => keyspace::walk(session, walk, &request.words).await,
     }
 }

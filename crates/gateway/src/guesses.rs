@@ -3,7 +3,6 @@
 //! Delaying the answer to a wrong guess would not do: a guesser need not wait for it, and can open many
 //! connections. So the checks themselves take turns. After a wrong one, the next from that address waits.
 
-use std::cell::Cell;
 use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
 use std::time::Duration;
@@ -24,7 +23,7 @@ pub struct Guesses {
     queues: [Mutex<Instant>; QUEUES],
     hasher: RandomState,
     wrong: Counter,
-    next_log_at: Cell<Instant>,
+    next_log_at: Mutex<Instant>,
 }
 
 impl Guesses {
@@ -34,7 +33,7 @@ impl Guesses {
             queues: std::array::from_fn(|_| Mutex::new(now)),
             hasher: RandomState::new(),
             wrong,
-            next_log_at: Cell::new(now),
+            next_log_at: Mutex::new(now),
         }
     }
 
@@ -50,8 +49,10 @@ impl Guesses {
         let now = Instant::now();
         *next_check_at = now + PAUSE_AFTER_WRONG;
         self.wrong.inc();
-        if now >= self.next_log_at.get() {
-            self.next_log_at.set(now + LOG_INTERVAL);
+        if let Ok(mut next_log_at) = self.next_log_at.try_lock()
+            && now >= *next_log_at
+        {
+            *next_log_at = now + LOG_INTERVAL;
             tracing::warn!(%source, since_start = self.wrong.get(), "a client gave a wrong password");
         }
         false

@@ -4,7 +4,7 @@
 //!
 //! | modules | job |
 //! |---|---|
-//! | `listener`, `lobby`, `guesses` | Sockets, TLS, threads and strangers. Nothing below knows of them, so the simulator can run the rest. |
+//! | `listener`, `lobby` | Sockets, TLS, threads and strangers. Nothing below knows of them, so the simulator can run the rest. |
 //! | `service` | One thread: joins the pool, and serves the byte streams that it is handed. |
 //! | `connection`, `intake`, `input`, `output` | One client's bytes. |
 //! | `pipeline`, `read_batch` | Which of a client's commands may run together, and still take effect in order. |
@@ -13,7 +13,7 @@
 //! | `commands`, `session`, `lua`, `script_cache` | What each command does. |
 //! | `store`, `draft` | Every call to the pool, with its deadline and the memory that it takes. |
 //! | `worker`, `budget`, `task`, `hot_keys` | What the connections of one thread share. |
-//! | `shared`, `backlog`, `helpers`, `activity`, `meters`, `args` | What all threads share. |
+//! | `shared`, `backlog`, `guesses`, `helpers`, `activity`, `meters`, `args` | What all threads share. |
 //! | `cluster` | Which gateway a cluster client should ask for a key. |
 //! | `homes`, `post` | Which thread makes a key's calls, and how they get there. |
 //! | `metrics` | The port that Prometheus reads. Meta and the mender use it too. |

@@ -16,7 +16,6 @@ use tokio::net::TcpStream;
 use tokio::time::Instant;
 
 use crate::commands::local::{self, Credentials};
-use crate::guesses::Guesses;
 use crate::reply::{Protocol, Reply};
 use crate::request::{Parsed, Parser};
 use crate::shared::{Seat, Shared};
@@ -39,7 +38,6 @@ pub struct Lobby {
     shared: Arc<Shared>,
     tls: Option<TlsAcceptor>,
     spare_places_max: usize,
-    guesses: Guesses,
 }
 
 /// A connection that may go on to a thread that serves.
@@ -62,8 +60,7 @@ impl Lobby {
     /// Strangers in spare places may hold a quarter as much as `memory_bytes`.
     pub fn new(shared: Arc<Shared>, tls: Option<TlsAcceptor>, memory_bytes: usize) -> Lobby {
         let place_bytes = if tls.is_some() { TLS_PLACE_BYTES } else { PLAIN_PLACE_BYTES };
-        let guesses = Guesses::new(shared.meters.wrong_passwords.clone());
-        Lobby { shared, tls, spare_places_max: memory_bytes / 4 / place_bytes, guesses }
+        Lobby { shared, tls, spare_places_max: memory_bytes / 4 / place_bytes }
     }
 
     /// The places of absent clients. After a restart all of those come back at once, and each is a stranger first.
@@ -154,7 +151,7 @@ impl Lobby {
             Ok(credentials) => credentials,
             Err(reply) => return Verdict::Refuse(reply),
         };
-        let is_right = self.guesses.check(peer.ip(), || credentials.are_right(&self.shared)).await;
+        let is_right = self.shared.guesses.check(peer.ip(), || credentials.are_right(&self.shared)).await;
         if is_right { Verdict::Admit } else { Verdict::Refuse(local::WRONG_PASSWORD) }
     }
 }

@@ -14,6 +14,8 @@ pub struct Session {
     pub protocol: Protocol,
     /// False until the command that the lobby checked has run, and after a RESET.
     pub authenticated: bool,
+    /// Its next password is the one that the lobby has checked.
+    pub is_from_lobby: bool,
     pub quitting: bool,
     pub known_map: KnownMap,
 }
@@ -24,6 +26,7 @@ impl Session {
         Session {
             known_map: cluster.map(|cluster| KnownMap::new(&cluster.map())).unwrap_or_default(),
             authenticated: store.worker.shared.password.is_none(),
+            is_from_lobby: true,
             store,
             registration,
             protocol: Protocol::default(),

@@ -9,6 +9,7 @@ use crate::activity::Activity;
 use crate::args::Order;
 use crate::backlog::BacklogMemory;
 use crate::cluster::Cluster;
+use crate::guesses::Guesses;
 use crate::helpers::Helpers;
 use crate::homes::Homes;
 use crate::meters::Meters;
@@ -53,6 +54,7 @@ impl ThreadMemory {
 
 pub struct Shared {
     pub password: Option<String>,
+    pub guesses: Guesses,
     pub allow_flush: bool,
     pub order: Order,
     pub port: u16,

@@ -1,5 +1,7 @@
 //! Commands about the connection, answered without the pool.
 
+use std::net::SocketAddr;
+
 use bytes::Bytes;
 use subtle::ConstantTimeEq;
 
@@ -84,6 +86,29 @@ impl Credentials<'_> {
         let matches = |password: &String| password.as_bytes().ct_eq(self.password).into();
         self.user == b"default" && shared.password.as_ref().is_none_or(matches)
     }
+}
+
+/// Must come before a local command runs. A password waits for its turn among the [guesses](crate::guesses), as a
+/// stranger's does, and a wrong one fails here.
+pub async fn check_guess(session: &mut Session, name: &str, words: &[Bytes]) -> Result<(), Reply> {
+    let offered = match name {
+        _ if session.shared().password.is_none() => return Ok(()),
+        "auth" => Credentials::of_auth(words),
+        "hello" => Credentials::of_hello(words),
+        _ => return Ok(()),
+    };
+    let Ok(credentials) = offered else { return Ok(()) };
+    if std::mem::take(&mut session.is_from_lobby) {
+        return Ok(());
+    }
+    let peer: SocketAddr =
+        session.client().address.parse().expect("a gateway with a password serves sockets");
+    let shared = session.shared();
+    let check = shared.guesses.check(peer.ip(), || credentials.are_right(shared));
+    let no_turn = "UNAVAILABLE too many passwords from this address wait for their check; try again";
+    let is_right =
+        Box::pin(session.store.wait(session.store.worker.now(), check, Reply::fixed_error(no_turn))).await?;
+    if is_right { Ok(()) } else { Err(WRONG_PASSWORD) }
 }
 
 pub fn auth(session: &mut Session, words: &[Bytes]) -> Answer {
