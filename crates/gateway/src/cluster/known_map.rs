@@ -17,6 +17,8 @@ const SLOTS_MIN: usize = 8;
 const SLOTS_MAX: usize = 270;
 /// How likely a client that knows no new gateway may be to pass all the same.
 const CHANCE_MAX: f64 = 1e-6;
+/// A new gateway that is like the others takes at least this much of the share of one of them.
+const USUAL_PART_GIVEN: f64 = 1.0 / 3.0;
 
 #[derive(Default)]
 pub struct KnownMap {
@@ -27,7 +29,7 @@ pub struct KnownMap {
 
 /// The latest calls, as far back as one newer map has them all at home.
 struct Streak {
-    map_digest: u64,
+    changes: u64,
     slots_wanted: usize,
     calls: usize,
     slots: Vec<HashSlot>,
@@ -39,17 +41,16 @@ impl KnownMap {
     }
 
     pub fn is(&self, map: &SlotMap) -> bool {
-        self.map.as_ref().is_some_and(|known| known.digest() == map.digest())
+        self.map.as_ref().is_some_and(|known| known.changes() == map.changes())
     }
 
     /// The client has named a key of this hash slot.
     pub fn note_call(&mut self, map: &Arc<SlotMap>, slot: HashSlot) {
-        let map_digest = map.digest();
-        let Some(known) = self.map.as_ref().filter(|known| known.digest() != map_digest) else { return };
-        self.streak.take_if(|streak| streak.map_digest != map_digest);
-        let begin = || {
-            Streak { map_digest, slots_wanted: slots_wanted(known, map), calls: 0, slots: Vec::new() }.into()
-        };
+        let changes = map.changes();
+        let Some(known) = self.map.as_ref().filter(|known| known.changes() != changes) else { return };
+        self.streak.take_if(|streak| streak.changes != changes);
+        let begin =
+            || Streak { changes, slots_wanted: slots_wanted(known, map), calls: 0, slots: Vec::new() }.into();
         let streak = self.streak.get_or_insert_with(begin);
         if !map.own_share().slots().contains(&slot.index()) {
             streak.calls = 0;
@@ -74,21 +75,27 @@ fn slots_wanted(known: &SlotMap, map: &SlotMap) -> usize {
         map.gateways().map(|(card, run)| (card, (run.start.max(old.start)..run.end.min(old.end)).len()));
     let given: usize =
         parts.filter(|&(card, count)| count > 0 && !is_known(card)).map(|(_, count)| count).sum();
-    if given == 0 {
-        return SLOTS_MIN;
-    }
-    let chance_to_miss = 1.0 - given as f64 / old.len() as f64;
-    (CHANCE_MAX.log(chance_to_miss).ceil() as usize).clamp(SLOTS_MIN, SLOTS_MAX)
+    let part_given = (given > 0).then(|| given as f64 / old.len() as f64);
+    // The client may have fetched a map in between, over another connection.
+    let part_given_since = (map.changes() > known.changes() + 1).then_some(USUAL_PART_GIVEN);
+    let slots =
+        part_given.into_iter().chain(part_given_since).map(|part| CHANCE_MAX.log(1.0 - part).ceil() as usize);
+    slots.fold(SLOTS_MIN, usize::max).min(SLOTS_MAX)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// As the first of gateways with so many threads has it.
-    fn map(threads: &[u16]) -> Arc<SlotMap> {
-        let mut cards = (0..).zip(threads).map(|(port, &threads)| Card { port, threads, ..Card::default() });
-        Arc::new(SlotMap::new(cards.next().unwrap(), cards))
+    /// The maps that the first gateway has in turn. Each is given by its gateways' numbers of threads.
+    fn maps<const N: usize>(clusters: [&[u16]; N]) -> [Arc<SlotMap>; N] {
+        let mut last = Arc::new(SlotMap::new(Card::default(), []));
+        clusters.map(|threads| {
+            let mut cards =
+                (0..).zip(threads).map(|(port, &threads)| Card { port, threads, ..Card::default() });
+            last = Arc::new(SlotMap::new(cards.next().unwrap(), cards).succeeding(&last));
+            last.clone()
+        })
     }
 
     fn learns(known: &mut KnownMap, map: &Arc<SlotMap>, slots: impl Iterator<Item = u16>) -> bool {
@@ -98,22 +105,33 @@ mod tests {
 
     #[test]
     fn calls_on_a_few_keys_show_nothing() {
-        let (mut known, joined) = (KnownMap::new(&map(&[1])), map(&[1, 1]));
+        let [alone, joined] = maps([&[1], &[1, 1]]);
+        let mut known = KnownMap::new(&alone);
         assert!(!learns(&mut known, &joined, (0..16).cycle().take(1000)));
         assert!(learns(&mut known, &joined, 16..20));
     }
 
     #[test]
     fn a_small_newcomer_takes_more_keys_to_show() {
-        let (mut known, joined) = (KnownMap::new(&map(&[16])), map(&[16, 1]));
+        let [alone, joined] = maps([&[16], &[16, 1]]);
+        let mut known = KnownMap::new(&alone);
         assert!(!learns(&mut known, &joined, 0..200));
         assert!(learns(&mut known, &joined, 200..270));
     }
 
     #[test]
     fn a_stray_call_or_another_change_begins_the_count_anew() {
-        let (mut known, joined) = (KnownMap::new(&map(&[1])), map(&[1, 1]));
-        assert!(!learns(&mut known, &joined, (0..19).chain([16_000]).chain(19..38)));
-        assert!(!learns(&mut known, &map(&[1, 1, 1]), 38..45));
+        let [alone, two, three] = maps([&[1], &[1, 1], &[1, 1, 1]]);
+        let mut known = KnownMap::new(&alone);
+        assert!(!learns(&mut known, &two, (0..19).chain([16_000]).chain(19..38)));
+        assert!(!learns(&mut known, &three, 38..70));
+    }
+
+    #[test]
+    fn a_map_that_has_come_back_must_be_learnt_anew() {
+        let [before, _, after] = maps([&[1, 1], &[1], &[1, 1]]);
+        let mut known = KnownMap::new(&before);
+        assert!(!learns(&mut known, &after, 0..30));
+        assert!(learns(&mut known, &after, 30..35));
     }
 }

@@ -47,6 +47,8 @@ pub struct SlotMap {
     /// The least that any card has. Boxes that are really down are out for all.
     partitions_out: u32,
     digest: u64,
+    /// How often this gateway's map has changed. A digest comes back when a gateway does.
+    changes: u64,
     /// By hash slot: the index of the gateway that clients are sent to, if any.
     redirects: Vec<Option<u8>>,
 }
@@ -62,7 +64,7 @@ impl SlotMap {
         let own_index = cards.iter().position(|card| card.address() == own.address()).expect("it was put in");
         let digest =
             FixedState::default().hash_one((Vec::from_iter(cards.iter().map(Card::address)), &starts));
-        SlotMap { cards, starts, own_index, partitions_out, digest, redirects: Vec::new() }
+        SlotMap { cards, starts, own_index, partitions_out, digest, changes: 0, redirects: Vec::new() }
     }
 
     pub fn own(&self) -> &Card {
@@ -94,6 +96,10 @@ impl SlotMap {
         self.digest
     }
 
+    pub fn changes(&self) -> u64 {
+        self.changes
+    }
+
     /// Whether all other gateways have shown that they go by this map.
     pub fn is_agreed(&self) -> bool {
         self.others().all(|card| card.map_digest == self.digest)
@@ -120,6 +126,7 @@ impl SlotMap {
             redirects.extend(run.map(|slot| u8::try_from(target(slot)?).ok()));
         }
         self.redirects = redirects;
+        self.changes = previous.changes + u64::from(self.digest != previous.digest);
         self
     }
 

@@ -90,9 +90,11 @@ fn describe_cluster(cluster: &Cluster) -> String {
     let maps = if map.is_agreed() { "agree" } else { "differ" };
     let lists = if cluster.lists_shares() { "share" } else { "all" };
     let state = if map.is_cut_off(map.own()) { "fail" } else { "ok" };
+    // GLIDE scans a gateway again if this has changed meanwhile. A count would begin anew when the gateway restarts.
+    let epoch = map.digest() as u32;
     format!(
         "cluster_state:{state}\r\ncluster_slots_assigned:{slots}\r\ncluster_slots_ok:{slots}\r\ncluster_slots_pfail:0\r\n\
          cluster_slots_fail:0\r\ncluster_known_nodes:{known}\r\ncluster_size:{serving}\r\n\
-         cluster_maps:{maps}\r\ncluster_lists:{lists}\r\n"
+         cluster_maps:{maps}\r\ncluster_lists:{lists}\r\ncluster_my_epoch:{epoch}\r\n"
     )
 }

@@ -263,3 +263,17 @@ fn a_client_that_kept_reading_the_same_keys_when_a_gateway_joined_misses_no_key(
         expect_all(&keys)
     });
 }
+
+#[test]
+fn a_client_that_took_its_list_while_a_gateway_was_down_misses_no_key() {
+    play(0, async |cluster| {
+        let mut clients = Vec::from_iter((0..2).flat_map(|index| cluster.connect(index)));
+        cluster.kill(2);
+        cluster.pause(4000).await;
+        assert_eq!(cluster.gateways_told_by(0).await, Some(vec![0, 1]));
+        cluster.start(2);
+        cluster.pause(OVERLAP_MS).await;
+        let listings = join_all(clients.iter_mut().map(|client| ask(client, "KEYS *"))).await;
+        expect_all(&Vec::from_iter(listings.into_iter().flat_map(Option::unwrap)))
+    });
+}

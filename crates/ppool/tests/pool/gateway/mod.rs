@@ -5,6 +5,7 @@ mod cluster;
 mod commands;
 mod deadlines;
 mod differential;
+mod epochs;
 mod guesses;
 mod helper_processes;
 mod hostile;
