@@ -10,6 +10,7 @@ Commands without keys run after the commit, when it is too late to fail.
 
 **Fix.** A `#!` line is refused as a script is bound or loaded, whatever its length. A draft counts its writes, and undoing any fails the whole `EXEC`. A script that raises before it
 writes still fails alone, as in Redis. `commands/gaps.rs` refuses, as they are queued, the forms that only Redis carries out.
+A tester then found that this Lua refuses `[[` inside a long string or comment, which Redis's takes. That error fails the whole `EXEC` too.
 
 Keeping the failed script's writes would have matched Redis too, but scripts are promised to change nothing when they raise. Refusing every unknown `CONFIG SET` was simpler, but
 Redis goes on past a name that it does not know either, and a test demands that. Its names all have a hyphen, but for 17.

@@ -16,8 +16,10 @@ What becomes of the draft:
 | `EXEC` | the cache | why |
 |---|---|---|
 | is applied | takes all of it | |
-| answers nil or `NOSCRIPT`, or is refused before it reaches the keys | takes nothing | Redis runs nothing after a failed `WATCH`, and a client that is told `NOSCRIPT` starts over. |
-| fails otherwise | takes the scripts, but no flush | Redis would have run it. ioredis then sends only digests on that connection, and never resends inside `MULTI`. |
+| answers nil, or had a command or a `WATCH` refused | takes nothing | Redis runs nothing after a failed `WATCH`, or after `EXECABORT`. |
+| fails otherwise | takes the scripts, but no flush, and none that was found unknown | Redis would have run it. ioredis then sends only digests on that connection, and never resends inside `MULTI`. |
+
+The first version took nothing after `NOSCRIPT`, on the guess that a client then starts over. A tester showed that ioredis does not: all its later transactions failed.
 
 **Tests.** `a_slow_transaction_calls_the_scripts_that_it_has_sent_itself`, and `random_transactions_with_scripts_end_as_in_valkey_or_change_nothing`, which goes through both lanes and both orders.
 

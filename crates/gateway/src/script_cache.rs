@@ -12,8 +12,6 @@ use aws_lc_rs::digest::{SHA1_FOR_LEGACY_USE_ONLY, digest};
 use bytes::Bytes;
 use indexmap::IndexMap;
 
-use crate::reply::Reply;
-
 const BYTES_MAX: usize = 16 << 20;
 /// What a script costs beyond its source.
 const OVERHEAD_BYTES: usize = 256;
@@ -42,13 +40,13 @@ impl fmt::Display for Digest {
 pub struct Script {
     pub digest: Digest,
     pub source: Bytes,
-    /// Set once SCRIPT has had to find out whether it compiles.
-    pub syntax_error: OnceLock<Option<Reply>>,
+    /// Set once SCRIPT has had to find out.
+    pub compiles: OnceLock<bool>,
 }
 
 impl Script {
     pub fn new(source: &Bytes) -> Script {
-        Script { digest: Digest::of(source), source: source.clone(), syntax_error: OnceLock::new() }
+        Script { digest: Digest::of(source), source: source.clone(), compiles: OnceLock::new() }
     }
 }
 
@@ -106,6 +104,13 @@ impl CacheDraft {
     pub fn remember(&mut self, script: &Arc<Script>) {
         if self.get(script.digest).is_none() {
             self.added.insert(script.digest, script.clone());
+        }
+    }
+
+    /// Takes back a script that this draft has added.
+    pub fn forget(&mut self, name: &[u8]) {
+        if let Some(digest) = Digest::parse(name) {
+            self.added.swap_remove(&digest);
         }
     }
 

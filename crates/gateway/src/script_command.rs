@@ -15,17 +15,23 @@ pub async fn run(store: &Store, cache: &mut CacheDraft, words: &[Bytes], began_a
     Ok(match (&lowercase(&words[1])[..], &words[2..]) {
         (b"load", [source]) => {
             let script = scripts::of_source(cache, source)?;
-            syntax_error(store, &script, began_at).await?.unwrap_or_else(|| {
-                cache.remember(&script);
-                Reply::bulk(script.digest.to_string())
-            })
+            match syntax_error(store, cache, &script, began_at).await? {
+                Some(error) if scripts::may_compile_in_redis(&error) => return Err(error),
+                Some(error) => error,
+                None => {
+                    cache.remember(&script);
+                    Reply::bulk(script.digest.to_string())
+                }
+            }
         }
         (b"exists", names @ [_, ..]) => {
             let mut answers = Vec::with_capacity(names.len());
             for name in names {
                 let exists = match cache.find(name) {
-                    Some(script) => syntax_error(store, &script, began_at).await?.is_none(),
-                    None => false,
+                    Some(script) if script.compiles.get() != Some(&false) => {
+                        syntax_error(store, cache, &script, began_at).await?.is_none()
+                    }
+                    _ => false,
                 };
                 answers.push(exists.into());
             }
@@ -43,14 +49,26 @@ pub async fn run(store: &Store, cache: &mut CacheDraft, words: &[Bytes], began_a
 }
 
 /// Fails if it cannot tell.
-async fn syntax_error(store: &Store, script: &Script, began_at: Time) -> Result<Option<Reply>, Reply> {
-    if let Some(known) = script.syntax_error.get() {
-        return Ok(known.clone());
+async fn syntax_error(
+    store: &Store,
+    cache: &CacheDraft,
+    script: &Script,
+    began_at: Time,
+) -> Result<Option<Reply>, Reply> {
+    let is_sound = |script: &Script| script.compiles.get() == Some(&true);
+    if is_sound(script) {
+        return Ok(None);
     }
     store.yield_if_due().await;
-    let error = match scripts::check_syntax(script) {
-        Err(Reply::Deferred) => Box::pin(slow_lane::syntax_error(store, script, began_at)).await?,
-        checked => checked.err(),
-    };
-    Ok(script.syntax_error.get_or_init(|| error).clone())
+    let mut error = scripts::check_syntax(script).err();
+    if error == Some(Reply::Deferred) {
+        let turn = slow_lane::await_turn(store, began_at).await?;
+        // After a restart, all clients load the same script at once.
+        error = match cache.get(script.digest) {
+            Some(loaded) if is_sound(&loaded) => None,
+            _ => Box::pin(slow_lane::syntax_error(store, script, began_at, turn)).await?,
+        };
+    }
+    _ = script.compiles.set(error.is_none());
+    Ok(error)
 }

@@ -82,7 +82,7 @@ pub async fn run(
     match store.update_any(needs, keys, waited_since, change).await?? {
         FirstTry::Done(replies) => return Ok(replies),
         FirstTry::TooSlow(Some(snapshot)) => {
-            let turn = store.wait(began_at, helpers.turn(), NO_TURN).await?;
+            let turn = await_turn(store, began_at).await?;
             let (replies, _) = run_helper(store, began_at, turn, job(snapshot)?).await?;
             return store.keep(Access::Read, replies);
         }
@@ -92,12 +92,12 @@ pub async fn run(
     let _turn_of_tag = store.wait(began_at, helpers.tag_queue(&keys[0]).lock(), NO_TURN).await?;
     for _ in 0..ATTEMPTS_MAX {
         // Keys are closed only once a helper is free.
-        let turn = Cell::new(Some(store.wait(began_at, helpers.turn(), NO_TURN).await?));
+        let turn = Cell::new(Some(await_turn(store, began_at).await?));
         let look = |draft: &mut Draft| precondition(draft).map(|()| draft.snapshot());
         let think = async |snapshot: Result<Snapshot, Reply>| {
             let turn = match turn.take() {
                 Some(turn) => turn,
-                None => store.wait(began_at, helpers.turn(), NO_TURN).await?,
+                None => await_turn(store, began_at).await?,
             };
             run_helper(store, began_at, turn, job(snapshot?)?).await
         };
@@ -113,9 +113,17 @@ pub async fn run(
     Err(OVERTAKEN)
 }
 
+pub async fn await_turn(store: &Store, began_at: Time) -> Result<Turn, Reply> {
+    store.wait(began_at, store.worker.shared.helpers.turn(), NO_TURN).await
+}
+
 /// The error of a script that does not compile, however long it is. Fails if it cannot tell.
-pub async fn syntax_error(store: &Store, script: &Script, began_at: Time) -> Result<Option<Reply>, Reply> {
-    let turn = store.wait(began_at, store.worker.shared.helpers.turn(), NO_TURN).await?;
+pub async fn syntax_error(
+    store: &Store,
+    script: &Script,
+    began_at: Time,
+    turn: Turn,
+) -> Result<Option<Reply>, Reply> {
     let (mut errors, _) = run_helper(store, began_at, turn, Job::to_compile(script)).await?;
     Ok(errors.pop())
 }

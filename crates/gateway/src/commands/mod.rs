@@ -269,7 +269,7 @@ impl Request {
     pub fn new(words: Vec<Bytes>) -> Result<Request, Reply> {
         let command = find(&words[0]).ok_or_else(|| unsupported::error(&words))?;
         let count = words.len() as i64;
-        if matches!(command.action, Action::Local(_)) && words.len() > LOCAL_WORDS_MAX {
+        if matches!(command.action, Action::Local(_) | Action::Scripts) && words.len() > LOCAL_WORDS_MAX {
             Err(Reply::wrong_arity(command.name))
         } else if count == command.arity || (command.arity < 0 && count >= -command.arity) {
             Ok(Request { command, words, binding: None })

@@ -132,6 +132,16 @@ pub fn check_syntax(script: &Script) -> Result<(), Reply> {
     with_interpreter(|interpreter| interpreter.check_syntax(script))
 }
 
+/// Whether the compiler's error is one of those in which it is stricter than Redis's.
+pub fn may_compile_in_redis(error: &Reply) -> bool {
+    let Reply::Error(text) = error else { return false };
+    // What follows may quote a megabyte of the source.
+    let complaint = text.split(" near '").next().unwrap_or_default();
+    ["nesting of [[...]] is deprecated", "chunk has too many syntax levels"]
+        .iter()
+        .any(|it| complaint.ends_with(it))
+}
+
 pub fn run(draft: &mut Draft, binding: &Binding, naming: Naming, words: &[Bytes], call: Call) -> Answer {
     draft.differs_from_redis |= matches!(binding, Binding::Refused(_));
     let script = match binding {
@@ -158,6 +168,7 @@ pub fn run(draft: &mut Draft, binding: &Binding, naming: Naming, words: &[Bytes]
             return Ok(reply);
         }
         Ending::Invalid(_) if naming == Naming::Digest => (NO_SCRIPT, false),
+        Ending::Invalid(error) if may_compile_in_redis(&error) => (error, false),
         Ending::Invalid(error) => (error, true),
         // Redis keeps what the script has written so far.
         Ending::Failed(error) => (error, !draft.has_written_since(&before)),

@@ -342,7 +342,7 @@ local globals = pick(_G, "_VERSION assert ipairs rawequal select tonumber tostri
 
 -- Redis has these globals, so a script must not learn that they are absent.
 local LACKING = {}
-for name in ("collectgarbage coroutine gcinfo getfenv load loadstring newproxy os setfenv struct"):gmatch("%S+") do
+for name in ("__redis__err__handler collectgarbage coroutine gcinfo getfenv load loadstring newproxy os setfenv struct"):gmatch("%S+") do
   LACKING[name] = true
 end
 

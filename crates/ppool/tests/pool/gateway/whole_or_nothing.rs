@@ -3,10 +3,10 @@
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use testkit::{Pool, Wire};
+use testkit::{Pool, Wire, free_address, metric};
 
 use super::scripts::SLOWLY;
-use super::{differential, spawn_gateway};
+use super::{differential, encode, spawn_gateway};
 
 const ADD: &str = "return(redis.call('INCR',KEYS[1]))";
 
@@ -80,6 +80,9 @@ fn what_only_redis_would_carry_out_fails_the_whole_transaction() {
         ("EVAL redis.call('INCR',KEYS[1])error('receipt') 1 to".into(), "receipt"),
         ("EVAL redis.call('INCR',KEYS[1])redis.call('HLEN',KEYS[1]) 1 to".into(), "WRONGTYPE"),
         ("EVAL redis.call('EXPIRE',KEYS[1],900)error('receipt') 1 from".into(), "receipt"),
+        (format!("EVAL --[[[[]]{ADD} 1 to"), "nesting"),
+        (format!("SCRIPT LOAD --[[[[]]{}", long(ADD)), "nesting"),
+        (format!("EVAL type(__redis__err__handler){ADD} 1 to"), "__redis__err__handler"),
         ("CONFIG SET maxmemory 0".into(), "EXECABORT"),
         ("CONFIG SET hash-max-listpack-entries 5 maxmemory-policy noeviction".into(), "EXECABORT"),
         (format!("CONFIG GET {name}"), "EXECABORT"),
@@ -101,9 +104,36 @@ fn what_only_redis_would_carry_out_fails_the_whole_transaction() {
 fn a_transaction_that_only_redis_would_have_run_leaves_its_scripts_known() {
     let (_pool, mut wire) = start(&[]);
     let again = format!("EVALSHA {} 1 a", digest(&mut wire, ADD));
-    let reply = exec(&mut wire, &["EVAL redis.call('INCR',KEYS[1])error() 1 a", &format!("EVAL {ADD} 1 a")]);
-    assert!(reply.starts_with("-ERR"), "{reply}");
-    assert_eq!(exec(&mut wire, &[&again]), "*1 :1");
+    let unknown = format!("EVALSHA {} 0", "0".repeat(40));
+    for failure in ["EVAL redis.call('INCR',KEYS[1])error() 1 a", &unknown, "SCRIPT LOAD #!lua\n"] {
+        wire.pipeline(&["SCRIPT FLUSH", "DEL a"]);
+        let reply = exec(&mut wire, &[failure, &format!("EVAL {ADD} 1 a")]);
+        assert!(reply.starts_with('-'), "{failure} gave {reply}");
+        assert_eq!(exec(&mut wire, &[&again]), "*1 :1", "after {failure}");
+    }
+}
+
+#[test]
+fn clients_that_load_one_long_script_at_once_share_its_check() {
+    let (mut pool, metrics) = (Pool::start(&["--gateways", "0"]), free_address());
+    let address =
+        spawn_gateway(&mut pool, &["--timeout-ms", "80000", "--threads", "1", "--metrics", &metrics]);
+    let mut wires = Vec::from_iter((0..100).map(|_| Wire::connect(&address)));
+    wires.iter_mut().for_each(|wire| wire.expect("PING => +PONG"));
+    let load = encode(&["SCRIPT", "LOAD", &long(ADD)]);
+    wires.iter_mut().for_each(|wire| wire.send(&load).unwrap());
+    for reply in wires.iter_mut().map(Wire::reply) {
+        assert!(reply.starts_with("$40"), "{reply}");
+    }
+    // A helper's turn is free a moment before its verdict is known.
+    let helpers = metric(&metrics, "ppool_gateway_slow_scripts_total").unwrap();
+    assert!(helpers < 20.0, "{helpers} helpers");
+}
+
+#[test]
+fn script_takes_no_more_words_than_other_commands_without_keys() {
+    let (_pool, mut wire) = start(&[]);
+    wire.expect(&format!("SCRIPT EXISTS{} => -ERR wrong number of arguments...", " x".repeat(127)));
 }
 
 #[test]
