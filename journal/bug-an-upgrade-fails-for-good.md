@@ -10,4 +10,7 @@
 
 **A wrong first test.** It froze the copy for 4 s, and passed without the fix. The mender does not double within 5 s of letting a box in, and a copy fills one partition after another, so its samples looked empty.
 
+**An independent test of the fix** restarted the new boxes between two runs, so that they forgot the limit. In 2 of 4 tries the index then doubled while the second run deleted the first one's keys. The limit now covers that too.
+Between such a restart and the second run nothing holds the index, as for `import`.
+
 **Cost.** None measured.

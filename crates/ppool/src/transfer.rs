@@ -120,21 +120,25 @@ impl Transfer {
         Ok(expired.into_inner())
     }
 
+    /// The level at which the new index is as large as the old one.
+    pub fn old_level(&self, server: &Server) -> u8 {
+        level_for(server, self.old.buckets())
+    }
+
     /// Runs `copy` with an index no larger than the old one, for a larger one could take the room that the keys need.
     fn keeping_room(&self, pool: &PoolFile, copy: impl FnOnce() -> Result<u64> + Send) -> Result<u64> {
         thread::scope(|scope| {
             let keep = async |server: Server| {
-                let geometry = server.node().geometry;
-                let first = u64::from(geometry.partitions) * u64::from(geometry.buckets_per_partition);
-                let level_for = |buckets: u64| (buckets / first).checked_ilog2().unwrap_or(0) as u8;
                 // A partition fills before the next is begun, so the mender would see the need late.
-                backup::await_level(&server, level_for(self.old.buckets().min(self.keys))).await;
+                backup::await_level(&server, level_for(&server, self.old.buckets().min(self.keys))).await;
                 let copy = async {
                     let (sender, copied) = oneshot::channel();
                     scope.spawn(move || drop(sender.send(copy())));
                     copied.await?
                 };
-                backup::keeping_room(&server, level_for(self.old.buckets()), copy).await
+                let copied = backup::keeping_room(&server, self.old_level(&server), copy).await?;
+                backup::lift_limit(&server).await;
+                Ok(copied)
             };
             tcp::block_on(async { as_server(tcp::host(pool)?, &pool.addresses(), keep).await })
         })
@@ -171,6 +175,12 @@ impl Transfer {
             "upgraded {keys} keys from region format {from} to {to}, and compared them; {expired} had expired"
         )
     }
+}
+
+fn level_for(server: &Server, buckets: u64) -> u8 {
+    let geometry = server.node().geometry;
+    let first = u64::from(geometry.partitions) * u64::from(geometry.buckets_per_partition);
+    (buckets / first).checked_ilog2().unwrap_or(0) as u8
 }
 
 /// What the threads of one pass share.

@@ -9,6 +9,7 @@ use client::{Condition, Server};
 use futures::future::{ready, try_join_all};
 use futures::{Stream, TryStreamExt, stream};
 
+use crate::backup;
 use crate::options::{PoolPath, patiently};
 use crate::say::say;
 use crate::transfer::{Options, Transfer, former_header};
@@ -64,8 +65,12 @@ fn into_running_pool(args: &Args) -> Result<String> {
     let transfer = Transfer::survey(&args.regions, &pool, &args.options).context("nothing was changed")?;
     let mark = args.pool.with_server(async |server| {
         let mark = Mark::lock(&server, transfer.old.id())?;
-        if mark.take(&server, Condition::Present).await? {
-            empty(&server, &mark).await.context(STOPPED)?;
+        if patiently(|| server.get(&mark.key)).await?.is_some() {
+            let take_over = async {
+                ensure!(mark.take(&server, Condition::Present).await?, IN_USE);
+                empty(&server, &mark).await.context(STOPPED)
+            };
+            backup::keeping_room(&server, transfer.old_level(&server), take_over).await?;
             return Ok(mark);
         }
         ensure!(is_empty(&server, &mark).await? && mark.take(&server, Condition::Absent).await?, IN_USE);

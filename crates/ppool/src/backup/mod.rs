@@ -21,7 +21,7 @@ pub use self::file::Entry;
 use self::file::Writer;
 use self::partial::Partial;
 use self::source::Source;
-pub use self::survey::{await_level, keeping_room};
+pub use self::survey::{await_level, keeping_room, lift_limit};
 use crate::options::{PoolPath, patiently, progress};
 use crate::say::say;
 
@@ -113,6 +113,7 @@ pub fn import(ImportArgs { args, leave_out_unfit }: ImportArgs) -> Result<()> {
             format!("the import stopped after about {} of {count} keys, and can be run again", bar.position())
         };
         let imported = survey::keeping_room(&server, spare_level, total).await.with_context(stopped)?;
+        lift_limit(&server).await;
         bar.finish_and_clear();
         Ok((count, imported))
     })?;

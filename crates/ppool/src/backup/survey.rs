@@ -53,25 +53,15 @@ pub async fn make_ready(server: &Server, source: &Source, depth: usize) -> Resul
 }
 
 /// Runs `import`, and meanwhile keeps the index from growing past `level` only to save time. The mender judges by the room
-/// that is free now. If the import fails the limit stays, so that it can be run again.
-pub async fn keeping_room<T>(
-    server: &Server,
-    level: u8,
-    import: impl Future<Output = Result<T>>,
-) -> Result<T> {
+/// that is free now. The limit stays until it is [lifted](lift_limit), so that an import that fails can be run again.
+pub async fn keeping_room<T>(server: &Server, level: u8, import: impl Future<Output = T>) -> T {
     let node = server.node();
-    let say = async |word: u64| {
-        let write = |lease: &Rc<Lease>| {
-            lease.link.write(Scratch::of(lease.link.greeting()).level_limit, &word.to_le_bytes(), Flush::No)
-        };
-        let writes = Vec::from_iter(node.era().leases().map(write));
-        tokio::time::timeout(SAY_EVERY, join_all(writes)).await.ok();
-    };
     let say_limit = async || {
         if level <= node.map().level() {
             server.ask_for_index_only_when_refused();
         }
-        say(LevelLimit { level, said_at_ms: node.context.clock.now().unix_ms() }.to_word()).await;
+        let limit = LevelLimit { level, said_at_ms: node.context.clock.now().unix_ms() };
+        write_limit(server, limit.to_word()).await;
     };
     say_limit().await;
     // Again and again, for a box that restarts forgets it.
@@ -81,13 +71,23 @@ pub async fn keeping_room<T>(
             say_limit().await;
         }
     };
-    let output = tokio::select! {
+    tokio::select! {
         biased;
         never = keep_saying => never,
-        output = import => output?,
+        output = import => output,
+    }
+}
+
+pub async fn lift_limit(server: &Server) {
+    write_limit(server, 0).await;
+}
+
+async fn write_limit(server: &Server, word: u64) {
+    let write = |lease: &Rc<Lease>| {
+        lease.link.write(Scratch::of(lease.link.greeting()).level_limit, &word.to_le_bytes(), Flush::No)
     };
-    say(0).await;
-    Ok(output)
+    let writes = Vec::from_iter(server.node().era().leases().map(write));
+    tokio::time::timeout(SAY_EVERY, join_all(writes)).await.ok();
 }
 
 fn live<'a>(server: &'a Server, source: &'a Source) -> Result<impl Iterator<Item = Result<Entry>> + 'a> {

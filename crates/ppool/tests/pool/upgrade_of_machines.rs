@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use fabric::PoolFile;
 use former::{Header, Region, Trust};
 use rustix::process::{Pid, Signal, kill_process};
-use testkit::{Pool, eventually, free_address, is_running, refuses, succeeds};
+use testkit::{Pool, Wire, eventually, free_address, is_running, refuses, succeeds};
 
 use crate::clocks::{set_wrong_clock, with_wrong_clock};
 use crate::format::{expect_all, start_servers, unpack};
@@ -62,6 +62,23 @@ fn the_index_does_not_outgrow_the_old_one_until_the_copy_has_ended() {
     let mut wire = start_servers(&mut pool);
     pool.spawn("upgrade", &mut upgrade(&pool));
     eventually("the copy has begun", || ![":0", ":1"].contains(&wire.call("DBSIZE").as_str()));
+    assert_index_stays_after_a_kill(&pool, wire);
+}
+
+#[test]
+fn the_index_does_not_outgrow_the_old_one_while_a_second_run_deletes() {
+    let mut pool = formatted();
+    let (mut wire, mark) = (start_servers(&mut pool), mark(&pool));
+    pool.kill("mender");
+    expect_all(&mut wire, &String::from_iter((0..4000).map(|n| format!("SET h{n} earlier => +OK\n"))));
+    wire.expect(&format!("SET {mark} first => +OK"));
+    pool.spawn("upgrade", &mut upgrade(&pool));
+    while wire.call(&format!("GET {mark}")) == "$5 first" && is_running(pool.pid("upgrade")) {}
+    pool.spawn("mender", &mut pool.command(&["mender"]));
+    assert_index_stays_after_a_kill(&pool, wire);
+}
+
+fn assert_index_stays_after_a_kill(pool: &Pool, mut wire: Wire) {
     pool.kill("upgrade");
     // It may have ended first, on a machine that kept this test waiting.
     if wire.call("DBSIZE")[1..].parse::<u32>().unwrap() < 8000 {
