@@ -10,19 +10,24 @@ use fabric::{Host, Time};
 use layout::{Entry, Head};
 use protocol::Replica;
 use replica::{Fault, Record, Step};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 
 /// Reads of up to this much are not counted.
 const SMALL_BYTES: usize = 8 << 10;
 /// Enough to keep a link of 100 Gbit/s busy. A read of more than this runs alone.
 const IN_FLIGHT_BYTES_MAX: usize = 4 << 20;
 
-/// A permit is a byte.
-pub struct LargeReads(Semaphore);
+pub struct LargeReads {
+    /// A permit is a byte.
+    room: Semaphore,
+    /// Gets line up here, and only the first asks for room. A step cannot wait for long, so behind a thousand gets it
+    /// would lose its place again and again.
+    line: Mutex<()>,
+}
 
 impl Default for LargeReads {
     fn default() -> LargeReads {
-        LargeReads(Semaphore::new(IN_FLIGHT_BYTES_MAX))
+        LargeReads { room: Semaphore::new(IN_FLIGHT_BYTES_MAX), line: Mutex::new(()) }
     }
 }
 
@@ -38,21 +43,38 @@ impl LargeReads {
         if bytes <= SMALL_BYTES {
             return Some(Room { _permit: None });
         }
-        Some(Room { _permit: Some(self.0.try_acquire_many(permits(bytes)).ok()?) })
+        Some(Room { _permit: Some(self.room.try_acquire_many(permits(bytes)).ok()?) })
     }
 
-    /// Waits for room, in turn with other reads. `None` if there is none by the deadline.
+    /// Waits for room, in turn with other gets. `None` if there is none by the deadline.
     pub async fn reserve_by(
         &self,
         host: &(dyn Host + 'static),
         bytes: usize,
         deadline: Time,
     ) -> Option<Room<'_>> {
+        self.reserve_after(host, bytes, deadline, Some(&self.line)).await
+    }
+
+    async fn reserve_after(
+        &self,
+        host: &(dyn Host + 'static),
+        bytes: usize,
+        deadline: Time,
+        line: Option<&Mutex<()>>,
+    ) -> Option<Room<'_>> {
         if let Some(room) = self.try_reserve(bytes) {
             return Some(room);
         }
-        let wait = host.timeout(deadline.saturating_sub(host.now()), self.0.acquire_many(permits(bytes)));
-        Some(Room { _permit: Box::pin(wait).await?.ok() })
+        Box::pin(host.timeout(deadline.saturating_sub(host.now()), self.wait(bytes, line))).await
+    }
+
+    async fn wait(&self, bytes: usize, line: Option<&Mutex<()>>) -> Room<'_> {
+        let _first = match line {
+            Some(line) => Some(line.lock().await),
+            None => None,
+        };
+        Room { _permit: self.room.acquire_many(permits(bytes)).await.ok() }
     }
 
     /// [`Step::record`]. The value that it holds comes along if that is `wanted`, and there is room.
@@ -76,11 +98,26 @@ impl LargeReads {
         let context = step.context();
         let bytes = entries.iter().map(Entry::blob_bytes).sum();
         let deadline = context.tick_at.get() + context.timing.step_limit / 2;
-        let _room = self.reserve_by(&*context.host, bytes, deadline).await.ok_or(Fault::Raced)?;
+        let _room = self.reserve_after(&*context.host, bytes, deadline, None).await.ok_or(Fault::Raced)?;
         step.fetch(source, entries, key).await
     }
 }
 
 fn permits(bytes: usize) -> u32 {
     bytes.min(IN_FLIGHT_BYTES_MAX) as u32
+}
+
+#[test]
+fn a_step_waits_behind_one_get_however_many_are_waiting() {
+    use std::task::{Context, Waker};
+
+    let (reads, context) = (LargeReads::default(), &mut Context::from_waker(Waker::noop()));
+    let in_flight = reads.try_reserve(IN_FLIGHT_BYTES_MAX);
+    let mut gets =
+        Vec::from_iter((0..10).map(|_| Box::pin(reads.wait(IN_FLIGHT_BYTES_MAX, Some(&reads.line)))));
+    let mut step = Box::pin(reads.wait(IN_FLIGHT_BYTES_MAX, None));
+    assert!(gets.iter_mut().chain([&mut step]).all(|wait| wait.as_mut().poll(context).is_pending()));
+    drop(in_flight);
+    assert!(gets[0].as_mut().poll(context).is_ready());
+    assert!(step.as_mut().poll(context).is_ready());
 }
