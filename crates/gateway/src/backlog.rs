@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 
 use crate::reply::Reply;
-use crate::request::WATCH_TOO_LARGE;
+use crate::request::is_of_skipped_watch;
 use crate::words::lowercase;
 
 const CHUNK_BYTES: usize = 16 << 10;
@@ -52,17 +52,27 @@ pub struct Refused {
 }
 
 impl Refused {
-    fn add(&mut self, sent: &Sent) {
-        match sent.as_ref().map(|words| lowercase(&words[0])).as_deref() {
+    pub fn add(&mut self, sent: Result<&[Bytes], &Reply>) {
+        match sent.map(|words| lowercase(&words[0])).as_deref() {
             Ok(b"exec" | b"discard") => {
                 *self = Refused { count: self.count, ends_transaction: true, ..Refused::default() };
             }
             Ok(b"watch") => self.watches = true,
-            Err(&error) if *error == WATCH_TOO_LARGE => self.watches = true,
+            Err(&error) if is_of_skipped_watch(error) => self.watches = true,
             Ok(b"multi") => self.multi_at = self.multi_at.or(Some(self.count)),
             _ => {}
         }
         self.count += 1;
+    }
+
+    /// Adds those that come right after these.
+    pub fn extend(&mut self, later: Refused) {
+        if later.ends_transaction {
+            *self = Refused { count: self.count, ends_transaction: true, ..Refused::default() };
+        }
+        self.watches |= later.watches;
+        self.multi_at = self.multi_at.or(later.multi_at.map(|place| self.count + place));
+        self.count += later.count;
     }
 }
 
@@ -103,6 +113,38 @@ impl Backlog {
         self.memory.limit_bytes.saturating_sub(others_bytes) / (SHARE + 1) * SHARE
     }
 
+    /// Whether the backlogs together hold so little that any may take whatever comes.
+    pub fn is_memory_ample(&self) -> bool {
+        self.memory.held_bytes() < self.memory.limit_bytes / 8 * SHARE
+    }
+
+    /// Whether others have since come for room that it holds.
+    pub fn is_beyond_share(&self) -> bool {
+        self.count > 0 && self.held_bytes() > self.limit_bytes() + CHUNK_BYTES
+    }
+
+    /// Those that are refused count too.
+    pub fn command_count(&self) -> u64 {
+        self.count as u64 + self.refused.count
+    }
+
+    /// Refuses all its commands, behind `earlier` ones.
+    pub fn refuse_all(&mut self, mut earlier: Refused) {
+        while let Some((sent, _)) = self.pop_words(1) {
+            earlier.add(sent.as_deref());
+        }
+        earlier.extend(std::mem::take(&mut self.refused));
+        self.refused = earlier;
+    }
+
+    pub fn refuse(&mut self, sent: &Sent) {
+        self.refused.add(sent.as_deref());
+    }
+
+    pub fn push_refused(&mut self, refused: Refused) {
+        self.refused.extend(refused);
+    }
+
     /// A command can be `overdue` only if all before it are.
     pub fn push(&mut self, sent: Sent, overdue: bool) {
         let text;
@@ -116,7 +158,7 @@ impl Backlog {
         };
         let bytes = LENGTH_BYTES + words.iter().map(|word| LENGTH_BYTES + word.len()).sum::<usize>();
         if self.is_refusing() || self.held_bytes() + bytes > self.limit_bytes() {
-            return self.refused.add(&sent);
+            return self.refuse(&sent);
         }
         self.write(&(count as u32).to_le_bytes());
         for word in words {
@@ -129,12 +171,24 @@ impl Backlog {
 
     /// The first command that has not been refused, and whether it is overdue.
     pub fn pop(&mut self) -> Option<(Sent, bool)> {
+        self.pop_words(usize::MAX)
+    }
+
+    /// Leaves out the words after the first `words_max`.
+    fn pop_words(&mut self, words_max: usize) -> Option<(Sent, bool)> {
         self.count = self.count.checked_sub(1)?;
         let overdue = self.overdue_count > 0;
         self.overdue_count -= usize::from(overdue);
         let sent = match self.read_length() {
             0 => Err(Reply::error(String::from_utf8_lossy(&self.read_word()).into())),
-            count => Ok((0..count).map(|_| self.read_word()).collect()),
+            count => {
+                let words = (0..count.min(words_max)).map(|_| self.read_word()).collect();
+                for _ in words_max..count {
+                    let length = self.read_length();
+                    self.skip(length);
+                }
+                Ok(words)
+            }
         };
         if self.count == 0 {
             self.clear();
@@ -177,11 +231,16 @@ impl Backlog {
             let piece;
             (piece, into) = into.split_at_mut(into.len().min(CHUNK_BYTES - self.start));
             piece.copy_from_slice(&self.chunks[0][self.start..][..piece.len()]);
-            self.start = (self.start + piece.len()) % CHUNK_BYTES;
-            if self.start == 0 {
-                self.chunks.pop_front();
-                self.memory.held_bytes.fetch_sub(CHUNK_BYTES, Relaxed);
-            }
+            self.skip(piece.len());
+        }
+    }
+
+    fn skip(&mut self, bytes: usize) {
+        self.start += bytes;
+        while self.start >= CHUNK_BYTES {
+            self.start -= CHUNK_BYTES;
+            self.chunks.pop_front();
+            self.memory.held_bytes.fetch_sub(CHUNK_BYTES, Relaxed);
         }
     }
 

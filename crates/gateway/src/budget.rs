@@ -1,9 +1,13 @@
 //! Bounds the memory that one thread's clients hold together.
 //!
-//! When they exceed the limit, the client that holds most is **evicted**, so the cost of hoarding falls on the hoarder:
-//! its connection begins no more calls, and gives memory back by answering with errors. That memory counts until it is
-//! really gone, and until then nobody reads, parses or starts a command.
+//! The reply to a write is **owed**, and so is any that is small or has been begun. All else that a connection holds is **loose**.
+//! When the clients exceed the limit, the one with most loose memory is **evicted**, so the cost of hoarding falls on the
+//! hoarder: its connection begins no more calls, and gives memory back by answering with errors. That memory counts until
+//! it is really gone, and until then the others do not read, parse or start a command.
 //! So the limit is exceeded only by one step of one connection, and by what the boxes were already sending.
+//!
+//! Each connection has a small **reserve**. Within that it is never evicted, and hardly ever waits, so small commands
+//! are served whatever the other clients do.
 //!
 //! A connection may always have one call to the pool in flight. Each further one is a **spare call**, which is charged.
 //! Those are given only while half of the budget is free, so a shortage makes pipelines slower before it evicts any.
@@ -13,13 +17,17 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use tokio::sync::Notify;
 
+use crate::promise::Debts;
 use crate::task::{Task, until};
 
 /// The state of one call in flight, without its value. Measured on gets that wait their turn for a large value.
 pub const CALL_BYTES: usize = 20 << 10;
+/// Enough to read, run and answer one command with a value of 4 KiB.
+pub const RESERVE_BYTES: usize = 16 << 10;
 
 pub struct Budget {
     limit_bytes: usize,
@@ -28,16 +36,37 @@ pub struct Budget {
     evicted_bytes: Cell<usize>,
     /// The part of that which is the thread's share of the backlogs.
     backlog_bytes: Cell<usize>,
-    /// The clients that have not been evicted.
-    holders: RefCell<BTreeMap<u64, Rc<Holder>>>,
-    back_within_limit: Notify,
+    /// The clients that are beyond their reserve, and have not been evicted.
+    evictable: RefCell<BTreeMap<u64, Rc<Holder>>>,
+    given_back: Notify,
+    pub debts: Arc<Debts>,
+}
+
+/// What one connection holds.
+#[derive(Clone, Copy, Default)]
+pub struct Holdings {
+    pub input_bytes: usize,
+    pub owed_bytes: usize,
+    pub other_bytes: usize,
+}
+
+impl Holdings {
+    pub fn loose_bytes(self) -> usize {
+        self.input_bytes + self.other_bytes
+    }
+
+    fn all_bytes(self) -> usize {
+        self.loose_bytes() + self.owed_bytes
+    }
+
+    fn is_beyond_reserve(self) -> bool {
+        self.loose_bytes() > RESERVE_BYTES
+    }
 }
 
 #[derive(Default)]
 struct Holder {
-    held_bytes: Cell<usize>,
-    /// The part of that which is for its input.
-    input_bytes: Cell<usize>,
+    holdings: Cell<Holdings>,
     evicted: Cell<bool>,
     task: Rc<Task>,
 }
@@ -59,86 +88,121 @@ impl Budget {
             held_bytes: Cell::new(0),
             evicted_bytes: Cell::new(0),
             backlog_bytes: Cell::new(0),
-            holders: RefCell::default(),
-            back_within_limit: Notify::new(),
+            evictable: RefCell::default(),
+            given_back: Notify::new(),
+            debts: Debts::new(limit_bytes / 4 * 3),
         })
     }
 
     pub fn open(self: &Rc<Self>, id: u64, task: Rc<Task>) -> Account {
-        let holder = Rc::new(Holder { task, ..Holder::default() });
-        self.holders.borrow_mut().insert(id, holder.clone());
-        Account { id, holder, budget: self.clone() }
+        Account { id, holder: Rc::new(Holder { task, ..Holder::default() }), budget: self.clone() }
     }
 
     pub fn held_bytes(&self) -> usize {
         self.held_bytes.get()
     }
 
+    pub fn free_bytes(&self) -> usize {
+        self.limit_bytes.saturating_sub(self.held_bytes())
+    }
+
+    /// While it is not, a connection reads, parses and answers in steps that fit its reserve.
+    pub fn is_ample(&self) -> bool {
+        self.free_bytes() >= self.limit_bytes / 4
+    }
+
     /// Declares the thread's share of the backlogs, which is less than its limit.
     pub fn set_backlog(&self, bytes: usize) {
-        self.record(&self.backlog_bytes, bytes);
-        self.evict_excess();
+        self.record(self.backlog_bytes.replace(bytes), bytes);
     }
 
     fn is_exceeded(&self) -> bool {
-        self.held_bytes.get() > self.limit_bytes
+        self.held_bytes() > self.limit_bytes
     }
 
-    fn record(&self, part: &Cell<usize>, bytes: usize) {
+    /// Whether it will be exceeded even when the evicted have given all back.
+    pub fn is_overdrawn(&self) -> bool {
+        self.held_bytes() - self.evicted_bytes.get() > self.limit_bytes
+    }
+
+    fn record(&self, bytes_before: usize, bytes: usize) {
         let was_exceeded = self.is_exceeded();
-        let bytes_before = part.replace(bytes);
         self.held_bytes.update(|total| total - bytes_before + bytes);
-        if was_exceeded && !self.is_exceeded() {
-            self.back_within_limit.notify_waiters();
+        while self.is_overdrawn()
+            && let Some(id) = self.largest()
+        {
+            self.evict(id);
+        }
+        if was_exceeded && (bytes < bytes_before || self.evicted_bytes.get() == 0) {
+            self.given_back.notify_waiters();
         }
     }
 
-    fn evict_excess(&self) {
-        while self.held_bytes.get() - self.evicted_bytes.get() > self.limit_bytes {
-            self.evict_largest();
-        }
+    fn largest(&self) -> Option<u64> {
+        let evictable = self.evictable.borrow();
+        evictable.iter().max_by_key(|(_, holder)| holder.holdings.get().loose_bytes()).map(|(&id, _)| id)
     }
 
-    fn evict_largest(&self) {
-        let mut holders = self.holders.borrow_mut();
-        let largest = holders.iter().max_by_key(|(_, holder)| holder.held_bytes.get());
-        let id = *largest.expect("somebody holds the excess").0;
-        let holder = holders.remove(&id).expect("it was just found");
+    fn evict(&self, id: u64) {
+        let Some(holder) = self.evictable.borrow_mut().remove(&id) else { return };
         holder.evicted.set(true);
         holder.task.wake();
-        self.evicted_bytes.update(|total| total + holder.held_bytes.get());
+        self.evicted_bytes.update(|total| total + holder.holdings.get().loose_bytes());
     }
 }
 
 impl Account {
-    /// Declares all that the connection holds now, or is about to: for its input, and besides.
-    pub fn set(&self, input_bytes: usize, other_bytes: usize) {
+    /// Declares all that the connection holds now.
+    pub fn set(&self, holdings: Holdings) {
         if !self.is_evicted() {
-            self.holder.input_bytes.set(input_bytes);
-            self.budget.record(&self.holder.held_bytes, input_bytes + other_bytes);
-            self.budget.evict_excess();
+            self.record(holdings);
         }
     }
 
-    /// Declares the input alone. After an error that must not grow.
-    pub fn set_input(&self, bytes: usize) -> Result<(), Evicted> {
-        self.set(bytes, self.other_bytes());
-        if self.is_evicted() { Err(Evicted) } else { Ok(()) }
+    fn record(&self, holdings: Holdings) {
+        let before = self.holder.holdings.replace(holdings);
+        self.budget.debts.record(before.owed_bytes, holdings.owed_bytes);
+        if holdings.is_beyond_reserve() != before.is_beyond_reserve() {
+            self.list_if_evictable();
+        }
+        self.budget.record(before.all_bytes(), holdings.all_bytes());
     }
 
-    fn other_bytes(&self) -> usize {
-        self.held_bytes() - self.holder.input_bytes.get()
+    fn list_if_evictable(&self) {
+        let mut evictable = self.budget.evictable.borrow_mut();
+        if self.holdings().is_beyond_reserve() {
+            evictable.insert(self.id, self.holder.clone());
+        } else {
+            evictable.remove(&self.id);
+        }
+    }
+
+    /// Declares the input alone.
+    pub fn set_input(&self, input_bytes: usize) {
+        self.set(Holdings { input_bytes, ..self.holdings() });
     }
 
     /// Declares more, until the next [`Account::set`]. After an error the memory must not be made or kept.
     pub fn charge(&self, bytes: usize) -> Result<(), Evicted> {
-        self.set(self.holder.input_bytes.get(), self.other_bytes() + bytes);
+        self.set(Holdings { other_bytes: self.holdings().other_bytes + bytes, ..self.holdings() });
         if self.is_evicted() { Err(Evicted) } else { Ok(()) }
     }
 
-    /// What it has declared. That stands still while it is evicted.
-    pub fn held_bytes(&self) -> usize {
-        self.holder.held_bytes.get()
+    /// Declares the reply to a write, until the next [`Account::set`].
+    pub fn owe(&self, bytes: usize) {
+        self.record(Holdings { owed_bytes: self.holdings().owed_bytes + bytes, ..self.holdings() });
+    }
+
+    pub fn refund(&self, bytes: usize) {
+        self.set(Holdings {
+            other_bytes: self.holdings().other_bytes.saturating_sub(bytes),
+            ..self.holdings()
+        });
+    }
+
+    /// What it has declared. The loose part stands still while it is evicted.
+    pub fn holdings(&self) -> Holdings {
+        self.holder.holdings.get()
     }
 
     pub fn is_evicted(&self) -> bool {
@@ -149,15 +213,18 @@ impl Account {
         until(|| self.is_evicted()).await;
     }
 
-    /// Ends an eviction. The connection must then declare what it has kept.
-    pub fn readmit(&self) {
-        self.holder.evicted.set(false);
-        self.budget.evicted_bytes.update(|total| total - self.held_bytes());
-        self.budget.holders.borrow_mut().insert(self.id, self.holder.clone());
+    /// Evicts it, unless it is within its reserve.
+    pub fn give_way(&self) {
+        self.budget.evict(self.id);
     }
 
-    pub fn refund(&self, bytes: usize) {
-        self.set(self.holder.input_bytes.get(), self.other_bytes().saturating_sub(bytes));
+    /// Ends an eviction, and declares what the connection has kept.
+    pub fn readmit(&self, kept: Holdings) {
+        if self.holder.evicted.take() {
+            self.budget.evicted_bytes.update(|total| total - self.holdings().loose_bytes());
+            self.list_if_evictable();
+        }
+        self.set(kept);
     }
 
     /// Charges for up to `wanted` spare calls, until the next [`Account::set`]. Returns how many.
@@ -167,16 +234,22 @@ impl Account {
         if count > 0 && self.charge(count * CALL_BYTES).is_ok() { count } else { 0 }
     }
 
+    /// Whether it may keep what it has declared, and take another step.
+    ///
+    /// A small command can have a large reply. So even those within their reserve must let the evicted run at some point.
     pub fn has_room(&self) -> bool {
-        !self.budget.is_exceeded() && !self.is_evicted()
+        let budget = &self.budget;
+        let leeway_bytes = if self.holdings().is_beyond_reserve() { 0 } else { budget.limit_bytes / 8 };
+        let fits = budget.held_bytes() <= budget.limit_bytes + leeway_bytes;
+        !self.is_evicted() && (fits || budget.evicted_bytes.get() == 0)
     }
 
     /// Waits until evicted clients have given back enough, or this one is among them.
     pub async fn wait_for_room(&self) {
-        while self.budget.is_exceeded() && !self.is_evicted() {
+        while !self.has_room() && !self.is_evicted() {
             tokio::select! {
                 biased;
-                () = self.budget.back_within_limit.notified() => {}
+                () = self.budget.given_back.notified() => {}
                 () = self.eviction() => {}
             }
         }
@@ -185,11 +258,7 @@ impl Account {
 
 impl Drop for Account {
     fn drop(&mut self) {
-        if self.holder.evicted.get() {
-            self.budget.evicted_bytes.update(|total| total - self.holder.held_bytes.get());
-        }
-        self.budget.record(&self.holder.held_bytes, 0);
-        self.budget.holders.borrow_mut().remove(&self.id);
+        self.readmit(Holdings::default());
     }
 }
 
@@ -199,30 +268,43 @@ mod tests {
 
     use super::*;
 
+    fn loose(input_mib: usize, other_mib: usize) -> Holdings {
+        Holdings { input_bytes: input_mib << 20, owed_bytes: 0, other_bytes: other_mib << 20 }
+    }
+
     #[test]
     fn the_hoarder_is_evicted_and_others_wait_until_it_is_gone() {
-        let budget = Budget::new(100);
+        let budget = Budget::new(100 << 20);
         let hoarder = budget.open(1, Rc::default());
         let modest = budget.open(2, Rc::default());
-        hoarder.set(0, 95);
-        assert_eq!(modest.charge(10), Ok(()));
-        assert_eq!(hoarder.charge(50), Err(Evicted));
+        hoarder.set(loose(0, 95));
+        assert_eq!(modest.charge(10 << 20), Ok(()));
+        assert_eq!(hoarder.charge(50 << 20), Err(Evicted));
         assert_eq!(modest.wait_for_room().now_or_never(), None);
         drop(hoarder);
         assert_eq!(modest.wait_for_room().now_or_never(), Some(()));
-        assert_eq!(budget.held_bytes(), 10);
+        assert_eq!(budget.held_bytes(), 10 << 20);
     }
 
     #[test]
     fn backlogs_count_against_the_limit_and_a_client_that_gives_back_is_readmitted() {
-        let budget = Budget::new(100);
+        let budget = Budget::new(100 << 20);
         let hoarder = budget.open(1, Rc::default());
-        hoarder.set(20, 60);
-        budget.set_backlog(30);
+        hoarder.set(loose(20, 60));
+        budget.set_backlog(30 << 20);
         assert!(hoarder.is_evicted());
-        hoarder.readmit();
-        hoarder.set(20, 10);
-        assert_eq!((hoarder.set_input(5), budget.held_bytes()), (Ok(()), 45));
+        hoarder.readmit(loose(20, 10));
+        hoarder.set_input(5 << 20);
+        assert_eq!((hoarder.is_evicted(), budget.held_bytes()), (false, 45 << 20));
+    }
+
+    #[test]
+    fn beside_owed_replies_that_fill_the_budget_a_client_has_its_reserve_and_no_more() {
+        let budget = Budget::new(1 << 20);
+        let [creditor, modest] = [1, 2].map(|id| budget.open(id, Rc::default()));
+        creditor.set(Holdings { owed_bytes: 1 << 20, ..Holdings::default() });
+        assert_eq!((modest.charge(RESERVE_BYTES), modest.has_room()), (Ok(()), true));
+        assert_eq!((modest.charge(1), creditor.is_evicted()), (Err(Evicted), false));
     }
 
     #[test]

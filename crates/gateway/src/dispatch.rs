@@ -2,7 +2,7 @@
 
 use crate::commands::{Action, Request, info, keyspace, local};
 use crate::reply::{Answer, Reply};
-use crate::request::WATCH_TOO_LARGE;
+use crate::request::is_of_skipped_watch;
 use crate::script_cache::CacheDraft;
 use crate::session::Session;
 use crate::transaction::Transaction;
@@ -17,7 +17,7 @@ pub async fn run(
     let request = match request {
         Ok(request) => request,
         Err(error) if error == Reply::wrong_arity("exec") => return Err(transaction.abort(error)),
-        Err(error) if error == WATCH_TOO_LARGE => return Err(transaction.refuse_watch(error)),
+        Err(error) if is_of_skipped_watch(&error) => return Err(transaction.refuse_watch(error)),
         Err(error) => return Err(transaction.spoil(error)),
     };
     let name = request.command.name;

@@ -6,14 +6,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use client::internal::Sight;
-use client::{Expiry, Increment, ValueKind};
+use client::{Error, Expiry, Increment, ValueKind};
 use fabric::Time;
 
 use smallvec::SmallVec;
 
 use crate::commands::{Request, needs_of, strings};
 use crate::draft::Draft;
-use crate::reply::{Answer, Reply, TURN_REPLY_BYTES_MAX};
+use crate::reply::{Answer, Reply};
 use crate::slow_lane;
 use crate::store::{Access, Footprint, Store, distinct};
 
@@ -82,13 +82,18 @@ async fn in_slow_lane(store: &Store, request: &Request, began_at: Time) -> Answe
     Ok(slow_lane::run(store, &requests, &keys, Some(began_at), |_| Ok(())).await?.remove(0))
 }
 
-/// Runs commands on one tag in their order, in as few calls as it can. It begins none once the replies have `bytes_max`.
+/// Runs one or more of the first commands, which are on one tag, in their order and in as few calls as it can. It
+/// begins no further call once the replies have `bytes_max`, or have waited for long.
 pub async fn folded(store: &Store, requests: &[Request], bytes_max: usize) -> Vec<Reply> {
+    let goes_on = |replies: &Vec<Reply>| {
+        replies.is_empty()
+            || (replies.footprint_bytes() < bytes_max && !store.is_turn_long() && !store.account.is_evicted())
+    };
     let mut replies = Vec::with_capacity(requests.len());
-    while requests.len() - replies.len() > 1 && replies.footprint_bytes() < bytes_max {
+    while requests.len() - replies.len() > 1 && goes_on(&replies) {
         let (rest, began_at) = (&requests[replies.len()..], store.worker.now());
         let leading = if are_gets_and_sets(rest) {
-            Box::pin(gets_and_sets(store, rest)).await
+            Box::pin(gets_and_sets(store, rest, bytes_max)).await
         } else {
             Box::pin(in_one_update(store, rest)).await
         };
@@ -99,17 +104,25 @@ pub async fn folded(store: &Store, requests: &[Request], bytes_max: usize) -> Ve
             }
             Ok(leading) => replies.extend(leading),
             // The pool did not answer, and would not answer the rest either.
-            Err(error) if error.is_unavailable_or_unknown() => replies.resize(requests.len(), error),
+            Err(error) if error.is_unavailable_or_unknown() => {
+                replies.extend(rest.iter().map(|request| error_of_fold(request, &error)))
+            }
             // Nothing was applied, and perhaps only one command is to blame: a full pool still takes a DEL.
             Err(_) => break,
         }
     }
     while let Some(request) = requests.get(replies.len())
-        && replies.footprint_bytes() < bytes_max
+        && goes_on(&replies)
     {
         replies.push(Reply::of(alone(store, request).await));
     }
     replies
+}
+
+/// A read changes nothing, whatever became of the writes beside it.
+fn error_of_fold(request: &Request, error: &Reply) -> Reply {
+    let is_certain = request.writes() == Some(false) && *error == Error::Unknown.into();
+    if is_certain { Error::Unavailable.into() } else { error.clone() }
 }
 
 /// Answers some of the first commands.
@@ -141,13 +154,13 @@ fn are_gets_and_sets(requests: &[Request]) -> bool {
 /// Answers one or more of the first commands, which are GETs and bare SETs of one key. Those need no update,
 /// which on a hot key would race with every other server. The GETs before the first SET share a get. From that
 /// SET on, all take effect together with a put of the last value.
-async fn gets_and_sets(store: &Store, requests: &[Request]) -> Result<Vec<Reply>, Reply> {
+async fn gets_and_sets(store: &Store, requests: &[Request], bytes_max: usize) -> Result<Vec<Reply>, Reply> {
     let key = &requests[0].words[1];
     let value_set_by = |request: &Request| request.words.get(2).cloned();
     let leading_gets = requests.iter().take_while(|request| value_set_by(request).is_none()).count();
     if leading_gets > 0 {
         let reply = Reply::from(store.find(key).await?.item());
-        let fitting = TURN_REPLY_BYTES_MAX.div_ceil(reply.footprint_bytes());
+        let fitting = bytes_max.div_ceil(reply.footprint_bytes());
         return Ok(vec![reply; leading_gets.min(fitting)]);
     }
     let last_value = requests.iter().rev().find_map(value_set_by).expect("the first is a SET");

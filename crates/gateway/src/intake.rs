@@ -3,16 +3,19 @@
 //! Many clients send a whole pipeline before they read, give up on a send that blocks, and then send all of it again.
 //! So at each tick of its thread a busy connection moves some of what its socket holds to its [`Backlog`]. A long
 //! pipeline is read only as fast as its client needs: if it runs faster than that, its length has no limit.
+//! A client that gives the whole send one timeout needs all of it read soon, so what finds no room is then refused.
 
 use std::io;
 use std::rc::Rc;
+use std::time::Duration;
 
 use fabric::Time;
 use tokio::io::AsyncRead;
 
-use crate::backlog::{Backlog, Sent};
-use crate::budget::Account;
+use crate::backlog::{Backlog, Refused, Sent};
+use crate::budget::{Account, RESERVE_BYTES};
 use crate::input::Input;
+use crate::library::Library;
 use crate::shared::Departure;
 use crate::store::Store;
 use crate::task::Task;
@@ -20,10 +23,12 @@ use crate::worker::Worker;
 
 /// More than the sockets at both ends can have buffered.
 pub const SOCKETS_BYTES_MAX: u64 = 16 << 20;
-/// Until a backlog has this much, it takes whatever comes.
+/// Until a backlog has this much it takes whatever comes, even if the backlogs' memory is no longer ample.
 const EAGER_BYTES_MAX: usize = 32 << 20;
 /// A blocked send goes on when a third of its socket is free, which is at most 1.4 MiB on Linux. redis-py waits 5 s.
 const PACE_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
+/// `redis.asyncio` gives a whole pipeline those 5 s.
+const REDIS_PY_WAIT_MAX: Duration = Duration::from_millis(1500);
 
 /// How far a client has taken its replies.
 #[derive(Clone, Copy)]
@@ -32,9 +37,22 @@ pub struct Replies {
     pub are_waiting: bool,
 }
 
+#[derive(Clone, Copy)]
+pub struct Lull {
+    pub since: Time,
+    pub received_bytes: u64,
+}
+
 pub struct Intake<R> {
     pub input: Input<R>,
     pub backlog: Backlog,
+    /// Present once the gateway is stopping: the commands that have come since.
+    pub latecomers: Option<Refused>,
+    /// The last two times that every command had been answered, the later one last.
+    pub lulls: [Lull; 2],
+    pub library: Library,
+    /// The first tick since the last lull.
+    busy_since: Option<Time>,
     worker: Rc<Worker>,
     task: Rc<Task>,
     account: Rc<Account>,
@@ -55,6 +73,10 @@ impl<R: AsyncRead + Unpin> Intake<R> {
         Intake {
             input,
             backlog: Backlog::new(store.worker.shared.backlogs.clone()),
+            latecomers: None,
+            lulls: [Lull { since: store.worker.now(), received_bytes: 0 }; 2],
+            library: Library::default(),
+            busy_since: None,
             worker: store.worker.clone(),
             task: store.task.clone(),
             account: store.account.clone(),
@@ -68,22 +90,26 @@ impl<R: AsyncRead + Unpin> Intake<R> {
     }
 
     /// The next command, and whether it is overdue. Of the input it parses at most `limit_bytes`.
-    pub fn next(&mut self, limit_bytes: usize, authenticated: bool) -> io::Result<Option<(Sent, bool)>> {
-        if self.backlog.is_empty() { self.parse(limit_bytes, authenticated) } else { Ok(self.backlog.pop()) }
+    pub fn next(&mut self, limit_bytes: usize, authenticated: bool) -> Option<(Sent, bool)> {
+        let is_direct = self.backlog.is_empty() && self.latecomers.is_none();
+        if is_direct { self.parse(limit_bytes, authenticated) } else { self.backlog.pop() }
     }
 
-    fn parse(&mut self, limit_bytes: usize, authenticated: bool) -> io::Result<Option<(Sent, bool)>> {
+    fn parse(&mut self, limit_bytes: usize, authenticated: bool) -> Option<(Sent, bool)> {
         let sent = self.input.parse(limit_bytes, authenticated)?;
-        Ok(sent.map(|sent| (sent, self.input.parsed_bytes <= self.overdue_bytes)))
+        Some((sent, self.input.parsed_bytes <= self.overdue_bytes))
     }
 
-    /// Moves every whole command from the input to the backlog.
-    pub fn shelve(&mut self) -> io::Result<()> {
-        while let Some((sent, overdue)) = self.parse(usize::MAX, true)? {
-            self.backlog.push(sent, overdue);
+    /// Moves every whole command from the input to the backlog, or to the latecomers.
+    pub fn shelve(&mut self) {
+        while let Some((sent, overdue)) = self.parse(usize::MAX, true) {
+            match &mut self.latecomers {
+                Some(latecomers) => latecomers.add(sent.as_deref()),
+                None if self.worker.budget.is_overdrawn() => self.backlog.refuse(&sent),
+                None => self.backlog.push(sent, overdue),
+            }
         }
         self.worker.count_backlogs();
-        Ok(())
     }
 
     pub fn mark_overdue(&mut self) {
@@ -93,7 +119,16 @@ impl<R: AsyncRead + Unpin> Intake<R> {
 
     /// No command is waiting.
     pub fn note_idle(&mut self) {
-        self.wanted_bytes = 0;
+        (self.wanted_bytes, self.busy_since) = (0, None);
+        let received_bytes = self.input.received_bytes;
+        if received_bytes > self.lulls[1].received_bytes && self.latecomers.is_none() {
+            self.lulls = [self.lulls[1], Lull { since: self.worker.recently(), received_bytes }];
+        }
+    }
+
+    /// About how long ago the commands since the last lull began to come.
+    pub fn busy_for(&self) -> Duration {
+        self.busy_since.map_or(Duration::ZERO, |since| self.worker.recently() - since)
     }
 
     /// Runs beside a turn, which an error must not cut short: see [`Intake::check`]. Safe to cancel.
@@ -116,24 +151,35 @@ impl<R: AsyncRead + Unpin> Intake<R> {
                 self.set_pace(replies);
             }
             let received_bytes = self.input.received_bytes;
-            if received_bytes >= self.wanted_bytes || self.input.ended || !self.account.has_room() {
+            let is_wanted = received_bytes < self.wanted_bytes
+                || (self.wanted_bytes > 0 && self.backlog.is_memory_ample());
+            if !is_wanted || self.input.is_closed || !self.account.has_room() {
                 self.task.tick().await;
                 continue;
             }
             Box::pin(self.read_once()).await?;
-            if self.input.received_bytes > received_bytes || self.input.ended {
+            if self.input.received_bytes > received_bytes || self.input.is_closed {
                 return Ok(());
             }
         }
     }
 
+    pub fn prepare_read_ahead(&mut self) {
+        // A few commands can wait where they are, even if the backlogs are full.
+        if self.input.unparsed_bytes() >= RESERVE_BYTES / 4 {
+            self.shelve();
+        }
+        self.input.prepare_read();
+    }
+
     async fn read_once(&mut self) -> io::Result<()> {
-        self.shelve()?;
-        if self.account.set_input(self.input.prepare_read()).is_ok() && !self.input.ended {
+        self.prepare_read_ahead();
+        self.account.set_input(self.input.held_bytes());
+        if !self.account.is_evicted() {
             tokio::select! {
                 biased;
                 read = self.input.read() => {
-                    if read.is_err() || self.input.ended {
+                    if read.is_err() || self.input.is_closed {
                         self.note_departure();
                     }
                     read?;
@@ -159,7 +205,11 @@ impl<R: AsyncRead + Unpin> Intake<R> {
         let is_stalled = replies.are_waiting && replies.written_bytes == written_then_bytes;
         // No socket holds so many replies, so this client reads them while it sends. It can wait.
         let reads_along = replies.written_bytes > self.written_before_bytes + SOCKETS_BYTES_MAX;
-        self.wanted_bytes = if is_stalled || self.backlog.is_refusing() {
+        self.busy_since.get_or_insert(now);
+        let cannot_wait =
+            is_stalled || (self.library == Library::RedisPy && self.busy_for() >= REDIS_PY_WAIT_MAX);
+        let keeps_nothing = self.backlog.is_refusing() || self.latecomers.is_some() || self.input.ended;
+        self.wanted_bytes = if cannot_wait || keeps_nothing {
             u64::MAX
         } else if reads_along && held_bytes > limit_bytes / 2 {
             0

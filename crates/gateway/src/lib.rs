@@ -4,7 +4,7 @@
 //!
 //! | modules | job |
 //! |---|---|
-//! | `listener`, `lobby` | Sockets, TLS, threads and strangers. Nothing below knows of them, so the simulator can run the rest. |
+//! | `listener`, `lobby`, `socket` | Sockets, TLS, threads and strangers. Nothing below knows of them, so the simulator can run the rest. |
 //! | `service` | One thread: joins the pool, and serves the byte streams that it is handed. |
 //! | `connection`, `intake`, `input`, `output` | One client's bytes. |
 //! | `pipeline`, `read_batch` | Which of a client's commands may run together, and still take effect in order. |
@@ -12,12 +12,12 @@
 //! | `slow_lane`, `helper_job` | Scripts that are too slow for a thread that serves. |
 //! | `commands`, `session`, `lua`, `script_cache` | What each command does. |
 //! | `store`, `draft` | Every call to the pool, with its deadline and the memory that it takes. |
-//! | `worker`, `budget`, `task`, `hot_keys` | What the connections of one thread share. |
 //! | `shared`, `backlog`, `guesses`, `helpers`, `activity`, `meters`, `args` | What all threads share. |
+//! | `worker`, `budget`, `promise`, `task`, `hot_keys` | What the connections of one thread share. |
 //! | `cluster` | Which gateway a cluster client should ask for a key. |
 //! | `homes`, `post` | Which thread makes a key's calls, and how they get there. |
 //! | `metrics` | The port that Prometheus reads. Meta and the mender use it too. |
-//! | `request`, `reply`, `words` | The wire format. |
+//! | `request`, `reply`, `library`, `words` | The wire format. |
 
 mod activity;
 mod args;
@@ -37,6 +37,7 @@ mod homes;
 mod hot_keys;
 mod input;
 mod intake;
+mod library;
 mod listener;
 mod lobby;
 mod lua;
@@ -45,6 +46,7 @@ pub mod metrics;
 mod output;
 mod pipeline;
 mod post;
+mod promise;
 mod read_batch;
 mod reply;
 mod request;
@@ -54,6 +56,7 @@ mod service;
 mod session;
 mod shared;
 mod slow_lane;
+mod socket;
 mod store;
 mod task;
 mod transaction;
@@ -63,6 +66,7 @@ mod worker;
 pub use crate::args::{Args, Order};
 pub use crate::commands::hashes::{decode_hash, encode_hash};
 pub use crate::commands::info::resident_bytes;
+pub use crate::connection::Delivery;
 pub use crate::helper_job::run_helper;
 pub use crate::helpers::HELPER_COMMAND;
 pub use crate::listener::run;

@@ -117,7 +117,7 @@ impl Lobby {
                         received_at = Instant::now();
                     }
                     Ok(Some(Parsed::Words(words))) => break self.judge(&words, peer).await,
-                    Ok(Some(Parsed::TooLarge(_) | Parsed::Abandoned)) => {
+                    Ok(Some(Parsed::TooLarge(_))) => {
                         break Verdict::Close(local::NO_AUTH);
                     }
                     Err(malformed) => break Verdict::Close(malformed.into()),

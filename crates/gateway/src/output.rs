@@ -2,6 +2,8 @@
 //!
 //! They are encoded only as fast as it takes them. So a reply of any size needs a small buffer, and little work
 //! at a time.
+//!
+//! A reply that has been begun must be sent whole. So a large one is **held back** until the budget has had room for it.
 
 use std::collections::VecDeque;
 use std::io;
@@ -16,15 +18,15 @@ use crate::store::Access;
 pub const WRITE_BYTES: usize = 128 << 10;
 /// A larger reply is encoded in pieces.
 const PIECE_BYTES: usize = 64 << 10;
-/// An empty buffer that has grown beyond this gives its memory back.
-const IDLE_BUFFER_BYTES_MAX: usize = 32 << 10;
+/// About the most that the buffer grows to.
+const BUFFER_BYTES_MAX: usize = 2 * WRITE_BYTES;
 
 struct Queued {
     /// What is left to encode. The next piece is the last.
     pieces: Vec<Piece>,
     protocol: Protocol,
     footprint_bytes: usize,
-    /// What its command can have done, until it is begun. From then on it has to be sent whole.
+    /// What its command can have done, if it is large and has not been begun.
     access: Option<Access>,
 }
 
@@ -41,10 +43,13 @@ pub struct Output<W> {
     start: usize,
     queue: VecDeque<Queued>,
     queued_bytes: usize,
+    /// How many of the last in the queue are held back.
+    held_back_count: usize,
     /// Counted from the start of the connection.
     pub written_bytes: u64,
     /// TLS keeps what the socket did not take, until it is flushed.
     unflushed: bool,
+    has_no_reader: bool,
 }
 
 impl<W: AsyncWrite + Unpin> Output<W> {
@@ -55,45 +60,69 @@ impl<W: AsyncWrite + Unpin> Output<W> {
             start: 0,
             queue: VecDeque::new(),
             queued_bytes: 0,
+            held_back_count: 0,
             written_bytes: 0,
             unflushed: false,
+            has_no_reader: false,
         }
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.buffer.capacity() + self.queued_bytes
+        self.with_buffer_bytes(self.queued_bytes)
+    }
+
+    /// The part of that which is left when [`Output::drop_replies`] has dropped those to reads.
+    pub fn owed_bytes(&self) -> usize {
+        let owed = self.queue.iter().filter(|queued| queued.access != Some(Access::Read));
+        self.with_buffer_bytes(owed.map(|queued| queued.footprint_bytes).sum())
+    }
+
+    /// Adds the buffer, as it will be when it has grown for these replies.
+    fn with_buffer_bytes(&self, queued_bytes: usize) -> usize {
+        queued_bytes + (self.buffer.len() + queued_bytes).min(BUFFER_BYTES_MAX).max(self.buffer.capacity())
+    }
+
+    fn released_count(&self) -> usize {
+        self.queue.len() - self.held_back_count
+    }
+
+    /// The budget has room for all that it holds.
+    pub fn release(&mut self) {
+        self.held_back_count = 0;
     }
 
     pub fn unsent_bytes(&self) -> usize {
         self.buffer.len() - self.start + self.queued_bytes
     }
 
+    /// Whether there is something to write that is not held back.
     pub fn is_pending(&self) -> bool {
-        self.unflushed || self.unsent_bytes() > 0
+        self.unflushed || !self.buffer.is_empty() || self.released_count() > 0
     }
 
-    pub fn push(&mut self, reply: Reply, protocol: Protocol, access: Access) {
+    pub fn push(&mut self, reply: Reply, protocol: Protocol, access: Access, is_memory_ample: bool) {
+        if self.has_no_reader {
+            return;
+        }
         let reply_bytes = reply.footprint_bytes();
-        if self.queue.is_empty() && self.buffer.len() < WRITE_BYTES && reply_bytes <= PIECE_BYTES {
+        let may_begin = if is_memory_ample { reply_bytes <= PIECE_BYTES } else { reply.is_small() };
+        if may_begin && self.queue.is_empty() && self.buffer.len() < WRITE_BYTES {
             reply.encode(protocol, &mut self.buffer);
             return;
         }
         let footprint_bytes = reply_bytes + 2 * size_of::<Queued>() + size_of::<Piece>();
         self.queued_bytes += footprint_bytes;
-        self.queue.push_back(Queued {
-            pieces: vec![Piece::Reply(reply)],
-            protocol,
-            footprint_bytes,
-            access: Some(access),
-        });
+        self.held_back_count += 1;
+        let access = (!reply.is_small()).then_some(access);
+        self.queue.push_back(Queued { pieces: vec![Piece::Reply(reply)], protocol, footprint_bytes, access });
     }
 
     /// Puts an error in the place of each large reply to a command with this `access`, unless it has been begun.
     pub fn drop_replies(&mut self, access: Access) {
-        let error = if access == Access::Read { Reply::NO_MEMORY } else { Reply::DROPPED };
-        for queued in self.queue.iter_mut().filter(|queued| queued.access == Some(access)) {
-            if let [Piece::Reply(reply)] = &mut queued.pieces[..]
-                && !reply.is_small()
+        let error = access.error_for_dropped_reply();
+        for queued in &mut self.queue {
+            if queued.access.take_if(|its_access| *its_access == access).is_some()
+                && let [Piece::Reply(reply)] = &mut queued.pieces[..]
             {
                 let freed_bytes =
                     std::mem::replace(reply, error.clone()).footprint_bytes() - error.footprint_bytes();
@@ -101,6 +130,18 @@ impl<W: AsyncWrite + Unpin> Output<W> {
                 self.queued_bytes -= freed_bytes;
             }
         }
+    }
+
+    /// Throws away all replies, and those that follow.
+    pub fn give_up(&mut self) {
+        (self.buffer, self.start, self.queue, self.queued_bytes, self.held_back_count) = Default::default();
+        (self.unflushed, self.has_no_reader) = (false, true);
+    }
+
+    /// Runs beside a wait. An error only ends the writing, and the next write meets it again.
+    pub async fn write_meanwhile(&mut self) -> ! {
+        while self.is_pending() && self.write().await.is_ok() {}
+        std::future::pending().await
     }
 
     /// Makes some progress. Safe to cancel.
@@ -119,13 +160,13 @@ impl<W: AsyncWrite + Unpin> Output<W> {
             self.buffer.clear();
             self.start = 0;
         }
-        if self.unsent_bytes() == 0 {
-            if self.buffer.capacity() > IDLE_BUFFER_BYTES_MAX {
-                self.buffer = Vec::new();
-            }
+        if self.buffer.is_empty() && self.released_count() == 0 {
+            self.buffer = Vec::new();
             self.queue.shrink_to_fit();
-            self.writer.flush().await?;
-            self.unflushed = false;
+            if self.unflushed {
+                self.writer.flush().await?;
+                self.unflushed = false;
+            }
         }
         Ok(())
     }
@@ -135,7 +176,8 @@ impl<W: AsyncWrite + Unpin> Output<W> {
     }
 
     fn encode_queued(&mut self) {
-        while let Some(Queued { pieces, protocol, footprint_bytes, access }) = self.queue.front_mut()
+        while self.released_count() > 0
+            && let Some(Queued { pieces, protocol, footprint_bytes, access }) = self.queue.front_mut()
             && self.buffer.len() < WRITE_BYTES
         {
             *access = None;
@@ -184,8 +226,10 @@ fn a_large_reply_comes_out_whole_through_a_small_buffer() {
         [(nested, Protocol::Resp3), (Reply::Nil, Protocol::Resp2), (value, Protocol::Resp2)]
     {
         reply.encode(protocol, &mut expected);
-        output.push(reply, protocol, Access::Read);
+        output.push(reply, protocol, Access::Read, true);
     }
+    assert!(!output.is_pending());
+    output.release();
     while output.is_pending() {
         output.write().now_or_never().unwrap().unwrap();
         assert!(output.buffer.capacity() <= 4 * WRITE_BYTES);

@@ -23,7 +23,7 @@ use futures::future::{MaybeDone, maybe_done};
 use crate::commands::Request;
 use crate::execute::{self, Witnessed};
 use crate::hot_keys::HotKeys;
-use crate::reply::{Reply, TURN_REPLY_BYTES_MAX};
+use crate::reply::Reply;
 use crate::store::Store;
 
 #[derive(Clone, Copy)]
@@ -48,6 +48,8 @@ pub trait Source {
     async fn read(&self, request: &Request) -> Result<Witnessed, Reply>;
     fn watermark(&self, key: &[u8], recency: Recency) -> impl Future<Output = Option<Watermark>> + Unpin;
     fn hot_keys(&self) -> &HotKeys;
+    fn is_evicted(&self) -> bool;
+    fn is_turn_long(&self) -> bool;
 }
 
 impl Source for Store {
@@ -62,10 +64,18 @@ impl Source for Store {
     fn hot_keys(&self) -> &HotKeys {
         &self.worker.hot_keys
     }
+
+    fn is_evicted(&self) -> bool {
+        self.account.is_evicted()
+    }
+
+    fn is_turn_long(&self) -> bool {
+        Store::is_turn_long(self)
+    }
 }
 
-/// Answers one or more of the first `reads`.
-pub async fn run(source: &impl Source, reads: &[Read<'_>]) -> Vec<Reply> {
+/// Answers some of the first `reads`, until their replies have `bytes_max`. After an eviction that may be none.
+pub async fn run(source: &impl Source, reads: &[Read<'_>], bytes_max: usize) -> Vec<Reply> {
     let mut replies = Vec::with_capacity(reads.len());
     let mut running = VecDeque::with_capacity(reads.len());
     let mut queries = Vec::new();
@@ -81,7 +91,7 @@ pub async fn run(source: &impl Source, reads: &[Read<'_>]) -> Vec<Reply> {
             if let Some(Ok::<Witnessed, _>(found)) = Pin::new(read).output_mut() {
                 bytes += found.reply.footprint_bytes();
             }
-            bytes >= TURN_REPLY_BYTES_MAX
+            bytes >= bytes_max
         });
         if let Some(place) = filling {
             running.truncate(place + 1);
@@ -89,7 +99,10 @@ pub async fn run(source: &impl Source, reads: &[Read<'_>]) -> Vec<Reply> {
         }
         loop {
             let begun = replies.len() + running.len();
-            if let Some(outcome) = running.front_mut().and_then(|read| Pin::new(read).take_output()) {
+            if source.is_evicted() {
+                // The values that have come out of turn are dropped at once.
+                return Poll::Ready(());
+            } else if let Some(outcome) = running.front_mut().and_then(|read| Pin::new(read).take_output()) {
                 let outcome: Result<Witnessed, Reply> = outcome;
                 let read = reads[replies.len()];
                 // A read that failed saw nothing, so it fits in anywhere.
@@ -101,9 +114,11 @@ pub async fn run(source: &impl Source, reads: &[Read<'_>]) -> Vec<Reply> {
                 if changed {
                     source.hot_keys().note_change(read.key());
                 }
-                if changed || replies.len() == count || answered_bytes >= TURN_REPLY_BYTES_MAX {
+                if changed || replies.len() == count || answered_bytes >= bytes_max {
                     return Poll::Ready(());
                 }
+            } else if !replies.is_empty() && source.is_turn_long() {
+                return if running.is_empty() { Poll::Ready(()) } else { Poll::Pending };
             } else if begun < count && (running.is_empty() || reads[begun - 1].watermark.get().is_some()) {
                 let mut read = maybe_done(Box::pin(source.read(reads[begun].request)));
                 _ = read.poll_unpin(context);
@@ -219,6 +234,14 @@ mod tests {
         fn hot_keys(&self) -> &HotKeys {
             &self.hot_keys
         }
+
+        fn is_evicted(&self) -> bool {
+            self.now.get() == 40
+        }
+
+        fn is_turn_long(&self) -> bool {
+            self.now.get().is_multiple_of(29)
+        }
     }
 
     proptest! {
@@ -235,7 +258,8 @@ mod tests {
                 prepare(&model, &reads, model.ask(b"other")).await;
                 let (began, mut replies) = (model.now.get(), Vec::new());
                 while replies.len() < reads.len() {
-                    replies.extend(run(&model, &reads[replies.len()..]).await);
+                    replies.extend(run(&model, &reads[replies.len()..], usize::MAX).await);
+                    crate::task::until(|| !model.is_evicted()).await;
                 }
                 (began, replies)
             });

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use client::internal::Share;
 
@@ -21,6 +22,8 @@ const WORKSPACE_BYTES_MAX: usize = 64 << 20;
 /// Enough for a slow script on any one key.
 const JOB_BYTES_MIN: usize = 2 << 20;
 pub const THREAD_MEMORY_BYTES_MIN: usize = 16 << 20;
+/// A gateway that is told to stop begins calls for this long. The rest of its time is for them to end, and for the replies.
+pub const WORK_AFTER_STOP_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy)]
 pub struct ThreadMemory {

@@ -1,4 +1,4 @@
-//! The task that serves a connection: how it shares its thread, and how others end it.
+//! The task that serves a connection: how it shares its thread, and how others wake it.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -14,54 +14,30 @@ use fabric::Time;
 const TIME_SLICE: Duration = Duration::from_millis(1);
 const STEPS_PER_SLICE: usize = 128;
 
-/// The gateway has closed a connection, because it took no replies in time.
-#[derive(Debug, PartialEq, Eq)]
-pub struct Closed;
-
 #[derive(Default)]
 pub struct Task {
-    /// The task is closed if this time passes.
-    pub deadline: Cell<Option<Time>>,
     /// Whether the thread's ticks wake it.
     pub is_busy: Cell<bool>,
     has_tick: Cell<bool>,
-    closed: Cell<bool>,
     waker: RefCell<Option<Waker>>,
-    writes_in_flight: Cell<usize>,
     slice_began_at: Cell<Option<Time>>,
     slice_steps: Cell<usize>,
 }
 
 impl Task {
-    /// Runs `work` until it ends or the task is closed.
-    pub async fn run<T>(&self, work: impl Future<Output = T>) -> Result<T, Closed> {
+    pub async fn run<T>(&self, work: impl Future<Output = T>) -> T {
         let mut work = pin!(work);
-        let is_ending = || self.closed.get() && self.writes_in_flight.get() == 0;
         poll_fn(|context| {
             self.waker.borrow_mut().get_or_insert_with(|| context.waker().clone());
             self.slice_began_at.set(None);
             self.slice_steps.set(0);
-            if !is_ending()
-                && let Poll::Ready(output) = work.as_mut().poll(context)
-            {
-                return Poll::Ready(Ok(output));
-            }
-            if is_ending() { Poll::Ready(Err(Closed)) } else { Poll::Pending }
+            work.as_mut().poll(context)
         })
         .await
     }
 
-    fn close(&self) {
-        self.closed.set(true);
-        self.wake();
-    }
-
     pub fn wake(&self) {
         self.waker.take().into_iter().for_each(Waker::wake);
-    }
-
-    pub fn is_closed(&self) -> bool {
-        self.closed.get()
     }
 
     /// Waits until there is a tick to [take](Task::take_tick).
@@ -71,13 +47,6 @@ impl Task {
 
     pub fn take_tick(&self) -> bool {
         self.has_tick.take()
-    }
-
-    /// A write cannot be called off, and holds its values until it ends. So a task that is closed lives on,
-    /// and its memory stays counted, until the guards from here have been dropped.
-    pub fn begin_write(&self) -> WriteInFlight<'_> {
-        self.writes_in_flight.update(|count| count + 1);
-        WriteInFlight(self)
     }
 
     /// Every loop that may go round without waiting calls this.
@@ -94,14 +63,6 @@ impl Task {
 /// Waits for a `condition` whose change [wakes](Task::wake) the whole task.
 pub async fn until(condition: impl Fn() -> bool) {
     poll_fn(|_| if condition() { Poll::Ready(()) } else { Poll::Pending }).await;
-}
-
-pub struct WriteInFlight<'a>(&'a Task);
-
-impl Drop for WriteInFlight<'_> {
-    fn drop(&mut self) {
-        self.0.writes_in_flight.update(|count| count - 1);
-    }
 }
 
 /// The tasks of one thread, by the id of their connection.
@@ -127,15 +88,11 @@ impl Tasks {
         self.all.borrow().values().for_each(|task| task.wake());
     }
 
-    /// Closes those that are past their deadline, and gives the busy ones a tick.
-    pub fn tick(&self, now: Time) {
-        for task in self.all.borrow().values() {
-            if task.deadline.get().is_some_and(|deadline| deadline <= now) {
-                task.close();
-            } else if task.is_busy.get() {
-                task.has_tick.set(true);
-                task.wake();
-            }
+    /// Gives the busy ones a tick.
+    pub fn tick(&self) {
+        for task in self.all.borrow().values().filter(|task| task.is_busy.get()) {
+            task.has_tick.set(true);
+            task.wake();
         }
     }
 }
@@ -152,16 +109,5 @@ mod tests {
         assert!(task.yield_if_due(Time::ZERO).now_or_never().is_some());
         assert!(task.yield_if_due(TIME_SLICE / 2).now_or_never().is_some());
         assert!(task.yield_if_due(TIME_SLICE).now_or_never().is_none());
-    }
-
-    #[test]
-    fn a_closed_task_lives_until_its_write_has_ended() {
-        let task = Task::default();
-        let write = task.begin_write();
-        let mut running = pin!(task.run(std::future::pending::<()>()));
-        task.close();
-        assert_eq!(running.as_mut().now_or_never(), None);
-        drop(write);
-        assert_eq!(running.now_or_never(), Some(Err(Closed)));
     }
 }

@@ -8,9 +8,16 @@ use crate::pool::Pool;
 use crate::recipe::{Recipe, ms};
 use crate::run::run;
 
-const SOCKET_BYTES: usize = 64 << 10;
+pub const SOCKET_BYTES: usize = 64 << 10;
 
-fn play(script: impl AsyncFnOnce(Scene, Client) -> Result<(), String> + Copy + 'static) {
+pub(super) fn play(script: impl AsyncFnOnce(Scene, Client) -> Result<(), String> + Copy + 'static) {
+    play_with(|_| {}, script);
+}
+
+pub(super) fn play_with(
+    adjust: fn(&mut Recipe),
+    script: impl AsyncFnOnce(Scene, Client) -> Result<(), String> + Copy + 'static,
+) {
     for seed in 0..3 {
         let world = World::new(seed, false);
         let mut recipe = Recipe {
@@ -22,6 +29,7 @@ fn play(script: impl AsyncFnOnce(Scene, Client) -> Result<(), String> + Copy + '
         };
         (recipe.client.timeout, recipe.client.timing, recipe.wall_skew_ms) =
             (ms(2000), Default::default(), 0);
+        adjust(&mut recipe);
         let verdict = run(Pool::new(world, recipe), async move |pool| {
             let scene = Scene::open(pool, 1).await?;
             let (ours, theirs) = tokio::io::duplex(SOCKET_BYTES);
@@ -75,6 +83,19 @@ fn a_long_pipeline_whose_client_has_left_during_a_slow_command_does_not_go_on() 
     });
 }
 
+/// A known issue. Until the close has come, this client is just like one that still waits.
+#[test]
+#[should_panic(expected = "a write that was given up has been answered +OK")]
+fn a_write_whose_client_has_left_is_not_started_though_the_close_is_behind_a_slow_link() {
+    play(async |scene, mut client| {
+        scene.threads.borrow()[0].process.pause_until(scene.pool.world.now() + ms(5000));
+        client.0.write_all(b"SET k late\r\n").await.unwrap();
+        scene.pool.world.sleep(ms(6000)).await;
+        client.0.shutdown().await.unwrap();
+        require_all_refused(&mut client).await
+    });
+}
+
 /// The short pause stands for a thousand other connections, which all read their backlogs at once.
 #[test]
 fn a_thread_that_is_busy_after_a_pause_still_waits_for_a_close() {
@@ -115,11 +136,11 @@ fn a_gateway_that_is_stopping_takes_no_more_commands_behind_a_backlog() {
         client.0.write_all(backlog.as_bytes()).await.map_err(|error| error.to_string())?;
         scene.pool.world.sleep(ms(100)).await;
         client.0.write_all(b"PING\r\n").await.map_err(|error| error.to_string())?;
+        let mut replies = Vec::new();
         while let Ok(reply) = client.reply().await {
-            if reply != "+OK" {
-                return Err(format!("a command has been answered {reply}"));
-            }
+            replies.push(reply);
         }
+        assert_eq!(replies, [&["+OK"; 50][..], &["-UNAVAILABLE gateway stopping; try another"]].concat());
         Ok(())
     });
 }

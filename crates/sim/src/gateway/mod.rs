@@ -9,6 +9,7 @@ mod deadlines;
 mod handover;
 mod listings;
 mod order;
+mod replies;
 mod slow_scripts;
 
 use std::cell::{Cell, RefCell};

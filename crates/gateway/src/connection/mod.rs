@@ -2,6 +2,12 @@
 //!
 //! Each round of its loop is a bounded step: parse a little, and then run one turn, or read or write once. Before
 //! a step it declares its memory, waits until the budget has room, and lets other connections run if it is time.
+//!
+//! Stock clients send again whatever got no reply. So a connection **delivers what has been applied, and refuses what
+//! has not begun**: every wait also writes, and every end goes through [`ending`].
+
+mod ending;
+mod memory;
 
 use std::io;
 use std::time::Duration;
@@ -10,13 +16,17 @@ use fabric::Time;
 use futures::FutureExt;
 use tokio::io::{AsyncRead, AsyncWrite};
 
+pub use self::ending::Delivery;
+use self::ending::Stop;
 use crate::activity::Finished;
+use crate::budget::RESERVE_BYTES;
 use crate::cluster::Redirector;
 use crate::commands::Request;
 use crate::input::{Input, PARSE_BYTES_MAX};
 use crate::intake::{Intake, Replies, SOCKETS_BYTES_MAX};
+use crate::library::Library;
 use crate::output::{Output, WRITE_BYTES};
-use crate::pipeline::{COMMANDS_MAX, Pipeline};
+use crate::pipeline::{Pipeline, TOO_FAR_AHEAD};
 use crate::reply::Reply;
 use crate::session::Session;
 use crate::store::{Access, Store};
@@ -26,23 +36,16 @@ use crate::task::until;
 const WRITE_DELAY_MAX: Duration = Duration::from_millis(10);
 /// With this much unsent, no more commands run.
 const UNSENT_BYTES_MAX: usize = 2 * WRITE_BYTES;
-/// How long a client may leave its replies untaken.
-const STALL_MAX: Duration = Duration::from_secs(60);
-/// Closing a socket with commands unread would drop the replies that are still on their way.
-const LINGER: Duration = Duration::from_millis(200);
+/// The same while memory is short.
+const SHORT_UNSENT_BYTES_MAX: usize = RESERVE_BYTES / 8;
+/// A connection that is stopping, or whose replies wait, goes round its loop at the first tick after this long.
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// A socket that holds less is not full, so nothing waits behind it at the client.
 const FULL_SOCKET_BYTES_MIN: u64 = 16 << 10;
 /// What waits behind a full socket follows within this time, once there is room.
 const REFILL_TIME: Duration = Duration::from_millis(250);
 /// The thread polls its sockets before any sleep ends.
 const POLL_PAUSE: Duration = Duration::from_micros(100);
-
-/// The ways to give memory back.
-enum Step {
-    Write,
-    Drop(Access),
-    Refuse,
-}
 
 struct Connection<R, W> {
     intake: Intake<R>,
@@ -54,10 +57,17 @@ struct Connection<R, W> {
     now: Time,
     written_at: Time,
     may_await_close_at: Time,
+    /// When the client was last seen to take replies or to have none waiting, and what had been written by then.
+    taken: (Time, u64),
+    has_written_since_lull: bool,
+    /// Since the last turn.
+    waited_for_room: Duration,
+    stop: Option<Stop>,
 }
 
 pub async fn serve(
     stream: impl AsyncRead + AsyncWrite,
+    delivery: &impl Delivery,
     unanswered: Vec<u8>,
     waited: Duration,
     session: Session,
@@ -65,13 +75,20 @@ pub async fn serve(
     let (reader, writer) = tokio::io::split(stream);
     let now = session.store.worker.now();
     let mut connection = Connection {
-        intake: Intake::new(Input::new(reader, unanswered), &session.store),
+        intake: Intake::new(
+            Input::new(reader, unanswered, session.store.worker.budget.clone()),
+            &session.store,
+        ),
         pipeline: Pipeline::new(),
         redirector: Redirector::default(),
         output: Output::new(writer),
         now,
         written_at: now,
         may_await_close_at: now,
+        taken: (now, 0),
+        has_written_since_lull: false,
+        waited_for_room: Duration::ZERO,
+        stop: None,
         session,
     };
     // The first commands may have waited in the lobby, or through a pause in the listener's queue.
@@ -81,23 +98,25 @@ pub async fn serve(
     {
         Box::pin(connection.look_for_close()).await?;
     }
-    connection.run().await
+    while let Err(error) = connection.run().await {
+        connection.go_on_without_client(error)?;
+    }
+    Box::pin(connection.close(delivery)).await
 }
 
 impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
     async fn run(&mut self) -> io::Result<()> {
         while !self.session.quitting {
             self.session.store.task.yield_if_due(self.now).await;
-            self.make_room(false).await?;
-            if self.session.shared().is_stopping() && !self.intake.input.ended {
-                Box::pin(self.read_backlog(self.intake.input.parsed_bytes)).await?;
-                if self.intake.input.ended {
-                    self.mark_overdue();
-                }
-                self.intake.input.ended = true;
+            self.make_room().await?;
+            if let Some(stopping_for) = self.session.store.worker.stopping_for() {
+                Box::pin(self.follow_stop(stopping_for)).await?;
             }
-            let may_parse_more = self.parse()?;
-            if !self.pipeline.is_empty() && self.output.unsent_bytes() <= UNSENT_BYTES_MAX {
+            self.refuse_stuck_backlog();
+            let is_memory_ample = self.session.store.worker.budget.is_ample();
+            let unsent_bytes_max = if is_memory_ample { UNSENT_BYTES_MAX } else { SHORT_UNSENT_BYTES_MAX };
+            let may_parse_more = self.parse(is_memory_ample);
+            if !self.pipeline.is_empty() && self.output.unsent_bytes() <= unsent_bytes_max {
                 self.turn().await?;
             } else if self.pipeline.is_empty() && may_parse_more {
                 self.read_clock().await?;
@@ -107,80 +126,11 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
                 self.transfer().await?;
             }
         }
-        self.intake.input.ended = true;
-        while self.output.is_pending() {
-            self.session.store.task.yield_if_due(self.now).await;
-            self.transfer().await?;
-        }
-        self.set_deadline(true);
-        self.output.shutdown().await?;
-        if self.session.shared().is_stopping() {
-            self.session.store.worker.host.sleep(LINGER).await;
-        }
-        Ok(())
-    }
-
-    /// Declares what the connection holds, with the growth of its next read if it is `reading`. Waits until that fits.
-    async fn make_room(&mut self, reading: bool) -> io::Result<()> {
-        loop {
-            if self.session.store.account.is_evicted() {
-                self.give_memory_back(reading)?;
-                self.session.store.account.readmit();
-            }
-            let (input_bytes, other_bytes) = self.held_bytes(reading);
-            let account = &self.session.store.account;
-            account.set(input_bytes, other_bytes);
-            account.wait_for_room().await;
-            if !account.is_evicted() {
-                return Ok(());
-            }
-        }
-    }
-
-    /// For its input, and besides.
-    fn held_bytes(&mut self, reading: bool) -> (usize, usize) {
-        let input = &mut self.intake.input;
-        let input_bytes = if reading { input.prepare_read() } else { input.held_bytes() };
-        (input_bytes, self.pipeline.held_bytes() + self.output.held_bytes())
-    }
-
-    /// After an eviction: frees some memory, in the least harmful way that is left. The last is to close, for a client
-    /// then cannot tell what has been applied, and may send it all again.
-    #[cold]
-    fn give_memory_back(&mut self, reading: bool) -> io::Result<()> {
-        self.session.shared().meters.evictions.inc();
-        let declared_bytes = self.session.store.account.held_bytes();
-        for step in [Step::Write, Step::Drop(Access::Read), Step::Refuse, Step::Drop(Access::Write)] {
-            match step {
-                Step::Write => self.output.write().now_or_never().unwrap_or(Ok(()))?,
-                Step::Drop(access) => self.output.drop_replies(access),
-                Step::Refuse => self.refuse_large_requests()?,
-            }
-            let (input_bytes, other_bytes) = self.held_bytes(reading);
-            if input_bytes + other_bytes < declared_bytes {
-                return Ok(());
-            }
-        }
-        let peer = &self.session.client().address;
-        tracing::warn!(peer, "closed the connection that held most memory; see --memory-mib");
-        Err(io::Error::other("it held most memory"))
-    }
-
-    fn refuse_large_requests(&mut self) -> io::Result<()> {
-        if self.pipeline.give_memory_back() {
-            // The writes behind a refused one may count on it.
-            self.mark_overdue();
-        }
-        self.intake.shelve()?;
-        if self.intake.input.abandon_request() {
-            self.intake.shelve()?;
-        }
-        self.intake.input.shrink();
         Ok(())
     }
 
     /// Moves requests into the pipeline. Returns whether it stopped only because it had done enough for one step.
-    fn parse(&mut self) -> io::Result<bool> {
+    fn parse(&mut self, is_memory_ample: bool) -> bool {
         if self.pipeline.is_empty() && !self.output.is_pending() {
             self.written_at = self.now;
             if let Some(cluster) = &self.session.shared().cluster {
@@ -191,26 +141,31 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         let step_end = self.intake.input.parsed_bytes + PARSE_BYTES_MAX as u64;
         let authenticated = self.session.authenticated;
         // The next request may be AUTH, which changes the limits for the one after it.
-        while !self.pipeline.is_full() && (authenticated || self.pipeline.is_empty()) {
+        while self.pipeline.free_places(is_memory_ample) > 0 && (authenticated || self.pipeline.is_empty()) {
             let limit_bytes = step_end.saturating_sub(self.intake.input.parsed_bytes) as usize;
-            let Some((sent, overdue)) = self.intake.next(limit_bytes, authenticated)? else { break };
+            let Some((sent, overdue)) = self.intake.next(limit_bytes, authenticated) else { break };
             let request = sent.and_then(Request::new);
             let request =
                 if authenticated { request.and_then(|request| self.route(request)) } else { request };
             self.pipeline.push(request, self.now, overdue);
         }
         if self.pipeline.is_empty()
-            && let Some(refused) = self.intake.backlog.pop_refused(COMMANDS_MAX as u64)
+            && let Some(refused) =
+                self.intake.backlog.pop_refused(self.pipeline.free_places(is_memory_ample) as u64)
         {
-            self.pipeline.push_refused(refused, self.now);
+            let error = if self.stop.is_some() { Reply::STOPPING } else { TOO_FAR_AHEAD };
+            self.pipeline.push_refused(refused, &error, self.now);
         }
-        Ok(has_more_than_a_step)
+        has_more_than_a_step
     }
 
     /// Replaces a command that belongs to another gateway by the error that says so.
     fn route(&mut self, request: Request) -> Result<Request, Reply> {
         let Some(writes) = request.writes() else {
             self.redirector.note(request.command.name);
+            if request.command.name == "client" {
+                self.intake.library = Library::named_by(&request.words).unwrap_or(self.intake.library);
+            }
             return Ok(request);
         };
         let moved =
@@ -219,27 +174,49 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
     }
 
     async fn turn(&mut self) -> io::Result<()> {
-        self.make_room(false).await?;
-        self.set_deadline(false);
+        self.make_room().await?;
+        if self.pipeline.is_empty() {
+            // An eviction has refused its commands.
+            return Ok(());
+        }
         self.session.store.task.is_busy.set(true);
         let was_overdue = self.pipeline.overdue_since();
         self.session.store.begin_turn(self.now, was_overdue);
+        self.session
+            .store
+            .is_hurried
+            .set(self.has_written_since_lull && self.intake.library == Library::RedisPy);
         let taken = Replies { written_bytes: self.output.written_bytes, are_waiting: false };
+        let worker = self.session.store.worker.clone();
+        let write_when_due = async {
+            until(|| worker.recently() > self.written_at + WRITE_DELAY_MAX).await;
+            self.output.write_meanwhile().await
+        };
         let replies = tokio::select! {
             biased;
             never = self.intake.read_ahead(taken) => never,
             replies = self.pipeline.turn(&mut self.session) => replies,
+            never = write_when_due => never,
         };
+        let is_memory_ample = worker.budget.is_ample();
         let store = &self.session.store;
         self.now = store.worker.now();
+        self.waited_for_room = Duration::ZERO;
+        self.has_written_since_lull |= store.turn_wrote.get();
         for done in replies {
             let took = self.now - done.arrived_at;
             let client = self.session.client();
             let finished = Finished { label: &done.label, reply: &done.reply, client, took, now: self.now };
             store.worker.recorder.record(&store.worker.shared.activity, &*store.worker.host, finished);
             store.worker.meters.record(done.writes, took, &done.reply);
-            let access = if done.writes == Some(false) { Access::Read } else { Access::Write };
-            self.output.push(self.redirector.reword(done.reply), self.session.protocol, access);
+            let access =
+                if done.writes.unwrap_or(store.turn_wrote.get()) { Access::Write } else { Access::Read };
+            self.output.push(
+                self.redirector.reword(done.reply),
+                self.session.protocol,
+                access,
+                is_memory_ample,
+            );
         }
         // This comes before the replies are written, so that what the client sends in answer is not overdue.
         if store.end_turn(self.now) {
@@ -247,6 +224,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             Box::pin(self.review_backlog(held_up)).await?;
         }
         if self.output.unsent_bytes() >= WRITE_BYTES || self.now > self.written_at + WRITE_DELAY_MAX {
+            self.make_room().await?;
             self.output.write().now_or_never().transpose()?;
             self.written_at = self.now;
         }
@@ -255,20 +233,31 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
 
     /// Waits until something has been written, or read while no command waits.
     async fn transfer(&mut self) -> io::Result<()> {
-        let reading = self.pipeline.is_empty() && !self.intake.input.ended;
+        let reading = self.pipeline.is_empty() && !self.intake.input.is_closed;
         if self.pipeline.is_empty() && self.intake.input.is_between_requests() {
             self.session.store.note_idle();
             self.intake.note_idle();
+            self.pipeline.shrink();
+            self.has_written_since_lull = false;
         }
-        self.make_room(reading).await?;
+        if reading {
+            self.intake.input.prepare_read();
+        }
+        let was_short = self.make_room().await?;
         let writing = self.output.is_pending();
         // An eviction may have changed what there is to do.
-        if (reading && !self.intake.backlog.is_empty()) || !(reading || writing) {
+        if was_short || !(reading || writing) {
             return Ok(());
         }
-        self.set_deadline(writing);
         let Store { worker, task, account, .. } = &self.session.store;
-        task.is_busy.set(!reading);
+        task.is_busy.set(writing);
+        let (has_seen_stop, look_again_at) = (self.stop.is_some(), worker.recently() + LOOK_AGAIN_AFTER);
+        // The thread's tick wakes every connection that is busy, and all those of a gateway that is stopping.
+        let must_look_again = || {
+            let is_stopping = worker.shared.is_stopping() && !self.session.quitting;
+            (is_stopping && !has_seen_stop)
+                || ((is_stopping || writing) && worker.recently() >= look_again_at)
+        };
         let taken = Replies { written_bytes: self.output.written_bytes, are_waiting: true };
         let read =
             async { if reading { self.intake.input.read().await } else { self.intake.read_on(taken).await } };
@@ -277,8 +266,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             written = self.output.write(), if writing => written?,
             read = read => read?,
             () = account.eviction() => {}
-            // The thread's tick wakes every connection of a gateway that is stopping.
-            () = until(|| worker.shared.is_stopping()), if reading => {}
+            () = until(must_look_again) => {}
         }
         fabric::tcp::expect_more();
         self.read_clock().await
@@ -362,10 +350,8 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
 
     /// Returns whether more of a backlog may be read.
     async fn prepare_backlog_read(&mut self, from_bytes: u64) -> io::Result<bool> {
-        if self.intake.input.unparsed_bytes() as u64 >= FULL_SOCKET_BYTES_MIN {
-            self.intake.shelve()?;
-        }
-        self.make_room(true).await?;
+        self.intake.prepare_read_ahead();
+        self.make_room().await?;
         let input = &self.intake.input;
         Ok(!input.ended && input.received_bytes - from_bytes < SOCKETS_BYTES_MAX)
     }
@@ -373,9 +359,5 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
     fn mark_overdue(&mut self) {
         self.intake.mark_overdue();
         self.pipeline.mark_overdue(self.now);
-    }
-
-    fn set_deadline(&self, writing: bool) {
-        self.session.store.task.deadline.set(writing.then(|| self.now + STALL_MAX));
     }
 }

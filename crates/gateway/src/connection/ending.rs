@@ -1,0 +1,155 @@
+//! How a connection ends: at a QUIT, a malformed request, its client's close or the gateway's stop.
+//!
+//! At a stop it runs what it has received, for as long as there is time, and refuses the rest. Commands that come
+//! later are **latecomers**, and never run. If they are a new request it is kinder to leave them unanswered, for their
+//! client then takes them to another gateway by itself. But they may be the rest of a pipeline, which would then be sent
+//! again whole. In that case the connection listens until no more come, and refuses each.
+
+use std::io;
+use std::time::Duration;
+
+use fabric::Time;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+use super::Connection;
+use crate::backlog::Refused;
+use crate::library::Library;
+use crate::shared::WORK_AFTER_STOP_MAX;
+
+/// A client is taken to have sent all of a pipeline once nothing has come for this long.
+const QUIET_TIME: Duration = Duration::from_millis(500);
+/// This long after a stop, it is not waited for any more.
+const LISTEN_MAX: Duration = Duration::from_secs(7);
+/// redis-py sends a pipeline of up to this much in one piece.
+const ONE_PIECE_BYTES: u64 = 6000;
+/// Redis reads this much at once, and runs all of it even if the client has not stayed for the replies.
+const SHORT_PIPELINE_BYTES: u64 = 16 << 10;
+/// What a slow client needs to read one refusal. A stop leaves it that time.
+const REFUSAL_TIME: Duration = Duration::from_micros(20);
+/// How long a client must have sent nothing before its socket is closed.
+const LINGER: Duration = Duration::from_millis(200);
+
+/// What lies below a connection's byte stream.
+pub trait Delivery {
+    /// Whether all that has been written has reached the client's machine.
+    fn is_complete(&self) -> bool;
+}
+
+/// For a stream that loses nothing when it is dropped.
+impl Delivery for () {
+    fn is_complete(&self) -> bool {
+        true
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Stop {
+    /// Where the client's latest pipeline began, as far as can be told.
+    pipeline_from_bytes: u64,
+    /// When something last came, and how much had come by then.
+    heard_at: Time,
+    heard_bytes: u64,
+    has_refused: bool,
+}
+
+impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
+    /// Comes before each step while the gateway is stopping.
+    pub(super) async fn follow_stop(&mut self, stopping_for: Duration) -> io::Result<()> {
+        let mut stop = match self.stop {
+            Some(stop) => stop,
+            None => self.begin_stop().await?,
+        };
+        if self.intake.latecomers.is_some() {
+            self.listen(&mut stop, stopping_for).await?;
+        }
+        let refusals_time = REFUSAL_TIME.mul_f64(self.intake.backlog.command_count() as f64);
+        if !stop.has_refused && stopping_for + refusals_time >= WORK_AFTER_STOP_MAX {
+            stop.has_refused = true;
+            self.refuse_waiting();
+        }
+        self.stop = Some(stop);
+        Ok(())
+    }
+
+    async fn begin_stop(&mut self) -> io::Result<Stop> {
+        let had_ended = self.intake.input.ended;
+        self.read_backlog(self.intake.input.parsed_bytes).await?;
+        if self.intake.input.is_closed && !had_ended {
+            self.mark_overdue();
+        }
+        self.intake.shelve();
+        self.intake.latecomers = Some(Refused::default());
+        let (now, heard_bytes) = (self.session.store.worker.now(), self.intake.input.received_bytes);
+        let [earlier, last] = self.intake.lulls;
+        // A lull may only mean that the gateway has kept up with a pipeline.
+        let (lull, heard_at) =
+            if last.received_bytes == heard_bytes { (earlier, last.since) } else { (last, now) };
+        Ok(Stop { pipeline_from_bytes: lull.received_bytes, heard_at, heard_bytes, has_refused: false })
+    }
+
+    /// Counts the latecomers, and ends the input once it is clear what they are.
+    async fn listen(&mut self, stop: &mut Stop, stopping_for: Duration) -> io::Result<()> {
+        self.read_backlog(self.intake.input.parsed_bytes).await?;
+        self.intake.shelve();
+        let (now, input) = (self.session.store.worker.now(), &self.intake.input);
+        let has_more_come = input.received_bytes > stop.heard_bytes;
+        if has_more_come {
+            (stop.heard_at, stop.heard_bytes) = (now, input.received_bytes);
+        }
+        let is_one_piece = input.received_bytes - stop.pipeline_from_bytes <= ONE_PIECE_BYTES;
+        let is_new_request = has_more_come && is_one_piece && input.is_between_requests();
+        let has_only_read = !self.pipeline.has_had_write && self.intake.backlog.is_empty();
+        let may_be_sent_again = is_new_request || has_only_read || self.intake.library == Library::Ioredis;
+        let is_quiet = now >= stop.heard_at + QUIET_TIME && input.is_between_requests();
+        if may_be_sent_again || is_quiet || input.ended || stopping_for >= LISTEN_MAX {
+            let latecomers = self.intake.latecomers.take().filter(|_| !may_be_sent_again);
+            self.intake.backlog.push_refused(latecomers.unwrap_or_default());
+            self.intake.input.end();
+        }
+        Ok(())
+    }
+
+    /// Lets a short pipeline that writes run to its end, if `error` says that its client has left. That of a long one
+    /// has more likely given up, and is sending it again.
+    #[cold]
+    pub(super) fn go_on_without_client(&mut self, error: io::Error) -> io::Result<()> {
+        let input = &mut self.intake.input;
+        let has_left = matches!(error.kind(), io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset);
+        let is_short = input.received_bytes - self.intake.lulls[1].received_bytes <= SHORT_PIPELINE_BYTES;
+        if !(has_left && is_short && self.pipeline.has_had_write) {
+            return Err(error);
+        }
+        (input.ended, input.is_closed) = (true, true);
+        self.output.give_up();
+        if self.intake.busy_for() >= self.session.store.worker.timeout / 2 {
+            self.mark_overdue();
+        }
+        Ok(())
+    }
+
+    /// Delivers the last replies. If a socket is closed with input unread, or gets more afterwards, the kernel resets
+    /// the connection and drops what it has not sent. So this reads on until the client has left, or has everything.
+    pub(super) async fn close(&mut self, delivery: &impl Delivery) -> io::Result<()> {
+        self.session.quitting = true;
+        self.intake.input.end();
+        self.refuse_waiting();
+        self.make_room().await?;
+        while self.output.is_pending() {
+            self.session.store.task.yield_if_due(self.now).await;
+            self.transfer().await?;
+        }
+        self.make_room().await?;
+        let (store, input) = (&self.session.store, &mut self.intake.input);
+        let linger = async {
+            while !input.is_closed {
+                let read = store.worker.host.timeout(LINGER, input.read()).await.transpose()?;
+                if read.is_none() && delivery.is_complete() {
+                    break;
+                }
+                store.yield_if_due().await;
+            }
+            Ok(())
+        };
+        futures::try_join!(self.output.shutdown(), linger).map(drop)
+    }
+}
