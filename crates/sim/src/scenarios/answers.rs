@@ -173,7 +173,7 @@ fn large_transactions_of_one_server_keep_their_line() {
     });
 }
 
-async fn add_slowly(server: Server, nap: Duration, waited: Duration) -> Result<Option<()>, Error> {
+pub async fn add_slowly(server: Server, nap: Duration, waited: Duration) -> Result<Option<()>, Error> {
     add_slowly_to("count", server, nap, waited).await
 }
 

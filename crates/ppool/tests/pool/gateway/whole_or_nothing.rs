@@ -113,6 +113,17 @@ fn a_transaction_that_only_redis_would_have_run_leaves_its_scripts_known() {
     }
 }
 
+/// See docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the script is forgotten: -NOSCRIPT")]
+fn a_transaction_that_only_redis_would_have_queued_leaves_its_scripts_known() {
+    let (_pool, mut wire) = start(&[]);
+    let again = format!("EVALSHA {} 1 a", digest(&mut wire, ADD));
+    exec(&mut wire, &[&format!("EVAL {ADD} 1 a"), "PUBLISH news 1"]);
+    let reply = exec(&mut wire, &[&again]);
+    assert!(reply == "*1 :1", "the script is forgotten: {reply}");
+}
+
 #[test]
 fn clients_that_load_one_long_script_at_once_share_its_check() {
     let (mut pool, metrics) = (Pool::start(&["--gateways", "0"]), free_address());
