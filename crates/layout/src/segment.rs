@@ -21,6 +21,7 @@ use fabric::Pass;
 use crate::bits::{bits, checksum, checksum_words, class_bytes, size_class, words};
 use crate::geometry::Geometry;
 use crate::pieces::room_in;
+use crate::scratch::META_SLOT;
 
 const CHECK_BITS: u32 = 20;
 const CHECK_PRIME: u64 = 1_000_003;
@@ -137,6 +138,15 @@ impl Segment {
             // Nobody else changes such a word, so any nonce will do.
             Segment::Held(_) | Segment::Closed { .. } => self.to_word() as u32,
         }
+    }
+
+    /// Stands for a word that was damaged, until no lease can hold the segment. No meta holds any, so its slot marks these.
+    pub fn disputed(nonce: u64) -> Segment {
+        Segment::Held(Pass { slot: META_SLOT, key: nonce })
+    }
+
+    pub fn is_disputed(self) -> bool {
+        matches!(self, Segment::Held(Pass { slot: META_SLOT, .. }))
     }
 
     pub fn free_bytes(self) -> u64 {

@@ -44,6 +44,7 @@ type HasWon = Shared<LocalBoxFuture<'static, Result<bool, Broken>>>;
 
 impl Drop for Holding {
     fn drop(&mut self) {
+        self.lease.holds_for_index.set(false);
         let (lease, closed) = (self.lease.clone(), Segment::Closed { nonce: self.nonce }.to_word());
         let close = move |segment: u32| {
             let held = Segment::Held(lease.pass).to_word();
@@ -142,6 +143,7 @@ async fn hold(leader: &Leader<'_>, lease: &Rc<Lease>, segments: Range<u32>) -> R
     let host = leader.council.host.clone();
     let mut holding =
         Holding { host, lease: lease.clone(), segments: BTreeSet::new(), attempts: Vec::new(), nonce };
+    lease.holds_for_index.set(true);
     let until = leader.host().now() + leader.config.timeout * 4;
     loop {
         let table = sweep::segment_table(link, plan).await?;

@@ -25,13 +25,12 @@ pub async fn shown(link: &Link) -> Result<Shown, Broken> {
     link.read(Scratch::of(link.greeting()).shown, 8, Flush::No).word().await.map(Shown::from_word)
 }
 
-/// All that a node must know before it takes an epoch that it has seen.
-pub(crate) async fn news(link: &Link) -> Result<(Shown, Notice), Broken> {
+/// All that a node must know before it takes an epoch that it has seen. The last is [`Scratch::dispute`].
+pub(crate) async fn news(link: &Link) -> Result<(Shown, Notice, u64), Broken> {
     let scratch = Scratch::of(link.greeting());
-    let bytes = link.read(scratch.notice, (scratch.shown + 8 - scratch.notice) as usize, Flush::No).await?;
-    let (notice, shown) =
-        layout::words(&bytes).next().zip(layout::words(&bytes).last()).ok_or(Broken::Closed)?;
-    Ok((Shown::from_word(shown), Notice(notice)))
+    let bytes = link.read(scratch.notice, (scratch.dispute + 8 - scratch.notice) as usize, Flush::No).await?;
+    let word = |at: u64| layout::words(&bytes).nth((at - scratch.notice) as usize / 8).ok_or(Broken::Closed);
+    Ok((Shown::from_word(word(scratch.shown)?), Notice(word(scratch.notice)?), word(scratch.dispute)?))
 }
 
 /// See [`Scratch::map_ahead`].

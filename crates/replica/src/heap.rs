@@ -82,7 +82,9 @@ pub struct Heap {
     pub is_refill_early: bool,
     pub used_at: Time,
     /// The CASes that give segments back, until a tick has seen their answers.
-    pub returns: Vec<Ticket>,
+    pub returns: Vec<(u32, Ticket)>,
+    /// The last [dispute](crate::dispute) after which the segments were compared with the table.
+    pub dispute: u64,
     /// The read that asks whether others lack segments, and when the last one was sent.
     pub sweep_wanted: Option<Ticket>,
     pub asked_at: Time,

@@ -255,7 +255,7 @@ impl Lease {
     }
 
     /// Puts what is left of some segments back on the free list, so that nothing is lost while meta is down.
-    fn give_back(&self, tier: Tier, stale: impl Fn(&Taken) -> bool) {
+    pub(crate) fn give_back(&self, tier: Tier, stale: impl Fn(&Taken) -> bool) {
         let plan = &self.plan;
         let mut heap = self.heap.borrow_mut();
         let pile = &mut heap.piles[tier as usize];
@@ -278,18 +278,8 @@ impl Lease {
                 self.link.stage(plan.holes(segment), list.len(), |out| out.extend_from_slice(&list));
             }
             let held = Segment::Held(self.pass).to_word();
-            heap.returns.push(self.link.cas(plan.segment_word(segment), held, word.to_word(), Flush::Yes));
-        }
-    }
-
-    /// A segment that could not be given back has a damaged word. Only the end of the lease surely frees it.
-    pub(crate) fn end_if_damaged(&self) {
-        let held = Segment::Held(self.pass).to_word().to_le_bytes();
-        let returns = &mut self.heap.borrow_mut().returns;
-        for answered in returns.extract_if(.., |ticket| ticket.peek().is_some()) {
-            if answered.peek().is_some_and(|found| found.is_ok_and(|found| found != held)) {
-                self.link.close();
-            }
+            let answer = self.link.cas(plan.segment_word(segment), held, word.to_word(), Flush::Yes);
+            heap.returns.push((segment, answer));
         }
     }
 

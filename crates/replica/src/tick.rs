@@ -157,7 +157,9 @@ fn tick(node: &Rc<Node>, poll_every: Duration) -> bool {
 
 /// Adopts an epoch, but never before the map that was shown with it.
 async fn follow(node: Rc<Node>, lease: Rc<Lease>, epoch: Epoch) {
-    if let Ok((shown, notice)) = board::news(&lease.link).await {
+    if let Ok((shown, notice, dispute)) = board::news(&lease.link).await
+        && lease.yield_disputed(dispute).await.is_ok()
+    {
         lease.notice.shown.set(notice);
         if shown.version > node.era().map.version && lease.is_prompt() && !node.fetching_map.replace(true) {
             fetch(&node, board::fetch_map(&lease.link)).await;
@@ -200,7 +202,7 @@ fn tend(lease: &Rc<Lease>, now: Time, poll_every: Duration) {
     lease.nudge_if_due(now);
     lease.release_if_idle(now);
     lease.share_if_wanted(now);
-    lease.end_if_damaged();
+    lease.dispute_unreturned();
     if lease.links().any(|link| link.broken().is_some()) {
         lease.close();
         lease.ended.raise();
