@@ -168,7 +168,8 @@ impl<'a> Errand<'a> {
         trail: Option<Trail>,
         mut change: impl FnMut(&mut Update) -> T + 'static,
     ) -> Result<T, Error> {
-        let terms = Terms { needs, origin: self.origin, deadline: self.deadline, recall: self.recall };
+        let terms =
+            Terms { needs, origin: self.origin, deadline: self.deadline, recall: self.recall, hold: None };
         let timeline = self.timeline;
         let (change, result) =
             with_result(move |update| timeline.is_none_or(|it| update.require(it)).then(|| change(update)));

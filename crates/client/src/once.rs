@@ -8,6 +8,7 @@ use fabric::Time;
 
 use crate::call::{Call, Origin, Trail};
 use crate::error::Error;
+use crate::hold::Hold;
 use crate::recall::Recall;
 use crate::shared::Shared;
 use crate::types::KEY_BYTES_MAX;
@@ -29,6 +30,7 @@ pub struct Terms<'a> {
     pub origin: Origin,
     pub deadline: Time,
     pub recall: Option<&'a Recall>,
+    pub hold: Option<&'a Rc<Hold>>,
 }
 
 /// A call that an intent has kept from running. It has changed nothing.
@@ -68,7 +70,7 @@ pub async fn once(
     shared.context().stats().writes += 1;
     let mut call = Call::new(named, terms.needs, terms.origin, change, terms.deadline);
     (call.trail, call.began) = (trail, shared.host().now());
-    call.recall = terms.recall.cloned();
+    (call.recall, call.hold) = (terms.recall.cloned(), terms.hold.cloned());
     call.swap_by = shared.swap_by(&call);
     let call = Rc::new(call);
     shared.enforce_deadline(call.clone());

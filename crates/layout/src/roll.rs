@@ -1,10 +1,11 @@
 //! The roll, in a box's scratch space: which states were lately replaced there, and who has made those that were copied there.
 //!
 //! ```text
-//! voucher     a hash of the bucket, the rank and the author, in three places that other such hashes pick
+//! voucher     the author, in three places that hashes of the bucket and the rank pick, each XORed with another such hash
 //! row         8 words. A hash of the bucket and the rank picks a signature's row, and the author the place in it
 //! signature   another such hash 52 | the author's lowest bits 12
 //! title       four words that a hash of the bucket and the rank picks, and that the author of an empty state CASes
+//! note        the rank of a combiner's attempt, in half a row that its permit picks
 //! ```
 //!
 //! A voucher proves that a follower has held that very state. Only a state that has won on its primary is signed, so two
@@ -13,6 +14,7 @@
 use protocol::{BoxId, Mark, Rank};
 
 use crate::bits::{bits, checksum_words, words};
+use crate::combining::Permit;
 use crate::geometry::{Bucket, Geometry};
 
 const AUTHOR_BITS: u32 = 12;
@@ -43,6 +45,8 @@ impl Roll {
     }
 
     /// The address and the word of each voucher for a state. The places differ by box, so that no one write takes all.
+    ///
+    /// All states of one rank have the same places, and their words differ just as their authors do.
     pub fn vouchers(
         self,
         geometry: &Geometry,
@@ -50,12 +54,17 @@ impl Roll {
         bucket: Bucket,
         Mark { rank: Rank { view, seq }, author }: Mark,
     ) -> impl Iterator<Item = (u64, u64)> {
-        let word =
-            checksum_words(geometry.seed, [bucket.to_word(), view.generation.0, view.number, seq, author]);
+        let hash = checksum_words(geometry.seed, [2, bucket.to_word(), view.generation.0, view.number, seq]);
         (0..VOUCHER_PLACES).filter_map(move |turn| {
-            let place = checksum_words(word, [box_id.0.into(), turn]).checked_rem(self.bytes() / 8)?;
-            Some((self.start + place * 8, word))
+            let place = checksum_words(hash, [box_id.0.into(), turn]).checked_rem(self.bytes() / 8)?;
+            Some((self.start + place * 8, author ^ checksum_words(hash, [turn])))
         })
+    }
+
+    /// Where the [note](Permit::note) of a permit is.
+    pub fn note_of(self, permit: Permit) -> Option<u64> {
+        let bytes = Permit::NOTE_BYTES as u64;
+        Some(self.start + permit.0.checked_rem(self.bytes() / bytes)? * bytes)
     }
 
     /// The words that the authors of empty states at `rank` race for. No two are the same.

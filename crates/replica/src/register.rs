@@ -7,7 +7,7 @@
 //! | read by the slots alone | [`known_committed`], [`highest_committed`] or [`committed_summaries`] | [`Committed`] |
 //! | write | [`look`], [`Base::choose`], [`prepare`], [`propose()`], [`Won::commit`] | [`Outcome`] |
 //! | write what may be written twice | [`look`] and [`advance`] | [`Committed`] |
-//! | learn what became of a write | [`resolve()`] | [`Fate`] |
+//! | learn what became of a write | [`resolve()`], or [`inquest()`] if it is another's | [`Fate`] |
 //! | mend | [`raise`], [`tend`], [`overwrite`] | |
 
 mod base;
@@ -25,6 +25,7 @@ pub use self::known::{Hints, committed_summaries, highest_committed, known_commi
 pub use self::mend::{forget_stale_history, overwrite, raise, resume_overwrite, tend};
 pub use self::propose::{Outcome, Won, advance, plan, prepare, propose};
 pub use self::read::{finish, read, read_state, unfinished};
+pub use self::resolve::inquest::inquest;
 pub use self::resolve::{InDoubt, resolve};
 use crate::secure;
 pub use crate::secured::secure_boxes;

@@ -1,6 +1,6 @@
 //! A **voucher** proves that a follower has held one very state, and not its [twin](crate::twin).
 
-use fabric::Flush;
+use fabric::{Flush, Ticket};
 use layout::{Scratch, State};
 use protocol::{Mark, Rank, Replica, ReplicaSet, View};
 
@@ -115,7 +115,23 @@ pub(crate) async fn has_voucher_on_primary(step: &Step, state: Identity) -> bool
     is_on(step, go_between(step, state.mark.rank.view), state).await
 }
 
-async fn is_on(step: &Step, keepers: ReplicaSet, state: Identity) -> bool {
+/// The author of the state that has been vouched for at `rank`, unless the boxes that answer name none, or several.
+/// That is zero for a state that folds.
+pub(crate) async fn vouched_author(step: &Step, rank: Rank) -> Option<u64> {
+    let nobodys = Identity { mark: Mark { rank, author: 0 }, author: 0, is_empty: true };
+    let mut named = Vec::new();
+    for (replica, mask, ticket) in ask(step, step.willing(), nobodys) {
+        named.extend(step.word(replica, ticket).await.map(|word| (word ^ mask, mask)));
+    }
+    // Any word names some author. So two must name the same, though their masks differ.
+    named.sort_unstable();
+    named.dedup();
+    let mut authors = named.chunk_by(|one, next| one.0 == next.0).filter(|alike| alike.len() > 1);
+    authors.next().filter(|_| authors.next().is_none()).map(|alike| alike[0].0)
+}
+
+/// Reads each place in which `keepers` may have a voucher for `state`. Returns the word that would be one, too.
+fn ask(step: &Step, keepers: ReplicaSet, state: Identity) -> Vec<(Replica, u64, Ticket)> {
     let mut asked = Vec::new();
     for replica in keepers.iter() {
         let Ok(route) = step.route(replica) else { continue };
@@ -127,7 +143,11 @@ async fn is_on(step: &Step, keepers: ReplicaSet, state: Identity) -> bool {
                 .map(ask),
         );
     }
-    for (replica, word, ticket) in asked {
+    asked
+}
+
+async fn is_on(step: &Step, keepers: ReplicaSet, state: Identity) -> bool {
+    for (replica, word, ticket) in ask(step, keepers, state) {
         if step.answer(replica, &ticket).await.is_ok_and(|found| found == word.to_le_bytes()) {
             return true;
         }

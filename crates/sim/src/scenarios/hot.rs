@@ -14,7 +14,7 @@ use crate::crowd::Crowd;
 use crate::machine::Weather;
 
 /// Runs `script` with that many servers, on a network with this mean round trip.
-fn play_with_servers(
+pub(super) fn play_with_servers(
     servers: usize,
     round_trip: Duration,
     script: impl AsyncFnOnce(&Rc<Pool>, Vec<Rc<crate::pool::Node>>) -> Result<(), String> + Clone + 'static,
@@ -45,7 +45,7 @@ fn play_with_servers_on_seeds(
     });
 }
 
-fn server_of(node: &crate::pool::Node) -> Server {
+pub(super) fn server_of(node: &crate::pool::Node) -> Server {
     node.caller().expect("it has connected").server
 }
 
@@ -124,9 +124,8 @@ fn a_frozen_combiner_fails_no_increment_that_it_never_had() {
     });
 }
 
-/// docs/known-issues.md. Each server in turn is frozen for a little less than the timeout.
+/// Each server in turn is frozen for a little less than the timeout.
 #[test]
-#[should_panic(expected = "an increment was refused")]
 fn no_increment_is_refused_when_its_combiner_comes_back_late() {
     play_with_servers(8, ms(4), async |pool, nodes| {
         let (world, is_over) = (&pool.world, Cell::new(false));
@@ -476,7 +475,7 @@ fn a_write_whose_future_is_dropped_outlasts_a_transaction() {
     });
 }
 
-fn number_in(item: Option<client::Item>) -> i64 {
+pub(super) fn number_in(item: Option<client::Item>) -> i64 {
     item.map_or(0, |item| String::from_utf8_lossy(&item.value).parse().expect("it is a number"))
 }
 
