@@ -12,6 +12,8 @@ A server that could not give a segment back ended its own lease too. The first g
 
 **Rejected.** Keeping the revocation, and telling the write's fate from vouchers. That left a swap which empties its bucket unknown.
 
+**A slip that the search found,** in 1 seed of 10,000: that grace counted as time spent scanning, by which meta measures its rests. So the next sweep came over 20 s later.
+
 **Tests.** `scenarios/disputes.rs`.
 
 **Cost.** A node reads 24 bytes more at each epoch. A sweep that meets such damage takes one more grace.

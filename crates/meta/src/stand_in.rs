@@ -94,7 +94,7 @@ impl StandIn<'_> {
         let unused_bytes = if last.beat == 0 { plan.capacity_bytes() } else { last.unused_bytes };
         let mut outlook = Outlook { beat: last.beat, unused_bytes, is_stand_in: true };
         let sweep = async {
-            let table = sweep::settled_table(host, link, plan, patience).await?;
+            let (table, _) = sweep::settled_table(host, link, plan, patience).await?;
             let mut marks = sweep::mark(link, plan, &table, first, marks_max, Pace::Hurried).await?;
             let end = marks.end();
             board::grace(host, link, patience).await?;
