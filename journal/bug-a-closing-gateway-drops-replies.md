@@ -14,6 +14,8 @@
 | refuse all | Every busy client sees errors at each restart, where it used to reconnect and send again by itself. |
 | refuse those that may be the rest of a pipeline that has written (kept) | A client that keeps sending pipelines of over 6,000 bytes has one refused at a stop. |
 
+**Wrong guess.** That listening harms no client. A steady stream from node-redis was taken for a pipeline, and hung for 7 s. It and ioredis never send an answered command again, so they are not listened to.
+
 **Not built.** Waiting for every client to close. Idle pooled connections never do, so each stop would take its 10 s.
 
 **Runs.** redis-py (single commands, pipelines, transactions, asyncio and cluster), ioredis and node-redis incremented through ten restarts. For each, just as many increments were applied as were answered. The former program passed that run too, so it shows only that no client is harmed.

@@ -15,7 +15,7 @@ A reply that had been begun could only be freed by a close, and the large reply 
 - A large reply is begun only when the budget has had room for it. Before, an evicted connection began its reply in the hope of freeing it.
 - A write takes room for its reply before it is sent, and is undone and refused if there is none (`promise.rs`). Test: `a_write_whose_reply_has_no_room_is_not_applied`.
 
-A client that takes nothing for 60 s forfeits what it is owed, or deaf clients would keep all others from large values for ever. One that has never written forfeits after a second, since it can send everything again.
+A client that takes nothing for 60 s forfeits what it is owed, or deaf clients would keep all others from large values for ever. It then gives way first: when only size counted, deaf clients of 200 KB each shut out every `GET` of 1 MB. One that has never written forfeits after a second, since it can send everything again.
 
 ## Which clients may wait
 
@@ -23,4 +23,4 @@ A client that takes nothing for 60 s forfeits what it is owed, or deaf clients w
 
 **Cost.** The blocking redis-py is now refused what goes beyond the backlog, where it was made to wait. Clients that write and never read can keep others from large values for a minute.
 
-**What is left.** Another client that times its whole send, with a pipeline beyond 96 MiB. And a client that leaves its replies for over a minute, and holds most when memory runs out.
+**What is left.** Another client that times its whole send, with a pipeline beyond 96 MiB. And a client that leaves its replies for over a minute while memory runs out.

@@ -48,6 +48,8 @@ pub struct Holdings {
     pub input_bytes: usize,
     pub owed_bytes: usize,
     pub other_bytes: usize,
+    /// Its client has long taken no replies, so it is evicted before any that works.
+    pub is_stale: bool,
 }
 
 impl Holdings {
@@ -140,7 +142,10 @@ impl Budget {
 
     fn largest(&self) -> Option<u64> {
         let evictable = self.evictable.borrow();
-        evictable.iter().max_by_key(|(_, holder)| holder.holdings.get().loose_bytes()).map(|(&id, _)| id)
+        evictable
+            .iter()
+            .max_by_key(|(_, holder)| (holder.holdings.get().is_stale, holder.holdings.get().loose_bytes()))
+            .map(|(&id, _)| id)
     }
 
     fn evict(&self, id: u64) {
@@ -269,7 +274,7 @@ mod tests {
     use super::*;
 
     fn loose(input_mib: usize, other_mib: usize) -> Holdings {
-        Holdings { input_bytes: input_mib << 20, owed_bytes: 0, other_bytes: other_mib << 20 }
+        Holdings { input_bytes: input_mib << 20, other_bytes: other_mib << 20, ..Holdings::default() }
     }
 
     #[test]
@@ -305,6 +310,14 @@ mod tests {
         creditor.set(Holdings { owed_bytes: 1 << 20, ..Holdings::default() });
         assert_eq!((modest.charge(RESERVE_BYTES), modest.has_room()), (Ok(()), true));
         assert_eq!((modest.charge(1), creditor.is_evicted()), (Err(Evicted), false));
+    }
+
+    #[test]
+    fn a_stale_client_gives_way_to_a_larger_one_that_works() {
+        let budget = Budget::new(3 << 20);
+        let [stale, working] = [1, 2].map(|id| budget.open(id, Rc::default()));
+        stale.set(Holdings { is_stale: true, ..loose(0, 1) });
+        assert_eq!((working.charge(3 << 20), stale.is_evicted()), (Ok(()), true));
     }
 
     #[test]

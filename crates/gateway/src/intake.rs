@@ -127,7 +127,7 @@ impl<R: AsyncRead + Unpin> Intake<R> {
     }
 
     /// About how long ago the commands since the last lull began to come.
-    pub fn busy_for(&self) -> Duration {
+    fn busy_for(&self) -> Duration {
         self.busy_since.map_or(Duration::ZERO, |since| self.worker.recently() - since)
     }
 

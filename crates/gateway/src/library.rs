@@ -7,8 +7,8 @@ pub enum Library {
     /// It sends a whole pipeline again after 5 s without a reply. Its asyncio client also does if the send takes that
     /// long, and names itself just as the blocking one does.
     RedisPy,
-    /// It sends only those commands again that have no reply.
-    Ioredis,
+    /// ioredis or node-redis. Neither sends a command again that has had its reply.
+    Node,
     #[default]
     Other,
 }
@@ -19,7 +19,7 @@ impl Library {
         let [_, _, attribute, name] = words else { return None };
         attribute.eq_ignore_ascii_case(b"lib-name").then(|| match name {
             _ if name.starts_with(b"redis-py") => Library::RedisPy,
-            _ if name.starts_with(b"ioredis") => Library::Ioredis,
+            _ if name.starts_with(b"ioredis") || name.starts_with(b"node-redis") => Library::Node,
             _ => Library::Other,
         })
     }

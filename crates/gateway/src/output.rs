@@ -49,7 +49,6 @@ pub struct Output<W> {
     pub written_bytes: u64,
     /// TLS keeps what the socket did not take, until it is flushed.
     unflushed: bool,
-    has_no_reader: bool,
 }
 
 impl<W: AsyncWrite + Unpin> Output<W> {
@@ -63,7 +62,6 @@ impl<W: AsyncWrite + Unpin> Output<W> {
             held_back_count: 0,
             written_bytes: 0,
             unflushed: false,
-            has_no_reader: false,
         }
     }
 
@@ -101,9 +99,6 @@ impl<W: AsyncWrite + Unpin> Output<W> {
     }
 
     pub fn push(&mut self, reply: Reply, protocol: Protocol, access: Access, is_memory_ample: bool) {
-        if self.has_no_reader {
-            return;
-        }
         let reply_bytes = reply.footprint_bytes();
         let may_begin = if is_memory_ample { reply_bytes <= PIECE_BYTES } else { reply.is_small() };
         if may_begin && self.queue.is_empty() && self.buffer.len() < WRITE_BYTES {
@@ -130,12 +125,6 @@ impl<W: AsyncWrite + Unpin> Output<W> {
                 self.queued_bytes -= freed_bytes;
             }
         }
-    }
-
-    /// Throws away all replies, and those that follow.
-    pub fn give_up(&mut self) {
-        (self.buffer, self.start, self.queue, self.queued_bytes, self.held_back_count) = Default::default();
-        (self.unflushed, self.has_no_reader) = (false, true);
     }
 
     /// Runs beside a wait. An error only ends the writing, and the next write meets it again.

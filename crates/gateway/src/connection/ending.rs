@@ -22,8 +22,6 @@ const QUIET_TIME: Duration = Duration::from_millis(500);
 const LISTEN_MAX: Duration = Duration::from_secs(7);
 /// redis-py sends a pipeline of up to this much in one piece.
 const ONE_PIECE_BYTES: u64 = 6000;
-/// Redis reads this much at once, and runs all of it even if the client has not stayed for the replies.
-const SHORT_PIPELINE_BYTES: u64 = 16 << 10;
 /// What a slow client needs to read one refusal. A stop leaves it that time.
 const REFUSAL_TIME: Duration = Duration::from_micros(20);
 /// How long a client must have sent nothing before its socket is closed.
@@ -99,30 +97,12 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         let is_one_piece = input.received_bytes - stop.pipeline_from_bytes <= ONE_PIECE_BYTES;
         let is_new_request = has_more_come && is_one_piece && input.is_between_requests();
         let has_only_read = !self.pipeline.has_had_write && self.intake.backlog.is_empty();
-        let may_be_sent_again = is_new_request || has_only_read || self.intake.library == Library::Ioredis;
+        let may_be_sent_again = is_new_request || has_only_read || self.intake.library == Library::Node;
         let is_quiet = now >= stop.heard_at + QUIET_TIME && input.is_between_requests();
         if may_be_sent_again || is_quiet || input.ended || stopping_for >= LISTEN_MAX {
             let latecomers = self.intake.latecomers.take().filter(|_| !may_be_sent_again);
             self.intake.backlog.push_refused(latecomers.unwrap_or_default());
             self.intake.input.end();
-        }
-        Ok(())
-    }
-
-    /// Lets a short pipeline that writes run to its end, if `error` says that its client has left. That of a long one
-    /// has more likely given up, and is sending it again.
-    #[cold]
-    pub(super) fn go_on_without_client(&mut self, error: io::Error) -> io::Result<()> {
-        let input = &mut self.intake.input;
-        let has_left = matches!(error.kind(), io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset);
-        let is_short = input.received_bytes - self.intake.lulls[1].received_bytes <= SHORT_PIPELINE_BYTES;
-        if !(has_left && is_short && self.pipeline.has_had_write) {
-            return Err(error);
-        }
-        (input.ended, input.is_closed) = (true, true);
-        self.output.give_up();
-        if self.intake.busy_for() >= self.session.store.worker.timeout / 2 {
-            self.mark_overdue();
         }
         Ok(())
     }

@@ -80,6 +80,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             input_bytes: self.intake.input.held_bytes(),
             owed_bytes,
             other_bytes: held_bytes - owed_bytes,
+            is_stale: self.untaken_for() >= DEAF_AFTER,
         }
     }
 

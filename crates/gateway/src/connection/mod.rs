@@ -98,9 +98,7 @@ pub async fn serve(
     {
         Box::pin(connection.look_for_close()).await?;
     }
-    while let Err(error) = connection.run().await {
-        connection.go_on_without_client(error)?;
-    }
+    connection.run().await?;
     Box::pin(connection.close(delivery)).await
 }
 
