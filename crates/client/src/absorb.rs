@@ -108,7 +108,7 @@ pub async fn watch(
 }
 
 fn note_ceiling(step: &Step, batch: &Batch) {
-    let ceiling = step.judge(Heard::ceiling);
+    let ceiling = register::ceiling(step);
     batch.iter().for_each(|call| call.ceiling.set(call.ceiling.get().or(ceiling)));
 }
 

@@ -14,6 +14,7 @@ use fabric::Time;
 use futures::future::{Either, select, try_join_all};
 use layout::{Bucket, CutId, Entry, Role, TransactionId, at_cut};
 use protocol::transaction::{Decision, Effect, Verdict};
+use replica::register::Asker;
 use replica::{Retry, Step};
 
 use self::notices::Notices;
@@ -109,7 +110,7 @@ impl Reader<'_> {
         while cursor != Some(0) {
             let page = async |deadline| {
                 let read = async |bucket| self.bucket(bucket, deadline).await;
-                scan::page_of(self.shared, cursor.unwrap_or(0), depth, deadline, read).await
+                scan::page_of(self.shared, Asker::Export, cursor.unwrap_or(0), depth, deadline, read).await
             };
             let (next, items) = self.patiently(page).await?;
             if !items.into_iter().all(|(key, item)| take(key, item)) {
@@ -124,7 +125,7 @@ impl Reader<'_> {
     async fn bucket(self, bucket: Bucket, deadline: Time) -> Result<Vec<(Bytes, Item)>, Error> {
         let (node, listing) = (&self.shared.node, Listing::new(self.shared, deadline));
         let read = async |step: &Step| {
-            let (source, entries) = scan::committed_entries(step, &listing).await?;
+            let (source, entries) = scan::committed_entries(step, &listing, Asker::Export).await?;
             let entries = at_cut(&entries, self.cut);
             let those =
                 |is_wanted: fn(&Entry) -> bool| Vec::from_iter(entries.iter().copied().filter(is_wanted));
@@ -152,14 +153,15 @@ impl Reader<'_> {
         Ok(values)
     }
 
-    /// A transaction's decision at the cut.
+    /// A transaction's decision at the cut. Each of its intents asks anew, and must be told the same.
     async fn decision(self, id: TransactionId, anchor: &Bytes, deadline: Time) -> Result<Decision, Error> {
         let node = &self.shared.node;
         // Each turn but the last has met a higher level.
         loop {
             let (bucket, listing) = (node.map().locate(anchor).0, Listing::new(self.shared, deadline));
             let read = async |step: &Step| {
-                let entries = at_cut(&scan::committed_entries(step, &listing).await?.1, self.cut);
+                let entries =
+                    at_cut(&scan::committed_entries(step, &listing, Asker::Call).await?.1, self.cut);
                 let decision =
                     entries.iter().filter(|it| it.transaction() == Some(id)).find_map(Entry::decision);
                 Ok((step.map().locate(anchor).0 == bucket).then_some(decision.unwrap_or(Decision::Absent)))

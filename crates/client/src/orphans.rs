@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use layout::{Bucket, Entry, Role, TransactionId};
 use protocol::transaction::{Decision, Traces};
+use replica::register::Asker;
 use replica::{Retry, Step};
 
 use crate::error::Error;
@@ -88,7 +89,7 @@ impl Janitor {
         let visit = async |bucket: Bucket| {
             let listing = Listing::default();
             let read = async |step: &Step| {
-                let (source, mut entries) = scan::committed_entries(step, &listing).await?;
+                let (source, mut entries) = scan::committed_entries(step, &listing, Asker::Call).await?;
                 let receipts = entries.iter().filter(|entry| entry.is_receipt() || entry.is_relic());
                 findings.borrow_mut().receipts.extend(receipts.filter_map(Entry::transaction));
                 entries.retain(|entry| entry.role == Role::Intent);
@@ -112,7 +113,8 @@ impl Janitor {
         while cursor != Some(0) {
             let deadline = self.0.host().now() + timeout;
             let (next, intents) =
-                scan::page_of(&self.0, cursor.unwrap_or(0), BUCKETS_A_PAGE, deadline, visit).await?;
+                scan::page_of(&self.0, Asker::Call, cursor.unwrap_or(0), BUCKETS_A_PAGE, deadline, visit)
+                    .await?;
             for Noted { id, key, note, .. } in intents {
                 if note.keys.first().is_some_and(|anchor| self.is_in(anchor, &lost)) {
                     findings.borrow_mut().intents.entry(id).or_default().push(key);

@@ -16,6 +16,8 @@ pub enum Violation {
     StaleRead,
     /// A ceiling was below a state that was committed before the step began. A put is absorbed by an older one.
     LowCeiling,
+    /// A call beside an export would answer, and leave a later state for somebody else to commit.
+    WriteLeftOpen,
     /// A write in doubt would be told the wrong fate.
     WrongFate,
     /// The map gave up the last replica that had a committed state.

@@ -121,6 +121,12 @@ impl Steps<'_> {
             if heard.ceiling().is_some_and(|ceiling| ceiling < ledger.rank(ledger.committed())) {
                 (self.offer)(Act::Violate(Violation::LowCeiling), heard);
             }
+            if let Ok(Read::Committed(rank)) = read
+                && heard.lack(Some(rank)).is_none()
+                && self.world.holds_state_above(rank)
+            {
+                (self.offer)(Act::Violate(Violation::WriteLeftOpen), heard);
+            }
         }
     }
 

@@ -133,6 +133,13 @@ impl World {
         map.group().positions_in(ReplicaSet::of(holds)).len()
     }
 
+    /// Whether a step that hears every replica would find a state above `rank`.
+    pub fn holds_state_above(&self, rank: Rank) -> bool {
+        let map = self.newest();
+        let mut disks = Replica::POSITIONS.into_iter().filter_map(|replica| map.disks[replica]);
+        disks.any(|disk| matches!(self.answer(disk), Answer::Sound(vote) if vote.rank > rank))
+    }
+
     /// Nobody answers from a state that its primary has lost unnoticed, until two others have it.
     pub fn can_secure(&self, state: StateId) -> bool {
         !self.disks.iter().any(|disk| disk.is_unnoticed) || self.holders(state) >= 2

@@ -29,9 +29,10 @@
 //!
 //! A transaction needs no rule of its own. The export sees its intents and its decision as they were at the same instant.
 //!
-//! One write can escape: it began before the announcement, its server died before it was acknowledged, and one replica
-//! alone has it. The export holds it if it has been committed by the time that its bucket is read. That is also so if a
-//! get that could not reach that replica has missed it after the cut.
+//! **A write from before the announcement** has no guard, and may lie on its primary alone until anybody commits it.
+//! So a call that does without that replica first [ends its view](crate::evidence). The export need not do so for a
+//! bucket that it reads once: a write that it misses takes effect after the cut. It does for a decision, which it reads
+//! again for each intent.
 
 use crate::voters::BoxSet;
 

@@ -17,6 +17,7 @@
 //! 8. [`transaction`]: how keys of several buckets change together.
 //! 9. [`floor`]: why versions do not repeat after a restore.
 //! 10. [`cut`]: how an export reads all buckets as they were at one instant.
+//! 11. [`evidence`]: what a step owes for doing without a replica.
 //!
 //! The map itself is agreed on by the rules of [`term`], [`voters`] and [`election`]. [`witness`] tells a disk that
 //! has gone back to an image, and [`belief`] says when that stands in for catching up.
@@ -46,6 +47,7 @@ pub mod clock;
 pub mod cut;
 pub mod doubt;
 pub mod election;
+pub mod evidence;
 pub mod floor;
 pub mod group;
 pub mod growth;
@@ -62,6 +64,7 @@ pub use agreement::{Answer, Copying, Heard, Read, Remains, Stuck, Vote, Write};
 pub use belief::{Belief, Fork};
 pub use doubt::Fate;
 pub use election::{Deadlock, Disk, Found, Labelled, Roll, Welcome};
+pub use evidence::Lack;
 pub use floor::{Floor, Timeline};
 pub use group::Group;
 pub use growth::{Frozen, Growth, Taken};

@@ -9,13 +9,14 @@ use std::time::Duration;
 use fabric::{Broken, Flush, Link, Ticket, Time};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use layout::{Blob, CutId, Entry, Notice, Scratch, to_keep};
+use layout::{Blob, Bucket, CutId, Entry, Notice, Scratch, to_keep};
 use protocol::cut::{Phase, Side, side};
-use protocol::{Replica, ReplicaSet};
+use protocol::{Heard, Lack, Rank, Replica, ReplicaSet};
 use smallvec::SmallVec;
 
 use crate::board;
 use crate::lease::Lease;
+use crate::node::Era;
 use crate::step::{Fault, Step};
 
 /// A write waits this long for a cut that is closing, and then removes its notice.
@@ -47,6 +48,19 @@ pub(crate) fn watch(lease: &Rc<Lease>, now: Time) {
     };
     // A failure has ended the lease.
     context.host.spawn(Box::pin(async move { _ = check.await }));
+}
+
+/// Whether one of the bucket's boxes shows a notice.
+#[inline]
+fn is_announced(era: &Era, bucket: Bucket) -> bool {
+    let shows = |box_id| era.lease(box_id).is_some_and(|lease| lease.notice.shown.get().cut().is_some());
+    !era.map.partition(bucket.partition).on(shows).is_empty()
+}
+
+/// Whether an answer from the state at `rank` could miss a write that an export goes on to hold.
+#[inline]
+pub(crate) fn leaves_write_open(era: &Era, bucket: Bucket, heard: &Heard, rank: Rank) -> bool {
+    heard.lack(Some(rank)) == Some(Lack::NewState) && is_announced(era, bucket)
 }
 
 /// The cuts that a step must mind, each with the furthest phase that its node knows of. Nearly always there is none.

@@ -21,16 +21,25 @@ pub use protocol::Fate;
 use protocol::Rank;
 
 pub use self::base::{Base, is_unsettled, settle};
-pub use self::known::{Hints, committed_summaries, highest_committed, known_committed};
+pub use self::known::{Hints, ceiling, committed_summaries, highest_committed, known_committed};
 pub use self::mend::{forget_stale_history, overwrite, raise, resume_overwrite, tend};
 pub use self::propose::{Outcome, Won, advance, plan, prepare, propose};
 pub use self::read::{finish, read, read_state, unfinished};
 pub use self::resolve::inquest::inquest;
 pub use self::resolve::{InDoubt, resolve};
-use crate::secure;
 pub use crate::secured::secure_boxes;
 use crate::step::{Fault, Step};
 pub use crate::write::{Plan, Prepared, look};
+use crate::{cut, secure};
+
+/// Who reads a bucket. See [`protocol::cut`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Asker {
+    /// While an export runs, no write that it has missed may be committed afterwards.
+    Call,
+    /// An export, in its one read of each bucket.
+    Export,
+}
 
 /// Proof that a state of a bucket is committed. Only the register makes one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +55,15 @@ impl Committed {
     /// After [`Fault::Raced`] the call must run again.
     #[inline]
     pub async fn confirm(self, step: &Step) -> Result<(), Fault> {
+        self.confirm_for(step, Asker::Call).await
+    }
+
+    /// The same for any asker.
+    #[inline]
+    pub async fn confirm_for(self, step: &Step, asker: Asker) -> Result<(), Fault> {
+        if asker == Asker::Call && self.leaves_write_open(step) {
+            Box::pin(secure::close_view(step, self.0)).await?;
+        }
         secure::secure_read(step, self.0).await
     }
 
@@ -53,5 +71,11 @@ impl Committed {
     #[inline]
     pub fn is_confirmed(self, step: &Step) -> bool {
         step.judge(|heard| secure::is_secure(step.era(), step.bucket, heard, self.0))
+            && !self.leaves_write_open(step)
+    }
+
+    #[inline]
+    fn leaves_write_open(self, step: &Step) -> bool {
+        step.judge(|heard| cut::leaves_write_open(step.era(), step.bucket, heard, self.0))
     }
 }

@@ -1,11 +1,12 @@
 //! Answering from another's committed state, which a replica may lack. Its writer may have died before it had
 //! [secured](crate::secured) it.
 
-use layout::{State, Tier};
+use layout::{Notice, State, Tier};
 use protocol::{Heard, Rank, Replica, ReplicaSet, View};
 
 use crate::commit;
 use crate::commit_note::{has_note, has_note_on};
+use crate::cut::Cuts;
 use crate::place::Placement;
 use crate::secured::{holders_if_scarce, secure_on};
 pub use crate::secured::{is_secure, secure};
@@ -19,6 +20,19 @@ pub async fn secure_read(step: &Step, rank: Rank) -> Result<(), Fault> {
         return Ok(());
     }
     Box::pin(secure_scarce(step, rank)).await
+}
+
+/// Commits a state after the one at `rank`, so that an answer [leaves no write open](crate::cut::leaves_write_open).
+/// The call must then run again. If there is no room for that, the export fails and the call goes on.
+pub(crate) async fn close_view(step: &Step, rank: Rank) -> Result<(), Fault> {
+    shun_primary_if_behind(step).await;
+    let sound = step.judge(Heard::sound).iter();
+    let hindmost = sound.min_by_key(|&replica| step.summary(replica).map(|held| held.rank()));
+    match renew(step, rank, hindmost.ok_or(Fault::Silent)?).await {
+        Ok(_) => Err(Fault::Raced),
+        Err(fault) if fault.is_drought() => Cuts::of(step).abandon(step, Notice::NONE).await,
+        Err(fault) => Err(fault),
+    }
 }
 
 /// It takes room only if one replica in reach has the state, and no commit note.

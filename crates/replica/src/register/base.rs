@@ -7,7 +7,6 @@ use protocol::{Heard, Rank, Read, Replica, View};
 use super::Committed;
 use crate::commit::{confirm_on_second, is_disputed, straggler};
 use crate::commit_note::is_noted;
-use crate::secure::secure_read;
 use crate::step::{Fault, Record, Step};
 use crate::twin::{self, Identity};
 use crate::write::{self, Plan};
@@ -106,7 +105,7 @@ impl Base {
     pub async fn confirm(&self, step: &Step) -> Result<(), Fault> {
         confirm_committed(step, self.read).await?;
         confirm_on_second(step, self.rank()).await?;
-        secure_read(step, self.rank()).await
+        Committed(self.rank()).confirm(step).await
     }
 
     /// The same, by a step that has yet to look. So it also shows that the base has still not been replaced.
@@ -114,7 +113,7 @@ impl Base {
         write::look(new_step).await?;
         self.await_commit(new_step).await?;
         confirm_on_second(new_step, self.rank()).await?;
-        secure_read(new_step, self.rank()).await
+        Committed(self.rank()).confirm(new_step).await
     }
 
     /// For calls that must write.

@@ -5,21 +5,35 @@ use std::cell::Cell;
 use layout::{Bucket, Summary};
 use protocol::{Group, Heard, Rank, Read, Replica, View, Vote};
 
-use super::Committed;
+use super::{Asker, Committed};
 use crate::commit::straggler;
+use crate::cut::leaves_write_open;
 use crate::node::Era;
 use crate::secure::is_secure;
 use crate::step::Step;
 
 /// The latest state, if a call may answer from it with no more ado, and the replica to read it from.
 #[inline]
-pub fn known_committed(era: &Era, bucket: Bucket, heard: &Heard) -> Option<(Committed, Replica)> {
+pub fn known_committed(
+    era: &Era,
+    bucket: Bucket,
+    heard: &Heard,
+    asker: Asker,
+) -> Option<(Committed, Replica)> {
     let Ok(Read::Committed(rank)) = heard.read() else { return None };
     heard.straggler(rank).is_none().then_some(())?;
     is_secure(era, bucket, heard, rank).then_some(())?;
+    (asker == Asker::Export || !leaves_write_open(era, bucket, heard, rank)).then_some(())?;
     // As in a step, the last in the order of the copies is believed.
     let holds = |it: &Replica| heard.vote(*it).is_some_and(|vote| vote.rank == rank);
     Some((Committed(rank), heard.group.followers(rank.view).into_iter().rfind(holds)?))
+}
+
+/// Every state above this rank takes effect after the step began. One that an export holds would not, though it may
+/// be committed later.
+#[inline]
+pub fn ceiling(step: &Step) -> Option<Rank> {
+    step.judge(|heard| heard.ceiling().filter(|&top| !leaves_write_open(step.era(), step.bucket, heard, top)))
 }
 
 /// The highest state that `heard` proves committed. It needs no quorum, so there may be later ones.
