@@ -14,6 +14,7 @@ use meta::Meta;
 use crate::anatomy::Anatomy;
 use crate::audit::Auditor;
 use crate::catalog::SharedCatalog;
+use crate::exports::keep_exporting;
 pub use crate::kinds::Role;
 use crate::machine::{Clock, ModelBox, Network, Process, World};
 use crate::recipe::{Recipe, ms};
@@ -244,7 +245,7 @@ impl Pool {
             }
         };
         let glances = self.workload.keep_glancing(&caller, || !(self.recipe.scans && self.calling.get()));
-        futures::join!(futures::future::join_all(callers), scans, glances);
+        futures::join!(futures::future::join_all(callers), scans, glances, keep_exporting(self, &caller));
     }
 
     pub fn kill(&self, node: &Rc<Node>) {

@@ -78,6 +78,7 @@ pub struct Recipe {
     pub machine: Option<u32>,
     /// Servers also scan, and ask for watermarks.
     pub scans: bool,
+    pub exports: bool,
     pub ends_in_siege: bool,
     pub fills_up: bool,
     /// The storm meets a pool that is as full as it may be, with values that have changed size.
@@ -238,6 +239,7 @@ impl Recipe {
             clock_wanders: false,
             machine: None,
             scans: false,
+            exports: false,
             ends_in_siege: false,
             fills_up: false,
             has_ballast: false,

@@ -92,12 +92,26 @@ impl Saboteur {
         if self.pool.recipe.plots_against_sweeps {
             return self.outdate_a_look().await;
         }
+        if self.pool.recipe.exports {
+            return self.leave_a_write_open_across_a_cut().await;
+        }
         match dice.below(if self.pool.recipe.spares > 0 { 2 } else { 3 }) {
             0 if self.pool.recipe.spares > 0 => self.depose_amid_request().await,
             1 if self.pool.recipe.spares > 0 => self.roll_back_amid_move().await,
             0 => self.lose_a_write_on_one_box().await,
             _ => self.make_a_primary_forget().await,
         }
+    }
+
+    /// A writer dies after its first swap. Nobody calls until an export reads, and then that box is late for a moment.
+    async fn leave_a_write_open_across_a_cut(&self) {
+        let (pool, dice) = (&self.pool, self.dice());
+        let scene = self.trap.spring(&[trap::server_proposes], ms(200)).await;
+        self.strike(Crash, &scene);
+        pool.workload.held_back.set(true);
+        self.trap.spring(&[trap::server_reads_head_after_cut], ms(700)).await;
+        scene.model.process().pause_until(pool.world.now() + dice.up_to(ms(40)));
+        pool.workload.held_back.set(false);
     }
 
     /// Waits for `bait`, and strikes there with each of `faults`, in order.
