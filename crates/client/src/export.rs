@@ -39,7 +39,7 @@ pub enum ExportError {
     /// Some write may not have known of the cut.
     #[error(
         "the export may not be of one instant, for while it ran it was paused, a bucket was salvaged, or two boxes of \
-         some keys restarted, were silent or were replaced; run it again"
+         some keys restarted, were silent or full, or were replaced; run it again"
     )]
     LostTrack,
     /// There is room for one notice.

@@ -19,6 +19,7 @@
 use protocol::{Answer, Rank, Remains, Replica, Vote};
 
 use crate::bits::{RankPacking, bits, checksum_words, class_bytes};
+use crate::commit_note::CommitNote;
 use crate::geometry::{Array, Bucket, Extent, Fingerprint, Geometry, PartitionId, SLOT_BYTES};
 use crate::head::{CHECK_BITS, Head};
 use crate::record::{Entry, Header, Role};
@@ -321,28 +322,7 @@ impl LocationHint {
     /// `None` if it was made for another state.
     #[inline]
     pub fn extent(self, rank: Rank) -> Option<Extent> {
-        (self.0 != 0 && bits(self.0, 0, 17) == bits(rank.seq, 0, 17))
+        (self.0 != 0 && !CommitNote(self.0).is_marked() && bits(self.0, 0, 17) == bits(rank.seq, 0, 17))
             .then(|| Extent { address: bits(self.0, 25, 39) * 8, bytes: class_bytes(bits(self.0, 17, 8)) })
-    }
-}
-
-/// Says that one state of one bucket is committed, and [secured](protocol::witness) on two boxes. That stays true for ever,
-/// so anybody who has seen it may write this at any time. It lies on those boxes, in the word for a [`LocationHint`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct CommitNote(pub u64);
-
-impl CommitNote {
-    pub fn of(geometry: &Geometry, bucket: Bucket, rank: Rank) -> CommitNote {
-        let Rank { view, seq } = rank;
-        CommitNote(checksum_words(geometry.seed, [bucket.to_word(), view.generation.0, view.number, seq]))
-    }
-
-    /// Whether it is the note of a state from `low` to `high`, in the view of either.
-    pub fn is_within(self, geometry: &Geometry, bucket: Bucket, low: Rank, high: Rank) -> bool {
-        /// A replica is never this far ahead of its note, unless all three have kept up meanwhile.
-        const SEQS_MAX: usize = 1024;
-        let seqs = (low.seq..=high.seq).rev().take(SEQS_MAX);
-        let mut ranks = seqs.flat_map(|seq| [low.view, high.view].map(|view| Rank { view, seq }));
-        ranks.any(|rank| CommitNote::of(geometry, bucket, rank) == self)
     }
 }

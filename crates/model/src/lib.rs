@@ -17,7 +17,7 @@
 //!   Damage is always noticed. A damaged value under a sound head does not occur. [`summary`] has a model of a slot's words.
 //! - **Flushes.** Whoever hears a replica flushes it, so a swap that a power loss undoes has been heard by nobody.
 //!   It counts as a swap that never landed. A box that loses what it has flushed is an old disk.
-//!   [`twins`] has a model of a slot that goes back while steps run.
+//!   [`twins`] has a model of a slot that goes back while steps run, and [`evidence`] of one that does so beside late boxes.
 //! - **Heads that come again.** Every swap and every quarantine makes a new head. An empty bucket's head depends
 //!   on its rank alone, but it cannot come again either, because no replica goes back, which is checked.
 //! - **Agreement on the map, and grace.** The map is one linearizable register, and a fence always holds.
@@ -39,6 +39,7 @@ mod action;
 mod config;
 pub mod council;
 mod coverage;
+pub mod evidence;
 pub mod growth;
 pub mod guard;
 mod hearing;

@@ -64,7 +64,7 @@ pub use agreement::{Answer, Copying, Heard, Read, Remains, Stuck, Vote, Write};
 pub use belief::{Belief, Fork};
 pub use doubt::Fate;
 pub use election::{Deadlock, Disk, Found, Labelled, Roll, Welcome};
-pub use evidence::Lack;
+pub use evidence::{Lack, Notes};
 pub use floor::{Floor, Timeline};
 pub use group::Group;
 pub use growth::{Frozen, Growth, Taken};

@@ -1,56 +1,83 @@
-//! Saying on its two holders that a state is committed and [secured](crate::secured), though the third replica lacks it.
+//! Saying that a state is committed and [secured](crate::secured), though one replica lacks it.
 //!
-//! Readers then need not secure it again. And should one holder be lost, they need not copy it to a box that may have no
-//! room. Whoever finds the note does without the third replica.
+//! Readers then need not secure it again. Should one holder be lost, they need not copy it to a box that may have no
+//! room. And should one holder's slot go back, the note is [evidence](crate::evidence). So a note changes only by CAS,
+//! to that of a later state, until all three replicas have its own.
 
-use fabric::Flush;
-use futures::future::{join_all, try_join_all};
-use layout::{CommitNote, SLOT_BYTES, Slot};
-use protocol::{Heard, Rank, Replica, ReplicaSet};
+use fabric::{Flush, Ticket};
+use futures::future::try_join_all;
+use layout::CommitNote;
+use protocol::evidence::are_rivals;
+use protocol::{Notes, Rank, Replica, ReplicaSet};
 
 use crate::lease::Lease;
 use crate::step::{Fault, Step};
 
-/// The state at `rank` must have been secured on `holders`. It fails for want of a note only if the third replica is in
-/// reach, for then that may be full.
-pub(crate) async fn leave(step: &Step, rank: Rank, holders: ReplicaSet) -> Result<(), Fault> {
-    if !step.judge(|heard| heard.is_committed(rank)) {
-        return Ok(());
-    }
-    if !(step.judge(Heard::sound) & step.willing()).minus(holders).is_empty() {
-        return try_join_all(holders.iter().map(|holder| await_note(step, holder, rank))).await.map(drop);
-    }
-    let note = CommitNote::of(step.geometry(), step.bucket, rank).0.to_le_bytes();
-    // A server that dies with its answer would take along a note that has not left yet.
-    let write = async |holder| {
-        let (lease, address) = place_of_note(step, holder)?;
-        step.answer(holder, &lease.link.write(address, &note, Flush::Yes)).await.ok().map(drop)
-    };
-    join_all(holders.iter().map(write)).await;
-    Ok(())
+/// The state at `rank` must have been secured. When this ends, its note or a later one is durable where it is needed.
+pub(crate) async fn leave(step: &Step, rank: Rank) -> Result<(), Fault> {
+    let takers = takers(step, rank)?;
+    read(step, takers).await?;
+    try_join_all(takers.iter().map(|taker| raise(step, taker, rank))).await.map(drop)
 }
 
-/// The note is durable when this ends, and has replaced no later one.
-async fn await_note(step: &Step, holder: Replica, rank: Rank) -> Result<(), Fault> {
-    let (lease, address) = place_of_note(step, holder).ok_or(Fault::Silent)?;
-    let (link, geometry, bucket) = (&lease.link, step.geometry(), step.bucket);
-    let mut asked = link.read(address, 8, Flush::Yes);
-    let mut expected = None;
-    // Each race is lost to the note of another state, and the step has a deadline.
+pub(crate) fn takers(step: &Step, rank: Rank) -> Result<ReplicaSet, Fault> {
+    let willing = step.willing();
+    step.judge(|heard| heard.note_takers(rank, willing)).ok_or(Fault::Silent)
+}
+
+async fn raise(step: &Step, taker: Replica, rank: Rank) -> Result<(), Fault> {
+    let own = CommitNote::of(step.geometry(), step.bucket, rank);
+    // Each race is lost to the word of another state, and the step has a deadline.
     loop {
-        link.fence();
-        let slot = link.read(step.route(holder)?.address, SLOT_BYTES, Flush::Yes);
-        let found = step.word(holder, asked).await?;
-        if expected.replace(found) == Some(found) {
-            return Ok(());
+        let seen = step.sights.borrow()[taker].note.ok_or(Fault::Silent)?;
+        match rank_in(step, seen, rank) {
+            Some(noted) if are_rivals(noted, rank) => return Err(Fault::Raced),
+            Some(noted) if noted >= rank => return Ok(()),
+            _ => {}
         }
-        let held = Slot::from_bytes(step.answer(holder, &slot).await?).summary(geometry, bucket);
-        // The note of a later state stands for this one, and must stay.
-        if CommitNote(found).is_within(geometry, bucket, rank, held.map_or(rank, |it| it.rank().max(rank))) {
-            return Ok(());
-        }
-        asked = link.cas(address, found, CommitNote::of(geometry, bucket, rank).0, Flush::Yes);
+        let (lease, address) = place(step, taker)?;
+        let found = CommitNote(step.word(taker, lease.link.cas(address, seen.0, own.0, Flush::Yes)).await?);
+        step.sights.borrow_mut()[taker].note = Some(if found == seen { own } else { found });
     }
+}
+
+/// Reads of notes that are on their way.
+#[derive(Default)]
+pub(crate) struct Asked(Vec<(Replica, Ticket)>);
+
+/// Asks for those of the notes of `replicas` that the step has not read. Like a head, a note counts once it is durable.
+pub(crate) fn ask(step: &Step, replicas: ReplicaSet) -> Result<Asked, Fault> {
+    let unread = replicas.iter().filter(|&replica| step.sights.borrow()[replica].note.is_none());
+    unread.map(|replica| Ok((replica, ask_one(step, replica)?))).collect::<Result<_, _>>().map(Asked)
+}
+
+fn ask_one(step: &Step, replica: Replica) -> Result<Ticket, Fault> {
+    place(step, replica).map(|(lease, address)| lease.reader().read(address, 8, Flush::Yes))
+}
+
+impl Asked {
+    pub async fn hear(self, step: &Step) -> Result<(), Fault> {
+        for (replica, ticket) in self.0 {
+            let note = CommitNote(step.word(replica, ticket).await?);
+            step.sights.borrow_mut()[replica].note = Some(note);
+        }
+        Ok(())
+    }
+}
+
+pub(crate) async fn read(step: &Step, replicas: ReplicaSet) -> Result<(), Fault> {
+    ask(step, replicas)?.hear(step).await
+}
+
+/// What the notes say that the step has read.
+pub(crate) fn seen(step: &Step) -> Notes {
+    let sights = step.sights.borrow();
+    let notes = Replica::ALL.into_iter().filter_map(|replica| Some((replica, sights[replica].note?)));
+    step.judge(|heard| CommitNote::decode_all(step.geometry(), step.bucket, heard, notes))
+}
+
+pub(crate) fn rank_in(step: &Step, note: CommitNote, near: Rank) -> Option<Rank> {
+    note.rank(step.geometry(), step.bucket, step.group().generation(), near)
 }
 
 /// Whether the primary of the state at `rank` has its note. It looks only if a follower is out.
@@ -62,17 +89,15 @@ pub async fn is_noted(step: &Step, rank: Rank) -> bool {
 /// The same, whoever is out.
 pub(crate) async fn has_note(step: &Step, rank: Rank) -> bool {
     let primary = step.group().primary(rank.view);
-    step.willing().contains(primary) && has_note_on(step, primary, rank).await
+    let Some(Ok(ticket)) = step.willing().contains(primary).then(|| ask_one(step, primary)) else {
+        return false;
+    };
+    Asked(vec![(primary, ticket)]).hear(step).await.is_ok()
+        && step.sights.borrow()[primary].note == Some(CommitNote::of(step.geometry(), step.bucket, rank))
 }
 
-pub(crate) async fn has_note_on(step: &Step, holder: Replica, rank: Rank) -> bool {
-    let Some((lease, address)) = place_of_note(step, holder) else { return false };
-    let note = CommitNote::of(step.geometry(), step.bucket, rank).0.to_le_bytes();
-    step.answer(holder, &lease.reader().read(address, 8, Flush::No)).await.is_ok_and(|found| found == note)
-}
-
-/// A location hint is of no use while a replica lacks the state.
-fn place_of_note(step: &Step, holder: Replica) -> Option<(&Lease, u64)> {
-    let lease = &step.route(holder).ok().filter(|_| step.willing().contains(holder))?.lease;
-    Some((lease, lease.plan.location_hint(step.partition().site(holder)?.array, step.bucket.index)))
+/// The word also serves for a [location hint](crate::location_hint), which is of no use while a replica lacks the state.
+pub(crate) fn place(step: &Step, replica: Replica) -> Result<(&Lease, u64), Fault> {
+    let (lease, site) = (&step.route(replica)?.lease, step.partition().site(replica).ok_or(Fault::Silent)?);
+    Ok((lease, lease.plan.location_hint(site.array, step.bucket.index)))
 }

@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use layout::{Blob, Bucket, CutId, Entry, Notice, Scratch, to_keep};
 use protocol::cut::{Phase, Side, side};
-use protocol::{Heard, Lack, Rank, Replica, ReplicaSet};
+use protocol::{Replica, ReplicaSet};
 use smallvec::SmallVec;
 
 use crate::board;
@@ -52,15 +52,9 @@ pub(crate) fn watch(lease: &Rc<Lease>, now: Time) {
 
 /// Whether one of the bucket's boxes shows a notice.
 #[inline]
-fn is_announced(era: &Era, bucket: Bucket) -> bool {
+pub(crate) fn is_announced(era: &Era, bucket: Bucket) -> bool {
     let shows = |box_id| era.lease(box_id).is_some_and(|lease| lease.notice.shown.get().cut().is_some());
     !era.map.partition(bucket.partition).on(shows).is_empty()
-}
-
-/// Whether an answer from the state at `rank` could miss a write that an export goes on to hold.
-#[inline]
-pub(crate) fn leaves_write_open(era: &Era, bucket: Bucket, heard: &Heard, rank: Rank) -> bool {
-    heard.lack(Some(rank)) == Some(Lack::NewState) && is_announced(era, bucket)
 }
 
 /// The cuts that a step must mind, each with the furthest phase that its node knows of. Nearly always there is none.

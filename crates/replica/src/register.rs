@@ -27,10 +27,10 @@ pub use self::propose::{Outcome, Won, advance, plan, prepare, propose};
 pub use self::read::{finish, read, read_state, unfinished};
 pub use self::resolve::inquest::inquest;
 pub use self::resolve::{InDoubt, resolve};
+use crate::secure;
 pub use crate::secured::secure_boxes;
 use crate::step::{Fault, Step};
 pub use crate::write::{Plan, Prepared, look};
-use crate::{cut, secure};
 
 /// Who reads a bucket. See [`protocol::cut`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,8 +61,9 @@ impl Committed {
     /// The same for any asker.
     #[inline]
     pub async fn confirm_for(self, step: &Step, asker: Asker) -> Result<(), Fault> {
-        if asker == Asker::Call && self.leaves_write_open(step) {
-            Box::pin(secure::close_view(step, self.0)).await?;
+        let answer = (asker == Asker::Call).then_some(self.0);
+        if step.lack(answer).is_some() {
+            Box::pin(secure::make_up_for_missing(step, answer)).await?;
         }
         secure::secure_read(step, self.0).await
     }
@@ -71,11 +72,6 @@ impl Committed {
     #[inline]
     pub fn is_confirmed(self, step: &Step) -> bool {
         step.judge(|heard| secure::is_secure(step.era(), step.bucket, heard, self.0))
-            && !self.leaves_write_open(step)
-    }
-
-    #[inline]
-    fn leaves_write_open(self, step: &Step) -> bool {
-        step.judge(|heard| cut::leaves_write_open(step.era(), step.bucket, heard, self.0))
+            && step.lack(Some(self.0)).is_none()
     }
 }

@@ -2,10 +2,10 @@
 //! [secured](crate::secured) it.
 
 use layout::{Notice, State, Tier};
-use protocol::{Heard, Rank, Replica, ReplicaSet, View};
+use protocol::{Heard, Lack, Rank, Replica, ReplicaSet, View};
 
 use crate::commit;
-use crate::commit_note::{has_note, has_note_on};
+use crate::commit_note::{self, has_note};
 use crate::cut::Cuts;
 use crate::place::Placement;
 use crate::secured::{holders_if_scarce, secure_on};
@@ -22,9 +22,22 @@ pub async fn secure_read(step: &Step, rank: Rank) -> Result<(), Fault> {
     Box::pin(secure_scarce(step, rank)).await
 }
 
-/// Commits a state after the one at `rank`, so that an answer [leaves no write open](crate::cut::leaves_write_open).
+/// Gets what a step still [lacks](Step::lack) when it is about to answer.
+pub(crate) async fn make_up_for_missing(step: &Step, answer: Option<Rank>) -> Result<(), Fault> {
+    // A replica may have turned out to be damaged since the step heard it.
+    if let Some(Lack::Notes(replicas)) = step.lack(answer) {
+        commit_note::read(step, replicas).await?;
+    }
+    match (step.lack(answer), answer) {
+        (None, _) => Ok(()),
+        (Some(Lack::NewState), Some(rank)) => close_view(step, rank).await,
+        _ => Err(Fault::Raced),
+    }
+}
+
+/// Commits a state after the one at `rank`, so that an answer [leaves no write open](protocol::evidence).
 /// The call must then run again. If there is no room for that, the export fails and the call goes on.
-pub(crate) async fn close_view(step: &Step, rank: Rank) -> Result<(), Fault> {
+async fn close_view(step: &Step, rank: Rank) -> Result<(), Fault> {
     shun_primary_if_behind(step).await;
     let sound = step.judge(Heard::sound).iter();
     let hindmost = sound.min_by_key(|&replica| step.summary(replica).map(|held| held.rank()));
@@ -46,9 +59,9 @@ async fn secure_scarce(step: &Step, rank: Rank) -> Result<(), Fault> {
     if is_of_older_generation(step) {
         renew_if_left(step, rank).await?;
     }
-    if let Some(holder) = (first_holders & step.willing()).iter().next()
-        && has_note_on(step, holder, step.summary(holder).ok_or(Fault::Silent)?.rank()).await
-    {
+    commit_note::read(step, commit_note::takers(step, rank)?).await?;
+    if commit_note::seen(step).vouch_for(rank) {
+        commit_note::leave(step, rank).await?;
         step.era().secured.note(step.bucket, rank, first_holders);
         return Ok(());
     }

@@ -79,8 +79,10 @@ pub(crate) async fn secure_on(step: &Step, rank: Rank, holders: ReplicaSet) -> R
     // One of a moving position's two replicas counts for nothing without the other.
     let group = step.group();
     let whole = group.positions_in(holders).iter().fold(ReplicaSet::EMPTY, |set, it| set | group.at(it));
+    let notes = commit_note::ask(step, whole)?;
     secure_boxes(step, whole).await?;
-    commit_note::leave(step, rank, holders).await?;
+    notes.hear(step).await?;
+    commit_note::leave(step, rank).await?;
     step.era().secured.note(step.bucket, rank, holders);
     Ok(())
 }

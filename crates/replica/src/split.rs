@@ -87,6 +87,7 @@ fn spare_bytes(step: &Step) -> usize {
 
 pub async fn freeze(step: &Step, split: &Split) -> Result<Load, Fault> {
     step.hear_all().await;
+    step.heed_notes(Default::default()).await?;
     let at_rest = step.heard().top().filter(|&top| Frozen::shown_by(&step.heard(), top).is_some());
     let state = match at_rest {
         Some(rank) => step.record_at(rank, true).await?.1.header.state.clone(),

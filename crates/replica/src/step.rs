@@ -11,7 +11,7 @@ use std::task::{self, Poll};
 
 use bytes::Bytes;
 use fabric::{Ticket, Time};
-use layout::{Blob, BoxId, Bucket, Entry, Geometry, Header, Map, Partition, Slot, Summary};
+use layout::{Blob, BoxId, Bucket, CommitNote, Entry, Geometry, Header, Map, Partition, Slot, Summary};
 use protocol::{Answer, Group, Heard, PerReplica, Rank, Replica, ReplicaSet, Stuck};
 use smallvec::SmallVec;
 
@@ -77,6 +77,7 @@ pub(crate) struct Sight {
     pub slot: Slot,
     pub summary: Option<Summary>,
     pub record: Option<Rc<Record>>,
+    pub note: Option<CommitNote>,
     pub slot_asked: Option<Ticket>,
     pub record_asked: Option<Ticket>,
 }

@@ -3,11 +3,11 @@
 use std::cell::Cell;
 
 use layout::{Bucket, Summary};
-use protocol::{Group, Heard, Rank, Read, Replica, View, Vote};
+use protocol::{Group, Heard, Notes, Rank, Read, Replica, View, Vote};
 
 use super::{Asker, Committed};
 use crate::commit::straggler;
-use crate::cut::leaves_write_open;
+use crate::evidence;
 use crate::node::Era;
 use crate::secure::is_secure;
 use crate::step::Step;
@@ -18,12 +18,15 @@ pub fn known_committed(
     era: &Era,
     bucket: Bucket,
     heard: &Heard,
+    notes: impl FnOnce() -> Notes,
     asker: Asker,
 ) -> Option<(Committed, Replica)> {
     let Ok(Read::Committed(rank)) = heard.read() else { return None };
     heard.straggler(rank).is_none().then_some(())?;
     is_secure(era, bucket, heard, rank).then_some(())?;
-    (asker == Asker::Export || !leaves_write_open(era, bucket, heard, rank)).then_some(())?;
+    evidence::lack(era, bucket, heard, notes, (asker == Asker::Call).then_some(rank))
+        .is_none()
+        .then_some(())?;
     // As in a step, the last in the order of the copies is believed.
     let holds = |it: &Replica| heard.vote(*it).is_some_and(|vote| vote.rank == rank);
     Some((Committed(rank), heard.group.followers(rank.view).into_iter().rfind(holds)?))
@@ -33,7 +36,7 @@ pub fn known_committed(
 /// be committed later.
 #[inline]
 pub fn ceiling(step: &Step) -> Option<Rank> {
-    step.judge(|heard| heard.ceiling().filter(|&top| !leaves_write_open(step.era(), step.bucket, heard, top)))
+    step.judge(Heard::ceiling).filter(|&top| step.lack(Some(top)).is_none())
 }
 
 /// The highest state that `heard` proves committed. It needs no quorum, so there may be later ones.

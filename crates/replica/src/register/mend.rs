@@ -29,6 +29,7 @@ pub async fn raise(step: &Step, replicas: ReplicaSet) -> Result<(), Fault> {
 /// Finishes what writers have left undone, and raises replicas that lag.
 pub async fn tend(step: &Step) -> Result<(), Fault> {
     step.hear(step.asked()).await;
+    step.heed_notes(Default::default()).await?;
     if write::shun_primary_if_behind(step).await {
         write::advance(step, write::plan(step, Default::default())?, Tier::Settle, |_| ()).await?;
     }

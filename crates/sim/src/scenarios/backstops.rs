@@ -234,9 +234,15 @@ fn play_revocation_beside_a_slot_that_goes_back(is_lease_late: bool) {
             });
             let call_after = async |delay| {
                 pool.world.sleep(ms(delay)).await;
-                done(pool.workload.call(&other, call.clone()).await)
+                let outcome = pool.workload.call(&other, call.clone()).await;
+                let is_refused = outcome == Outcome::NotDone(history::Refusal::Unavailable);
+                if is_lease_late && is_refused { Ok(()) } else { done(outcome) }
             };
             futures::future::try_join_all((0..12).map(call_after)).await?;
+            if is_lease_late {
+                pool.world.sleep(ms(1500)).await;
+                done(pool.workload.call(&other, call.clone()).await)?;
+            }
             done(get(pool, &other, 0).await)
         });
     }
@@ -247,10 +253,8 @@ fn a_box_that_has_only_revoked_a_lease_is_heard() {
     play_revocation_beside_a_slot_that_goes_back(false);
 }
 
-/// docs/known-issues.md. The server sees just what it sees in
-/// [`a_box_that_revokes_a_lease_and_gives_no_other_costs_no_short_call`], where it must answer.
+/// The lease comes after the calls' deadlines, and no other box has the put. So they may be refused, but the next may not.
 #[test]
-#[should_panic(expected = "StaleRead")]
 fn a_box_that_has_revoked_a_lease_is_heard_however_late_the_next_one_comes() {
     play_revocation_beside_a_slot_that_goes_back(true);
 }

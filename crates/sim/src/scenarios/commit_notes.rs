@@ -1,0 +1,212 @@
+//! A write does without one box, the slot of a second goes back, and the next call does without the third.
+//! Only a commit note then shows the write.
+
+use std::cell::RefCell;
+
+use layout::{CommitNote, SLOT_BYTES};
+
+use super::sectors::{bytes_at, overwrite, roomy};
+use super::transactions::another_server;
+use super::*;
+
+/// Key 0 has been put once. Its boxes are those of the primary, the first follower and the second.
+struct Stage {
+    pool: Rc<Pool>,
+    bucket: Bucket,
+    boxes: [Rc<ModelBox>; 3],
+    old_slots: RefCell<[Vec<u8>; 3]>,
+    writer: Caller,
+    other: Caller,
+}
+
+/// The box that lags, the one that forgets, and the one that is then late.
+const CASTS: [[usize; 3]; 6] = [[2, 1, 0], [2, 0, 1], [1, 2, 0], [1, 0, 2], [0, 1, 2], [0, 2, 1]];
+
+impl Stage {
+    fn play(story: impl AsyncFnOnce(Stage) -> Result<(), String> + Clone + 'static) {
+        play_on_seeds(3, roomy, async move |pool, writer| {
+            let (bucket, primary, [first, second]) = lone_key(pool, &writer).await;
+            let boxes = [primary, first, second].map(|it| box_of(pool, bucket, it));
+            let (_, other) = another_server(pool).await?;
+            pool.world.sleep(ms(100)).await;
+            // The record that an old slot names must stay.
+            kill_all(pool, Role::Meta);
+            let stage =
+                Stage { pool: pool.clone(), bucket, boxes, old_slots: Default::default(), writer, other };
+            stage.remember_slots();
+            story(stage).await
+        });
+    }
+
+    fn remember_slots(&self) {
+        *self.old_slots.borrow_mut() =
+            self.boxes.each_ref().map(|it| bytes_at(it, slot_on(&self.pool, it, self.bucket), SLOT_BYTES));
+    }
+
+    fn forget(&self, index: usize) {
+        let model = &self.boxes[index];
+        overwrite(
+            &self.pool,
+            model,
+            slot_on(&self.pool, model, self.bucket),
+            &self.old_slots.borrow()[index],
+        );
+    }
+
+    async fn while_late<T>(&self, index: usize, call: impl Future<Output = T>) -> T {
+        self.boxes[index].process().pause_until(self.pool.world.now() + ms(60));
+        let outcome = call.await;
+        self.pool.world.sleep(ms(200)).await;
+        outcome
+    }
+
+    fn note_address(&self, index: usize) -> u64 {
+        let map = self.pool.map().expect("a box shows a map");
+        let box_id = map.find(&self.boxes[index].address);
+        let site = map.partition(self.bucket.partition).replicas().find(|(_, it)| Some(it.box_id) == box_id);
+        self.pool.plan.location_hint(site.expect("it has a replica").1.array, self.bucket.index)
+    }
+
+    /// The history judges the answers.
+    async fn forgets_and_calls(&self, forgetful: usize, late: usize, call: Request) -> Result<(), String> {
+        self.forget(forgetful);
+        done(self.while_late(late, self.pool.workload.call(&self.other, call)).await)?;
+        done(get(&self.pool, &self.other, 0).await)
+    }
+}
+
+const GET: Request = Request::Get { key: 0 };
+
+fn play_call_after_a_forgotten_put(call: Request) {
+    for [lagging, forgetful, late] in CASTS {
+        let call = call.clone();
+        Stage::play(async move |stage| {
+            done(stage.while_late(lagging, put(&stage.pool, &stage.writer, 0)).await)?;
+            stage.forgets_and_calls(forgetful, late, call).await
+        });
+    }
+}
+
+#[test]
+fn a_slot_that_goes_back_beside_late_boxes_gives_no_stale_read() {
+    play_call_after_a_forgotten_put(GET);
+}
+
+#[test]
+fn a_slot_that_goes_back_beside_late_boxes_loses_no_write() {
+    play_call_after_a_forgotten_put(INCREMENT);
+}
+
+/// The server has found the box late before, so it never asks it.
+#[test]
+fn the_quick_get_and_a_scan_heed_the_notes() {
+    for ([lagging, forgetful, late], scans) in CASTS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        Stage::play(async move |stage| {
+            let (pool, name) = (&stage.pool.clone(), stage.pool.workload.name(0));
+            let delete = Request::Delete { key: 0, condition: history::Condition::Present };
+            done(pool.workload.call(&stage.writer, delete).await)?;
+            pool.world.sleep(ms(20)).await;
+            done(get(pool, &stage.other, 0).await)?;
+            stage.remember_slots();
+            done(stage.while_late(lagging, put(pool, &stage.writer, 0)).await)?;
+            stage.forget(forgetful);
+            let read = async {
+                stage.other.server.get("elsewhere").await.map_err(|error| error.to_string())?;
+                if !scans {
+                    return done(get(pool, &stage.other, 0).await);
+                }
+                let page = stage.other.server.scan(0, 100).await;
+                require(page == Ok((0, vec![name])), &format!("a scan ends as {page:?}"))
+            };
+            stage.while_late(late, read).await
+        });
+    }
+}
+
+/// The writer died between its two notes. A get has answered by the one, and could not see that the other is missing.
+#[test]
+fn what_a_get_has_seen_by_one_note_outlasts_the_other_holders_slot() {
+    for [lagging, forgetful, noted] in CASTS {
+        Stage::play(async move |stage| {
+            done(stage.while_late(lagging, put(&stage.pool, &stage.writer, 0)).await)?;
+            stage.boxes[forgetful].store(stage.note_address(forgetful), &[0; 8]);
+            done(stage.while_late(forgetful, get(&stage.pool, &stage.other, 0)).await)?;
+            stage.forgets_and_calls(forgetful, noted, GET).await
+        });
+    }
+}
+
+/// A writer falls asleep after its first copy, and another overtakes it without the second follower. The sleeper then
+/// leaves a location hint, or a note if it `lacks_second` too.
+fn play_late_writer(lacks_second: bool) {
+    Stage::play(async move |stage| {
+        let (pool, (node, sleeper)) = (&stage.pool, another_server(&stage.pool).await?);
+        if lacks_second {
+            pool.network.cut(Some(node.process.clone()), Some(stage.boxes[2].process()), ms(600_000));
+        }
+        let first = stage.boxes[1].clone();
+        let asleep = upon(pool, move |pool, access, place| {
+            let strikes = Rc::ptr_eq(access.target, &first) && swaps_head(access, place);
+            strikes.then(|| node.process.pause_until(pool.world.now() + ms(150))).is_some()
+        });
+        let overtake = async {
+            asleep.await?;
+            pool.world.sleep(ms(5)).await;
+            stage.remember_slots();
+            done(stage.while_late(2, put(pool, &stage.writer, 0)).await)
+        };
+        futures::join!(overtake, put(pool, &sleeper, 1)).0?;
+        stage.forgets_and_calls(1, 0, GET).await
+    });
+}
+
+#[test]
+fn a_late_writers_hint_replaces_no_later_note() {
+    play_late_writer(false);
+}
+
+#[test]
+fn a_late_writers_note_replaces_no_later_note() {
+    play_late_writer(true);
+}
+
+#[test]
+fn the_scrub_builds_on_no_slot_that_has_gone_back_while_the_other_holder_is_out() {
+    Stage::play(async move |stage| {
+        let pool = &stage.pool;
+        done(put(pool, &stage.writer, 0).await)?;
+        pool.world.sleep(ms(20)).await;
+        done(stage.while_late(2, put(pool, &stage.writer, 0)).await)?;
+        stage.forget(0);
+        stage.boxes[1].lose_power(&pool.world);
+        start_dogged_mender(pool, |_| ());
+        pool.world.sleep(ms(2000)).await;
+        stage.boxes[1].boot(&pool.world);
+        pool.eventually(ms(5000), async || done(get(pool, &stage.other, 0).await)).await
+    });
+}
+
+#[test]
+fn a_word_that_is_no_note_of_its_bucket_costs_no_call() {
+    Stage::play(async move |stage| {
+        let (pool, bucket) = (&stage.pool, stage.bucket);
+        stage.boxes[1].lose_power(&pool.world);
+        for turn in 0..30 {
+            let held = header_on(pool, &stage.boxes[0], bucket).ok_or("no header")?.state.rank;
+            let next = protocol::Rank { seq: held.seq + turn % 2, ..held };
+            let word = match turn % 3 {
+                0 => !0,
+                1 => {
+                    CommitNote::of(&pool.plan.geometry, Bucket { index: bucket.index ^ 1, ..bucket }, next).0
+                }
+                _ => pool.world.dice.word(),
+            };
+            [0, 2]
+                .into_iter()
+                .for_each(|it| stage.boxes[it].store(stage.note_address(it), &word.to_le_bytes()));
+            done(get(pool, &stage.other, 0).await)?;
+            done(put(pool, &stage.writer, 0).await)?;
+        }
+        Ok(())
+    });
+}
