@@ -59,7 +59,8 @@ impl Entry {
             let bits = 0..if bytes.len() > SEARCHED_BYTES_MAX { 0 } else { bytes.len() * 8 };
             is_sound(bytes) || undo_flip(bytes, bits, |it| is_sound(it).then_some(())).is_some()
         };
-        restore(key, &|key| geometry.fingerprint(key) == self.key_fingerprint())
+        // An absence has a fingerprint, and no key.
+        restore(key, &|key| self.is_absence() || geometry.fingerprint(key) == self.key_fingerprint())
             && restore(value, &|value| self.vouches_for(geometry, value))
     }
 }

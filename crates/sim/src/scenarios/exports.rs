@@ -356,3 +356,23 @@ fn no_fault_tears_an_export() {
     });
     assert!(successes.get() > 0, "every export has failed");
 }
+
+/// The bucket keeps the absence of a key that has come since the cut. The audit allows no quarantine for one bit.
+#[test]
+fn a_flipped_bit_is_undone_beside_what_is_kept_for_an_export() {
+    play_on(few_buckets, async |pool, caller| {
+        pool.network.add_observer(Rc::new(crate::audit::QuarantineAudit::new(pool.auditor.clone())));
+        said(caller.server.put("old", "1").await)?;
+        let export = Export::asleep(pool, ms(400)).await?;
+        said(caller.server.put("new", "1").await)?;
+        pool.world.sleep(ms(10)).await;
+        let (model, bucket) = (&pool.network.boxes[0], pool.plan.geometry.locate(b"new").0);
+        let slot = slot_on(pool, model, bucket);
+        let head = model.word(slot);
+        model.damage(slot, head ^ 1);
+        report_damage(model, bucket);
+        pool.eventually(ms(300), async || require(model.word(slot) == head, "the bit is not flipped back"))
+            .await?;
+        export.succeeds(pool, &Traffic::default()).await.map(drop)
+    });
+}
