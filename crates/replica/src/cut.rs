@@ -142,6 +142,20 @@ async fn ask_for_side(step: &Step, cut: CutId) -> Result<Side, Fault> {
             link.cas(address(link), notice.0, Notice::NONE.0, Flush::No);
             link.fence();
         }
+        // Its next step may hear another quorum first, and must not be held again.
+        let others = answers.iter().fold(step.reachable(), |others, &(replica, _)| others.without(replica));
+        for route in others.iter().filter_map(|replica| step.route(replica).ok()) {
+            context.host.spawn(Box::pin(remove_if_closing(route.lease.clone(), cut)));
+        }
+    }
+}
+
+async fn remove_if_closing(lease: Rc<Lease>, cut: CutId) {
+    let link = &lease.link;
+    if let Ok(word) = link.read(address(link), 8, Flush::No).word().await
+        && Notice(word).cut() == Some((cut, Phase::Closing))
+    {
+        link.cas(address(link), word, Notice::NONE.0, Flush::No);
     }
 }
 
