@@ -476,7 +476,20 @@ fn the_scrub_leaves_the_last_reserves_of_a_full_box_alone_after_the_loss_of_anot
         pool.network.boxes[0].lose_power(&pool.world);
         let before = pool.anatomy(full).live_bytes();
         start_dogged_mender(pool, |config| config.timeout = ms(500));
-        pool.world.sleep(ms(10_000)).await;
+        // The box is full only while the server keeps its lease, and a grace may be shorter than an idle server's rest.
+        let era = caller.server.node().era();
+        let lease = era.map.find(&full.address).and_then(|it| era.lease(it)).ok_or("no lease")?.clone();
+        drop(era);
+        let until = pool.world.now() + ms(10_000);
+        while pool.world.now() < until {
+            caller.server.node().note_busy();
+            lease
+                .link
+                .read(replica::Outlook::ADDRESS, 8, fabric::Flush::No)
+                .await
+                .map_err(|_| "the box has room again")?;
+            pool.world.sleep(ms(4)).await;
+        }
         require(pool.anatomy(full).live_bytes() <= before, "the scrub has filled the last reserves")
     });
 }
