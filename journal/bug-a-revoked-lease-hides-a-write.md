@@ -51,8 +51,8 @@ A node that has lost no lease [waits for a segment too](bug-primary-gives-a-rank
 
 ## A lease that is late
 
-**Open, and no design avoids it.** A box that is out of reach, or whose connection has broken, is done without at once. One whose new lease takes longer than the wait is done without then.
-`a_box_that_has_revoked_a_lease_is_heard_however_late…` is expected to fail with a stale read.
+**Open for a box that forgets all of a write.** A box that is out of reach, or whose connection has broken, is done without at once. One whose new lease takes longer than the wait is done without then.
+`a_box_that_has_revoked_a_lease_is_heard_however_late…` had a stale read, until steps [read the commit notes](bug-forgotten-slot-beside-late-boxes.md): there the box forgets only the slot.
 
 It is [the case that is proven](bug-primary-gives-a-rank-twice.md#what-is-left). Take two runs, in which A revokes a lease and then says nothing until the call's deadline.
 In the first, A is dead, and B and C are sound and have all writes. The call must be served, and `a_box_that_revokes_a_lease_and_gives_no_other…` demands that.
