@@ -162,7 +162,11 @@ impl World {
             }
             Task::Copy(follower, state) => {
                 let rank = self.ledger.rank(state);
-                match self.hear(follower.into()).copy(follower, rank) {
+                let (heard, base) = (self.hear(follower.into()), self.ledger.base_rank(state));
+                match heard.copy(follower, rank) {
+                    Copying::Swap if base.view != rank.view && heard.would_undo_commit(base, rank) => {
+                        return None;
+                    }
                     Copying::Done => {}
                     Copying::Swap => self.swap(follower, (state, rank.view)),
                     Copying::Refused => return None,

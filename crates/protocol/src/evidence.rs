@@ -79,7 +79,8 @@ impl Heard {
         let unread = self.sound().minus(notes.read).without(Replica::Incoming);
         // A later view has begun with a promise of a replica that was heard, or with a new generation.
         let is_open = |rank: Rank| {
-            self.lowest_open_view() > rank.view || missing.contains(self.group.primary(rank.view))
+            self.lowest_open_view() > rank.view
+                || !(missing & self.group.at(self.group.primary(rank.view))).is_empty()
         };
         if missing.is_empty() {
             None

@@ -3,7 +3,6 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
-use std::rc::Rc;
 
 use futures::future::select;
 use history::{Item, Outcome, Reply};
@@ -11,7 +10,6 @@ use history::{Item, Outcome, Reply};
 use crate::demands::Demand;
 use crate::kinds::Fault;
 use crate::machine::World;
-use crate::pool::{Pool, Role};
 use crate::recipe::{Recipe, ms};
 use crate::values;
 use crate::workload::{Caller, Operation, stamp_ns};
@@ -20,9 +18,8 @@ use crate::workload::{Caller, Operation, stamp_ns};
 pub const ONE_IN: u64 = 8;
 
 /// Its few keys are one group, and have no deadlines, for an export shows expired keys too. Servers die, and boxes are late.
-pub fn draw_pool(seed: u64, waived: &[Demand], traced: bool) -> Rc<Pool> {
+pub fn draw_recipe(world: &World, waived: &[Demand]) -> Recipe {
     use Operation::*;
-    let world = World::new(!seed, traced);
     let dice = &world.dice;
     let mut recipe = Recipe { exports: true, waived: waived.to_vec(), ..Recipe::draw(dice) };
     let mix = &mut recipe.mix;
@@ -37,46 +34,53 @@ pub fn draw_pool(seed: u64, waived: &[Demand], traced: bool) -> Rc<Pool> {
     recipe.client.timeout = recipe.client.timeout.max(ms(200));
     (recipe.callers_per_server, recipe.storm) = (1, ms(1200));
     world.note(format_args!("{recipe:?}"));
-    Pool::new(world, recipe)
+    recipe
 }
 
-/// Runs in each server's process, for as long as the others call. Only the oldest server exports.
-pub async fn keep_exporting(pool: &Pool, caller: &Caller) {
+/// Runs in each server's process, for as long as the others call. It exports only while it `has_turn`.
+pub async fn keep_exporting(
+    world: &World,
+    workload: &Workload,
+    caller: &Caller,
+    goes_on: impl Fn() -> bool,
+    has_turn: impl Fn() -> bool,
+    count: impl Fn(),
+) {
     let storm = async {
-        while pool.recipe.exports && pool.calling.get() {
-            pool.world.sleep(ms(20)).await;
+        while goes_on() {
+            world.sleep(ms(20)).await;
         }
     };
     let exports = async {
         loop {
-            if pool.with_role(Role::Server).first().is_some_and(|oldest| oldest.id == caller.id) {
-                export(pool, caller).await;
+            if has_turn() && export(world, workload, caller).await {
+                count();
             }
-            pool.world.sleep(ms(1) + pool.world.dice.up_to(ms(150))).await;
+            world.sleep(ms(1) + world.dice.up_to(ms(150))).await;
         }
     };
     select(pin!(storm), pin!(exports)).await;
 }
 
-async fn export(pool: &Pool, caller: &Caller) {
-    let (began, mut contents) = (pool.world.now(), BTreeMap::new());
+/// Returns whether it has succeeded.
+async fn export(world: &World, workload: &Workload, caller: &Caller) -> bool {
+    let (began, mut contents) = (world.now(), BTreeMap::new());
     let take = |name, item: client::Item| {
         assert!(contents.insert(name, item.value).is_none(), "an export has a key twice");
         true
     };
-    if caller.server.export(pool.world.dice.pick(&[1, 8]), take).await.is_err() {
-        return;
+    if caller.server.export(world.dice.pick(&[1, 8]), take).await.is_err() {
+        return false;
     }
-    let request = pool.recipe.mix.audit(0);
+    let request = workload.mix.audit(0);
     let item = |key| {
-        let value = values::decode(key, contents.get(&pool.workload.name(key))?);
+        let value = values::decode(key, contents.get(&workload.name(key))?);
         Some(Item { value, version: None, expires_at_ms: None })
     };
     let outcome = Outcome::Done(Reply::Read(request.keys().map(item).collect()));
-    let mut history = pool.workload.history.borrow_mut();
+    let mut history = workload.history.borrow_mut();
     let index = history.begin(caller.id, request, stamp_ns(began), None);
-    pool.world
-        .note(format_args!("{} has exported #{index} since {began:?}: {outcome:?}", caller.process.name));
-    history.end(index, outcome, stamp_ns(pool.world.now()));
-    pool.count("exports", 1);
+    world.note(format_args!("{} has exported #{index} since {began:?}: {outcome:?}", caller.process.name));
+    history.end(index, outcome, stamp_ns(world.now()));
+    true
 }
