@@ -9,19 +9,14 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
-use fabric::{Broken, Flush, Ticket};
-use futures::future::join_all;
+use fabric::{Broken, Flush, Host, Ticket};
 use layout::{Bucket, Lane, Permit, Post, Receipt, Scratch};
-use protocol::{Mark, Rank};
-use replica::register::{self, Fate, Plan};
-use replica::{Fault, Lease, Retry, Step};
-use smallvec::SmallVec;
+use protocol::Mark;
+use replica::register::{self, Fate};
+use replica::{Lease, Retry};
 
-use crate::call::{Batch, Call};
-use crate::error::Error;
-use crate::outbox::receipt;
-use crate::shared::Shared;
 use crate::types::Increment;
 
 /// Where one box has a post or its stub.
@@ -46,9 +41,14 @@ impl Pigeonhole {
     }
 
     /// Waits until the combiner has left the word as it is for too long, and takes it away. Returns what it was.
-    pub async fn take_back(&self, shared: &Shared, mut found: u64) -> Result<u64, Broken> {
+    pub async fn take_back(
+        &self,
+        host: &(dyn Host + 'static),
+        too_long: impl Fn() -> Duration,
+        mut found: u64,
+    ) -> Result<u64, Broken> {
         loop {
-            shared.host().sleep(shared.abandoned_after()).await;
+            host.sleep(too_long()).await;
             match self.cas(found, 0).word().await? {
                 same if same == found => return Ok(found),
                 other => found = other,
@@ -73,7 +73,7 @@ impl Pigeonhole {
     }
 }
 
-fn note_address(lease: &Lease, permit: Permit) -> Option<u64> {
+pub fn note_address(lease: &Lease, permit: Permit) -> Option<u64> {
     Scratch::of(lease.link.greeting()).roll.note_of(permit)
 }
 
@@ -85,69 +85,4 @@ pub struct Hold {
     pub word: Cell<u64>,
     /// What the last run of the increment has come to.
     pub result: Cell<Option<Increment>>,
-}
-
-/// One attempt's permit, for all the posts in its batch.
-pub struct Permission {
-    permit: Permit,
-    rank: Rank,
-    /// Each call, what its words should have been, and what they were.
-    asked: Vec<(Rc<Call>, u64, [Ticket; 2])>,
-}
-
-impl Permission {
-    /// `None` if the batch has no posts.
-    pub fn ask(step: &Step, batch: &Batch) -> Option<Box<Permission>> {
-        batch.iter().find(|call| call.hold.is_some())?;
-        let rank = register::plan(step).map(|plan| plan.rank()).unwrap_or_default();
-        let permit = Permit::new(step.context().host.random());
-        let (mut noted, mut asked) = (SmallVec::<[&Rc<Lease>; 4]>::new(), Vec::new());
-        for (call, hold) in batch.iter().filter_map(|call| Some((call, call.hold.as_ref()?))) {
-            for Pigeonhole { lease, .. } in &hold.places {
-                if !noted.iter().any(|it| Rc::ptr_eq(it, lease))
-                    && let Some(address) = note_address(lease, permit)
-                {
-                    lease.link.write(address, &permit.note(rank), Flush::No);
-                    noted.push(lease);
-                }
-            }
-            let expected = hold.word.replace(permit.0);
-            asked.push((call.clone(), expected, hold.places.each_ref().map(|it| it.cas(expected, permit.0))));
-        }
-        Some(Box::new(Permission { permit, rank, asked }))
-    }
-
-    /// Has `plan` make the very state that the permit names.
-    pub fn bind(&self, plan: Plan) -> Result<Plan, Fault> {
-        if plan.rank() == self.rank { Ok(plan.by_author(self.permit.0)) } else { Err(Fault::Raced) }
-    }
-
-    /// Must come before the swap. It gives back the posts that have not got the permit, and then the others must run again.
-    pub async fn confirm(&self, step: &Step) -> Result<(), Fault> {
-        let context = step.context();
-        let answers = join_all(self.asked.iter().flat_map(|(.., answers)| answers.clone()));
-        context.host.timeout((context.suspect_after() * 4).max(context.patience() * 2), answers).await;
-        let mut outcome = Ok(());
-        for (call, expected, answers) in &self.asked {
-            let has_won =
-                |it: &Ticket| it.peek().is_some_and(|it| it.is_ok_and(|it| it == expected.to_le_bytes()));
-            // If the index has grown, the poster would ask another bucket.
-            let is_in_place = call.hold.as_ref().is_some_and(|hold| hold.bucket == step.bucket);
-            if !answers.iter().all(has_won) || !is_in_place {
-                call.fail(Error::Busy);
-                outcome = Err(Fault::Raced);
-            }
-        }
-        outcome
-    }
-
-    /// Tells each poster what its receipt will be if the swap that follows is committed.
-    pub fn leave_drafts(&self) {
-        let have_run = self.asked.iter().filter(|(call, ..)| call.run.get().is_ok());
-        for hold in have_run.filter_map(|(call, ..)| call.hold.as_ref()) {
-            let Some(result) = hold.result.get() else { continue };
-            let draft = receipt(Some(Ok(result)), self.asked.len()).encode_draft(self.permit);
-            hold.places.iter().for_each(|place| place.write_receipt(&draft));
-        }
-    }
 }

@@ -1,0 +1,81 @@
+//! A combiner's side of a [hold](crate::hold): it asks for a permit, and swaps only once every post has it.
+
+use std::rc::Rc;
+
+use fabric::{Flush, Ticket};
+use futures::future::join_all;
+use layout::Permit;
+use protocol::Rank;
+use replica::register::{self, Plan};
+use replica::{Fault, Lease, Step};
+use smallvec::SmallVec;
+
+use crate::call::{Batch, Call};
+use crate::error::Error;
+use crate::hold::{Pigeonhole, note_address};
+use crate::outbox::receipt;
+
+/// One attempt's permit, for all the posts in its batch.
+pub struct Permission {
+    permit: Permit,
+    rank: Rank,
+    /// Each call, what its words should have been, and what they were.
+    asked: Vec<(Rc<Call>, u64, [Ticket; 2])>,
+}
+
+impl Permission {
+    /// `None` if the batch has no posts.
+    pub fn ask(step: &Step, batch: &Batch) -> Option<Box<Permission>> {
+        batch.iter().find(|call| call.hold.is_some())?;
+        let rank = register::plan(step).map(|plan| plan.rank()).unwrap_or_default();
+        let permit = Permit::new(step.context().host.random());
+        let (mut noted, mut asked) = (SmallVec::<[&Rc<Lease>; 4]>::new(), Vec::new());
+        for (call, hold) in batch.iter().filter_map(|call| Some((call, call.hold.as_ref()?))) {
+            for Pigeonhole { lease, .. } in &hold.places {
+                if !noted.iter().any(|it| Rc::ptr_eq(it, lease))
+                    && let Some(address) = note_address(lease, permit)
+                {
+                    lease.link.write(address, &permit.note(rank), Flush::No);
+                    noted.push(lease);
+                }
+            }
+            let expected = hold.word.replace(permit.0);
+            asked.push((call.clone(), expected, hold.places.each_ref().map(|it| it.cas(expected, permit.0))));
+        }
+        Some(Box::new(Permission { permit, rank, asked }))
+    }
+
+    /// Has `plan` make the very state that the permit names.
+    pub fn bind(&self, plan: Plan) -> Result<Plan, Fault> {
+        if plan.rank() == self.rank { Ok(plan.by_author(self.permit.0)) } else { Err(Fault::Raced) }
+    }
+
+    /// Must come before the swap. It gives back the posts that have not got the permit, and then the others must run again.
+    pub async fn confirm(&self, step: &Step) -> Result<(), Fault> {
+        let context = step.context();
+        let answers = join_all(self.asked.iter().flat_map(|(.., answers)| answers.clone()));
+        context.host.timeout((context.suspect_after() * 4).max(context.patience() * 2), answers).await;
+        let mut outcome = Ok(());
+        for (call, expected, answers) in &self.asked {
+            let has_won =
+                |it: &Ticket| it.peek().is_some_and(|it| it.is_ok_and(|it| it == expected.to_le_bytes()));
+            // If the index has grown, the poster would ask another bucket.
+            let is_in_place = call.hold.as_ref().is_some_and(|hold| hold.bucket == step.bucket);
+            if !answers.iter().all(has_won) || !is_in_place {
+                call.fail(Error::Busy);
+                outcome = Err(Fault::Raced);
+            }
+        }
+        outcome
+    }
+
+    /// Tells each poster what its receipt will be if the swap that follows is committed.
+    pub fn leave_drafts(&self) {
+        let have_run = self.asked.iter().filter(|(call, ..)| call.run.get().is_ok());
+        for hold in have_run.filter_map(|(call, ..)| call.hold.as_ref()) {
+            let Some(result) = hold.result.get() else { continue };
+            let draft = receipt(Some(Ok(result)), self.asked.len()).encode_draft(self.permit);
+            hold.places.iter().for_each(|place| place.write_receipt(&draft));
+        }
+    }
+}
