@@ -12,7 +12,7 @@ use crate::kinds::Fault;
 use crate::machine::World;
 use crate::recipe::{Recipe, ms};
 use crate::values;
-use crate::workload::{Caller, Operation, stamp_ns};
+use crate::workload::{Caller, Operation, Workload, stamp_ns};
 
 /// One seed in so many has a second storm, with exports.
 pub const ONE_IN: u64 = 8;
