@@ -99,18 +99,37 @@ fn a_disk_from_before_a_restore_undoes_no_later_write() {
 
 #[test]
 fn a_disk_that_was_catching_up_before_a_restore_undoes_no_later_write() {
-    play_unaudited(4, four_partitions, async |pool, Caller { server, .. }| {
+    bring_back_a_disk_that_was_catching_up(true);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "gets answer with")]
+fn a_disk_that_was_not_yet_fenced_before_a_restore_undoes_no_later_write() {
+    bring_back_a_disk_that_was_catching_up(false);
+}
+
+fn bring_back_a_disk_that_was_catching_up(was_fenced: bool) {
+    play_unaudited(4, four_partitions, async move |pool, Caller { server, .. }| {
         let (images, model) = (outlive_a_copy(pool, &server).await?, &pool.network.boxes[2]);
         restart(pool, [model]);
-        upon(pool, |pool, access, _| {
+        let before_the_fence = Rc::new(Cell::new(None));
+        let kept = before_the_fence.clone();
+        upon(pool, move |pool, access, _| {
             let is_fenced =
                 |it: &layout::Partition| it.membership.fenced_at(it.membership.generation()).len() == 3;
+            let model = &pool.network.boxes[2];
+            let is_let_in = |map: Map| !is_all_active(&map) && !map.partitions.iter().any(is_fenced);
+            if Rc::ptr_eq(access.target, model) && map_staged(access).is_some_and(is_let_in) {
+                kept.set(Some(image_of(model)));
+            }
             let strikes = map_staged(access)
                 .is_some_and(|map| !is_all_active(&map) && map.partitions.iter().all(is_fenced));
             strikes.then(|| access.sender.pause_until(pool.world.now() + ms(60_000))).is_some()
         })
         .await?;
-        let abandoned = image_of(model);
+        let abandoned =
+            if was_fenced { image_of(model) } else { before_the_fence.take().ok_or("no image")? };
         restore(pool, &images).await;
         write_all(pool, &server, "restored").await?;
         pool.world.sleep(ms(500)).await;

@@ -575,3 +575,32 @@ fn a_time_to_live_runs_from_when_its_write_takes_effect() {
         });
     }
 }
+
+/// A known issue. A call waits for the clocks before it is queued, and takes its deadline later.
+#[test]
+#[should_panic(expected = "a hold lasts an hour")]
+fn a_hold_that_is_queued_when_its_clock_steps_goes_by_the_majority() {
+    play_on(strict, async |pool, _| {
+        let jumper = [start(pool, Role::Server, 7, 0)];
+        let server = connected(pool, &jumper[0]).await?;
+        pool.world.sleep(ms(1000)).await;
+        let end = pool.world.now() + ms(1000);
+        let hold = |update: &mut client::Update| {
+            update.put_expiring("seat", "held", Expiry::After(HOLD));
+            update.get("seat").and_then(|item| item.expires_at_ms())
+        };
+        let keep_holding = async |_| {
+            while pool.world.now() < end {
+                let ends_ms = server.update(["seat"], hold).await.ok().flatten();
+                require(ends_ms < Some(Clock::TRUE.unix_ms(end + ms(60_000))), "a hold lasts an hour")?;
+                pool.world.sleep(pool.world.dice.up_to(ms(2))).await;
+            }
+            Ok::<_, String>(())
+        };
+        let step = async {
+            pool.world.sleep(ms(200)).await;
+            set_clocks(&jumper, HOUR_MS);
+        };
+        futures::join!(futures::future::try_join_all((0..8).map(keep_holding)), step).0.map(drop)
+    });
+}
