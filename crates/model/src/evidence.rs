@@ -3,7 +3,7 @@
 //! It runs [`Heard::lack`] and [`Heard::note_takers`]. Two steps run at once. Each hears its replicas at one moment, makes
 //! its swaps and leaves its notes one by one, and may die between any two. There is one map.
 //!
-//! The slot goes back only between steps, and no rank or view is given twice: [`twins`](crate::twins) has a model of that.
+//! The slot goes back only between writes, and no rank or view is given twice: [`twins`](crate::twins) has a model of that.
 
 use std::collections::BTreeSet;
 
@@ -36,9 +36,11 @@ pub struct Search {
     pub writes: usize,
     /// The highest view number.
     pub views: u64,
+    /// Whether the slot may go back while a dead step has left a write unfinished.
+    pub amid_write: bool,
 }
 
-pub const SMALL: Search = Search { omission: Omission::Nothing, writes: 2, views: 2 };
+pub const SMALL: Search = Search { omission: Omission::Nothing, writes: 2, views: 2, amid_write: false };
 pub const LARGE: Search = Search { writes: 3, ..SMALL };
 
 /// A state and a promise.
@@ -251,7 +253,10 @@ impl Model for Search {
         if world.steps.len() < STEPS_MAX {
             quorums().for_each(|replicas| self.begin(world, replicas, actions));
         }
-        if world.steps.is_empty() {
+        let answered = world.ledger.rank(world.ledger.committed());
+        let is_finished =
+            |&(state, promised): &Slot| world.ledger.rank(state) <= answered && promised <= answered.view;
+        if world.steps.is_empty() && (self.amid_write || world.slots.iter().all(is_finished)) {
             actions.extend(world.held.iter().map(|&(replica, slot)| Action::GoBack(replica, slot)));
         }
     }
@@ -295,8 +300,16 @@ pub fn exhaust(search: Search, threads: usize) -> Verdict<Violation> {
 }
 
 #[test]
-fn a_slot_that_goes_back_between_steps_costs_no_answer_whichever_replica_each_misses() {
+fn a_slot_that_goes_back_between_writes_costs_no_answer_whichever_replica_each_step_misses() {
     assert_eq!(exhaust(SMALL, 2), Verdict::Passed);
+}
+
+/// docs/known-issues.md. A replica forgets its part in a view change whose author has died before leaving any note.
+/// A write that misses the other holder is then acknowledged in the old view, and the new one leaves it out.
+#[test]
+#[should_panic(expected = "StaleRead")]
+fn a_forgotten_view_change_of_a_dead_writer_costs_no_answer() {
+    assert_eq!(exhaust(Search { amid_write: true, ..SMALL }, 1), Verdict::Passed);
 }
 
 #[test]
