@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use fabric::{BootId, Broken, Flush, Host, Link, Time};
+use fabric::{BootId, Broken, Flush, Host, Link, Pass, Time};
 use layout::{Array, Deed, Geometry, Header, Owner, PartitionId, Plan, SLOT_BYTES, Slot};
 use protocol::Generation;
 use replica::board;
@@ -103,6 +103,13 @@ impl<'a> Searcher<'a> {
         if let Some(link) = self.host.timeout(self.patience, claim).await.flatten() {
             self.readers.borrow_mut().insert(address.into(), Rc::new(link));
         }
+    }
+
+    /// Searches on a second connection, so that a slow read holds up no label on the session's own.
+    pub async fn read_beside(&self, address: &str, link: &Link, pass: Pass) -> Result<(), Setback> {
+        let reader = self.patiently(board::open_reader(self.host, address, link, pass)).await?;
+        self.readers.borrow_mut().insert(address.into(), Rc::new(reader));
+        Ok(())
     }
 
     /// The link on which to search this boot of a box, if not its session's own.

@@ -33,6 +33,15 @@ pub(crate) async fn news(link: &Link) -> Result<(Shown, Notice, u64), Broken> {
     Ok((Shown::from_word(word(scratch.shown)?), Notice(word(scratch.notice)?), word(scratch.dispute)?))
 }
 
+/// A second connection under the same pass, to the same run of the same box.
+pub async fn open_reader(host: &dyn Host, address: &str, link: &Link, pass: Pass) -> Result<Link, Broken> {
+    let reader = host.connect(address).await.ok().filter(|reader| reader.greeting() == link.greeting());
+    let reader = reader.ok_or(Broken::Closed)?;
+    reader.present(pass);
+    reader.watch(Scratch::of(link.greeting()).epoch);
+    Ok(reader)
+}
+
 /// See [`Scratch::map_ahead`].
 pub async fn ask_for_map_above(link: &Link, version: MapVersion) -> Result<(), Broken> {
     let mut old = 0;
