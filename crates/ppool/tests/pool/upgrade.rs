@@ -326,6 +326,9 @@ fn an_old_pool_that_was_put_back_by_hand_after_the_point_of_no_return_is_left_al
         fs::write(pool.path(&format!("{STAGE}/{name}")), "stale").unwrap();
     }
     assert_is_refused_and_left_alone(&pool, "the old pool may have served");
+    // Its nodes may have been started by hand, with another copy of this file.
+    fs::rename(pool.path("pool.toml"), pool.path("pool.toml.before-upgrade")).unwrap();
+    assert_is_refused_and_left_alone(&pool, "the old pool may have served");
     fs::remove_dir_all(pool.path(STAGE)).unwrap();
     assert_has_all_acknowledged_writes(&mut pool);
 }

@@ -61,8 +61,9 @@ pub fn upgrade(path: &Path, elsewhere: &[PathBuf], options: &Options) -> Result<
         if let Some(file) = regions_in(path)?.iter().find(|it| is_former(it) && switch.is_put_back(it)) {
             bail!(
                 "an upgrade stopped while it moved its files, and the old pool may have served from {} since. To keep that \
-                 pool, delete {STAGE} and each file that ends in .before-upgrade. To finish the upgrade with the keys that \
-                 it copied, take the old regions away",
+                 pool, see that all its regions and its pool file are back in place, from your copy or from the files that \
+                 end in .before-upgrade. Only then delete those and {STAGE}. To finish the upgrade with the keys that it \
+                 copied, take the old regions away",
                 file.display()
             );
         }

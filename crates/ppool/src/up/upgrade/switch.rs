@@ -53,7 +53,9 @@ impl<'a> Switch<'a> {
     /// Whether somebody has put this old region back by hand after the point of no return, so that it may have served.
     pub fn is_put_back(&self, old_region: &Path) -> bool {
         self.stage().join(STATE).exists()
-            && (self.directory.join(POOL).exists() || retired(old_region).exists())
+            && (self.directory.join(POOL).exists()
+                || retired(old_region).exists()
+                || old_region.ends_with(FIRST_REGION))
     }
 
     /// `old_regions` are those in the directory that are not yet retired. They are gone afterwards.
