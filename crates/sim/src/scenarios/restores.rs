@@ -1,11 +1,13 @@
 //! All boxes are put back to an earlier copy, while servers live on. That undoes writes, so these scripts run without
 //! the audit and the history.
 
+use std::cell::RefCell;
+
 use client::internal::Recency;
-use client::{Condition, Expiry, Server, Version};
+use client::{Condition, Expiry, Server, Update, Version};
 
 use super::answers::said;
-use super::transactions::another_server;
+use super::transactions::{SWAPS, another_server};
 use super::*;
 use crate::forks::{self, Images, copy};
 
@@ -71,5 +73,56 @@ fn a_key_that_is_in_the_copy_keeps_its_version_and_its_watermark() {
         let sold = said(server.put_if("seat", "again", Expiry::Never, Condition::At(version)).await)?;
         require(sold > Some(version), &format!("a put at {version:?} has got {sold:?}"))?;
         require(!watermark.covers(sight().await?), "a later write is covered")
+    });
+}
+
+/// A new server writes `keys` in one transaction. The copy is made at one of its swaps, and put back at a later one.
+async fn restore_amid(
+    pool: &Rc<Pool>,
+    keys: Vec<String>,
+    (copied_at, stopped_at): (usize, usize),
+) -> Result<(), String> {
+    let (node, Caller { server, .. }) = another_server(pool).await?;
+    let (process, swaps, images) = (node.process.clone(), Cell::new(0), Rc::new(RefCell::new(None)));
+    let (kept, wakes_at) = (images.clone(), pool.world.now() + ms(4000));
+    drop(upon(pool, move |pool, access, place| {
+        let is_swap = Rc::ptr_eq(access.sender, &process) && swaps_head(access, place);
+        swaps.update(|swaps| swaps + usize::from(is_swap));
+        if is_swap && swaps.get() == copied_at {
+            kept.replace(Some(copy(pool)));
+        }
+        (swaps.get() == stopped_at).then(|| process.pause_until(wakes_at)).is_some()
+    }));
+    let (named, host) = (keys.clone(), server.node().context.host.clone());
+    let put_all = move |update: &mut Update| keys.iter().for_each(|key| update.put(key, ""));
+    host.spawn(Box::pin(async move { _ = server.update(named, put_all).await }));
+    pool.world.sleep(ms(300)).await;
+    if let Some(images) = images.take() {
+        restore(pool, &images).await?;
+    }
+    pool.world.sleep((wakes_at + ms(2000)).saturating_sub(pool.world.now())).await;
+    pool.kill(&node);
+    Ok(())
+}
+
+#[test]
+fn a_restore_amid_a_transaction_leaves_all_of_it_or_nothing() {
+    play_with_restores(2, async |pool, server| {
+        for (tags, swaps) in [(2, SWAPS), (3, SWAPS + 12)] {
+            // Each write is three swaps, and has taken effect by its third.
+            let moments = || (3..=swaps).step_by(3);
+            for at in moments()
+                .flat_map(|copied| moments().filter(move |&it| it > copied).map(move |it| (copied, it)))
+            {
+                let keys = Vec::from_iter((0..tags).map(|tag| format!("{tag} of {tags} at {at:?}")));
+                restore_amid(pool, keys.clone(), at).await?;
+                let mut present = 0;
+                for key in &keys {
+                    present += usize::from(said(server.delete(key.clone()).await)?);
+                }
+                require(present % tags == 0, &format!("{present} of {keys:?} have been written"))?;
+            }
+        }
+        Ok(())
     });
 }
