@@ -580,18 +580,15 @@ fn a_time_to_live_runs_from_when_its_write_takes_effect() {
 #[test]
 #[should_panic(expected = "a hold lasts an hour")]
 fn a_hold_that_is_queued_when_its_clock_steps_goes_by_the_majority() {
-    play_on(strict, async |pool, _| {
+    play_on(strict, async |pool, judge| {
         let jumper = [start(pool, Role::Server, 7, 0)];
         let server = connected(pool, &jumper[0]).await?;
         pool.world.sleep(ms(1000)).await;
         let end = pool.world.now() + ms(1000);
-        let hold = |update: &mut client::Update| {
-            update.put_expiring("seat", "held", Expiry::After(HOLD));
-            update.get("seat").and_then(|item| item.expires_at_ms())
-        };
-        let keep_holding = async |_| {
+        let keep_holding = async |seat: String| {
             while pool.world.now() < end {
-                let ends_ms = server.update(["seat"], hold).await.ok().flatten();
+                _ = server.put_expiring(seat.clone(), "held", Expiry::After(HOLD)).await;
+                let ends_ms = judge.server.get(&seat).await.ok().flatten().and_then(|it| it.expires_at_ms());
                 require(ends_ms < Some(Clock::TRUE.unix_ms(end + ms(60_000))), "a hold lasts an hour")?;
                 pool.world.sleep(pool.world.dice.up_to(ms(2))).await;
             }
@@ -601,6 +598,8 @@ fn a_hold_that_is_queued_when_its_clock_steps_goes_by_the_majority() {
             pool.world.sleep(ms(200)).await;
             set_clocks(&jumper, HOUR_MS);
         };
-        futures::join!(futures::future::try_join_all((0..8).map(keep_holding)), step).0.map(drop)
+        futures::join!(futures::future::try_join_all((0..8).map(|n| keep_holding(format!("seat{n}")))), step)
+            .0
+            .map(drop)
     });
 }
