@@ -262,8 +262,12 @@ fn a_long_walk_behind_a_write_ends_before_redis_py_gives_up() {
     };
     play_with(with_large_index, async |scene, mut client| {
         client.pipeline(&["CLIENT SETINFO LIB-NAME redis-py".into()]).await;
-        scene.delay_frames(ms(100));
         client.send("SET k 1\r\nDBSIZE\r\n").await?;
+        // Only the walk is to be slow. At that pace the write could run out of time, or lose its lease.
+        let mut other = scene.connect_to(1);
+        while other.pipeline(&["GET k".into()]).await == ["0"] {}
+        drop(other);
+        scene.delay_frames(ms(100));
         let replies = scene.replies(&mut client, 2).await?;
         require(
             replies[0] == "+OK" && replies[1].starts_with("-UNAVAILABLE walking"),
