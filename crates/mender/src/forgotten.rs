@@ -171,7 +171,7 @@ pub async fn search_for_a_turn(
 ) -> Result<Option<Traces>, Setback> {
     let searcher = Searcher::new(host, turn * 2).for_a_turn(turn, session.searched.clone());
     if map.replicas_on(box_id).any(|(id, ..)| !map.partition(id).unsearched.is_empty()) {
-        searcher.read_beside(&session.address, &session.link, session.pass).await?;
+        searcher.read_beside(&session.address, &session.link, session.pass).await;
     }
     let traces = search(&searcher, map, box_id, session).await?;
     Ok((!searcher.has_paused.get()).then_some(traces))

@@ -105,11 +105,12 @@ impl<'a> Searcher<'a> {
         }
     }
 
-    /// Searches on a second connection, so that a slow read holds up no label on the session's own.
-    pub async fn read_beside(&self, address: &str, link: &Link, pass: Pass) -> Result<(), Setback> {
-        let reader = self.patiently(board::open_reader(self.host, address, link, pass)).await?;
-        self.readers.borrow_mut().insert(address.into(), Rc::new(reader));
-        Ok(())
+    /// Tries to get a second connection, so that a slow read holds up no label on the session's own. A box must not stay
+    /// unsearched for want of one, or replicas that were left behind would get in before its heirs.
+    pub async fn read_beside(&self, address: &str, link: &Link, pass: Pass) {
+        if let Ok(reader) = self.patiently(board::open_reader(self.host, address, link, pass)).await {
+            self.readers.borrow_mut().insert(address.into(), Rc::new(reader));
+        }
     }
 
     /// The link on which to search this boot of a box, if not its session's own.
