@@ -252,14 +252,15 @@ fn nobody_waits_long_for_memory() {
     });
 }
 
+fn with_large_index(recipe: &mut Recipe) {
+    recipe.region_bytes = 256 << 20;
+    (recipe.geometry.partitions, recipe.geometry.arrays, recipe.geometry.buckets_per_partition) =
+        (4, 4, 65_536);
+    recipe.geometry.segment_bytes = 256 << 10;
+}
+
 #[test]
 fn a_long_walk_behind_a_write_ends_before_redis_py_gives_up() {
-    let with_large_index = |recipe: &mut Recipe| {
-        recipe.region_bytes = 256 << 20;
-        (recipe.geometry.partitions, recipe.geometry.arrays, recipe.geometry.buckets_per_partition) =
-            (4, 4, 65_536);
-        recipe.geometry.segment_bytes = 256 << 10;
-    };
     play_with(with_large_index, async |scene, mut client| {
         client.pipeline(&["CLIENT SETINFO LIB-NAME redis-py".into()]).await;
         client.send("SET k 1\r\nDBSIZE\r\n").await?;
@@ -275,5 +276,18 @@ fn a_long_walk_behind_a_write_ends_before_redis_py_gives_up() {
         )?;
         let alone = client.pipeline(&["DBSIZE".into()]).await;
         require(alone == [":1"], format!("{alone:?}"))
+    });
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "-UNKNOWN")]
+fn a_write_is_done_though_the_network_has_just_become_slow() {
+    play_with(with_large_index, async |scene, mut client| {
+        client.pipeline(&["CLIENT SETINFO LIB-NAME redis-py".into()]).await;
+        scene.delay_frames(ms(100));
+        client.send("SET k 1\r\nDBSIZE\r\n").await?;
+        let replies = scene.replies(&mut client, 2).await?;
+        require(replies[0] == "+OK", format!("{replies:?}"))
     });
 }
