@@ -222,3 +222,9 @@ That narrows it, and does not close it: thousands of late writes overwrite that 
 
 Two smaller things. A segment whose word goes back to a lease that has given it up is free again only when that lease ends. And the word after a folded head equals that head, so a CAS of it that
 lands exactly 8 bytes early would pass for the swap. The simulator misdirects writes by whole slots.
+
+## A trial with claims, which failed
+
+It was tried in the model of `evidence.rs` only. A step that does without a replica first claims that for its view, in the notes of the other two, and a view may not do without two different replicas.
+With a slot that goes back at any time, the model still finds a stale read with two writes in one view: one twin's author does without no replica, so it makes no claim. Whether the code's signatures would catch that case was not checked.
+The rule would also cost a view change whenever the late follower changes. Left to try: notes that name their author.

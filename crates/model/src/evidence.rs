@@ -3,7 +3,8 @@
 //! It runs [`Heard::lack`] and [`Heard::note_takers`]. Two steps run at once. Each hears its replicas at one moment, makes
 //! its swaps and leaves its notes one by one, and may die between any two. There is one map.
 //!
-//! The slot goes back only between steps, and no rank or view is given twice: [`twins`](crate::twins) has a model of that.
+//! A trial: the slot goes back at any time. A step that does without a replica first **claims** that for its view, in the
+//! notes of the other two. A view that has done without one replica may not do without another.
 
 use std::collections::BTreeSet;
 
@@ -27,6 +28,7 @@ pub enum Omission {
     Heeding,
     /// A replica that lags gets no note.
     LaggardsNote,
+    Claims,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -59,7 +61,9 @@ pub enum Task {
         rank: Rank,
         in_reach: [bool; 3],
     },
-    Copy(Replica, StateId),
+    /// It fails if the note there is no longer the one that was read.
+ Claim { on: Replica, view: View, missed: Replica, read: Option<Rank> },
+ Copy(Replica, StateId),
     Note(Replica, StateId),
     Answer(StateId),
 }
@@ -77,6 +81,7 @@ pub enum Action {
 pub struct World {
     slots: [Slot; 3],
     notes: [Option<Rank>; 3],
+ claims: [Option<(View, Replica)>; 3],
     /// All that each replica has held. It is empty once a slot has gone back.
     held: BTreeSet<(Replica, Slot)>,
     steps: Vec<Vec<Task>>,
@@ -107,8 +112,11 @@ impl World {
         replicas.iter().map(|replica| (replica, self.notes[replica as usize])).collect()
     }
 
-    fn state_at(&self, rank: Rank) -> StateId {
-        self.ledger.states().find(|&state| self.ledger.rank(state) == rank).expect("the rank was heard")
+    fn state_at(&self, heard: &Heard, rank: Rank) -> StateId {
+        let [first, second] = group().followers(rank.view);
+        let holders = heard.holding(|vote| vote.rank == rank);
+        let holder = [second, first, group().primary(rank.view)].into_iter().find(|&it| holders.contains(it));
+        self.slots[holder.expect("the rank was heard") as usize].0
     }
 
     fn swap(&mut self, replica: Replica, slot: Slot) {
@@ -144,35 +152,33 @@ impl World {
     }
 
     /// Returns what follows from `task`, or `None` if it fails.
-    fn run(&mut self, task: Task) -> Option<Vec<Task>> {
+    fn run(&mut self, task: Task, writes: usize) -> Option<Vec<Task>> {
         match task {
             Task::Promise { on, expected, view } => {
                 (self.slots[on as usize] == expected).then(|| self.swap(on, (expected.0, view)))?;
             }
             Task::Propose { expected, base, rank, in_reach } => {
                 let primary = group().primary(rank.view);
-                let begins_view = self.ledger.rank(base).view != rank.view;
-                let repeats = |it: Rank| it == rank || (begins_view && it.view == rank.view);
-                let is_new = !self.ledger.states().any(|state| repeats(self.ledger.rank(state)));
-                let state = (self.slots[primary as usize] == expected && is_new)
-                    .then(|| self.ledger.make(rank, base))?;
+                let state = (self.slots[primary as usize] == expected && self.ledger.writes() < writes).then(|| self.ledger.make(rank, base))?;
                 self.swap(primary, (state, rank.view));
                 let in_reach = ReplicaSet::of(|it| in_reach.get(it as usize) == Some(&true));
                 return Some(self.finish(self.hear(in_reach), state));
             }
             Task::Copy(follower, state) => {
                 let rank = self.ledger.rank(state);
-                let (heard, base) = (self.hear(follower.into()), self.ledger.base_rank(state));
-                match heard.copy(follower, rank) {
-                    Copying::Swap if base.view != rank.view && heard.would_undo_commit(base, rank) => {
-                        return None;
-                    }
-                    Copying::Done => {}
+                match self.hear(follower.into()).copy(follower, rank) {
+                    Copying::Done => self.ledger.descends(self.slots[follower as usize].0, state).then_some(())?,
                     Copying::Swap => self.swap(follower, (state, rank.view)),
                     Copying::Refused => return None,
                 }
             }
-            Task::Note(taker, state) => {
+            Task::Claim { on, view, missed, read } => {
+ let is_free = self.claims[on as usize].is_none_or(|it| it.0 < view || it == (view, missed));
+ (is_free && self.notes[on as usize] == read).then_some(())?;
+ self.claims[on as usize] = Some((view, missed));
+}
+Task::Note(taker, state) => {
+ self.claims[taker as usize].is_none_or(|it| it.0 <= self.ledger.rank(state).view).then_some(())?;
                 let note = &mut self.notes[taker as usize];
                 note.is_none_or(|noted| !are_rivals(noted, self.ledger.rank(state))).then_some(())?;
                 *note = Some(self.ledger.rank(state)).max(*note);
@@ -188,7 +194,7 @@ impl Search {
     fn begin(&self, world: &World, replicas: ReplicaSet, actions: &mut Vec<Action>) {
         let (heard, notes, ledger) = (world.hear(replicas), world.read_notes(replicas), &world.ledger);
         let read = heard.read().expect("it is a quorum");
-        let (rank, latest) = (read.rank(), world.state_at(read.rank()));
+        let (rank, latest) = (read.rank(), world.state_at(&heard, read.rank()));
         let is_first = ledger.base_rank(latest).view != rank.view;
         if (self.omission != Omission::Heeding && heard.lack(notes, None).is_some())
             || (is_first && heard.would_undo_commit(ledger.base_rank(latest), rank))
@@ -197,6 +203,12 @@ impl Search {
         }
         let holders = heard.holding(|vote| vote.rank == rank);
         let is_vouched_for = notes.vouch_for(rank);
+ let begins_again = is_first && !heard.holding(|it| it.rank.view == rank.view && it.rank < rank).is_empty();
+ if begins_again { return; }
+ let claims = |used: ReplicaSet, view| {
+   let missed = group().members().minus(used).iter().next().filter(|_| self.omission != Omission::Claims);
+   Vec::from_iter(used.iter().filter_map(|on| Some(Task::Claim { on, view, missed: missed?, read: world.notes[on as usize] })))
+ };
         if is_vouched_for || holders.len() >= 2 {
             actions.extend((!ledger.descends(latest, ledger.committed())).then_some(Action::StaleRead));
         }
@@ -208,9 +220,9 @@ impl Search {
         } else if read != Read::ProposeAgain(rank)
             && (holders | (replicas & group().following(rank.view))).len() >= 2
         {
-            actions.push(Action::Begin(world.finish(heard, latest)));
+            actions.push(Action::Begin([claims(replicas, rank.view), world.finish(heard, latest)].concat()));
         }
-        let is_settled = read == Read::Committed(rank) || is_vouched_for;
+        let is_settled = (read == Read::Committed(rank) && heard.straggler(rank).is_none()) || is_vouched_for;
         for usable in quorums().filter(|&it| replicas.includes(it) && ledger.writes() < self.writes) {
             let Ok(write) = heard.write(usable, View::default()) else { continue };
             if write.rank.view.number > self.views || (write.rank.view == rank.view && !is_settled) {
@@ -225,7 +237,7 @@ impl Search {
             let in_reach = Replica::POSITIONS.map(|it| usable.contains(it));
             let propose =
                 Task::Propose { expected: slot(write.primary), base: latest, rank: write.rank, in_reach };
-            actions.push(Action::Begin(promises.chain([propose]).collect()));
+            actions.push(Action::Begin(claims(usable, write.rank.view).into_iter().chain(promises).chain([propose]).collect()));
         }
     }
 }
@@ -238,7 +250,7 @@ impl Model for Search {
         let slot = (StateId::INITIAL, View::default());
         vec![World {
             slots: [slot; 3],
-            notes: [None; 3],
+            notes: [None; 3], claims: [None; 3],
             held: Replica::POSITIONS.map(|replica| (replica, slot)).into(),
             steps: Vec::new(),
             ledger: Ledger::new(),
@@ -251,7 +263,7 @@ impl Model for Search {
         if world.steps.len() < STEPS_MAX {
             quorums().for_each(|replicas| self.begin(world, replicas, actions));
         }
-        if world.steps.is_empty() {
+        {
             actions.extend(world.held.iter().map(|&(replica, slot)| Action::GoBack(replica, slot)));
         }
     }
@@ -262,7 +274,7 @@ impl Model for Search {
             Action::Begin(tasks) => world.steps.push(tasks),
             Action::GoOn(step) => {
                 let tasks = world.steps.remove(step);
-                let rest = world.run(tasks[0]).map(|more| [&more, &tasks[1..]].concat());
+                let rest = world.run(tasks[0], self.writes).map(|more| [&more, &tasks[1..]].concat());
                 world.steps.extend(rest.filter(|rest| !rest.is_empty()));
             }
             Action::Die(step) => drop(world.steps.remove(step)),
