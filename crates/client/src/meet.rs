@@ -390,8 +390,14 @@ impl<'a> Errand<'a> {
         // Its coordinator may be dead, and no call may fail for that. One that shows that it is alive gets longer.
         let mut patience = intent.note.patience.min(self.time_left()? / 4);
         let mut limit = self.time_left()? * 2 / 3;
+        let follows_slowly = has_waited && intent.note.patience >= SLOW_PATIENCE && intent.closes;
         if self.progress.is_none() {
-            limit = limit.min(self.time_left()?.saturating_sub(round_trip * KEPT_ROUND_TRIPS)).max(patience);
+            let spare_time = self.time_left()?.saturating_sub(round_trip * KEPT_ROUND_TRIPS);
+            if follows_slowly && spare_time.is_zero() {
+                // It would not end in what is left, and this call needs that to get in before the next one.
+                patience = Duration::ZERO;
+            }
+            limit = limit.min(spare_time).max(patience);
         }
         if self.is_slow {
             // With its last time it could only spoil a living rival's work, and not do its own.
@@ -400,7 +406,7 @@ impl<'a> Errand<'a> {
         }
         if own.is_some_and(|own| own < (intent.note.began_ms, intent.id)) {
             patience = patience.min(context.suspect_after().max(round_trip * YOUNGER_ROUND_TRIPS));
-            if has_waited && intent.note.patience >= SLOW_PATIENCE && intent.closes {
+            if follows_slowly {
                 // A slow rival will not end in that time, but the one that was aborted before it would be back.
                 patience = Duration::ZERO;
             }

@@ -17,6 +17,8 @@ use crate::shared::Shared;
 use crate::update::{Excerpt, LAPSED, Needs, PARTED, Update};
 
 const BEAT_EVERY: Duration = Duration::from_millis(40);
+/// A call that has waited needs about so many to see that its keys are open, and to write them, if it loses one race.
+const GAP_ROUND_TRIPS: u32 = 24;
 
 /// One attempt, in a call that has lasted for `waited`. `None` if it has changed nothing, and is worth another.
 pub async fn run_slowly<Seen, Thought, T>(
@@ -36,10 +38,8 @@ pub async fn run_slowly<Seen, Thought, T>(
     let outcome = async {
         let mut excerpts = coordinator.for_each(0..coordinator.tags.len(), |it| coordinator.read(it)).await?;
         // Those who have waited for the slow transaction before this one go first.
-        shared
-            .host()
-            .sleep(shared.context().suspect_after().min(coordinator.errand().time_left()? / 8))
-            .await;
+        let gap = shared.context().suspect_after().max(shared.context().round_trip.get() * GAP_ROUND_TRIPS);
+        shared.host().sleep(gap.min(coordinator.errand().time_left()? / 4)).await;
         let attempt = coordinator.new_attempt(SLOW_PATIENCE)?;
         let prepared = coordinator.prepare_slowly(&attempt, &mut excerpts, look, think, change).await;
         drop(excerpts);
