@@ -339,15 +339,22 @@ impl Map {
 
     /// Whether a box has an active replica under this boot.
     pub fn is_serving(&self, box_id: BoxId, boot: BootId) -> bool {
-        self.serving_boot(box_id) == Some(boot)
+        self.boot_if_any(box_id, |membership, replica| membership.active().contains(replica)) == Some(boot.0)
     }
 
-    /// The boot under which a box has an active replica. That takes a later map than the one which let it in.
-    pub fn serving_boot(&self, box_id: BoxId) -> Option<BootId> {
-        let boot = self.member(box_id)?.boot;
-        let is_active =
-            self.partitions.iter().any(|partition| partition.active_boxes().any(|it| it == box_id));
-        (is_active && boot != FORGOTTEN_BOOT).then_some(BootId(boot))
+    /// The boot that was let in, if the box is known to have got that map. It has if it was fenced or made active since.
+    pub(crate) fn labelled_boot(&self, box_id: BoxId) -> Option<u64> {
+        self.boot_if_any(box_id, |membership, replica| {
+            let since = membership.status(replica).since();
+            since.is_none_or(|since| membership.fenced_at(Generation(since.0 + 1)).contains(replica))
+        })
+    }
+
+    /// The boot that was let in, if one of the box's replicas is as `wanted`.
+    pub(crate) fn boot_if_any(&self, box_id: BoxId, wanted: fn(&Membership, Replica) -> bool) -> Option<u64> {
+        let boot = Some(self.member(box_id)?.boot).filter(|&it| it != FORGOTTEN_BOOT)?;
+        let mut replicas = self.replicas_on(box_id);
+        replicas.any(|(id, replica, _)| wanted(&self.partition(id).membership, replica)).then_some(boot)
     }
 
     pub fn to_ballot(&self) -> Ballot {

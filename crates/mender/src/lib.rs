@@ -46,6 +46,7 @@ mod kit;
 mod leader;
 mod lists;
 mod memory;
+mod missed;
 mod patrol;
 mod placement;
 mod reap;

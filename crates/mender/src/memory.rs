@@ -56,6 +56,11 @@ impl Memory {
         if memo.pool == pool { memo.version } else { MapVersion::default() }
     }
 
+    /// Whether that map has no box which `map` lacks.
+    pub fn knows_only_boxes_of(&self, map: &Map) -> bool {
+        self.memo.borrow().addresses.iter().all(|address| map.find_any(address).is_some())
+    }
+
     /// Returns the bytes for the catalog to keep.
     pub fn note_down(&self, map: &Map) -> Vec<u8> {
         let addresses = map.addresses().map(|(_, address)| address.clone()).collect();

@@ -5,6 +5,7 @@ mod record;
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use client::{Server, Update};
 use futures::future::{join_all, try_join_all};
@@ -49,13 +50,16 @@ fn replace_mender_and_catalog(pool: &Rc<Pool>) {
 
 /// Follows the manual. The boxes come back one after another.
 pub async fn restore(pool: &Rc<Pool>, images: &Images) {
+    restore_with_gaps(pool, images, ms(pool.world.dice.pick(&[0, 0, 200]))).await
+}
+
+pub async fn restore_with_gaps(pool: &Rc<Pool>, images: &Images, gap: Duration) {
     pool.world.note(format_args!("=== all boxes are restored"));
     all_boxes(pool).zip(images).for_each(|(model, image)| put_back(pool, model, image));
     replace_mender_and_catalog(pool);
-    let gap = pool.world.dice.pick(&[0, 0, 200]);
     for model in all_boxes(pool) {
         model.boot(&pool.world);
-        pool.world.sleep(ms(gap)).await;
+        pool.world.sleep(gap).await;
     }
 }
 
@@ -160,7 +164,9 @@ async fn by_trust(pool: &Rc<Pool>, record: &Record) -> Result<(), String> {
     record.note_fork();
     third.lose_power(world);
     put_back(pool, &old, &image);
-    replace_mender_and_catalog(pool);
+    if dice.one_in(2) {
+        replace_mender_and_catalog(pool);
+    }
     [&old, &lagging].iter().for_each(|model| model.boot(world));
     said(admin::trust_disk(pool.operator(), &pool.addresses(), &old.address).await)?;
     pool.eventually(RECOVERY_LIMIT, async || has_let_in(pool, &[old.clone(), lagging.clone()])).await?;

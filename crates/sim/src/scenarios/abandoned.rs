@@ -97,6 +97,33 @@ fn a_disk_from_before_a_restore_undoes_no_later_write() {
     }
 }
 
+#[test]
+fn a_disk_that_was_catching_up_before_a_restore_undoes_no_later_write() {
+    play_unaudited(4, four_partitions, async |pool, Caller { server, .. }| {
+        let (images, model) = (outlive_a_copy(pool, &server).await?, &pool.network.boxes[2]);
+        restart(pool, [model]);
+        upon(pool, |pool, access, _| {
+            let is_fenced =
+                |it: &layout::Partition| it.membership.fenced_at(it.membership.generation()).len() == 3;
+            let strikes = map_staged(access)
+                .is_some_and(|map| !is_all_active(&map) && map.partitions.iter().all(is_fenced));
+            strikes.then(|| access.sender.pause_until(pool.world.now() + ms(60_000))).is_some()
+        })
+        .await?;
+        let abandoned = image_of(model);
+        restore(pool, &images).await;
+        write_all(pool, &server, "restored").await?;
+        pool.world.sleep(ms(500)).await;
+        roll_back(pool, model, abandoned);
+        model.boot(&pool.world);
+        for _ in 0..20 {
+            pool.world.sleep(ms(50)).await;
+            none_but(&server, "restored").await?;
+        }
+        Ok(())
+    });
+}
+
 /// A known issue. Its notes of the other boxes are above their notches, so those count as old disks.
 #[test]
 #[should_panic(expected = "gets end as [Err(Unavailable)")]
@@ -118,7 +145,8 @@ fn a_box_that_was_added_after_the_copy_does_not_mix_its_keys_into_a_restore() {
     play_unaudited(4, adjust, async |pool, Caller { server, .. }| {
         let (mut images, added) = (outlive_a_copy(pool, &server).await?, pool.network.boxes[6].clone());
         ask(pool, Wish::Add { address: added.address.clone(), rack: String::new() }).await?;
-        let serves = |map: &Map| map.find(&added.address).is_some_and(|it| map.serving_boot(it).is_some());
+        let serves =
+            |map: &Map| map.find(&added.address).is_some_and(|it| map.is_serving(it, added.greeting().boot));
         await_map(pool, "the new box gets no replica", serves).await?;
         *images.last_mut().expect("there are boxes") = image_of(&added);
         restore(pool, &images).await;

@@ -29,7 +29,7 @@ fn play_with_restores(
 }
 
 async fn restore(pool: &Rc<Pool>, images: &Images) -> Result<(), String> {
-    forks::restore(pool, images).await;
+    forks::restore_with_gaps(pool, images, ms(200)).await;
     all_active(pool).await
 }
 

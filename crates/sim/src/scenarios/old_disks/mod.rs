@@ -7,6 +7,7 @@ mod small_pools;
 mod storms;
 mod story;
 mod survivors;
+mod trusted;
 mod unanswered;
 mod witnesses;
 

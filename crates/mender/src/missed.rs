@@ -1,0 +1,60 @@
+//! Elections on an old map. A trusted disk's label may have gone back, and the boxes that have the later maps be out.
+
+use layout::{Map, MapVersion, Member, TRUST_MAPS_LEAP};
+
+use crate::canvass::Canvass;
+use crate::forgotten;
+use crate::memory::Memory;
+use crate::session::Session;
+use crate::setback::Setback;
+
+/// See [`TRUST_MAPS_LEAP`].
+const TRUST_GENERATIONS_LEAP: u64 = forgotten::GENERATIONS_LEAP / 16;
+
+/// `status` cannot say this, because it does not see the catalog.
+pub const IF_RESTORED: &str = "If all boxes have been put back to an earlier copy on purpose, put back or empty the \
+    witness-only boxes too, stop or empty every box that was not put back, \
+    stop the menders, delete their catalog, and start them again. Otherwise see `ppool status`";
+
+/// What an election may have missed, because it counts a disk on an operator's word.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Missed {
+    Nothing,
+    PerhapsMaps,
+    /// The catalog knows of later ones, up to this.
+    Maps(MapVersion),
+}
+
+impl Missed {
+    pub fn by(canvass: &Canvass<Session>, memory: &Memory) -> Result<Missed, Setback> {
+        let Canvass { map, members, .. } = canvass;
+        let has_trusted = members
+            .iter()
+            .any(|(box_id, _, it)| map.member(*box_id).is_some_and(|member| it.found.is_trusted(member)));
+        let agreed = memory.agreed(map.pool());
+        if !map.to_ballot().is_behind(agreed.0) {
+            return Ok(if has_trusted { Missed::PerhapsMaps } else { Missed::Nothing });
+        }
+        // Among three boxes no replica can have moved. Giving up moves takes the questions of `recover-map`.
+        if has_trusted && map.members().count() == 3 && memory.knows_only_boxes_of(map) {
+            return Ok(Missed::Maps(agreed));
+        }
+        let why = "the boxes that answer know only of a map that has been replaced. Start the others";
+        Err(Setback::NoElection(format!("{why}. {IF_RESTORED}")))
+    }
+
+    /// Puts the first map of the term beyond them.
+    pub fn leap(self, map: &mut Map, unix_ms: u64) {
+        if let Missed::Maps(agreed) = self {
+            map.version = agreed;
+            // Each box is searched for a doubling that they have begun.
+            map.partitions.iter_mut().for_each(forgotten::doubt);
+            map.boxes.iter_mut().flatten().for_each(Member::forget_boot);
+        }
+        if self != Missed::Nothing {
+            map.version.0 += TRUST_MAPS_LEAP;
+            map.partitions.iter_mut().for_each(|it| it.membership.leap_generations(TRUST_GENERATIONS_LEAP));
+            map.raise_all_floors(unix_ms);
+        }
+    }
+}
