@@ -68,7 +68,7 @@ async fn tick(leader: &Leader<'_>, box_id: BoxId, session: &Session) -> Option<(
         leader.host().timeout(council.patience * 4, turn_page(leader, &map, box_id, session, wanted));
     let Some(filled) = turned.await? else { return start_over(leader, &map, box_id, session).await };
     let next = if wanted != witnesses {
-        wanted.can_note(filled).then_some(wanted)?
+        wanted.is_worth_joining(filled).then_some(wanted)?
     } else if !witnesses.is_settled() {
         (session.shown().version >= map.version && witnesses.can_note(filled)).then_some(())?;
         if !witnesses.is_new() {

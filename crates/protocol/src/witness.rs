@@ -78,6 +78,14 @@ impl Witnesses {
         Witnesses { current: list, former: self.current }
     }
 
+    /// Whether to begin this change while only `filled` have notes. A list that grows by witnesses without notes needs more
+    /// answers, and has no more to give them.
+    pub fn is_worth_joining(self, filled: BoxSet) -> bool {
+        let (added, grows) =
+            (self.current.minus(self.former), !self.is_new() && self.former.minus(self.current).is_empty());
+        self.can_note(filled) && (!grows || (added & filled).len() * 2 > added.len())
+    }
+
     /// Ends a change. The box must have shown the map with these lists, have been fenced, and then have been `secured`
     /// with them. So an image that knows only the old list fails by that list, and no step is left that notes only there.
     pub fn settle(self, secured: Secured) -> Witnesses {

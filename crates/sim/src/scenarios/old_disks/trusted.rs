@@ -3,6 +3,11 @@
 use super::super::growth::{first_key_in, has_doubled, one_partition_of_many_keys, start_growing_mender};
 use super::*;
 
+fn bare_with_a_spare(recipe: &mut Recipe) {
+    bare(recipe);
+    recipe.spares = 1;
+}
+
 fn with_many_keys(recipe: &mut Recipe) {
     three(recipe);
     one_partition_of_many_keys(recipe);
@@ -58,5 +63,23 @@ fn a_trusted_disk_from_before_a_doubling_serves() {
         start_growing_mender(pool);
         has_doubled(pool).await?;
         story.tell(&[Wait(5000), GoBack, Wait(2000), Trust(OLD), Served]).await
+    });
+}
+
+/// With it the lists would need two answers for each write, and still have only two witnesses to give them.
+#[test]
+fn a_witness_that_is_lost_before_it_has_notes_joins_no_list() {
+    play_on(bare_with_a_spare, async |pool, caller| {
+        let story = Story::new(pool, caller, Replica::POSITIONS);
+        let spare = story.the(SPARE).clone();
+        let lost = upon(pool, move |pool, access, _| {
+            let is_added = map_written(access).is_some_and(|map| !map.witness_boxes.is_empty());
+            is_added
+                .then(|| pool.network.cut(None, Some(spare.process()), pool.world.now() + ms(600_000)))
+                .is_some()
+        });
+        story.tell(&[Put, AddWitness(SPARE)]).await?;
+        lost.await?;
+        story.tell(&[Wait(8000), Down(THIRD), Wait(1000), Served]).await
     });
 }
