@@ -55,21 +55,6 @@ impl Label {
         Twin::at(LABELS_START, label_room_bytes(region_bytes))
     }
 
-    /// Whether its disk is not the one that `map` has seen serve. A box is labelled with the map that lets it in before it
-    /// serves, so along one history the two agree on that boot. Otherwise the disk is older, or is from a future that a
-    /// restore has given up. No witness exposes the latter, for its notch is the higher.
-    pub fn is_disowned_by(&self, map: &Map) -> bool {
-        self.agreed_boot().zip(map.labelled_boot(self.box_id)).is_some_and(|(own, known)| own != known)
-    }
-
-    /// The boot that its map has let in, unless that may be a mere proposal. A map that lets boxes in leaves one replica
-    /// fenced in each of their partitions, so a second fence shows a later map.
-    fn agreed_boot(&self) -> Option<u64> {
-        self.map.boot_if_any(self.box_id, |membership, replica| {
-            membership.active().contains(replica) || membership.fenced_at(membership.generation()).len() > 1
-        })
-    }
-
     /// What counts of this second copy, if it was written after the `first`. Its write may never have ended, so it
     /// does not vouch for its boot.
     pub fn overrule(self, first: &Label) -> Option<Label> {

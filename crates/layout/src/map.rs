@@ -5,8 +5,8 @@ use std::fmt;
 
 use fabric::{BootId, Greeting};
 use protocol::{Ballot, BoxId, BoxSet, CaughtUp, Group, Growth, Membership, PerReplica, Replica, ReplicaSet};
-use protocol::{Floor, Generation, Term, Timeline, Voters, Witnesses};
-use serde::{Deserialize, Serialize};
+use protocol::{Floor, Generation, Lineage, Term, Timeline, Voters, Witnesses};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::deed::Deed;
 use crate::geometry::{Array, Bucket, Fingerprint, Geometry, Owner, PartitionId, PoolId};
@@ -35,6 +35,15 @@ pub struct Map {
     pub timeline: Timeline,
     /// The boxes that only keep notes. They are no members: they have no label, and are never opened.
     pub witness_boxes: BTreeMap<BoxId, WitnessBox>,
+    /// Those of the members that have no active replica. Without any, the bytes of a map end before this field. So it
+    /// must stay the last, here and in a label.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty", deserialize_with = "unless_at_end")]
+    pub lineages: BTreeMap<BoxId, Lineage>,
+}
+
+/// A checksum has covered the bytes, so only their end can be in the way.
+fn unless_at_end<'de, D: Deserializer<'de>>(bytes: D) -> Result<BTreeMap<BoxId, Lineage>, D::Error> {
+    Ok(BTreeMap::deserialize(bytes).unwrap_or_default())
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,6 +124,10 @@ impl Member {
     /// From now on the box must be let in by a mender, as if it had restarted.
     pub fn forget_boot(&mut self) {
         self.boot = FORGOTTEN_BOOT;
+    }
+
+    pub(crate) fn has_forgotten_boot(&self) -> bool {
+        self.boot == FORGOTTEN_BOOT
     }
 }
 
@@ -339,22 +352,9 @@ impl Map {
 
     /// Whether a box has an active replica under this boot.
     pub fn is_serving(&self, box_id: BoxId, boot: BootId) -> bool {
-        self.boot_if_any(box_id, |membership, replica| membership.active().contains(replica)) == Some(boot.0)
-    }
-
-    /// The boot that was let in, if the box is known to have got that map. It has if it was fenced or made active since.
-    pub(crate) fn labelled_boot(&self, box_id: BoxId) -> Option<u64> {
-        self.boot_if_any(box_id, |membership, replica| {
-            let since = membership.status(replica).since();
-            since.is_none_or(|since| membership.fenced_at(Generation(since.0 + 1)).contains(replica))
-        })
-    }
-
-    /// The boot that was let in, if one of the box's replicas is as `wanted`.
-    pub(crate) fn boot_if_any(&self, box_id: BoxId, wanted: fn(&Membership, Replica) -> bool) -> Option<u64> {
-        let boot = Some(self.member(box_id)?.boot).filter(|&it| it != FORGOTTEN_BOOT)?;
-        let mut replicas = self.replicas_on(box_id);
-        replicas.any(|(id, replica, _)| wanted(&self.partition(id).membership, replica)).then_some(boot)
+        let is_active = |(id, replica, _)| self.partition(id).membership.active().contains(replica);
+        self.member(box_id).is_some_and(|it| it.admits(boot) && !it.has_forgotten_boot())
+            && self.replicas_on(box_id).any(is_active)
     }
 
     pub fn to_ballot(&self) -> Ballot {

@@ -9,6 +9,7 @@ use futures::future::join_all;
 use layout::{BoxId, LabelError, Map, Nameplate, Term, WitnessBox};
 use protocol::{Disk, Roll};
 
+use crate::disowned;
 use crate::examine::examine;
 use crate::session::{Identity, Session};
 
@@ -17,6 +18,9 @@ pub const STRANGER: &str =
 
 /// A box that has answered.
 pub trait Answer {
+    /// Whoever has it may change the box's disk.
+    const MAY_WRITE: bool = false;
+
     fn address(&self) -> &str;
     /// It may use the region.
     fn link(&self) -> &Link;
@@ -25,6 +29,8 @@ pub trait Answer {
 }
 
 impl Answer for Session {
+    const MAY_WRITE: bool = true;
+
     fn address(&self) -> &str {
         &self.address
     }
@@ -46,7 +52,8 @@ impl Answer for Session {
 fn newest(answers: &[impl Answer]) -> Option<&Map> {
     let maps = || answers.iter().flat_map(|answer| &answer.identity().label).map(|label| &label.map);
     let pool = maps().max_by_key(|map| maps().filter(|other| other.pool() == map.pool()).count())?.pool();
-    maps().filter(|map| map.pool() == pool).max_by_key(|map| map.to_ballot())
+    let newest = maps().filter(|map| map.pool() == pool).max_by_key(|map| map.to_ballot())?;
+    disowned::running_beside(newest, answers.iter().map(Answer::identity)).or(Some(newest))
 }
 
 /// Asks the boxes at the `wanted` addresses, and those of the newest map that it finds there.
@@ -120,6 +127,10 @@ impl<A: Answer> Canvass<A> {
                 Some(_) => strangers.push(answer.address().to_string()),
                 None => {}
             }
+        }
+        if A::MAY_WRITE {
+            let boxes = Vec::from_iter(ours.iter().map(|(box_id, it)| (*box_id, it.link(), it.identity())));
+            host.timeout(patience, disowned::erase_false_notes(&map, &boxes)).await;
         }
         let witnesses = Vec::from_iter(ours.iter().map(|(box_id, answer)| (*box_id, answer.link())));
         let examine = async |(box_id, answer): &(BoxId, A)| {

@@ -26,7 +26,7 @@ pub async fn examine(
         Some(nameplate) if nameplate.series < member.formatted => Verdict::Failed,
         None if found.label.is_err() && found.is_trusted(member) => Verdict::NoNotch,
         _ if found.is_trusted(member) => on_somebodys_word,
-        _ if found.label.as_ref().is_ok_and(|label| label.is_disowned_by(map)) => Verdict::Failed,
+        _ if found.is_disowned_by(map) => Verdict::Failed,
         // Its series began in a map that `recover-map` has given up.
         Some(_) if found.is_ahead_of(member) => Verdict::Unknown,
         None if member.witnesses.is_new() => Verdict::NoNotch,

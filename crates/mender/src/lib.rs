@@ -37,6 +37,7 @@ mod catch_up;
 mod config;
 mod council;
 mod deeds;
+mod disowned;
 mod examine;
 mod forgotten;
 mod grow;

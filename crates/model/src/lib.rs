@@ -23,6 +23,7 @@
 //! - **Agreement on the map, and grace.** The map is one linearizable register, and a fence always holds.
 //!   [`council`] is a model of its own, which shows the first.
 //! - **Witnesses.** They expose an image that lacks what was secured. [`notch`] is a model of its own, which shows that.
+//! - **Restores.** `lineage.rs` has a model of the disk that one has replaced.
 //! - **Other buckets.** A catch-up has one bucket to pass. [`growth`] and [`transaction`] have models of their own, with two.
 //! - **Time.** [`guard`] has a model of its own.
 //! - **Faults beyond the promise.** No second replica forgets before the first is active again. An old disk holds
@@ -45,6 +46,8 @@ pub mod guard;
 mod hearing;
 mod leader;
 mod ledger;
+#[cfg(test)]
+mod lineage;
 mod map;
 pub mod notch;
 mod observe;

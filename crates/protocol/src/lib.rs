@@ -20,7 +20,8 @@
 //! 11. [`evidence`]: what a step owes for doing without a replica.
 //!
 //! The map itself is agreed on by the rules of [`term`], [`voters`] and [`election`]. [`witness`] tells a disk that
-//! has gone back to an image, and [`belief`] says when that stands in for catching up.
+//! has gone back to an image, and [`belief`] says when that stands in for catching up. [`lineage`] tells a disk that a
+//! restore has left out.
 //!
 //! # Why no acknowledged write is lost
 //!
@@ -51,6 +52,7 @@ pub mod evidence;
 pub mod floor;
 pub mod group;
 pub mod growth;
+pub mod lineage;
 pub mod membership;
 pub mod rank;
 pub mod recovery;
@@ -68,6 +70,7 @@ pub use evidence::{Lack, Notes};
 pub use floor::{Floor, Timeline};
 pub use group::Group;
 pub use growth::{Frozen, Growth, Taken};
+pub use lineage::Lineage;
 pub use membership::{Membership, Move, Ruling, Status};
 pub use rank::{Generation, Mark, Rank, View};
 pub use recovery::{CatchUp, CaughtUp, Covered, Fenced, Need, Outvoted, OwnDisk, Passed, Repair};

@@ -204,6 +204,7 @@ pub fn label() -> Label {
         voters: protocol::Voters::first([0, 2, 3].map(BoxId).into_iter().collect()),
         partitions,
         witness_boxes: [(BoxId(1), witness)].into(),
+        lineages: Default::default(),
     };
     Label { box_id: BoxId(2), boot: 2, promised: Term(9), map }
 }

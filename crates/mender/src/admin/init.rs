@@ -81,6 +81,7 @@ pub async fn init_with(
         partitions: Vec::new(),
         timeline: Default::default(),
         witness_boxes: Default::default(),
+        lineages: Default::default(),
     };
     for BoxEntry { address, rack } in witnesses.iter().cloned() {
         let box_id = lists::free_id(&map).expect("they have been counted");

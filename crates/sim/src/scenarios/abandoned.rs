@@ -76,13 +76,22 @@ async fn bring_back_a_disk(pool: &Rc<Pool>, server: &Server, was_down: bool) -> 
     cut_off.await?;
     write_all(pool, server, "restored").await?;
     pool.world.sleep(ms(500)).await;
-    roll_back(pool, &model, abandoned);
+    undoes_nothing(pool, server, &model, abandoned).await.map(|()| model)
+}
+
+async fn undoes_nothing(
+    pool: &Pool,
+    server: &Server,
+    model: &Rc<ModelBox>,
+    disk: Vec<u8>,
+) -> Result<(), String> {
+    roll_back(pool, model, disk);
     model.boot(&pool.world);
     for _ in 0..20 {
         pool.world.sleep(ms(50)).await;
         none_but(server, "restored").await?;
     }
-    Ok(model)
+    Ok(())
 }
 
 #[test]
@@ -102,9 +111,7 @@ fn a_disk_that_was_catching_up_before_a_restore_undoes_no_later_write() {
     bring_back_a_disk_that_was_catching_up(true);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "gets answer with")]
 fn a_disk_that_was_not_yet_fenced_before_a_restore_undoes_no_later_write() {
     bring_back_a_disk_that_was_catching_up(false);
 }
@@ -133,25 +140,81 @@ fn bring_back_a_disk_that_was_catching_up(was_fenced: bool) {
         restore(pool, &images).await;
         write_all(pool, &server, "restored").await?;
         pool.world.sleep(ms(500)).await;
-        roll_back(pool, model, abandoned);
-        model.boot(&pool.world);
-        for _ in 0..20 {
-            pool.world.sleep(ms(50)).await;
-            none_but(&server, "restored").await?;
-        }
-        Ok(())
+        undoes_nothing(pool, &server, model, abandoned).await
     });
 }
 
-/// A known issue. Its notes of the other boxes are above their notches, so those count as old disks.
+/// The restored pool has let the box in, and has got no further with it.
+#[test]
+fn a_disk_from_before_a_restore_does_not_pass_for_one_that_is_catching_up() {
+    play_unaudited(4, four_partitions, async |pool, Caller { server, .. }| {
+        let (images, model) = (outlive_a_copy(pool, &server).await?, &pool.network.boxes[2]);
+        let abandoned = image_of(model);
+        restore(pool, &images).await;
+        write_all(pool, &server, "restored").await?;
+        all_active(pool).await?;
+        restart(pool, [model]);
+        upon(pool, |pool, access, _| {
+            let strikes = Rc::ptr_eq(access.target, &pool.network.boxes[2]) && map_staged(access).is_some();
+            strikes.then(|| access.target.process().pause_until(pool.world.now() + ms(60_000))).is_some()
+        })
+        .await?;
+        undoes_nothing(pool, &server, model, abandoned).await
+    });
+}
+
+/// Its notes of the other boxes are above their notches, and its label has the highest ballot.
+#[test]
+fn keys_are_served_beside_a_disk_from_before_a_restore() {
+    for was_down in [false, true] {
+        play_unaudited(4, four_partitions, async move |pool, Caller { server, .. }| {
+            let model = bring_back_a_disk(pool, &server, was_down).await?;
+            pool.network.reset(ms(0), |_, _| true);
+            pool.world.sleep(ms(500)).await;
+            all_are(pool, &server, "restored").await?;
+            await_map(pool, "the box is not rebuilt", |map| serves(map, &model)).await
+        });
+    }
+}
+
+fn serves(map: &Map, model: &ModelBox) -> bool {
+    map.find(&model.address).is_some_and(|it| map.is_serving(it, model.greeting().boot))
+}
+
+#[test]
+fn a_mender_is_elected_beside_a_disk_from_before_a_restore() {
+    elect_beside_an_abandoned_map(false);
+}
+
+/// A known issue. Each map disowns the other's disks, and no box shows which of them has served last.
 #[test]
 #[should_panic(expected = "gets end as [Err(Unavailable)")]
-fn keys_are_served_beside_a_disk_from_before_a_restore() {
-    play_unaudited(4, four_partitions, async |pool, Caller { server, .. }| {
-        bring_back_a_disk(pool, &server, false).await?;
-        pool.network.reset(ms(0), |_, _| true);
-        pool.world.sleep(ms(500)).await;
-        all_are(pool, &server, "restored").await
+fn a_mender_is_elected_though_a_disk_from_before_a_restore_returns_amid_a_power_loss() {
+    elect_beside_an_abandoned_map(true);
+}
+
+fn elect_beside_an_abandoned_map(all_restart: bool) {
+    play_unaudited(4, four_partitions, async move |pool, Caller { server, .. }| {
+        let (images, model) = (outlive_a_copy(pool, &server).await?, &pool.network.boxes[2]);
+        for _ in 0..8 {
+            let term = pool.map().ok_or("no map")?.term;
+            kill_all(pool, Role::Mender);
+            pool.start(Role::Mender);
+            await_map(pool, "no new term", |map| map.term > term).await?;
+        }
+        let abandoned = image_of(model);
+        restore(pool, &images).await;
+        write_all(pool, &server, "restored").await?;
+        all_active(pool).await?;
+        kill_all(pool, Role::Mender);
+        restart(pool, pool.network.boxes.iter().filter(|_| all_restart));
+        roll_back(pool, model, abandoned);
+        model.boot(&pool.world);
+        pool.start(Role::Mender);
+        pool.world.sleep(ms(1000)).await;
+        none_but(&server, "restored").await?;
+        all_are(pool, &server, "restored").await?;
+        await_map(pool, "the box is not rebuilt", |map| serves(map, model)).await
     });
 }
 
@@ -164,9 +227,7 @@ fn a_box_that_was_added_after_the_copy_does_not_mix_its_keys_into_a_restore() {
     play_unaudited(4, adjust, async |pool, Caller { server, .. }| {
         let (mut images, added) = (outlive_a_copy(pool, &server).await?, pool.network.boxes[6].clone());
         ask(pool, Wish::Add { address: added.address.clone(), rack: String::new() }).await?;
-        let serves =
-            |map: &Map| map.find(&added.address).is_some_and(|it| map.is_serving(it, added.greeting().boot));
-        await_map(pool, "the new box gets no replica", serves).await?;
+        await_map(pool, "the new box gets no replica", |map| serves(map, &added)).await?;
         *images.last_mut().expect("there are boxes") = image_of(&added);
         restore(pool, &images).await;
         pool.world.sleep(ms(2000)).await;
