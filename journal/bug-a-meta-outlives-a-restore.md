@@ -9,9 +9,7 @@ Test: `a_meta_that_outlives_a_restore_sweeps_a_box_that_had_left`, which failed 
 
 **Cost.** While a box of the undone future stays open, or a member that the mender has set aside and not yet shut, meta goes back and forth between the two maps. It sweeps the boxes of both.
 
-**Still open.** If no box of the copy is in a node's map, it has no link to the restored pool. The same tester showed that for a gateway, which then refuses every call until it is restarted. A meta has no way back either.
-A node asks the addresses that it was started with only once. To ask them again while no box of its map answers was not built: it would also have to tell a restored pool from boxes that have left and still show an old map.
-`a_server_that_outlives_a_restore_finds_boxes_that_had_all_left` is expected to fail.
+If no box of the copy is in a node's map, it [asks the addresses that it was started with](bug-a-server-does-not-find-restored-boxes.md).
 
 ## A box that no thread took
 

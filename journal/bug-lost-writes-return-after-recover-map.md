@@ -11,8 +11,8 @@ Forgetting the replicas of all boxes that are given up would close keys for good
 
 The first version marked a replica by letting it in anew. That also fenced it, so its position no longer looked vacant to a late heir, and `a_second_recovery_finds_a_move_that_was_followed_late` failed.
 
-**What is left.** A replica that one lost map has moved to its box is taken not to have been moved on by another. If it was, while that box was down, the writes that it lacks can still come back.
+That version also spared a replica which a lost map had moved to its box. But another may have moved it on while that box was down, so it is marked too.
 
 **Cost.** Where two such replicas have served, the third is rebuilt and does not catch up.
 
-**Test.** `writes_that_were_given_up_with_their_boxes_do_not_come_back_with_them`.
+**Tests.** `writes_that_were_given_up_with_their_boxes_do_not_come_back_with_them`, and `…_beside_a_replica_that_has_moved_twice`.

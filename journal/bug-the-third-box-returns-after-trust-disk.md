@@ -25,7 +25,6 @@ States from below the floor now count as evidence only where the two replicas ar
 **Cost.** Nobody knows whether a trusted disk was old. So the third box is rebuilt in any case, and until then its keys have two copies. The status is a new value in the map, which older nodes cannot read; earlier pools open unchanged.
 After about four leaps a generation has more than 10 bits, and an empty bucket that has had over 4,096 writes keeps a record.
 
-If one of the two is lost for good before that rebuild, its keys stay closed, for nothing rebuilds a partition from one replica. Before this fix the third would have served, perhaps with what was given up.
-An independent test found that, and `keys_outlast_the_loss_of_a_trusted_box_before_the_third_is_rebuilt` shows it, as an expected failure.
+If one of the two is lost for good before that rebuild, its keys [wait for the operator](bug-keys-with-one-replica-stay-closed.md). Before this fix the third would have served, perhaps with what was given up.
 
 **Tests.** `a_trusted_replica_is_believed_only_once_the_third_is_given_up_and_out_of_every_step`, and the search of forks. Of 150 seeds, 38 failed without the mark and 29 without the leap, each counting up to 7 from the bug above.

@@ -4,23 +4,32 @@
 
 **How it showed.** One box was lost, and another went back to a copy. `trust-disk` failed after 20 s with "is one running?", though a mender ran. There were two cases.
 
-## The catalog knew a later map: fixed for three boxes
+## The catalog knew a later map
 
 **Cause.** The remaining box had been out while a map was made. The mender refuses an election on a map below the catalog's, and made no exception for a trusted disk.
 
-**Fix.** A trusted disk outranks the catalog if the pool has three boxes, and the catalog names no other. The election [leaps](bug-the-third-box-returns-after-trust-disk.md), and each box is searched for a doubling, as after `recover-map`.
-Without that search a box that servers reached, and the mender did not, would hide the keys that had moved. A larger pool still refuses: a missed map may have moved replicas, and those that were left behind would answer wrongly.
+**Fix.** A trusted disk outranks the catalog. The election [leaps](bug-the-third-box-returns-after-trust-disk.md), and each box is searched for doublings and moves, as after `recover-map`.
+Without that search a box that servers reached, and the mender did not, would hide the keys that had moved. The same is done if the catalog is lost or behind, for nothing then says that no map was missed.
+
+In a larger pool a missed map may have moved any replica to a box that is out. So all are marked as trusted, and two that serve without the third give it up. Such a pool was first left refusing.
 
 The first version leapt in the map that also let the boxes in. They had been judged before it, so none was searched, and the second test below lost a key.
 
-**Cost.** The search reads up to a third of each box.
+**Cost.** The search reads up to a third of each box. With more than three boxes, all replicas on those that are out are rebuilt.
 
-**Tests.** `a_trusted_disk_serves_though_the_catalog_knows_a_later_map`, and `a_doubling_that_only_the_missed_maps_knew_is_found`.
+**Tests.** `a_trusted_disk_serves_though_the_catalog_knows_a_later_map`, `…_among_four_boxes…`, `a_doubling_that_only_the_missed_maps_knew_is_found` and `…_without_the_catalog`.
 
-## The disk is from before a doubling or a move: open
+## The disk is from before a doubling or a move
 
 **Cause.** It has records where the map has slots, or lacks an array that the map names. So it cannot serve as it is, and formatting needs two other replicas.
 
-Nothing was built. To format it and fill it from the one replica that is left would also lose the writes that only this disk still has, which the command does not ask leave for. Keeping those takes a doubling of a box that is closed.
+**Fix.** The box is let in at its own level, without the replicas that it has no slots for. Where that leaves one replica, the partition gets a [blank one](bug-keys-with-one-replica-stay-closed.md).
+The first version kept the box out if that left some partition with none in reach. With two of five boxes down, the command then failed as before, and no tool could use what had been spared.
 
-**Test.** `a_trusted_disk_from_before_a_doubling_serves`, as an expected failure.
+`status` also advised the command where too few labels were left for any election. It now names only `recover-map` there.
+
+**Cost.** What only that disk has of those partitions is lost too. That matters if the second replica has lagged since before the copy, through the whole move or doubling, or if both others are lost. The command says so.
+
+**Not taken.** To format the disk would also lose its replicas that still fit. To keep all its writes takes a doubling of a box that is closed.
+
+**Tests.** `a_trusted_disk_from_before_a_doubling_serves` and `a_trusted_disk_from_before_a_move_serves`.

@@ -18,6 +18,30 @@ impl Map {
         });
     }
 
+    /// The highest floor of an `earlier` map that this one has fallen below.
+    pub fn floor_to_pass(&self, earlier: &Map) -> Option<u64> {
+        let floors = self
+            .partitions
+            .iter()
+            .zip(&earlier.partitions)
+            .map(|(now, then)| (now.floor, then.floor.plus(0)));
+        floors.filter(|&(now, then)| now.above(then, Default::default()).is_some()).map(|it| it.1).max()
+    }
+
+    /// Raises the floors that are below a `lost` one. Returns whether there were any.
+    pub fn pass_floor(&mut self, lost: u64) -> bool {
+        let before = self.timeline;
+        for Partition { membership, floor, .. } in &mut self.partitions {
+            let mut next = *membership;
+            next.begin_generation();
+            if let Some(above) = floor.above(lost, next.generation()) {
+                (*membership, *floor) = (next, above);
+                self.timeline = Timeline(checksum_words(before.0, [lost]));
+            }
+        }
+        self.timeline != before
+    }
+
     fn raise_floors(&mut self, unix_ms: u64, is_due: impl Fn(usize, &Partition) -> bool) {
         // Boot ids are random, and no restore brings one back.
         let start = checksum_words(self.timeline.0, [self.version.0, unix_ms]);

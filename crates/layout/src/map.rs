@@ -215,6 +215,28 @@ impl Partition {
         self.sites[Replica::Incoming] = to;
     }
 
+    /// See [`Membership::trust`].
+    pub fn trust(&mut self, replica: Replica) {
+        self.membership.trust(replica);
+        self.growth.reopen();
+    }
+
+    /// Gives up replicas on an operator's word. If too few are left, an incoming one takes a position with what it has so far.
+    pub fn forget(&mut self, replicas: ReplicaSet) {
+        replicas.iter().for_each(|replica| self.membership.forget(replica));
+        if let Some(position) = self.membership.place_for_blank() {
+            self.unsearched = self.unsearched & self.membership.members();
+            self.site(Replica::Incoming).into_iter().for_each(|site| self.add_blank(position, site));
+        }
+    }
+
+    /// See [`Membership::add_blank`].
+    pub fn add_blank(&mut self, position: Replica, site: Site) {
+        self.membership.add_blank(position);
+        self.growth.reopen();
+        self.sites[position] = site;
+    }
+
     /// Whether a deed is from a map that `recover-map` has given up, and no later one has been followed.
     pub fn has_forgotten(&self, deed: Deed) -> bool {
         let is_later = |it: &Deed| it.position == deed.position && it.generation >= deed.generation;
@@ -225,7 +247,11 @@ impl Partition {
 
     /// Takes up a move that only a forgotten map knew of.
     pub fn follow(&mut self, site: Site, deed: Deed) {
+        let may_have_moved_again = !self.membership.trusted().is_empty();
         self.membership.follow_move(deed.position);
+        if may_have_moved_again {
+            self.trust(deed.position);
+        }
         self.sites[deed.position] = site;
         if !self.unsearched.is_empty() {
             self.unsearched = self.unsearched | deed.position.into();

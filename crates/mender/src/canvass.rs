@@ -156,6 +156,14 @@ impl<A: Answer> Canvass<A> {
         self.members.iter().map(|(box_id, _, answer)| (*box_id, answer.identity().found())).collect()
     }
 
+    /// Whether a member answers, on a disk that is neither empty nor from before it was last formatted.
+    pub fn has_data(&self, box_id: BoxId) -> bool {
+        let found = self.members.iter().find(|it| it.0 == box_id).map(|it| it.2.identity());
+        found.zip(self.map.member(box_id)).is_some_and(|(found, member)| {
+            found.nameplate.as_ref().map_or(found.label.is_ok(), |it| it.series >= member.formatted)
+        })
+    }
+
     /// Names each voter whose label does not count, and says why.
     pub fn flaws(&self) -> Vec<String> {
         let passed = self.members.iter().filter(|it| it.2.identity().examined.verdict.pass().is_some());

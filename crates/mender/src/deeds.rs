@@ -19,7 +19,7 @@ use layout::{Array, BoxId, Bucket, Deed, Map, Owner, Partition, PartitionId, Pla
 use meta::sweep::{array_table, level};
 use protocol::{Generation, Replica};
 
-use crate::forgotten::{GENERATIONS_LEAP, Shown, rank_in};
+use crate::forgotten::{GENERATIONS_LEAP, Shown, TRUST_GENERATIONS_LEAP, rank_in};
 use crate::search::{ARRAYS_IN_FLIGHT_MAX, Part, Searcher, Sign};
 use crate::setback::Setback;
 
@@ -258,7 +258,8 @@ impl Heir {
         let partition = map.partition(self.id);
         // A move may end in the generation in which it began.
         let was_incoming = partition.site(Replica::Incoming) == Some(self.site);
-        let (membership, leapt) = (&partition.membership, partition.forgotten_from.0 + GENERATIONS_LEAP);
+        let (membership, leapt) =
+            (&partition.membership, partition.forgotten_from.0 + TRUST_GENERATIONS_LEAP);
         let unused = membership.members().minus(membership.fenced_at(Generation(leapt)));
         let is_vacant = unused.contains(self.deed.position);
         (!partition.unsearched.is_empty() || is_vacant)

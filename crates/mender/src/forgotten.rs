@@ -28,6 +28,8 @@ use crate::setback::Setback;
 
 /// `recover-map` skips this many of a partition's generations. A larger leap would make each rank take more room.
 pub const GENERATIONS_LEAP: u64 = 1 << 12;
+/// See [`TRUST_MAPS_LEAP`](layout::TRUST_MAPS_LEAP).
+pub const TRUST_GENERATIONS_LEAP: u64 = GENERATIONS_LEAP / 16;
 
 /// What one box has shown.
 pub struct Traces {

@@ -173,7 +173,9 @@ pub async fn is_evidence(
     Owner { partition, .. }: Owner,
 ) -> Result<bool, Setback> {
     let geometry = &plan.geometry;
-    if partition.0 >= geometry.partitions {
+    // With fewer than two replicas left, an operator has given up all others.
+    let map = leader.node.map();
+    if map.partitions.get(partition.0 as usize).is_none_or(|it| it.membership.place_for_blank().is_some()) {
         return Ok(false);
     }
     let own_buckets = geometry.buckets_at(meta::sweep::level(&session.link, plan).await?);

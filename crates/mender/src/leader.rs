@@ -178,7 +178,8 @@ impl<'a> Leader<'a> {
 
     pub async fn keep_heeding_pleas(&self) -> Setback {
         loop {
-            let ahead = self.council.heed_pleas().await;
+            let pleas = self.council.heed_pleas().await;
+            let ahead = pleas.iter().map(|it| it.0).max().unwrap_or_default();
             // A node that has outlived a restore of the whole pool takes only a map above its own.
             if ahead >= self.council.map().version {
                 let leap = |map: &mut Map| {
@@ -187,6 +188,9 @@ impl<'a> Leader<'a> {
                 };
                 // If this fails, the term is over.
                 let _ = self.publish(leap).await;
+            }
+            if let Some(floor) = pleas.iter().filter_map(|it| it.1).max() {
+                let _ = self.publish(|map| map.pass_floor(floor)).await;
             }
             self.next_beat().await;
         }

@@ -11,6 +11,7 @@
 //! | `slow` | finds a third box that is too slow to wait for |
 //! | `tally` | gathers the proofs of the workers, and reports on their progress |
 //! | `relocate`, `placement` | starts and abandons moves, which also rebuild lost replicas, and changes the voters |
+//! | `refound` | gives a second replica to a partition that an operator has left with fewer |
 //! | `grow`, `widen` | doubles the index when it gets crowded |
 //! | `stand_in` | sweeps a box whose reserves run out while meta is down |
 //! | `requests`, `salvage` | does what operators ask |
@@ -51,6 +52,7 @@ mod missed;
 mod patrol;
 mod placement;
 mod reap;
+mod refound;
 mod relocate;
 mod requests;
 mod salvage;

@@ -3,13 +3,10 @@
 use layout::{Map, MapVersion, Member, TRUST_MAPS_LEAP};
 
 use crate::canvass::Canvass;
-use crate::forgotten;
+use crate::forgotten::{self, TRUST_GENERATIONS_LEAP};
 use crate::memory::Memory;
 use crate::session::Session;
 use crate::setback::Setback;
-
-/// See [`TRUST_MAPS_LEAP`].
-const TRUST_GENERATIONS_LEAP: u64 = forgotten::GENERATIONS_LEAP / 16;
 
 /// `status` cannot say this, because it does not see the catalog.
 pub const IF_RESTORED: &str = "If all boxes have been put back to an earlier copy on purpose, put back or empty the \
@@ -20,9 +17,14 @@ pub const IF_RESTORED: &str = "If all boxes have been put back to an earlier cop
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Missed {
     Nothing,
+    /// The catalog knows this very map, but may be a moment behind.
     PerhapsMaps,
-    /// The catalog knows of later ones, up to this.
-    Maps(MapVersion),
+    /// The catalog knows a later one, or has lost track.
+    Maps {
+        agreed: MapVersion,
+        /// Among three boxes no replica can have moved.
+        may_have_moved: bool,
+    },
 }
 
 impl Missed {
@@ -32,12 +34,16 @@ impl Missed {
             .iter()
             .any(|(box_id, _, it)| map.member(*box_id).is_some_and(|member| it.found.is_trusted(member)));
         let agreed = memory.agreed(map.pool());
-        if !map.to_ballot().is_behind(agreed.0) {
-            return Ok(if has_trusted { Missed::PerhapsMaps } else { Missed::Nothing });
+        if has_trusted {
+            let may_have_moved = map.members().count() > 3 || !memory.knows_only_boxes_of(map);
+            return Ok(if agreed == map.version {
+                Missed::PerhapsMaps
+            } else {
+                Missed::Maps { agreed, may_have_moved }
+            });
         }
-        // Among three boxes no replica can have moved. Giving up moves takes the questions of `recover-map`.
-        if has_trusted && map.members().count() == 3 && memory.knows_only_boxes_of(map) {
-            return Ok(Missed::Maps(agreed));
+        if !map.to_ballot().is_behind(agreed.0) {
+            return Ok(Missed::Nothing);
         }
         let why = "the boxes that answer know only of a map that has been replaced. Start the others";
         Err(Setback::NoElection(format!("{why}. {IF_RESTORED}")))
@@ -45,9 +51,9 @@ impl Missed {
 
     /// Puts the first map of the term beyond them.
     pub fn leap(self, map: &mut Map, unix_ms: u64) {
-        if let Missed::Maps(agreed) = self {
-            map.version = agreed;
-            // Each box is searched for a doubling that they have begun.
+        if let Missed::Maps { agreed, .. } = self {
+            map.version = map.version.max(agreed);
+            // Each box is searched for a doubling that they have begun, and for the replicas that they have moved there.
             map.partitions.iter_mut().for_each(forgotten::doubt);
             map.boxes.iter_mut().flatten().for_each(Member::forget_boot);
         }
@@ -55,6 +61,12 @@ impl Missed {
             map.version.0 += TRUST_MAPS_LEAP;
             map.partitions.iter_mut().for_each(|it| it.membership.leap_generations(TRUST_GENERATIONS_LEAP));
             map.raise_all_floors(unix_ms);
+        }
+        if let Missed::Maps { may_have_moved: true, .. } = self {
+            // Any replica may have been left behind for one on a box that is out.
+            for partition in &mut map.partitions {
+                partition.membership.members().iter().for_each(|replica| partition.trust(replica));
+            }
         }
     }
 }

@@ -51,6 +51,10 @@ pub enum Request {
     Pace {
         bytes_per_s: Option<u64>,
     },
+    /// A write-off that may leave fewer than two replicas: see [`give_up`](crate::admin::give_up).
+    GiveUp {
+        address: String,
+    },
 }
 
 impl Request {
@@ -66,7 +70,7 @@ impl Request {
         match self {
             Request::Salvage { .. } => false,
             Request::Pace { bytes_per_s } => map.mending.bytes_per_s == *bytes_per_s,
-            Request::WriteOff { address } => {
+            Request::WriteOff { address } | Request::GiveUp { address } => {
                 // The box may have been formatted and given new replicas before anybody looks.
                 let mut old = asked.find(address).into_iter().flat_map(|it| asked.replicas_on(it));
                 !old.any(|(id, _, site)| map.partition(id).replicas().any(|(_, now)| now == site))
@@ -83,11 +87,11 @@ impl Request {
 
     pub(crate) fn objection(&self, map: &Map) -> Option<String> {
         match self {
-            Request::Salvage { .. } | Request::Pace { .. } => None,
+            Request::Salvage { .. } | Request::Pace { .. } | Request::GiveUp { .. } => None,
             Request::WriteOff { address } => {
                 let can_spare =
                     |(id, replica, _)| map.partition(id).membership.can_spare(replica, ReplicaSet::ALL);
-                let reason = "some of its partitions lack another replica too; wait until that one is active";
+                let reason = "some of its partitions lack another replica too; wait until that one is active, or see `ppool status`";
                 (!map.replicas_on(map.find(address)?).all(can_spare)).then(|| reason.into())
             }
             Request::Add { address, rack } => objection_to_adding(map, address, rack, WITH_REPLICAS),
@@ -197,14 +201,14 @@ async fn grant(leader: &Leader<'_>, request: Request) -> Result<(), Setback> {
         Request::Salvage { buckets } => {
             salvage::salvage(leader, buckets.iter().copied().map(Bucket::from_word)).await
         }
-        Request::WriteOff { address } => {
+        Request::WriteOff { address } | Request::GiveUp { address } => {
             let write_off = |map: &mut Map| {
                 let is_out = |&box_id: &BoxId| leader.council.serving(box_id).is_none();
                 let Some(lost) = map.find(address).filter(is_out).filter(|_| is_open(map)) else {
                     return false;
                 };
                 for (id, replica, _) in map.replicas_on(lost).collect::<Vec<_>>() {
-                    map.partition_mut(id).membership.give_up(replica);
+                    map.partition_mut(id).forget(replica.into());
                 }
                 true
             };

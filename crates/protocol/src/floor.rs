@@ -15,6 +15,7 @@
 //! **The new floor is above the lost versions.** It rises by four million a second. So that holds unless one bucket
 //! has lost more writes than this for each second since the last rise. A floor that falls short, for that or by a wrong
 //! clock, still repeats a version only if it hits the narrow range that the key's bucket has used.
+//! And a server that has outlived the restore takes no map with a lower floor than it knows, but has that one [passed](Floor::above).
 
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +33,8 @@ const HIGHEST: u64 = BY_CLOCK_MAX + (1 << 52);
 /// Without a clock to go by, a floor rises by the first of these and a random part of the second.
 const LEAP_MIN: u64 = 1 << 32;
 const LEAP_RANGE: u64 = 1 << 37;
+/// A floor that passes a lost one allows for so many lost writes of one bucket. The clock catches up in 16 s.
+const LOST_WRITES_MAX: u64 = 1 << 26;
 /// Fifty days of a clock, or 128 such leaps.
 const FORGOTTEN_MAX: u64 = 1 << 44;
 
@@ -60,6 +63,13 @@ impl Floor {
         let is_plausible = (lowest + 1..BY_CLOCK_MAX).contains(&by_clock);
         let height = if is_plausible { by_clock } else { lowest + LEAP_MIN + random % LEAP_RANGE };
         Floor { height: height.min(HIGHEST), since: generation }
+    }
+
+    /// The floor of a `generation` that begins because a server knows a `lost` one, as [`Floor::plus`] gives it for seq 0.
+    /// `None` if this one is as high, or if no floor can pass that.
+    pub fn above(self, lost: u64, generation: Generation) -> Option<Floor> {
+        let can_pass = self.height < lost && lost <= HIGHEST - LOST_WRITES_MAX;
+        can_pass.then(|| Floor { height: lost + LOST_WRITES_MAX, since: generation })
     }
 
     /// For `recover-map`, after [`Floor::raised`]. A map that it has forgotten may have gone by a clock that was ahead.

@@ -71,6 +71,12 @@ impl Growth {
         membership.begin_generation();
     }
 
+    /// For a generation in which a replica is [trusted](crate::Status::Trusted). The birth of a child may be lost with what
+    /// that lacks, and the parent that is left then still has the keys.
+    pub fn reopen(&mut self) {
+        self.is_splitting = self.level > 0;
+    }
+
     /// Call it once every child is [born](Taken::is_born).
     pub fn end(&mut self) {
         self.is_splitting = false;

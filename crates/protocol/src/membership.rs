@@ -216,7 +216,22 @@ impl Membership {
         self.let_in(position);
     }
 
-    /// Gives a replica up, whatever that costs. That is for one which a forgotten map has moved away.
+    /// A position for a [blank](Membership::add_blank) replica, if fewer than two are left.
+    pub fn place_for_blank(&self) -> Option<Replica> {
+        let mut vacant = Replica::POSITIONS.into_iter().filter(|&it| !self.members().contains(it));
+        vacant.next().filter(|_| vacant.next().is_some())
+    }
+
+    /// Adds a replica that has nothing, or only some of the states, where too few are left for it to catch up. It is like a
+    /// trusted disk that has gone back to its very beginning.
+    pub fn add_blank(&mut self, position: Replica) {
+        assert_eq!(self.place_for_blank(), Some(position));
+        self.forget(Replica::Incoming);
+        self.let_in(position);
+        self.trust(position);
+    }
+
+    /// Gives a replica up, whatever that costs. That takes an operator's word.
     pub fn forget(&mut self, replica: Replica) {
         self.status[replica] = Status::Lost;
         if replica == Replica::Incoming {

@@ -7,7 +7,7 @@ use fabric::wire::{LEASE_SLOT_BYTES, lease_address};
 use fabric::{Broken, ConnectError, Flush, Host, Link, Pass};
 use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
-use layout::{Epoch, Map, MapVersion, Notice, SERVER_SLOTS_START, Scratch, Shown};
+use layout::{Epoch, Map, Notice, SERVER_SLOTS_START, Scratch, Shown};
 use serde::de::DeserializeOwned;
 
 /// One slot of a lease table. A key of zero is a free slot.
@@ -42,11 +42,18 @@ pub async fn open_reader(host: &dyn Host, address: &str, link: &Link, pass: Pass
     Ok(reader)
 }
 
+/// The map that a box shows, if that gives it an active replica. One that was drained may still show its last map.
+pub async fn map_served_at(host: &dyn Host, address: &str) -> Option<(Link, Map)> {
+    let link = host.connect(address).await.ok()?;
+    let map = fetch_map(&link).await.ok()??;
+    map.is_serving(map.find(address)?, link.greeting().boot).then_some((link, map))
+}
+
 /// See [`Scratch::map_ahead`].
-pub async fn ask_for_map_above(link: &Link, version: MapVersion) -> Result<(), Broken> {
+pub async fn ask_for_map_above(link: &Link, plea: u64) -> Result<(), Broken> {
     let mut old = 0;
-    while old < version.0 {
-        match link.cas(Scratch::of(link.greeting()).map_ahead, old, version.0, Flush::No).word().await? {
+    while old < plea {
+        match link.cas(Scratch::of(link.greeting()).map_ahead, old, plea, Flush::No).word().await? {
             found if found == old => break,
             found => old = found,
         }

@@ -50,6 +50,7 @@ pub async fn connect(
         host.sleep(node.context.timing.tick).await;
     }
     unclaimed.0 = None;
+    node.seeds.replace(addresses.to_vec());
     Ok(node)
 }
 

@@ -205,8 +205,10 @@ impl Auditor {
         let (_, version) = map.ballot();
         let mut shown = self.shown.borrow_mut();
         let before = shown.range(..version).next_back();
-        if let Some(flaw) =
-            map.flaw().or_else(|| map.flaw_after(before?.1)).or_else(|| self.vetoes.flaw(&map, before?.1))
+        if let Some(flaw) = map
+            .flaw(self.disks.may_keep_one.get())
+            .or_else(|| map.flaw_after(before?.1))
+            .or_else(|| self.vetoes.flaw(&map, before?.1))
         {
             return Err(format!("shows map {version}, which {flaw}"));
         }

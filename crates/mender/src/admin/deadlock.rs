@@ -13,6 +13,7 @@ use replica::board;
 
 use super::common::{Error, PATIENCE, claim};
 use super::evidence::Evidence;
+use super::recruit::Recruit;
 use crate::canvass::{self, Answer, Canvass};
 use crate::forgotten::{self, GENERATIONS_LEAP};
 use crate::search::Searcher;
@@ -98,8 +99,11 @@ fn vouched_for<A>(canvass: &Canvass<A>) -> impl Iterator<Item = &(BoxId, Disk, A
     })
 }
 
-fn rescuers(canvass: &Canvass<impl Answer>) -> Option<Voters> {
-    Voters::rescue(vouched_for(canvass).map(|it| it.0).collect(), canvass.map.members_that(|_, _| true))
+fn rescuers(canvass: &Canvass<impl Answer>, recruit: Option<BoxId>) -> Option<Voters> {
+    Voters::rescue(
+        vouched_for(canvass).map(|it| it.0).chain(recruit).collect(),
+        canvass.map.members_that(|_, _| true),
+    )
 }
 
 fn explain(canvass: &Canvass<Glance>) -> String {
@@ -107,8 +111,10 @@ fn explain(canvass: &Canvass<Glance>) -> String {
         "no mender can be elected, because too few of the boxes that vote on the map count:".to_string();
     text.extend(canvass.flaws().iter().map(|flaw| format!("\n  {flaw}")));
     text += "\nStart those boxes on their right disks.";
-    if rescuers(canvass).is_some() {
+    if rescuers(canvass, None).is_some() {
         text += " If that cannot be done, `ppool recover-map` makes a new map from what is left.";
+    } else if vouched_for(canvass).next().is_some() {
+        text += &format!(" If those are lost for good, {WITH_ONE_DISK}.");
     }
     text
 }
@@ -164,6 +170,7 @@ pub async fn recover_map(
     ))
 }
 
+const WITH_ONE_DISK: &str = "start a box on an empty file, and name it with `ppool recover-map --lost`";
 const NOT_DEADLOCKED: &str = "a mender can be elected as it is, or no box answers; see `ppool status`";
 
 /// Sessions on the boxes that run, and are no members. `None` if one cannot be opened.
@@ -200,10 +207,11 @@ async fn rewrite_labels(
     if !is_deadlocked(canvass) && begun_from.is_none() {
         return Err(Error::Refused(NOT_DEADLOCKED.into()));
     }
-    let voters = rescuers(canvass).ok_or_else(|| {
-        Error::Refused(
-            "fewer than two boxes have their disks, so no key could be served; see `ppool status`".into(),
-        )
+    let recruit = Recruit::find(canvass, evidence.given_up).filter(|_| rescuers(canvass, None).is_none());
+    let voters = rescuers(canvass, recruit.as_ref().map(|it| it.box_id)).ok_or_else(|| {
+        Error::Refused(format!(
+            "fewer than two boxes have their disks; see `ppool status`. If one has, {WITH_ONE_DISK}"
+        ))
     })?;
     let has_voters = |map: &&Map| voters.all().iter().all(|it| map.member(it).is_some());
     let maps = staged.iter().flatten().filter(has_voters).chain([&canvass.map]);
@@ -248,6 +256,7 @@ async fn rewrite_labels(
         traces.apply(&mut map);
     }
     evidence.trust_what_is_unproved(&mut map);
+    recruit.iter().for_each(|it| it.enter(&mut map));
     map.raise_all_floors(time_for_floors(host));
     map.partitions.iter_mut().for_each(|partition| partition.floor = partition.floor.above_forgotten());
     begun_from.get_or_insert(found.version);
@@ -257,6 +266,10 @@ async fn rewrite_labels(
         }
         session.write_label(box_id, term, &map).await
     };
-    let written = try_join_all(believed().map(write));
+    // The recruit comes last, so that no attempt takes it for a disk that has lost its replicas.
+    let written = async {
+        try_join_all(believed().map(write)).await?;
+        try_join_all(recruit.iter().map(|it| it.format(&map))).await
+    };
     Ok(host.timeout(PATIENCE, written).await.and_then(Result::ok).and(*begun_from))
 }

@@ -34,11 +34,7 @@ fn is_needed(canvass: &Canvass<Glance>, box_id: BoxId) -> bool {
         })
     };
     let has_passed = |box_id| is(box_id, &|found, _| found.examined.verdict.pass().is_some());
-    let has_data = |box_id| {
-        is(box_id, &|found, member| {
-            found.nameplate.as_ref().map_or(found.label.is_ok(), |it| it.series >= member.formatted)
-        })
-    };
+    let has_data = |box_id| canvass.has_data(box_id);
     let waits = |(id, replica, _)| {
         let partition = map.partition(id);
         let group = Group::new(&partition.membership, 0).with_unchecked(partition.on(|it| !has_passed(it)));
@@ -76,6 +72,12 @@ fn objection(canvass: &Canvass<Glance>, box_id: BoxId) -> Option<(String, &'stat
 /// What to tell an operator of each disk that keeps some keys waiting.
 pub async fn doubted_disks(host: &(dyn Host + 'static), addresses: &[String]) -> Vec<String> {
     let Ok(canvass) = glance_at_all(host, addresses).await.0 else { return Vec::new() };
+    let labelled =
+        canvass.members.iter().filter(|it| it.2.identity().label.is_ok() && canvass.has_data(it.0));
+    if !canvass.map.voters.is_majority(labelled.map(|it| it.0).collect()) {
+        // No mender could be elected if all were trusted, so `recover-map` comes first.
+        return Vec::new();
+    }
     let advice = |(box_id, _, glance): &(BoxId, Disk, Glance)| {
         let (objection, awaited) = objection(&canvass, *box_id).filter(|_| is_needed(&canvass, *box_id))?;
         let address = glance.address();
@@ -84,7 +86,7 @@ pub async fn doubted_disks(host: &(dyn Host + 'static), addresses: &[String]) ->
              `ppool trust-disk {address} --accept-loss` serves them from what is left."
         ))
     };
-    canvass.members.iter().filter_map(advice).collect()
+    canvass.members.iter().filter_map(advice).chain(super::remnants::advice(&canvass)).collect()
 }
 
 /// What has come of [`trust_disk`].

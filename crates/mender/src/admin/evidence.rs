@@ -75,7 +75,7 @@ impl Evidence<'_> {
 
     /// Marks as [trusted](protocol::Status::Trusted) each replica that may lack answered writes. That is so if its box has
     /// restarted and no witness vouches for it, or if a lost map may have moved it to a box that is given up.
-    /// An heir is taken not to have moved again, so that the third of them can still take its position later.
+    /// An heir may have moved again.
     pub fn trust_what_is_unproved(&self, map: &mut Map) {
         let is_unproved = |&(box_id, disk, ref session): &(BoxId, Disk, Session)| {
             (self.believed.contains(box_id) && disk != Disk::Fresh && session.passed().is_none())
@@ -88,19 +88,14 @@ impl Evidence<'_> {
                 let is_elsewhere = |address: &String| {
                     partition.on(|it| Some(it) == map.find(address)).without(Replica::Incoming).is_empty()
                 };
-                let is_heir = partition.followed.iter().any(|deed| deed.position == replica);
-                (
-                    id,
-                    replica,
-                    unproved.contains(box_id) || (!is_heir && self.given_up.iter().any(is_elsewhere)),
-                )
+                (id, replica, unproved.contains(box_id) || self.given_up.iter().any(is_elsewhere))
             };
             let replicas = Vec::from_iter(map.replicas_on(box_id).map(may_lack));
             if replicas.iter().any(|it| it.2) {
                 map.member_mut(box_id).into_iter().for_each(Member::forget_boot);
             }
             for (id, replica, _) in replicas.into_iter().filter(|it| it.2) {
-                map.partition_mut(id).membership.trust(replica);
+                map.partition_mut(id).trust(replica);
             }
         }
     }

@@ -46,7 +46,7 @@ pub trait MapFacts {
     /// The addresses of its voters and of the former ones. Most of each must hold this map before it is shown.
     fn voter_lists(&self) -> [Vec<&str>; 2];
     /// What is wrong with this map by itself.
-    fn flaw(&self) -> Option<&'static str>;
+    fn flaw(&self, may_keep_one: bool) -> Option<&'static str>;
     /// What is wrong with this map as one that comes after `before`.
     fn flaw_after(&self, before: &Map) -> Option<&'static str>;
     /// Whether every partition has three active replicas.
@@ -102,7 +102,7 @@ impl MapFacts for Map {
             .map(|list| list.iter().filter_map(|it| Some(&*self.member(it)?.address)).collect())
     }
 
-    fn flaw(&self) -> Option<&'static str> {
+    fn flaw(&self, may_keep_one: bool) -> Option<&'static str> {
         for partition in &self.partitions {
             let level_of = |site: layout::Site| self.member(site.box_id).map(|member| member.level);
             if partition
@@ -124,7 +124,7 @@ impl MapFacts for Map {
             if replicas.len() < partition.replicas().count() {
                 return Some("has a replica on a box that is no member");
             }
-            if replicas.iter().filter(|it| !it.is_incoming).count() < 2 {
+            if replicas.iter().filter(|it| !it.is_incoming).count() + usize::from(may_keep_one) < 2 {
                 return Some("has given up two replicas of a partition");
             }
             let fail_together = |one: &ReplicaFacts, other: &ReplicaFacts| {

@@ -28,6 +28,8 @@ pub struct Disks {
     exposed: RefCell<BTreeMap<String, Series>>,
     /// The boxes that an operator has vouched for.
     pub trusted: RefCell<BTreeSet<String>>,
+    /// An operator gives up two replicas of a partition.
+    pub may_keep_one: std::cell::Cell<bool>,
     /// By bucket and box, in order.
     arrivals: RefCell<BTreeMap<Bucket, BTreeMap<String, Vec<Arrival>>>>,
 }

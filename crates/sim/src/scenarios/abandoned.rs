@@ -248,29 +248,54 @@ async fn recover_without(pool: &Pool, lost: &[Rc<ModelBox>]) -> Result<(), Strin
 /// One replica lags, and one is out and rebuilt elsewhere. Only those two are left when the map is recovered.
 #[test]
 fn writes_that_were_given_up_with_their_boxes_do_not_come_back_with_them() {
+    give_up_a_write(five_that_rebuild, &[]);
+}
+
+/// Those two have their replicas from moves that the recovered map has forgotten.
+#[test]
+fn writes_that_were_given_up_do_not_come_back_beside_a_replica_that_has_moved_twice() {
     let adjust = |recipe: &mut Recipe| {
-        one_partition(recipe);
-        (recipe.boxes, recipe.more_witness_boxes) = (5, 2);
-        (recipe.mender.rebuild_after, recipe.client.timing.reconnect_every) = (ms(200), ms(40));
+        five_that_rebuild(recipe);
+        (recipe.boxes, recipe.more_witness_boxes) = (6, 3);
     };
-    play_unaudited(4, adjust, async |pool, Caller { server, .. }| {
+    give_up_a_write(adjust, &[Replica::A, Replica::B]);
+}
+
+fn five_that_rebuild(recipe: &mut Recipe) {
+    one_partition(recipe);
+    (recipe.boxes, recipe.more_witness_boxes) = (5, 2);
+    (recipe.mender.rebuild_after, recipe.client.timing.reconnect_every) = (ms(200), ms(40));
+}
+
+async fn rebuild_without(pool: &Pool, model: &Rc<ModelBox>) -> Result<(), String> {
+    model.lose_power(&pool.world);
+    await_map(pool, "no rebuild", |map| is_all_active(map) && !has_replica(map, model)).await
+}
+
+fn give_up_a_write(adjust: fn(&mut Recipe), moved_before: &'static [Replica]) {
+    play_unaudited(4, adjust, async move |pool, Caller { server, .. }| {
         let put =
             async |value| pool.eventually(ms(10_000), async || said(server.put("seat", value).await)).await;
         put("free").await?;
         pool.world.sleep(ms(100)).await;
+        let first = Vec::from_iter(moved_before.iter().map(|&it| box_of(pool, Bucket::default(), it)));
+        for model in &first {
+            rebuild_without(pool, model).await?;
+            pool.world.sleep(ms(1000)).await;
+        }
         let left = [Replica::A, Replica::B].map(|it| box_of(pool, Bucket::default(), it));
-        left[0].lose_power(&pool.world);
-        await_map(pool, "no rebuild", |map| is_all_active(map) && !has_replica(map, &left[0])).await?;
+        rebuild_without(pool, &left[0]).await?;
         kill_all(pool, Role::Mender);
         left[1].lose_power(&pool.world);
         for address in layout::Label::place(pool.recipe.region_bytes).addresses {
-            flip_two_bits(&left[1], address + 20);
+            left[usize::from(first.is_empty())..].iter().for_each(|it| flip_two_bits(it, address + 20));
         }
         put("given up").await?;
         let mut lost = pool.network.boxes.clone();
         lost.retain(|model| model.process().is_alive());
         lost.iter().for_each(|model| model.lose_power(&pool.world));
-        left.iter().for_each(|model| model.boot(&pool.world));
+        lost.extend(first.iter().skip(1).cloned());
+        left.iter().chain(first.first()).for_each(|model| model.boot(&pool.world));
         recover_without(pool, &lost).await?;
         pool.start(Role::Mender);
         let get = async || Ok(said(server.get("seat").await)?.map(|it| it.value));

@@ -20,8 +20,6 @@ fn play_with_restores(
         let mut recipe = Recipe { boxes: 3, spares: 0, menders: 1, age: None, ..Recipe::draw(&world.dice) };
         make_roomy(&mut recipe, 3, 2);
         recipe.client.timeout = ms(60_000);
-        // A version may fall if a mender's clock is behind by more than the time between two restores.
-        recipe.wall_skew_ms = recipe.wall_skew_ms.min(30);
         let verdict = run(Pool::new(world, recipe), async move |pool| {
             pool.init().await?;
             script(&pool, another_server(&pool).await?.1.server).await

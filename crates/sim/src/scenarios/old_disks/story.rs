@@ -76,6 +76,8 @@ pub enum Event {
     /// `status` must ask for that.
     Trust(Who),
     CannotTrust(Who),
+    /// `status` must ask for that.
+    GiveUp(Who),
 
     /// `LAGGING` is cut off until a second after a put, and an image of `OLD` from so long before that is shelved.
     Miss(usize),
@@ -296,6 +298,17 @@ impl Story {
                 let said = admin::doubted_disks(&*pool.operator(), &pool.addresses()).await.concat();
                 require(said.contains(&format!("trust-disk {address}")), &format!("status says: {said}"))?;
                 admin::trust_disk(pool.operator(), &pool.addresses(), address)
+                    .await
+                    .map_err(|it| it.to_string())?;
+            }
+            GiveUp(who) => {
+                let lost = Vec::from_iter(self.each(who).map(|it| it.address.clone()));
+                let said = admin::doubted_disks(&*pool.operator(), &pool.addresses()).await.concat();
+                require(
+                    lost.iter().all(|it| said.contains(&format!("--lost {it}"))),
+                    &format!("status says: {said}"),
+                )?;
+                admin::give_up(pool.operator(), &pool.addresses(), &lost)
                     .await
                     .map_err(|it| it.to_string())?;
             }

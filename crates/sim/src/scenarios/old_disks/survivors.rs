@@ -125,9 +125,8 @@ fn a_transaction_that_outlives_a_restore_notices_what_was_written_since() {
     });
 }
 
-/// docs/known-issues.md. Every box of the copy had been replaced, so the server knows none of them.
+/// Every box of the copy had been replaced, so the server knows none of them.
 #[test]
-#[should_panic(expected = "the server is refused for good")]
 fn a_server_that_outlives_a_restore_finds_boxes_that_had_all_left() {
     let adjust = |recipe: &mut Recipe| recipe.spares = 3;
     play_unaudited(1, adjust, async |pool| {
@@ -144,7 +143,9 @@ fn a_server_that_outlives_a_restore_finds_boxes_that_had_all_left() {
         backup.restore(pool).await;
         require(read(&new_server(pool).await?).await, "the restored pool does not serve")?;
         pool.eventually(ms(8000), async || require(read(&reader).await, "the server is refused for good"))
-            .await
+            .await?;
+        let is_swept = |model: &Rc<ModelBox>| model.word(fabric::wire::lease_address(layout::META_SLOT)) != 0;
+        pool.eventually(ms(8000), async || require(boxes.iter().all(is_swept), "the meta stays away")).await
     });
 }
 

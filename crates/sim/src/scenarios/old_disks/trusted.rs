@@ -1,6 +1,8 @@
 //! An operator trusts a disk that is older than the map, or than the index.
 
-use super::super::growth::{first_key_in, has_doubled, one_partition_of_many_keys, start_growing_mender};
+use super::super::growth::{
+    first_key_in, has_doubled, leave_a_child_unborn, one_partition_of_many_keys, start_growing_mender,
+};
 use super::*;
 
 fn bare_with_a_spare(recipe: &mut Recipe) {
@@ -8,26 +10,49 @@ fn bare_with_a_spare(recipe: &mut Recipe) {
     recipe.spares = 1;
 }
 
+fn four_that_rebuild(recipe: &mut Recipe) {
+    four(recipe);
+    recipe.mender.rebuild_after = ms(1000);
+}
+
 fn with_many_keys(recipe: &mut Recipe) {
     three(recipe);
     one_partition_of_many_keys(recipe);
 }
+
+const KEEP_ONE: Event = Do(|story| story.pool.auditor.disks.may_keep_one.set(true));
 
 stories! {
     /// Each new mender makes a map.
     a_trusted_disk_serves_though_the_catalog_knows_a_later_map(three):
         Put, Wait(500), Shelve(OLD), Down(LAGGING), KillMender, StartMender, Wait(5000), GoBack, Up(LAGGING), Wait(2000),
         Trust(OLD), Served, Up(THIRD), Recovers;
-    /// A known issue. The third replica has been given up, and nothing rebuilds a partition from one.
-    #[should_panic(expected = "at 9, Served: a call ended as NotDone(Unavailable)")]
+    a_trusted_disk_serves_among_four_boxes_though_the_catalog_knows_a_later_map(four):
+        Put, Wait(2000), Shelve(OLD), Down(LAGGING | REST), KillMender, StartMender, Wait(5000), GoBack, Up(LAGGING | REST),
+        Wait(2000), Trust(OLD), Served, Up(THIRD), Recovers;
+    a_trusted_disk_from_before_a_move_serves(four_that_rebuild):
+        Put, Wait(2000), Shelve(REST), Down(OLD), Wait(8000), Up(OLD), Wait(5000), Down(THIRD), Swap(REST), Wait(2000),
+        KEEP_ONE, Trust(REST), Served, Up(THIRD), Recovers;
     keys_outlast_the_loss_of_a_trusted_box_before_the_third_is_rebuilt(three):
-        Put, Shelve(OLD), Wait(5000), GoBack, Wait(2000), Trust(OLD), Served, Down(OLD), Up(THIRD), Served;
+        Put, Shelve(OLD), Wait(5000), GoBack, Wait(2000), Trust(OLD), Served, Down(OLD), Up(THIRD), Wait(2000),
+        KEEP_ONE, GiveUp(OLD), Served, Empty(OLD), Recovers;
+    a_key_is_served_from_its_last_replica(five):
+        Put, Wait(2000), Down(OLD | THIRD), Wait(2000), Refused, KEEP_ONE, GiveUp(OLD | THIRD), Served, Up(OLD | THIRD), Recovers;
 }
 
 /// The mender has lost `LAGGING` just before the doubling began, so only that box's slots know of it.
 #[test]
 fn a_doubling_that_only_the_missed_maps_knew_is_found() {
-    play_on(with_many_keys, async |pool, caller| {
+    miss_the_maps_of_a_doubling(&[]);
+}
+
+#[test]
+fn a_doubling_that_only_the_missed_maps_knew_is_found_without_the_catalog() {
+    miss_the_maps_of_a_doubling(&[KillMender, ForgetCatalog, StartMender]);
+}
+
+fn miss_the_maps_of_a_doubling(meanwhile: &'static [Event]) {
+    play_on(with_many_keys, async move |pool, caller| {
         let (story, key) = (Story::new(pool, caller.clone(), Replica::POSITIONS), first_key_in(pool, 1));
         done(put(pool, &caller, key).await)?;
         story.tell(&[KillMender]).await?;
@@ -48,21 +73,41 @@ fn a_doubling_that_only_the_missed_maps_knew_is_found() {
         image[labels.clone()].copy_from_slice(&images[1][labels]);
         roll_back(pool, &lagging, image);
         roll_back(pool, &old, images[0].clone());
+        story.tell(meanwhile).await?;
         story.tell(&[Up(OLD | LAGGING), Wait(2000), Trust(OLD)]).await?;
         pool.eventually(ms(10_000), async || done(get(pool, &caller, key).await)).await
     });
 }
 
-/// A known issue. The disk has records where the map has slots, and only a box with two other replicas is formatted.
+/// `LAGGING` has the map that ends the doubling, and has missed the split.
 #[test]
-#[should_panic(expected = "no mender has let it in yet")]
+fn a_trusted_disk_from_the_middle_of_a_doubling_hides_no_key() {
+    play_on(with_many_keys, async |pool, caller| {
+        let (story, key) = (Story::new(pool, caller.clone(), Replica::POSITIONS), first_key_in(pool, 1));
+        done(put(pool, &caller, key).await)?;
+        leave_a_child_unborn(pool, &caller).await?;
+        let (early, contents) = (image_of(story.the(LAGGING)), pool.plan.array_table as usize..);
+        story.tell(&[Shelve(OLD)]).await?;
+        start_growing_mender(pool);
+        has_doubled(pool).await?;
+        story.tell(&[Wait(5000), Down(OLD | LAGGING | THIRD)]).await?;
+        let mut image = image_of(story.the(LAGGING));
+        image[contents.clone()].copy_from_slice(&early[contents]);
+        roll_back(pool, story.the(LAGGING), image);
+        story.tell(&[Up(LAGGING), Swap(OLD), Wait(2000), Trust(OLD)]).await?;
+        pool.eventually(ms(10_000), async || done(get(pool, &caller, key).await)).await
+    });
+}
+
+/// The disk has records where the map has slots.
+#[test]
 fn a_trusted_disk_from_before_a_doubling_serves() {
     play_on(with_many_keys, async |pool, caller| {
         let story = Story::new(pool, caller, Replica::POSITIONS);
         story.tell(&[Put, Wait(500), Shelve(OLD), KillMender]).await?;
         start_growing_mender(pool);
         has_doubled(pool).await?;
-        story.tell(&[Wait(5000), GoBack, Wait(2000), Trust(OLD), Served]).await
+        story.tell(&[Wait(5000), GoBack, Wait(2000), KEEP_ONE, Trust(OLD), Served, Up(THIRD), Recovers]).await
     });
 }
 
