@@ -49,6 +49,7 @@ pub async fn once(
     trail: Option<Trail>,
     change: Change,
 ) -> Result<Option<Box<Blocked>>, Error> {
+    let arrived = shared.host().now();
     if !matches!(terms.needs, Needs::Nothing | Needs::Intents { .. }) {
         shared.await_clocks(terms.deadline).await?;
     }
@@ -69,7 +70,7 @@ pub async fn once(
     let _admission = shared.admit()?;
     shared.context().stats().writes += 1;
     let mut call = Call::new(named, terms.needs, terms.origin, change, terms.deadline);
-    (call.trail, call.began) = (trail, shared.host().now());
+    (call.trail, call.arrived, call.began) = (trail, arrived, shared.host().now());
     (call.recall, call.hold) = (terms.recall.cloned(), terms.hold.cloned());
     call.swap_by = shared.swap_by(&call);
     let call = Rc::new(call);

@@ -327,7 +327,7 @@ impl Coordinator {
         // What lies beside an intent may be out of date. But each key is checked again as it gets one of its own.
         let needs = Needs::Intents { values: self.meter.reading.values, notes: false };
         let excerpts = self.for_each(0..self.tags.len(), |number| self.read_for(needs, number)).await?;
-        let run = self.apply(&excerpts, change);
+        let run = self.apply(&excerpts, change).await;
         Ok(ControlFlow::Continue((excerpts, run)))
     }
 
@@ -339,7 +339,7 @@ impl Coordinator {
         let numbers = || 0..self.tags.len();
         let looks_until = self.shared.host().now() + self.errand().time_left()? / SNAPSHOT_SHARE;
         let mut excerpts = self.for_each(numbers(), |number| self.read(number)).await?;
-        let mut run = self.apply(&excerpts, change);
+        let mut run = self.apply(&excerpts, change).await;
         for _ in 0..SNAPSHOT_ROUNDS_MAX {
             if run.changes.is_some() {
                 break;
@@ -350,7 +350,7 @@ impl Coordinator {
             if !refresh(&mut excerpts, newer.into_iter().flatten()) {
                 return Ok(ControlFlow::Break(run.output));
             }
-            run = self.apply(&excerpts, change);
+            run = self.apply(&excerpts, change).await;
             if self.shared.host().now() > looks_until {
                 break;
             }
@@ -428,8 +428,19 @@ impl Coordinator {
         }
     }
 
-    fn apply<T>(&self, excerpts: &[Excerpt], change: &mut impl FnMut(&mut Update) -> T) -> Run<T> {
-        self.apply_at(self.shared.context().clock.now(), excerpts, change)
+    async fn apply<T>(&self, excerpts: &[Excerpt], change: &mut impl FnMut(&mut Update) -> T) -> Run<T> {
+        self.apply_at(self.agreed_time().await, excerpts, change)
+    }
+
+    /// The time for a run. A dispute between clocks may have begun since its keys were read.
+    async fn agreed_time(&self) -> PoolTime {
+        let clock = &self.shared.context().clock;
+        let now = clock.now();
+        if !now.is_vague() {
+            return now;
+        }
+        Box::pin(clock.await_agreement(self.began, self.deadline)).await;
+        clock.now()
     }
 
     fn apply_at<T>(

@@ -183,12 +183,12 @@ impl Coordinator {
             return Ok((run.output, has_changes));
         }
         drop(run.output);
-        let mut run = self.apply(excerpts, change);
+        let mut run = self.apply(excerpts, change).await;
         if run.must_close && !attempt.closes.replace(true) {
             let changes = self.no_changes();
             let close = async |number| self.stage(attempt, &[number], None, &changes).await;
             self.for_each(0..self.tags.len(), close).await?;
-            run = self.apply(excerpts, change);
+            run = self.apply(excerpts, change).await;
         }
         self.stage_again(attempt, run).await
     }

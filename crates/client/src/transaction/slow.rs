@@ -70,7 +70,7 @@ impl Coordinator {
         refusal.map_or(Ok(()), Err)?;
         refresh(excerpts, newer);
 
-        let now = self.shared.context().clock.now();
+        let now = self.agreed_time().await;
         let seen = match self.apply_at(now, excerpts, look).output {
             Ok(seen) => seen,
             Err(error) => return Ok((Err(error), false)),

@@ -34,6 +34,8 @@ pub struct Timekeeper {
     /// This node's wall clock, when the others last backed the kept time. Any other that disagrees may be right: the
     /// steady clock may have stood still, as in a virtual machine that was paused.
     outvoted_ms: Option<i64>,
+    /// This node's wall clock at its last check.
+    counted_ms: Option<i64>,
     /// Those who last backed the kept time. Silence is no evidence, so they go on voting for it.
     backers: Vec<Voter>,
     /// Other times by which the pool's deadlines may have been set.
@@ -77,6 +79,7 @@ impl Timekeeper {
             kept_ms: None,
             slewed_at_ms: 0,
             outvoted_ms: None,
+            counted_ms: None,
             backers: Vec::new(),
             doubts: None,
             rivals: None,
@@ -151,7 +154,7 @@ impl Timekeeper {
         let may_be_behind = ahead_ms.is_some_and(|ahead_ms| !is_told(ahead_ms));
         let all = heard.and(ahead_ms.map(|ms| ms + allowance_ms));
         let is_vague = all.width_ms() > self.tolerance_ms;
-        let is_bounded = !self.is_alarmed || allowance_ms == 0;
+        let is_bounded = (!self.is_alarmed || allowance_ms == 0) && !(is_vague && self.awaits_verdict(own));
         let unix_ms = |clock_ms: i64| (own.steady_ms + clock_ms).max(0) as u64;
         PoolTime {
             earliest_ms: if self.is_checked { unix_ms(all.least_ms) } else { 0 },
@@ -161,6 +164,14 @@ impl Timekeeper {
             is_bounded,
             is_told: !is_vague || is_told(all.most_ms),
         }
+    }
+
+    /// Whether the wall clock has stepped forward since the last check, and two other machines are there to outvote it at the next.
+    fn awaits_verdict(&self, own: Own) -> bool {
+        let mut strangers = self.backers.iter().map(|id| id.machine).filter(|&it| it != self.id.machine);
+        self.doubts_wall(own)
+            && self.counted_ms.is_some_and(|counted_ms| own.wall_ms > counted_ms + self.tolerance_ms)
+            && strangers.next().is_some_and(|first| strangers.any(|other| other != first))
     }
 
     /// Whether the next few checks may end a doubt, so that a call had better wait for them.
@@ -241,7 +252,7 @@ impl Timekeeper {
             self.backers.clear();
             self.keep(if self.agree(kept.most_ms, own.wall_ms) { own.wall_ms } else { kept.most_ms }, own);
         }
-        self.is_alarmed = false;
+        (self.is_alarmed, self.counted_ms) = (false, Some(own.wall_ms));
         if self.kept_ms.is_none() {
             return self.find_first_time(&walls, kept, own);
         }

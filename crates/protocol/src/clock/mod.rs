@@ -91,8 +91,8 @@ impl PoolTime {
         self.is_vague && !then.is_vague || !self.is_bounded && then.is_bounded
     }
 
-    /// Where a time to live begins. A node that has just learnt of a pause of all its clocks cannot say until it has
-    /// looked at the others' again.
+    /// Where a time to live begins. A node that has just learnt of a pause of all its clocks, or whose step a majority is
+    /// about to judge, cannot say until it has looked at the others' again.
     #[inline]
     pub fn start_ms(self) -> Option<u64> {
         self.is_bounded.then_some(self.latest_ms)

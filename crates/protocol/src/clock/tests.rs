@@ -388,3 +388,27 @@ fn one_reading_that_arrives_late_refuses_nothing_but_a_second_does() {
         assert_eq!(node.interval(), (-5000, 0));
     }
 }
+
+#[test]
+fn no_hold_begins_by_a_step_that_two_machines_are_about_to_outvote() {
+    let others = [(1, 0), (2, 0)];
+    for (heard, start_ms) in [(&others[..], 0), (&[], HOUR_MS)] {
+        let mut node = Node::after(&others);
+        node.set_clock(HOUR_MS);
+        assert_eq!(node.time().start_ms(), None);
+        node.hears(heard, 1);
+        assert_eq!(node.time().start_ms(), node.deadline(start_ms));
+    }
+}
+
+#[test]
+fn a_new_node_whose_clock_is_set_twice_counts_a_hold_from_its_first_clock_too() {
+    let mut node = Node::new();
+    node.keeper.remember(Voter { machine: 1, process: 1 }, WALL_MS - HOUR_MS, node.own);
+    node.hears(&[], 2);
+    node.keeper.go_on_if_alone(node.own);
+    node.set_clock(-HOUR_MS / 2);
+    node.hears(&[], CHECKS_REMEMBERED);
+    node.set_clock(-HOUR_MS);
+    assert_eq!(node.time().start_ms(), node.deadline(0));
+}

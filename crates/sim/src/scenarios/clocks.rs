@@ -11,13 +11,13 @@ use crate::machine::Clock;
 use crate::pool::Node;
 use crate::sale::*;
 
-async fn connected(pool: &Pool, node: &Node) -> Result<Server, String> {
+pub(super) async fn connected(pool: &Pool, node: &Node) -> Result<Server, String> {
     let has_connected = async || require(node.caller().is_some(), "a server has not connected");
     pool.eventually(ms(1000), has_connected).await?;
     Ok(node.caller().expect("it has connected").server)
 }
 
-fn on_one_machine(recipe: &mut Recipe) {
+pub(super) fn on_one_machine(recipe: &mut Recipe) {
     strict(recipe);
     (recipe.machine, recipe.wall_skew_ms) = (Some(1), 0);
 }
@@ -576,9 +576,7 @@ fn a_time_to_live_runs_from_when_its_write_takes_effect() {
     }
 }
 
-/// A known issue. A call waits for the clocks before it is queued, and takes its deadline later.
 #[test]
-#[should_panic(expected = "a hold lasts an hour")]
 fn a_hold_that_is_queued_when_its_clock_steps_goes_by_the_majority() {
     play_on(strict, async |pool, judge| {
         let jumper = [start(pool, Role::Server, 7, 0)];

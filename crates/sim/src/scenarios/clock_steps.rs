@@ -1,0 +1,101 @@
+//! One server's clock steps forward amid its holds, while most clocks are right. No hold may count from that clock.
+
+use std::time::Duration;
+
+use client::{Error, Expiry, Server};
+
+use super::clocks::connected;
+use super::*;
+use crate::machine::Clock;
+use crate::sale::{HOLD, HOUR_MS, set_clocks, start, strict, take, take_across};
+
+/// Returns how many holds have failed.
+async fn hold_amid_steps(
+    pool: &Rc<Pool>,
+    judge: &Server,
+    timeout: Duration,
+    hold: impl AsyncFn(&Server, &str) -> Result<bool, Error>,
+) -> Result<usize, String> {
+    let (world, jumper) = (&pool.world, [start(pool, Role::Server, 7, 0)]);
+    let server = connected(pool, &jumper[0]).await?.with_timeout(timeout);
+    world.sleep(ms(1000)).await;
+    let (is_over, failures) = (Cell::new(false), Cell::new(0));
+    let keep_holding = async |number: u32| {
+        let seat = format!("seat{number}");
+        while !is_over.get() {
+            let has_failed = hold(&server, &seat).await.is_err();
+            failures.update(|count| count + usize::from(has_failed));
+            let ends_ms = judge.get(&seat).await.ok().flatten().and_then(|it| it.expires_at_ms());
+            let left_ms = ends_ms.unwrap_or(0).saturating_sub(Clock::TRUE.unix_ms(world.now()));
+            require(left_ms < 1000, &format!("a hold of {HOLD:?} has {left_ms} ms left"))?;
+            judge.delete(seat.clone()).await.map_err(|error| error.to_string())?;
+        }
+        Ok::<_, String>(())
+    };
+    let steps = async {
+        for ahead_ms in [HOUR_MS, 0, HOUR_MS, 2 * HOUR_MS, 0] {
+            world.sleep(ms(200) + world.dice.up_to(ms(30))).await;
+            set_clocks(&jumper, ahead_ms);
+        }
+        is_over.set(true);
+    };
+    futures::join!(futures::future::try_join_all((0..4).map(keep_holding)), steps).0?;
+    Ok(failures.get())
+}
+
+fn roomy(recipe: &mut Recipe) {
+    make_roomy(recipe, 3, 1);
+    strict(recipe);
+}
+
+async fn put_expiring(server: &Server, seat: &str) -> Result<bool, Error> {
+    server.put_expiring(seat.to_owned(), "held", Expiry::After(HOLD)).await.map(|()| true)
+}
+
+fn goes_by_the_majority(hold: impl AsyncFn(&Server, &str) -> Result<bool, Error> + Copy + 'static) {
+    play_on(roomy, async move |pool, judge| {
+        let failures = hold_amid_steps(pool, &judge.server, ms(2000), hold).await?;
+        require(failures == 0, &format!("{failures} holds have failed"))
+    });
+}
+
+#[test]
+fn a_put_in_flight_goes_by_the_majority() {
+    goes_by_the_majority(put_expiring);
+}
+
+#[test]
+fn a_conditional_put_in_flight_goes_by_the_majority() {
+    goes_by_the_majority(take);
+}
+
+#[test]
+fn a_transaction_in_flight_goes_by_the_majority() {
+    goes_by_the_majority(take_across);
+}
+
+#[test]
+fn a_hold_that_cannot_wait_for_the_majority_does_not_go_by_the_step() {
+    let adjust = |recipe: &mut Recipe| {
+        roomy(recipe);
+        recipe.client.timing.clock.beat = ms(45);
+    };
+    play_on(adjust, async |pool, judge| {
+        let jumper = [start(pool, Role::Server, 7, 0)];
+        let server = connected(pool, &jumper[0]).await?;
+        pool.world.sleep(ms(1000)).await;
+        // Each step voids the votes that were being gathered.
+        let steps = async {
+            for hours in 1..=30 {
+                set_clocks(&jumper, hours * HOUR_MS);
+                pool.world.sleep(ms(30)).await;
+            }
+        };
+        let outcome = futures::join!(steps, put_expiring(&server, "seat")).1;
+        pool.world.sleep(HOLD * 2).await;
+        require(
+            judge.server.get("seat").await == Ok(None),
+            &format!("a hold has ended as {outcome:?}, and stays"),
+        )
+    });
+}
