@@ -160,6 +160,25 @@ pub const LARGE: &[Config] = &[
         budget: Budget { beliefs: 1, ..OLD_DISK },
         ..DAMAGE_AND_WITNESSES
     },
+    Config {
+        name: "unnoticed-disk-belief-stale",
+        writes: 1,
+        budget: Budget { beliefs: 1, ..OLD_DISK },
+        stale: Stale::States,
+        ..DAMAGE_AND_WITNESSES
+    },
+    Config {
+        name: "unnoticed-disk-move",
+        budget: Budget { beliefs: 1, old_disks: 1, ..MOVE },
+        has_witnesses: true,
+        ..ONE_WRITE
+    },
+    Config {
+        name: "unnoticed-disk-restart",
+        budget: Budget { restarts: 1, beliefs: 2, ..OLD_DISK },
+        has_witnesses: true,
+        ..ONE_WRITE
+    },
     Config { name: "move-large", budget: MOVE, ..BASE },
     Config { name: "move-damage-large", budget: MOVE, ..DAMAGE },
     Config { name: "move-old-disk-large", budget: Budget { old_disks: 1, ..MOVE }, ..NARROW },
@@ -217,6 +236,21 @@ pub const HUGE: &[Config] = &[
         has_witnesses: true,
         writes: 3,
         ..LONG
+    },
+    Config {
+        name: "walk-unnoticed-disk-restarts",
+        flaky: Flaky::None,
+        budget: Budget { restarts: 2, beliefs: 2, old_disks: 1, ..MOVE },
+        has_witnesses: true,
+        writes: 3,
+        ..LONG
+    },
+    Config {
+        name: "walk-unnoticed-disk-damage",
+        writes: 3,
+        budget: Budget { beliefs: 1, ..OLD_DISK },
+        stale: Stale::States,
+        ..DAMAGE_AND_WITNESSES
     },
     Config { name: "walk-believed", remains: TRUE_REMAINS, own_disk: OwnDisk::Believed, ..LONG },
 ];

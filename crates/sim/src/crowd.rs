@@ -469,13 +469,24 @@ mod tests {
         assert!(fortunes.wait(Act::Update, 1.0) < 300.0, "{fortunes}");
     }
 
+    fn gather_hot_puts(seed: u64) -> Fortunes {
+        let acts = format!("{}put-if,put-if,put-if,increment", "put,".repeat(11));
+        let servers = "--servers 16 --depth 30 --keys 100 --rest-round-trips 4";
+        gather(&format!("{servers} --acts {acts} --round-trip-us 600 --round-trips 600 --seed {seed}"))
+    }
+
+    /// A ceiling for the known issue below. Most seeds give 22 or 23, and about one in ten far more.
+    #[test]
+    fn hot_puts_wait_no_longer_than_is_known() {
+        let waits = [0, 1, 2].map(|seed| gather_hot_puts(seed).wait(Act::Put, 0.99));
+        assert!(waits.iter().any(|&it| it < 24.0) && waits.iter().all(|&it| it < 40.0), "{waits:?}");
+    }
+
     /// docs/known-issues.md.
     #[test]
     #[should_panic(expected = "puts wait too long")]
     fn puts_do_not_sleep_until_a_turn_that_they_do_not_need() {
-        let acts = format!("{}put-if,put-if,put-if,increment", "put,".repeat(11));
-        let servers = "--servers 16 --depth 30 --keys 100 --rest-round-trips 4";
-        let fortunes = gather(&format!("{servers} --acts {acts} --round-trip-us 600 --round-trips 600"));
+        let fortunes = gather_hot_puts(0);
         // This limits what puts wait. `a_put_that_stands_back_ends_soon…` shows the rule that keeps them awake.
         assert!(fortunes.wait(Act::Put, 0.99) < 21.0, "puts wait too long: {fortunes}");
     }

@@ -277,3 +277,19 @@ fn a_client_that_took_its_list_while_a_gateway_was_down_misses_no_key() {
         expect_all(&Vec::from_iter(listings.into_iter().flat_map(Option::unwrap)))
     });
 }
+
+/// docs/known-issues.md. A new connection does not show how old its client's list of gateways is.
+#[test]
+#[should_panic(expected = "keys are missed")]
+fn a_client_that_connects_anew_with_a_list_from_over_a_minute_ago_misses_no_key() {
+    play(0, async |cluster| {
+        let listed = BTreeSet::from_iter(cluster.gateways_told_by(0).await.unwrap());
+        cluster.start(3);
+        cluster.pause(OVERLAP_MS + 5000).await;
+        let mut keys = Vec::new();
+        for index in listed {
+            keys.extend(cluster.scan(index, 1000, async || ()).await.unwrap());
+        }
+        expect_all(&keys)
+    });
+}

@@ -17,7 +17,7 @@ pub(super) async fn connected(pool: &Pool, node: &Node) -> Result<Server, String
     Ok(node.caller().expect("it has connected").server)
 }
 
-pub(super) fn on_one_machine(recipe: &mut Recipe) {
+fn on_one_machine(recipe: &mut Recipe) {
     strict(recipe);
     (recipe.machine, recipe.wall_skew_ms) = (Some(1), 0);
 }
@@ -206,7 +206,8 @@ fn a_wrong_time_that_is_left_on_the_boxes_hides_no_pause() {
 fn seats_are_sold_under_any_faults_of_one_machines_clocks() {
     let traced = setting("TRACE");
     // In the first two a machine starts again just as its clock begins to creep. In 242 a slow one starts long after the last reading.
-    let seeds = (0..setting("SEEDS").unwrap_or(20)).chain([1586, 2156, 242]);
+    // The last two have had holds that were taken in doubt.
+    let seeds = (0..setting("SEEDS").unwrap_or(20)).chain([1586, 2156, 242, 6457, 6126]);
     for seed in traced.map_or_else(|| Vec::from_iter(seeds), |seed| vec![seed]) {
         let verdict = run(draw_pool(seed, traced.is_some()), under_faults);
         verdict.trace.iter().for_each(|line| println!("{line}"));
@@ -361,6 +362,8 @@ fn a_dead_machines_reading_on_a_far_box_costs_a_new_node_only_its_probation() {
     });
 }
 
+type Start = fn(&Rc<Pool>, Role, u32, i64) -> Rc<Node>;
+
 fn start_unsynchronised(pool: &Rc<Pool>, role: Role, machine: u32, ahead_ms: i64) -> Rc<Node> {
     let node = start(pool, role, machine, ahead_ms);
     node.process.is_unsynchronised.set(true);
@@ -368,17 +371,20 @@ fn start_unsynchronised(pool: &Rc<Pool>, role: Role, machine: u32, ahead_ms: i64
 }
 
 /// Stops the pool, and starts it again on one machine whose clock is fast. The others come back after a while.
-async fn fast_machine_keeps_a_hold(pool: &Rc<Pool>, caller: Caller, power_fails: bool) -> Result<(), String> {
+async fn fast_machine_keeps_a_hold(
+    pool: &Rc<Pool>,
+    caller: Caller,
+    start: Start,
+    power_fails: bool,
+) -> Result<(), String> {
     assert_eq!(caller.server.put_expiring("hold", "x", Expiry::After(HOLD * 100)).await, Ok(()));
     stop_all(pool);
     pool.world.sleep(HOLD).await;
     if power_fails {
         restart(pool, &pool.network.boxes);
-        [Role::Meta, Role::Mender]
-            .into_iter()
-            .for_each(|role| drop(start_unsynchronised(pool, role, 7, HOUR_MS)));
+        [Role::Meta, Role::Mender].into_iter().for_each(|role| drop(start(pool, role, 7, HOUR_MS)));
     }
-    let server = connected(pool, &start_unsynchronised(pool, Role::Server, 7, HOUR_MS)).await?;
+    let server = connected(pool, &start(pool, Role::Server, 7, HOUR_MS)).await?;
     pool.world.sleep(HOLD).await;
     require(server.get("hold").await != Ok(None), "a lone clock has deleted a hold")?;
     require(server.scan(0, 100).await != Ok((0, Vec::new())), "a lone clock hides a hold")?;
@@ -390,12 +396,18 @@ async fn fast_machine_keeps_a_hold(pool: &Rc<Pool>, caller: Caller, power_fails:
 
 #[test]
 fn a_lone_server_with_a_fast_clock_deletes_nothing_that_the_boxes_doubt() {
-    play_on(strict, async |pool, caller| fast_machine_keeps_a_hold(pool, caller, false).await);
+    for start in [start as Start, start_unsynchronised] {
+        play_on(strict, async move |pool, caller| {
+            fast_machine_keeps_a_hold(pool, caller, start, false).await
+        });
+    }
 }
 
 #[test]
 fn the_first_machine_back_after_a_power_loss_deletes_nothing_by_its_fast_clock() {
-    play_on(strict, async |pool, caller| fast_machine_keeps_a_hold(pool, caller, true).await);
+    for start in [start as Start, start_unsynchronised] {
+        play_on(strict, async move |pool, caller| fast_machine_keeps_a_hold(pool, caller, start, true).await);
+    }
 }
 
 /// A new machine with a fast clock is alone. After each of the `steps` its clock is set: to another wrong time, and at last
@@ -438,16 +450,49 @@ fn a_clock_that_is_set_before_its_probation_has_begun_makes_no_second_winner() {
 
 #[test]
 fn the_only_machine_deletes_nothing_by_a_clock_that_is_fast_after_a_power_loss() {
-    play_on(on_one_machine, async |pool, caller| fast_machine_keeps_a_hold(pool, caller, true).await);
+    play_on(on_one_machine, async |pool, caller| {
+        fast_machine_keeps_a_hold(pool, caller, start_unsynchronised, true).await
+    });
+}
+
+/// docs/known-issues.md. The boxes look just as if the power had been off for an hour.
+#[test]
+#[should_panic(expected = "a lone clock has deleted a hold")]
+fn the_only_machine_deletes_nothing_after_a_power_loss_by_a_fast_clock_that_its_host_calls_synchronised() {
+    play_on(on_one_machine, async |pool, caller| fast_machine_keeps_a_hold(pool, caller, start, true).await);
+}
+
+/// The mender's first tick comes before it knows the time, and the power fails before the second is due.
+#[test]
+fn the_disks_of_a_new_pool_learn_the_time_at_once() {
+    let adjust = |recipe: &mut Recipe| {
+        strict(recipe);
+        (recipe.mender.round_every, recipe.mender.quiet_round_every) = (ms(100), ms(100));
+    };
+    play_on(adjust, async |pool, caller| {
+        pool.world.sleep(ms(300)).await;
+        fast_machine_keeps_a_hold(pool, caller, start, true).await
+    });
 }
 
 #[test]
 fn a_lone_server_deletes_nothing_by_a_fast_clock_that_its_host_calls_unsynchronised() {
-    play_on_seeds(1, strict, async |pool, caller| {
+    lone_server_outlasts_its_clocks_lead(start_unsynchronised);
+}
+
+/// docs/known-issues.md. The boxes look just as if the pool had stood still for four seconds.
+#[test]
+#[should_panic(expected = "a lone clock has deleted a hold")]
+fn a_lone_server_deletes_nothing_by_a_fast_clock_that_its_host_calls_synchronised() {
+    lone_server_outlasts_its_clocks_lead(start);
+}
+
+fn lone_server_outlasts_its_clocks_lead(start: Start) {
+    play_on_seeds(1, strict, async move |pool, caller| {
         assert_eq!(caller.server.put_expiring("hold", "x", Expiry::After(HOLD * 10)).await, Ok(()));
         stop_all(pool);
         pool.world.sleep(ms(50)).await;
-        let server = connected(pool, &start_unsynchronised(pool, Role::Server, 7, 4000)).await?;
+        let server = connected(pool, &start(pool, Role::Server, 7, 4000)).await?;
         pool.world.sleep(ms(4500)).await;
         require(server.get("hold").await != Ok(None), "a lone clock has deleted a hold")?;
         pool.world.sleep(ms(2000)).await;
@@ -457,7 +502,7 @@ fn a_lone_server_deletes_nothing_by_a_fast_clock_that_its_host_calls_unsynchroni
 
 #[test]
 fn the_only_machine_needs_no_probation_after_a_power_loss_if_its_clock_is_the_same_or_synchronised() {
-    for (machine, start) in [(1, start_unsynchronised as fn(&Rc<Pool>, Role, u32, i64) -> _), (2, start)] {
+    for (machine, start) in [(1, start_unsynchronised as Start), (2, start)] {
         play_on(on_one_machine, async move |pool, caller| {
             assert_eq!(take(&caller.server, "seat").await, Ok(true));
             pool.world.sleep(HOLD / 2).await;

@@ -288,21 +288,43 @@ fn an_export_outlives_the_loss_of_one_box_and_needs_only_two() {
     });
 }
 
+async fn export_dies_in(pool: &Rc<Pool>, phase: Phase) -> Result<(), String> {
+    let export = Export::begin(pool, ms(20)).await?;
+    let process = export.node.process.clone();
+    let is_there = upon(pool, move |pool, _, _| {
+        let is_there = pool.network.boxes.iter().all(|model| phase_on(model) == Some(phase));
+        is_there.then(|| process.pause_until(pool.world.now() + ms(60_000))).is_some()
+    });
+    is_there.await?;
+    pool.kill(&export.node);
+    pool.world.sleep(ms(100)).await;
+    Ok(())
+}
+
+#[test]
+fn an_export_that_dies_in_any_phase_fails_no_transfer() {
+    play_on(few_buckets, async |pool, _| {
+        let traffic = Rc::new(Traffic::default());
+        for _ in 0..3 {
+            traffic.start_payer(pool).await?;
+        }
+        for phase in [Phase::Announced, Phase::Closing, Phase::Made] {
+            export_dies_in(pool, phase).await?;
+            let is_gone = || pool.network.boxes.iter().all(|model| phase_on(model).is_none());
+            pool.eventually(ms(5000), async || require(is_gone(), "the notices stay")).await?;
+        }
+        Export::begin(pool, ms(0)).await?.succeeds(pool, &traffic).await?;
+        require(traffic.failures.get() == 0, &format!("{} transfers have failed", traffic.failures.get()))
+    });
+}
+
 #[test]
 fn an_export_that_dies_in_any_phase_holds_no_call_for_long_and_leaves_nothing() {
     play_on(few_buckets, async |pool, caller| {
         let traffic = Rc::new(Traffic::default());
         let writer = traffic.start_writer(pool).await?;
         for phase in [Phase::Announced, Phase::Closing, Phase::Made] {
-            let export = Export::begin(pool, ms(20)).await?;
-            let process = export.node.process.clone();
-            let is_there = upon(pool, move |pool, _, _| {
-                let is_there = pool.network.boxes.iter().all(|model| phase_on(model) == Some(phase));
-                is_there.then(|| process.pause_until(pool.world.now() + ms(60_000))).is_some()
-            });
-            is_there.await?;
-            pool.kill(&export.node);
-            pool.world.sleep(ms(100)).await;
+            export_dies_in(pool, phase).await?;
             nothing_stays(pool, &caller).await?;
         }
         let longest = traffic.longest_call.get();

@@ -1280,11 +1280,20 @@ fn a_long_search_keeps_no_other_box_out() {
 /// All six boxes are down when the map is recovered, and come back together.
 #[test]
 fn replicas_that_were_left_behind_wait_for_the_search_of_their_heirs() {
+    wait_for_heirs(0);
+}
+
+#[test]
+fn replicas_that_were_left_behind_wait_for_heirs_that_are_between_two_sessions() {
+    wait_for_heirs(3);
+}
+
+fn wait_for_heirs(resets: usize) {
     let adjust = |recipe: &mut Recipe| {
         with_five_idle_boxes(recipe);
         super::cards::behind_cards(recipe);
     };
-    play_on(adjust, async |pool, caller| {
+    play_on(adjust, async move |pool, caller| {
         let (holders, heirs, out) = leave_replicas_behind(pool, &caller).await?;
         let written = value_of(pool, &caller, 0).await?;
         holders.iter().chain(&heirs).for_each(|model| stop(pool, model));
@@ -1301,6 +1310,10 @@ fn replicas_that_were_left_behind_wait_for_the_search_of_their_heirs() {
         slow_down_search(pool, &heirs);
         holders.iter().chain(&heirs).for_each(|model| model.boot(&pool.world));
         pool.start(Role::Mender);
+        for _ in 0..resets {
+            pool.world.sleep(ms(400)).await;
+            pool.network.reset(ms(0), |_, to| heirs.iter().any(|it| Rc::ptr_eq(to, &it.process())));
+        }
         let are_in = async || require(holders.iter().all(|it| is_let_in(pool, it)), "no box is let in");
         pool.eventually(ms(20_000), are_in).await?;
         pool.network.delay(|_| None);

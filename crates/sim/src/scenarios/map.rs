@@ -223,10 +223,10 @@ fn two_voters_that_are_drained_at_once_both_leave() {
             let wish = layout::seal(&Wish::Drain { address: boxes[box_id].address.clone() });
             boxes[box_id].store(Scratch::of(boxes[box_id].greeting()).request, &wish);
         }
-        // They first leave the lists of witnesses, which takes a few rounds.
-        for box_id in idle {
-            has_left(pool, &boxes[box_id]).await?;
-        }
+        // They first leave the lists of witnesses, which takes a tick and a few rounds.
+        let have_left =
+            async || require(pool.map().is_some_and(|map| map.members().count() <= 3), "a drained box stays");
+        pool.eventually(ms(4500), have_left).await?;
         assert_eq!(pool.map().map(|map| map.members().count()), Some(3));
         recovers(pool).await
     });

@@ -165,16 +165,30 @@ fn noise_in_a_notch_fails_no_call_while_the_others_are_up() {
     });
 }
 
+fn spoil_notes(pool: &Pool, model: &ModelBox) {
+    for address in Series::NOTES.step_by(8) {
+        let noise = pool.world.dice.pick(&[pool.world.dice.word(), 1 << pool.world.dice.below(64)]);
+        model.damage(address, model.word(address) ^ noise);
+    }
+}
+
 /// Until the next tick, the other box that is left has one witness of three.
 #[test]
 fn noise_in_the_notes_on_one_box_keeps_no_other_out() {
-    let spoil = |pool: &Pool, model: &ModelBox| {
-        for address in Series::NOTES.step_by(8) {
-            let noise = pool.world.dice.pick(&[pool.world.dice.word(), 1 << pool.world.dice.below(64)]);
-            model.damage(address, model.word(address) ^ noise);
-        }
-    };
-    serves_after(spoil, |_| Ok(()));
+    serves_after(spoil_notes, |_| Ok(()));
+}
+
+/// docs/known-issues.md. A server meets the noise only after its swap, and only the mender's next tick mends it.
+#[test]
+#[should_panic(expected = "a put ends unknown")]
+fn noise_in_the_notes_leaves_no_later_put_unknown() {
+    play_on(patient, async |pool, caller| {
+        pool.network.boxes[0].lose_power(&pool.world);
+        put_all(pool, &caller).await?;
+        pool.world.sleep(ms(500)).await;
+        spoil_notes(pool, &pool.network.boxes[1]);
+        require(put(pool, &caller, 0).await != Outcome::Unknown, "a put ends unknown")
+    });
 }
 
 /// Two boxes whose ids are 32 apart each take a write without a partner.

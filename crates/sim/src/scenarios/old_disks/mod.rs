@@ -1,6 +1,7 @@
 //! Disks that go back to an image, and the [witnesses](protocol::witness) that expose them.
 
 mod images;
+mod interruptions;
 mod outages;
 mod refills;
 mod small_pools;

@@ -33,6 +33,8 @@ pub enum Event {
     /// By the writer, which is the first server unless another has been hired.
     Put,
     TryPut,
+    /// A get of the writer is done.
+    Got,
     Delete,
     HireWriter,
     /// By a server that knows nothing, and by all others. They may be refused.
@@ -231,6 +233,7 @@ impl Story {
 
             Put => done(put(pool, &writer, 0).await)?,
             TryPut => drop(put(pool, &writer, 0).await),
+            Got => done(get(pool, &writer, 0).await)?,
             Delete => {
                 let request = Request::Delete { key: 0, condition: history::Condition::Present };
                 done(pool.workload.call(&writer, request).await)?

@@ -135,12 +135,21 @@ fn what_was_read_amid_a_view_change_is_never_undone() {
     }
 }
 
+const FILL: Event = Do(|story| {
+    let reader = story.pool.with_role(Role::Server)[0].caller().expect("it has connected");
+    hog(&story.pool, &reader, story.the(LAGGING), |_| false);
+});
+
+/// docs/known-issues.md. The writer died before its commit note, and the primary is down.
+#[test]
+#[should_panic(expected = "the reader is refused")]
+fn a_get_is_served_by_one_follower_alone_if_the_other_is_full() {
+    let plot = plots().next().expect("the first has the primary go back");
+    is_never_undone(Plot { meanwhile: &[FILL, Reset(OLD), Down(OLD)], ..plot });
+}
+
 #[test]
 fn what_was_read_beside_a_full_box_is_never_undone() {
-    const FILL: Event = Do(|story| {
-        let reader = story.pool.with_role(Role::Server)[0].caller().expect("it has connected");
-        hog(&story.pool, &reader, story.the(LAGGING), |_| false);
-    });
     let outages: [&[Event]; 3] =
         [&[FILL], &[FILL, Reset(OLD), Down(OLD)], &[FILL, Reset(THIRD), Down(THIRD)]];
     for meanwhile in outages {

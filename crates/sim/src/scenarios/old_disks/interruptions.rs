@@ -1,0 +1,97 @@
+//! Checks, notes and formats that are cut short, or meet a box that hangs.
+
+use fabric::wire::lease_address;
+use layout::Scratch;
+
+use super::*;
+use crate::machine::{Hang, Medium};
+
+stories! {
+    /// docs/known-issues.md. The empty box had the only notes that could have exposed either of the others.
+    #[should_panic(expected = "at 5, Served")]
+    a_bare_pool_heals_after_a_power_loss_that_empties_one_disk(bare):
+        Put, Wait(3000), Down(!0), Empty(THIRD), Up(!0), Served;
+    /// A report and both scrubs may each begin a repair.
+    a_bucket_that_is_reported_and_scrubbed_at_once_is_repaired(one_partition):
+        Put, Wait(100), KillMender, Do(spoil_and_report), StartMender, Put, Recovers;
+    /// The third box has no room for a copy, so only the commit note can show the state safe.
+    a_write_is_read_from_one_holder_though_its_writer_died_with_the_answer(three):
+        KillMender, CutFromWriter(LAGGING, 60_000), Wait(2000), Put, KillServers, HireWriter, Do(fill_lagging), Reset(OLD),
+        Down(OLD), Got;
+    /// The command waits so long for the third box that a grace ends its leases on the others.
+    a_disk_is_trusted_while_the_third_hangs(bare):
+        Put, Do(hang_third), Wait(2000), Restart(OLD), Wait(3000), Trust(OLD), Served;
+}
+
+fn hang_third(story: &Story) {
+    story.the(THIRD).hang.set(Hang { until: fabric::Time::MAX, spares_clean_bytes: false });
+}
+
+fn go_back_unbroken(story: &Story) {
+    let model = story.the(OLD);
+    model.medium.replace(Medium::new(story.shelve(model, Vec::new()).expect("an image has been shelved")));
+    story.pool.auditor.one_lost.set(true);
+}
+
+fn spoil_and_report(story: &Story) {
+    spoil_head(&story.pool, story.the(OLD), Bucket::default());
+    story.pool.network.boxes.iter().for_each(|model| report_damage(model, Bucket::default()));
+}
+
+fn fill_lagging(story: &Story) {
+    hog(&story.pool, &story.writer(), story.the(LAGGING), |_| false);
+}
+
+/// The mender's session ends after it has closed an old disk, and before it has revoked the leases there.
+#[test]
+fn no_lease_outlives_a_format() {
+    play_on(three, async |pool, caller| {
+        let story = Story::new(pool, caller.clone(), Replica::POSITIONS);
+        story.tell(&[Put, Shelve(OLD), Wait(5000)]).await?;
+        let (old, era) = (story.the(OLD).clone(), caller.server.node().era());
+        let pass = era.map.find(&old.address).and_then(|box_id| era.lease(box_id)).ok_or("no lease")?.pass;
+        // Neither a sweep nor the server itself ends the lease.
+        kill_all(pool, Role::Meta);
+        story.tell(&[KillServers, Wake(OLD)]).await?;
+        upon(pool, |pool, access, _| {
+            let shown = Scratch::of(access.target.greeting()).shown;
+            let shuts = matches!(access.verb, Verb::Write { address, bytes, .. } if address == shown && bytes == [0; 8]);
+            shuts.then(|| access.sender.pause_until(pool.world.now() + ms(60_000))).is_some()
+        })
+        .await?;
+        let is_leased = || old.word(lease_address(pass.slot)) == pass.key;
+        require(is_leased(), "the lease has ended early, so the script shows nothing")?;
+        let formatted = old.clone();
+        let formats = upon(pool, move |pool, access, _| {
+            let strikes = Rc::ptr_eq(access.target, &formatted) && writes_nameplate(access);
+            strikes.then(|| access.sender.pause_until(pool.world.now() + ms(100))).is_some()
+        });
+        story.tell(&[Wait(10), KillMender, StartMender]).await.and(formats.await)?;
+        require(!is_leased(), "a server keeps its lease through a format")
+    });
+}
+
+/// It comes into reach with each new connection, and its note never arrives.
+#[test]
+fn a_witness_whose_disk_hangs_fails_no_call_of_a_bare_pool() {
+    play_on(bare, async |pool, caller| {
+        let story = Story::new(pool, caller, Replica::POSITIONS);
+        story.tell(&[Put, Do(hang_third), Wait(2000), HireWriter, Wait(2000)]).await?;
+        story.tell(&[Put, Wait(20)].repeat(100)).await
+    });
+}
+
+/// docs/known-issues.md. No connection breaks, and the get comes before anybody checks the box again.
+#[test]
+#[should_panic(expected = "a get finds Ok(Some(b")]
+fn a_box_that_goes_back_under_its_connections_costs_no_answer() {
+    play_on(three, async |pool, writer| {
+        let (story, reader) = (Story::new(pool, writer.clone(), Replica::POSITIONS), new_server(pool).await?);
+        assert_eq!(writer.server.put("seat", "old").await, Ok(()));
+        story.tell(&[KillMender, Wait(100), CutFromWriter(LAGGING, 60_000), Wait(2000), Shelve(OLD)]).await?;
+        assert_eq!(writer.server.put("seat", "new").await, Ok(()));
+        story.tell(&[Down(THIRD), Do(go_back_unbroken)]).await?;
+        let found = reader.server.get("seat").await.map(|item| item.map(|it| it.value));
+        require(found != Ok(Some("old".into())), &format!("a get finds {found:?}"))
+    });
+}
