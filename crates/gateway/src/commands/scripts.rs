@@ -29,7 +29,7 @@ pub const TIGHT: Limits = Limits {
 };
 
 /// The operating system limits the time.
-const WIDE: Limits = Limits {
+pub const WIDE: Limits = Limits {
     time: Duration::MAX,
     memory_bytes: REPLY_BYTES_MAX,
     source_bytes: usize::MAX,

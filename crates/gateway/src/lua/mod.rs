@@ -32,6 +32,12 @@ const LOOKUP_STEPS: usize = 20;
 const COMPILED_MAX: usize = 256;
 const COMPILED_BYTES_MAX: usize = 2 << 20;
 const GARBAGE_BYTES_MAX: usize = 256 << 10;
+/// Whatever the limits say. Lua's lexer counts in an `int`, which a source of a gigabyte overflows (CVE-2025-46819).
+const SOURCE_BYTES_MAX: usize = 64 << 20;
+/// These go before any Lua runs, so that not even a mistake in the sandbox can hand them out. With them Lua code could
+/// run while the parser does (CVE-2025-49844), or leave something behind for another's script (CVE-2025-46818).
+const REMOVED_GLOBALS: [&str; 8] =
+    ["collectgarbage", "dofile", "getfenv", "load", "loadfile", "loadstring", "newproxy", "setfenv"];
 
 #[derive(Clone, Copy)]
 pub struct Limits {
@@ -93,6 +99,7 @@ impl Interpreter {
 
     fn build(limits: Limits) -> mlua::Result<Interpreter> {
         let lua = Lua::new_with(StdLib::STRING | StdLib::TABLE | StdLib::MATH, LuaOptions::new())?;
+        REMOVED_GLOBALS.into_iter().try_for_each(|name| lua.globals().raw_set(name, Value::Nil))?;
         let host = lua.create_table()?;
         host.set("steps_max", limits.library_steps)?;
         host.set("is_last_resort", limits.are_last_resort())?;
@@ -158,7 +165,7 @@ impl Interpreter {
         let mut compiled = self.compiled.borrow_mut();
         if let Some(function) = compiled.get(&script.digest) {
             return Ok(Ok(function.clone()));
-        } else if script.source.len() > self.limits.source_bytes {
+        } else if script.source.len() > self.limits.source_bytes.min(SOURCE_BYTES_MAX) {
             return Err(stop());
         }
         // Lua does not check bytecode, which could therefore do anything.
@@ -247,5 +254,7 @@ fn afford_search(
     if is_short { Ok(()) } else { Err(stop()) }
 }
 
+#[cfg(test)]
+mod published_holes;
 #[cfg(test)]
 mod tests;

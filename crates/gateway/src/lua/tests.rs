@@ -3,9 +3,9 @@
 use super::*;
 use crate::commands::scripts::TIGHT;
 
-const UNHURRIED: Limits = Limits { time: Duration::from_secs(3600), ..TIGHT };
+pub const UNHURRIED: Limits = Limits { time: Duration::from_secs(3600), ..TIGHT };
 
-fn run(interpreter: &Interpreter, source: &str, arguments: &[Bytes]) -> Ending {
+pub fn run(interpreter: &Interpreter, source: &str, arguments: &[Bytes]) -> Ending {
     let script = Script::new(&Bytes::copy_from_slice(source.as_bytes()));
     interpreter
         .run(Run { script: &script, keys: &[], arguments, time_used: &mut Duration::default() }, |_| None)
@@ -156,102 +156,5 @@ fn neither_garbage_nor_compiled_scripts_pile_up() {
             run(&interpreter, "return #ARGV[1]", &[format!("{index:010}").repeat(bytes / 10).into()]);
             assert_small();
         }
-    }
-}
-
-/// Lua 5.1.5 has no fixes for these holes, so no script may get at them.
-mod published_holes {
-    use super::*;
-
-    /// Every value that a script can get from its globals or from a string, and more: this also sees hidden metatables.
-    fn reachable(interpreter: &Interpreter) -> Vec<Value> {
-        let of_strings = interpreter.lua.type_metatable::<LuaString>().unwrap();
-        let mut waiting = Vec::from([interpreter.globals.clone(), of_strings].map(Value::Table));
-        let mut seen = Vec::new();
-        while let Some(value) = waiting.pop() {
-            if let Some(table) = value.as_table().filter(|_| !seen.contains(&value)) {
-                waiting.extend(table.metatable().map(Value::Table));
-                waiting.extend(table.pairs().flat_map(|pair| <[Value; 2]>::from(pair.unwrap())));
-            }
-            seen.push(value);
-        }
-        seen
-    }
-
-    #[track_caller]
-    fn assert_out_of_reach(names: &str) {
-        let interpreter = Interpreter::new(UNHURRIED);
-        let own = |name| interpreter.lua.load(name).eval::<Value>().unwrap();
-        let reachable = reachable(&interpreter);
-        assert!(reachable.contains(&own("string.byte")), "the search finds too little");
-        for name in names.split(' ') {
-            assert!(!own(name).is_nil() && !reachable.contains(&own(name)), "a script can reach {name}");
-        }
-    }
-
-    /// The parser's name for a chunk is freed if garbage is collected while it fetches the first text. That takes a
-    /// reader that runs Lua. The gateway compiles only text that it has whole, and a script compiles nothing.
-    #[test]
-    fn cve_2025_49844_needs_a_script_to_start_the_parser() {
-        assert_out_of_reach("load loadstring loadfile dofile collectgarbage newproxy string.dump _G");
-    }
-
-    #[test]
-    fn cve_2025_46817_needs_a_range_that_overflows_in_unpack() {
-        assert_out_of_reach("unpack");
-        let interpreter = Interpreter::new(UNHURRIED);
-        let edges = [
-            "-2^31",
-            "-2",
-            "-1",
-            "0",
-            "1",
-            "2^31 - 2",
-            "2^31 - 1",
-            "2^31",
-            "2^32 - 1",
-            "'0x7fffffff'",
-            "0/0",
-            "1/0",
-        ];
-        for (first, last) in edges.iter().flat_map(|first| edges.map(|last| (first, last))) {
-            match run(&interpreter, &format!("return select('#', unpack({{1, 2, 3}}, {first}, {last}))"), &[])
-            {
-                Ending::Returned(count) => {
-                    assert!(matches!(count, Reply::Integer(0..=4)), "{first} to {last}")
-                }
-                Ending::Invalid(_) | Ending::Failed(_) | Ending::Refused(_) | Ending::Stopped => {}
-            }
-        }
-    }
-
-    /// By these one script could make the next run its code.
-    #[test]
-    fn cve_2025_46818_needs_environments_or_the_metatable_of_a_basic_type() {
-        assert_out_of_reach("getfenv setfenv newproxy");
-        let interpreter = Interpreter::new(UNHURRIED);
-        let holds = |claim: String| {
-            let ending = run(&interpreter, &format!("return {claim}"), &[]);
-            assert!(matches!(ending, Ending::Returned(Reply::Integer(1))), "{claim}");
-        };
-        for subject in ["1", "true", "nil", "type", "cjson.null"] {
-            holds(format!("not getmetatable({subject}) and not pcall(setmetatable, {subject}, {{}})"));
-        }
-        // Redis shows that of strings. To ask for it here ends the script, even under `pcall`.
-        holds("not pcall(setmetatable, '', {})".into());
-        for source in ["return getmetatable('')", "return select(2, pcall(getmetatable, ''))"] {
-            assert!(matches!(run(&interpreter, source, &[]), Ending::Refused(_)), "{source}");
-        }
-    }
-
-    /// The lexer counts the `=` of a long bracket in an `int`, and doubles the count.
-    #[test]
-    fn cve_2025_46819_needs_a_longer_script_than_any_request() {
-        let signs = "=".repeat(crate::request::REQUEST_BYTES_MAX);
-        const { assert!(crate::request::REQUEST_BYTES_MAX < 1 << 29) };
-        let interpreter =
-            Interpreter::new(Limits { source_bytes: usize::MAX, memory_bytes: 1 << 28, ..UNHURRIED });
-        let ending = run(&interpreter, &format!("return [{signs}[text]{signs}]"), &[]);
-        assert!(matches!(ending, Ending::Returned(reply) if reply == Reply::bulk("text")));
     }
 }

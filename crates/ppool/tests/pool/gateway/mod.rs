@@ -14,6 +14,7 @@ mod memory;
 mod operators;
 mod order;
 mod pipelines;
+mod published_holes;
 mod scripts;
 mod security;
 mod shortage;
