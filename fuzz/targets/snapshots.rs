@@ -8,7 +8,7 @@ mod file;
 mod redis_snapshot;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    if let Ok(entries) = redis_snapshot::entries(bytes, &|_, _| ()) {
+    if let Ok(entries) = redis_snapshot::entries(std::io::Read::take(bytes, bytes.len() as u64), &|_, _| ()) {
         entries.map_while(Result::ok).for_each(drop);
     }
 });

@@ -2,19 +2,20 @@
 
 use std::cell::Cell;
 use std::fs::File;
-use std::io::{self, BufReader, Read, Seek};
+use std::io::{self, Read, Seek, Take};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use client::{KEY_BYTES_MAX, VALUE_BYTES_MAX, ValueKind};
 use crc_fast::{CrcAlgorithm, Digest};
-use rdb::constants::encoding_type;
+use rdb::constants::{encoding_type, op_code};
 use rdb::types::{RdbValue, Type};
 use rdb::{Filter, RdbDecoder};
 
 use super::file::Entry;
 
 pub const MAGIC: &[u8] = b"REDIS";
-const CHECKSUM_BYTES: u64 = 8;
+const CHECKSUM_BYTES: usize = 8;
+const CHUNK_BYTES: u64 = 64 << 10;
 const DAMAGED: &str = "the snapshot is damaged or cut short; have Redis write another, with SAVE";
 /// Under `rdbchecksum no`, Redis writes zeros. So does a crash that loses the end of a file.
 const NO_CHECKSUM: &str = "the snapshot has no checksum, so damage would go unnoticed; load it into a Redis that has `rdbchecksum yes`, and SAVE";
@@ -56,24 +57,37 @@ impl Filter for Sieve<'_> {
     }
 }
 
-/// The parser does not look at the checksum, and should not be handed damaged lengths.
-pub fn verify(mut file: &File) -> Result<()> {
+/// Returns the length of the snapshot, which ends with a mark and the checksum of all before it. Other bytes may follow:
+/// `redis-cli` leaves the end of a longer file that it overwrites, and in a pipe the delimiter of the transfer.
+///
+/// The parser does not look at the checksum, and should not be handed damaged lengths. So it cannot find that end.
+pub fn verify(mut file: &File) -> Result<u64> {
     file.rewind()?;
-    let covered_bytes = file.metadata()?.len().checked_sub(CHECKSUM_BYTES).context(DAMAGED)?;
     let mut digest = Digest::new(CrcAlgorithm::Crc64Redis);
-    io::copy(&mut BufReader::new(file.take(covered_bytes)), &mut digest)?;
-    let mut checksum = [0; CHECKSUM_BYTES as usize];
-    file.read_exact(&mut checksum)?;
-    let checksum = u64::from_le_bytes(checksum);
-    ensure!(checksum != 0, NO_CHECKSUM);
-    ensure!(checksum == digest.finalize(), DAMAGED);
-    Ok(())
+    let (mut unseen, mut seen_bytes, mut length) = (Vec::new(), 0, None);
+    while file.take(CHUNK_BYTES).read_to_end(&mut unseen)? > 0 {
+        let body = &unseen[..unseen.len().saturating_sub(CHECKSUM_BYTES)];
+        let mut at = 0;
+        for piece in body.split_inclusive(|&byte| byte == op_code::EOF) {
+            digest.update(piece);
+            at += piece.len();
+            if piece.ends_with(&[op_code::EOF]) && unseen[at..].starts_with(&digest.finalize().to_le_bytes())
+            {
+                length = Some(seen_bytes + (at + CHECKSUM_BYTES) as u64);
+            }
+        }
+        unseen.drain(..at);
+        seen_bytes += at as u64;
+    }
+    length.context(if unseen == [0; CHECKSUM_BYTES] { NO_CHECKSUM } else { DAMAGED })
 }
 
 /// The parser allocates whatever a compressed string claims to hold, and no error can be made of an allocation that fails.
 /// So this watches what the parser reads, which is one field at a time, and refuses a claim that cannot be true.
+///
+/// Other numbers can look like a claim. But if a string follows them, the last is its length, and so fits in the file.
 struct Guard<R> {
-    input: R,
+    input: Take<R>,
     /// The latest reads, the newest first: the length of each, and its bytes as a number.
     fields: [(usize, u64); 5],
 }
@@ -83,13 +97,10 @@ impl<R> Guard<R> {
     const COMPRESSED: u64 = 0xc3;
     /// Three bytes of LZF stand for at most 264.
     const RATIO_MAX: u64 = 88;
-    /// Other fields can look like a small claim by chance, and it does no harm.
-    const HARMLESS_BYTES: u64 = 16 << 20;
 
     fn has_read_a_false_claim(&self) -> bool {
         let [(4 | 8, claimed), (1, 0x80 | 0x81), before @ ..] = self.fields else { return false };
-        let is_false =
-            |length: u64| claimed > length.saturating_mul(Self::RATIO_MAX).max(Self::HARMLESS_BYTES);
+        let is_false = |length: u64| claimed > length.saturating_mul(Self::RATIO_MAX).max(self.input.limit());
         let is_short = matches!(before, [(1, length @ ..0x40), (1, Self::COMPRESSED), _] if is_false(length));
         is_short
             || match before {
@@ -104,6 +115,9 @@ impl<R> Guard<R> {
 
 impl<R: Read> Read for Guard<R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.has_read_a_false_claim() {
+            return Err(io::Error::other("a compressed string claims more bytes than it can hold"));
+        }
         self.fields = Default::default();
         self.input.read(buffer)
     }
@@ -113,14 +127,11 @@ impl<R: Read> Read for Guard<R> {
         self.input.read_exact(buffer)?;
         self.fields.rotate_right(1);
         self.fields[0] = (buffer.len(), buffer.iter().fold(0, |number, &byte| number << 8 | u64::from(byte)));
-        match self.has_read_a_false_claim() {
-            true => Err(io::Error::other("a compressed string claims more bytes than it can hold")),
-            false => Ok(()),
-        }
+        Ok(())
     }
 }
 
-pub fn entries(input: impl Read, leave: Leave) -> Result<impl Iterator<Item = Result<Entry>>> {
+pub fn entries(input: Take<impl Read>, leave: Leave) -> Result<impl Iterator<Item = Result<Entry>>> {
     let input = Guard { input, fields: Default::default() };
     let sieve = Sieve { leave, objection: Cell::new(None) };
     let items = RdbDecoder::new(input, sieve).context("cannot read this kind of Redis snapshot")?;
@@ -153,7 +164,7 @@ fn a_compressed_string_cannot_claim_more_than_it_can_hold() {
     let long = |length: u64| [&[0x81][..], &length.to_be_bytes()].concat();
     let read = |length: &[u8], claim: &[u8], compressed: &[u8]| {
         let file = [b"REDIS0011\x00\x01k\xc3", length, claim, compressed, b"\xff"].concat();
-        entries(&file[..], &|_, _| ())
+        entries(file.as_slice().take(file.len() as u64), &|_, _| ())
             .unwrap()
             .collect::<Result<Vec<_>>>()
             .map_err(|error| format!("{error:#}"))
@@ -167,4 +178,39 @@ fn a_compressed_string_cannot_claim_more_than_it_can_hold() {
     // It is sound, and left out only because it is too large.
     let densest = [&b"\x00v"[..], &b"\xe0\xff\x00".repeat(100_000)].concat();
     assert_eq!(read(&long(densest.len() as u64), &long(1 + 264 * 100_000), &densest), Ok(Vec::new()));
+}
+
+#[test]
+fn numbers_that_look_like_a_false_claim_are_read() {
+    // With no entries, and one group that stands at 195-0 and has read an unknown number.
+    let stream = [&b"\x13\x01s\0\0\0\0\0\0\0\0\0\x01\x01g\x40\xc3\0\x81"[..], &[0xff; 8], b"\0\0"].concat();
+    // A module's own data: the numbers 195 and 2^64 - 1.
+    let of_module = [&b"\xf7\x01\x02\x02\x02\x40\xc3\x02\x81"[..], &[0xff; 8], b"\0"].concat();
+    // A key of 17 MiB that has been idle for 195 s.
+    let long_key = [&b"\xf8\x40\xc3\0\x80\x01\x10\0\0"[..], &vec![b'k'; 17 << 20], b"\x01v"].concat();
+    for (name, item) in [("stream", stream), ("module", of_module), ("long key", long_key)] {
+        let file = [b"REDIS0011", &item[..], b"\0\x01k\x01v\xff"].concat();
+        let read = entries(file.as_slice().take(file.len() as u64), &|_, _| ()).unwrap();
+        assert_eq!(Vec::from_iter(read.map(|entry| entry.expect(name).key)), ["k"]);
+    }
+}
+
+#[test]
+fn the_end_of_a_snapshot_is_found_whatever_follows_it() {
+    let length_of = |bytes: &[u8]| {
+        let mut file = tempfile::tempfile().unwrap();
+        io::Write::write_all(&mut file, bytes).unwrap();
+        verify(&file).ok()
+    };
+    for padding in (CHUNK_BYTES as usize - 20..CHUNK_BYTES as usize).chain([0]) {
+        let mut snapshot = [&b"REDIS0011\xff"[..], &vec![7; padding], b"\xff"].concat();
+        snapshot.extend(crc_fast::checksum(CrcAlgorithm::Crc64Redis, &snapshot).to_le_bytes());
+        for tail in [&b""[..], b"x", &[0; 40], &[0xff; 40], b"REDIS0011"] {
+            let mut file = [&snapshot, tail].concat();
+            assert_eq!(length_of(&file), Some(snapshot.len() as u64), "{padding}, {tail:?}");
+            file[snapshot.len() / 2] ^= 1;
+            assert_eq!(length_of(&file), None, "{padding}, {tail:?}");
+        }
+        assert_eq!(length_of(&snapshot[..snapshot.len() - 1]), None, "{padding}");
+    }
 }

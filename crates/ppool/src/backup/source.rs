@@ -13,6 +13,8 @@ use super::redis_snapshot::{self, Leave};
 pub struct Source {
     file: File,
     pub is_from_redis: bool,
+    /// What follows is no part of it.
+    bytes_max: u64,
     /// The tags whose keys are left out, all of them.
     pub crowded_tags: BTreeSet<Vec<u8>>,
 }
@@ -24,10 +26,8 @@ impl Source {
         let read = (&file).take(redis_snapshot::MAGIC.len() as u64).read_to_end(&mut start);
         read.and_then(|_| (&file).rewind()).with_context(|| format!("cannot read {}", path.display()))?;
         let is_from_redis = start == redis_snapshot::MAGIC;
-        if is_from_redis {
-            redis_snapshot::verify(&file)?;
-        }
-        Ok(Source { file, is_from_redis, crowded_tags: BTreeSet::new() })
+        let bytes_max = if is_from_redis { redis_snapshot::verify(&file)? } else { u64::MAX };
+        Ok(Source { file, is_from_redis, bytes_max, crowded_tags: BTreeSet::new() })
     }
 
     /// A pass from the start, over the keys that a pool can hold. Only one may run at a time.
@@ -38,7 +38,7 @@ impl Source {
     /// The same pass, which tells `leave` of all other keys.
     pub fn sift<'a>(&'a self, leave: Leave<'a>) -> Result<impl Iterator<Item = Result<Entry>> + 'a> {
         (&self.file).rewind()?;
-        let input = BufReader::new(&self.file);
+        let input = BufReader::new(&self.file).take(self.bytes_max);
         let entries: Box<dyn Iterator<Item = Result<Entry>>> = match self.is_from_redis {
             true => Box::new(redis_snapshot::entries(input, leave)?),
             false => Box::new(file::entries(input)?),

@@ -25,6 +25,7 @@ mod operator;
 mod outages;
 mod rdma;
 mod recovery;
+mod redis_cli;
 mod remnants;
 mod restore;
 mod salvage;

@@ -1,11 +1,8 @@
 //! Tools that fail, or say what is not so.
 
-use std::fs;
-
 use testkit::{Pool, eventually, finish};
 
 use super::{small_pool, soon};
-use crate::backup::{in_snapshot, write_snapshot};
 
 /// The manual restarts the next rack once `status` says `healthy`.
 #[test]
@@ -49,16 +46,4 @@ fn status_sees_room_go_while_meta_is_down() {
         soon(|| room(&pool).is_some_and(|bytes| (1..9 << 20).contains(&bytes))),
         "the room has not changed"
     );
-}
-
-#[test]
-#[should_panic(expected = "it is called damaged")]
-fn a_snapshot_with_bytes_after_its_checksum_is_imported() {
-    let pool = small_pool(&[]);
-    let file = pool.path("dump.rdb");
-    write_snapshot(&file, &in_snapshot(0, "seat", b"\x01v"));
-    // `redis-cli --rdb` leaves the end of a longer file that was there.
-    fs::write(&file, [fs::read(&file).unwrap(), b"the end of an earlier file".into()].concat()).unwrap();
-    let output = finish(&mut pool.command(&["import", &file]));
-    assert!(output.status.success(), "it is called damaged: {}", String::from_utf8_lossy(&output.stderr));
 }
