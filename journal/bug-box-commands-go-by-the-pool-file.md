@@ -9,7 +9,7 @@ After three boxes were added with one copy of the file and three drained with an
 
 **Fix.** One path serves both roles, takes the role from the map, and writes both lists of the file from the map. A box has left when the map has it in neither role. A request to add a known address is refused unless its role and rack agree and it is not leaving.
 
-**Not changed.** `up` starts its boxes before it can read a map, so it still leaves off one of its own that its pool file lacks.
+[`up` made the same mistake](bug-up-does-not-reopen-a-pool-that-has-its-copies.md) with a box of its own that its pool file lacks.
 
 **Tests.** The three of `commands_run_again.rs`.
 

@@ -23,7 +23,7 @@ use tokio::time::{sleep, timeout};
 
 use self::directory::Directory;
 pub use self::directory::NODES;
-use self::plan::{Plan, Role};
+use self::plan::{Node, Plan, Role};
 use self::supervisor::Supervisor;
 pub use self::supervisor::end_with_supervisor;
 pub use self::upgrade::{has_made, upgrade};
@@ -151,7 +151,7 @@ async fn serve(args: &Args, directory: &Directory, supervisor: &Supervisor<'_>) 
     let plan = Plan::prepare(args, directory).await?;
     tokio::select! {
         started = start(args, directory, &plan, supervisor) => started?,
-        death = supervisor.first_death() => return Err(death),
+        death = supervisor.failed_start(&plan) => return Err(death),
         () = sleep(args.wait) => {
             let late = anyhow!("the pool did not serve within {:?}; see the logs in {}, or give a longer --wait", args.wait, directory.join("logs").display());
             return Err(explain(late, &tcp::host(&plan.pool)?, &plan.pool.addresses()).await);
@@ -170,15 +170,10 @@ async fn start(args: &Args, directory: &Directory, plan: &Plan, supervisor: &Sup
     let host = tcp::host(&plan.pool)?;
     let boxes = || plan.nodes(Role::Box).chain(plan.nodes(Role::Witness));
     supervisor.start(boxes())?;
-    let own_boxes: Vec<_> = boxes().map(|node| node.addr.to_string()).collect();
-    membership::wait_for_boxes(&host, &own_boxes, args.wait).await?;
-    for file in plan.nodes(Role::Box).filter_map(|node| node.file.as_ref()) {
-        // The box says so too, but in a log that nobody reads until it has died.
-        if let Some(reason) = membox::Unreserved::of(&std::fs::File::open(file)?)? {
-            tracing::warn!(
-                "the space of {} is not reserved, so a full disk stops its box: {reason}",
-                file.display()
-            );
+    for node in boxes().filter(|node| !node.is_missing_from(&plan.pool)) {
+        tokio::select! {
+            started = await_box(&host, node, args.wait) => started?,
+            () = supervisor.death_of(node) => {}
         }
     }
     if plan.is_new {
@@ -188,7 +183,7 @@ async fn start(args: &Args, directory: &Directory, plan: &Plan, supervisor: &Sup
     supervisor.start(plan.nodes(Role::Meta).chain(plan.nodes(Role::Mender)))?;
 
     let began = Instant::now();
-    until_ok("the mender to let the boxes in", async || {
+    let members = until_ok("the mender to let the boxes in", async || {
         let status = admin::status(host.clone(), &plan.pool.addresses()).await?;
         let out = status.boxes.iter().filter(|entry| entry.state != BoxState::Up);
         let out = Vec::from_iter(out.map(|entry| entry.address.as_str()));
@@ -202,9 +197,15 @@ async fn start(args: &Args, directory: &Directory, plan: &Plan, supervisor: &Sup
             status.healthy || lacks_a_box || began.elapsed() > HEALTH_WAIT,
             "some replicas are catching up"
         );
-        Ok(())
+        let witnesses = status.witness_boxes.into_iter().map(|entry| entry.address);
+        Ok(Vec::from_iter(status.boxes.into_iter().map(|entry| entry.address).chain(witnesses)))
     })
     .await;
+    let is_drained =
+        |node: &Node| node.is_missing_from(&plan.pool) && !members.contains(&node.addr.to_string());
+    if boxes().any(is_drained) {
+        supervisor.dismiss(is_drained);
+    }
     let key = format!("ppool-up-probe-{:016x}", rand::random::<u64>());
     until_ok("a first write", async || {
         let probe = async |server| probe_pool(server, host.clone(), &plan.pool, &key).await;
@@ -225,10 +226,28 @@ async fn start(args: &Args, directory: &Directory, plan: &Plan, supervisor: &Sup
     Ok(())
 }
 
+async fn await_box(host: &Rc<dyn Host>, node: &Node, limit: Duration) -> Result<()> {
+    membership::wait_for_boxes(host, &[node.addr.to_string()], limit).await?;
+    // The box says so too, but in a log that nobody reads until it has died.
+    if let (Role::Box, Some(file)) = (node.role, &node.file)
+        && let Some(reason) = membox::Unreserved::of(&std::fs::File::open(file)?)?
+    {
+        tracing::warn!(
+            "the space of {} is not reserved, so a full disk stops its box: {reason}",
+            file.display()
+        );
+    }
+    Ok(())
+}
+
 /// Only --wait ends this: a pool that lacks a box added by hand starts serving when that box does.
-async fn until_ok(awaited: &str, mut attempt: impl AsyncFnMut() -> Result<()>) {
+async fn until_ok<T>(awaited: &str, mut attempt: impl AsyncFnMut() -> Result<T>) -> T {
     let mut last_complaint = Instant::now();
-    while let Err(error) = attempt().await {
+    loop {
+        let error = match attempt().await {
+            Ok(outcome) => return outcome,
+            Err(error) => error,
+        };
         if last_complaint.elapsed() > COMPLAINT_INTERVAL {
             tracing::warn!("still waiting for {awaited}: {error:#}");
             last_complaint = Instant::now();

@@ -73,18 +73,20 @@ impl Plan {
         let mut planner =
             Planner { args, directory, volatile, ports: state.ports.clone(), claims: Vec::new() };
         let mut nodes = planner.nodes(&state)?;
-        if let Some(pool) = &existing {
-            let is_listed = |node: &Node| {
-                pool.boxes.iter().chain(&pool.witnesses).any(|it| it.address == node.addr.to_string())
-            };
-            // A drained box stays off.
-            nodes.retain(|node| node.file.is_none() || is_listed(node));
+        let is_listed = |node: &Node| existing.as_ref().is_none_or(|pool| !node.is_missing_from(pool));
+        // Only the map says whether such a box has been drained, and it may take that very box to read the map.
+        nodes.retain(|node| is_listed(node) || node.file.as_ref().is_some_and(|file| file.exists()));
+        if !state.formatted {
+            check_disk(directory, &state)?;
         }
-        check_disk(directory, &nodes, &state)?;
-        check_ports(&nodes).await?;
+        check_ports(nodes.iter().filter(|node| is_listed(node))).await?;
 
         state.ports = planner.ports;
-        directory.save_state(&state)?;
+        match directory.save_state(&state) {
+            // The boxes' ports are in the file already, and a pool serves on a full disk.
+            Err(error) if state.formatted => tracing::warn!("{error:#}"),
+            saved => saved?,
+        }
         let pool = match existing {
             Some(pool) => pool,
             None => {
@@ -108,6 +110,14 @@ impl Plan {
 
     pub fn nodes(&self, role: Role) -> impl Iterator<Item = &Node> {
         self.nodes.iter().filter(move |node| node.role == role)
+    }
+
+    /// Whether the pool may yet serve without these nodes.
+    pub fn can_spare(&self, dead: &[&Node]) -> bool {
+        let members = dead.iter().filter(|node| node.role == Role::Box && !node.is_missing_from(&self.pool));
+        // Every key needs two boxes.
+        dead.iter().all(|node| node.file.is_some() && !self.is_new)
+            && members.count() <= self.pool.boxes.len().saturating_sub(2)
     }
 }
 
@@ -154,11 +164,10 @@ fn needs_stand_in(args: &Args, directory: &Directory) -> Result<bool> {
     Ok(true)
 }
 
-fn check_disk(directory: &Directory, nodes: &[Node], state: &State) -> Result<()> {
-    let is_run = |&index: &u16| nodes.iter().any(|node| node.file == Some(directory.region(index)));
+fn check_disk(directory: &Directory, state: &State) -> Result<()> {
     let taken = |index| directory.region(index).metadata().map_or(0, |file| file.blocks() * 512);
     let lacking = |index| state.size_bytes(index).saturating_sub(taken(index));
-    let regions_bytes: u64 = (0..state.boxes).filter(is_run).map(lacking).sum();
+    let regions_bytes: u64 = (0..state.boxes).map(lacking).sum();
     let (needed, free) = (regions_bytes + SPARE_DISK_BYTES, directory.free_bytes()?);
     ensure!(
         regions_bytes == 0 || needed <= free,
@@ -170,7 +179,7 @@ fn check_disk(directory: &Directory, nodes: &[Node], state: &State) -> Result<()
     Ok(())
 }
 
-async fn check_ports(nodes: &[Node]) -> Result<()> {
+async fn check_ports(nodes: impl Iterator<Item = &Node>) -> Result<()> {
     let deadline = Instant::now() + PORT_RELEASE_WAIT;
     for node in nodes {
         for address in [node.addr].into_iter().chain(node.metrics) {
@@ -294,6 +303,12 @@ impl Planner<'_> {
 }
 
 impl Node {
+    /// Whether it is a box that the pool file does not list.
+    pub fn is_missing_from(&self, pool: &PoolFile) -> bool {
+        let mut listed = pool.boxes.iter().chain(&pool.witnesses);
+        self.file.is_some() && !listed.any(|entry| entry.address == self.addr.to_string())
+    }
+
     fn flag(&mut self, flag: &str, value: impl ToString) -> &mut Node {
         self.argv.extend([flag.into(), value.to_string()]);
         self

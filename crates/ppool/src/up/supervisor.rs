@@ -1,6 +1,6 @@
 //! Starts, restarts and stops the nodes, and keeps `nodes.json` current.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::fs::File;
 use std::io::{Read, Seek, SeekFrom};
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use super::POLL;
 use super::directory::{Directory, NODES};
-use super::plan::Node;
+use super::plan::{Node, Plan};
 
 /// Set for the children, and not in their `argv`, so that a node started by hand stands alone.
 const SUPERVISOR_PID: &str = "PPOOL_SUPERVISOR_PID";
@@ -47,11 +47,13 @@ struct Supervised {
 pub struct Supervisor<'a> {
     directory: &'a Directory,
     nodes: RefCell<Vec<Supervised>>,
+    /// `nodes.json` could not be written, as on a full disk.
+    list_is_stale: Cell<bool>,
 }
 
 impl<'a> Supervisor<'a> {
     pub fn new(directory: &'a Directory) -> Self {
-        Supervisor { directory, nodes: RefCell::default() }
+        Supervisor { directory, nodes: RefCell::default(), list_is_stale: Cell::default() }
     }
 
     pub fn start<'n>(&self, nodes: impl Iterator<Item = &'n Node>) -> Result<()> {
@@ -59,29 +61,44 @@ impl<'a> Supervisor<'a> {
             let life = self.spawn(&mut node)?;
             self.nodes.borrow_mut().push(Supervised { node, life, restart_delay: Duration::ZERO });
         }
-        self.write_list()
+        self.write_list();
+        Ok(())
     }
 
-    /// Waits for any node to die, and says why it did.
-    pub async fn first_death(&self) -> anyhow::Error {
+    /// Waits until more nodes have died than the start can spare, and says why they did.
+    pub async fn failed_start(&self, plan: &Plan) -> anyhow::Error {
+        let mut reports = Vec::new();
         loop {
             sleep(POLL).await;
-            for supervised in self.nodes.borrow_mut().iter_mut() {
+            let (mut nodes, known) = (self.nodes.borrow_mut(), reports.len());
+            for supervised in nodes.iter_mut() {
                 if let Some(status) = supervised.reap() {
                     let name = &supervised.node.name;
                     let last_words = self.last_logged(name).unwrap_or_default();
-                    return anyhow!("{name} stopped while the pool was starting ({status}):\n{last_words}");
+                    reports.push(format!(
+                        "{name} stopped while the pool was starting ({status}):\n{last_words}"
+                    ));
                 }
             }
+            if !plan.can_spare(&Vec::from_iter(nodes.iter().filter(|it| it.is_dead()).map(|it| &it.node))) {
+                return anyhow!(reports.join("\n"));
+            }
+            reports[known..].iter().for_each(|report| tracing::warn!("{report}"));
+        }
+    }
+
+    /// Ends once [`Self::failed_start`] has found `node` dead.
+    pub async fn death_of(&self, node: &Node) {
+        while !self.nodes.borrow().iter().any(|it| it.node.name == node.name && it.is_dead()) {
+            sleep(POLL).await;
         }
     }
 
     /// Runs for ever. Nothing that goes wrong here is worth stopping the living nodes for.
     pub async fn keep(&self, restart: bool) -> ! {
-        let mut list_is_stale = false;
         let mut deaths = signal(SignalKind::child()).expect("the runtime has a driver for signals");
         loop {
-            if self.nodes.borrow().iter().all(|it| matches!(it.life, Life::Running { .. })) || !restart {
+            if !self.nodes.borrow().iter().any(Supervised::is_dead) || !restart {
                 let _ = timeout(QUIET_POLL, deaths.recv()).await;
             } else {
                 sleep(POLL).await;
@@ -92,15 +109,30 @@ impl<'a> Supervisor<'a> {
                     tracing::warn!(node, %status, log = %log.display(), "a node died");
                 }
                 let _ = self.directory.rotate_log(&supervised.node.name);
-                list_is_stale |= restart && self.restart_if_due(supervised);
+                if restart && self.restart_if_due(supervised) {
+                    self.list_is_stale.set(true);
+                }
             }
-            list_is_stale = list_is_stale && self.write_list().is_err();
+            if self.list_is_stale.get() {
+                self.write_list();
+            }
         }
     }
 
-    /// Every node is built to be killed, so there is no gentler way to get wrong, and it works on a frozen one.
     pub fn stop_all(&self) {
-        let lives = self.nodes.take().into_iter().rev().map(|supervised| supervised.life);
+        self.stop(|_| true);
+    }
+
+    /// Stops some nodes for good, and takes them off the list.
+    pub fn dismiss(&self, is_unwanted: impl Fn(&Node) -> bool) {
+        self.stop(is_unwanted);
+        self.write_list();
+    }
+
+    /// Every node is built to be killed, so there is no gentler way to get wrong, and it works on a frozen one.
+    fn stop(&self, is_unwanted: impl Fn(&Node) -> bool) {
+        let unwanted = Vec::from_iter(self.nodes.borrow_mut().extract_if(.., |it| is_unwanted(&it.node)));
+        let lives = unwanted.into_iter().rev().map(|supervised| supervised.life);
         let mut killed = Vec::new();
         for life in lives {
             if let Life::Running { mut child, .. } = life {
@@ -144,9 +176,12 @@ impl<'a> Supervisor<'a> {
         Ok(Life::Running { child, since: Instant::now() })
     }
 
-    fn write_list(&self) -> Result<()> {
+    fn write_list(&self) {
         let nodes = self.nodes.borrow();
-        self.directory.write_json(NODES, &nodes.iter().map(|supervised| &supervised.node).collect::<Vec<_>>())
+        let written = self.directory.write_json(NODES, &Vec::from_iter(nodes.iter().map(|it| &it.node)));
+        if let (false, Err(error)) = (self.list_is_stale.replace(written.is_err()), written) {
+            tracing::warn!("{error:#}; the pids in it are wrong until it can be written");
+        }
     }
 
     fn last_logged(&self, name: &str) -> Result<String> {
@@ -159,6 +194,10 @@ impl<'a> Supervisor<'a> {
 }
 
 impl Supervised {
+    fn is_dead(&self) -> bool {
+        matches!(self.life, Life::Dead { .. })
+    }
+
     /// How the node ended, the first time that it is found dead.
     fn reap(&mut self) -> Option<ExitStatus> {
         let Life::Running { child, since } = &mut self.life else { return None };

@@ -27,6 +27,7 @@ mod rdma;
 mod recovery;
 mod redis_cli;
 mod remnants;
+mod reopening;
 mod restore;
 mod salvage;
 mod secrets;

@@ -169,8 +169,10 @@ fn up_gives_up_on_a_pool_that_lacks_its_boxes() {
     let mut pool = Pool::start(&["--box-size", "16M"]);
     let elsewhere = [free_address(), free_address()];
     pool.kill_everything();
-    edit_pool_file(&pool, &pool.node("box0").addr, &elsewhere[0]);
-    edit_pool_file(&pool, &pool.node("box1").addr, &elsewhere[1]);
+    for (name, address) in ["box0", "box1"].into_iter().zip(&elsewhere) {
+        edit_pool_file(&pool, &pool.node(name).addr, address);
+        fs::remove_file(pool.node(name).file.unwrap()).unwrap();
+    }
     refuses(&mut pool.up_command(&["--wait", "3"]), &format!("{} does not answer", elsewhere[0]));
 }
 

@@ -197,7 +197,7 @@ fn fill(stage: &Directory, shape: &Shape, pool: &PoolFile, transfer: &Transfer) 
         plan.pool.save(&stage.pool_file().path)?;
         tokio::select! {
             started = start(args, stage, &plan, &supervisor) => started,
-            death = supervisor.first_death() => Err(death),
+            death = supervisor.failed_start(&plan) => Err(death),
             () = sleep(args.wait) => Err(anyhow!("the new pool did not serve within {:?}", args.wait)),
         }?;
         Ok(plan)

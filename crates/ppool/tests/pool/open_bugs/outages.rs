@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use testkit::{Pool, eventually, finish, free_address, start_up, succeeds};
+use testkit::{Pool, eventually, finish, free_address, succeeds};
 
 use super::{KEYS, settle, small_pool, soon};
 
@@ -56,14 +56,4 @@ fn boxes_are_reached_though_each_look_up_takes_over_a_second() {
     let said =
         String::from_utf8(finish(pool.command(&["status"]).env("LD_PRELOAD", library)).stderr).unwrap();
     assert!(said.contains("--advertise"), "no box is reached: {said}");
-}
-
-#[test]
-#[should_panic(expected = "the pool stays closed")]
-fn up_reopens_a_pool_whose_witness_has_a_damaged_file() {
-    let mut pool = small_pool(&[]);
-    pool.kill_everything();
-    fs::File::options().write(true).open(pool.path("witness0.region")).unwrap().set_len(8192).unwrap();
-    let up = start_up(&mut pool.up_command(&[]), pool.path("up.log").as_ref());
-    assert!(up.is_ok(), "the pool stays closed: {:?}", up.err());
 }
