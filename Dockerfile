@@ -1,4 +1,5 @@
 # One image for every role. deploy/compose.yml makes a pool of it, and says how far both have been tested.
+# Run it with --init: as process 1, a box, meta or mender ignores SIGTERM.
 
 FROM rust:1.95-bookworm AS build
 WORKDIR /source

@@ -16,6 +16,8 @@ x-node: &node
   image: ppool
   pull_policy: never
   restart: unless-stopped
+  # As process 1, a node would ignore SIGTERM.
+  init: true
   logging: {driver: local}
   volumes: ["config:/etc/ppool"]
   depends_on: {format: {condition: service_completed_successfully}}
@@ -51,13 +53,13 @@ services:
     command: box --file /var/lib/ppool/witness.region --size 1M --threads 1 --listen 0.0.0.0:7100 --advertise witness:7100
     volumes: ["config:/etc/ppool", "witness:/var/lib/ppool"]
 
-  # Formats the boxes, the first time only.
+  # Formats the boxes, the first time only. The marker spares later starts the wait for every box, and may be lost.
   format:
     <<: *node
     restart: "no"
     depends_on: [box1, box2, box3, witness]
     entrypoint: [sh, -c]
-    command: ["test -e /etc/ppool/formatted || (ppool init && touch /etc/ppool/formatted)"]
+    command: ["test -e /etc/ppool/formatted || (ppool init --unless-formatted && touch /etc/ppool/formatted)"]
 
   meta:
     <<: *node

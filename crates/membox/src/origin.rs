@@ -2,7 +2,9 @@
 //! been restored, or that its region has gone back while it ran. A snapshot of a stopped box's whole disk shows none of it.
 
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -14,11 +16,28 @@ use crate::header::ODOMETER_AT;
 use crate::mapping::Mapping;
 
 /// Linux shows a generation id only under QEMU, and only to those who may read this.
-const GENERATION_ID: &str = "/sys/firmware/qemu_fw_cfg/by_name/etc/vmgenid_guid/raw";
+pub const GENERATION_ID: &str = "/sys/firmware/qemu_fw_cfg/by_name/etc/vmgenid_guid/raw";
 
-/// Changes when a virtual machine is restored or cloned.
-pub fn machine_generation() -> Option<Vec<u8>> {
-    fs::read(GENERATION_ID).ok()
+/// The id of a virtual machine, which changes when that is restored or cloned.
+pub struct MachineGeneration {
+    path: PathBuf,
+    pub id: Option<Vec<u8>>,
+}
+
+impl MachineGeneration {
+    pub fn read(path: PathBuf) -> MachineGeneration {
+        let id = fs::read(&path);
+        if let Some(error) = id.as_ref().err().filter(|error| error.kind() != ErrorKind::NotFound) {
+            let file = path.display();
+            tracing::warn!(%file, %error, "only witnesses can tell if this virtual machine is restored; let the box read this file");
+        }
+        MachineGeneration { path, id: id.ok() }
+    }
+
+    /// A read that fails, as for want of file descriptors, shows no change. Nor does the first that succeeds.
+    pub fn has_changed(&self) -> bool {
+        self.id.as_ref().is_some_and(|id| fs::read(&self.path).is_ok_and(|now| now != *id))
+    }
 }
 
 /// A hash of what a copy of the file does not share with it. Device numbers, and the inodes of devices, are left out,
@@ -77,4 +96,17 @@ impl Odometer {
     pub fn has_gone_back(&self) -> bool {
         self.check(false).is_err()
     }
+}
+
+#[test]
+fn only_another_id_counts_as_a_restored_machine() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("id");
+    fs::write(&path, "one").unwrap();
+    let generation = MachineGeneration::read(path.clone());
+    assert!(!generation.has_changed());
+    fs::remove_file(&path).unwrap();
+    assert!(!generation.has_changed());
+    fs::write(&path, "two").unwrap();
+    assert!(generation.has_changed());
 }

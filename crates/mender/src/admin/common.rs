@@ -55,10 +55,18 @@ pub async fn visit<T>(
 
 /// Refuses a box that has been formatted.
 pub async fn require_empty(host: &(dyn Host + 'static), address: &str) -> Result<fabric::Greeting, Error> {
+    greeting_if_empty(host, address).await?.ok_or_else(|| holds_data(address))
+}
+
+/// `None` if the box has been formatted.
+pub async fn greeting_if_empty(
+    host: &(dyn Host + 'static),
+    address: &str,
+) -> Result<Option<fabric::Greeting>, Error> {
     let link = host.connect(address).await?;
     match visit(host, &link, Identity::read(&link)).await? {
-        Identity { label: Err(LabelError::Empty), .. } => Ok(link.greeting()),
-        _ => Err(holds_data(address)),
+        Identity { label: Err(LabelError::Empty), .. } => Ok(Some(link.greeting())),
+        _ => Ok(None),
     }
 }
 

@@ -20,7 +20,7 @@ pub use catalog::catalog_failure;
 pub(crate) use catalog::report_failures;
 pub use check::{CheckReport, check};
 pub(crate) use common::visit;
-pub use common::{Error, require_empty};
+pub use common::{Error, greeting_if_empty, require_empty};
 pub(crate) use compare::compare_on;
 pub use compare::{Comparison, compare};
 pub use deadlock::{deadlock, recover_map};

@@ -13,6 +13,7 @@ mod bench;
 mod catalog;
 mod clocks;
 mod commands_run_again;
+mod deployment;
 mod format;
 mod gateway;
 mod growth;
