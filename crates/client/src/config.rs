@@ -17,7 +17,7 @@ pub struct Config {
     pub calls_max: usize,
     /// Servers combine their increments of a counter once one has lost this many races.
     pub combine_after_races: u32,
-    /// How long the server waits for boxes and for space.
+    /// How long the server waits for boxes and for space. Each time is taken as at least 10 µs, and at most a day.
     pub timing: Timing,
 }
 

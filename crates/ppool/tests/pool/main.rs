@@ -14,6 +14,7 @@ mod catalog;
 mod clocks;
 mod commands_run_again;
 mod deployment;
+mod extremes;
 mod format;
 mod gateway;
 mod growth;

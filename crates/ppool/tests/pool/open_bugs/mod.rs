@@ -2,7 +2,6 @@
 //!
 //! A test that waits for a fixed time waits for something that never happens, so a busy machine cannot change its outcome.
 
-mod calls;
 mod outages;
 mod tools;
 
