@@ -190,15 +190,20 @@ fn gets_beside_a_stalled_move_go_on_when_the_last_reserve_is_gone() {
 /// Meta is dead, and the gets need many times the last reserve.
 #[test]
 fn gets_of_expired_keys_go_on_without_meta() {
-    get_expired_keys_without(&[Role::Meta]);
+    get_expired_keys_without(&[Role::Meta], false);
 }
 
 #[test]
 fn gets_of_expired_keys_go_on_with_no_meta_and_no_mender() {
-    get_expired_keys_without(&[Role::Meta, Role::Mender]);
+    get_expired_keys_without(&[Role::Meta, Role::Mender], false);
 }
 
-fn get_expired_keys_without(dead: &'static [Role]) {
+#[test]
+fn updates_that_only_read_expired_keys_go_on_with_no_meta_and_no_mender() {
+    get_expired_keys_without(&[Role::Meta, Role::Mender], true);
+}
+
+fn get_expired_keys_without(dead: &'static [Role], by_update: bool) {
     let patient = |recipe: &mut Recipe| {
         roomy(recipe);
         (recipe.client.timing.space_patience, recipe.client.timeout) = (ms(1200), ms(2000));
@@ -216,7 +221,13 @@ fn get_expired_keys_without(dead: &'static [Role]) {
         pool.network.boxes.iter().for_each(|model| pool.anatomy(model).use_up_free_space());
         for hold in &holds {
             loop {
-                match caller.server.get(hold).await {
+                let key = hold.clone();
+                let item = if by_update {
+                    caller.server.update([hold.clone()], move |update| update.get(&key)).await
+                } else {
+                    caller.server.get(hold).await
+                };
+                match item {
                     Ok(Some(_)) => pool.world.sleep(ms(2)).await,
                     Ok(None) => break,
                     Err(error) => return Err(format!("a get ends as {error:?}")),
