@@ -45,6 +45,8 @@ struct Reaped {
     bytes: u64,
     /// The keys at which some transaction has an entry.
     untidy: Vec<Bytes>,
+    /// The bucket had nothing to reap, and will not have soon.
+    is_quiet: bool,
 }
 
 /// How many stretches a worker reaps at once.
@@ -63,7 +65,10 @@ pub async fn stretch(
         Retry::mending(node, first, config.timeout).run(async |step| survey(step, config.quiet_rest).await);
     let Ok(survey) = surveyed.await else { return Finding::Some };
     let visit = async |bucket| {
-        let mut reaped = Retry::new(node, bucket, host.now() + config.timeout).run(reap).await.ok()?;
+        let mut reaped = Retry::new(node, bucket, host.now() + config.timeout)
+            .run(async |step| reap(step, config.quiet_rest).await)
+            .await
+            .ok()?;
         for key in reaped.untidy.drain(..) {
             reaped.bytes += janitor.tidy(key, config.timeout).await.ok()? * TIDIED_BYTES;
         }
@@ -71,18 +76,23 @@ pub async fn stretch(
     };
     let steps = survey.due.iter().copied().map(visit);
     let mut steps = stream::iter(steps).buffer_unordered(steps_in_flight(node) / lanes(node));
-    let mut paid_bytes = 0;
+    let (mut paid_bytes, mut is_quiet) = (0, !survey.has_more_soon);
     while let Some(outcome) = steps.next().await {
         // What fails is met again in the next pass.
         let reaped = outcome.unwrap_or_default();
         Counts::add(&counts.expired, reaped.keys);
+        is_quiet &= reaped.is_quiet;
         paid_bytes += reaped.bytes * survey.pay;
     }
     if paid_bytes >= survey.read_bytes {
         return Finding::Plenty;
     }
     kit.pay((survey.read_bytes - paid_bytes) * lanes(node) as u64).await;
-    if survey.has_more_soon || !survey.due.is_empty() { Finding::Some } else { Finding::Nothing }
+    if is_quiet { Finding::Nothing } else { Finding::Some }
+}
+
+fn is_due_by(entry: &Entry, time_ms: u64) -> bool {
+    entry.role == Role::Kept || entry.expires_at_ms.is_some_and(|at| at < time_ms)
 }
 
 /// Looks over the buckets from the step's on. Any active replica will do: the steps that follow judge for themselves.
@@ -125,9 +135,7 @@ async fn survey(step: &Step, soon: Duration) -> Result<Survey, Fault> {
         read_bytes += start.len() as u64;
         match Header::parse(geometry, *bucket, *head, start) {
             Parsed::Sound(it) if !it.state.entries.iter().any(is_due) => {
-                let is_due_soon =
-                    |it: &Entry| it.role == Role::Kept || it.expires_at_ms.is_some_and(|at| at < soon_ms);
-                has_more_soon |= it.state.entries.iter().any(is_due_soon);
+                has_more_soon |= it.state.entries.iter().any(|entry| is_due_by(entry, soon_ms));
             }
             Parsed::Sound(_) => due.push(*bucket),
             // It takes a step to read this one. That may be in vain, so it is charged.
@@ -144,7 +152,7 @@ async fn survey(step: &Step, soon: Duration) -> Result<Survey, Fault> {
 }
 
 /// Deletes the expired keys of the step's bucket, by an ordinary write.
-async fn reap(step: &Step) -> Result<Reaped, Fault> {
+async fn reap(step: &Step, soon: Duration) -> Result<Reaped, Fault> {
     register::look(step).await?;
     let plan = register::plan(step)?;
     let (source, record) = step.record_at(plan.base(), false).await?;
@@ -162,7 +170,9 @@ async fn reap(step: &Step) -> Result<Reaped, Fault> {
     let cuts = Cuts::of(step);
     // This takes no guard, so it leaves the bucket to the next pass while a cut is being made.
     if cuts.need_guard() || (keys == 0 && !entries.iter().any(|entry| cuts.have_done_with(entry))) {
-        return Ok(Reaped { untidy, ..Reaped::default() });
+        let soon_ms = now.unix_ms() + soon.as_millis() as u64;
+        let is_quiet = untidy.is_empty() && !entries.iter().any(|entry| is_due_by(entry, soon_ms));
+        return Ok(Reaped { untidy, is_quiet, ..Reaped::default() });
     }
     let mut next =
         Vec::from_iter(entries.iter().filter(|it| it.role != Role::Kept && !is_expired(it)).copied());
@@ -171,6 +181,7 @@ async fn reap(step: &Step) -> Result<Reaped, Fault> {
     Ok(Reaped {
         keys,
         untidy,
+        is_quiet: false,
         bytes: record.header.state.total_bytes().saturating_sub(left.total_bytes()) as u64,
     })
 }

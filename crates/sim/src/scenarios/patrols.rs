@@ -101,6 +101,45 @@ fn a_quiet_pool_is_left_alone_until_a_key_is_deleted() {
     });
 }
 
+fn rests_after(script: impl AsyncFnOnce(&Caller) + Clone + 'static) {
+    let adjust = |recipe: &mut Recipe| {
+        make_roomy(recipe, 3, 1);
+        (recipe.mender.scrub_rest, recipe.mender.quiet_rest) = (ms(30), ms(60_000));
+        recipe.meta.quiet_sweep_every = ms(60_000);
+    };
+    play_on(adjust, async |pool, caller| {
+        pool.auditor.is_hasty.set(true);
+        script(&caller).await;
+        pool.world.sleep(ms(8000)).await;
+        let reads = tally(pool, reads_slots);
+        pool.world.sleep(ms(3000)).await;
+        require(reads.by_sender.borrow().is_empty(), &format!("slots are read: {:?}", reads.by_sender))
+    });
+}
+
+#[test]
+fn a_pool_rests_though_a_tag_has_many_keys_that_expire_tomorrow() {
+    rests_after(async |caller| {
+        for index in 0..8 {
+            let put =
+                caller.server.put_expiring(format!("{{cart}}{index}"), "x", Expiry::After(ms(86_400_000)));
+            assert_eq!(put.await, Ok(()));
+        }
+    });
+}
+
+#[test]
+fn a_pool_rests_though_a_writer_has_left_its_guard_on_an_empty_bucket() {
+    rests_after(async |caller| {
+        let guard = async |step: &replica::Step| {
+            replica::register::look(step).await?;
+            let plan = replica::register::plan(step)?;
+            replica::register::advance(step, plan, Tier::Put, |state| state.guarded = true).await.map(drop)
+        };
+        in_steps(caller, Bucket::default(), guard).await;
+    });
+}
+
 #[test]
 fn after_a_power_loss_each_slot_is_read_once() {
     const SURVEYS: usize = 8;
