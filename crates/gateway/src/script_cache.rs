@@ -1,11 +1,12 @@
-//! The scripts that this process has been sent, by their SHA-1. When there are too many the oldest are forgotten,
-//! and a client that is told NOSCRIPT sends its script again.
+//! The scripts that this process has been sent, by their SHA-1. When there are too many the oldest that are not in use are
+//! forgotten, and a client that is told NOSCRIPT sends its script again.
 //!
 //! The source of an EVAL is remembered before anybody has compiled it. So whoever finds a script here that does not
 //! compile takes it for absent, as it would be in Redis.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, RwLock};
 
 use aws_lc_rs::digest::{SHA1_FOR_LEGACY_USE_ONLY, digest};
@@ -42,11 +43,18 @@ pub struct Script {
     pub source: Bytes,
     /// Set once SCRIPT has had to find out.
     pub compiles: OnceLock<bool>,
+    /// It has been looked up since it was last the oldest.
+    is_in_use: AtomicBool,
 }
 
 impl Script {
     pub fn new(source: &Bytes) -> Script {
-        Script { digest: Digest::of(source), source: source.clone(), compiles: OnceLock::new() }
+        Script {
+            digest: Digest::of(source),
+            source: source.clone(),
+            compiles: OnceLock::new(),
+            is_in_use: false.into(),
+        }
     }
 }
 
@@ -62,17 +70,25 @@ const NO_PANICS: &str = "nothing panics with the lock held";
 static CACHE: RwLock<Cache> = RwLock::new(EMPTY);
 
 impl Cache {
+    fn get(&self, digest: Digest) -> Option<Arc<Script>> {
+        self.scripts.get(&digest).inspect(|script| script.is_in_use.store(true, Relaxed)).cloned()
+    }
+
     fn insert(&mut self, script: Arc<Script>) {
-        if self.scripts.insert(script.digest, script.clone()).is_none() {
-            self.oldest_first.push_back(script.digest);
-            self.held_bytes += script.source.len() + OVERHEAD_BYTES;
+        if self.scripts.insert(script.digest, script.clone()).is_some() {
+            return;
         }
+        self.held_bytes += script.source.len() + OVERHEAD_BYTES;
         while self.held_bytes > BYTES_MAX
-            && let Some(oldest) =
-                self.oldest_first.pop_front().and_then(|oldest| self.scripts.remove(&oldest))
+            && let Some(oldest) = self.oldest_first.pop_front()
         {
-            self.held_bytes -= oldest.source.len() + OVERHEAD_BYTES;
+            if self.scripts[&oldest].is_in_use.swap(false, Relaxed) {
+                self.oldest_first.push_back(oldest);
+            } else if let Some(oldest) = self.scripts.remove(&oldest) {
+                self.held_bytes -= oldest.source.len() + OVERHEAD_BYTES;
+            }
         }
+        self.oldest_first.push_back(script.digest);
     }
 }
 
@@ -91,7 +107,7 @@ pub struct CacheDraft {
 impl CacheDraft {
     pub fn get(&self, digest: Digest) -> Option<Arc<Script>> {
         match self.added.get(&digest) {
-            None if !self.is_flushed => CACHE.read().expect(NO_PANICS).scripts.get(&digest).cloned(),
+            None if !self.is_flushed => CACHE.read().expect(NO_PANICS).get(digest),
             added => added.cloned(),
         }
     }
@@ -136,4 +152,15 @@ impl CacheDraft {
     pub fn commit_without_flush(self) {
         CacheDraft { is_flushed: false, ..self }.commit();
     }
+}
+
+#[test]
+fn a_script_in_use_outlasts_any_number_of_others() {
+    let script = |number: usize| Arc::new(Script::new(&format!("return {number:4000}").into()));
+    let mut cache = EMPTY;
+    for number in 0..10_000 {
+        cache.insert(script(number));
+        assert!(cache.get(script(0).digest).is_some(), "it is forgotten after {number} others");
+    }
+    assert!(cache.held_bytes <= BYTES_MAX && cache.get(script(1).digest).is_none());
 }
