@@ -8,4 +8,4 @@
 
 **Fix.** The script slows the network once the write is visible. Its assertions, seeds and delay are the same, and it passes on those 8 seeds.
 
-**What stays.** A write that begins amid such a change can end unknown, which is a known issue. Whether the new round trips for commit notes have made that more common was not measured.
+**What stays.** A write that begins amid such a change can end unknown, which is a known issue. It did on 7 of 24 seeds before the combiner's permits and the commit notes, and on 8 of 24 after.

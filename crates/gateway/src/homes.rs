@@ -48,6 +48,10 @@ impl Homes {
         Homes { keeps_reads, ..self }
     }
 
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
     pub fn of(&self, slot: HashSlot) -> usize {
         self.homes[slot.index()].load(Relaxed).into()
     }

@@ -29,6 +29,10 @@ const EAGER_BYTES_MAX: usize = 32 << 20;
 const PACE_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
 /// `redis.asyncio` gives a whole pipeline those 5 s.
 const REDIS_PY_WAIT_MAX: Duration = Duration::from_millis(1500);
+/// A client is taken to have sent all of a pipeline once nothing has come for this long.
+pub const QUIET_TIME: Duration = Duration::from_millis(500);
+/// redis-py sends a pipeline of up to this much in one piece.
+pub const ONE_PIECE_BYTES: u64 = 6000;
 
 /// How far a client has taken its replies.
 #[derive(Clone, Copy)]
@@ -37,10 +41,12 @@ pub struct Replies {
     pub are_waiting: bool,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Lull {
     pub since: Time,
+    pub until: Time,
     pub received_bytes: u64,
+    follows_write: bool,
 }
 
 pub struct Intake<R> {
@@ -50,6 +56,8 @@ pub struct Intake<R> {
     pub latecomers: Option<Refused>,
     /// The last two times that every command had been answered, the later one last.
     pub lulls: [Lull; 2],
+    /// Since the last lull.
+    pub has_written: bool,
     pub library: Library,
     /// The first tick since the last lull.
     busy_since: Option<Time>,
@@ -74,7 +82,8 @@ impl<R: AsyncRead + Unpin> Intake<R> {
             input,
             backlog: Backlog::new(store.worker.shared.backlogs.clone()),
             latecomers: None,
-            lulls: [Lull { since: store.worker.now(), received_bytes: 0 }; 2],
+            lulls: [Lull { since: store.worker.now(), ..Lull::default() }; 2],
+            has_written: false,
             library: Library::default(),
             busy_since: None,
             worker: store.worker.clone(),
@@ -113,17 +122,33 @@ impl<R: AsyncRead + Unpin> Intake<R> {
     }
 
     pub fn mark_overdue(&mut self) {
-        self.overdue_bytes = self.input.received_bytes;
+        self.overdue_bytes = self.overdue_bytes.max(self.input.received_bytes);
         self.backlog.mark_overdue();
+    }
+
+    /// So is all that comes until the next lull. What has come must have been marked.
+    pub fn stay_overdue(&mut self) {
+        self.overdue_bytes = u64::MAX;
     }
 
     /// No command is waiting.
     pub fn note_idle(&mut self) {
         (self.wanted_bytes, self.busy_since) = (0, None);
         let received_bytes = self.input.received_bytes;
+        self.overdue_bytes = self.overdue_bytes.min(received_bytes);
         if received_bytes > self.lulls[1].received_bytes && self.latecomers.is_none() {
-            self.lulls = [self.lulls[1], Lull { since: self.worker.recently(), received_bytes }];
+            let (now, follows_write) = (self.worker.recently(), self.may_pipeline_have_written());
+            self.lulls = [self.lulls[1], Lull { since: now, until: now, received_bytes, follows_write }];
+            self.has_written = false;
         }
+    }
+
+    /// A short lull may lie between two pieces of one pipeline, if those would not have fitted in one.
+    pub fn may_pipeline_have_written(&self) -> bool {
+        let [earlier, last] = self.lulls;
+        let may_go_on = last.until < last.since + QUIET_TIME
+            && self.input.received_bytes - earlier.received_bytes > ONE_PIECE_BYTES;
+        self.has_written || (last.follows_write && may_go_on)
     }
 
     /// About how long ago the commands since the last lull began to come.
@@ -192,6 +217,7 @@ impl<R: AsyncRead + Unpin> Intake<R> {
     }
 
     fn note_departure(&mut self) {
+        self.task.closed_at.set(Some(self.worker.now()));
         self.departure = Some(Departure::new(&self.worker.shared));
     }
 

@@ -13,7 +13,7 @@
 //! | `commands`, `session`, `lua`, `script_cache` | What each command does. |
 //! | `store`, `draft` | Every call to the pool, with its deadline and the memory that it takes. |
 //! | `shared`, `backlog`, `guesses`, `helpers`, `activity`, `meters`, `args` | What all threads share. |
-//! | `worker`, `budget`, `promise`, `task`, `hot_keys` | What the connections of one thread share. |
+//! | `worker`, `gate`, `budget`, `promise`, `task`, `hot_keys` | What the connections of one thread share. |
 //! | `cluster` | Which gateway a cluster client should ask for a key. |
 //! | `homes`, `post` | Which thread makes a key's calls, and how they get there. |
 //! | `metrics` | The port that Prometheus reads. Meta and the mender use it too. |
@@ -29,6 +29,7 @@ mod connection;
 mod dispatch;
 mod draft;
 mod execute;
+mod gate;
 mod glob;
 mod guesses;
 mod helper_job;

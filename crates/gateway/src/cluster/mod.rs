@@ -23,6 +23,8 @@ use crate::reply::Reply;
 
 /// A connection keeps its map this long, so that threads do not meet at the lock for every command.
 const MAP_AGE_MAX: Duration = Duration::from_millis(20);
+/// The same for one that is never between pipelines, as when many callers share it.
+const BUSY_MAP_AGE_MAX: Duration = Duration::from_millis(250);
 /// It has to fit on a card.
 pub const HOST_BYTES_MAX: usize = 100;
 /// A gateway says that partitions are out once they have been for this many beats. A new lease takes less.
@@ -149,10 +151,11 @@ pub struct Redirector {
 }
 
 impl Redirector {
-    /// Call it only between pipelines. If one command of a pipeline were sent away and a later one on the same key
+    /// It would rather do so between pipelines. If one command of a pipeline were sent away and a later one on the same key
     /// were served, they would take effect in the wrong order.
-    pub fn follow(&mut self, cluster: &Cluster, now: Time) {
-        if self.map.is_none() || now > self.map_taken_at + MAP_AGE_MAX {
+    pub fn follow(&mut self, cluster: &Cluster, now: Time, is_between_pipelines: bool) {
+        let age_max = if is_between_pipelines { MAP_AGE_MAX } else { BUSY_MAP_AGE_MAX };
+        if self.map.is_none() || now > self.map_taken_at + age_max {
             (self.map, self.map_taken_at) = (Some(cluster.map()), now);
         }
     }

@@ -13,15 +13,12 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::Connection;
 use crate::backlog::Refused;
+use crate::intake::{ONE_PIECE_BYTES, QUIET_TIME};
 use crate::library::Library;
 use crate::shared::WORK_AFTER_STOP_MAX;
 
-/// A client is taken to have sent all of a pipeline once nothing has come for this long.
-const QUIET_TIME: Duration = Duration::from_millis(500);
 /// This long after a stop, it is not waited for any more.
 const LISTEN_MAX: Duration = Duration::from_secs(7);
-/// redis-py sends a pipeline of up to this much in one piece.
-const ONE_PIECE_BYTES: u64 = 6000;
 /// What a slow client needs to read one refusal. A stop leaves it that time.
 const REFUSAL_TIME: Duration = Duration::from_micros(20);
 /// How long a client must have sent nothing before its socket is closed.

@@ -6,6 +6,7 @@
 //! Stock clients send again whatever got no reply. So a connection **delivers what has been applied, and refuses what
 //! has not begun**: every wait also writes, and every end goes through [`ending`].
 
+mod admission;
 mod ending;
 mod memory;
 
@@ -16,6 +17,7 @@ use fabric::Time;
 use futures::FutureExt;
 use tokio::io::{AsyncRead, AsyncWrite};
 
+use self::admission::Admission;
 pub use self::ending::Delivery;
 use self::ending::Stop;
 use crate::activity::Finished;
@@ -59,10 +61,12 @@ struct Connection<R, W> {
     may_await_close_at: Time,
     /// When the client was last seen to take replies or to have none waiting, and what had been written by then.
     taken: (Time, u64),
-    has_written_since_lull: bool,
     /// Since the last turn.
     waited_for_room: Duration,
     stop: Option<Stop>,
+    admission: Admission,
+    /// What the commands that are being refused by count are told.
+    refusal: Reply,
 }
 
 pub async fn serve(
@@ -86,9 +90,10 @@ pub async fn serve(
         written_at: now,
         may_await_close_at: now,
         taken: (now, 0),
-        has_written_since_lull: false,
         waited_for_room: Duration::ZERO,
         stop: None,
+        admission: Admission::default(),
+        refusal: TOO_FAR_AHEAD,
         session,
     };
     // The first commands may have waited in the lobby, or through a pause in the listener's queue.
@@ -99,6 +104,7 @@ pub async fn serve(
         Box::pin(connection.look_for_close()).await?;
     }
     connection.run().await?;
+    connection.admission.leave();
     Box::pin(connection.close(delivery)).await
 }
 
@@ -115,7 +121,11 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             let unsent_bytes_max = if is_memory_ample { UNSENT_BYTES_MAX } else { SHORT_UNSENT_BYTES_MAX };
             let may_parse_more = self.parse(is_memory_ample);
             if !self.pipeline.is_empty() && self.output.unsent_bytes() <= unsent_bytes_max {
-                self.turn().await?;
+                if self.pass_gate() {
+                    self.turn().await?;
+                } else {
+                    Box::pin(self.wait_at_gate()).await?;
+                }
             } else if self.pipeline.is_empty() && may_parse_more {
                 self.read_clock().await?;
             } else if self.pipeline.is_empty() && self.intake.input.ended {
@@ -129,17 +139,19 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
 
     /// Moves requests into the pipeline. Returns whether it stopped only because it had done enough for one step.
     fn parse(&mut self, is_memory_ample: bool) -> bool {
-        if self.pipeline.is_empty() && !self.output.is_pending() {
+        let is_between_pipelines = self.pipeline.is_empty() && !self.output.is_pending();
+        if is_between_pipelines {
             self.written_at = self.now;
-            if let Some(cluster) = &self.session.shared().cluster {
-                self.redirector.follow(cluster, self.now);
-            }
+        }
+        if let Some(cluster) = &self.session.shared().cluster {
+            self.redirector.follow(cluster, self.now, is_between_pipelines);
         }
         let has_more_than_a_step = self.intake.input.unparsed_bytes() > PARSE_BYTES_MAX;
         let step_end = self.intake.input.parsed_bytes + PARSE_BYTES_MAX as u64;
         let authenticated = self.session.authenticated;
         // The next request may be AUTH, which changes the limits for the one after it.
-        while self.pipeline.free_places(is_memory_ample) > 0 && (authenticated || self.pipeline.is_empty()) {
+        let parses_ahead = authenticated && self.would_pass_gate();
+        while self.pipeline.free_places(is_memory_ample) > 0 && (parses_ahead || self.pipeline.is_empty()) {
             let limit_bytes = step_end.saturating_sub(self.intake.input.parsed_bytes) as usize;
             let Some((sent, overdue)) = self.intake.next(limit_bytes, authenticated) else { break };
             let request = sent.and_then(Request::new);
@@ -151,8 +163,11 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             && let Some(refused) =
                 self.intake.backlog.pop_refused(self.pipeline.free_places(is_memory_ample) as u64)
         {
-            let error = if self.stop.is_some() { Reply::STOPPING } else { TOO_FAR_AHEAD };
-            self.pipeline.push_refused(refused, &error, self.now);
+            let error = if self.stop.is_some() { &Reply::STOPPING } else { &self.refusal };
+            self.pipeline.push_refused(refused, error, self.now);
+            if !self.intake.backlog.is_refusing() {
+                self.refusal = TOO_FAR_AHEAD;
+            }
         }
         has_more_than_a_step
     }
@@ -183,7 +198,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         self.session
             .store
             .is_hurried
-            .set(self.has_written_since_lull && self.intake.library == Library::RedisPy);
+            .set(self.intake.may_pipeline_have_written() && self.intake.library == Library::RedisPy);
         let taken = Replies { written_bytes: self.output.written_bytes, are_waiting: false };
         let worker = self.session.store.worker.clone();
         let write_when_due = async {
@@ -200,7 +215,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         let store = &self.session.store;
         self.now = store.worker.now();
         self.waited_for_room = Duration::ZERO;
-        self.has_written_since_lull |= store.turn_wrote.get();
+        self.intake.has_written |= store.turn_wrote.get();
         for done in replies {
             let took = self.now - done.arrived_at;
             let client = self.session.client();
@@ -231,12 +246,14 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
 
     /// Waits until something has been written, or read while no command waits.
     async fn transfer(&mut self) -> io::Result<()> {
+        self.admission.leave();
         let reading = self.pipeline.is_empty() && !self.intake.input.is_closed;
-        if self.pipeline.is_empty() && self.intake.input.is_between_requests() {
+        let is_lull = self.pipeline.is_empty() && self.intake.input.is_between_requests();
+        if is_lull {
             self.session.store.note_idle();
             self.intake.note_idle();
             self.pipeline.shrink();
-            self.has_written_since_lull = false;
+            self.admission.has_begun = false;
         }
         if reading {
             self.intake.input.prepare_read();
@@ -267,7 +284,11 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             () = until(must_look_again) => {}
         }
         fabric::tcp::expect_more();
-        self.read_clock().await
+        self.read_clock().await?;
+        if is_lull {
+            self.intake.lulls[1].until = self.now;
+        }
+        Ok(())
     }
 
     /// Between turns. If the thread has just come out of a pause, the client may have left meanwhile.
@@ -287,8 +308,11 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
     }
 
     /// After a long wait, reads what came meanwhile. All of that, and all that waits in the pipeline, is overdue
-    /// if the connection was `held_up` by a failure, or if the client has left.
+    /// if the connection was `held_up` by a failure, or if the client has left. After a pause it may have left unseen, if
+    /// the input breaks off amid a request: its close would be behind the rest.
     async fn review_backlog(&mut self, held_up: bool) -> io::Result<()> {
+        let was_paused =
+            self.session.store.worker.has_resumed_after(self.now.saturating_sub(2 * REFILL_TIME));
         let from_bytes = self.intake.input.parsed_bytes;
         self.read_backlog(from_bytes).await?;
         if held_up {
@@ -301,6 +325,12 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         }
         if self.intake.input.ended {
             self.mark_overdue();
+        } else if was_paused {
+            self.intake.shelve();
+            if !self.intake.input.is_between_requests() {
+                self.mark_overdue();
+                self.intake.stay_overdue();
+            }
         }
         Ok(())
     }

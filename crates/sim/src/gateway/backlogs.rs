@@ -18,7 +18,15 @@ pub(super) fn play_with(
     adjust: fn(&mut Recipe),
     script: impl AsyncFnOnce(Scene, Client) -> Result<(), String> + Copy + 'static,
 ) {
-    for seed in 0..3 {
+    play_on_seeds(3, adjust, script);
+}
+
+pub(super) fn play_on_seeds(
+    seeds: u64,
+    adjust: fn(&mut Recipe),
+    script: impl AsyncFnOnce(Scene, Client) -> Result<(), String> + Copy + 'static,
+) {
+    for seed in 0..seeds {
         let world = World::new(seed, false);
         let mut recipe = Recipe {
             boxes: 3,
@@ -80,6 +88,24 @@ fn a_long_pipeline_whose_client_has_left_during_a_slow_command_does_not_go_on() 
         // This one was tried.
         client.reply().await.map_err(|error| error.to_string())?;
         require_all_refused(&mut client).await
+    });
+}
+
+#[test]
+fn a_pipeline_that_still_trickles_in_after_a_pause_is_not_started() {
+    play(async |scene, mut client| {
+        let world = &scene.pool.world;
+        scene.threads.borrow()[0].process.pause_until(world.now() + ms(3000));
+        for packet in format!("SET k late{}\r\n", " ".repeat(997)).repeat(60).as_bytes().chunks(1448) {
+            client.0.write_all(packet).await.unwrap();
+            world.sleep(ms(100)).await;
+        }
+        for _ in 0..60 {
+            let reply = client.reply().await.unwrap();
+            assert!(reply.contains("held up"), "a write that may have been given up is answered {reply}");
+        }
+        assert_eq!(client.pipeline(&["SET k new".into()]).await, ["+OK"]);
+        Ok(())
     });
 }
 

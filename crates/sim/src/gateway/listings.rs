@@ -293,3 +293,43 @@ fn a_client_that_connects_anew_with_a_list_from_over_a_minute_ago_misses_no_key(
         expect_all(&keys)
     });
 }
+
+#[test]
+fn a_program_that_asks_for_the_nodes_is_not_taken_to_know_the_map() {
+    play(0, async |cluster| {
+        let mut clients = Vec::from_iter((0..3).filter_map(|index| cluster.connect(index)));
+        cluster.start(3);
+        cluster.pause(OVERLAP_MS).await;
+        let mut keys = Vec::new();
+        for client in &mut clients {
+            client.0.write_all(b"CLUSTER NODES\r\nPING\r\n").await.unwrap();
+            while !client.line().await.is_ok_and(|line| line == "+PONG") {}
+            keys.extend(ask(client, "KEYS *").await.unwrap());
+        }
+        expect_all(&keys)
+    });
+}
+
+#[test]
+fn a_connection_that_is_always_busy_follows_a_change_of_gateways() {
+    play(0, async |cluster| {
+        let (world, mut client) = (&cluster.pool.world, cluster.connect(0).unwrap());
+        let writes = String::from_iter((0..KEYS).map(|key| format!("SET key{key} 2\r\n")));
+        client.0.write_all(writes.repeat(8).as_bytes()).await.unwrap();
+        cluster.kill(1);
+        let (began, mut last_sent_there) = (world.now(), None);
+        while world.now() < began + ms(5000) {
+            client.0.write_all(writes.as_bytes()).await.unwrap();
+            for _ in 0..KEYS {
+                if client.reply().await.unwrap().ends_with("gateway:1") {
+                    last_sent_there = Some(world.now() - began);
+                }
+            }
+        }
+        assert!(
+            last_sent_there.is_some_and(|it| it < ms(3000)),
+            "the dead one is named after {last_sent_there:?}"
+        );
+        Ok(())
+    });
+}

@@ -9,6 +9,7 @@ mod deadlines;
 mod handover;
 mod listings;
 mod order;
+mod overload;
 mod replies;
 mod slow_scripts;
 

@@ -7,7 +7,7 @@ use gateway::{Order, Service};
 use testkit::redis::encode;
 use tokio::io::{AsyncWriteExt, BufReader};
 
-use super::backlogs::{SOCKET_BYTES, play, play_with};
+use super::backlogs::{SOCKET_BYTES, play, play_on_seeds, play_with};
 use super::{Client, Scene};
 use crate::machine::{Clock, Process, Weather};
 use crate::recipe::{Recipe, ms};
@@ -279,11 +279,39 @@ fn a_long_walk_behind_a_write_ends_before_redis_py_gives_up() {
     });
 }
 
-/// A known issue.
+#[test]
+fn a_long_walk_behind_a_write_ends_in_time_though_the_pipeline_comes_in_two_pieces() {
+    play_with(with_large_index, async |scene, mut client| {
+        let write = format!("SET k 1{}", " ".repeat(6000));
+        assert_eq!(client.pipeline(&["CLIENT SETINFO LIB-NAME redis-py".into(), write]).await, ["+OK"; 2]);
+        scene.delay_frames(ms(100));
+        scene.pool.world.sleep(ms(20)).await;
+        client.send("DBSIZE\r\n").await?;
+        let replies =
+            [scene.replies(&mut client, 1).await?, client.pipeline(&["DBSIZE".into()]).await].concat();
+        require(replies[0].starts_with("-UNAVAILABLE walking") && replies[1] == ":1", format!("{replies:?}"))
+    });
+}
+
+#[test]
+fn a_walk_ends_when_its_client_gives_up_but_not_if_that_has_closed_its_side_at_once() {
+    for (wait_ms, expected) in [(1000, "-UNAVAILABLE"), (0, ":1")] {
+        play_with(with_large_index, async move |scene, mut client| {
+            scene.delay_frames(ms(100));
+            client.send("DBSIZE\r\n").await?;
+            scene.pool.world.sleep(ms(wait_ms)).await;
+            client.0.shutdown().await.unwrap();
+            let reply = client.reply().await.unwrap();
+            require(reply.starts_with(expected), reply)
+        });
+    }
+}
+
+/// A known issue, on about one seed in three.
 #[test]
 #[should_panic(expected = "-UNKNOWN")]
 fn a_write_is_done_though_the_network_has_just_become_slow() {
-    play_with(with_large_index, async |scene, mut client| {
+    play_on_seeds(40, with_large_index, async |scene, mut client| {
         client.pipeline(&["CLIENT SETINFO LIB-NAME redis-py".into()]).await;
         scene.delay_frames(ms(100));
         client.send("SET k 1\r\nDBSIZE\r\n").await?;

@@ -1,0 +1,142 @@
+//! More clients than a gateway's thread can serve. Work takes no time in the simulator, so here the thread is paused for
+//! each slot that it reads.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use fabric::wire::Verb;
+use futures::future::join_all;
+use tokio::io::{AsyncWriteExt, BufReader};
+
+use super::backlogs::{SOCKET_BYTES, play_with};
+use super::{Client, Scene};
+use crate::machine::{Access, Observer, Process};
+use crate::recipe::{Recipe, ms};
+
+const READ_COST: Duration = Duration::from_micros(40);
+const DEPTH: usize = 4;
+
+/// Adds up the work of one process.
+struct Work(Rc<Process>, Cell<Duration>);
+
+impl Observer for Work {
+    fn before(&self, access: &Access) -> bool {
+        if Rc::ptr_eq(access.sender, &self.0) && matches!(access.verb, Verb::Read { .. }) {
+            self.1.update(|owed| owed + READ_COST);
+        }
+        false
+    }
+}
+
+fn for_many_calls(recipe: &mut Recipe) {
+    crate::scenarios::make_roomy(recipe, 3, 1);
+    (recipe.geometry.buckets_per_partition, recipe.region_bytes) = (8192, 2 << 20);
+    recipe.client.calls_max = client::Config::default().calls_max;
+}
+
+/// Each of these takes a turn of its own.
+fn reads(client: usize, count: usize) -> Vec<String> {
+    (0..count).map(|index| format!("TTL key{client}.{index}")).collect()
+}
+
+impl Scene {
+    fn dial(&self) -> Client {
+        let (ours, theirs) = tokio::io::duplex(SOCKET_BYTES);
+        self.connections_made.update(|count| count + 1);
+        let service = self.threads.borrow()[0].service.clone();
+        service.accept(self.connections_made.get(), String::new(), (), theirs, Vec::new(), ms(0));
+        Client(BufReader::new(ours))
+    }
+
+    async fn on_a_slow_core<T>(&self, clients: impl Future<Output = T>) -> T {
+        let work = Rc::new(Work(self.threads.borrow()[0].process.clone(), Cell::default()));
+        self.pool.network.add_observer(work.clone());
+        let pay = async {
+            loop {
+                let owed = work.1.take();
+                work.0.pause_until(self.pool.world.now() + owed);
+                self.pool.world.sleep(owed + Duration::from_micros(200)).await;
+            }
+        };
+        tokio::select! { biased; output = clients => output, never = pay => never }
+    }
+
+    /// How many pipelines are answered in time in the last of three seconds, if clients reconnect after a quarter of one.
+    async fn served_of_impatient(&self, clients: usize) -> usize {
+        let (world, began) = (&self.pool.world, self.pool.world.now());
+        let keep_asking = async |number| {
+            let (mut client, mut served) = (self.dial(), 0);
+            while world.now() < began + ms(3000) {
+                match self.pool.operator().timeout(ms(250), client.pipeline(&reads(number, DEPTH))).await {
+                    Some(replies) => {
+                        served += usize::from(replies == [":-2"; DEPTH] && world.now() > began + ms(2000))
+                    }
+                    None => client = self.dial(),
+                }
+            }
+            served
+        };
+        join_all((0..clients).map(keep_asking)).await.iter().sum()
+    }
+}
+
+#[test]
+fn clients_that_give_up_and_reconnect_leave_a_gateway_most_of_its_rate() {
+    play_with(for_many_calls, async |scene, _| {
+        let both = async { (scene.served_of_impatient(50).await, scene.served_of_impatient(1000).await) };
+        let (peak, overloaded) = scene.on_a_slow_core(both).await;
+        assert!(peak > 0 && overloaded > peak / 2, "{overloaded} pipelines a second are served, of {peak}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_crowd_is_served_in_turn_and_what_has_waited_for_half_the_timeout_is_refused_whole() {
+    play_with(for_many_calls, async |scene, _| {
+        let ask = async |number| {
+            // In ten waves. Within one, the simulator draws the order.
+            scene.pool.world.sleep(ms(10) * (number as u32 / 150)).await;
+            scene.dial().pipeline(&reads(number, 8)).await
+        };
+        let all = scene.on_a_slow_core(join_all((0..1500).map(ask))).await;
+        let is_refused =
+            |replies: &&Vec<String>| replies.len() == 8 && replies.iter().all(|it| it.contains("overloaded"));
+        let is_served = |replies: &&Vec<String>| *replies == &[":-2"; 8];
+        let (first_served, refused) =
+            (all.iter().take_while(is_served).count(), all.iter().filter(is_refused).count());
+        assert!(
+            first_served >= 150 && refused > 0,
+            "the first {first_served} are served, and {refused} refused"
+        );
+        assert_eq!(all.iter().find(|replies| !is_served(replies) && !is_refused(replies)), None);
+        Ok(())
+    });
+}
+
+#[test]
+fn long_pipelines_take_turns_and_none_is_refused() {
+    play_with(for_many_calls, async |scene, _| {
+        let ask = async |number| assert_eq!(scene.dial().pipeline(&reads(number, 150)).await, [":-2"; 150]);
+        scene.on_a_slow_core(join_all((0..200).map(ask))).await;
+        Ok(())
+    });
+}
+
+/// The one who comes late has closed its side, as `nc` does.
+#[test]
+fn calls_that_wait_for_boxes_keep_nobody_out() {
+    play_with(for_many_calls, async |scene, _| {
+        let until = scene.pool.world.now() + ms(1300);
+        scene.pool.network.boxes.iter().for_each(|model| model.process().pause_until(until));
+        let ask = async |number| assert_eq!(scene.dial().pipeline(&reads(number, 1)).await, [":-2"]);
+        let come_late = async {
+            let mut client = scene.dial();
+            client.0.write_all(b"GET k\r\n").await.unwrap();
+            client.0.shutdown().await.unwrap();
+            assert_eq!(client.reply().await.unwrap(), "0");
+        };
+        futures::join!(join_all((0..500).map(ask)), come_late);
+        Ok(())
+    });
+}

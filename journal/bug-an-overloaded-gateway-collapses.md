@@ -1,0 +1,14 @@
+# An overloaded gateway answered nobody in time
+
+**Found by** an independent test of spikes. With 1,000 clients that send pipelines of 32 and reconnect after 250 ms, one thread fell from 73,000 answers a second to none.
+
+**Cause.** The gateway admitted everything, and served all equally.
+
+**Fix.** `gateway/src/gate.rs`. An earlier trial had shown that prompt refusals alone use the thread up, and that 64 places, newest first, keep most of the rate. Two things differ from that trial, both by reasoning:
+
+- A fixed number would let 64 calls that wait for a dead box shut all others out. So the number follows how late the thread's own timer, and a letter to a home, come round.
+- Newest first starves patient clients, who were all served before. So it holds only for 16 places after each client that gives up.
+
+**Tests.** `sim/src/gateway/overload.rs`.
+
+**Not covered.** Boxes that are the bottleneck, one hot home among many, and a few connections that are never idle.
