@@ -1,7 +1,9 @@
 //! A speed-up: one server's transactions that write the same key stand in line, and do not fight over it with intents.
 //!
 //! A transaction joins the lines of all its keys at once, so no two wait for each other. A line is only a courtesy.
-//! Whoever is at its head for too long leaves it and goes on, and so does whoever has waited for too long.
+//! Whoever is at its head for too long leaves it and goes on, and so does whoever has waited for too long
+//! behind such a one. But a line that moves, and is still too long, is **overloaded**. If all left it, they would only
+//! abort each other. So they are refused, and until the line has ended it takes no more than it soon serves.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, VecDeque};
@@ -11,6 +13,28 @@ use std::task::{Poll, Waker};
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
+
+/// A line moves if so many have had their turn for each that has stepped aside, and once more.
+const SERVED_PER_STUCK_MIN: usize = 4;
+/// Fewer do little harm if they leave their line and fight.
+const OVERLOADED_LENGTH_MIN: usize = 32;
+/// An overloaded line keeps this share of what it has served during the longest wait.
+const OVERLOADED_SHARE: usize = 8;
+
+#[derive(Default)]
+struct Line {
+    members: VecDeque<Rc<Member>>,
+    gone: Gone,
+    /// Present once it is overloaded.
+    length_max: Option<usize>,
+}
+
+/// Those who have left the head of a line.
+#[derive(Clone, Copy, Default)]
+struct Gone {
+    served: usize,
+    stuck: usize,
+}
 
 #[derive(Default)]
 struct Member {
@@ -24,12 +48,13 @@ struct Member {
 
 /// A key is here for as long as anybody is in its line.
 #[derive(Default)]
-pub struct Lines(RefCell<HashMap<Bytes, VecDeque<Rc<Member>>, FixedState>>);
+pub struct Lines(RefCell<HashMap<Bytes, Line, FixedState>>);
 
 /// One transaction's places. Dropping it leaves the lines.
 pub struct Places<'a> {
     lines: &'a Lines,
-    keys: RefCell<Vec<&'a Bytes>>,
+    /// With who had left each line when it joined.
+    keys: RefCell<Vec<(&'a Bytes, Gone)>>,
     member: Rc<Member>,
 }
 
@@ -37,20 +62,26 @@ impl Lines {
     /// Whether one of these keys is being written. Those who may only read must not keep a line alive for each other.
     pub fn have_writer<'a>(&self, mut keys: impl Iterator<Item = &'a Bytes>) -> bool {
         let lines = self.0.borrow();
-        let has_writer = |line: &VecDeque<Rc<Member>>| line.iter().take(2).any(|member| member.writes.get());
+        let has_writer = |line: &Line| line.members.iter().take(2).any(|member| member.writes.get());
         !lines.is_empty() && keys.any(|key| lines.get(key).is_some_and(has_writer))
     }
 
-    /// The keys must be distinct.
-    pub fn join<'a>(&'a self, keys: impl Iterator<Item = &'a Bytes>) -> Places<'a> {
-        let (member, keys) = (Rc::<Member>::default(), Vec::from_iter(keys));
+    /// The keys must be distinct. `None` if one of their lines takes no more.
+    pub fn join<'a>(&'a self, keys: impl Iterator<Item = &'a Bytes>) -> Option<Places<'a>> {
+        let (member, mut keys) =
+            (Rc::<Member>::default(), Vec::from_iter(keys.map(|key| (key, Gone::default()))));
         let mut lines = self.0.borrow_mut();
-        for &key in &keys {
-            let line = lines.entry(key.clone()).or_default();
-            member.lines_to_wait.update(|count| count + usize::from(!line.is_empty()));
-            line.push_back(member.clone());
+        let is_full = |line: &Line| line.length_max.is_some_and(|most| line.members.len() >= most);
+        if keys.iter().any(|&(key, _)| lines.get(key).is_some_and(is_full)) {
+            return None;
         }
-        Places { lines: self, keys: keys.into(), member }
+        for (key, gone) in &mut keys {
+            let line = lines.entry(Bytes::clone(key)).or_default();
+            member.lines_to_wait.update(|count| count + usize::from(!line.members.is_empty()));
+            line.members.push_back(member.clone());
+            *gone = line.gone;
+        }
+        Some(Places { lines: self, keys: keys.into(), member })
     }
 }
 
@@ -71,13 +102,39 @@ impl Places<'_> {
         self.member.writes.set(true);
     }
 
-    pub fn leave(&self) {
-        let mut lines = self.lines.0.borrow_mut();
-        for key in self.keys.take() {
+    /// For one who can wait no longer: marks those of its lines that are overloaded, and returns whether any is.
+    pub fn find_overload(&self) -> bool {
+        let (mut lines, mut is_overloaded) = (self.lines.0.borrow_mut(), false);
+        for &(key, before) in self.keys.borrow().iter() {
             let line = lines.get_mut(key).expect("it is in this line");
-            let place = line.iter().position(|member| Rc::ptr_eq(member, &self.member));
-            line.remove(place.expect("it is in this line"));
-            match line.front() {
+            let (served, stuck) = (line.gone.served - before.served, line.gone.stuck - before.stuck);
+            let moves = served >= SERVED_PER_STUCK_MIN * (stuck + 1);
+            if moves
+                && line.members.len() >= OVERLOADED_LENGTH_MIN
+                && !Rc::ptr_eq(&line.members[0], &self.member)
+            {
+                line.length_max = Some((served / OVERLOADED_SHARE).max(SERVED_PER_STUCK_MIN));
+                is_overloaded = true;
+            }
+        }
+        is_overloaded
+    }
+
+    /// Leaves the lines, to go on outside them.
+    pub fn step_aside(&self) {
+        self.leave(|gone| gone.stuck += 1);
+    }
+
+    fn leave(&self, count: fn(&mut Gone)) {
+        let mut lines = self.lines.0.borrow_mut();
+        for (key, _) in self.keys.take() {
+            let Line { members, gone, .. } = lines.get_mut(key).expect("it is in this line");
+            if self.is_first() {
+                count(gone);
+            }
+            let place = members.iter().position(|member| Rc::ptr_eq(member, &self.member));
+            members.remove(place.expect("it is in this line"));
+            match members.front() {
                 None => _ = lines.remove(key),
                 Some(next) if place == Some(0) => {
                     next.lines_to_wait.update(|count| count - 1);
@@ -92,6 +149,6 @@ impl Places<'_> {
 
 impl Drop for Places<'_> {
     fn drop(&mut self) {
-        self.leave();
+        self.leave(|gone| gone.served += 1);
     }
 }

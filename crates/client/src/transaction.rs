@@ -242,7 +242,7 @@ impl Coordinator {
                 Err(error) => return Err(error),
             }
         }
-        let places = self.shared.lines.join(keys());
+        let places = self.shared.lines.join(keys()).ok_or(Error::Unavailable)?;
         if !places.is_first() {
             first_run = None;
             self.progress.was_held_up.set(true);
@@ -252,7 +252,7 @@ impl Coordinator {
         let step_aside = async {
             let patience = || self.shared.context().suspect_after() * PATIENCE_FACTOR * 2;
             while !self.progress.is_stuck_during(self.shared.host().sleep(patience())).await {}
-            places.leave();
+            places.step_aside();
             std::future::pending().await
         };
         let attempts = self.keep_trying(first_run, &places, change);
@@ -267,7 +267,8 @@ impl Coordinator {
                 host.sleep(pause.min(self.errand().time_left()? / 4)).await;
             }
             Some(_) => {}
-            None => places.leave(),
+            None if places.find_overload() => return Err(Error::Unavailable),
+            None => places.step_aside(),
         }
         self.began_work.set(host.now());
         Ok(())

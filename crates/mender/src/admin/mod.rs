@@ -1,6 +1,7 @@
 //! What an operator does. All of it works through the boxes alone: no node has a port for commands.
 
 mod catalog;
+mod census;
 mod check;
 mod clocks;
 mod common;

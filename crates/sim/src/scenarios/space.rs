@@ -150,11 +150,14 @@ pub async fn make_garbage(pool: &Pool, caller: &Caller) -> Result<(), String> {
 
 /// Starts a meta, and holds up what it sends to the first box once it is about to free space there.
 async fn meta_stuck_before_freeing(pool: &Rc<Pool>, delay: Duration) -> Result<(), String> {
-    let graced = Cell::new(false);
+    let (seized, graced) = (Cell::new(false), Cell::new(false));
     pool.start_meta(meta::Config { take_over_after: ms(1000), marks_max: 1000, ..pool.recipe.meta.clone() });
     let hold_up = move |pool: &Rc<Pool>, access: &Access, place| {
         let ours = is_from(access, Role::Meta) && Rc::ptr_eq(access.target, &pool.network.boxes[0]);
-        graced.update(|graced| graced || (ours && raises_epoch(access)));
+        let beats =
+            matches!(access.verb, Verb::Write { .. }) && access.verb.span().0 == replica::Outlook::ADDRESS;
+        seized.update(|seized| seized || (ours && beats));
+        graced.update(|graced| graced || (ours && seized.get() && raises_epoch(access)));
         let strikes = ours && graced.get() && matches!(place, Place::SegmentWord { .. });
         if strikes {
             pool.network.cut(

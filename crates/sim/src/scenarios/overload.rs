@@ -1,0 +1,44 @@
+//! More transactions on one key than it can take.
+
+use client::{Error, Update};
+use futures::future::join_all;
+
+use super::*;
+use crate::machine::Weather;
+
+/// Writes the stock and a buyer. Returns whether that was done, and how long it took.
+async fn buy(pool: &Pool, caller: &Caller, buyer: u32) -> (bool, fabric::Time) {
+    let (began, buyer) = (pool.world.now(), format!("buyer{}", buyer % 200));
+    let keys = ["stock".to_string(), buyer.clone()];
+    let change =
+        move |update: &mut Update| ["stock", &buyer].into_iter().for_each(|key| update.put(key, "1"));
+    let outcome = caller.server.update(keys, change).await;
+    assert!(matches!(outcome, Ok(()) | Err(Error::Unavailable)), "a purchase ends as {outcome:?}");
+    (outcome.is_ok(), pool.world.now() - began)
+}
+
+#[test]
+fn an_overloaded_key_keeps_its_rate_and_refuses_the_rest_at_once() {
+    let adjust = |recipe: &mut Recipe| {
+        make_roomy(recipe, 3, 1);
+        (recipe.client.timeout, recipe.client.calls_max) = (ms(2000), 10_000);
+    };
+    play_on_seeds(2, adjust, async |pool, caller| {
+        pool.auditor.is_hasty.set(true);
+        pool.network.set_weather(Weather { delay: ms(1), ..Weather::CALM });
+        let began = pool.world.now();
+        join_all((0..20).map(|buyer| buy(pool, &caller, buyer))).await;
+        let each = (pool.world.now() - began) / 20;
+        let capacity = (ms(8000).as_nanos() / each.as_nanos()) as u32;
+        let offer = async |buyer| {
+            pool.world.sleep(each / 5 * buyer).await;
+            buy(pool, &caller, buyer).await
+        };
+        let outcomes = join_all((0..5 * capacity).map(offer)).await;
+        let later = &outcomes[outcomes.len() / 2..];
+        let done = later.iter().filter(|(is_done, _)| *is_done).count() as u32;
+        let slowest = later.iter().map(|&(_, took)| took).max().unwrap_or_default();
+        let complaint = format!("{done} are done where {} fit, and one took {slowest:?}", capacity / 2);
+        require(done >= capacity / 3 && slowest < ms(700), &complaint)
+    });
+}
