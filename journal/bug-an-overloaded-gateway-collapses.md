@@ -9,6 +9,8 @@
 - A fixed number would let 64 calls that wait for a dead box shut all others out. So the number follows how late the thread's own timer, and a letter to a home, come round.
 - Newest first starves patient clients, who were all served before. So it holds only for 16 places after each client that gives up.
 
+**A first version** gave each refusal a turn of its own, also to clients that had closed. In one run of a debug build it kept 37,000 of 74,000 a second with 1,000 clients, and none with 3,000. Refusals now share a turn, and a client that has closed gets one.
+
 **Tests.** `sim/src/gateway/overload.rs`.
 
 **Not covered.** Boxes that are the bottleneck, one hot home among many, and a few connections that are never idle.

@@ -17,7 +17,7 @@ use tokio::sync::Notify;
 use crate::post::Post;
 use crate::task::Task;
 
-const PLACES_MIN: usize = 64;
+const PLACES_MIN: usize = 128;
 /// While more than those are wanted, the number is reviewed after each pause of this length.
 const REVIEW_PAUSE: Duration = Duration::from_millis(1);
 /// A thread is behind if work that is ready waits for longer than this.

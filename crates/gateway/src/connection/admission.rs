@@ -125,6 +125,8 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
     fn turn_away(&mut self) {
         if self.intake.input.is_closed {
             self.session.store.worker.gate.note_leaver();
+            // One refusal stands for all. It is hardly listening, and to count them would use the thread up.
+            self.intake.input.end();
         }
         self.admission.leave();
         self.refusal = OVERLOADED;
