@@ -13,7 +13,7 @@ use super::Connection;
 use crate::budget::RESERVE_BYTES;
 use crate::gate::Ticket;
 use crate::intake::Replies;
-use crate::reply::Reply;
+use crate::pipeline::OVERLOADED;
 use crate::store::Store;
 use crate::task::until;
 
@@ -23,9 +23,6 @@ const STAY_MAX: Duration = Duration::from_millis(100);
 const ABSENCE_MAX: Duration = Duration::from_secs(1);
 /// A client that has closed its side may still be listening. It has given up only if it has also waited this long.
 const CLOSED_WAIT_MAX: Duration = Duration::from_millis(100);
-
-const OVERLOADED: Reply =
-    Reply::fixed_error("UNAVAILABLE this gateway is overloaded; nothing was changed, try again later");
 
 #[derive(Default)]
 pub struct Admission {
