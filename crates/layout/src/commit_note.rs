@@ -1,29 +1,47 @@
-//! The word that says which state of a bucket was last answered from while a replica lacked it.
+//! The word that holds a [`Note`]. From the top, and with a mark of three bits above the lowest 22:
 //!
 //! ```text
-//! check 24 | generation 6 | view 6 | seq, bits 17 to 19 | mark 8 | seq 17
+//! check 18 | initials 9 | secured | 0 | generation 6 | view 6 | seq 20
+//! check 18 | initials 9 | secured | 1 | generation 6 | view 6 | promise 7 | seq 13      it has promised a later view
 //! ```
 //!
 //! It has only the low bits of a rank, and the check covers all of it. So it is read beside a rank that is near.
 
-use protocol::{Generation, Heard, Notes, Rank, Replica, View};
+use protocol::{Generation, Heard, Initials, Note, Notes, Rank, Replica, View};
 
 use crate::bits::{bits, checksum_words};
 use crate::geometry::{Bucket, Geometry};
 
-/// A [`LocationHint`](crate::LocationHint) has a record's size class here, and no record is so large.
-const MARK: u64 = 0xff << 17;
+/// A [`LocationHint`](crate::LocationHint) has the top of a record's size class here, and no record is so large.
+const MARK: u64 = 0b111 << 22;
+/// In place of a promise: the note names no state, and its view is the promise.
+const ONLY_PROMISE: u64 = 0;
+/// How many generations a note may be ahead of its reader's map.
+const GENERATIONS_AHEAD: u64 = 3;
 
-/// Says that one state of one bucket is committed, and [secured](protocol::witness) on two boxes. That stays true for ever.
-/// It lies apart from the slot, in the word for a [`LocationHint`](crate::LocationHint), and is [evidence](protocol::evidence).
+/// It lies apart from the slot, in the word for a [`LocationHint`](crate::LocationHint).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CommitNote(pub u64);
 
 impl CommitNote {
-    pub fn of(geometry: &Geometry, bucket: Bucket, Rank { view, seq }: Rank) -> CommitNote {
-        let check = checksum_words(geometry.seed, [bucket.to_word(), view.generation.0, view.number, seq]);
-        let view_bits = bits(view.generation.0, 0, 6) << 6 | bits(view.number, 0, 6);
-        CommitNote(check << 40 | view_bits << 28 | bits(seq, 17, 3) << 25 | MARK | bits(seq, 0, 17))
+    /// A promise that is over 7 generations or 15 views ahead of the state takes that state's place.
+    pub fn of(geometry: &Geometry, bucket: Bucket, note: Note) -> CommitNote {
+        let (Rank { view, seq }, promise) = match pack_promise(note.rank.view, note.promised) {
+            _ if note.promised == note.rank.view => (note.rank, None),
+            Some(promise) if note.rank != Rank::default() => (note.rank, Some(promise)),
+            _ => (Rank { view: note.promised, seq: 0 }, Some(ONLY_PROMISE)),
+        };
+        let seq_bits = seq_bits(promise);
+        let fields = u64::from(note.initials.author) << 35
+            | u64::from(note.initials.is_empty) << 34
+            | u64::from(note.is_secured) << 33
+            | u64::from(promise.is_some()) << 32
+            | bits(view.generation.0, 0, 6) << 26
+            | bits(view.number, 0, 6) << 20
+            | promise.unwrap_or(0) << seq_bits
+            | bits(seq, 0, seq_bits);
+        let word = check(geometry, bucket, fields, view, seq >> seq_bits) << 43 | fields;
+        CommitNote(word >> 22 << 25 | MARK | bits(word, 0, 22))
     }
 
     /// Whether it may be a note, and so is no hint.
@@ -32,27 +50,40 @@ impl CommitNote {
         self.0 & MARK == MARK
     }
 
-    /// The rank that it names, for a reader in `generation`. `None` if it is no note of this bucket, or is more than 55 views
-    /// or a million writes ahead of `near`, or far behind that.
-    pub fn rank(
-        self,
-        geometry: &Geometry,
-        bucket: Bucket,
-        generation: Generation,
-        near: Rank,
-    ) -> Option<Rank> {
-        let complete = |low: u64, count, near: u64, behind| {
+    /// What it says to a reader in `generation`. That is nothing if it is no note of this bucket, or is more than 55 views
+    /// or a million writes ahead of `near`, or far behind that. With a promise, it may be 7,000 writes ahead.
+    pub fn decode(self, geometry: &Geometry, bucket: Bucket, generation: Generation, near: Rank) -> Note {
+        let word = self.0 >> 25 << 22 | bits(self.0, 0, 22);
+        let complete = |start, count, near: u64, behind| {
             let lowest = near.saturating_sub(behind);
-            lowest.wrapping_add(bits(low.wrapping_sub(lowest), 0, count))
+            lowest.wrapping_add(bits((word >> start as u32).wrapping_sub(lowest), 0, count))
         };
-        let seq = complete(bits(self.0, 25, 3) << 17 | bits(self.0, 0, 17), 20, near.seq, 1024);
+        let promise = (bits(word, 32, 1) == 1).then_some(bits(word, 13, 7));
+        let seq_bits = seq_bits(promise);
+        let seq = if promise == Some(ONLY_PROMISE) { 0 } else { complete(0, seq_bits, near.seq, 1024) };
         let in_generation_around = |(around, behind): (Generation, u64)| {
-            let generation = Generation(complete(bits(self.0, 34, 6), 6, around.0, behind));
+            let generation = Generation(complete(26, 6, around.0, behind));
             let near_number = if generation == near.generation() { near.view.number } else { 0 };
-            Rank { view: View { generation, number: complete(bits(self.0, 28, 6), 6, near_number, 8) }, seq }
+            View { generation, number: complete(20, 6, near_number, 8) }
         };
-        let mut ranks = [(near.generation(), 0), (generation, 60)].into_iter().map(in_generation_around);
-        ranks.find(|&rank| CommitNote::of(geometry, bucket, rank) == self)
+        let fits = |&view: &View| {
+            self.is_marked()
+                && view.generation.0 <= generation.max(near.generation()).0 + GENERATIONS_AHEAD
+                && check(geometry, bucket, bits(word, 0, 43), view, seq >> seq_bits) == word >> 43
+        };
+        let around = [(near.generation(), 0), (generation, 63 - GENERATIONS_AHEAD)];
+        let Some(view) = around.into_iter().map(in_generation_around).find(fits) else {
+            return Note::default();
+        };
+        if promise == Some(ONLY_PROMISE) {
+            return Note { promised: view, ..Note::default() };
+        }
+        Note {
+            rank: Rank { view, seq },
+            initials: Initials { author: bits(word, 35, 8) as u8, is_empty: bits(word, 34, 1) == 1 },
+            is_secured: bits(word, 33, 1) == 1,
+            promised: promise.map_or(view, |promise| unpack_promise(view, promise)),
+        }
     }
 
     /// What the notes of some replicas say, beside the slots that were `heard`.
@@ -62,11 +93,35 @@ impl CommitNote {
         heard: &Heard,
         notes: impl IntoIterator<Item = (Replica, CommitNote)>,
     ) -> Notes {
-        let (generation, top) = (heard.group.generation(), heard.top().unwrap_or_default());
-        notes
-            .into_iter()
-            .map(|(replica, note)| (replica, note.rank(geometry, bucket, generation, top)))
-            .collect()
+        let decode = |note: CommitNote| {
+            note.decode(geometry, bucket, heard.group.generation(), heard.top().unwrap_or_default())
+        };
+        notes.into_iter().map(|(replica, note)| (replica, decode(note))).collect()
+    }
+}
+
+fn seq_bits(promise: Option<u64>) -> u32 {
+    if promise.is_some() { 13 } else { 20 }
+}
+
+/// The rest of the seq is added, so that a note that has fallen behind in its view never passes for one that is ahead.
+fn check(geometry: &Geometry, bucket: Bucket, fields: u64, view: View, rest_of_seq: u64) -> u64 {
+    let hash = checksum_words(geometry.seed, [bucket.to_word(), view.generation.0, view.number, fields]);
+    bits(hash.wrapping_add(rest_of_seq), 0, 18)
+}
+
+/// How far `promised` is ahead of `view`: `generations 3 | views 4`. Views count from the first of a later generation.
+fn pack_promise(view: View, promised: View) -> Option<u64> {
+    let generations = promised.generation.0 - view.generation.0;
+    let views = promised.number - if generations == 0 { view.number } else { 0 };
+    (generations < 8 && views < 16).then(|| generations << 4 | views)
+}
+
+fn unpack_promise(view: View, promise: u64) -> View {
+    let (generations, views) = (promise >> 4, bits(promise, 0, 4));
+    View {
+        generation: Generation(view.generation.0 + generations),
+        number: views + if generations == 0 { view.number } else { 0 },
     }
 }
 
@@ -90,6 +145,31 @@ mod tests {
         Rank { view: View { generation: Generation(generation), number }, seq }
     }
 
+    fn secured(rank: Rank) -> Note {
+        Note { rank, initials: Initials::of(255, true), is_secured: true, promised: rank.view }
+    }
+
+    #[test]
+    fn a_note_keeps_any_promise_and_its_state_beside_one_that_is_near() {
+        let near = rank(1000, 500, 1 << 40);
+        let chosen = Note { is_secured: false, ..secured(Rank { seq: near.seq + 7000, ..near }) };
+        for (generation, number, is_near) in
+            [(1000, 501, true), (1000, 515, true), (1007, 15, true), (1000, 516, false), (1008, 0, false)]
+        {
+            let promised = rank(generation, number, 0).view;
+            let bare = Note { promised, ..Note::default() };
+            for note in [Note { promised, ..chosen }, bare] {
+                let read = CommitNote::of(&GEOMETRY, BUCKET, note).decode(
+                    &GEOMETRY,
+                    BUCKET,
+                    promised.generation,
+                    near,
+                );
+                assert_eq!(read, if is_near { note } else { bare });
+            }
+        }
+    }
+
     #[test]
     fn a_note_tells_its_rank_beside_one_that_is_near() {
         let near = rank(1000, 500, 1 << 40);
@@ -100,17 +180,23 @@ mod tests {
             rank(1100, 2, near.seq),
         ] {
             let (note, generation) =
-                (CommitNote::of(&GEOMETRY, BUCKET, noted), Generation(noted.generation().0 + 60));
-            assert_eq!(note.rank(&GEOMETRY, BUCKET, generation, near), Some(noted));
-            assert_eq!(note.rank(&GEOMETRY, Bucket { index: 8, ..BUCKET }, generation, near), None);
+                (CommitNote::of(&GEOMETRY, BUCKET, secured(noted)), Generation(noted.generation().0 + 60));
+            assert_eq!(note.decode(&GEOMETRY, BUCKET, generation, near), secured(noted));
+            assert_eq!(
+                note.decode(&GEOMETRY, Bucket { index: 8, ..BUCKET }, generation, near),
+                Note::default()
+            );
             assert_eq!(LocationHint(note.0).extent(noted), None);
         }
     }
 
     #[test]
     fn a_note_outlasts_any_number_of_generations() {
-        let note = CommitNote::of(&GEOMETRY, BUCKET, rank(3, 1, 8));
-        assert_eq!(note.rank(&GEOMETRY, BUCKET, Generation(1 << 20), rank(2, 0, 7)), Some(rank(3, 1, 8)));
+        let note = CommitNote::of(&GEOMETRY, BUCKET, secured(rank(3, 1, 8)));
+        assert_eq!(
+            note.decode(&GEOMETRY, BUCKET, Generation(1 << 20), rank(2, 0, 7)),
+            secured(rank(3, 1, 8))
+        );
     }
 
     #[test]
@@ -125,7 +211,10 @@ mod tests {
     fn the_bare_checksum_of_a_rank_is_no_note() {
         for seq in 0..1_000_000 {
             let word = checksum_words(GEOMETRY.seed, [BUCKET.to_word(), 0, 0, seq]);
-            assert_eq!(CommitNote(word).rank(&GEOMETRY, BUCKET, Generation(0), rank(0, 0, seq)), None);
+            assert_eq!(
+                CommitNote(word).decode(&GEOMETRY, BUCKET, Generation(0), rank(0, 0, seq)),
+                Note::default()
+            );
         }
     }
 }

@@ -1,15 +1,16 @@
 //! A model of one bucket in which each step does without any replica it likes, and one replica's slot goes back.
 //!
-//! It runs [`Heard::lack`] and [`Heard::note_takers`]. Two steps run at once. Each hears its replicas at one moment, makes
-//! its swaps and leaves its notes one by one, and may die between any two. There is one map.
+//! It runs [`Heard::lack`] and the rules for a [`Note`]. Two steps run at once. Each hears its replicas at one moment, makes
+//! its swaps and changes the notes one by one, and may die between any two. The slot goes back at any time, to anything
+//! that it has held, so a rank may be given twice. There is one map, and no two states have the same initials.
 //!
-//! The slot goes back only between writes, and no rank or view is given twice: [`twins`](crate::twins) has a model of that.
+//! A copy that finds its follower past its state knows whether that has come by it. [`twins`](crate::twins) has a model of how.
 
 use std::collections::BTreeSet;
 
-use protocol::evidence::are_rivals;
 use protocol::{
-    Answer, Copying, Generation, Group, Heard, Membership, Notes, Rank, Read, Replica, ReplicaSet, View, Vote,
+    Answer, Copying, Generation, Group, Heard, Initials, Membership, Name, Note, Notes, Rank, Read, Replica,
+    ReplicaSet, View, Vote,
 };
 use stateright::{Model, Property};
 
@@ -27,6 +28,16 @@ pub enum Omission {
     Heeding,
     /// A replica that lags gets no note.
     LaggardsNote,
+    /// Only slots promise a view.
+    NotesPromise,
+    /// A note does not tell twins apart.
+    Initials,
+    /// The second follower gets a state without the first, though no note has chosen it.
+    ChoiceOfCopy,
+    /// A state is built on without the second follower, though no note has chosen it.
+    ChoiceOfBase,
+    /// A note that is past a state counts as having chosen it.
+    Voucher,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -36,11 +47,11 @@ pub struct Search {
     pub writes: usize,
     /// The highest view number.
     pub views: u64,
-    /// Whether the slot may go back while a dead step has left a write unfinished.
-    pub amid_write: bool,
 }
 
-pub const SMALL: Search = Search { omission: Omission::Nothing, writes: 2, views: 2, amid_write: false };
+pub const SMALL: Search = Search { omission: Omission::Nothing, writes: 2, views: 2 };
+#[cfg(test)]
+const ONE_VIEW: Search = Search { writes: 3, views: 0, ..SMALL };
 pub const LARGE: Search = Search { writes: 3, ..SMALL };
 
 /// A state and a promise.
@@ -61,9 +72,17 @@ pub enum Task {
         rank: Rank,
         in_reach: [bool; 3],
     },
+    PromiseInNote {
+        on: Replica,
+        base: StateId,
+        view: View,
+    },
+    Choose(StateId),
     Copy(Replica, StateId),
     Note(Replica, StateId),
     Answer(StateId),
+    /// From a state that leaves out one which had been answered from when the step began.
+    StaleAnswer,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,14 +91,13 @@ pub enum Action {
     GoOn(usize),
     Die(usize),
     GoBack(Replica, Slot),
-    StaleRead,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct World {
     slots: [Slot; 3],
-    notes: [Option<Rank>; 3],
-    /// All that each replica has held. It is empty once a slot has gone back.
+    notes: [Note; 3],
+    /// All that the faulty replica has held. It is empty once its slot has gone back.
     held: BTreeSet<(Replica, Slot)>,
     steps: Vec<Vec<Task>>,
     ledger: Ledger,
@@ -109,31 +127,72 @@ impl World {
         replicas.iter().map(|replica| (replica, self.notes[replica as usize])).collect()
     }
 
-    fn state_at(&self, rank: Rank) -> StateId {
-        self.ledger.states().find(|&state| self.ledger.rank(state) == rank).expect("the rank was heard")
+    /// The last in the order of the copies is believed.
+    fn state_at(&self, heard: &Heard, rank: Rank) -> StateId {
+        let ([first, second], holders) = (group().followers(rank.view), heard.holding(|it| it.rank == rank));
+        let holder = [second, first, group().primary(rank.view)].into_iter().find(|&it| holders.contains(it));
+        self.slots[holder.expect("the rank was heard") as usize].0
+    }
+
+    fn begins_view(&self, state: StateId) -> bool {
+        self.ledger.base_rank(state).view != self.ledger.rank(state).view
+    }
+
+    /// As `replica::twin` judges it.
+    fn is_second_start(&self, heard: &Heard, state: StateId) -> bool {
+        let (base, rank) = (self.ledger.base_rank(state), self.ledger.rank(state));
+        let earlier = heard.holding(|vote| vote.rank.view == rank.view && vote.rank < rank);
+        self.begins_view(state) && (!earlier.is_empty() || heard.would_undo_commit(base, rank))
+    }
+
+    /// Whoever builds on a state vouches for it.
+    fn has_voucher(&self, state: StateId) -> bool {
+        self.ledger.states().any(|it| it != state && self.ledger.descends(it, state))
     }
 
     fn swap(&mut self, replica: Replica, slot: Slot) {
         self.slots[replica as usize] = slot;
-        if !self.held.is_empty() {
+        if self.held.first().is_some_and(|&(faulty, _)| faulty == replica) {
             self.held.insert((replica, slot));
+        }
+    }
+}
+
+impl Search {
+    fn has(&self, rule: Omission) -> bool {
+        self.omission != rule
+    }
+
+    fn name(&self, world: &World, state: StateId) -> Name {
+        let place =
+            world.ledger.states().take_while(|&it| it <= state && self.has(Omission::Initials)).count();
+        Name {
+            rank: world.ledger.rank(state),
+            initials: Initials::of(place as u64, false),
+            begins_view: world.begins_view(state),
         }
     }
 
     /// Copies `state` to the followers that were `heard`, leaves its notes if a replica may lack it, and answers.
-    fn finish(&self, mut heard: Heard, state: StateId) -> Vec<Task> {
-        let rank = self.ledger.rank(state);
-        let followers = group().followers(rank.view).into_iter().filter(|&it| heard.sound().contains(it));
-        let followers = Vec::from_iter(followers);
-        for &follower in &followers {
-            heard.answers[follower] = Answer::Sound(Vote { rank, promised: rank.view });
+    fn finish(&self, world: &World, mut heard: Heard, state: StateId) -> Vec<Task> {
+        let rank = world.ledger.rank(state);
+        let mut tasks = Vec::new();
+        for follower in group().followers(rank.view) {
+            if heard.sound().contains(follower) {
+                heard.answers[follower] = Answer::Sound(Vote { rank, promised: rank.view });
+                tasks.push(Task::Copy(follower, state));
+            } else if tasks.is_empty() && self.has(Omission::ChoiceOfCopy) {
+                tasks.push(Task::Choose(state));
+            }
         }
-        let copies = followers.iter().map(|&follower| Task::Copy(follower, state));
-        copies.chain(self.answer(&heard, state)).collect()
+        let answer = self.answer(world, &heard, state);
+        let is_unchosen = answer.len() > 1 && !tasks.contains(&Task::Choose(state));
+        tasks.extend(is_unchosen.then_some(Task::Choose(state)));
+        [tasks, answer].concat()
     }
 
-    fn answer(&self, heard: &Heard, state: StateId) -> Vec<Task> {
-        let rank = self.ledger.rank(state);
+    fn answer(&self, world: &World, heard: &Heard, state: StateId) -> Vec<Task> {
+        let rank = world.ledger.rank(state);
         let is_scarce = !heard.holding(|vote| vote.rank == rank).includes(group().following(rank.view));
         let takers =
             heard.note_takers(rank, ReplicaSet::ALL).filter(|_| is_scarce && state != StateId::INITIAL);
@@ -146,88 +205,112 @@ impl World {
     }
 
     /// Returns what follows from `task`, or `None` if it fails.
-    fn run(&mut self, task: Task) -> Option<Vec<Task>> {
+    fn run(&self, world: &mut World, task: Task) -> Option<Vec<Task>> {
         match task {
             Task::Promise { on, expected, view } => {
-                (self.slots[on as usize] == expected).then(|| self.swap(on, (expected.0, view)))?;
+                (world.slots[on as usize] == expected).then(|| world.swap(on, (expected.0, view)))?;
+            }
+            Task::PromiseInNote { on, base, view } => {
+                world.notes[on as usize] =
+                    world.notes[on as usize].promising(view, self.name(world, base)).ok()?;
             }
             Task::Propose { expected, base, rank, in_reach } => {
                 let primary = group().primary(rank.view);
-                let begins_view = self.ledger.rank(base).view != rank.view;
-                let repeats = |it: Rank| it == rank || (begins_view && it.view == rank.view);
-                let is_new = !self.ledger.states().any(|state| repeats(self.ledger.rank(state)));
-                let state = (self.slots[primary as usize] == expected && is_new)
-                    .then(|| self.ledger.make(rank, base))?;
-                self.swap(primary, (state, rank.view));
+                let state =
+                    (world.slots[primary as usize] == expected).then(|| world.ledger.make(rank, base))?;
+                world.swap(primary, (state, rank.view));
                 let in_reach = ReplicaSet::of(|it| in_reach.get(it as usize) == Some(&true));
-                return Some(self.finish(self.hear(in_reach), state));
+                return Some(self.finish(world, world.hear(in_reach), state));
+            }
+            Task::Choose(state) => {
+                let name = self.name(world, state);
+                let primary = group().primary(name.rank.view) as usize;
+                let needs_voucher = world.notes[primary].is_past(name.rank) && self.has(Omission::Voucher);
+                (!needs_voucher || world.has_voucher(state)).then_some(())?;
+                world.notes[primary] = world.notes[primary].naming(name, false).ok()?;
             }
             Task::Copy(follower, state) => {
-                let rank = self.ledger.rank(state);
-                let (heard, base) = (self.hear(follower.into()), self.ledger.base_rank(state));
+                let (rank, heard) = (world.ledger.rank(state), world.hear(follower.into()));
                 match heard.copy(follower, rank) {
-                    Copying::Swap if base.view != rank.view && heard.would_undo_commit(base, rank) => {
-                        return None;
+                    Copying::Done if world.ledger.descends(world.slots[follower as usize].0, state) => {}
+                    Copying::Swap if !self.is_ruled_out(world, &heard, state) => {
+                        world.swap(follower, (state, rank.view))
                     }
-                    Copying::Done => {}
-                    Copying::Swap => self.swap(follower, (state, rank.view)),
-                    Copying::Refused => return None,
+                    _ => return None,
                 }
             }
             Task::Note(taker, state) => {
-                let note = &mut self.notes[taker as usize];
-                note.is_none_or(|noted| !are_rivals(noted, self.ledger.rank(state))).then_some(())?;
-                *note = Some(self.ledger.rank(state)).max(*note);
+                world.notes[taker as usize] =
+                    world.notes[taker as usize].naming(self.name(world, state), true).ok()?;
             }
-            Task::Answer(state) => self.violation = self.ledger.commit(state).err(),
+            Task::Answer(state) => world.violation = world.ledger.commit(state).err(),
+            Task::StaleAnswer => world.violation = Some(Violation::StaleRead),
         }
         Some(Vec::new())
     }
-}
 
-impl Search {
+    /// A step that has only its answer left gives it at once, for a later one could break no more promises.
+    fn go_on(&self, world: &mut World, tasks: Vec<Task>) {
+        match tasks[..] {
+            [answer @ (Task::Answer(_) | Task::StaleAnswer)] => drop(self.run(world, answer)),
+            _ => world.steps.push(tasks),
+        }
+    }
+
+    fn is_ruled_out(&self, world: &World, heard: &Heard, state: StateId) -> bool {
+        let (notes, name) = (world.read_notes(group().members()), self.name(world, state));
+        world.is_second_start(heard, state) && !(notes.vouch_for(name.rank) && notes.name(name))
+    }
+
     /// What a step may do that hears `replicas` now.
     fn begin(&self, world: &World, replicas: ReplicaSet, actions: &mut Vec<Action>) {
         let (heard, notes, ledger) = (world.hear(replicas), world.read_notes(replicas), &world.ledger);
         let read = heard.read().expect("it is a quorum");
-        let (rank, latest) = (read.rank(), world.state_at(read.rank()));
-        let is_first = ledger.base_rank(latest).view != rank.view;
-        if (self.omission != Omission::Heeding && heard.lack(notes, None).is_some())
-            || (is_first && heard.would_undo_commit(ledger.base_rank(latest), rank))
+        let (rank, latest) = (read.rank(), world.state_at(&heard, read.rank()));
+        if (self.has(Omission::Heeding) && heard.lack(notes, None).is_some())
+            || self.is_ruled_out(world, &heard, latest)
         {
             return;
         }
         let holders = heard.holding(|vote| vote.rank == rank);
-        let is_vouched_for = notes.vouch_for(rank);
-        if is_vouched_for || holders.len() >= 2 {
-            actions.extend((!ledger.descends(latest, ledger.committed())).then_some(Action::StaleRead));
-        }
-        if is_vouched_for {
-            let mut tasks = world.answer(&heard, latest);
+        let is_vouched_for = notes.vouch_for(rank) && notes.name(self.name(world, latest));
+        let mut tasks = Vec::new();
+        if is_vouched_for || holders.includes(group().following(rank.view)) {
+            tasks = self.answer(world, &heard, latest);
             let is_for_laggard = |task: &Task| matches!(task, Task::Note(on, _) if !holders.contains(*on));
-            tasks.retain(|task| self.omission != Omission::LaggardsNote || !is_for_laggard(task));
-            actions.push(Action::Begin(tasks));
+            tasks.retain(|task| self.has(Omission::LaggardsNote) || !is_for_laggard(task));
         } else if read != Read::ProposeAgain(rank)
             && (holders | (replicas & group().following(rank.view))).len() >= 2
         {
-            actions.push(Action::Begin(world.finish(heard, latest)));
+            tasks = self.finish(world, heard, latest);
         }
-        let is_settled = read == Read::Committed(rank) || is_vouched_for;
+        if let Some(answer) = tasks.last_mut().filter(|_| !ledger.descends(latest, ledger.committed())) {
+            *answer = Task::StaleAnswer;
+        }
+        actions.extend((!tasks.is_empty()).then_some(Action::Begin(tasks)));
+        let is_settled = (read == Read::Committed(rank) && heard.straggler(rank).is_none()) || is_vouched_for;
         for usable in quorums().filter(|&it| replicas.includes(it) && ledger.writes() < self.writes) {
-            let Ok(write) = heard.write(usable, View::default()) else { continue };
-            if write.rank.view.number > self.views || (write.rank.view == rank.view && !is_settled) {
+            let at_least = if replicas == group().members() { View::default() } else { notes.promised() };
+            let Ok(write) = heard.write(usable, at_least) else { continue };
+            let (view, [_, second]) = (write.rank.view, group().followers(rank.view));
+            let does_without_second = read == Read::Committed(rank) && !usable.contains(second);
+            if view.number > self.views || (view == rank.view && !is_settled && !does_without_second) {
                 continue;
             }
             let slot = |replica: Replica| world.slots[replica as usize];
-            let promises = write.promises.iter().map(|on| Task::Promise {
-                on,
-                expected: slot(on),
-                view: write.rank.view,
-            });
+            let chooses = heard.must_choose_base(write) && self.has(Omission::ChoiceOfBase);
+            let mut tasks = Vec::from_iter(chooses.then_some(Task::Choose(latest)));
+            let promisers = heard.note_promisers(write).iter().filter(|_| self.has(Omission::NotesPromise));
+            tasks.extend(promisers.map(|on| Task::PromiseInNote { on, base: latest, view }));
+            tasks.extend(write.promises.iter().map(|on| Task::Promise { on, expected: slot(on), view }));
             let in_reach = Replica::POSITIONS.map(|it| usable.contains(it));
-            let propose =
-                Task::Propose { expected: slot(write.primary), base: latest, rank: write.rank, in_reach };
-            actions.push(Action::Begin(promises.chain([propose]).collect()));
+            tasks.push(Task::Propose {
+                expected: slot(write.primary),
+                base: latest,
+                rank: write.rank,
+                in_reach,
+            });
+            actions.push(Action::Begin(tasks));
         }
     }
 }
@@ -238,14 +321,15 @@ impl Model for Search {
 
     fn init_states(&self) -> Vec<World> {
         let slot = (StateId::INITIAL, View::default());
-        vec![World {
+        let world = |faulty| World {
             slots: [slot; 3],
-            notes: [None; 3],
-            held: Replica::POSITIONS.map(|replica| (replica, slot)).into(),
+            notes: Default::default(),
+            held: [(faulty, slot)].into(),
             steps: Vec::new(),
             ledger: Ledger::new(),
             violation: None,
-        }]
+        };
+        Replica::POSITIONS.map(world).into()
     }
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
@@ -253,29 +337,24 @@ impl Model for Search {
         if world.steps.len() < STEPS_MAX {
             quorums().for_each(|replicas| self.begin(world, replicas, actions));
         }
-        let answered = world.ledger.rank(world.ledger.committed());
-        let is_finished =
-            |&(state, promised): &Slot| world.ledger.rank(state) <= answered && promised <= answered.view;
-        if world.steps.is_empty() && (self.amid_write || world.slots.iter().all(is_finished)) {
-            actions.extend(world.held.iter().map(|&(replica, slot)| Action::GoBack(replica, slot)));
-        }
+        actions.extend(world.held.iter().map(|&(replica, slot)| Action::GoBack(replica, slot)));
     }
 
     fn next_state(&self, before: &World, action: Action) -> Option<World> {
         let mut world = before.clone();
         match action {
-            Action::Begin(tasks) => world.steps.push(tasks),
+            Action::Begin(tasks) => self.go_on(&mut world, tasks),
             Action::GoOn(step) => {
                 let tasks = world.steps.remove(step);
-                let rest = world.run(tasks[0]).map(|more| [&more, &tasks[1..]].concat());
-                world.steps.extend(rest.filter(|rest| !rest.is_empty()));
+                if let Some(more) = self.run(&mut world, tasks[0]) {
+                    self.go_on(&mut world, [&more, &tasks[1..]].concat());
+                }
             }
             Action::Die(step) => drop(world.steps.remove(step)),
             Action::GoBack(replica, slot) => {
                 world.held.clear();
                 world.swap(replica, slot);
             }
-            Action::StaleRead => world.violation = Some(Violation::StaleRead),
         }
         world.steps.sort();
         Some(world)
@@ -300,22 +379,20 @@ pub fn exhaust(search: Search, threads: usize) -> Verdict<Violation> {
 }
 
 #[test]
-fn a_slot_that_goes_back_between_writes_costs_no_answer_whichever_replica_each_step_misses() {
+fn a_slot_that_goes_back_at_any_time_costs_no_answer_whichever_replica_each_step_misses() {
     assert_eq!(exhaust(SMALL, 2), Verdict::Passed);
-}
-
-/// docs/known-issues.md. A replica forgets its part in a view change whose author has died before leaving any note.
-/// A write that misses the other holder is then acknowledged in the old view, and the new one leaves it out.
-#[test]
-#[should_panic(expected = "StaleRead")]
-fn a_forgotten_view_change_of_a_dead_writer_costs_no_answer() {
-    assert_eq!(exhaust(Search { amid_write: true, ..SMALL }, 1), Verdict::Passed);
+    assert_eq!(exhaust(ONE_VIEW, 2), Verdict::Passed);
 }
 
 #[test]
 fn the_rules_for_notes_are_needed() {
-    for omission in [Omission::Heeding, Omission::LaggardsNote] {
-        let verdict = exhaust(Search { omission, ..SMALL }, 2);
-        assert!(matches!(verdict, Verdict::Broken(_)), "without {omission:?}: {verdict:?}");
+    use Omission::*;
+    let small = [Heeding, LaggardsNote, NotesPromise, Initials, ChoiceOfCopy]
+        .map(|omission| Search { omission, ..SMALL });
+    for search in
+        small.into_iter().chain([ChoiceOfBase, Voucher].map(|omission| Search { omission, ..ONE_VIEW }))
+    {
+        let verdict = exhaust(search, 2);
+        assert!(matches!(verdict, Verdict::Broken(_)), "{search:?}: {verdict:?}");
     }
 }

@@ -122,7 +122,9 @@ impl Steps<'_> {
                 (self.offer)(Act::Violate(Violation::LowCeiling), heard);
             }
             if let Ok(Read::Committed(rank)) = read
-                && heard.lack(Replica::ALL.into_iter().map(|it| (it, None)).collect(), Some(rank)).is_none()
+                && heard
+                    .lack(Replica::ALL.into_iter().map(|it| (it, Default::default())).collect(), Some(rank))
+                    .is_none()
                 && self.world.holds_state_above(rank)
             {
                 (self.offer)(Act::Violate(Violation::WriteLeftOpen), heard);

@@ -4,7 +4,7 @@
 //! choice, so it must cost no answer. [`Heard::lack`] says what such a step needs besides its two slots.
 //!
 //! **One of the two may have forgotten a write that the other never got.** So whoever answers from a state that a replica
-//! may lack first leaves a **commit note** of its rank, apart from the slots ([`Heard::note_takers`]). Any two replicas then
+//! may lack first leaves a [commit note](crate::note), apart from the slots ([`Heard::note_takers`]). Any two replicas then
 //! show that state or its note, even if one slot has gone back. A step that finds only the note must hear the third.
 //!
 //! **The third may hold a write that is still open.** A primary keeps a state that nobody has copied, and whoever hears
@@ -12,43 +12,52 @@
 //! counts as before the [cut](crate::cut), whenever it is committed. No call may therefore miss it after the cut, and
 //! leave it open. A committed state of a later view takes it in, or leaves it out for good.
 
-use crate::agreement::Heard;
-use crate::rank::Rank;
+use crate::agreement::{Copying, Heard, Write};
+use crate::note::{Name, Note};
+use crate::rank::{Rank, View};
 use crate::replica::{PerReplica, Replica, ReplicaSet};
 
 /// What a step has read of a bucket's commit notes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Notes {
     read: ReplicaSet,
-    ranks: PerReplica<Option<Rank>>,
+    notes: PerReplica<Note>,
 }
 
-impl FromIterator<(Replica, Option<Rank>)> for Notes {
-    /// Each replica whose note was read, with the rank in it if it had one.
-    fn from_iter<I: IntoIterator<Item = (Replica, Option<Rank>)>>(each: I) -> Notes {
-        let mut notes = Notes::default();
-        for (replica, noted) in each {
-            (notes.read, notes.ranks[replica]) = (notes.read.with(replica), noted);
+impl FromIterator<(Replica, Note)> for Notes {
+    fn from_iter<I: IntoIterator<Item = (Replica, Note)>>(each: I) -> Notes {
+        let mut all = Notes::default();
+        for (replica, note) in each {
+            (all.read, all.notes[replica]) = (all.read.with(replica), note);
         }
-        notes
+        all
     }
 }
 
 impl Notes {
-    fn name(&self, is_wanted: impl Fn(Rank) -> bool) -> bool {
-        self.ranks.0.into_iter().flatten().any(is_wanted)
+    fn any(&self, is_wanted: impl Fn(Note) -> bool) -> bool {
+        self.notes.0.into_iter().any(is_wanted)
     }
 
-    /// Whether they show that the state at `rank` is committed, and [secured](crate::witness).
+    /// Whether they show that its primary's note has chosen `state`.
+    pub fn name(&self, state: Name) -> bool {
+        self.any(|note| note.names(state))
+    }
+
+    /// Whether they show that a state at `rank` is committed, and [secured](crate::witness).
     pub fn vouch_for(&self, rank: Rank) -> bool {
-        self.name(|noted| noted.view == rank.view && noted >= rank)
+        self.any(|note| note.is_secured && (note.rank == rank || note.is_past(rank)))
+    }
+
+    /// The highest view that they have promised.
+    pub fn promised(&self) -> View {
+        self.notes.0.into_iter().map(|note| note.promised).max().unwrap_or_default()
     }
 }
 
 /// Whether neither of two states can descend from the other, because the one of the later view has not got further.
-/// Both are committed only if a replica has forgotten its promise. A step that finds the note of such a rival, where it
-/// would leave its own, must not answer.
-pub fn are_rivals(one: Rank, other: Rank) -> bool {
+/// Both are committed only if a replica has forgotten its promise.
+fn are_rivals(one: Rank, other: Rank) -> bool {
     let (earlier, later) = (one.min(other), one.max(other));
     earlier != later && earlier.generation() == later.generation() && earlier.seq >= later.seq
 }
@@ -86,11 +95,32 @@ impl Heard {
             None
         } else if !unread.is_empty() {
             Some(Lack::Notes(unread))
-        } else if notes.name(|noted| noted > top || are_rivals(noted, top)) {
+        } else if notes.any(|note| note.rank > top || (note.is_secured && are_rivals(note.rank, top))) {
             Some(Lack::Third)
         } else {
             beside_cut.is_some_and(is_open).then_some(Lack::NewState)
         }
+    }
+
+    /// Whether the second follower was not heard with the state at `rank`, or a later one of its view.
+    #[inline]
+    pub fn second_may_lack(&self, rank: Rank) -> bool {
+        let [_, second] = self.group.followers(rank.view);
+        rank != Rank::default() && self.copy(second, rank) != Copying::Done
+    }
+
+    /// Whether the primary's note must choose the base of `write` first.
+    #[inline]
+    pub fn must_choose_base(&self, write: Write) -> bool {
+        write.base.view == write.rank.view && self.second_may_lack(write.base)
+    }
+
+    /// The replicas whose notes must promise the view of `write`. There are none if it closes all three to older views.
+    pub fn note_promisers(&self, write: Write) -> ReplicaSet {
+        let swapped = write.promises.with(write.primary);
+        let closed = swapped | self.holding(|vote| vote.promised == write.rank.view);
+        let is_needless = write.promises.is_empty() || self.group.positions_in(closed).len() == 3;
+        if is_needless { ReplicaSet::EMPTY } else { swapped }
     }
 
     /// The replicas that need the note of the state at `rank`, which two hold, before a call answers from it. Those are

@@ -1,23 +1,70 @@
-//! Saying that a state is committed and [secured](crate::secured), though one replica lacks it.
+//! Reading and changing a bucket's [commit notes](protocol::note).
 //!
-//! Readers then need not secure it again. Should one holder be lost, they need not copy it to a box that may have no
-//! room. And should one holder's slot go back, the note is [evidence](crate::evidence). So a note changes only by CAS,
-//! to that of a later state, until all three replicas have its own.
+//! A note that names a state as secured also spares its readers that work. Should one holder be lost, they need not
+//! copy it to a box that may have no room.
 
 use fabric::{Flush, Ticket};
 use futures::future::try_join_all;
-use layout::CommitNote;
-use protocol::evidence::are_rivals;
-use protocol::{Notes, Rank, Replica, ReplicaSet};
+use layout::{CommitNote, SLOT_BYTES, Slot, Tier};
+use protocol::{Heard, Initials, Note, Notes, Objection, Rank, Replica, ReplicaSet, View};
 
 use crate::lease::Lease;
 use crate::step::{Fault, Step};
+use crate::twin::{self, Identity};
+use crate::voucher::has_voucher;
 
-/// The state at `rank` must have been secured. When this ends, its note or a later one is durable where it is needed.
-pub(crate) async fn leave(step: &Step, rank: Rank) -> Result<(), Fault> {
-    let takers = takers(step, rank)?;
-    read(step, takers).await?;
-    try_join_all(takers.iter().map(|taker| raise(step, taker, rank))).await.map(drop)
+/// Has the primary's note choose `state`, and no twin of it. If the note is past it, a voucher must show its choice.
+pub(crate) async fn choose(step: &Step, state: Identity) -> Result<(), Fault> {
+    let (name, primary) = (state.name(), step.group().primary(state.mark.rank.view));
+    step.require_leases()?;
+    step.insist_also_on(primary.into());
+    let noted = change(step, primary.into(), name.rank, |note| note.naming(name, false));
+    futures::try_join!(twin::sign_on_primary(step, state), noted)?;
+    let word = step.sights.borrow()[primary].note.ok_or(Fault::Silent)?;
+    let needs_voucher =
+        decode(step, word, name.rank).is_past(name.rank) && name.initials != Initials::default();
+    if !needs_voucher || has_voucher(step, state).await { Ok(()) } else { Err(Fault::Raced) }
+}
+
+/// The same for the state at `rank`, from which the next is to be made.
+pub(crate) async fn choose_base(step: &Step, rank: Rank) -> Result<(), Fault> {
+    let base = identify(step, step.group().primary(rank.view).into(), rank).await?;
+    if seen(step).name(base.name()) { Ok(()) } else { choose(step, base).await }
+}
+
+/// `state` must have been secured. When this ends, its note or a later one is durable where it is needed.
+pub(crate) async fn leave(step: &Step, state: Identity) -> Result<(), Fault> {
+    let name = state.name();
+    change(step, takers(step, name.rank)?, name.rank, |note| note.naming(name, true)).await
+}
+
+/// [Leaves](leave) the notes of `state`, if one that the step has read shows it secured. Returns whether one does.
+pub(crate) async fn pass_on(step: &Step, state: Identity) -> Result<bool, Fault> {
+    let (notes, rank) = (seen(step), state.mark.rank);
+    if !notes.vouch_for(rank) {
+        return Ok(false);
+    }
+    if !notes.name(state.name()) && step.willing().contains(step.group().primary(rank.view)) {
+        choose(step, state).await?;
+    }
+    leave(step, state).await.map(|()| true)
+}
+
+/// Whether a note that the step has read, and that would have to name `state`, has promised a later view instead.
+pub(crate) fn is_too_late_for(step: &Step, state: Identity) -> Result<bool, Fault> {
+    let name = state.name();
+    let mut words = takers(step, name.rank)?.iter().filter_map(|taker| step.sights.borrow()[taker].note);
+    Ok(words
+        .any(|word| matches!(decode(step, word, name.rank).naming(name, true), Err(Objection::Promised(_)))))
+}
+
+/// Has the notes of `replicas` promise `view`, which is to begin from the state at `base`.
+pub(crate) async fn promise(step: &Step, replicas: ReplicaSet, view: View, base: Rank) -> Result<(), Fault> {
+    if replicas.is_empty() {
+        return Ok(());
+    }
+    let name = identify(step, replicas, base).await?.name();
+    change(step, replicas, Rank { view, ..base }, |note| note.promising(view, name)).await
 }
 
 pub(crate) fn takers(step: &Step, rank: Rank) -> Result<ReplicaSet, Fault> {
@@ -25,20 +72,77 @@ pub(crate) fn takers(step: &Step, rank: Rank) -> Result<ReplicaSet, Fault> {
     step.judge(|heard| heard.note_takers(rank, willing)).ok_or(Fault::Silent)
 }
 
-async fn raise(step: &Step, taker: Replica, rank: Rank) -> Result<(), Fault> {
-    let own = CommitNote::of(step.geometry(), step.bucket, rank);
-    // Each race is lost to the word of another state, and the step has a deadline.
-    loop {
-        let seen = step.sights.borrow()[taker].note.ok_or(Fault::Silent)?;
-        match rank_in(step, seen, rank) {
-            Some(noted) if are_rivals(noted, rank) => return Err(Fault::Raced),
-            Some(noted) if noted >= rank => return Ok(()),
-            _ => {}
+/// Reads the notes of `replicas`, and meanwhile which state the step has heard at `rank`.
+pub(crate) async fn identify(step: &Step, replicas: ReplicaSet, rank: Rank) -> Result<Identity, Fault> {
+    let notes = ask(step, replicas)?;
+    let state = match step.holder(rank) {
+        Ok((holder, _)) => Identity::of(&step.record(holder, false).await?.header.state),
+        // Each of its holders has been heard again since, with a later state.
+        Err(_) => Identity::unknown(rank),
+    };
+    notes.hear(step).await.map(|()| state)
+}
+
+/// Applies `rule` to the notes of `replicas`, for a state at `rank`. It changes none if one is seen to object.
+async fn change(
+    step: &Step,
+    replicas: ReplicaSet,
+    rank: Rank,
+    rule: impl Fn(Note) -> Result<Note, Objection>,
+) -> Result<(), Fault> {
+    read(step, replicas).await?;
+    let mut open = replicas;
+    // Each race is lost to another word, and the step has a deadline.
+    while !open.is_empty() {
+        let mut swaps = Vec::new();
+        for replica in open.iter() {
+            let word = step.sights.borrow()[replica].note.ok_or(Fault::Silent)?;
+            let note = decode(step, word, rank);
+            match rule(note) {
+                Ok(new) if new == note => {}
+                Ok(new) => swaps.push(swap(step, replica, word, new)),
+                Err(Objection::Twin) => return Err(Box::pin(twin::meet(step, note.rank)).await),
+                Err(Objection::Ahead) => return Err(Fault::Raced),
+                Err(Objection::Promised(view)) => {
+                    return Box::pin(show_promise(step, replica, view)).await.and(Err(Fault::Raced));
+                }
+            }
         }
-        let (lease, address) = place(step, taker)?;
-        let found = CommitNote(step.word(taker, lease.link.cas(address, seen.0, own.0, Flush::Yes)).await?);
-        step.sights.borrow_mut()[taker].note = Some(if found == seen { own } else { found });
+        open = try_join_all(swaps).await?.into_iter().flatten().fold(ReplicaSet::EMPTY, ReplicaSet::with);
     }
+    Ok(())
+}
+
+/// Returns the replica if the CAS has lost.
+async fn swap(step: &Step, replica: Replica, old: CommitNote, new: Note) -> Result<Option<Replica>, Fault> {
+    let ((lease, address), own) = (place(step, replica)?, CommitNote::of(step.geometry(), step.bucket, new));
+    let cas = lease.link.cas(address, old.0, own.0, Flush::Yes);
+    let slot = lease.link.read(step.route(replica)?.address, SLOT_BYTES, Flush::No);
+    let found = CommitNote(step.word(replica, cas).await?);
+    step.sights.borrow_mut()[replica].note = Some(if found == old { own } else { found });
+    // Once all replicas have a state of a later view, a location hint may have replaced the note that would have objected.
+    let held = Slot::from_bytes(step.answer(replica, &slot).await?).summary(step.geometry(), step.bucket);
+    if held.is_some_and(|held| held.rank().view > new.promised) {
+        return Err(Fault::Raced);
+    }
+    Ok((found != old).then_some(replica))
+}
+
+/// Gives a replica's slot the promise that its note has, so that steps which read no notes see that view change through.
+async fn show_promise(step: &Step, replica: Replica, view: View) -> Result<(), Fault> {
+    if view.generation > step.group().generation() {
+        return Err(Fault::OldMap);
+    }
+    step.ask(replica.into());
+    step.hear(replica.into()).await;
+    if step.judge(Heard::lowest_open_view) >= view {
+        return Ok(());
+    }
+    let record = step.record(replica, false).await?;
+    let is_same = step
+        .summary(replica)
+        .is_some_and(|it| it.rank() == record.header.state.rank && it.vote.promised < view);
+    if is_same { step.replace(replica, &record.header.state, view, Tier::Settle, &[]).await } else { Ok(()) }
 }
 
 /// Reads of notes that are on their way.
@@ -76,8 +180,8 @@ pub(crate) fn seen(step: &Step) -> Notes {
     step.judge(|heard| CommitNote::decode_all(step.geometry(), step.bucket, heard, notes))
 }
 
-pub(crate) fn rank_in(step: &Step, note: CommitNote, near: Rank) -> Option<Rank> {
-    note.rank(step.geometry(), step.bucket, step.group().generation(), near)
+pub(crate) fn decode(step: &Step, word: CommitNote, near: Rank) -> Note {
+    word.decode(step.geometry(), step.bucket, step.group().generation(), near)
 }
 
 /// Whether the primary of the state at `rank` has its note. It looks only if a follower is out.
@@ -92,8 +196,12 @@ pub(crate) async fn has_note(step: &Step, rank: Rank) -> bool {
     let Some(Ok(ticket)) = step.willing().contains(primary).then(|| ask_one(step, primary)) else {
         return false;
     };
-    Asked(vec![(primary, ticket)]).hear(step).await.is_ok()
-        && step.sights.borrow()[primary].note == Some(CommitNote::of(step.geometry(), step.bucket, rank))
+    let is_heard = Asked(vec![(primary, ticket)]).hear(step).await.is_ok();
+    let word = step.sights.borrow()[primary].note.filter(|_| is_heard);
+    let note = word.map(|word| decode(step, word, rank)).unwrap_or_default();
+    note.is_secured
+        && note.rank == rank
+        && identify(step, ReplicaSet::EMPTY, rank).await.is_ok_and(|state| note.names(state.name()))
 }
 
 /// The word also serves for a [location hint](crate::location_hint), which is of no use while a replica lacks the state.

@@ -7,7 +7,7 @@ use fabric::{Flush, Ticket};
 use layout::{CommitNote, LocationHint};
 use protocol::{Rank, Replica};
 
-use crate::commit_note::{place, rank_in};
+use crate::commit_note::{decode, place};
 use crate::step::Step;
 
 /// A hint that is on its way.
@@ -45,7 +45,9 @@ impl SentHint {
     pub fn insist(self, step: &Step) {
         let found = self.cas.peek().and_then(|answer| layout::words(answer.ok()?).next());
         if let Some(found) = found.filter(|&found| found != self.expected)
-            && rank_in(step, CommitNote(found), self.rank) < Some(self.rank)
+            && let note = decode(step, CommitNote(found), self.rank)
+            && note.rank < self.rank
+            && note.promised <= self.rank.view
             && step.summary(self.keeper).is_some_and(|held| held.rank() == self.rank)
             && let Ok((lease, address)) = place(step, self.keeper)
         {

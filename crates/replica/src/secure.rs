@@ -11,7 +11,7 @@ use crate::place::Placement;
 use crate::secured::{holders_if_scarce, secure_on};
 pub use crate::secured::{is_secure, secure};
 use crate::step::{Fault, Step};
-use crate::write::{advance, plan, shun_primary_if_behind};
+use crate::write::{advance, plan, see_view_change_through, shun_primary_if_behind};
 
 /// Must come before a call answers from the committed state at `rank`. After [`Fault::Raced`] the call must run again.
 #[inline]
@@ -59,9 +59,11 @@ async fn secure_scarce(step: &Step, rank: Rank) -> Result<(), Fault> {
     if is_of_older_generation(step) {
         renew_if_left(step, rank).await?;
     }
-    commit_note::read(step, commit_note::takers(step, rank)?).await?;
-    if commit_note::seen(step).vouch_for(rank) {
-        commit_note::leave(step, rank).await?;
+    let state = commit_note::identify(step, commit_note::takers(step, rank)?, rank).await?;
+    if commit_note::is_too_late_for(step, state)? {
+        return Box::pin(see_view_change_through(step)).await;
+    }
+    if commit_note::pass_on(step, state).await? {
         step.era().secured.note(step.bucket, rank, first_holders);
         return Ok(());
     }
@@ -71,7 +73,7 @@ async fn secure_scarce(step: &Step, rank: Rank) -> Result<(), Fault> {
     match holders() {
         None => Ok(()),
         Some(holders) if step.group().positions_in(holders & step.reachable()).len() == 2 => {
-            secure_on(step, rank, holders).await
+            secure_on(step, state, holders).await
         }
         // The other holder is out, and could go back unnoticed.
         Some(holders) => {

@@ -10,6 +10,7 @@ use protocol::{Heard, Rank, Replica, ReplicaSet};
 use crate::node::Era;
 use crate::signal::Signal;
 use crate::step::{Fault, Step};
+use crate::twin::Identity;
 use crate::{commit, commit_note};
 
 /// [Commits](commit::commit) a state. `acknowledge` runs as soon as it is also [`secure()`].
@@ -36,7 +37,7 @@ pub async fn commit_securely(
     };
     let answer = async {
         turn.await;
-        if is_due.get() { secure(step, rank).await.map(|()| acknowledge()) } else { Ok(()) }
+        if is_due.get() { secure(step, state).await.map(|()| acknowledge()) } else { Ok(()) }
     };
     let (copied, answered) = futures::join!(copy, answer);
     copied.and(answered)
@@ -50,15 +51,16 @@ pub(crate) fn holders_if_scarce(heard: &Heard, rank: Rank) -> Option<ReplicaSet>
     (group.positions_in(holders).with(group.primary(rank.view)).len() < 3).then_some(holders)
 }
 
-/// Must come before a committed state at `rank` is acknowledged.
-pub async fn secure(step: &Step, rank: Rank) -> Result<(), Fault> {
+/// Must come before a committed state is acknowledged.
+pub async fn secure(step: &Step, state: &State) -> Result<(), Fault> {
+    let rank = state.rank;
     match step.judge(|heard| holders_if_scarce(heard, rank)) {
         None => Ok(()),
         Some(holders) if step.era().secured.has(step.bucket, rank, holders) => Ok(()),
         Some(holders) if step.group().positions_in(holders).len() < 2 => Err(Fault::Silent),
         Some(holders) => {
             step.insist_also_on(holders);
-            Box::pin(secure_on(step, rank, holders)).await
+            Box::pin(secure_on(step, Identity::of(state), holders)).await
         }
     }
 }
@@ -73,17 +75,21 @@ pub fn is_secure(era: &Era, bucket: Bucket, heard: &Heard, rank: Rank) -> bool {
     rank == Rank::default() || era.secured.has(bucket, rank, holders)
 }
 
-/// Secures the committed state at `rank` on its two `holders`, and says so there.
-pub(crate) async fn secure_on(step: &Step, rank: Rank, holders: ReplicaSet) -> Result<(), Fault> {
+/// Secures a committed state on its two `holders`, and says so there.
+pub(crate) async fn secure_on(step: &Step, state: Identity, holders: ReplicaSet) -> Result<(), Fault> {
     step.require_leases()?;
     // One of a moving position's two replicas counts for nothing without the other.
     let group = step.group();
     let whole = group.positions_in(holders).iter().fold(ReplicaSet::EMPTY, |set, it| set | group.at(it));
-    let notes = commit_note::ask(step, whole)?;
-    secure_boxes(step, whole).await?;
-    notes.hear(step).await?;
-    commit_note::leave(step, rank).await?;
-    step.era().secured.note(step.bucket, rank, holders);
+    let choose = async {
+        commit_note::read(step, whole).await?;
+        commit_note::choose(step, state).await
+    };
+    // Whoever meets a twin must get as far as to say so.
+    let (chosen, secured) = futures::join!(choose, secure_boxes(step, whole));
+    chosen.and(secured)?;
+    commit_note::leave(step, state).await?;
+    step.era().secured.note(step.bucket, state.mark.rank, holders);
     Ok(())
 }
 
@@ -104,4 +110,23 @@ pub async fn secure_boxes(step: &Step, replicas: ReplicaSet) -> Result<(), Fault
         }
     };
     try_join_all(replicas.iter().map(secure)).await.map(drop)
+}
+
+/// A later view need not descend from the state, if a disk went back before anything was secured.
+#[test]
+fn a_replica_in_a_later_view_or_generation_is_no_holder() {
+    use protocol::{Answer, Generation, Group, Membership, View, Vote};
+    let rank = Rank { view: View::default(), seq: 5 };
+    let holding = |rank: Rank| Answer::Sound(Vote { rank, promised: rank.view });
+    let mut heard = Heard::new(Group::new(&Membership::new(Generation(1)), 0));
+    let [first, second] = heard.group.followers(rank.view);
+    heard.answers[first] = holding(rank);
+    for view in [rank.view, rank.view.next(), Generation(1).first_view()] {
+        heard.answers[second] = holding(Rank { view, seq: 6 });
+        assert_eq!(
+            holders_if_scarce(&heard, rank),
+            (view != rank.view).then_some(first.into()),
+            "in view {view}"
+        );
+    }
 }

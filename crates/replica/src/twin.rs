@@ -15,17 +15,19 @@
 //! 7. **The first state of a view undoes no commit** that its step has heard of.
 //! 8. **The scrub gives the second follower only what a copy would:** nothing over a promise, or another start of the view.
 //!    No other raise replaces its start of a view either.
+//! 9. **A step that does without a follower has the primary's [commit note](protocol::note) choose** the twin that counts.
 //!
 //! Whoever meets a twin takes the primary out.
 
 use fabric::{Flush, Ticket};
 use layout::{Roll, Scratch, Signature, State};
-use protocol::{Rank, Replica};
+use protocol::{Heard, Mark, Rank, Replica};
 
+use crate::commit_note;
 use crate::step::{Fault, Step};
 use crate::swap::quarantine;
 pub use crate::voucher::{Identity, skipping};
-use crate::voucher::{has_voucher, has_voucher_on_primary};
+use crate::voucher::{go_between, has_voucher, has_voucher_on_primary};
 
 /// A busy primary has a new head at every round trip, so a quarantine may lose its CAS.
 const QUARANTINES_MAX: usize = 8;
@@ -72,10 +74,9 @@ pub struct Inquiry {
 
 impl Inquiry {
     /// It must come before the copy. `None` if the author is not known.
-    pub fn sign(step: &Step, follower: Replica, state: &State) -> Option<Inquiry> {
+    pub fn sign(step: &Step, follower: Replica, attempt: Mark) -> Option<Inquiry> {
         let link = &step.route(follower).ok()?.lease.link;
-        let signature =
-            Scratch::of(link.greeting()).roll.signature(step.geometry(), step.bucket, state.mark())?;
+        let signature = Scratch::of(link.greeting()).roll.signature(step.geometry(), step.bucket, attempt)?;
         let row = link.read(signature.row, Roll::ROW_BYTES, Flush::No);
         link.write(signature.address, &signature.word.to_le_bytes(), Flush::No);
         Some(Inquiry { follower, signature, row })
@@ -86,10 +87,21 @@ impl Inquiry {
     }
 }
 
-/// Signs for `state` on each follower that is worth asking. Returns whether one of them has another's signature.
+/// Shows most twins that the primary's note takes for one state, such as two that empty their bucket.
+pub(crate) async fn sign_on_primary(step: &Step, state: Identity) -> Result<(), Fault> {
+    let rank = state.mark.rank;
+    match Inquiry::sign(step, step.group().primary(rank.view), state.attempt()) {
+        Some(inquiry) if inquiry.finds_twin(step).await? => Err(Box::pin(meet(step, rank)).await),
+        _ => Ok(()),
+    }
+}
+
+/// Signs for `state` on each follower that is worth asking, or else on the primary. Returns whether one of them has
+/// another's signature.
 pub async fn is_contested(step: &Step, state: &State) -> bool {
-    for follower in (step.group().following(state.rank.view) & step.willing()).iter() {
-        if let Some(inquiry) = Inquiry::sign(step, follower, state)
+    let followers = step.group().following(state.rank.view) & step.willing();
+    for keeper in (followers | go_between(step, state.rank.view)).iter() {
+        if let Some(inquiry) = Inquiry::sign(step, keeper, state.mark())
             && let Ok(true) = inquiry.finds_twin(step).await
         {
             return true;
@@ -102,23 +114,29 @@ pub async fn is_contested(step: &Step, state: &State) -> bool {
 /// primary has then begun the view twice, from different states. The same goes for one that would undo a commit.
 pub fn is_second_start(step: &Step, state: &State) -> bool {
     let Rank { view, seq } = state.rank;
-    let is_first = state.history.marks.first().is_some_and(|mark| mark.rank == state.rank);
     let earlier = step.judge(|heard| heard.holding(|vote| vote.rank.view == view && vote.rank.seq < seq));
     let base = state.history.marks.get(1).map(|mark| mark.rank);
     let undoes = || base.is_some_and(|base| step.judge(|heard| heard.would_undo_commit(base, state.rank)));
-    is_first && (!earlier.is_empty() || undoes())
+    Identity::of(state).begins_view && (!earlier.is_empty() || undoes())
 }
 
 /// Whether `state` [is a second start](is_second_start), or begins its view while the second follower cannot say.
 pub fn may_be_second_start(step: &Step, state: &State) -> bool {
     let [_, second] = step.group().followers(state.rank.view);
-    let is_first = state.history.marks.first().is_some_and(|mark| mark.rank == state.rank);
-    is_second_start(step, state) || (is_first && step.summary(second).is_none())
+    is_second_start(step, state) || (Identity::of(state).begins_view && step.summary(second).is_none())
 }
 
-/// Fails if `state` [is a second start](is_second_start).
+/// Fails if `state` [is a second start](is_second_start), unless a commit note shows that it is the one that counts.
 pub async fn rule_out_second_start(step: &Step, state: &State) -> Result<(), Fault> {
-    if is_second_start(step, state) { Err(Box::pin(meet(step, state.rank)).await) } else { Ok(()) }
+    if !is_second_start(step, state) {
+        return Ok(());
+    }
+    Box::pin(commit_note::read(step, step.judge(Heard::sound) & step.willing())).await?;
+    let notes = commit_note::seen(step);
+    if notes.vouch_for(state.rank) && notes.name(Identity::of(state).name()) {
+        return Ok(());
+    }
+    Err(Box::pin(meet(step, state.rank)).await)
 }
 
 /// What a step does that has found twins at `rank`.

@@ -2,8 +2,9 @@
 
 use fabric::{Flush, Ticket};
 use layout::{Scratch, State};
-use protocol::{Mark, Rank, Replica, ReplicaSet, View};
+use protocol::{Initials, Mark, Name, Rank, Replica, ReplicaSet, View};
 
+use crate::commit_note;
 use crate::lease::Lease;
 use crate::step::Step;
 
@@ -13,6 +14,7 @@ pub struct Identity {
     pub mark: Mark,
     author: u64,
     is_empty: bool,
+    pub(crate) begins_view: bool,
 }
 
 impl Identity {
@@ -22,7 +24,24 @@ impl Identity {
             mark: Mark { rank: state.rank, author },
             author: state.author,
             is_empty: state.entries.is_empty(),
+            begins_view: state.history.marks.first().is_some_and(|mark| mark.rank == state.rank),
         }
+    }
+
+    /// That of whichever state has `rank`.
+    pub(crate) fn unknown(rank: Rank) -> Identity {
+        Identity { mark: Mark { rank, author: 0 }, author: 0, is_empty: false, begins_view: false }
+    }
+
+    /// Its mark with its author, even if it folds.
+    pub(crate) fn attempt(self) -> Mark {
+        Mark { author: self.author, ..self.mark }
+    }
+
+    /// What a commit note knows it by.
+    pub(crate) fn name(self) -> Name {
+        let initials = Initials::of(self.author, self.is_empty);
+        Name { rank: self.mark.rank, initials, begins_view: self.begins_view }
     }
 
     /// The scrub folds an empty state on one replica after another, so a missing author alone makes no twin.
@@ -58,9 +77,11 @@ pub(crate) fn leave_vouchers(step: &Step, replica: Replica, lease: &Lease, rank:
             && step.group().following(held.rank.view).contains(replica)
             && !step.is_damaged(replica)
     };
-    held.filter(|held| is_due(held) && !is_overruled(step, replica, *held))
-        .into_iter()
-        .for_each(|held| held.vouch(step, lease, false));
+    held.filter(|held| {
+        is_due(held) && !is_overruled(step, replica, *held) && !may_have_lost(step, *held, rank)
+    })
+    .into_iter()
+    .for_each(|held| held.vouch(step, lease, false));
 }
 
 /// Whether the second follower is known to have a twin of what `replica` holds, or to be past it. It then has any voucher that is due.
@@ -71,9 +92,19 @@ fn is_overruled(step: &Step, replica: Replica, held: Identity) -> bool {
     replica != second && (has_twin || step.summary(second).is_some_and(|it| it.rank() > held.mark.rank))
 }
 
+/// Whether a twin of `held` may have been chosen, and have led to the state at `next`. If not, whoever has built on `held` has
+/// [vouched](vouch_for_base) for it.
+fn may_have_lost(step: &Step, held: Identity, next: Rank) -> bool {
+    let rank = held.mark.rank;
+    let is_base_of_view = next.view != rank.view && next.seq == rank.seq + 1;
+    step.judge(|heard| heard.second_may_lack(rank))
+        && !is_base_of_view
+        && !commit_note::seen(step).name(held.name())
+}
+
 /// The primary of `view`, if the step does without a follower. Another server may reach only that very follower, and then
 /// the primary is the one box that the two share.
-fn go_between(step: &Step, view: View) -> ReplicaSet {
+pub(crate) fn go_between(step: &Step, view: View) -> ReplicaSet {
     let (group, willing) = (step.group(), step.willing());
     let has_both = group.followers(view).into_iter().all(|it| willing.contains(it));
     if has_both { ReplicaSet::EMPTY } else { willing & group.primary(view).into() }
@@ -95,12 +126,14 @@ pub fn skipping(step: &Step, base: Rank) -> ReplicaSet {
 }
 
 /// Leaves vouchers on [those followers](skipping) for what the other holds, if the step has read that. Otherwise the
-/// loss of that one box would leave the author of `base` without proof.
+/// loss of that one box would leave the author of `base` without proof. A holder that is alone gets them too.
 pub(crate) fn vouch_for_base(step: &Step, base: Rank) {
     let Ok((holder, _)) = step.holder(base) else { return };
     let held = step.sights.borrow()[holder].record.as_ref().map(|it| Identity::of(&it.header.state));
     let Some(held) = held.filter(|_| step.group().following(base.view).contains(holder)) else { return };
-    for route in skipping(step, base).iter().filter_map(|follower| step.route(follower).ok()) {
+    let is_alone = step.judge(|heard| heard.second_may_lack(base));
+    let keepers = skipping(step, base) | ReplicaSet::of(|it| it == holder && is_alone);
+    for route in keepers.iter().filter_map(|follower| step.route(follower).ok()) {
         held.vouch(step, &route.lease, false);
     }
 }
@@ -118,9 +151,8 @@ pub(crate) async fn has_voucher_on_primary(step: &Step, state: Identity) -> bool
 /// The author of the state that has been vouched for at `rank`, unless the boxes that answer name none, or several.
 /// That is zero for a state that folds.
 pub(crate) async fn vouched_author(step: &Step, rank: Rank) -> Option<u64> {
-    let nobodys = Identity { mark: Mark { rank, author: 0 }, author: 0, is_empty: true };
     let mut named = Vec::new();
-    for (replica, mask, ticket) in ask(step, step.willing(), nobodys) {
+    for (replica, mask, ticket) in ask(step, step.willing(), Identity::unknown(rank)) {
         named.extend(step.word(replica, ticket).await.map(|word| (word ^ mask, mask)));
     }
     // Any word names some author. So two must name the same, though their masks differ.

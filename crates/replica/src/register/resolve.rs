@@ -140,10 +140,10 @@ async fn secure<E>(
     loop {
         let step = retry.step();
         let attempt = async {
-            let latest = reach(&step, rank).await?.rank;
-            if secure::secure(&step, latest).await.is_err() {
-                let next = reach(&step, Rank { seq: latest.seq + 1, ..latest }).await?.rank;
-                secure::secure(&step, next).await?;
+            let latest = reach(&step, rank).await?;
+            if secure::secure(&step, &latest).await.is_err() {
+                let next = reach(&step, Rank { seq: latest.rank.seq + 1, ..latest.rank }).await?;
+                secure::secure(&step, &next).await?;
             }
             Ok(())
         };

@@ -193,7 +193,8 @@ fn a_word_that_is_no_note_of_its_bucket_costs_no_call() {
         stage.boxes[1].lose_power(&pool.world);
         for turn in 0..30 {
             let held = header_on(pool, &stage.boxes[0], bucket).ok_or("no header")?.state.rank;
-            let next = protocol::Rank { seq: held.seq + turn % 2, ..held };
+            let rank = protocol::Rank { seq: held.seq + turn % 2, ..held };
+            let next = protocol::Note { rank, is_secured: true, promised: rank.view, ..Default::default() };
             let word = match turn % 3 {
                 0 => !0,
                 1 => {

@@ -269,7 +269,6 @@ async fn lose_a_follower_beside_one_with_some_room(pool: &Pool, holder: &Caller,
 }
 
 #[test]
-#[should_panic(expected = "a small put begins a write that does not fit")]
 fn a_small_put_begins_no_write_that_its_only_follower_cannot_take() {
     play_on_seeds(2, adjust, async |pool, caller| {
         let auction = Auction::open(pool, &caller, 45).await?;

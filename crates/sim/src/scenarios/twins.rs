@@ -1,5 +1,7 @@
 //! A primary's slot goes back amid a race, so that it gives one rank to two states.
 
+mod two_replicas;
+
 use fabric::wire::lease_address;
 use layout::SLOT_BYTES;
 use protocol::View;
@@ -530,9 +532,7 @@ fn a_twin_that_comes_late_displaces_no_write_that_one_follower_has_missed() {
     }
 }
 
-/// docs/known-issues.md.
 #[test]
-#[should_panic(expected = "StaleRead")]
 fn twins_whose_authors_each_miss_another_follower_are_not_both_acknowledged() {
     play_twin_without_a_follower(1, 1, Some(2));
 }
@@ -706,9 +706,7 @@ fn no_move_hides_a_second_start_of_a_view() {
     play_view_begun_twice(Mending::Move, done_or_corrupt);
 }
 
-/// docs/known-issues.md.
 #[test]
-#[should_panic(expected = "a call ended as NotDone(Corrupt)")]
 fn a_bucket_serves_though_each_follower_has_another_start_of_its_view() {
     play_view_begun_twice(Mending::Scrub { after_ms: 0 }, done);
 }
