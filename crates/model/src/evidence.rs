@@ -6,8 +6,6 @@
 //!
 //! A copy that finds its follower past its state knows whether that has come by it. [`twins`](crate::twins) has a model of how.
 
-use std::collections::BTreeSet;
-
 use protocol::{
     Answer, Copying, Generation, Group, Heard, Initials, Membership, Name, Note, Notes, Rank, Read, Replica,
     ReplicaSet, View, Vote,
@@ -90,6 +88,7 @@ pub enum Action {
     Begin(Vec<Task>),
     GoOn(usize),
     Die(usize),
+    TakeImage(Replica),
     GoBack(Replica, Slot),
 }
 
@@ -97,8 +96,8 @@ pub enum Action {
 pub struct World {
     slots: [Slot; 3],
     notes: [Note; 3],
-    /// All that the faulty replica has held. It is empty once its slot has gone back.
-    held: BTreeSet<(Replica, Slot)>,
+    /// The faulty replica, and what its slot will go back to. `None` once it has.
+    image: Option<(Replica, Slot)>,
     steps: Vec<Vec<Task>>,
     ledger: Ledger,
     violation: Option<Violation>,
@@ -152,9 +151,6 @@ impl World {
 
     fn swap(&mut self, replica: Replica, slot: Slot) {
         self.slots[replica as usize] = slot;
-        if self.held.first().is_some_and(|&(faulty, _)| faulty == replica) {
-            self.held.insert((replica, slot));
-        }
     }
 }
 
@@ -243,17 +239,35 @@ impl Search {
                 world.notes[taker as usize] =
                     world.notes[taker as usize].naming(self.name(world, state), true).ok()?;
             }
-            Task::Answer(state) => world.violation = world.ledger.commit(state).err(),
+            Task::Answer(state) => world.violation = world.violation.or(world.ledger.commit(state).err()),
             Task::StaleAnswer => world.violation = Some(Violation::StaleRead),
         }
         Some(Vec::new())
     }
 
-    /// A step that has only its answer left gives it at once, for a later one could break no more promises.
-    fn go_on(&self, world: &mut World, tasks: Vec<Task>) {
-        match tasks[..] {
-            [answer @ (Task::Answer(_) | Task::StaleAnswer)] => drop(self.run(world, answer)),
-            _ => world.steps.push(tasks),
+    /// Spares the search many worlds. A step does at once what changes no slot and no note, for later it could only fail.
+    /// It ends at once if one of its swaps can no longer win.
+    fn hurry(&self, world: &mut World, mut tasks: Vec<Task>) -> Option<Vec<Task>> {
+        let may_hold =
+            |on: Replica, slot| world.slots[on as usize] == slot || world.image == Some((on, slot));
+        let may_win = |task: &Task| match *task {
+            Task::Promise { on, expected, .. } => may_hold(on, expected),
+            Task::Propose { expected, rank, .. } => may_hold(group().primary(rank.view), expected),
+            _ => true,
+        };
+        tasks.iter().all(may_win).then_some(())?;
+        loop {
+            let mut after = world.clone();
+            if self.run(&mut after, *tasks.first()?).is_none() {
+                return (matches!(tasks[0], Task::Promise { .. } | Task::Propose { .. } | Task::Copy(..))
+                    && world.image.is_some())
+                .then_some(tasks);
+            }
+            if (after.slots, after.notes) != (world.slots, world.notes) {
+                return Some(tasks);
+            }
+            *world = after;
+            tasks.remove(0);
         }
     }
 
@@ -324,7 +338,7 @@ impl Model for Search {
         let world = |faulty| World {
             slots: [slot; 3],
             notes: Default::default(),
-            held: [(faulty, slot)].into(),
+            image: Some((faulty, slot)),
             steps: Vec::new(),
             ledger: Ledger::new(),
             violation: None,
@@ -337,24 +351,32 @@ impl Model for Search {
         if world.steps.len() < STEPS_MAX {
             quorums().for_each(|replicas| self.begin(world, replicas, actions));
         }
-        actions.extend(world.held.iter().map(|&(replica, slot)| Action::GoBack(replica, slot)));
+        if let Some((faulty, slot)) =
+            world.image.filter(|&(faulty, slot)| world.slots[faulty as usize] != slot)
+        {
+            actions.extend([Action::TakeImage(faulty), Action::GoBack(faulty, slot)]);
+        }
     }
 
     fn next_state(&self, before: &World, action: Action) -> Option<World> {
         let mut world = before.clone();
         match action {
-            Action::Begin(tasks) => self.go_on(&mut world, tasks),
+            Action::Begin(tasks) => world.steps.push(tasks),
             Action::GoOn(step) => {
                 let tasks = world.steps.remove(step);
-                if let Some(more) = self.run(&mut world, tasks[0]) {
-                    self.go_on(&mut world, [&more, &tasks[1..]].concat());
-                }
+                let rest = self.run(&mut world, tasks[0]).map(|more| [&more, &tasks[1..]].concat());
+                world.steps.extend(rest);
             }
             Action::Die(step) => drop(world.steps.remove(step)),
+            Action::TakeImage(replica) => world.image = Some((replica, world.slots[replica as usize])),
             Action::GoBack(replica, slot) => {
-                world.held.clear();
+                world.image = None;
                 world.swap(replica, slot);
             }
+        }
+        for tasks in std::mem::take(&mut world.steps) {
+            let rest = self.hurry(&mut world, tasks);
+            world.steps.extend(rest);
         }
         world.steps.sort();
         Some(world)

@@ -12,7 +12,7 @@
 //! counts as before the [cut](crate::cut), whenever it is committed. No call may therefore miss it after the cut, and
 //! leave it open. A committed state of a later view takes it in, or leaves it out for good.
 
-use crate::agreement::{Copying, Heard, Write};
+use crate::agreement::{Heard, Write};
 use crate::note::{Name, Note};
 use crate::rank::{Rank, View};
 use crate::replica::{PerReplica, Replica, ReplicaSet};
@@ -106,7 +106,8 @@ impl Heard {
     #[inline]
     pub fn second_may_lack(&self, rank: Rank) -> bool {
         let [_, second] = self.group.followers(rank.view);
-        rank != Rank::default() && self.copy(second, rank) != Copying::Done
+        rank != Rank::default()
+            && self.vote(second).is_none_or(|held| held.rank.view != rank.view || held.rank < rank)
     }
 
     /// Whether the primary's note must choose the base of `write` first.

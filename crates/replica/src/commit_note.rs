@@ -5,7 +5,7 @@
 
 use fabric::{Flush, Ticket};
 use futures::future::try_join_all;
-use layout::{CommitNote, SLOT_BYTES, Slot, Tier};
+use layout::{CommitNote, LocationHint, SLOT_BYTES, Slot, Tier};
 use protocol::{Heard, Initials, Note, Notes, Objection, Rank, Replica, ReplicaSet, View};
 
 use crate::lease::Lease;
@@ -117,13 +117,15 @@ async fn change(
 async fn swap(step: &Step, replica: Replica, old: CommitNote, new: Note) -> Result<Option<Replica>, Fault> {
     let ((lease, address), own) = (place(step, replica)?, CommitNote::of(step.geometry(), step.bucket, new));
     let cas = lease.link.cas(address, old.0, own.0, Flush::Yes);
-    let slot = lease.link.read(step.route(replica)?.address, SLOT_BYTES, Flush::No);
+    // Once all replicas have a state of a later view, a location hint may have replaced the note that would have objected.
+    let may_be_hint = !old.is_marked() && replica == LocationHint::replicas(step.bucket)[0];
+    let slot_address = step.route(replica)?.address;
+    let slot = may_be_hint.then(|| lease.link.read(slot_address, SLOT_BYTES, Flush::Yes));
     let found = CommitNote(step.word(replica, cas).await?);
     step.sights.borrow_mut()[replica].note = Some(if found == old { own } else { found });
-    // Once all replicas have a state of a later view, a location hint may have replaced the note that would have objected.
-    let held = Slot::from_bytes(step.answer(replica, &slot).await?).summary(step.geometry(), step.bucket);
-    if held.is_some_and(|held| held.rank().view > new.promised) {
-        return Err(Fault::Raced);
+    if let Some(slot) = slot {
+        let held = Slot::from_bytes(step.answer(replica, &slot).await?).summary(step.geometry(), step.bucket);
+        held.is_none_or(|held| held.rank().view <= new.promised).then_some(()).ok_or(Fault::Raced)?;
     }
     Ok((found != old).then_some(replica))
 }

@@ -100,10 +100,9 @@ pub(crate) async fn sign_on_primary(step: &Step, state: Identity) -> Result<(), 
 /// another's signature.
 pub async fn is_contested(step: &Step, state: &State) -> bool {
     let followers = step.group().following(state.rank.view) & step.willing();
-    for keeper in (followers | go_between(step, state.rank.view)).iter() {
-        if let Some(inquiry) = Inquiry::sign(step, keeper, state.mark())
-            && let Ok(true) = inquiry.finds_twin(step).await
-        {
+    let keepers = (followers | go_between(step, state.rank.view)).iter();
+    for inquiry in Vec::from_iter(keepers.filter_map(|keeper| Inquiry::sign(step, keeper, state.mark()))) {
+        if let Ok(true) = inquiry.finds_twin(step).await {
             return true;
         }
     }

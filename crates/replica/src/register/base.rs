@@ -87,9 +87,16 @@ impl Base {
         if holder != source {
             step.ask_record(holder, false);
         }
-        let record = fetch(source).await?;
+        let (mut source, mut record) = (source, fetch(source).await?);
         if holder != source {
-            twin::prove(step, holder, Identity::of(&record.header.state)).await?;
+            let proof = twin::prove(step, holder, Identity::of(&record.header.state)).await;
+            // The new view's primary holds the twin that has lost.
+            if step.has_met_twin.get() && self.plan.as_ref().is_ok_and(Plan::changes_view) {
+                (source, record) = step.record_at(self.rank(), false).await?;
+                (source == holder).then_some(()).ok_or(Fault::Raced)?;
+            } else {
+                proof?;
+            }
         }
         twin::rule_out_second_start(step, &record.header.state).await?;
         Ok((source, record))
