@@ -51,6 +51,13 @@ async fn close_view(step: &Step, rank: Rank) -> Result<(), Fault> {
 /// It takes room only if one replica in reach has the state, and no commit note.
 async fn secure_scarce(step: &Step, rank: Rank) -> Result<(), Fault> {
     let holders = || step.judge(|heard| holders_if_scarce(heard, rank));
+    let members = step.group().members();
+    // The second follower gets its copy last, so the others have probably only been heard too early.
+    if step.willing().includes(members) && !step.judge(|heard| heard.second_may_lack(rank)) {
+        let early = members.minus(holders().unwrap_or(members));
+        step.ask(early);
+        step.hear(early).await;
+    }
     let Some(first_holders) = holders() else { return Ok(()) };
     // A disk that has gone back unnoticed may have helped to begin a later view without it.
     if step.judge(Heard::top).is_some_and(|top| top.view > rank.view) {

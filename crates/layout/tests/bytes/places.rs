@@ -36,6 +36,19 @@ fn a_folded_head_alone_is_sound_in_no_slot_near_its_own() {
     }
 }
 
+/// docs/known-issues.md. The head lands alone, beside the words of the slot's own record.
+#[test]
+#[should_panic(expected = "a misplaced head is sound in")]
+fn a_folded_head_alone_is_sound_in_no_other_bucket() {
+    let (head, own) = (folded(BUCKET, 7).head, Header::folded(rank_of([0, 0, 3])));
+    let fits = |&bucket: &Bucket| {
+        let slot = Slot { head, summary: Slot::words_beside(&GEOMETRY, bucket, record_head(64), &own) };
+        slot.summary(&GEOMETRY, bucket).is_some()
+    };
+    let count = (4096..20_480).map(|index| Bucket { index, ..BUCKET }).filter(fits).count();
+    assert!(count == 0, "a misplaced head is sound in {count} other buckets");
+}
+
 /// A record with an open promise has no summary, only a pledge.
 #[test]
 fn a_slot_disowns_any_record_but_its_own() {

@@ -135,3 +135,32 @@ fn the_note_of_a_write_vouches_for_no_twin_that_a_dead_writer_has_left() {
         });
     }
 }
+
+/// The sleeper has yet to leave its notes when a new view leaves its state out. Later writes reach all three boxes, and
+/// their location hints replace the note on the first follower.
+#[test]
+fn a_hint_in_place_of_a_note_gets_no_write_of_an_earlier_view_acknowledged() {
+    Race::play_on(
+        |recipe| recipe.on_disk = false,
+        async |race| {
+            let ([third], sleeper) = (race.others().await?, race.sleeper.process.clone());
+            let (_, [_, second]) = roles(&third, race.bucket).await;
+            let go_back = race.remember_slot_on(&race.boxes[1]).await;
+            let overtake = async {
+                race.at_swap(&race.sleeper, 1, move |pool| sleeper.pause_until(pool.world.now() + ms(300)))
+                    .await?;
+                go_back();
+                race.cut(&race.sleeper, 2);
+                race.cut(&race.rival, 0);
+                done(race.add(&race.rival, 10).await)?;
+                tamper(&third, race.bucket, second, |header| header.promised.number = 3).await;
+                for _ in 0..8 {
+                    done(race.add(&third, 1).await)?;
+                }
+                Ok::<_, String>(())
+            };
+            futures::join!(overtake, race.add(&race.sleeper, 30)).0?;
+            race.reads_and_counts_on(&third).await
+        },
+    );
+}
